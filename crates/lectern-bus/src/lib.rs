@@ -1,0 +1,1 @@
+//! Satellite channel model, emulator and relay.

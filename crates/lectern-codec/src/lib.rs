@@ -1,0 +1,1 @@
+//! H.264, Opus, image loading and generated media.

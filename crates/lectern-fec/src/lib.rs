@@ -1,0 +1,1 @@
+//! Erasure code over GF(256).

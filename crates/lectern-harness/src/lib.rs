@@ -1,0 +1,1 @@
+//! Process runner, simulator and demo.

@@ -1,0 +1,1 @@
+//! Media framing, repair scheduling, clock tracking and playout.

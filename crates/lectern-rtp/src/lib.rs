@@ -1,0 +1,1 @@
+//! Plain RTP, RTCP and SDP for studio equipment.

@@ -1,0 +1,1 @@
+//! Soft state: source lists, pointer, focus areas, descriptions and questions.

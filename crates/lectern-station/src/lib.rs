@@ -1,0 +1,1 @@
+//! Station daemon: sockets, clock, media inputs and outputs.

@@ -1,0 +1,1 @@
+//! Scenario, log and report formats.

@@ -1,0 +1,66 @@
+//! User actions and the reasons for refusing them.
+
+use crate::{FocusArea, MediaSet, Point, QuestionId, SceneId, Slot};
+
+/// An action of a station's user.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Command {
+    /// Requests a slot for the given sources, or changes the sources of the current request or grant.
+    RequestFloor(MediaSet),
+    /// Releases the slot and the presenter role, or cancels the requests for them.
+    ReleaseFloor,
+    /// Requests the presenter role. The request waits for a slot and for the role to be free.
+    RequestPresenter,
+    /// Releases the presenter role, or cancels the request.
+    ReleasePresenter,
+    /// Hands the presenter role to the holder of the given slot.
+    HandOverPresenter(Slot),
+    /// Moves or hides the pointer.
+    SetPointer {
+        /// The new position. `None` hides the pointer.
+        position: Option<Point>,
+        /// The scene that the user saw. `None` selects the newest scene sent.
+        scene: Option<SceneId>,
+    },
+    /// Replaces the focus areas.
+    SetFocus {
+        /// The new areas.
+        areas: Vec<FocusArea>,
+        /// The scene that the user saw. `None` selects the newest scene sent.
+        scene: Option<SceneId>,
+    },
+    /// Replaces the session description that this station announces whenever it holds a slot.
+    SetDescription(String),
+    /// Sends a question to the presenter. Empty text raises a hand.
+    AskQuestion(String),
+    /// Removes a question from the queue, or cancels an own question that has not arrived.
+    DismissQuestion(QuestionId),
+}
+
+/// The reason for refusing a [`Command`]. A refused command changes nothing.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum CommandError {
+    /// The command requires the presenter role.
+    #[error("this station is not the presenter")]
+    NotPresenter,
+    /// The target of a hand-over is not another holder.
+    #[error("slot {0} is not held by another station")]
+    NoSuchHolder(Slot),
+    /// No listed question has the given ID.
+    #[error("no question has this ID")]
+    NoSuchQuestion,
+    /// A rectangle has a negative width or height.
+    #[error("focus area {0} has a negative width or height")]
+    InvertedRectangle(usize),
+    /// A size, count or coordinate exceeds its limit.
+    #[error("{quantity} is {actual}, above the limit of {limit}")]
+    LimitExceeded {
+        /// The name and unit of the quantity.
+        quantity: &'static str,
+        /// The refused value.
+        actual: usize,
+        /// The largest accepted value.
+        limit: usize,
+    },
+}

@@ -1,0 +1,25 @@
+//! Outputs of the station state machine.
+
+use crate::{FloorView, MediaKind, OutputFrame, Slot, StateView};
+
+/// Something that the driver of a station must act on or show.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// A frame is due for output now.
+    Frame(OutputFrame),
+    /// The slots, the presenter or this station's own requests changed.
+    FloorChanged(Box<FloorView>),
+    /// The soft state changed.
+    StateChanged(Box<StateView>),
+    /// The local source of this kind must supply a keyframe before more of it can be sent.
+    KeyframeRequired(MediaKind),
+}
+
+/// A packet to send on the uplink now.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Transmit {
+    /// The uplink slot.
+    pub slot: Slot,
+    /// The UDP payload.
+    pub datagram: Vec<u8>,
+}

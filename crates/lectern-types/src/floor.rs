@@ -1,0 +1,93 @@
+//! A station's view of the slots and the presenter role.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::GrantId;
+use crate::limits::SLOT_COUNT;
+
+/// A grant and the display name of the station that holds it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Holder {
+    /// The grant.
+    pub grant: GrantId,
+    /// The display name, which need not be unique.
+    pub name: Arc<str>,
+}
+
+/// What a station knows about one slot.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum SlotState {
+    /// A grant that this station has not heard of may exist.
+    #[default]
+    Unknown,
+    /// No grant exists.
+    Free,
+    /// The slot is held.
+    Held(Holder),
+}
+
+/// Why a floor request has not been granted yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum WaitReason {
+    /// No slot is known to be free yet.
+    Listening,
+    /// A claim is in progress.
+    Claiming,
+    /// All four slots are held.
+    AllSlotsHeld,
+    /// Claims were sent and none was echoed.
+    NoEcho,
+}
+
+/// The state of this station's own floor request.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum FloorStatus {
+    /// No request is pending.
+    #[default]
+    Idle,
+    /// A request is pending.
+    Waiting(WaitReason),
+    /// The station holds the grant and may send media.
+    OnAir(GrantId),
+    /// The station holds the grant but sends no media until an echo confirms it again.
+    Suspended(GrantId),
+}
+
+impl FloorStatus {
+    /// Returns the grant that this station holds, on air or suspended.
+    pub fn grant(self) -> Option<GrantId> {
+        match self {
+            Self::OnAir(grant) | Self::Suspended(grant) => Some(grant),
+            Self::Idle | Self::Waiting(_) => None,
+        }
+    }
+}
+
+/// The state of this station's own request for the presenter role.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PresenterStatus {
+    /// No request is pending.
+    #[default]
+    Idle,
+    /// A request is pending.
+    Waiting,
+    /// The station holds the role.
+    Presenting,
+}
+
+/// The result of arbitration as one station sees it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FloorView {
+    /// The state of each slot, by index.
+    pub slots: [SlotState; SLOT_COUNT],
+    /// The holder of the presenter role.
+    pub presenter: Option<Holder>,
+    /// This station's own floor request.
+    pub floor_status: FloorStatus,
+    /// This station's own presenter request.
+    pub presenter_status: PresenterStatus,
+}

@@ -1,0 +1,26 @@
+//! Limits and defaults of the channel and of user input.
+
+use std::time::Duration;
+
+/// Number of uplink slots.
+pub const SLOT_COUNT: usize = 4;
+/// IPv4 and UDP header bytes that count against the slot rate for each packet.
+pub const IP_UDP_HEADER_BYTES: usize = 28;
+/// Default capacity of one slot.
+pub const DEFAULT_SLOT_RATE_KBPS: u32 = 5000;
+/// Default audio deadline, counted from capture.
+pub const DEFAULT_PLAYOUT_DELAY: Duration = Duration::from_millis(400);
+/// Time by which the video deadline exceeds the audio deadline.
+pub const LIP_SYNC_LIMIT: Duration = Duration::from_millis(90);
+/// Maximum UTF-8 length of a station name.
+pub const MAX_NAME_BYTES: usize = 64;
+/// Maximum UTF-8 length of a session description.
+pub const MAX_DESCRIPTION_BYTES: usize = 65_536;
+/// Maximum number of focus areas.
+pub const MAX_FOCUS_AREA_COUNT: usize = 256;
+/// Maximum UTF-8 length of a focus label.
+pub const MAX_LABEL_BYTES: usize = 256;
+/// Maximum UTF-8 length of a question.
+pub const MAX_QUESTION_BYTES: usize = 500;
+/// Maximum length of the question queue.
+pub const MAX_QUESTION_COUNT: usize = 150;

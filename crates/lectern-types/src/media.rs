@@ -1,0 +1,143 @@
+//! Encoded frames as they enter and leave a station.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{GrantId, LocalTime};
+
+/// One of the three streams of a sender.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MediaKind {
+    /// Opus audio.
+    Audio,
+    /// H.264 camera video.
+    Video,
+    /// H.264 screen content.
+    Screen,
+}
+
+impl MediaKind {
+    /// Every kind, in discriminant order.
+    pub const ALL: [Self; 3] = [Self::Audio, Self::Video, Self::Screen];
+
+    /// Returns the name used in the API and in scenarios.
+    pub const fn as_str(self) -> &'static str {
+        match self {
+            Self::Audio => "audio",
+            Self::Video => "video",
+            Self::Screen => "screen",
+        }
+    }
+}
+
+/// A set of media kinds, serialized as a list of names.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "Vec<MediaKind>", into = "Vec<MediaKind>")]
+pub struct MediaSet(u8);
+
+impl MediaSet {
+    /// Audio, video and screen.
+    pub const ALL: Self = Self(0b111);
+
+    /// Builds a set from one bit per kind, ignoring undefined bits.
+    pub const fn from_bits(bits: u8) -> Self {
+        Self(bits & Self::ALL.0)
+    }
+
+    /// Returns one bit per kind, with audio in the least significant bit.
+    pub const fn to_bits(self) -> u8 {
+        self.0
+    }
+
+    /// Returns whether `kind` is a member.
+    pub const fn contains(self, kind: MediaKind) -> bool {
+        self.0 & (1 << kind as u8) != 0
+    }
+
+    /// Iterates over the members.
+    pub fn iter(self) -> impl Iterator<Item = MediaKind> {
+        MediaKind::ALL
+            .into_iter()
+            .filter(move |&kind| self.contains(kind))
+    }
+}
+
+impl FromIterator<MediaKind> for MediaSet {
+    fn from_iter<I: IntoIterator<Item = MediaKind>>(kinds: I) -> Self {
+        Self(
+            kinds
+                .into_iter()
+                .fold(0, |bits, kind| bits | 1 << kind as u8),
+        )
+    }
+}
+
+impl From<Vec<MediaKind>> for MediaSet {
+    fn from(kinds: Vec<MediaKind>) -> Self {
+        kinds.into_iter().collect()
+    }
+}
+
+impl From<MediaSet> for Vec<MediaKind> {
+    fn from(set: MediaSet) -> Self {
+        set.iter().collect()
+    }
+}
+
+/// The wrapping index of a frame in one stream of one grant, equal at the sender and every receiver.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FrameIndex(pub u32);
+
+/// A wrapping count of scene changes, such as a new slide. Pointer and focus areas refer to one scene.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SceneId(pub u16);
+
+/// An encoded frame from a local source.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct InputFrame {
+    /// When the picture or the first audio sample reached this station, before encoding.
+    pub capture_time: LocalTime,
+    /// Wrapping media timestamp: 48 kHz for audio, 90 kHz for video and screen.
+    pub rtp_timestamp: u32,
+    /// Distance in frames back to the newest frame that decoding requires: 1 is the previous frame.
+    /// 0 marks a frame with no dependency, which is a keyframe or an audio frame.
+    pub reference_distance: u16,
+    /// Whether no later frame depends on this one.
+    pub is_discardable: bool,
+    /// Whether this screen frame starts a new scene.
+    pub is_scene_change: bool,
+    /// One Opus packet, or one H.264 access unit in Annex B format with four-byte start codes.
+    /// A keyframe includes its SPS and PPS.
+    pub data: Bytes,
+}
+
+/// A whole frame that is due for output. Its reference chain has already been output.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct OutputFrame {
+    /// The sender.
+    pub grant: GrantId,
+    /// The stream.
+    pub kind: MediaKind,
+    /// The index that the sender assigned.
+    pub index: FrameIndex,
+    /// The sender's capture time, converted to this station's clock.
+    pub capture_time: LocalTime,
+    /// See [`InputFrame::rtp_timestamp`].
+    pub rtp_timestamp: u32,
+    /// See [`InputFrame::reference_distance`].
+    pub reference_distance: u16,
+    /// The scene of a screen frame.
+    pub scene: SceneId,
+    /// See [`InputFrame::data`].
+    pub data: Bytes,
+}
+
+/// The encoded payload rates that fit a slot and leave room for repair.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct MediaRates {
+    /// Nominal camera video rate.
+    pub video_kbps: u32,
+    /// Maximum sustained screen rate.
+    pub screen_kbps: u32,
+}

@@ -1,0 +1,122 @@
+//! A station's view of the announced soft state. Clones share the large values.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::limits::SLOT_COUNT;
+use crate::{GrantId, MediaSet, SceneId};
+
+/// The coordinate of the right or bottom edge of the screen. The left or top edge is 0.
+pub const MAX_COORDINATE: u16 = 4095;
+
+/// A position on the screen, from 0 to [`MAX_COORDINATE`] on each axis.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Point {
+    /// Distance from the left edge.
+    pub x: u16,
+    /// Distance from the top edge.
+    pub y: u16,
+}
+
+/// An axis-aligned rectangle on the screen.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Rectangle {
+    /// The corner with the smallest coordinates.
+    pub top_left: Point,
+    /// The corner with the largest coordinates.
+    pub bottom_right: Point,
+}
+
+/// A labelled rectangle, as the presenter enters it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FocusArea {
+    /// The highlighted region.
+    pub rectangle: Rectangle,
+    /// The caption, which may be empty.
+    pub label: String,
+}
+
+/// The presenter's pointer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Pointer {
+    /// The position.
+    pub position: Point,
+    /// The only scene over which the pointer may be drawn.
+    pub scene: SceneId,
+}
+
+/// The presenter's focus areas.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Focus {
+    /// The highlighted regions.
+    pub rectangles: Arc<[Rectangle]>,
+    /// One label per rectangle, or none at all until the labels have arrived.
+    pub labels: Arc<[String]>,
+    /// The only scene over which the areas may be drawn.
+    pub scene: SceneId,
+}
+
+/// The random identifier of a question.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct QuestionId(pub u64);
+
+/// A typed question or a raised hand.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Question {
+    /// The identifier that the asker drew.
+    pub id: QuestionId,
+    /// The display name of the asking station.
+    pub asker: String,
+    /// The question. Empty text is a raised hand.
+    pub text: String,
+}
+
+/// The delivery state of a question that this station asked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum QuestionStatus {
+    /// The presenter's queue does not list it yet.
+    Sending,
+    /// The presenter's queue lists it.
+    Queued,
+    /// The presenter removed it from the queue.
+    Dismissed,
+}
+
+/// A question that this station asked.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct OwnQuestion {
+    /// The question.
+    pub question: Question,
+    /// Whether it has arrived.
+    pub status: QuestionStatus,
+}
+
+/// The state that one slot holder announces.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct HolderState {
+    /// The announcing grant.
+    pub grant: GrantId,
+    /// The source list.
+    pub sources: MediaSet,
+    /// The newest session description received whole. Its first line is the title.
+    pub description: Arc<str>,
+}
+
+/// All soft state that one station shows.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct StateView {
+    /// The state of each slot's holder, by slot index.
+    pub holders: [Option<HolderState>; SLOT_COUNT],
+    /// The grant that announced `pointer` and `focus`.
+    pub presenter: Option<GrantId>,
+    /// The presenter's pointer, unless it is hidden.
+    pub pointer: Option<Pointer>,
+    /// The presenter's focus areas.
+    pub focus: Focus,
+    /// The question queue, oldest first.
+    pub questions: Arc<[Question]>,
+    /// The questions that this station asked, oldest first.
+    pub own_questions: Arc<[OwnQuestion]>,
+}

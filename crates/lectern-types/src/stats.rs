@@ -1,0 +1,56 @@
+//! Link counters for operators. Counters start at zero when the station starts.
+
+use serde::{Deserialize, Serialize};
+
+use crate::limits::SLOT_COUNT;
+
+/// Datagrams that were dropped, by cause.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RejectionCounts {
+    /// Shorter than a header and an authentication tag.
+    pub truncated: u64,
+    /// Longer than the largest packet.
+    pub oversized: u64,
+    /// An invalid header or body.
+    pub malformed: u64,
+    /// A format version newer than this release reads.
+    pub newer_version: u64,
+    /// Failed authentication: a wrong key or corruption.
+    pub unauthenticated: u64,
+    /// Already accepted, or from a released grant.
+    pub replayed: u64,
+}
+
+/// Reception in one slot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SlotStats {
+    /// Accepted packets.
+    pub received_packet_count: u64,
+    /// Packets missing from the sequence numbers of the slot's holders.
+    pub lost_packet_count: u64,
+    /// Time since the last packet of each source of the current holder, indexed by `MediaKind`.
+    pub source_silence_ms: [Option<u64>; 3],
+}
+
+/// Reception and transmission of one station.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LinkStats {
+    /// Reception by slot index.
+    pub slots: [SlotStats; SLOT_COUNT],
+    /// Dropped datagrams.
+    pub rejected: RejectionCounts,
+    /// Time since the last accepted packet.
+    pub silence_ms: Option<u64>,
+    /// Gaps of at least 80 ms in reception during which packets were lost.
+    pub fade_count: u64,
+    /// Length of the newest fade.
+    pub last_fade_ms: Option<u64>,
+    /// Packets sent on the uplink.
+    pub sent_packet_count: u64,
+    /// Own packets received back.
+    pub echo_count: u64,
+    /// Packets of other stations received in the slot that this station held.
+    pub collision_count: u64,
+    /// Channel delay that the newest echo measured.
+    pub echo_delay_ms: Option<f64>,
+}

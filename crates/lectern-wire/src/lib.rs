@@ -1,0 +1,1 @@
+//! On-air packet formats and encryption.

@@ -1,0 +1,55 @@
+//! One module per subcommand, each with its `Arguments` and `run_command`.
+
+mod bus;
+mod check;
+mod demo;
+mod explore;
+mod keygen;
+mod relay;
+mod run;
+mod simulate;
+mod station;
+mod status;
+
+use std::process::ExitCode;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Start a bus and a few stations that hold a seminar in rain
+    Demo(Box<demo::Arguments>),
+    /// Write a new network key
+    Keygen(Box<keygen::Arguments>),
+    /// Run one station
+    Station(Box<station::Arguments>),
+    /// Show the state of a running station and diagnose its link
+    Status(Box<status::Arguments>),
+    /// Run the channel emulator
+    Bus(Box<bus::Arguments>),
+    /// Extend the channel emulator to the stations of another host
+    Relay(Box<relay::Arguments>),
+    /// Play a scenario on real processes and check the promises
+    Run(Box<run::Arguments>),
+    /// Play a scenario in virtual time and check the promises
+    Simulate(Box<simulate::Arguments>),
+    /// Play random fault scenarios and shrink those that fail
+    Explore(Box<explore::Arguments>),
+    /// Judge saved evidence again
+    Check(Box<check::Arguments>),
+}
+
+impl Command {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        match self {
+            Self::Demo(arguments) => demo::run_command(*arguments),
+            Self::Keygen(arguments) => keygen::run_command(*arguments),
+            Self::Station(arguments) => station::run_command(*arguments),
+            Self::Status(arguments) => status::run_command(*arguments),
+            Self::Bus(arguments) => bus::run_command(*arguments),
+            Self::Relay(arguments) => relay::run_command(*arguments),
+            Self::Run(arguments) => run::run_command(*arguments),
+            Self::Simulate(arguments) => simulate::run_command(*arguments),
+            Self::Explore(arguments) => explore::run_command(*arguments),
+            Self::Check(arguments) => check::run_command(*arguments),
+        }
+    }
+}
