@@ -1,1 +1,1 @@
-//! Process runner, simulator and demo.
+//! Plays scenarios on real processes.

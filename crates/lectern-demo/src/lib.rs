@@ -1,0 +1,1 @@
+//! A local seminar with a page that injects faults.

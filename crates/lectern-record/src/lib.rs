@@ -1,0 +1,1 @@
+//! Crash-safe recording of a seminar without re-encoding.
