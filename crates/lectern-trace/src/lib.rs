@@ -1,1 +1,3 @@
 //! Scenario, log and report formats.
+
+pub mod scenario;
