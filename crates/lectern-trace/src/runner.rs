@@ -1,0 +1,178 @@
+//! The runner log: the run's parameters, process lifetimes, user actions and resource use.
+
+use std::fmt;
+
+use lectern_types::{Command, MediaSet, Point, QuestionId, Slot};
+use serde::{Deserialize, Serialize};
+
+use crate::{Digest, LogRecord, LogWriter, Micros, StationIndex};
+
+/// Writes a runner log.
+pub type RunnerLogWriter<W> = LogWriter<RunnerRecord, W>;
+
+/// One process of a station.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ProcessId {
+    /// The station.
+    pub station: StationIndex,
+    /// The number of earlier processes of the station.
+    pub generation: u32,
+}
+
+impl fmt::Display for ProcessId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.generation {
+            0 => write!(formatter, "station {}", self.station),
+            count => write!(formatter, "station {} (restart {count})", self.station),
+        }
+    }
+}
+
+/// One entry of the runner log. Entries may be in any order; equal times keep their log order.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RunnerRecord {
+    /// When the event happened. Each variant of [`RunnerEvent`] says which instant that is.
+    pub time: Micros,
+    /// The event.
+    pub event: RunnerEvent,
+}
+
+impl LogRecord for RunnerRecord {
+    const SIGNATURE: [u8; 6] = *b"LCTRUN";
+}
+
+/// Something that the runner did or measured.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum RunnerEvent {
+    /// Time 0 of the scenario.
+    Start(RunInfo),
+    /// The end of the judged time, before any process is stopped.
+    End,
+    /// A process is about to be spawned.
+    Spawn {
+        /// The process.
+        process: ProcessId,
+        /// Its display name.
+        name: String,
+    },
+    /// SIGKILL is about to be sent.
+    Kill(StationIndex),
+    /// SIGSTOP is about to be sent.
+    Pause(StationIndex),
+    /// SIGCONT is about to be sent.
+    Resume(StationIndex),
+    /// A process that the runner had not stopped was found to have exited.
+    UnexpectedExit {
+        /// The station.
+        station: StationIndex,
+        /// The exit status and the last error output.
+        status: String,
+    },
+    /// A command was about to be submitted. The station accepted it.
+    Command {
+        /// The station.
+        station: StationIndex,
+        /// The command.
+        command: CommandSummary,
+        /// The time until the response arrived.
+        latency: Micros,
+    },
+    /// An action did not fit the state of the station.
+    Refusal {
+        /// The station.
+        station: StationIndex,
+        /// The name of the scenario action.
+        action: String,
+        /// The error message.
+        reason: String,
+    },
+    /// A change of the screen source was about to be submitted. The station accepted it.
+    SetScreen {
+        /// The station.
+        station: StationIndex,
+        /// The scenario's `screen` value. `off` stops the source.
+        screen: String,
+    },
+    /// A periodic sample of the resource use of a station's current process.
+    Usage {
+        /// The station.
+        station: StationIndex,
+        /// CPU time since the process started.
+        cpu_time: Micros,
+        /// Current resident memory.
+        rss_kib: u64,
+        /// Peak resident memory.
+        peak_rss_kib: u64,
+    },
+    /// The runner found the host overloaded, for the given reason.
+    HostOverload(String),
+}
+
+/// The parameters of a run that the checker needs.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunInfo {
+    /// The title of the report, such as the scenario's file name.
+    pub title: String,
+    /// The seed in effect.
+    pub seed: u64,
+    /// The number of stations in the scenario.
+    pub station_count: u32,
+    /// The capacity of one slot.
+    pub slot_rate_kbps: u32,
+    /// The channel delay without jitter.
+    pub channel_delay: Micros,
+    /// The audio deadline, counted from capture.
+    pub playout_delay: Micros,
+    /// Whether the run was in virtual time. Any other run must have observer logs.
+    pub is_simulated: bool,
+}
+
+/// A [`Command`] with digests in place of its large values.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CommandSummary {
+    /// See [`Command::RequestFloor`].
+    RequestFloor(MediaSet),
+    /// See [`Command::ReleaseFloor`].
+    ReleaseFloor,
+    /// See [`Command::RequestPresenter`].
+    RequestPresenter,
+    /// See [`Command::ReleasePresenter`].
+    ReleasePresenter,
+    /// See [`Command::HandOverPresenter`].
+    HandOverPresenter(Slot),
+    /// See [`Command::SetPointer`].
+    SetPointer(Option<Point>),
+    /// See [`Command::SetFocus`].
+    SetFocus {
+        /// The rectangles.
+        rectangles: Digest,
+        /// The labels.
+        labels: Digest,
+    },
+    /// See [`Command::SetDescription`].
+    SetDescription(Digest),
+    /// See [`Command::AskQuestion`].
+    AskQuestion(Digest),
+    /// See [`Command::DismissQuestion`].
+    DismissQuestion(QuestionId),
+}
+
+impl From<&Command> for CommandSummary {
+    fn from(command: &Command) -> Self {
+        match command {
+            Command::RequestFloor(media) => Self::RequestFloor(*media),
+            Command::ReleaseFloor => Self::ReleaseFloor,
+            Command::RequestPresenter => Self::RequestPresenter,
+            Command::ReleasePresenter => Self::ReleasePresenter,
+            Command::HandOverPresenter(slot) => Self::HandOverPresenter(*slot),
+            Command::SetPointer { position, .. } => Self::SetPointer(*position),
+            Command::SetFocus { areas, .. } => Self::SetFocus {
+                rectangles: Digest::from_rectangles(areas.iter().map(|area| area.rectangle)),
+                labels: Digest::from_parts(areas.iter().map(|area| &area.label)),
+            },
+            Command::SetDescription(text) => Self::SetDescription(Digest::from_text(text)),
+            Command::AskQuestion(text) => Self::AskQuestion(Digest::from_text(text)),
+            Command::DismissQuestion(id) => Self::DismissQuestion(*id),
+        }
+    }
+}
