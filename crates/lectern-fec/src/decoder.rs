@@ -1,0 +1,117 @@
+//! Recovery of lost source symbols from repair symbols with arbitrary windows.
+
+use std::collections::VecDeque;
+
+use crate::equations::LinearSystem;
+use crate::store::SymbolStore;
+use crate::{MAX_WINDOW_SPAN, STREAM_COUNT, SymbolId, SymbolRange, encode_repair};
+
+/// Recovers each source symbol as soon as the symbols received so far determine it.
+///
+/// Memory is bounded for any input: each stream retains its newest [`MAX_WINDOW_SPAN`] sequence
+/// numbers, and the number of stored repair symbols is capped.
+#[derive(Debug)]
+pub struct WindowDecoder {
+    pub(crate) symbol_bytes: usize,
+    stores: [SymbolStore; STREAM_COUNT],
+    system: LinearSystem,
+    new_symbols: VecDeque<SymbolId>,
+}
+
+impl WindowDecoder {
+    /// Creates a decoder for repair symbols of exactly `symbol_bytes` and source symbols of at
+    /// most that length. Symbols of other lengths are ignored.
+    pub fn new(symbol_bytes: usize) -> Self {
+        Self {
+            symbol_bytes,
+            stores: Default::default(),
+            system: LinearSystem::default(),
+            new_symbols: VecDeque::new(),
+        }
+    }
+
+    /// Adds a source symbol. A duplicate or released one is ignored.
+    pub fn add_source(&mut self, id: SymbolId, symbol: &[u8]) {
+        let store = &self.stores[id.stream];
+        if symbol.len() > self.symbol_bytes
+            || store.is_released(id.sequence)
+            || store.get(id.sequence).is_some()
+        {
+            return;
+        }
+        self.limit_span(id.stream, id.sequence + 1);
+        self.store_symbol(id, symbol.into());
+        if self.system.substitute_symbol(id, symbol) {
+            self.store_solutions();
+        }
+    }
+
+    /// Adds a repair symbol whose `window` consists of disjoint, nonempty ranges.
+    ///
+    /// `symbol` is not read if the whole window is known or a part of it is released.
+    pub fn add_repair(
+        &mut self,
+        seed: u32,
+        window: impl Iterator<Item = SymbolRange> + Clone,
+        symbol: &[u8],
+    ) {
+        let is_known =
+            |range: SymbolRange| self.stores[range.stream].contains_range(&range.sequences);
+        if symbol.len() != self.symbol_bytes || window.clone().all(is_known) {
+            return;
+        }
+        for range in window.clone() {
+            self.limit_span(range.stream, range.sequences.end);
+        }
+        let is_released =
+            |range: SymbolRange| self.stores[range.stream].is_released(range.sequences.start);
+        if window.clone().any(is_released) {
+            return;
+        }
+        let mut value = Box::<[u8]>::from(symbol);
+        let mut unknowns = Vec::new();
+        for id in window.flat_map(SymbolRange::into_ids) {
+            match self.get_symbol(id) {
+                // Addition and subtraction are the same operation in GF(256).
+                Some(known) => encode_repair(seed, [(id, known)], &mut value),
+                None => unknowns.push(id),
+            }
+        }
+        self.system.add_equation(seed, &unknowns, value);
+        self.store_solutions();
+    }
+
+    /// Returns the next symbol that became known, by reception or by recovery.
+    pub fn poll_symbol(&mut self) -> Option<SymbolId> {
+        self.new_symbols.pop_front()
+    }
+
+    /// Returns a known source symbol. A recovered one is padded with zeros to the symbol size.
+    pub fn get_symbol(&self, id: SymbolId) -> Option<&[u8]> {
+        self.stores[id.stream].get(id.sequence)
+    }
+
+    /// Frees the symbols of `end.stream` that precede `end`.
+    pub fn release_before(&mut self, end: SymbolId) {
+        if self.stores[end.stream].release_before(end.sequence) {
+            self.system
+                .remove_unknowns(|id| id.stream == end.stream && id.sequence < end.sequence);
+        }
+    }
+
+    fn limit_span(&mut self, stream: usize, end_sequence: u64) {
+        let sequence = end_sequence.saturating_sub(MAX_WINDOW_SPAN as u64);
+        self.release_before(SymbolId { stream, sequence });
+    }
+
+    fn store_solutions(&mut self) {
+        while let Some((id, symbol)) = self.system.pop_solution() {
+            self.store_symbol(id, symbol);
+        }
+    }
+
+    fn store_symbol(&mut self, id: SymbolId, symbol: Box<[u8]>) {
+        self.stores[id.stream].insert(id.sequence, symbol);
+        self.new_symbols.push_back(id);
+    }
+}
