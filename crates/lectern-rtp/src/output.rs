@@ -1,0 +1,153 @@
+//! One stream of a station's RTP output: pacing, sender reports and repetition of a static screen.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use lectern_types::{LocalTime, MediaKind, OutputFrame};
+use rtcp_types::prelude::*;
+use rtcp_types::{Compound, Sdes, SdesChunk, SdesItem, SenderReport};
+
+use crate::Packetizer;
+use crate::timeline::{Position, Timeline};
+
+/// Sustained packet interval: about 23 Mbit/s, so that a reference chain catches up quickly.
+const PACKET_INTERVAL: Duration = Duration::from_micros(500);
+/// Longest burst. A socket with Linux's default receive buffer holds 92 full packets.
+const BURST_PACKET_COUNT: u32 = 64;
+const REPORT_INTERVAL: Duration = Duration::from_millis(250);
+/// A screen with no more than one frame in this time is static, and its keyframe is repeated.
+const STATIC_SCREEN_TIMEOUT: Duration = Duration::from_secs(2);
+const REPEAT_INTERVAL: Duration = Duration::from_millis(200);
+/// Seconds from the NTP epoch (1900) to the Unix epoch.
+const NTP_UNIX_OFFSET_S: i128 = 2_208_988_800;
+
+/// The settings that all output streams of a station share.
+#[derive(Clone, Debug)]
+pub struct OutputConfig {
+    /// The RTCP canonical name, of at most 255 bytes. Players synchronize streams that share it.
+    pub canonical_name: String,
+    /// Unix time in microseconds at the origin of [`LocalTime`].
+    pub unix_offset_micros: i64,
+    /// Time from capture to the output of audio.
+    pub playout_delay: Duration,
+}
+
+/// A datagram that is due.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum OutputPacket {
+    /// Media, for the stream's even port.
+    Rtp(Vec<u8>),
+    /// A sender report, for the following odd port.
+    Rtcp(Vec<u8>),
+}
+
+/// One medium of one slot as a single RTP stream that continues across speaker changes.
+pub struct OutputStream {
+    config: OutputConfig,
+    packetizer: Packetizer,
+    timeline: Timeline,
+    queue: VecDeque<OutputPacket>,
+    next_send_time: Option<LocalTime>,
+    next_report_time: Option<LocalTime>,
+    last_frame_time: Option<LocalTime>,
+    /// The screen's current frame if it is a keyframe, and the time of its next repetition.
+    repetition: Option<(Bytes, LocalTime)>,
+}
+
+impl OutputStream {
+    /// Creates an idle stream.
+    pub fn new(config: OutputConfig, kind: MediaKind, ssrc: u32) -> Self {
+        Self {
+            config,
+            packetizer: Packetizer::new(kind, ssrc, ssrc as u16),
+            timeline: Timeline::new(kind),
+            queue: VecDeque::new(),
+            next_send_time: None,
+            next_report_time: None,
+            last_frame_time: None,
+            repetition: None,
+        }
+    }
+
+    /// Queues a frame that is due for output.
+    pub fn handle_frame(&mut self, now: LocalTime, frame: &OutputFrame) {
+        // A slide may have been captured minutes before this station joined.
+        let time = frame
+            .capture_time
+            .max(now - self.config.playout_delay - STATIC_SCREEN_TIMEOUT);
+        let position = self
+            .timeline
+            .append_frame(frame.grant, frame.rtp_timestamp, time);
+        self.enqueue_frame(now, position, &frame.data);
+
+        let static_time = self.last_frame_time.replace(now).unwrap_or(time) + STATIC_SCREEN_TIMEOUT;
+        self.repetition = (frame.kind == MediaKind::Screen && frame.reference_distance == 0)
+            .then(|| (frame.data.clone(), static_time.max(now + REPEAT_INTERVAL)));
+    }
+
+    /// Stops repeating the current frame, because its source has ended.
+    pub fn stop_repetition(&mut self) {
+        self.repetition = None;
+        self.last_frame_time = None;
+    }
+
+    /// Returns the next datagram that is due at `now`.
+    pub fn poll_packet(&mut self, now: LocalTime) -> Option<OutputPacket> {
+        if now < self.poll_timeout()? {
+            return None;
+        }
+        if self.queue.is_empty() {
+            let (keyframe, _) = self.repetition.take()?;
+            let position = self.timeline.splice_at(now - self.config.playout_delay);
+            self.enqueue_frame(now, position, &keyframe);
+            self.repetition = Some((keyframe, now + REPEAT_INTERVAL));
+        }
+        self.next_send_time = self.next_send_time.map(|time| time + PACKET_INTERVAL);
+        self.queue.pop_front()
+    }
+
+    /// Returns when the next datagram is due.
+    pub fn poll_timeout(&self) -> Option<LocalTime> {
+        if self.queue.is_empty() {
+            self.repetition.as_ref().map(|&(_, time)| time)
+        } else {
+            self.next_send_time
+        }
+    }
+
+    fn enqueue_frame(&mut self, now: LocalTime, position: Position, data: &[u8]) {
+        let burst_start = now - PACKET_INTERVAL * (BURST_PACKET_COUNT - 1);
+        self.next_send_time = self.next_send_time.max(Some(burst_start));
+        if self.next_report_time <= Some(now) {
+            self.next_report_time = Some(now + REPORT_INTERVAL);
+            self.queue
+                .extend(self.build_report(position).map(OutputPacket::Rtcp));
+        }
+        let packets = self
+            .packetizer
+            .packetize_frame(position.rtp_timestamp, data);
+        self.queue
+            .extend(packets.into_iter().map(OutputPacket::Rtp));
+    }
+
+    /// Returns `None` if the canonical name is too long.
+    fn build_report(&self, position: Position) -> Option<Vec<u8>> {
+        let unix_micros = position.time.as_micros() + self.config.unix_offset_micros;
+        let ntp_timestamp = (i128::from(unix_micros) << 32) / 1_000_000 + (NTP_UNIX_OFFSET_S << 32);
+        let ssrc = self.packetizer.ssrc;
+        let report = SenderReport::builder(ssrc)
+            .ntp_timestamp(ntp_timestamp as u64)
+            .rtp_timestamp(position.rtp_timestamp)
+            .packet_count(self.packetizer.packet_count)
+            .octet_count(self.packetizer.octet_count);
+        let name = SdesItem::builder(SdesItem::CNAME, &self.config.canonical_name);
+        let description = Sdes::builder().add_chunk(SdesChunk::builder(ssrc).add_item(name));
+        let compound = Compound::builder()
+            .add_packet(report)
+            .add_packet(description);
+        let mut datagram = vec![0; compound.calculate_size().ok()?];
+        compound.write_into(&mut datagram).ok()?;
+        Some(datagram)
+    }
+}

@@ -1,0 +1,92 @@
+//! Maps the timestamps of successive senders onto one continuous RTP timeline.
+
+use std::time::Duration;
+
+use lectern_types::{GrantId, LocalTime, MediaKind};
+
+use crate::{convert_to_ticks, get_clock_rate};
+
+/// Disagreement between timestamps and capture times that marks an encoder restart.
+const DISCONTINUITY_MICROS: i64 = 1_000_000;
+/// Smallest advance of the timeline from one sender's last frame to the next sender's first.
+const MIN_SPLICE_INTERVAL: Duration = Duration::from_millis(20);
+/// The reported time follows the capture times by at most 1/50 of the elapsed media time. Players
+/// derive presentation times from sender reports, so arrival jitter must not move them backwards.
+const SLEW_DIVISOR: i64 = 50;
+
+/// An output timestamp and the time that it stands for.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Position {
+    pub time: LocalTime,
+    pub rtp_timestamp: u32,
+}
+
+pub(crate) struct Timeline {
+    kind: MediaKind,
+    position: Option<Position>,
+    /// The sender of the frame at `position`, and that frame's own timestamp.
+    source: Option<(GrantId, u32)>,
+}
+
+impl Timeline {
+    pub fn new(kind: MediaKind) -> Self {
+        Self {
+            kind,
+            position: None,
+            source: None,
+        }
+    }
+
+    /// Appends a frame. Timestamp differences within one encoder's stream are preserved exactly.
+    pub fn append_frame(
+        &mut self,
+        grant: GrantId,
+        rtp_timestamp: u32,
+        time: LocalTime,
+    ) -> Position {
+        let position = self
+            .continue_source(grant, rtp_timestamp, time)
+            .unwrap_or_else(|| self.splice_at(time));
+        self.source = Some((grant, rtp_timestamp));
+        *self.position.insert(position)
+    }
+
+    /// Advances to `time`, or just past the current position if that is later.
+    pub fn splice_at(&mut self, time: LocalTime) -> Position {
+        self.source = None;
+        let previous = self.position.unwrap_or(Position {
+            time: time - MIN_SPLICE_INTERVAL,
+            rtp_timestamp: 0,
+        });
+        let interval = (time - previous.time).max(MIN_SPLICE_INTERVAL);
+        let ticks = convert_to_ticks(self.kind, interval.as_micros() as i64);
+        *self.position.insert(Position {
+            time: previous.time + interval,
+            rtp_timestamp: previous.rtp_timestamp.wrapping_add(ticks),
+        })
+    }
+
+    fn continue_source(
+        &self,
+        grant: GrantId,
+        rtp_timestamp: u32,
+        time: LocalTime,
+    ) -> Option<Position> {
+        let (previous_grant, previous_timestamp) = self.source?;
+        let previous = self.position?;
+        let ticks = rtp_timestamp.wrapping_sub(previous_timestamp);
+        let elapsed_micros =
+            i64::from(ticks as i32) * 1_000_000 / i64::from(get_clock_rate(self.kind));
+        let predicted_micros = previous.time.as_micros() + elapsed_micros;
+        let error_micros = time.as_micros() - predicted_micros;
+        let max_slew = elapsed_micros.abs() / SLEW_DIVISOR;
+        let is_continuous =
+            grant == previous_grant && ticks != 0 && error_micros.abs() < DISCONTINUITY_MICROS;
+        is_continuous.then(|| Position {
+            time: LocalTime::from_micros(
+                predicted_micros + error_micros.clamp(-max_slew, max_slew),
+            ),
+            rtp_timestamp: previous.rtp_timestamp.wrapping_add(ticks),
+        })
+    }
+}
