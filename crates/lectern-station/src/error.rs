@@ -1,0 +1,23 @@
+//! The reasons for which a running station refuses a request.
+
+use lectern_types::CommandError;
+
+/// A refused request. It has changed nothing.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StationError {
+    /// The protocol refused the command.
+    #[error(transparent)]
+    Command(#[from] CommandError),
+    /// The command requires an uplink.
+    #[error("this station is receive-only: it was started without --uplink")]
+    ReceiveOnly,
+    /// A setting or a frame is invalid.
+    #[error("{0}")]
+    InvalidInput(String),
+    /// An SDP file requires an RTP output.
+    #[error("this station was started without --rtp-output")]
+    NoRtpOutput,
+    /// The station is shutting down.
+    #[error("this station is shutting down")]
+    Stopping,
+}

@@ -1,0 +1,81 @@
+//! The current views and reference chains, and their distribution to subscribers.
+
+use lectern_types::limits::SLOT_COUNT;
+use lectern_types::{Event, FloorView, GrantId, MediaKind, OutputFrame, SlotState, StateView};
+use tokio::sync::broadcast;
+
+/// About two seconds of events from four full senders.
+const SUBSCRIPTION_CAPACITY: usize = 1024;
+
+/// A consistent snapshot and the events that follow it.
+pub struct Subscription {
+    /// The slots and the presenter.
+    pub floor: FloorView,
+    /// The soft state.
+    pub state: StateView,
+    /// The frames of each video and screen stream, from its newest keyframe on.
+    pub frames: Vec<OutputFrame>,
+    /// Later events. A receiver that has lagged must subscribe again.
+    pub events: broadcast::Receiver<Event>,
+}
+
+#[derive(Default)]
+pub(crate) struct Views {
+    pub floor: FloorView,
+    pub state: StateView,
+    /// Frames since the newest keyframe, by slot and media kind.
+    chains: [[Vec<OutputFrame>; MediaKind::ALL.len()]; SLOT_COUNT],
+    sender: Option<broadcast::Sender<Event>>,
+}
+
+impl Views {
+    pub fn handle_event(&mut self, event: Event) {
+        if let Some(sender) = &self.sender
+            && sender.send(event.clone()).is_err()
+        {
+            self.sender = None;
+        }
+        match event {
+            Event::Frame(frame) if frame.kind != MediaKind::Audio => self.store_frame(frame),
+            Event::FloorChanged(floor) => self.floor = *floor,
+            Event::StateChanged(state) => self.state = *state,
+            Event::Frame(_) | Event::KeyframeRequired(_) => {}
+        }
+    }
+
+    fn store_frame(&mut self, frame: OutputFrame) {
+        let chain = &mut self.chains[frame.grant.slot.index()][frame.kind as usize];
+        if frame.reference_distance == 0 {
+            chain.clear();
+        }
+        chain.push(frame);
+    }
+
+    /// Returns whether `grant` holds its slot and has not withdrawn `kind` from its source list.
+    pub fn is_source_active(&self, grant: GrantId, kind: MediaKind) -> bool {
+        let index = grant.slot.index();
+        matches!(&self.floor.slots[index], SlotState::Held(holder) if holder.grant == grant)
+            && self.state.holders[index]
+                .as_ref()
+                .is_none_or(|holder| holder.grant != grant || holder.sources.contains(kind))
+    }
+
+    pub fn subscribe(&mut self) -> Subscription {
+        let sender = self
+            .sender
+            .get_or_insert_with(|| broadcast::Sender::new(SUBSCRIPTION_CAPACITY));
+        Subscription {
+            events: sender.subscribe(),
+            floor: self.floor.clone(),
+            state: self.state.clone(),
+            frames: self
+                .chains
+                .iter()
+                .flatten()
+                .flatten()
+                .filter(|frame| self.is_source_active(frame.grant, frame.kind))
+                .cloned()
+                .collect(),
+        }
+    }
+}
