@@ -1,0 +1,1 @@
+//! Bodies of audio, video and screen packets.
