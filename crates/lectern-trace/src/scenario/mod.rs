@@ -1,1 +1,144 @@
-//! The scenario file format.
+//! Scenario files, and their expansion into the steps that the runner and the simulator execute.
+
+mod action;
+mod channel;
+mod content;
+mod fields;
+mod parse;
+mod screen;
+mod seconds;
+mod step;
+#[cfg(test)]
+mod tests;
+mod timeline;
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use lectern_types::limits::DEFAULT_PLAYOUT_DELAY;
+use serde::Serialize;
+
+use crate::{MILLISECOND, Micros, RunInfo};
+
+pub use action::{Action, Link, ScenarioEvent, StationSet};
+pub use channel::{Bounds, ChannelSettings, Collision, Profile};
+pub use content::StationSetup;
+pub use fields::ScenarioError;
+pub use screen::{ScreenContent, ScreenSettings, ScreenSize};
+pub use step::{Refusal, Step, TimedStep};
+pub use timeline::Timeline;
+
+/// Maximum number of stations in a scenario.
+pub const MAX_STATION_COUNT: usize = 10_000;
+
+/// One seminar: the stations, the weather, the users' actions and the faults.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Scenario {
+    /// Drives losses, fades, generated media and spreads.
+    #[serde(serialize_with = "serialize_seed")]
+    pub seed: u64,
+    /// Length of the run.
+    #[serde(rename = "duration_s", with = "seconds")]
+    pub duration: Duration,
+    /// Number of stations.
+    pub station_count: usize,
+    /// The `[channel]` table, with the profile applied.
+    pub channel: ChannelSettings,
+    /// The `[stations]` table.
+    pub stations: StationSettings,
+    /// The events, in file order.
+    #[serde(rename = "event", skip_serializing_if = "Vec::is_empty")]
+    pub events: Vec<ScenarioEvent>,
+}
+
+/// TOML integers are signed, so a seed above `i64::MAX` is written as its two's complement.
+fn serialize_seed<S: serde::Serializer>(seed: &u64, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_i64(*seed as i64)
+}
+
+/// Settings shared by all stations.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct StationSettings {
+    /// Bound of each station's uniform clock rate error.
+    pub clock_drift_ppm: f64,
+    /// Bound of each station's uniform wall clock error.
+    pub clock_offset_s: f64,
+    /// Number of random bits in a source ID.
+    pub source_id_bits: u8,
+    /// Audio deadline, counted from capture.
+    pub playout_delay_ms: u32,
+}
+
+impl Default for StationSettings {
+    fn default() -> Self {
+        Self {
+            clock_drift_ppm: 100.0,
+            clock_offset_s: 3600.0,
+            source_id_bits: 32,
+            playout_delay_ms: DEFAULT_PLAYOUT_DELAY.as_millis() as u32,
+        }
+    }
+}
+
+impl StationSettings {
+    /// Returns `playout_delay_ms` as a duration.
+    pub fn playout_delay(&self) -> Duration {
+        Duration::from_millis(self.playout_delay_ms.into())
+    }
+}
+
+/// A scenario file that cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum LoadError {
+    /// The file is missing, unreadable or not UTF-8.
+    #[error("cannot read scenario {}", .0.display())]
+    Read(PathBuf, #[source] std::io::Error),
+    /// The content is invalid.
+    #[error("invalid scenario {}", .0.display())]
+    Invalid(PathBuf, #[source] ScenarioError),
+}
+
+impl Scenario {
+    /// Returns a scenario in the `rain` profile with default settings and no events.
+    pub fn new(seed: u64, duration: Duration, station_count: usize) -> Self {
+        Self {
+            seed,
+            duration,
+            station_count,
+            channel: ChannelSettings::default(),
+            stations: StationSettings::default(),
+            events: Vec::new(),
+        }
+    }
+
+    /// Parses TOML text without accessing the file system. Image directories stay as written.
+    pub fn parse(text: &str) -> Result<Self, ScenarioError> {
+        parse::parse_scenario(text, None)
+    }
+
+    /// Reads a file. Its image directories must exist, and become absolute paths.
+    pub fn load(path: &Path) -> Result<Self, LoadError> {
+        let text =
+            std::fs::read_to_string(path).map_err(|error| LoadError::Read(path.into(), error))?;
+        parse::parse_scenario(&text, path.parent())
+            .map_err(|error| LoadError::Invalid(path.into(), error))
+    }
+
+    /// Returns the parameters that start a runner log.
+    pub fn to_run_info(&self, title: String, is_simulated: bool) -> RunInfo {
+        RunInfo {
+            title,
+            seed: self.seed,
+            station_count: self.station_count as u32,
+            slot_rate_kbps: self.channel.slot_rate_kbps,
+            channel_delay: (self.channel.delay_ms * MILLISECOND as f64) as Micros,
+            playout_delay: Micros::from(self.stations.playout_delay_ms) * MILLISECOND,
+            is_simulated,
+        }
+    }
+
+    /// Returns TOML text that [`Scenario::parse`] reads back as an equal value.
+    pub fn to_toml(&self) -> String {
+        toml::to_string(self).expect("every scenario field has a TOML representation")
+    }
+}

@@ -1,0 +1,270 @@
+//! The keys, defaults and limits of a scenario file.
+
+use std::path::Path;
+use std::time::Duration;
+
+use lectern_types::limits::{MAX_DESCRIPTION_BYTES, MAX_FOCUS_AREA_COUNT, MAX_LABEL_BYTES};
+use lectern_types::{MediaKind, MediaSet};
+
+use super::fields::{Field, MAX_SECONDS, Result, Table};
+use super::{
+    Action, ChannelSettings, MAX_STATION_COUNT, Profile, Scenario, ScenarioEvent, ScreenContent,
+    StationSet, StationSettings,
+};
+
+const ROOT_KEYS: &[&str] = &[
+    "seed",
+    "duration_s",
+    "station_count",
+    "channel",
+    "stations",
+    "event",
+];
+const CHANNEL_KEYS: &[&str] = &[
+    "profile",
+    "slot_rate_kbps",
+    "delay_ms",
+    "jitter_ms",
+    "loss_percent",
+    "fade_ms",
+    "fade_gap_s",
+    "uplink_fade_gap_s",
+    "duplicate_percent",
+    "reorder_percent",
+    "corrupt_percent",
+    "collision",
+];
+const STATION_KEYS: &[&str] = &[
+    "clock_drift_ppm",
+    "clock_offset_s",
+    "source_id_bits",
+    "playout_delay_ms",
+];
+const EVENT_KEYS: &[&str] = &["at_s", "stations", "spread_s", "action"];
+const ACTION_KEYS: [(&str, &[&str]); 14] = [
+    ("request_floor", &["media", "screen", "hold_s"]),
+    ("release_floor", &[]),
+    ("request_presenter", &[]),
+    ("release_presenter", &["to"]),
+    ("set_screen", &["screen", "size", "slide_s"]),
+    ("move_pointer", &["rate_hz", "duration_s"]),
+    ("set_focus", &["count", "label_bytes"]),
+    ("set_description", &["bytes"]),
+    ("kill", &["restart_after_s"]),
+    ("start", &["clone_of"]),
+    ("pause", &["duration_s"]),
+    ("cut", &["duration_s", "link"]),
+    ("fade", &["duration_s", "link"]),
+    ("set_loss", &["loss_percent", "duration_s"]),
+];
+
+/// Parses `text`, resolving image directories against `base_directory` if it is given.
+pub fn parse_scenario(text: &str, base_directory: Option<&Path>) -> Result<Scenario> {
+    let mut table = Table::parse(text)?;
+    table.check_keys(ROOT_KEYS)?;
+    let seed = table.read_optional("seed", parse_seed)?.unwrap_or(1);
+    let duration_s =
+        table.read_required("duration_s", |field| field.to_number(0.001..=MAX_SECONDS))?;
+    let station_count = table.read_required("station_count", |field| {
+        field.to_integer(1..=MAX_STATION_COUNT)
+    })?;
+    let mut scenario = Scenario::new(seed, Duration::from_secs_f64(duration_s), station_count);
+    table.read_into("channel", &mut scenario.channel, parse_channel)?;
+    table.read_into("stations", &mut scenario.stations, parse_station_settings)?;
+    let parser = EventParser {
+        station_count,
+        base_directory,
+    };
+    table.read_into("event", &mut scenario.events, |field| {
+        let events = field.to_elements();
+        events
+            .iter()
+            .map(|event| parser.parse_event(event))
+            .collect()
+    })?;
+    Ok(scenario)
+}
+
+fn parse_seed(field: &Field) -> Result<u64> {
+    match field.deserialize::<i64>() {
+        Ok(seed) => Ok(seed as u64),
+        Err(_) => Ok(field.to_integer(0..=u32::MAX as usize)? as u64),
+    }
+}
+
+fn parse_channel(field: &Field) -> Result<ChannelSettings> {
+    let mut table = field.to_table()?;
+    table.check_keys(CHANNEL_KEYS)?;
+    let profile: Option<Profile> = table.read_optional("profile", Field::deserialize)?;
+    let mut channel = ChannelSettings::from(profile.unwrap_or_default());
+    table.read_into("slot_rate_kbps", &mut channel.slot_rate_kbps, |field| {
+        Ok(field.to_number(500.0..=100_000.0)? as u32)
+    })?;
+    for (key, target, max) in [
+        ("delay_ms", &mut channel.delay_ms, 10_000.0),
+        ("jitter_ms", &mut channel.jitter_ms, 1000.0),
+        ("fade_gap_s", &mut channel.fade_gap_s, MAX_SECONDS),
+        (
+            "uplink_fade_gap_s",
+            &mut channel.uplink_fade_gap_s,
+            MAX_SECONDS,
+        ),
+        ("duplicate_percent", &mut channel.duplicate_percent, 100.0),
+        ("reorder_percent", &mut channel.reorder_percent, 100.0),
+        ("corrupt_percent", &mut channel.corrupt_percent, 100.0),
+    ] {
+        table.read_into(key, target, |field| field.to_number(0.0..=max))?;
+    }
+    for (key, target, max) in [
+        ("loss_percent", &mut channel.loss_percent, 100.0),
+        ("fade_ms", &mut channel.fade_ms, 600_000.0),
+    ] {
+        table.read_into(key, target, |field| field.to_bounds(0.0..=max))?;
+    }
+    table.read_into("collision", &mut channel.collision, Field::deserialize)?;
+    Ok(channel)
+}
+
+fn parse_station_settings(field: &Field) -> Result<StationSettings> {
+    let mut table = field.to_table()?;
+    table.check_keys(STATION_KEYS)?;
+    let mut settings = StationSettings::default();
+    for (key, target, max) in [
+        ("clock_drift_ppm", &mut settings.clock_drift_ppm, 1000.0),
+        ("clock_offset_s", &mut settings.clock_offset_s, 1e9),
+    ] {
+        table.read_into(key, target, |field| field.to_number(0.0..=max))?;
+    }
+    table.read_into("source_id_bits", &mut settings.source_id_bits, |field| {
+        Ok(field.to_integer(0..=32)? as u8)
+    })?;
+    table.read_into(
+        "playout_delay_ms",
+        &mut settings.playout_delay_ms,
+        |field| Ok(field.to_number(50.0..=5000.0)? as u32),
+    )?;
+    Ok(settings)
+}
+
+struct EventParser<'a> {
+    station_count: usize,
+    base_directory: Option<&'a Path>,
+}
+
+impl EventParser<'_> {
+    fn parse_event(&self, field: &Field) -> Result<ScenarioEvent> {
+        let mut table = field.to_table()?;
+        let (action_name, action_keys) = table.read_required("action", |field| {
+            let name: String = field.deserialize()?;
+            let entry = ACTION_KEYS.into_iter().find(|entry| entry.0 == name);
+            entry.ok_or_else(|| {
+                let names = ACTION_KEYS.map(|entry| entry.0).join(", ");
+                field.build_error(format!("unknown action {name:?}, expected one of {names}"))
+            })
+        })?;
+        table.check_keys(&[EVENT_KEYS, action_keys].concat())?;
+        Ok(ScenarioEvent {
+            time: table.read_required("at_s", Field::to_duration)?,
+            stations: table.read_required("stations", |field| self.parse_stations(field))?,
+            spread: table
+                .read_optional("spread_s", Field::to_duration)?
+                .unwrap_or_default(),
+            action: self.parse_action(action_name, &mut table)?,
+        })
+    }
+
+    fn parse_action(&self, name: &str, table: &mut Table) -> Result<Action> {
+        let read_duration =
+            |table: &mut Table| table.read_required("duration_s", Field::to_duration);
+        let read_link = |table: &mut Table| table.read_optional("link", Field::deserialize);
+        let default_media = MediaSet::from_iter([MediaKind::Audio, MediaKind::Video]);
+        Ok(match name {
+            "request_floor" => Action::RequestFloor {
+                media: table
+                    .read_optional("media", Field::deserialize)?
+                    .unwrap_or(default_media),
+                screen: table.read_optional("screen", |field| self.parse_screen(field))?,
+                hold: table.read_optional("hold_s", Field::to_duration)?,
+            },
+            "release_floor" => Action::ReleaseFloor,
+            "request_presenter" => Action::RequestPresenter,
+            "release_presenter" => Action::ReleasePresenter {
+                to: table.read_optional("to", |field| self.parse_station_index(field))?,
+            },
+            "set_screen" => Action::SetScreen {
+                screen: table.read_optional("screen", |field| self.parse_screen(field))?,
+                size: table.read_optional("size", Field::deserialize)?,
+                slide_s: table
+                    .read_optional("slide_s", |field| field.to_number(0.1..=MAX_SECONDS))?,
+            },
+            "move_pointer" => Action::MovePointer {
+                rate_hz: table.read_required("rate_hz", |field| field.to_number(0.001..=1000.0))?,
+                duration: read_duration(table)?,
+            },
+            "set_focus" => Action::SetFocus {
+                count: table
+                    .read_required("count", |field| field.to_integer(0..=MAX_FOCUS_AREA_COUNT))?,
+                label_bytes: table
+                    .read_optional("label_bytes", |field| field.to_integer(0..=MAX_LABEL_BYTES))?
+                    .unwrap_or(0),
+            },
+            "set_description" => Action::SetDescription {
+                bytes: table
+                    .read_required("bytes", |field| field.to_integer(0..=MAX_DESCRIPTION_BYTES))?,
+            },
+            "kill" => Action::Kill {
+                restart_after: table.read_optional("restart_after_s", Field::to_duration)?,
+            },
+            "start" => Action::Start {
+                clone_of: table
+                    .read_optional("clone_of", |field| self.parse_station_index(field))?,
+            },
+            "pause" => Action::Pause {
+                duration: read_duration(table)?,
+            },
+            "cut" => Action::Cut {
+                duration: read_duration(table)?,
+                link: read_link(table)?.unwrap_or_default(),
+            },
+            "fade" => Action::Fade {
+                duration: read_duration(table)?,
+                link: read_link(table)?.unwrap_or_default(),
+            },
+            "set_loss" => Action::SetLoss {
+                loss_percent: table.read_required("loss_percent", Field::to_percent)?,
+                duration: read_duration(table)?,
+            },
+            _ => unreachable!("action {name} is in ACTION_KEYS but has no parser"),
+        })
+    }
+
+    fn parse_station_index(&self, field: &Field) -> Result<usize> {
+        field.to_integer(0..=self.station_count - 1)
+    }
+
+    fn parse_stations(&self, field: &Field) -> Result<StationSet> {
+        match field.as_str() {
+            Some(text) => StationSet::parse(text, self.station_count)
+                .map_err(|message| field.build_error(message)),
+            None => Ok(StationSet::from_iter([self.parse_station_index(field)?])),
+        }
+    }
+
+    fn parse_screen(&self, field: &Field) -> Result<ScreenContent> {
+        match (field.deserialize()?, self.base_directory) {
+            (ScreenContent::Directory(path), Some(base_directory)) => {
+                let path = base_directory.join(path);
+                path.read_dir()
+                    .and_then(|_| path.canonicalize())
+                    .map(ScreenContent::Directory)
+                    .map_err(|error| {
+                        field.build_error(format!(
+                            "cannot read directory {}: {error}",
+                            path.display()
+                        ))
+                    })
+            }
+            (content, _) => Ok(content),
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! The operations that a driver executes on single stations.
+
+use std::time::Duration;
+
+use lectern_types::{Command, FocusArea, MediaSet, Point};
+use serde::{Deserialize, Serialize};
+
+use super::{Link, ScreenSettings, StationSetup};
+
+/// One operation on one station, with all generated content filled in.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Step {
+    /// Spawns the process.
+    Start(StationSetup),
+    /// Sends SIGKILL.
+    Kill,
+    /// Sends SIGSTOP.
+    Pause,
+    /// Sends SIGCONT.
+    Resume,
+    /// Requests a slot for the given sources.
+    RequestFloor(MediaSet),
+    /// Releases the slot or cancels the request.
+    ReleaseFloor,
+    /// Requests the presenter role.
+    RequestPresenter,
+    /// Releases the presenter role or cancels the request.
+    ReleasePresenter,
+    /// Hands the presenter role to the station with this index, whose slot the driver looks up.
+    HandOverPresenter(usize),
+    /// Replaces the screen settings.
+    SetScreen(ScreenSettings),
+    /// Moves the pointer.
+    SetPointer(Point),
+    /// Replaces the focus areas.
+    SetFocus(Vec<FocusArea>),
+    /// Replaces the session description.
+    SetDescription(String),
+    /// Cuts the link for the given time.
+    Cut(Link, Duration),
+    /// Fades the link for the given time.
+    Fade(Link, Duration),
+    /// Overrides the downlink's loss percentage for the given time.
+    SetLoss(f64, Duration),
+}
+
+impl Step {
+    /// Returns the name of the scenario action that the step belongs to.
+    pub fn action_name(&self) -> &'static str {
+        match self {
+            Self::Start(_) => "start",
+            Self::Kill => "kill",
+            Self::Pause | Self::Resume => "pause",
+            Self::RequestFloor(_) => "request_floor",
+            Self::ReleaseFloor => "release_floor",
+            Self::RequestPresenter => "request_presenter",
+            Self::ReleasePresenter | Self::HandOverPresenter(_) => "release_presenter",
+            Self::SetScreen(_) => "set_screen",
+            Self::SetPointer(_) => "move_pointer",
+            Self::SetFocus(_) => "set_focus",
+            Self::SetDescription(_) => "set_description",
+            Self::Cut(..) => "cut",
+            Self::Fade(..) => "fade",
+            Self::SetLoss(..) => "set_loss",
+        }
+    }
+
+    /// Returns the step's protocol command. A hand-over has none until its slot is known.
+    pub fn to_command(&self) -> Option<Command> {
+        Some(match self {
+            Self::RequestFloor(media) => Command::RequestFloor(*media),
+            Self::ReleaseFloor => Command::ReleaseFloor,
+            Self::RequestPresenter => Command::RequestPresenter,
+            Self::ReleasePresenter => Command::ReleasePresenter,
+            Self::SetPointer(position) => Command::SetPointer {
+                position: Some(*position),
+                scene: None,
+            },
+            Self::SetFocus(areas) => Command::SetFocus {
+                areas: areas.clone(),
+                scene: None,
+            },
+            Self::SetDescription(text) => Command::SetDescription(text.clone()),
+            _ => return None,
+        })
+    }
+}
+
+/// Why a step does not fit the state of the station's process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    /// The step requires a process.
+    #[error("the station is not running")]
+    NotRunning,
+    /// `start` found a process.
+    #[error("the station is already running")]
+    AlreadyRunning,
+    /// `pause` found a paused process.
+    #[error("the station is already paused")]
+    AlreadyPaused,
+}
+
+/// A step that is due.
+#[derive(Clone, Debug, PartialEq)]
+pub struct TimedStep {
+    /// The scheduled time since time 0.
+    pub time: Duration,
+    /// The station that acts.
+    pub station_index: usize,
+    /// Index in [`Scenario::events`] of the event that caused the step.
+    pub event_index: usize,
+    /// The operation.
+    pub step: Step,
+    /// If set, the driver lists the step as refused and does not execute it.
+    pub refusal: Option<Refusal>,
+}

@@ -1,0 +1,381 @@
+//! Expands a scenario's events into timed steps of single stations.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::content::{self, Stream};
+use super::{Action, Refusal, Scenario, ScreenSettings, StationSetup, Step, TimedStep};
+
+const DESCRIPTION_LINE_BYTES: usize = 56;
+
+/// When a queued action still applies.
+#[derive(Clone, Copy)]
+enum Trigger {
+    /// Always.
+    Scripted,
+    /// The `screen` key of a floor request, which is not listed as refused by itself.
+    FloorRequest,
+    /// The given position, after the first, of a pointer movement.
+    PointerSample(u64),
+    /// The end of the given incarnation's pause.
+    PauseEnd(u32),
+    /// The end of `hold_s` of the floor request with the given number.
+    HoldEnd(u64),
+}
+
+#[derive(Clone)]
+struct Task {
+    station_index: usize,
+    event_index: usize,
+    content_seed: u64,
+    action: Action,
+    trigger: Trigger,
+}
+
+impl Task {
+    fn sample_index(&self) -> u64 {
+        match self.trigger {
+            Trigger::PointerSample(index) => index,
+            _ => 0,
+        }
+    }
+}
+
+#[derive(Default)]
+struct StationState {
+    is_running: bool,
+    /// Number of processes started so far.
+    start_count: u32,
+    original_index: usize,
+    resume_time: Option<Duration>,
+    screen: ScreenSettings,
+    /// Incremented by every step that ends or replaces a floor request.
+    request_number: u64,
+    /// The hold time and the release that wait for a grant.
+    pending_release: Option<(Duration, Task)>,
+}
+
+impl StationState {
+    fn start_process(&mut self) {
+        self.is_running = true;
+        self.start_count += 1;
+    }
+
+    fn end_process(&mut self) {
+        self.is_running = false;
+        self.resume_time = None;
+        self.screen = ScreenSettings::default();
+        self.end_request();
+    }
+
+    fn end_request(&mut self) {
+        self.request_number += 1;
+        self.pending_release = None;
+    }
+}
+
+/// The steps of a scenario in execution order. It has no clock: times count from time 0.
+///
+/// The timeline tracks which stations run, and schedules restarts, resumptions and the releases of
+/// `hold_s`. A user action on a paused station is deferred until it resumes, except for pointer
+/// positions, which are skipped.
+pub struct Timeline {
+    scenario: Scenario,
+    /// Keyed by time, priority (0 first) and insertion order.
+    queue: BTreeMap<(Duration, u8, u64), Task>,
+    insertion_count: u64,
+    stations: Vec<StationState>,
+    initial_stations: Vec<(usize, StationSetup)>,
+}
+
+impl Timeline {
+    /// Draws the spreads and queues every event.
+    pub fn new(scenario: &Scenario) -> Self {
+        let mut timeline = Self {
+            scenario: scenario.clone(),
+            queue: BTreeMap::new(),
+            insertion_count: 0,
+            stations: (0..scenario.station_count)
+                .map(|original_index| StationState {
+                    original_index,
+                    ..StationState::default()
+                })
+                .collect(),
+            initial_stations: Vec::new(),
+        };
+        for event_index in 0..scenario.events.len() {
+            timeline.queue_event(event_index);
+        }
+        for station_index in find_initial_stations(scenario) {
+            timeline.stations[station_index].start_process();
+            let setup = scenario.draw_station_setup(station_index, station_index, 0);
+            timeline.initial_stations.push((station_index, setup));
+        }
+        timeline
+    }
+
+    /// Returns the stations that the driver starts before time 0.
+    pub fn initial_stations(&self) -> &[(usize, StationSetup)] {
+        &self.initial_stations
+    }
+
+    /// Returns when to call [`Self::poll_step`] next, unless nothing is due before the run ends.
+    pub fn poll_timeout(&self) -> Option<Duration> {
+        let (&(time, ..), _) = self.queue.first_key_value()?;
+        (time < self.scenario.duration).then_some(time)
+    }
+
+    /// Returns the next step that is due at `now`.
+    pub fn poll_step(&mut self, now: Duration) -> Option<TimedStep> {
+        while self.poll_timeout()? <= now {
+            let ((time, ..), task) = self.queue.pop_first()?;
+            self.queue_next_pointer_sample(time, &task);
+            if self.skip_or_defer_task(&task) {
+                continue;
+            }
+            let refusal = self.find_refusal(&task);
+            let step = self.build_step(&task);
+            if refusal.is_none() {
+                self.apply_step(time, &task, &step);
+            }
+            return Some(TimedStep {
+                time,
+                station_index: task.station_index,
+                event_index: task.event_index,
+                step,
+                refusal,
+            });
+        }
+        None
+    }
+
+    /// Returns whether the station has a request with `hold_s` whose grant has not been reported.
+    pub fn is_awaiting_grant(&self, station_index: usize) -> bool {
+        self.stations[station_index].pending_release.is_some()
+    }
+
+    /// Reports that the station holds a slot at `now`. The first report after a request with
+    /// `hold_s` schedules the release; any other has no effect.
+    pub fn handle_grant(&mut self, station_index: usize, now: Duration) {
+        if let Some((hold, release)) = self.stations[station_index].pending_release.take() {
+            self.queue_task(now + hold, release);
+        }
+    }
+
+    fn queue_task(&mut self, time: Duration, task: Task) {
+        self.insertion_count += 1;
+        self.queue.insert((time, 1, self.insertion_count), task);
+    }
+
+    /// Queues the consequence of an earlier event, which precedes the events scripted for `time`.
+    fn queue_urgent_task(&mut self, time: Duration, task: Task) {
+        self.insertion_count += 1;
+        self.queue.insert((time, 0, self.insertion_count), task);
+    }
+
+    fn queue_event(&mut self, event_index: usize) {
+        let event = self.scenario.events[event_index].clone();
+        // The draws depend on the event's time and not on its index. Events with equal times and
+        // spreads therefore keep their file order, and removing one event moves no other.
+        let key = event.time.as_nanos() as u64;
+        for &station_index in event.stations.iter() {
+            let mut rng =
+                content::create_rng(self.scenario.seed, Stream::Event, station_index, key);
+            let time = event.time + event.spread.mul_f64(rng.random());
+            let task = Task {
+                station_index,
+                event_index,
+                content_seed: rng.random(),
+                action: event.action.clone(),
+                trigger: Trigger::Scripted,
+            };
+            if let Action::RequestFloor {
+                screen: screen @ Some(_),
+                ..
+            } = event.action.clone()
+            {
+                let action = Action::SetScreen {
+                    screen,
+                    size: None,
+                    slide_s: None,
+                };
+                self.queue_task(
+                    time,
+                    Task {
+                        action,
+                        trigger: Trigger::FloorRequest,
+                        ..task
+                    },
+                );
+            }
+            self.queue_task(time, task);
+        }
+    }
+
+    fn queue_next_pointer_sample(&mut self, time: Duration, task: &Task) {
+        let Action::MovePointer { rate_hz, duration } = task.action else {
+            return;
+        };
+        let interval = Duration::from_secs_f64(1.0 / rate_hz);
+        let next_index = task.sample_index() + 1;
+        if (next_index as f64) < duration.as_secs_f64() * rate_hz {
+            let trigger = Trigger::PointerSample(next_index);
+            self.queue_task(
+                time + interval,
+                Task {
+                    trigger,
+                    ..task.clone()
+                },
+            );
+        }
+    }
+
+    /// Returns whether `task` yields no step now, queueing it again if it waits for a resumption.
+    fn skip_or_defer_task(&mut self, task: &Task) -> bool {
+        let station = &self.stations[task.station_index];
+        let is_current = match task.trigger {
+            Trigger::Scripted => true,
+            Trigger::FloorRequest | Trigger::PointerSample(_) => station.is_running,
+            Trigger::PauseEnd(start_count) => {
+                station.is_running && station.start_count == start_count
+            }
+            Trigger::HoldEnd(request_number) => station.request_number == request_number,
+        };
+        let Some(resume_time) = station
+            .resume_time
+            .filter(|_| is_current && task.action.is_user_action())
+        else {
+            return !is_current;
+        };
+        if !matches!(task.action, Action::MovePointer { .. }) {
+            self.queue_urgent_task(resume_time, task.clone());
+        }
+        true
+    }
+
+    fn find_refusal(&self, task: &Task) -> Option<Refusal> {
+        let station = &self.stations[task.station_index];
+        match (&task.action, task.trigger) {
+            (Action::Cut { .. } | Action::Fade { .. } | Action::SetLoss { .. }, _) => None,
+            (Action::Start { .. }, _) => station.is_running.then_some(Refusal::AlreadyRunning),
+            _ if !station.is_running => Some(Refusal::NotRunning),
+            (Action::Pause { .. }, Trigger::Scripted) => {
+                station.resume_time.map(|_| Refusal::AlreadyPaused)
+            }
+            _ => None,
+        }
+    }
+
+    fn build_step(&self, task: &Task) -> Step {
+        let station = &self.stations[task.station_index];
+        let rng = &mut ChaCha8Rng::seed_from_u64(task.content_seed);
+        match task.action.clone() {
+            Action::RequestFloor { media, .. } => Step::RequestFloor(media),
+            Action::ReleaseFloor => Step::ReleaseFloor,
+            Action::RequestPresenter => Step::RequestPresenter,
+            Action::ReleasePresenter { to } => {
+                to.map_or(Step::ReleasePresenter, Step::HandOverPresenter)
+            }
+            Action::SetScreen {
+                screen,
+                size,
+                slide_s,
+            } => Step::SetScreen(ScreenSettings {
+                screen: screen.unwrap_or_else(|| station.screen.screen.clone()),
+                size: size.unwrap_or(station.screen.size),
+                slide_s: slide_s.unwrap_or(station.screen.slide_s),
+            }),
+            Action::MovePointer { rate_hz, .. } => {
+                let elapsed = Duration::from_secs_f64(task.sample_index() as f64 / rate_hz);
+                Step::SetPointer(content::generate_pointer_position(rng, elapsed))
+            }
+            Action::SetFocus { count, label_bytes } => Step::SetFocus(
+                (0..count)
+                    .map(|_| content::generate_focus_area(rng, label_bytes))
+                    .collect(),
+            ),
+            Action::SetDescription { bytes } => {
+                Step::SetDescription(content::generate_text(rng, bytes, DESCRIPTION_LINE_BYTES))
+            }
+            Action::Kill { .. } => Step::Kill,
+            Action::Start { clone_of } => {
+                let original_index =
+                    self.stations[clone_of.unwrap_or(task.station_index)].original_index;
+                Step::Start(self.scenario.draw_station_setup(
+                    task.station_index,
+                    original_index,
+                    station.start_count,
+                ))
+            }
+            Action::Pause { .. } if matches!(task.trigger, Trigger::PauseEnd(_)) => Step::Resume,
+            Action::Pause { .. } => Step::Pause,
+            Action::Cut { duration, link } => Step::Cut(link, duration),
+            Action::Fade { duration, link } => Step::Fade(link, duration),
+            Action::SetLoss {
+                loss_percent,
+                duration,
+            } => Step::SetLoss(loss_percent, duration),
+        }
+    }
+
+    /// Updates the station's state for an accepted step, and queues the step that follows from it.
+    fn apply_step(&mut self, time: Duration, task: &Task, step: &Step) {
+        if let Action::Start {
+            clone_of: Some(index),
+        } = task.action
+        {
+            self.stations[task.station_index].original_index = self.stations[index].original_index;
+        }
+        let station = &mut self.stations[task.station_index];
+        let derive_task = |action, trigger| Task {
+            action,
+            trigger,
+            ..*task
+        };
+        match (step, &task.action) {
+            (Step::Start(_), _) => station.start_process(),
+            (Step::Resume, _) => station.resume_time = None,
+            (Step::SetScreen(settings), _) => station.screen = settings.clone(),
+            (Step::ReleaseFloor, _) => station.end_request(),
+            (_, Action::RequestFloor { hold, .. }) => {
+                station.end_request();
+                let release = derive_task(
+                    Action::ReleaseFloor,
+                    Trigger::HoldEnd(station.request_number),
+                );
+                station.pending_release = hold.map(|hold| (hold, release));
+            }
+            (_, &Action::Pause { duration }) => {
+                station.resume_time = Some(time + duration);
+                let trigger = Trigger::PauseEnd(station.start_count);
+                self.queue_urgent_task(time + duration, derive_task(task.action.clone(), trigger));
+            }
+            (_, &Action::Kill { restart_after }) => {
+                station.end_process();
+                if let Some(delay) = restart_after {
+                    self.queue_urgent_task(
+                        time + delay,
+                        derive_task(Action::Start { clone_of: None }, Trigger::Scripted),
+                    );
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+/// Returns the stations whose earliest event, if any, is not `start`.
+fn find_initial_stations(scenario: &Scenario) -> impl Iterator<Item = usize> {
+    let mut events = Vec::from_iter(&scenario.events);
+    events.sort_by_key(|event| event.time);
+    let mut is_initial = vec![true; scenario.station_count];
+    for event in events.into_iter().rev() {
+        for &station_index in event.stations.iter() {
+            is_initial[station_index] = !matches!(event.action, Action::Start { .. });
+        }
+    }
+    (0..scenario.station_count).filter(move |&index| is_initial[index])
+}
