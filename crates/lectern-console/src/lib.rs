@@ -1,1 +1,12 @@
-//! HTTP API and browser console.
+//! A station's HTTP API and its embedded browser console.
+
+mod access;
+pub mod api;
+mod body;
+mod error;
+mod routes;
+mod server;
+
+pub use access::AccessGuard;
+pub use error::ConsoleError;
+pub use server::{Console, ConsoleConfig, start_console};

@@ -1,0 +1,51 @@
+//! 64-bit identifiers as JSON strings, because JavaScript numbers hold only 53 bits.
+
+use lectern_types::{GrantId, QuestionId, Slot};
+use serde::{Deserialize, Serialize};
+
+/// A grant, written as the slot index, a hyphen and 16 hexadecimal digits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct GrantText(pub GrantId);
+
+/// A question ID, written as 16 hexadecimal digits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct QuestionIdText(pub QuestionId);
+
+impl From<GrantText> for String {
+    fn from(grant: GrantText) -> Self {
+        grant.0.to_string()
+    }
+}
+
+impl TryFrom<String> for GrantText {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        text.split_once('-')
+            .and_then(|(slot, nonce)| {
+                Some(Self(GrantId {
+                    slot: Slot::try_from(slot.parse::<u8>().ok()?).ok()?,
+                    nonce: u64::from_str_radix(nonce, 16).ok()?,
+                }))
+            })
+            .ok_or_else(|| format!("{text:?} is not a grant ID"))
+    }
+}
+
+impl From<QuestionIdText> for String {
+    fn from(id: QuestionIdText) -> Self {
+        format!("{:016x}", id.0.0)
+    }
+}
+
+impl TryFrom<String> for QuestionIdText {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        u64::from_str_radix(&text, 16)
+            .map(|id| Self(QuestionId(id)))
+            .map_err(|_| format!("the question ID {text:?} is not 16 hexadecimal digits"))
+    }
+}

@@ -1,0 +1,55 @@
+//! Request bodies, and the body of a refusal.
+
+use lectern_types::{MediaSet, SceneId, Slot};
+use serde::{Deserialize, Serialize};
+
+use super::Area;
+
+/// The body of `POST /api/floor`.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FloorRequest {
+    /// The sources to send. `None` selects every configured input.
+    pub media: Option<MediaSet>,
+}
+
+/// The body of `DELETE /api/presenter`.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReleasePresenterRequest {
+    /// The slot whose holder receives the role. `None` frees the role.
+    pub to_slot: Option<Slot>,
+}
+
+/// The body of `PUT /api/focus`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FocusRequest {
+    /// The areas that replace the current ones.
+    pub areas: Vec<Area>,
+    /// The scene that the areas refer to. `None` selects the newest scene.
+    pub scene: Option<SceneId>,
+}
+
+/// The body of `PUT /api/description`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DescriptionRequest {
+    /// The description. Its first line is the title.
+    pub text: String,
+}
+
+/// The body of `POST /api/questions`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct QuestionRequest {
+    /// The question. Empty text raises a hand.
+    pub text: String,
+}
+
+/// The body of every 4xx and 5xx response.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ErrorResponse {
+    /// The cause.
+    pub error: String,
+}

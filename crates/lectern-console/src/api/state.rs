@@ -1,0 +1,226 @@
+//! The body of `GET /api/state`.
+
+use std::sync::Arc;
+
+use lectern_station::StationHandle;
+use lectern_types::limits::SLOT_COUNT;
+use lectern_types::{
+    FloorStatus, FloorView, LinkStats, MediaRates, MediaSet, PresenterStatus, Question,
+    QuestionStatus, SceneId, Slot, SlotState, StateView, WaitReason,
+};
+use serde::{Deserialize, Serialize};
+
+use super::{Area, GrantText, Position, QuestionIdText};
+
+/// Everything that a station shows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StateResponse {
+    /// The display name of this station.
+    pub name: Arc<str>,
+    /// The slots, by index.
+    pub slots: [SlotResponse; SLOT_COUNT],
+    /// The display name of the presenter.
+    pub presenter: Option<Arc<str>>,
+    /// The grant of the presenter.
+    pub presenter_grant: Option<GrantText>,
+    /// The presenter's pointer, unless it is hidden.
+    pub pointer: Option<Position>,
+    /// The presenter's focus areas.
+    pub focus: FocusResponse,
+    /// The question queue, oldest first.
+    pub questions: Vec<QuestionResponse>,
+    /// This station's own requests and capabilities.
+    pub own: OwnStatus,
+    /// Reception counters.
+    pub link: LinkStats,
+    /// Datagrams that this host's kernel dropped.
+    pub local_drop_count: u64,
+    /// What an operator should look into.
+    pub problems: Vec<lectern_station::Problem>,
+}
+
+/// Whether a slot is held.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Occupancy {
+    /// A station holds the slot.
+    Held,
+    /// No grant exists.
+    Free,
+    /// A grant that this station has not heard of may exist.
+    Unknown,
+}
+
+/// One slot.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlotResponse {
+    /// Whether the slot is held.
+    pub state: Occupancy,
+    /// The display name of the holder.
+    pub holder: Option<Arc<str>>,
+    /// The grant of the holder.
+    pub grant: Option<GrantText>,
+    /// The holder's source list, once it has arrived.
+    pub sources: Option<MediaSet>,
+    /// The holder's session description, whose first line is the title.
+    pub description: Option<Arc<str>>,
+}
+
+/// The presenter's focus areas.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FocusResponse {
+    /// The grant that announced the areas and the pointer.
+    pub grant: Option<GrantText>,
+    /// The only scene over which the areas may be drawn.
+    pub scene: SceneId,
+    /// The areas.
+    pub areas: Vec<Area>,
+}
+
+/// A typed question or a raised hand.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct QuestionResponse {
+    /// The ID for `DELETE /api/questions/ID`.
+    pub id: QuestionIdText,
+    /// The display name of the asking station.
+    pub asker: String,
+    /// The question. Empty text is a raised hand.
+    pub text: String,
+    /// Whether the presenter's queue lists it.
+    pub status: QuestionStatus,
+}
+
+/// The state of this station's floor request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FloorPhase {
+    /// No request is pending.
+    Idle,
+    /// A request is pending.
+    Waiting,
+    /// The station holds a slot and sends media.
+    OnAir,
+    /// The station holds a slot but hears no echo, so it sends no media.
+    Suspended,
+}
+
+/// This station's own requests and capabilities.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OwnStatus {
+    /// The state of the floor request.
+    pub floor: FloorPhase,
+    /// Why the floor request is still pending.
+    pub wait_reason: Option<WaitReason>,
+    /// The grant that this station holds.
+    pub grant: Option<GrantText>,
+    /// The state of the presenter request.
+    pub presenter: PresenterStatus,
+    /// The questions that this station asked, oldest first.
+    pub questions: Vec<QuestionResponse>,
+    /// Whether the station has an uplink.
+    pub can_transmit: bool,
+    /// The inputs given on the command line or in the configuration file.
+    pub configured_inputs: MediaSet,
+    /// The encoded rates that fit the slot.
+    pub media_rates: MediaRates,
+    /// The audio deadline, counted from capture.
+    pub playout_delay_ms: u64,
+}
+
+impl StateResponse {
+    /// Reads the current state of `station`.
+    pub(crate) fn read(station: &StationHandle) -> Self {
+        let info = station.get_info();
+        let floor = station.get_floor_view();
+        let state = station.get_state_view();
+        let status = station.get_status();
+        let (floor_phase, wait_reason) = match floor.floor_status {
+            FloorStatus::Idle => (FloorPhase::Idle, None),
+            FloorStatus::Waiting(reason) => (FloorPhase::Waiting, Some(reason)),
+            FloorStatus::OnAir(_) => (FloorPhase::OnAir, None),
+            FloorStatus::Suspended(_) => (FloorPhase::Suspended, None),
+        };
+        Self {
+            name: info.name.clone(),
+            slots: Slot::ALL.map(|slot| SlotResponse::new(slot, &floor, &state)),
+            presenter: floor.presenter.as_ref().map(|holder| holder.name.clone()),
+            presenter_grant: floor
+                .presenter
+                .as_ref()
+                .map(|holder| GrantText(holder.grant)),
+            pointer: state
+                .pointer
+                .map(|pointer| Position::new(pointer.position, Some(pointer.scene))),
+            focus: FocusResponse::new(&state),
+            questions: state
+                .questions
+                .iter()
+                .map(|question| QuestionResponse::new(question, QuestionStatus::Queued))
+                .collect(),
+            own: OwnStatus {
+                floor: floor_phase,
+                wait_reason,
+                grant: floor.floor_status.grant().map(GrantText),
+                presenter: floor.presenter_status,
+                questions: state
+                    .own_questions
+                    .iter()
+                    .map(|own| QuestionResponse::new(&own.question, own.status))
+                    .collect(),
+                can_transmit: info.can_transmit,
+                configured_inputs: info.configured_inputs,
+                media_rates: info.media_rates,
+                playout_delay_ms: info.playout_delay.as_millis() as u64,
+            },
+            link: status.link,
+            local_drop_count: status.local_drop_count,
+            problems: status.problems,
+        }
+    }
+}
+
+impl SlotResponse {
+    fn new(slot: Slot, floor: &FloorView, state: &StateView) -> Self {
+        let (occupancy, holder) = match &floor.slots[slot.index()] {
+            SlotState::Held(holder) => (Occupancy::Held, Some(holder)),
+            SlotState::Free => (Occupancy::Free, None),
+            SlotState::Unknown => (Occupancy::Unknown, None),
+        };
+        let grant = holder.map(|holder| holder.grant);
+        let announced = state.holders[slot.index()]
+            .as_ref()
+            .filter(|announced| Some(announced.grant) == grant);
+        Self {
+            state: occupancy,
+            holder: holder.map(|holder| holder.name.clone()),
+            grant: grant.map(GrantText),
+            sources: announced.map(|announced| announced.sources),
+            description: announced.map(|announced| announced.description.clone()),
+        }
+    }
+}
+
+impl FocusResponse {
+    fn new(state: &StateView) -> Self {
+        let focus = &state.focus;
+        let areas = focus.rectangles.iter().enumerate();
+        Self {
+            grant: state.presenter.map(GrantText),
+            scene: focus.scene,
+            areas: areas
+                .map(|(index, &rectangle)| Area::new(rectangle, focus.labels.get(index).cloned()))
+                .collect(),
+        }
+    }
+}
+
+impl QuestionResponse {
+    fn new(question: &Question, status: QuestionStatus) -> Self {
+        Self {
+            id: QuestionIdText(question.id),
+            asker: question.asker.clone(),
+            text: question.text.clone(),
+            status,
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! Start-up errors and HTTP error responses.
+
+use std::fmt::Display;
+use std::io;
+use std::net::SocketAddr;
+
+use axum::Json;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use lectern_station::StationError;
+use lectern_types::CommandError;
+
+use crate::access::MIN_TOKEN_LENGTH;
+use crate::api::ErrorResponse;
+
+/// The reason why the console did not start.
+#[derive(Debug, thiserror::Error)]
+pub enum ConsoleError {
+    /// Other hosts can reach the address and no token is configured.
+    #[error(
+        "the console address {0} is not a loopback address, so it requires a token (--console-token-file)"
+    )]
+    TokenRequired(SocketAddr),
+    /// The token is too short or cannot be sent in a header.
+    #[error(
+        "the console token must have at least {MIN_TOKEN_LENGTH} characters, each an ASCII letter, a digit or one of -._~+/="
+    )]
+    InvalidToken,
+    /// The frame ancestor is not an origin.
+    #[error("the console frame ancestor {0:?} is not an origin such as http://127.0.0.1:8000")]
+    InvalidFrameAncestor(String),
+    /// The socket or the thread could not be created.
+    #[error("cannot start the console on {address}: {cause}")]
+    Listen {
+        /// The configured address.
+        address: SocketAddr,
+        /// The error of the operating system.
+        cause: io::Error,
+    },
+}
+
+/// A refused request, sent as `{"error": message}`.
+#[derive(Debug)]
+pub(crate) struct ApiError {
+    status: StatusCode,
+    pub message: String,
+}
+
+impl ApiError {
+    pub fn new(status: StatusCode, message: impl Display) -> Self {
+        Self {
+            status,
+            message: message.to_string(),
+        }
+    }
+
+    pub fn bad_request(message: impl Display) -> Self {
+        Self::new(StatusCode::BAD_REQUEST, message)
+    }
+}
+
+impl From<StationError> for ApiError {
+    fn from(error: StationError) -> Self {
+        let status = match &error {
+            StationError::Command(CommandError::NoSuchQuestion) => StatusCode::NOT_FOUND,
+            StationError::Command(
+                CommandError::InvertedRectangle(_) | CommandError::LimitExceeded { .. },
+            )
+            | StationError::InvalidInput(_) => StatusCode::BAD_REQUEST,
+            StationError::Stopping => StatusCode::SERVICE_UNAVAILABLE,
+            _ => StatusCode::CONFLICT,
+        };
+        Self::new(status, error)
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        (
+            self.status,
+            Json(ErrorResponse {
+                error: self.message,
+            }),
+        )
+            .into_response()
+    }
+}
