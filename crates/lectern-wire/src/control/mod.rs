@@ -1,1 +1,87 @@
-//! Bodies of claim and control packets.
+//! Bodies of claim and control packets. `docs/protocol-arbitration.md` specifies every field.
+
+mod announcement;
+mod claim;
+mod table;
+#[cfg(test)]
+mod tests;
+
+use bytes::BufMut;
+use lectern_types::GrantId;
+
+pub use announcement::{Announcement, GrantDescription, HolderPhase, PresenterState};
+pub use claim::{Claim, ClaimPriority, ClaimStage};
+pub use table::{RelayedGrant, TableEntry};
+
+use crate::{Header, PacketKind, ParseError, Reader};
+
+const RELEASE_TYPE: u8 = 0;
+const ANNOUNCEMENT_TYPE: u8 = 1;
+
+/// The body of a [`PacketKind::Control`] packet.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Control<'a> {
+    /// The grant in the header has ended.
+    Release,
+    /// The grant in the header is held.
+    Announcement(Announcement<'a>),
+}
+
+impl<'a> Control<'a> {
+    /// Parses a whole packet body.
+    pub fn parse(body: &'a [u8]) -> Result<Self, ParseError> {
+        let mut reader = Reader::new(body);
+        let control = match reader.read_u8()? {
+            RELEASE_TYPE => Self::Release,
+            ANNOUNCEMENT_TYPE => Self::Announcement(Announcement::read(&mut reader)?),
+            _ => return Err(ParseError::Invalid("control type")),
+        };
+        reader.finish()?;
+        Ok(control)
+    }
+
+    /// Returns the on-air form.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut body = Vec::new();
+        match self {
+            Self::Release => body.put_u8(RELEASE_TYPE),
+            Self::Announcement(announcement) => {
+                body.put_u8(ANNOUNCEMENT_TYPE);
+                announcement.write(&mut body);
+            }
+        }
+        body
+    }
+}
+
+/// Returns whether the packet is a [`Control::Release`].
+pub fn is_release(header: &Header, body: &[u8]) -> bool {
+    header.kind == PacketKind::Control && body == [RELEASE_TYPE]
+}
+
+/// Returns the grants whose holder a receiver can name from this packet alone.
+pub fn list_described_grants(header: &Header, body: &[u8]) -> Result<Vec<GrantId>, ParseError> {
+    if header.kind != PacketKind::Control {
+        return Ok(Vec::new());
+    }
+    let Control::Announcement(announcement) = Control::parse(body)? else {
+        return Ok(Vec::new());
+    };
+    let relayed_grants = announcement.table.iter().filter_map(|entry| {
+        Some(GrantId {
+            slot: entry.slot,
+            nonce: entry.grant?.nonce,
+        })
+    });
+    Ok([header.grant].into_iter().chain(relayed_grants).collect())
+}
+
+/// Reads a one-byte index into `variants`. `field_name` names the field in the error.
+fn read_variant<T: Copy>(
+    reader: &mut Reader<'_>,
+    variants: &[T],
+    field_name: &'static str,
+) -> Result<T, ParseError> {
+    let variant = variants.get(usize::from(reader.read_u8()?));
+    variant.copied().ok_or(ParseError::Invalid(field_name))
+}

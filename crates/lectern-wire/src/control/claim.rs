@@ -1,0 +1,59 @@
+//! The request for a slot.
+
+use bytes::BufMut;
+
+use super::read_variant;
+use crate::{ParseError, Reader};
+
+/// How far a claim has progressed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum ClaimStage {
+    /// The sender receives nothing and is testing its link. Other claimants don't yield to it.
+    Probe,
+    /// The single first packet of an attempt.
+    Bid,
+    /// The sender received its echo and repeats the claim until it wins or withdraws.
+    Reservation,
+}
+
+/// The order of competing claims: the greater value wins, compared field by field.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ClaimPriority {
+    /// One more than the number of grants that began during the request, or 0 on a failing link.
+    pub seniority: u16,
+    /// Random bits, fixed for the whole request.
+    pub tie_breaker: u16,
+}
+
+/// The body of a [`PacketKind::Claim`](crate::PacketKind::Claim) packet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Claim {
+    /// How far the claim has progressed.
+    pub stage: ClaimStage,
+    /// The rank among competing claims.
+    pub priority: ClaimPriority,
+}
+
+impl Claim {
+    /// Parses a whole packet body.
+    pub fn parse(body: &[u8]) -> Result<Self, ParseError> {
+        const STAGES: [ClaimStage; 3] =
+            [ClaimStage::Probe, ClaimStage::Bid, ClaimStage::Reservation];
+        let mut reader = Reader::new(body);
+        let stage = read_variant(&mut reader, &STAGES, "claim stage")?;
+        let priority = ClaimPriority {
+            seniority: reader.read_u16()?,
+            tie_breaker: reader.read_u16()?,
+        };
+        reader.finish()?;
+        Ok(Self { stage, priority })
+    }
+
+    /// Returns the on-air form.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut body = vec![self.stage as u8];
+        body.put_u16(self.priority.seniority);
+        body.put_u16(self.priority.tie_breaker);
+        body
+    }
+}

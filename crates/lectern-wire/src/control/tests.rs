@@ -1,0 +1,102 @@
+use std::time::Duration;
+
+use lectern_types::limits::MAX_NAME_BYTES;
+use lectern_types::{Slot, SourceId};
+use proptest::prelude::*;
+use proptest::sample::Index;
+use proptest::test_runner::RngSeed;
+
+use super::*;
+use crate::{HEADER_BYTES, TAG_BYTES, WireTime};
+
+fn build_full_announcement(name: &str) -> Control<'_> {
+    let description = GrantDescription {
+        verified_age: Duration::from_millis(12),
+        channel_delay: Duration::from_micros(270_123),
+        presenter_version: 7,
+        presenter_state: PresenterState::Presenting {
+            verified_age: Duration::from_millis(34),
+            offered_slot: Some(Slot::ALL[3]),
+        },
+        name,
+    };
+    let build_entry = |&slot| TableEntry {
+        slot,
+        is_certain: true,
+        released_nonce: Some(99),
+        grant: Some(RelayedGrant {
+            nonce: 10 + Slot::index(slot) as u64,
+            last_packet_age: Duration::from_millis(900),
+            verified_silence: Duration::from_millis(700),
+            description,
+        }),
+    };
+    Control::Announcement(Announcement {
+        phase: HolderPhase::Confirming,
+        description,
+        table: Slot::ALL[1..].iter().map(build_entry).collect(),
+    })
+}
+
+#[test]
+fn largest_announcement_round_trips_and_fits_the_bus_log() {
+    let name = "é".repeat(MAX_NAME_BYTES / 2);
+    let control = build_full_announcement(&name);
+    let body = control.to_bytes();
+    assert_eq!(Control::parse(&body), Ok(control));
+    assert!(HEADER_BYTES + body.len() + TAG_BYTES <= 640);
+}
+
+#[test]
+fn name_above_the_limit_is_rejected() {
+    let body = build_full_announcement(&"a".repeat(MAX_NAME_BYTES + 1)).to_bytes();
+    assert_eq!(
+        Control::parse(&body),
+        Err(ParseError::Invalid("name length"))
+    );
+}
+
+#[test]
+fn described_grants_exclude_released_ones() {
+    let header = Header {
+        kind: PacketKind::Control,
+        grant: GrantId {
+            slot: Slot::ALL[0],
+            nonce: 10,
+        },
+        source_id: SourceId(0),
+        sequence: 0,
+        send_time: WireTime(0),
+    };
+    let grants = list_described_grants(&header, &build_full_announcement("a").to_bytes()).unwrap();
+    let pairs: Vec<_> = grants
+        .iter()
+        .map(|grant| (grant.slot.index(), grant.nonce))
+        .collect();
+    assert_eq!(pairs, [(0, 10), (1, 11), (2, 12), (3, 13)]);
+
+    let release = Control::Release.to_bytes();
+    assert!(is_release(&header, &release));
+    assert_eq!(list_described_grants(&header, &release), Ok(vec![]));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 4096, rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
+    #[test]
+    fn mutated_control_is_rejected_or_round_trips(index: Index, value: u8, length: Option<Index>) {
+        let mut body = build_full_announcement("Namur").to_bytes();
+        *index.get_mut(&mut body) = value;
+        body.truncate(length.map_or(usize::MAX, |length| length.index(body.len())));
+        if let Ok(control) = Control::parse(&body) {
+            prop_assert_eq!(control.to_bytes(), body);
+        }
+    }
+
+    #[test]
+    fn claim_parses_only_if_well_formed(stage in 0..5u8, fields in prop::collection::vec(any::<u8>(), 0..7)) {
+        let body = [&[stage], &fields[..]].concat();
+        let expected = (stage < 3 && fields.len() == 4).then(|| body.clone());
+        prop_assert_eq!(Claim::parse(&body).ok().map(|claim| claim.to_bytes()), expected);
+    }
+}
