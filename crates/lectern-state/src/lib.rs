@@ -1,1 +1,13 @@
 //! Soft state: source lists, pointer, focus areas, descriptions and questions.
+//!
+//! Every holder repeats its state for as long as it holds its slot, so a late joiner and a
+//! station that leaves a fade need no request. `docs/protocol-state.md` specifies the rules.
+
+mod announcer;
+mod carousel;
+mod collector;
+mod questions;
+mod soft_state;
+mod validation;
+
+pub use soft_state::SoftState;

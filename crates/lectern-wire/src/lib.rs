@@ -12,6 +12,7 @@ mod opener;
 mod reader;
 mod replay;
 mod sealer;
+pub mod state;
 
 pub use header::{Header, PacketKind, WireTime};
 pub use key::{KeyError, KeyRing, NetworkKey};

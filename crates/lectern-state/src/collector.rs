@@ -1,0 +1,146 @@
+//! Reassembles the state that one holder announces.
+
+use lectern_fec::BlockDecoder;
+use lectern_types::GrantId;
+use lectern_wire::ParseError;
+use lectern_wire::state::{Item, ItemKind, ItemSymbol, StateBody, Summary};
+
+/// The state of one holder.
+#[derive(Debug, Default)]
+pub(crate) struct Announcement {
+    pub summary: Summary,
+    /// The newest whole version of each non-empty item, by [`ItemKind`].
+    pub items: [Option<Item>; ItemKind::ALL.len()],
+}
+
+impl Announcement {
+    pub(crate) fn get_item(&self, kind: ItemKind) -> Option<&Item> {
+        self.items[kind as usize].as_ref()
+    }
+}
+
+/// The reception of one item.
+#[derive(Default)]
+struct ItemReceiver {
+    /// The highest sequence number of a packet that named the item's version or its absence.
+    newest_sequence: u64,
+    /// The version being received, with its decoder until that is complete.
+    pending: Option<(u32, Option<BlockDecoder>)>,
+    complete: Option<(u32, Item)>,
+}
+
+impl ItemReceiver {
+    /// Returns whether `symbol` completed a version.
+    fn handle_symbol(
+        &mut self,
+        sequence: u64,
+        symbol: &ItemSymbol<'_>,
+    ) -> Result<bool, ParseError> {
+        let is_new_version = self
+            .pending
+            .as_ref()
+            .is_none_or(|(version, _)| *version != symbol.version);
+        if is_new_version {
+            if sequence < self.newest_sequence {
+                return Ok(false);
+            }
+            let decoder = BlockDecoder::new(symbol.item_bytes, symbol.data.len())
+                .ok_or(ParseError::Invalid("symbol count"))?;
+            self.pending = Some((symbol.version, Some(decoder)));
+        }
+        self.newest_sequence = self.newest_sequence.max(sequence);
+
+        let Some((_, Some(decoder))) = &mut self.pending else {
+            return Ok(false);
+        };
+        let Some(bytes) = decoder.add_symbol(symbol.number, symbol.data) else {
+            return Ok(false);
+        };
+        self.pending = Some((symbol.version, None));
+        self.complete = Some((symbol.version, Item::parse(symbol.kind, &bytes)?));
+        Ok(true)
+    }
+
+    /// Handles a summary that omits the item, and returns whether that removed a version.
+    fn handle_absence(&mut self, sequence: u64) -> bool {
+        if sequence < self.newest_sequence {
+            return false;
+        }
+        self.newest_sequence = sequence;
+        self.pending = None;
+        self.complete.take().is_some()
+    }
+
+    fn get_complete_version(&self) -> Option<u32> {
+        self.complete.as_ref().map(|(version, _)| *version)
+    }
+}
+
+/// Receives the state packets of one grant. A reordered packet never restores older state.
+pub(crate) struct Collector {
+    pub grant: GrantId,
+    summary: Option<(u64, Summary)>,
+    receivers: [ItemReceiver; ItemKind::ALL.len()],
+    announcement: Option<Announcement>,
+}
+
+impl Collector {
+    pub(crate) fn new(grant: GrantId) -> Self {
+        Self {
+            grant,
+            summary: None,
+            receivers: Default::default(),
+            announcement: None,
+        }
+    }
+
+    /// Returns the holder's state, once a summary has arrived.
+    pub(crate) fn announcement(&self) -> Option<&Announcement> {
+        self.announcement.as_ref()
+    }
+
+    /// Returns whether `body` changed the holder's state.
+    pub(crate) fn handle_body(&mut self, sequence: u64, body: &[u8]) -> Result<bool, ParseError> {
+        let is_changed = match StateBody::parse(body)? {
+            StateBody::Summary(summary) => self.handle_summary(sequence, summary),
+            StateBody::Symbol(symbol) => {
+                self.receivers[symbol.kind as usize].handle_symbol(sequence, &symbol)?
+            }
+        };
+        if is_changed {
+            self.announcement = self
+                .summary
+                .map(|(_, summary)| self.build_announcement(summary));
+        }
+        Ok(is_changed)
+    }
+
+    fn handle_summary(&mut self, sequence: u64, summary: Summary) -> bool {
+        if self
+            .summary
+            .is_some_and(|(newest_sequence, _)| sequence < newest_sequence)
+        {
+            return false;
+        }
+        let mut is_changed = self
+            .summary
+            .replace((sequence, summary))
+            .is_none_or(|(_, old)| old != summary);
+        for (receiver, has_item) in self.receivers.iter_mut().zip(summary.has_item) {
+            is_changed |= !has_item && receiver.handle_absence(sequence);
+        }
+        is_changed
+    }
+
+    fn build_announcement(&self, summary: Summary) -> Announcement {
+        let mut items = self
+            .receivers
+            .each_ref()
+            .map(|receiver| Some(receiver.complete.as_ref()?.1.clone()));
+        let get_version = |kind: ItemKind| self.receivers[kind as usize].get_complete_version();
+        if get_version(ItemKind::Labels) != get_version(ItemKind::Rectangles) {
+            items[ItemKind::Labels as usize] = None;
+        }
+        Announcement { summary, items }
+    }
+}

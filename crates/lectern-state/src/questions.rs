@@ -1,0 +1,235 @@
+//! The question queue, and the delivery of this station's own questions to the presenter.
+//!
+//! Every station keeps the last queue that a presenter announced, and announces it if it becomes
+//! the presenter. The queue is also the acknowledgement: an asker submits its question whenever
+//! the queue lists it neither as open nor as dismissed.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lectern_types::limits::{MAX_QUESTION_BYTES, MAX_QUESTION_COUNT};
+use lectern_types::{CommandError, LocalTime, OwnQuestion, Question, QuestionId, QuestionStatus};
+use lectern_wire::state::{MAX_DISMISSED_COUNT, QuestionList};
+
+use crate::validation::check_limit;
+
+/// Maximum number of one station's questions that are not dismissed.
+const MAX_OWN_QUESTION_COUNT: usize = 10;
+/// The longest time for which a station holds a slot only to submit questions.
+const SUBMISSION_TIMEOUT: Duration = Duration::from_secs(6);
+/// The time for which the slot is left to others after a submission timed out.
+const SUBMISSION_BACKOFF: Duration = Duration::from_secs(12);
+
+/// The replicated queue and the questions that this station asked.
+#[derive(Debug)]
+pub(crate) struct Questions {
+    station_name: Arc<str>,
+    next_id: QuestionId,
+    queue: QuestionList,
+    own_questions: Vec<OwnQuestion>,
+}
+
+impl Questions {
+    pub(crate) fn new(station_name: Arc<str>, first_id: QuestionId) -> Self {
+        Self {
+            station_name,
+            next_id: first_id,
+            queue: QuestionList::default(),
+            own_questions: Vec::new(),
+        }
+    }
+
+    pub(crate) fn queue(&self) -> &QuestionList {
+        &self.queue
+    }
+
+    pub(crate) fn own_questions(&self) -> &[OwnQuestion] {
+        &self.own_questions
+    }
+
+    pub(crate) fn ask_question(&mut self, text: String) -> Result<(), CommandError> {
+        let is_open = |own: &OwnQuestion| own.status != QuestionStatus::Dismissed;
+        let open_count = self.own_questions.iter().filter(|own| is_open(own)).count();
+        check_limit(
+            "the question length in bytes",
+            text.len(),
+            MAX_QUESTION_BYTES,
+        )?;
+        check_limit(
+            "the number of this station's open questions",
+            open_count + 1,
+            MAX_OWN_QUESTION_COUNT,
+        )?;
+        if self.own_questions.len() >= 2 * MAX_OWN_QUESTION_COUNT {
+            self.own_questions
+                .extract_if(.., |own| !is_open(own))
+                .next();
+        }
+        let question = Question {
+            id: self.next_id,
+            asker: self.station_name.to_string(),
+            text,
+        };
+        self.next_id.0 = self.next_id.0.wrapping_add(1);
+        self.own_questions.push(OwnQuestion {
+            question,
+            status: QuestionStatus::Sending,
+        });
+        Ok(())
+    }
+
+    /// Withdraws an own question. The presenter may dismiss any question.
+    pub(crate) fn dismiss_question(
+        &mut self,
+        id: QuestionId,
+        is_presenter: bool,
+    ) -> Result<(), CommandError> {
+        if let Some(own) = self
+            .own_questions
+            .iter_mut()
+            .find(|own| own.question.id == id)
+        {
+            own.status = QuestionStatus::Dismissed;
+        } else if !is_listed(&self.queue, id) {
+            return Err(CommandError::NoSuchQuestion);
+        } else if is_presenter {
+            self.apply_submissions(&QuestionList {
+                dismissed_ids: [id].into(),
+                ..Default::default()
+            });
+        } else {
+            return Err(CommandError::NotPresenter);
+        }
+        Ok(())
+    }
+
+    /// Returns the own questions that the queue lacks and has room for, and the withdrawn ones it lists.
+    pub(crate) fn get_submissions(&self) -> QuestionList {
+        let filter_by_status = |status| {
+            self.own_questions
+                .iter()
+                .filter(move |own| own.status == status)
+                .map(|own| &own.question)
+        };
+        QuestionList {
+            questions: filter_by_status(QuestionStatus::Sending)
+                .take(MAX_QUESTION_COUNT - self.queue.questions.len())
+                .cloned()
+                .collect(),
+            dismissed_ids: filter_by_status(QuestionStatus::Dismissed)
+                .map(|question| question.id)
+                .filter(|&id| is_listed(&self.queue, id))
+                .collect(),
+        }
+    }
+
+    /// Merges a holder's submissions into the queue. Only the presenter calls this.
+    pub(crate) fn apply_submissions(&mut self, submissions: &QuestionList) {
+        let queue = &self.queue;
+        let mut added_questions = submissions
+            .questions
+            .iter()
+            .filter(|question| {
+                !is_listed(queue, question.id) && !queue.dismissed_ids.contains(&question.id)
+            })
+            .peekable();
+        let mut removed_ids = submissions
+            .dismissed_ids
+            .iter()
+            .filter(|&&id| is_listed(queue, id))
+            .peekable();
+        if added_questions.peek().is_none() && removed_ids.peek().is_none() {
+            return;
+        }
+        let dismissed_ids: Vec<_> = queue
+            .dismissed_ids
+            .iter()
+            .chain(removed_ids)
+            .copied()
+            .collect();
+        let open_questions = queue
+            .questions
+            .iter()
+            .filter(|question| !dismissed_ids.contains(&question.id));
+        self.set_queue(QuestionList {
+            questions: open_questions
+                .chain(added_questions)
+                .take(MAX_QUESTION_COUNT)
+                .cloned()
+                .collect(),
+            dismissed_ids: dismissed_ids[dismissed_ids.len().saturating_sub(MAX_DISMISSED_COUNT)..]
+                .into(),
+        });
+    }
+
+    /// Replaces the queue and derives the status of the own questions from it.
+    pub(crate) fn set_queue(&mut self, queue: QuestionList) {
+        for own in self
+            .own_questions
+            .iter_mut()
+            .filter(|own| own.status != QuestionStatus::Dismissed)
+        {
+            own.status = if queue.dismissed_ids.contains(&own.question.id) {
+                QuestionStatus::Dismissed
+            } else if is_listed(&queue, own.question.id) {
+                QuestionStatus::Queued
+            } else {
+                QuestionStatus::Sending
+            };
+        }
+        self.queue = queue;
+    }
+
+    /// Discards the queue of a seminar that has ended. Questions that never arrived remain.
+    pub(crate) fn expire_queue(&mut self) {
+        self.queue = QuestionList::default();
+        self.own_questions
+            .retain(|own| own.status == QuestionStatus::Sending);
+    }
+}
+
+fn is_listed(queue: &QuestionList, id: QuestionId) -> bool {
+    queue.questions.iter().any(|question| question.id == id)
+}
+
+/// Limits how long a station occupies a slot for submissions that the presenter does not acknowledge.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum SubmissionPhase {
+    #[default]
+    Idle,
+    RequestingSlot,
+    Sending {
+        deadline: LocalTime,
+    },
+    BackingOff {
+        deadline: LocalTime,
+    },
+}
+
+impl SubmissionPhase {
+    pub(crate) fn advance(self, now: LocalTime, has_submissions: bool, holds_slot: bool) -> Self {
+        match self {
+            _ if !has_submissions => Self::Idle,
+            Self::BackingOff { deadline } if now < deadline => self,
+            _ if !holds_slot => Self::RequestingSlot,
+            Self::Sending { deadline } if now < deadline => self,
+            Self::Sending { .. } => Self::BackingOff {
+                deadline: now + SUBMISSION_BACKOFF,
+            },
+            _ => Self::Sending {
+                deadline: now + SUBMISSION_TIMEOUT,
+            },
+        }
+    }
+
+    pub(crate) fn needs_slot(self) -> bool {
+        matches!(self, Self::RequestingSlot | Self::Sending { .. })
+    }
+
+    pub(crate) fn deadline(self) -> Option<LocalTime> {
+        match self {
+            Self::Sending { deadline } | Self::BackingOff { deadline } => Some(deadline),
+            Self::Idle | Self::RequestingSlot => None,
+        }
+    }
+}

@@ -1,0 +1,332 @@
+//! Combines the own and the received state into the view that a station shows.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lectern_types::limits::{MAX_DESCRIPTION_BYTES, SLOT_COUNT};
+use lectern_types::{
+    CommandError, FloorView, Focus, FocusArea, GrantId, HolderState, LocalTime, MediaSet, Pointer,
+    PresenterStatus, QuestionId, SceneId, Slot, SlotState, StateView,
+};
+use lectern_wire::state::{Item, ItemKind, QuestionList};
+use lectern_wire::{Header, ParseError};
+
+use crate::announcer::Announcer;
+use crate::collector::{Announcement, Collector};
+use crate::questions::{Questions, SubmissionPhase};
+use crate::validation::{check_focus_areas, check_limit, check_point};
+
+/// The time without a presenter after which a seminar has ended and its questions are discarded.
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(15 * 60);
+
+/// The soft state of one station, without I/O.
+///
+/// The driver passes it every change of the [`FloorView`] and every state packet, and calls
+/// [`Self::poll_body`] while it may transmit.
+pub struct SoftState {
+    floor: FloorView,
+    announcer: Announcer,
+    collectors: [Option<Collector>; SLOT_COUNT],
+    questions: Questions,
+    submission_phase: SubmissionPhase,
+    queue_expiry_time: Option<LocalTime>,
+    view: StateView,
+    is_view_changed: bool,
+}
+
+impl SoftState {
+    /// Creates empty state. `seed` must be random: question IDs count up from it.
+    pub fn new(station_name: Arc<str>, now: LocalTime, seed: u64) -> Self {
+        Self {
+            floor: FloorView::default(),
+            announcer: Announcer::new(now),
+            collectors: Default::default(),
+            questions: Questions::new(station_name, QuestionId(seed)),
+            submission_phase: SubmissionPhase::Idle,
+            queue_expiry_time: None,
+            view: StateView::default(),
+            is_view_changed: false,
+        }
+    }
+
+    /// Applies the result of arbitration. Losing the presenter role clears the pointer and the focus.
+    pub fn handle_floor_view(&mut self, now: LocalTime, floor: FloorView) {
+        if floor.presenter != self.floor.presenter {
+            self.queue_expiry_time = floor.presenter.is_none().then_some(now + QUEUE_TIMEOUT);
+        }
+        self.floor = floor;
+        let is_presenter = self.is_presenter();
+        self.announcer.update_summary(|summary| {
+            summary.is_presenter = is_presenter;
+            summary.pointer.take_if(|_| !is_presenter);
+        });
+        if !is_presenter {
+            self.announcer
+                .set_items(now, build_focus_items(Vec::new(), SceneId::default()));
+            self.announcer
+                .set_items(now, [Item::Queue(QuestionList::default())]);
+        }
+        self.update_derived_state(now);
+    }
+
+    /// Handles an authenticated state packet. Only the holder of a slot is heard in it.
+    pub fn handle_packet(
+        &mut self,
+        now: LocalTime,
+        header: &Header,
+        body: &[u8],
+    ) -> Result<(), ParseError> {
+        let grant = header.grant;
+        if self.get_slot_grant(grant.slot) != Some(grant) {
+            return Ok(());
+        }
+        let collector = &mut self.collectors[grant.slot.index()];
+        collector.take_if(|collector| collector.grant != grant);
+        if collector
+            .get_or_insert_with(|| Collector::new(grant))
+            .handle_body(header.sequence, body)?
+        {
+            self.update_derived_state(now);
+        }
+        Ok(())
+    }
+
+    /// Handles the deadline that [`Self::poll_timeout`] returned.
+    pub fn handle_timeout(&mut self, now: LocalTime) {
+        if self.poll_timeout().is_some_and(|deadline| deadline <= now) {
+            self.update_derived_state(now);
+        }
+    }
+
+    /// Replaces the own source list.
+    pub fn set_sources(&mut self, now: LocalTime, sources: MediaSet) {
+        self.announcer
+            .update_summary(|summary| summary.sources = sources);
+        self.update_derived_state(now);
+    }
+
+    /// Moves or hides the pointer.
+    pub fn set_pointer(
+        &mut self,
+        now: LocalTime,
+        pointer: Option<Pointer>,
+    ) -> Result<(), CommandError> {
+        pointer.map_or(Ok(()), |pointer| check_point(pointer.position))?;
+        self.check_presenter()?;
+        self.announcer
+            .update_summary(|summary| summary.pointer = pointer);
+        self.update_derived_state(now);
+        Ok(())
+    }
+
+    /// Replaces the focus areas.
+    pub fn set_focus(
+        &mut self,
+        now: LocalTime,
+        areas: Vec<FocusArea>,
+        scene: SceneId,
+    ) -> Result<(), CommandError> {
+        check_focus_areas(&areas)?;
+        self.check_presenter()?;
+        self.announcer
+            .set_items(now, build_focus_items(areas, scene));
+        self.update_derived_state(now);
+        Ok(())
+    }
+
+    /// Replaces the own session description.
+    pub fn set_description(&mut self, now: LocalTime, text: String) -> Result<(), CommandError> {
+        check_limit(
+            "the description length in bytes",
+            text.len(),
+            MAX_DESCRIPTION_BYTES,
+        )?;
+        self.announcer
+            .set_items(now, [Item::Description(text.into())]);
+        self.update_derived_state(now);
+        Ok(())
+    }
+
+    /// Submits a question to the presenter, now or as soon as there is one.
+    pub fn ask_question(&mut self, now: LocalTime, text: String) -> Result<(), CommandError> {
+        self.questions.ask_question(text)?;
+        self.update_derived_state(now);
+        Ok(())
+    }
+
+    /// Withdraws an own question or, as the presenter, dismisses any question.
+    pub fn dismiss_question(&mut self, now: LocalTime, id: QuestionId) -> Result<(), CommandError> {
+        self.questions.dismiss_question(id, self.is_presenter())?;
+        self.update_derived_state(now);
+        Ok(())
+    }
+
+    /// Returns whether the station needs a slot in order to submit or withdraw a question.
+    pub fn needs_slot(&self) -> bool {
+        self.submission_phase.needs_slot()
+    }
+
+    /// Returns the next deadline other than a transmission.
+    pub fn poll_timeout(&self) -> Option<LocalTime> {
+        self.submission_phase
+            .deadline()
+            .into_iter()
+            .chain(self.queue_expiry_time)
+            .min()
+    }
+
+    /// Returns when [`Self::poll_body`] next returns a body.
+    pub fn get_next_send_time(&self) -> LocalTime {
+        self.announcer.poll_timeout()
+    }
+
+    /// Returns the body of a state packet that is due.
+    pub fn poll_body(&mut self, now: LocalTime) -> Option<Vec<u8>> {
+        self.announcer.poll_body(now)
+    }
+
+    /// Returns the view if it changed since the last call.
+    pub fn poll_view(&mut self) -> Option<StateView> {
+        std::mem::take(&mut self.is_view_changed).then(|| self.view.clone())
+    }
+
+    fn is_presenter(&self) -> bool {
+        self.floor.presenter_status == PresenterStatus::Presenting
+    }
+
+    fn check_presenter(&self) -> Result<(), CommandError> {
+        self.is_presenter()
+            .then_some(())
+            .ok_or(CommandError::NotPresenter)
+    }
+
+    fn get_slot_grant(&self, slot: Slot) -> Option<GrantId> {
+        match &self.floor.slots[slot.index()] {
+            SlotState::Held(holder) => Some(holder.grant),
+            SlotState::Free | SlotState::Unknown => None,
+        }
+    }
+
+    /// Returns the state of `grant`. The own state is current without waiting for its echo.
+    fn get_announcement(&self, grant: GrantId) -> Option<&Announcement> {
+        if self.floor.floor_status.grant() == Some(grant) {
+            return Some(self.announcer.announcement());
+        }
+        self.collectors[grant.slot.index()]
+            .as_ref()
+            .filter(|collector| collector.grant == grant)?
+            .announcement()
+    }
+
+    fn get_presenter_announcement(&self) -> Option<(GrantId, &Announcement)> {
+        let grant = self.floor.presenter.as_ref()?.grant;
+        let announcement = self.get_announcement(grant)?;
+        announcement
+            .summary
+            .is_presenter
+            .then_some((grant, announcement))
+    }
+
+    fn update_derived_state(&mut self, now: LocalTime) {
+        self.update_queue(now);
+
+        let submissions = Item::Submissions(self.questions.get_submissions());
+        let has_submissions = self.floor.presenter.is_some() && !submissions.is_empty();
+        let holds_slot = self.floor.floor_status.grant().is_some();
+        self.submission_phase = self
+            .submission_phase
+            .advance(now, has_submissions, holds_slot);
+        self.announcer.set_items(now, [submissions]);
+
+        let view = self.build_view();
+        self.is_view_changed |= view != self.view;
+        self.view = view;
+    }
+
+    fn update_queue(&mut self, now: LocalTime) {
+        if self
+            .queue_expiry_time
+            .take_if(|expiry_time| *expiry_time <= now)
+            .is_some()
+        {
+            self.questions.expire_queue();
+        }
+        if self.is_presenter() {
+            self.questions
+                .apply_submissions(&self.questions.get_submissions());
+            for slot in Slot::ALL {
+                if let Some(submissions) = self.get_submissions(slot) {
+                    self.questions.apply_submissions(&submissions);
+                }
+            }
+            self.announcer
+                .set_items(now, [Item::Queue(self.questions.queue().clone())]);
+        } else if let Some((_, announcement)) = self.get_presenter_announcement() {
+            if let Some(Item::Queue(queue)) = announcement.get_item(ItemKind::Queue) {
+                self.questions.set_queue(queue.clone());
+            } else if !announcement.summary.has_item[ItemKind::Queue as usize] {
+                self.questions.set_queue(QuestionList::default());
+            }
+        }
+    }
+
+    fn get_submissions(&self, slot: Slot) -> Option<QuestionList> {
+        match self
+            .get_announcement(self.get_slot_grant(slot)?)?
+            .get_item(ItemKind::Submissions)?
+        {
+            Item::Submissions(submissions) => Some(submissions.clone()),
+            _ => None,
+        }
+    }
+
+    fn build_view(&self) -> StateView {
+        let (presenter, announcement) = self.get_presenter_announcement().unzip();
+        StateView {
+            holders: Slot::ALL.map(|slot| self.build_holder_state(slot)),
+            presenter,
+            pointer: announcement.and_then(|announcement| announcement.summary.pointer),
+            focus: announcement.map(build_focus).unwrap_or_default(),
+            questions: self.questions.queue().questions.clone(),
+            own_questions: self.questions.own_questions().into(),
+        }
+    }
+
+    fn build_holder_state(&self, slot: Slot) -> Option<HolderState> {
+        let grant = self.get_slot_grant(slot)?;
+        let announcement = self.get_announcement(grant)?;
+        let description = match announcement.get_item(ItemKind::Description) {
+            Some(Item::Description(text)) => text.clone(),
+            _ => Arc::default(),
+        };
+        Some(HolderState {
+            grant,
+            sources: announcement.summary.sources,
+            description,
+        })
+    }
+}
+
+fn build_focus_items(areas: Vec<FocusArea>, scene: SceneId) -> [Item; 2] {
+    let rectangles = areas.iter().map(|area| area.rectangle).collect();
+    [
+        Item::Rectangles(scene, rectangles),
+        Item::Labels(areas.into_iter().map(|area| area.label).collect()),
+    ]
+}
+
+fn build_focus(announcement: &Announcement) -> Focus {
+    let mut focus = Focus::default();
+    for item in announcement.items.iter().flatten() {
+        match item {
+            Item::Rectangles(scene, rectangles) => {
+                (focus.scene, focus.rectangles) = (*scene, rectangles.clone())
+            }
+            Item::Labels(labels) if labels.len() == focus.rectangles.len() => {
+                focus.labels = labels.clone()
+            }
+            _ => {}
+        }
+    }
+    focus
+}
