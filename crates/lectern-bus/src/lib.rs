@@ -1,1 +1,8 @@
-//! Satellite channel model, emulator and relay.
+//! The satellite channel: a seeded model with no I/O, and a real-time emulator built on it.
+//!
+//! Packets are opaque. Nothing here parses, numbers or timestamps what a station receives.
+
+mod emulator;
+pub mod model;
+
+pub use emulator::{Bus, BusConfig, BusStats, Delivery, StationAddress};

@@ -1,0 +1,265 @@
+//! The path from a sender to the satellite: fades, cuts, queues, collisions and delay.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use lectern_trace::scenario::{ChannelSettings, Collision};
+use lectern_trace::{
+    Fate, Impairment, ImpairmentKind, MILLISECOND, Micros, PacketRecord, StationIndex,
+};
+use lectern_types::Slot;
+use lectern_types::limits::{IP_UDP_HEADER_BYTES, SLOT_COUNT};
+use rand::Rng;
+use rand_xoshiro::Xoshiro256PlusPlus;
+
+use super::weather::FadeSchedule;
+use super::{Stream, convert_millis, create_rng};
+
+/// The longest time that a packet waits behind its sender's earlier packets.
+pub const MAX_QUEUE_DELAY: Micros = 100 * MILLISECOND;
+
+/// Slot occupancy is computed in nanoseconds, so that rounding does not change the slot rate.
+type Nanos = i64;
+const NANOS_PER_MICRO: i64 = 1000;
+
+/// The identity of a transmitter. Packets of one sender queue; those of different senders collide.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sender {
+    /// A configured station.
+    Station(StationIndex),
+    /// Any other source address. Its uplink has no fades or cuts.
+    Unregistered(SocketAddr),
+}
+
+/// An output of [`Uplinks`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum UplinkEvent {
+    /// A packet whose fate is final. `bytes` is the whole packet and `lost_by` is empty.
+    Packet(PacketRecord),
+    /// The start of an uplink fade or cut.
+    Impairment(Impairment),
+}
+
+/// A packet that is queued or on the air.
+struct Transmission {
+    sender: Sender,
+    start: Nanos,
+    end: Nanos,
+    /// Of two overlapping packets, the one with the higher power survives under `capture`.
+    power: u32,
+    record: PacketRecord,
+}
+
+impl Transmission {
+    fn reaches_satellite(&self) -> bool {
+        matches!(self.record.fate, Fate::Broadcast | Fate::Collided)
+    }
+
+    fn collides_with(&self, other: &Self) -> bool {
+        self.start < other.end
+            && other.start < self.end
+            && self.reaches_satellite()
+            && other.reaches_satellite()
+    }
+}
+
+#[derive(Default)]
+struct SlotState {
+    /// Sorted by `end`.
+    transmissions: VecDeque<Transmission>,
+    last_delivery_time: Option<Micros>,
+}
+
+#[derive(Clone, Copy)]
+struct LinkState {
+    fade_end: Micros,
+    cut_end: Micros,
+}
+
+/// The four slots and the uplinks of all stations. A `now` earlier than a previous one counts as equal to it.
+pub struct Uplinks {
+    settings: ChannelSettings,
+    time: Micros,
+    rng: Xoshiro256PlusPlus,
+    fades: FadeSchedule,
+    links: Vec<LinkState>,
+    slots: [SlotState; SLOT_COUNT],
+    events: VecDeque<UplinkEvent>,
+}
+
+impl Uplinks {
+    /// Creates uplinks whose weather begins at `now`.
+    pub fn new(settings: &ChannelSettings, seed: u64, station_count: usize, now: Micros) -> Self {
+        let stations = 0..station_count as StationIndex;
+        Self {
+            settings: *settings,
+            time: now,
+            rng: create_rng(seed, Stream::Satellite, 0),
+            fades: FadeSchedule::new(settings, seed, ImpairmentKind::UplinkFade, stations, now),
+            links: vec![
+                LinkState {
+                    fade_end: now,
+                    cut_end: now
+                };
+                station_count
+            ],
+            slots: Default::default(),
+            events: VecDeque::new(),
+        }
+    }
+
+    /// Queues a packet behind the earlier packets of `sender` in `slot`.
+    pub fn send_packet(&mut self, now: Micros, sender: Sender, slot: Slot, data: Vec<u8>) {
+        self.advance_time(now);
+        let mut transmissions = self.slots[slot.index()].transmissions.iter();
+        let previous = transmissions.rfind(|other| other.sender == sender);
+        let start = previous.map_or(self.time * NANOS_PER_MICRO, |previous| previous.end);
+        let end = start + self.compute_air_time(data.len());
+        let station = match sender {
+            Sender::Station(station) => Some(station),
+            Sender::Unregistered(_) => None,
+        };
+        let mut record = PacketRecord {
+            sender: station,
+            slot,
+            send_time: self.time,
+            queue_delay: start.div_euclid(NANOS_PER_MICRO) - self.time,
+            delivery_delay: 0,
+            byte_count: data.len() as u32,
+            fate: station.map_or(Fate::Broadcast, |station| self.get_link_fate(station)),
+            bytes: data,
+            lost_by: Vec::new(),
+        };
+        if record.queue_delay > MAX_QUEUE_DELAY {
+            record.fate = Fate::QueueOverflow;
+            self.events.push_back(UplinkEvent::Packet(record));
+            return;
+        }
+        let power = self.rng.random();
+        self.insert_transmission(Transmission {
+            sender,
+            start,
+            end,
+            power,
+            record,
+        });
+    }
+
+    /// Starts a fade or a cut of the uplink of `station`.
+    pub fn impair_link(
+        &mut self,
+        now: Micros,
+        station: StationIndex,
+        kind: ImpairmentKind,
+        duration: Duration,
+    ) {
+        self.advance_time(now);
+        let (start, end) = (self.time, self.time + duration.as_micros() as Micros);
+        self.start_impairment(Impairment {
+            station,
+            kind,
+            start,
+            end,
+        });
+    }
+
+    /// Returns the next event that is final at `now`. Every packet sent before `now` must be known.
+    pub fn poll_event(&mut self, now: Micros) -> Option<UplinkEvent> {
+        self.advance_time(now);
+        self.events.pop_front()
+    }
+
+    /// Returns a lower bound of the delivery times of the packets that have not been polled.
+    pub fn get_earliest_delivery_time(&self) -> Option<Micros> {
+        if !self.events.is_empty() {
+            return Some(self.time);
+        }
+        let fronts = self
+            .slots
+            .iter()
+            .filter_map(|slot| slot.transmissions.front());
+        let end = fronts.map(|transmission| transmission.end).min()?;
+        Some(round_up_to_micros(end) + convert_millis(self.settings.delay_ms))
+    }
+
+    fn compute_air_time(&self, byte_count: usize) -> Nanos {
+        let bit_count = 8 * (byte_count + IP_UDP_HEADER_BYTES) as i64;
+        bit_count * 1_000_000 / i64::from(self.settings.slot_rate_kbps)
+    }
+
+    fn get_link_fate(&self, station: StationIndex) -> Fate {
+        match self.links[station as usize] {
+            link if self.time < link.cut_end => Fate::UplinkCut,
+            link if self.time < link.fade_end => Fate::UplinkFade,
+            _ => Fate::Broadcast,
+        }
+    }
+
+    fn insert_transmission(&mut self, mut new: Transmission) {
+        let destroys_both = self.settings.collision == Collision::Destroy;
+        let transmissions = &mut self.slots[new.record.slot.index()].transmissions;
+        let first_overlap = transmissions.partition_point(|other| other.end <= new.start);
+        for other in transmissions.range_mut(first_overlap..) {
+            if !new.collides_with(other) {
+                continue;
+            }
+            if destroys_both || new.power <= other.power {
+                new.record.fate = Fate::Collided;
+            }
+            if destroys_both || other.power < new.power {
+                other.record.fate = Fate::Collided;
+            }
+        }
+        let index = transmissions.partition_point(|other| other.end <= new.end);
+        transmissions.insert(index, new);
+    }
+
+    fn start_impairment(&mut self, impairment: Impairment) {
+        let link = &mut self.links[impairment.station as usize];
+        let end = match impairment.kind {
+            ImpairmentKind::UplinkCut => &mut link.cut_end,
+            _ => &mut link.fade_end,
+        };
+        *end = impairment.end.max(*end);
+        self.events.push_back(UplinkEvent::Impairment(impairment));
+    }
+
+    fn advance_time(&mut self, now: Micros) {
+        if now <= self.time {
+            return;
+        }
+        self.time = now;
+        while let Some(fade) = self.fades.poll_fade(now) {
+            self.start_impairment(fade);
+        }
+        let has_ended = |front: &mut Transmission| front.end <= now * NANOS_PER_MICRO;
+        for index in 0..SLOT_COUNT {
+            while let Some(transmission) = self.slots[index].transmissions.pop_front_if(has_ended) {
+                self.finish_transmission(transmission);
+            }
+        }
+    }
+
+    fn finish_transmission(
+        &mut self,
+        Transmission {
+            end, mut record, ..
+        }: Transmission,
+    ) {
+        if record.fate == Fate::Broadcast {
+            let jitter = self
+                .rng
+                .random_range(0..=convert_millis(self.settings.jitter_ms));
+            let time = round_up_to_micros(end) + convert_millis(self.settings.delay_ms) + jitter;
+            let last_time = &mut self.slots[record.slot.index()].last_delivery_time;
+            let time = *last_time.insert(time.max(last_time.unwrap_or(time)));
+            record.delivery_delay = time - record.send_time;
+        }
+        self.events.push_back(UplinkEvent::Packet(record));
+    }
+}
+
+fn round_up_to_micros(time: Nanos) -> Micros {
+    (time + NANOS_PER_MICRO - 1).div_euclid(NANOS_PER_MICRO)
+}
