@@ -1,1 +1,15 @@
-//! Media framing, repair scheduling, clock tracking and playout.
+//! Media transport for one grant: framing, repair scheduling, clock tracking and playout.
+//!
+//! A [`MediaSender`] turns encoded frames into packet bodies and fills the rest of its slot with
+//! repair. A [`MediaReceiver`] turns those bodies back into whole frames, each at its output time.
+//! Neither performs I/O or reads a clock. `docs/protocol-media.md` specifies their behaviour.
+
+mod config;
+mod error;
+mod receiver;
+mod sender;
+
+pub use config::{MediaConfig, get_media_rates};
+pub use error::{FrameError, MAX_FRAME_BYTES};
+pub use receiver::MediaReceiver;
+pub use sender::MediaSender;

@@ -1,1 +1,9 @@
-//! Bodies of audio, video and screen packets.
+//! Bodies of audio, video and screen packets. `docs/protocol-media.md` specifies them.
+
+mod audio;
+mod frame;
+mod symbol;
+
+pub use audio::{AudioEntry, MAX_AUDIO_FRAME_BYTES};
+pub use frame::{Fragment, FrameHeader};
+pub use symbol::{MAX_RANGE_COUNT, SYMBOL_BYTES, SYMBOL_STREAMS, SymbolBody, Window, WindowRange};

@@ -1,0 +1,102 @@
+//! Orders audio frames and hands each over before its deadline, or not at all.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use lectern_types::{FrameIndex, GrantId, LocalTime, MediaKind, OutputFrame, SceneId};
+use lectern_wire::media::AudioEntry;
+
+use super::PLAYOUT_MARGIN;
+use super::clock::{SenderClock, SenderTime};
+
+/// A frame that is closer than this to its deadline is dropped.
+const HANDOVER_MARGIN: Duration = Duration::from_millis(3);
+/// A frame that is this close to its deadline no longer waits for a missing predecessor.
+const REORDER_MARGIN: Duration = Duration::from_millis(12);
+const MAX_BUFFERED_FRAME_COUNT: usize = 2048;
+
+#[derive(Debug)]
+struct BufferedFrame {
+    index: FrameIndex,
+    capture_time: SenderTime,
+    rtp_timestamp: u32,
+    data: Bytes,
+}
+
+#[derive(Debug)]
+pub(super) struct AudioPlayout {
+    grant: GrantId,
+    playout_delay: Duration,
+    /// Frames in index order, all after `previous_index`.
+    frames: VecDeque<BufferedFrame>,
+    /// The newest frame that was played or dropped.
+    previous_index: Option<FrameIndex>,
+}
+
+/// Returns the signed distance from `earlier` to `later`.
+fn get_distance(later: FrameIndex, earlier: FrameIndex) -> i32 {
+    later.0.wrapping_sub(earlier.0) as i32
+}
+
+impl AudioPlayout {
+    pub fn new(grant: GrantId, playout_delay: Duration) -> Self {
+        Self {
+            grant,
+            playout_delay,
+            frames: VecDeque::new(),
+            previous_index: None,
+        }
+    }
+
+    pub fn add_entry(&mut self, send_time: SenderTime, entry: &AudioEntry<'_>) {
+        let is_finished = |previous| get_distance(entry.index, previous) <= 0;
+        if self.previous_index.is_some_and(is_finished)
+            || self.frames.len() == MAX_BUFFERED_FRAME_COUNT
+        {
+            return;
+        }
+        let compare_index = |frame: &BufferedFrame| get_distance(frame.index, entry.index).cmp(&0);
+        if let Err(position) = self.frames.binary_search_by(compare_index) {
+            let frame = BufferedFrame {
+                index: entry.index,
+                capture_time: send_time.subtract_age(entry.age),
+                rtp_timestamp: entry.rtp_timestamp,
+                data: Bytes::copy_from_slice(entry.data),
+            };
+            self.frames.insert(position, frame);
+        }
+    }
+
+    pub fn get_due_time(&self, clock: &SenderClock) -> Option<LocalTime> {
+        let frame = self.frames.front()?;
+        let is_consecutive = |previous| get_distance(frame.index, previous) == 1;
+        let margin = if self.previous_index.is_none_or(is_consecutive) {
+            PLAYOUT_MARGIN
+        } else {
+            REORDER_MARGIN
+        };
+        Some(clock.convert_time(frame.capture_time) + self.playout_delay - margin)
+    }
+
+    pub fn poll_frame(&mut self, now: LocalTime, clock: &SenderClock) -> Option<OutputFrame> {
+        while self.get_due_time(clock)? <= now {
+            let frame = self.frames.pop_front()?;
+            self.previous_index = Some(frame.index);
+            let capture_time = clock.convert_time(frame.capture_time);
+            if now + HANDOVER_MARGIN <= capture_time + self.playout_delay {
+                return Some(OutputFrame {
+                    grant: self.grant,
+                    kind: MediaKind::Audio,
+                    index: frame.index,
+                    capture_time,
+                    rtp_timestamp: frame.rtp_timestamp,
+                    reference_distance: 0,
+                    scene: SceneId::default(),
+                    data: frame.data,
+                });
+            }
+        }
+        None
+    }
+}

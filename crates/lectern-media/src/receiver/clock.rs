@@ -1,0 +1,99 @@
+//! Maps the sender's clock to this station's clock.
+
+use std::time::Duration;
+
+use lectern_types::LocalTime;
+use lectern_wire::WireTime;
+
+use crate::config::DEFAULT_CHANNEL_DELAY;
+
+/// The transit estimate rises by one part in this many (500 ppm), which exceeds any clock drift.
+const DRIFT_DIVISOR: i64 = 2000;
+/// Excess transit time that is a step in the path or the clock if it lasts for `STEP_NANOS`.
+const STEP_THRESHOLD_NANOS: i64 = 10_000_000;
+const STEP_NANOS: i64 = 1_000_000_000;
+
+/// An instant on the sender's clock, in unwrapped 90 kHz ticks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct SenderTime(i64);
+
+impl SenderTime {
+    /// Returns the newest instant that is not after `self` and has the wire value `time`.
+    pub fn unwrap_earlier(self, time: WireTime) -> Self {
+        Self(self.0 - i64::from((self.0 as u32).wrapping_sub(time.0)))
+    }
+
+    /// Returns the instant at least `age` earlier.
+    pub fn subtract_age(self, age: Duration) -> Self {
+        Self(self.0 - (age.as_micros() as u64 * 9).div_ceil(100) as i64)
+    }
+
+    fn as_nanos(self) -> i64 {
+        self.0.wrapping_mul(100_000) / 9
+    }
+}
+
+/// Arrival time minus send time of one packet: the clock offset plus the packet's delay.
+#[derive(Clone, Copy, Debug)]
+struct Transit {
+    send_time: SenderTime,
+    nanos: i64,
+}
+
+/// Tracks the lowest transit time, which belongs to a packet delayed by the channel delay alone.
+///
+/// Queueing only raises transit times, so a backlog that is read late leaves the mapping intact
+/// and its frames are recognized as late.
+#[derive(Debug)]
+pub(super) struct SenderClock {
+    pub channel_delay: Duration,
+    /// The lowest transit time, as of the newest send time.
+    lowest: Option<Transit>,
+    /// The first of an unbroken series of late packets.
+    step: Option<Transit>,
+}
+
+impl SenderClock {
+    pub fn new() -> Self {
+        Self {
+            channel_delay: DEFAULT_CHANNEL_DELAY,
+            lowest: None,
+            step: None,
+        }
+    }
+
+    /// Updates the mapping with one packet and returns its unwrapped send time.
+    pub fn add_sample(&mut self, wire_time: WireTime, arrival_time: LocalTime) -> SenderTime {
+        let newest = self.lowest.map_or(0, |lowest| lowest.send_time.0);
+        let ticks = wire_time.0.wrapping_sub(newest as u32) as i32;
+        let send_time = SenderTime(newest + i64::from(ticks));
+        let nanos = arrival_time.as_micros() * 1000 - send_time.as_nanos();
+        let sample = Transit { send_time, nanos };
+
+        let lowest = self.lowest.get_or_insert(sample);
+        if send_time > lowest.send_time {
+            lowest.nanos += (send_time.as_nanos() - lowest.send_time.as_nanos()) / DRIFT_DIVISOR;
+            lowest.send_time = send_time;
+        }
+        lowest.nanos = lowest.nanos.min(nanos);
+        if nanos - lowest.nanos < STEP_THRESHOLD_NANOS {
+            self.step = None;
+            return send_time;
+        }
+        let step = self.step.get_or_insert(sample);
+        if nanos < step.nanos - STEP_THRESHOLD_NANOS {
+            // Falling transit times are a draining backlog, not a step.
+            *step = sample;
+        } else if send_time.as_nanos() - step.send_time.as_nanos() >= STEP_NANOS {
+            lowest.nanos = step.nanos.min(nanos);
+            self.step = None;
+        }
+        send_time
+    }
+
+    /// Converts an instant to this station's clock.
+    pub fn convert_time(&self, time: SenderTime) -> LocalTime {
+        let transit_nanos = self.lowest.map_or(0, |lowest| lowest.nanos);
+        LocalTime::from_micros((time.as_nanos() + transit_nanos) / 1000) - self.channel_delay
+    }
+}

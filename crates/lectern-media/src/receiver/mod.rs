@@ -1,0 +1,140 @@
+//! The receiving side of one grant.
+
+mod assembly;
+mod audio;
+mod clock;
+mod picture;
+
+use std::time::Duration;
+
+use lectern_fec::{STREAM_COUNT, SymbolId, SymbolRange, WindowDecoder};
+use lectern_types::{GrantId, LocalTime, OutputFrame};
+use lectern_wire::media::{AudioEntry, SYMBOL_BYTES, SYMBOL_STREAMS, SymbolBody, Window};
+use lectern_wire::{Header, ParseError, Reader};
+
+use self::assembly::FrameAssembler;
+use self::audio::AudioPlayout;
+use self::clock::{SenderClock, SenderTime};
+use self::picture::PicturePlayout;
+use crate::MediaConfig;
+
+/// Time by which a frame's nominal output precedes its deadline, to absorb host scheduling delay.
+const PLAYOUT_MARGIN: Duration = Duration::from_millis(25);
+/// Time by which a timeout follows a frame's output time. While packets arrive, one of them
+/// triggers the output first, so the timer costs no wake-up.
+const TIMER_SLACK: Duration = Duration::from_millis(4);
+
+/// Repairs the media of one grant and outputs whole frames at their playout times.
+#[derive(Debug)]
+pub struct MediaReceiver {
+    clock: SenderClock,
+    audio: AudioPlayout,
+    decoder: WindowDecoder,
+    assemblers: [FrameAssembler; STREAM_COUNT],
+    pictures: [PicturePlayout; STREAM_COUNT],
+}
+
+impl MediaReceiver {
+    /// Creates a receiver for the packets of `grant`.
+    pub fn new(config: &MediaConfig, grant: GrantId) -> Self {
+        let playout_delay = config.playout_delay;
+        Self {
+            clock: SenderClock::new(),
+            audio: AudioPlayout::new(grant, playout_delay),
+            decoder: WindowDecoder::new(SYMBOL_BYTES),
+            assemblers: std::array::from_fn(FrameAssembler::new),
+            pictures: SYMBOL_STREAMS.map(|kind| PicturePlayout::new(grant, kind, playout_delay)),
+        }
+    }
+
+    /// Sets the channel delay that the sender announced.
+    pub fn set_channel_delay(&mut self, channel_delay: Duration) {
+        self.clock.channel_delay = channel_delay;
+    }
+
+    /// Handles an authenticated packet of the grant. A control packet only updates the clock.
+    pub fn handle_packet(
+        &mut self,
+        now: LocalTime,
+        arrival_time: LocalTime,
+        header: &Header,
+        body: &[u8],
+    ) -> Result<(), ParseError> {
+        let send_time = self
+            .clock
+            .add_sample(header.send_time, arrival_time.min(now));
+        let Some(kind) = header.kind.media_kind() else {
+            return Ok(());
+        };
+        let Some(stream) = SYMBOL_STREAMS.iter().position(|&other| other == kind) else {
+            let mut reader = Reader::new(body);
+            while !reader.is_empty() {
+                self.audio
+                    .add_entry(send_time, &AudioEntry::read(&mut reader)?);
+            }
+            return Ok(());
+        };
+        match &SymbolBody::parse(body)? {
+            SymbolBody::Source { sequence, symbol } => {
+                let sequence = self.assemblers[stream].unwrap_sequence(*sequence);
+                self.record_position(stream, sequence + 1, send_time);
+                self.decoder
+                    .add_source(SymbolId { stream, sequence }, symbol);
+            }
+            SymbolBody::Repair {
+                seed,
+                window,
+                symbol,
+            } => self.add_repair(send_time, *seed, window, symbol),
+        }
+        self.assemble_frames(send_time);
+        Ok(())
+    }
+
+    /// Returns the next frame that is due. Read `now` just before handing the frame over: an audio
+    /// frame is returned only if `now` is before its deadline.
+    pub fn poll_frame(&mut self, now: LocalTime) -> Option<OutputFrame> {
+        self.audio.poll_frame(now, &self.clock).or_else(|| {
+            let mut pictures = self.pictures.iter_mut();
+            pictures.find_map(|picture| picture.poll_frame(now, &self.clock))
+        })
+    }
+
+    /// Returns when to call [`Self::poll_frame`] if no packet arrives first.
+    pub fn poll_timeout(&self) -> Option<LocalTime> {
+        let pictures = self.pictures.iter();
+        let due_times = pictures.filter_map(|picture| picture.get_due_time(&self.clock));
+        let due_time = due_times
+            .chain(self.audio.get_due_time(&self.clock))
+            .min()?;
+        Some(due_time + TIMER_SLACK)
+    }
+
+    fn add_repair(&mut self, send_time: SenderTime, seed: u16, window: &Window, symbol: &[u8]) {
+        for ranges in window.chunk_by(|left, right| left.stream == right.stream) {
+            let last = &ranges[ranges.len() - 1];
+            let SymbolRange { stream, sequences } =
+                self.assemblers[usize::from(last.stream)].unwrap_range(last);
+            self.record_position(stream, sequences.end, send_time);
+        }
+        let ranges = window.iter();
+        let ranges =
+            ranges.map(|range| self.assemblers[usize::from(range.stream)].unwrap_range(range));
+        self.decoder.add_repair(seed.into(), ranges, symbol);
+    }
+
+    /// Records that a packet sent at `send_time` covered `stream` up to `end_sequence`.
+    fn record_position(&mut self, stream: usize, end_sequence: u64, send_time: SenderTime) {
+        self.assemblers[stream].advance_to(end_sequence);
+        self.pictures[stream].confirm_frames(end_sequence, send_time);
+    }
+
+    fn assemble_frames(&mut self, send_time: SenderTime) {
+        while let Some(id) = self.decoder.poll_symbol() {
+            let assembler = &mut self.assemblers[id.stream];
+            if let Some(frame) = assembler.add_symbol(&mut self.decoder, id.sequence, send_time) {
+                self.pictures[id.stream].add_frame(frame, send_time);
+            }
+        }
+    }
+}

@@ -1,0 +1,194 @@
+//! Outputs video or screen frames in capture order, each after its whole reference chain.
+
+use std::collections::VecDeque;
+use std::iter;
+use std::time::Duration;
+
+use lectern_fec::MAX_WINDOW_SPAN;
+use lectern_types::limits::LIP_SYNC_LIMIT;
+use lectern_types::{FrameIndex, GrantId, LocalTime, MediaKind, OutputFrame};
+
+use super::PLAYOUT_MARGIN;
+use super::assembly::AssembledFrame;
+use super::clock::{SenderClock, SenderTime};
+
+/// Time after the arrival of a frame's newest packet at which a late frame counts as stale.
+const CONFIRMATION_LIFETIME: Duration = Duration::from_millis(500);
+
+#[derive(Debug)]
+struct BufferedFrame {
+    frame: AssembledFrame,
+    capture_time: SenderTime,
+    /// Send time of the newest packet which showed that the sender still offers this frame.
+    /// `None` marks a stale frame, which is output only as a reference of a frame that is not.
+    confirmation_time: Option<SenderTime>,
+    /// Whether each frame of the reference chain is either output or buffered.
+    is_decodable: bool,
+}
+
+#[derive(Debug)]
+pub(super) struct PicturePlayout {
+    grant: GrantId,
+    kind: MediaKind,
+    playout_delay: Duration,
+    /// Complete frames after the newest output frame, in sequence order.
+    frames: VecDeque<BufferedFrame>,
+    /// Position of the first frame that is decodable and not stale.
+    next_position: Option<usize>,
+    has_stale_frames: bool,
+    /// Index and end sequence number of the newest output frame.
+    previous: Option<(FrameIndex, u64)>,
+    /// The reference frames that were output since the newest keyframe.
+    reference_indices: VecDeque<FrameIndex>,
+}
+
+impl PicturePlayout {
+    pub fn new(grant: GrantId, kind: MediaKind, playout_delay: Duration) -> Self {
+        Self {
+            grant,
+            kind,
+            playout_delay,
+            frames: VecDeque::new(),
+            next_position: None,
+            has_stale_frames: false,
+            previous: None,
+            reference_indices: VecDeque::new(),
+        }
+    }
+
+    /// Buffers a frame that the packet sent at `send_time` completed.
+    pub fn add_frame(&mut self, frame: AssembledFrame, send_time: SenderTime) {
+        let sequences = frame.sequences.clone();
+        if self.previous.is_some_and(|(_, end)| sequences.start < end) {
+            return;
+        }
+        let expired_count = self.count_frames_before(sequences.end - MAX_WINDOW_SPAN as u64);
+        self.frames.drain(..expired_count);
+        let position = self.count_frames_before(sequences.start);
+        let buffered = BufferedFrame {
+            capture_time: send_time.unwrap_earlier(frame.header.capture_time),
+            frame,
+            confirmation_time: Some(send_time),
+            is_decodable: false,
+        };
+        self.frames.insert(position, buffered);
+        self.update_frames();
+    }
+
+    /// Renews the stale frames that are at least as new as a packet that ends at `end_sequence`.
+    pub fn confirm_frames(&mut self, end_sequence: u64, send_time: SenderTime) {
+        let is_confirmed = |buffered: &BufferedFrame| end_sequence <= buffered.frame.sequences.end;
+        if self.has_stale_frames && self.frames.back().is_some_and(is_confirmed) {
+            for buffered in self
+                .frames
+                .iter_mut()
+                .filter(|buffered| is_confirmed(buffered))
+            {
+                buffered.confirmation_time = Some(send_time);
+            }
+            self.update_frames();
+        }
+    }
+
+    /// Returns the output time of the next frame. The screen is due at once. Video is due with its
+    /// audio, or near its own deadline while an earlier frame may still be repaired.
+    pub fn get_due_time(&self, clock: &SenderClock) -> Option<LocalTime> {
+        let position = self.next_position?;
+        let buffered = &self.frames[position];
+        let capture_time = clock.convert_time(buffered.capture_time);
+        let is_after_gap = self.previous.is_some_and(|(previous, _)| {
+            buffered.frame.header.index.0.wrapping_sub(previous.0) as usize > position + 1
+        });
+        let nominal_time = capture_time + self.playout_delay - PLAYOUT_MARGIN;
+        Some(match self.kind {
+            MediaKind::Screen => capture_time,
+            _ if is_after_gap => nominal_time + LIP_SYNC_LIMIT,
+            _ => nominal_time,
+        })
+    }
+
+    pub fn poll_frame(&mut self, now: LocalTime, clock: &SenderClock) -> Option<OutputFrame> {
+        while self.get_due_time(clock)? <= now {
+            let position = self.next_position?;
+            let buffered = &mut self.frames[position];
+            let age = now - clock.convert_time(buffered.capture_time);
+            let is_late = age > self.playout_delay + LIP_SYNC_LIMIT;
+            let is_confirmed = buffered.confirmation_time.is_some_and(|time| {
+                now - clock.convert_time(time) < clock.channel_delay + CONFIRMATION_LIFETIME
+            });
+            if is_late && self.kind == MediaKind::Video && buffered.frame.header.is_discardable {
+                self.frames.remove(position);
+            } else if is_late && !is_confirmed {
+                buffered.confirmation_time = None;
+            } else {
+                let chain = iter::successors(Some(position), |&later| self.find_reference(later));
+                return self.output_frame(chain.last()?, clock);
+            }
+            self.update_frames();
+        }
+        None
+    }
+
+    /// Removes the frames up to `position` and returns the last of them.
+    fn output_frame(&mut self, position: usize, clock: &SenderClock) -> Option<OutputFrame> {
+        let buffered = self.frames.drain(..=position).next_back()?;
+        let AssembledFrame {
+            header,
+            sequences,
+            data,
+        } = buffered.frame;
+        self.previous = Some((header.index, sequences.end));
+        if header.reference_distance == 0 {
+            self.reference_indices.clear();
+        }
+        if !header.is_discardable {
+            self.reference_indices.push_front(header.index);
+            self.reference_indices.truncate(MAX_WINDOW_SPAN);
+        }
+        self.update_frames();
+        Some(OutputFrame {
+            grant: self.grant,
+            kind: self.kind,
+            index: header.index,
+            capture_time: clock.convert_time(buffered.capture_time),
+            rtp_timestamp: header.rtp_timestamp,
+            reference_distance: header.reference_distance,
+            scene: header.scene,
+            data,
+        })
+    }
+
+    fn count_frames_before(&self, sequence: u64) -> usize {
+        let frames = &self.frames;
+        frames.partition_point(|buffered| buffered.frame.sequences.start < sequence)
+    }
+
+    /// Returns the position of the buffered frame that the frame at `position` references.
+    fn find_reference(&self, position: usize) -> Option<usize> {
+        let index = self.frames[position].frame.header.get_reference_index()?;
+        let earlier_frames = self.frames.range(..position);
+        earlier_frames
+            .map(|buffered| &buffered.frame.header)
+            .rposition(|header| header.index == index)
+    }
+
+    /// Recomputes what depends on the set of buffered and output frames.
+    fn update_frames(&mut self) {
+        self.next_position = None;
+        self.has_stale_frames = false;
+        for position in 0..self.frames.len() {
+            let reference_index = self.frames[position].frame.header.get_reference_index();
+            let is_decodable = match self.find_reference(position) {
+                Some(reference) => self.frames[reference].is_decodable,
+                None => reference_index.is_none_or(|index| self.reference_indices.contains(&index)),
+            };
+            let buffered = &mut self.frames[position];
+            buffered.is_decodable = is_decodable;
+            if buffered.confirmation_time.is_none() {
+                self.has_stale_frames = true;
+            } else if is_decodable {
+                self.next_position.get_or_insert(position);
+            }
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! Audio frames and the times of their repeats.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use lectern_types::{FrameIndex, InputFrame, LocalTime};
+use lectern_wire::MAX_BODY_BYTES;
+use lectern_wire::media::{AudioEntry, MAX_AUDIO_FRAME_BYTES};
+
+use crate::FrameError;
+
+const MAX_QUEUED_FRAME_COUNT: usize = 1024;
+/// Time from a frame's first copy to its last, if the deadline allows it.
+const REPEAT_SPAN: Duration = Duration::from_millis(100);
+/// Allowance for queueing, jitter and the receiver's hand-over.
+const ARRIVAL_MARGIN: Duration = Duration::from_millis(15);
+/// How far a repeat may move to share a packet with another frame.
+const REPEAT_TOLERANCE: Duration = Duration::from_millis(4);
+
+#[derive(Debug)]
+struct QueuedFrame {
+    index: FrameIndex,
+    frame: InputFrame,
+    /// The latest send time of each copy.
+    copy_times: [LocalTime; 3],
+    sent_count: usize,
+    send_deadline: LocalTime,
+}
+
+/// Sends each frame three times, with repeats inside the packets of newer frames where possible.
+#[derive(Debug, Default)]
+pub(super) struct AudioQueue {
+    frames: VecDeque<QueuedFrame>,
+}
+
+impl AudioQueue {
+    pub fn push_frame(
+        &mut self,
+        now: LocalTime,
+        index: FrameIndex,
+        frame: InputFrame,
+        send_deadline: LocalTime,
+    ) -> Result<(), FrameError> {
+        FrameError::check_length(&frame.data, MAX_AUDIO_FRAME_BYTES)?;
+        self.remove_finished_frames(now);
+        if self.frames.len() == MAX_QUEUED_FRAME_COUNT {
+            return Err(FrameError::QueueFull);
+        }
+        let span = (send_deadline - ARRIVAL_MARGIN - now).min(REPEAT_SPAN);
+        let repeat_time = now + REPEAT_TOLERANCE;
+        self.frames.push_back(QueuedFrame {
+            index,
+            frame,
+            copy_times: [now, repeat_time + span / 2, repeat_time + span],
+            sent_count: 0,
+            // A receiver may have a longer playout delay than this station.
+            send_deadline: send_deadline.max(now + REPEAT_SPAN),
+        });
+        Ok(())
+    }
+
+    pub fn get_due_time(&self) -> Option<LocalTime> {
+        let frames = self.frames.iter();
+        frames
+            .map(|queued| queued.copy_times[queued.sent_count])
+            .min()
+    }
+
+    /// Appends an audio body if a copy is due, and returns whether it did.
+    pub fn write_packet(&mut self, now: LocalTime, body: &mut Vec<u8>) -> bool {
+        if self.get_due_time().is_none_or(|due_time| now < due_time) {
+            return false;
+        }
+        self.remove_finished_frames(now);
+        let mut free_bytes = MAX_BODY_BYTES;
+        for queued in &mut self.frames {
+            let entry = AudioEntry {
+                index: queued.index,
+                rtp_timestamp: queued.frame.rtp_timestamp,
+                age: now - queued.frame.capture_time,
+                data: &queued.frame.data,
+            };
+            let is_due = queued.copy_times[queued.sent_count] <= now + 2 * REPEAT_TOLERANCE;
+            if is_due && entry.get_encoded_length() <= free_bytes {
+                free_bytes -= entry.get_encoded_length();
+                entry.write(body);
+                queued.sent_count += 1;
+            }
+        }
+        self.remove_finished_frames(now);
+        free_bytes < MAX_BODY_BYTES
+    }
+
+    fn remove_finished_frames(&mut self, now: LocalTime) {
+        self.frames.retain(|queued| {
+            queued.sent_count < queued.copy_times.len() && now <= queued.send_deadline
+        });
+    }
+}

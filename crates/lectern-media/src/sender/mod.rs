@@ -1,0 +1,137 @@
+//! The sending side of one grant.
+
+mod audio;
+mod repair;
+mod scheduler;
+mod stream;
+
+use std::time::Duration;
+
+use lectern_fec::STREAM_COUNT;
+use lectern_types::limits::LIP_SYNC_LIMIT;
+use lectern_types::{FrameIndex, InputFrame, LocalTime, MediaKind, SceneId};
+use lectern_wire::PacketKind;
+use lectern_wire::media::SYMBOL_STREAMS;
+
+use self::audio::AudioQueue;
+use self::repair::RepairWindow;
+use self::scheduler::{Scheduler, Selection};
+use self::stream::StreamQueue;
+use crate::config::DEFAULT_CHANNEL_DELAY;
+use crate::{FrameError, MediaConfig};
+
+const VIDEO: usize = 0;
+const SCREEN: usize = 1;
+
+type Streams = [StreamQueue; STREAM_COUNT];
+
+/// Turns the frames of one grant into packet bodies, and fills idle capacity with repair.
+#[derive(Debug)]
+pub struct MediaSender {
+    playout_delay: Duration,
+    channel_delay: Duration,
+    next_indices: [FrameIndex; MediaKind::ALL.len()],
+    scene: SceneId,
+    audio: AudioQueue,
+    streams: Streams,
+    scheduler: Scheduler,
+    repair_seed: u16,
+}
+
+impl MediaSender {
+    /// Creates a sender. The low 32 bits of `seed` are each stream's first frame index, and the
+    /// high 32 bits its first symbol sequence number.
+    pub fn new(config: &MediaConfig, _now: LocalTime, seed: u64) -> Self {
+        Self {
+            playout_delay: config.playout_delay,
+            channel_delay: DEFAULT_CHANNEL_DELAY,
+            next_indices: MediaKind::ALL.map(|_| FrameIndex(seed as u32)),
+            scene: SceneId::default(),
+            audio: AudioQueue::default(),
+            streams: SYMBOL_STREAMS.map(|_| StreamQueue::new(seed >> 32)),
+            scheduler: Scheduler::default(),
+            repair_seed: 0,
+        }
+    }
+
+    /// Sets the channel delay that the sender measured from its echo.
+    pub fn set_channel_delay(&mut self, channel_delay: Duration) {
+        self.channel_delay = channel_delay;
+    }
+
+    /// Returns the scene of the newest screen frame.
+    pub fn get_scene(&self) -> SceneId {
+        self.scene
+    }
+
+    /// Queues a frame. A refused frame still takes an index, so `reference_distance` counts it.
+    pub fn handle_frame(
+        &mut self,
+        now: LocalTime,
+        kind: MediaKind,
+        mut frame: InputFrame,
+    ) -> Result<FrameIndex, FrameError> {
+        let index = self.next_indices[kind as usize];
+        self.next_indices[kind as usize].0 = index.0.wrapping_add(1);
+        frame.capture_time = frame.capture_time.min(now);
+        // The last send times at which the frame still arrives before its deadline.
+        let audio_deadline = frame.capture_time + self.playout_delay - self.channel_delay;
+        let deadline = audio_deadline + LIP_SYNC_LIMIT;
+        match kind {
+            MediaKind::Audio => self.audio.push_frame(now, index, frame, audio_deadline),
+            MediaKind::Video => {
+                self.streams[VIDEO].push_frame(now, index, SceneId::default(), &frame, deadline)
+            }
+            MediaKind::Screen => {
+                self.scene.0 = self.scene.0.wrapping_add(frame.is_scene_change.into());
+                self.streams[SCREEN].push_frame(now, index, self.scene, &frame, deadline)
+            }
+        }?;
+        Ok(index)
+    }
+
+    /// Stops sending and repairing the source of `kind`. Video or screen resumes with a keyframe.
+    pub fn stop_source(&mut self, kind: MediaKind) {
+        match kind {
+            MediaKind::Audio => self.audio = AudioQueue::default(),
+            MediaKind::Video => self.streams[VIDEO].clear(),
+            MediaKind::Screen => self.streams[SCREEN].clear(),
+        }
+    }
+
+    /// Appends the most urgent packet body to `body`. Call it whenever the slot has room, and give
+    /// the packet the send time `now`. It always yields a packet while video or a screen is active.
+    pub fn poll_packet(&mut self, now: LocalTime, body: &mut Vec<u8>) -> Option<PacketKind> {
+        if self.audio.write_packet(now, body) {
+            return Some(PacketKind::Audio);
+        }
+        for stream in &mut self.streams {
+            stream.remove_superseded_frames(now);
+        }
+        let stream = match self.scheduler.select_packet(now, &mut self.streams)? {
+            Selection::Source { stream, position } => {
+                self.streams[stream].frames[position].write_next_source(body);
+                stream
+            }
+            Selection::Repair { stream, position } => {
+                let mut window = RepairWindow::default();
+                window.add_chain(&self.streams, stream, position);
+                window.write_repair(&self.streams, self.repair_seed, body);
+                self.repair_seed = self.repair_seed.wrapping_add(1);
+                stream
+            }
+        };
+        Some(SYMBOL_STREAMS[stream].into())
+    }
+
+    /// Returns when the next audio packet is due. The time may be in the past.
+    pub fn poll_timeout(&self) -> Option<LocalTime> {
+        self.audio.get_due_time()
+    }
+
+    /// Returns a kind whose source must supply a keyframe.
+    pub fn poll_keyframe_request(&mut self) -> Option<MediaKind> {
+        let mut streams = self.streams.iter_mut().zip(SYMBOL_STREAMS);
+        streams.find_map(|(stream, kind)| stream.take_keyframe_request().then_some(kind))
+    }
+}

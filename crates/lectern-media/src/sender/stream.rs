@@ -1,0 +1,198 @@
+//! The video or screen frames that are still sent or repaired, and their references.
+
+use std::collections::VecDeque;
+use std::iter;
+use std::ops::Range;
+use std::time::Duration;
+
+use lectern_fec::MAX_WINDOW_SPAN;
+use lectern_types::{FrameIndex, InputFrame, LocalTime, SceneId};
+use lectern_wire::media::{FrameHeader, SYMBOL_BYTES, SymbolBody};
+
+use crate::error::MAX_CHAIN_SPAN;
+use crate::{FrameError, MAX_FRAME_BYTES};
+
+/// Source symbols after a keyframe at which the next one is requested, to bound the join time.
+const KEYFRAME_REQUEST_SPAN: u64 = 300;
+/// Time that a source gets to answer a keyframe request before the next one.
+const KEYFRAME_REQUEST_INTERVAL: Duration = Duration::from_millis(300);
+
+#[derive(Debug)]
+pub(super) struct QueuedFrame {
+    pub header: FrameHeader,
+    /// When the frame was queued.
+    pub queue_time: LocalTime,
+    /// The last send time at which a packet arrives within the video deadline.
+    pub send_deadline: LocalTime,
+    /// Source symbols sent so far.
+    pub sent_count: usize,
+    /// Repair symbols sent on behalf of this frame.
+    pub repair_count: usize,
+    first_sequence: u64,
+    symbols: Vec<u8>,
+}
+
+impl QueuedFrame {
+    pub fn is_keyframe(&self) -> bool {
+        self.header.reference_distance == 0
+    }
+
+    pub fn get_symbol_count(&self) -> usize {
+        self.symbols.len().div_ceil(SYMBOL_BYTES)
+    }
+
+    pub fn is_sent(&self) -> bool {
+        self.sent_count == self.get_symbol_count()
+    }
+
+    pub fn get_sequences(&self) -> Range<u64> {
+        self.first_sequence..self.first_sequence + self.get_symbol_count() as u64
+    }
+
+    /// Iterates over the source symbols and their sequence numbers.
+    fn get_symbols(&self) -> impl Iterator<Item = (u64, &[u8])> {
+        self.get_sequences().zip(self.symbols.chunks(SYMBOL_BYTES))
+    }
+
+    pub fn write_next_source(&mut self, body: &mut Vec<u8>) {
+        if let Some((sequence, symbol)) = self.get_symbols().nth(self.sent_count) {
+            let sequence = sequence as u32;
+            SymbolBody::Source { sequence, symbol }.write(body);
+        }
+        self.sent_count += 1;
+    }
+}
+
+/// The frames of one stream, oldest first. Every frame's reference chain is in the queue.
+#[derive(Debug)]
+pub(super) struct StreamQueue {
+    pub frames: VecDeque<QueuedFrame>,
+    next_sequence: u64,
+    has_keyframe_request: bool,
+    keyframe_request_time: Option<LocalTime>,
+}
+
+impl StreamQueue {
+    pub fn new(first_sequence: u64) -> Self {
+        Self {
+            frames: VecDeque::new(),
+            next_sequence: first_sequence,
+            has_keyframe_request: false,
+            keyframe_request_time: None,
+        }
+    }
+
+    pub fn clear(&mut self) {
+        *self = Self::new(self.next_sequence);
+    }
+
+    pub fn push_frame(
+        &mut self,
+        now: LocalTime,
+        index: FrameIndex,
+        scene: SceneId,
+        input: &InputFrame,
+        send_deadline: LocalTime,
+    ) -> Result<(), FrameError> {
+        FrameError::check_length(&input.data, MAX_FRAME_BYTES)?;
+        self.remove_superseded_frames(now);
+        let header = FrameHeader {
+            index,
+            capture_time: input.capture_time.into(),
+            rtp_timestamp: input.rtp_timestamp,
+            reference_distance: input.reference_distance,
+            scene,
+            is_discardable: input.is_discardable,
+        };
+        let frame = QueuedFrame {
+            header,
+            queue_time: now,
+            send_deadline,
+            sent_count: 0,
+            repair_count: 0,
+            first_sequence: self.next_sequence,
+            symbols: header.encode_symbols(&input.data),
+        };
+        self.check_chain(now, &frame)?;
+        let end_sequence = frame.get_sequences().end;
+        let oldest = self.frames.front().unwrap_or(&frame);
+        if end_sequence - oldest.first_sequence > MAX_WINDOW_SPAN as u64 {
+            return Err(FrameError::QueueFull);
+        }
+        self.next_sequence = end_sequence;
+        self.frames.push_back(frame);
+        Ok(())
+    }
+
+    /// Checks that receivers can obtain the chain of `frame`, and requests a keyframe if they
+    /// cannot or if the chain is getting long.
+    fn check_chain(&mut self, now: LocalTime, frame: &QueuedFrame) -> Result<(), FrameError> {
+        if frame.is_keyframe() {
+            return Ok(());
+        }
+        let keyframe_position = self.frames.iter().rposition(QueuedFrame::is_keyframe);
+        let reference_position = self.find_reference(&frame.header, self.frames.len());
+        let positions = keyframe_position.zip(reference_position);
+        let Some((keyframe_position, _)) = positions.filter(|&(keyframe, reference)| {
+            keyframe <= reference && !self.frames[reference].header.is_discardable
+        }) else {
+            self.request_keyframe(now);
+            return Err(FrameError::MissingReference);
+        };
+        let keyframe_sequences = self.frames[keyframe_position].get_sequences();
+        let end_sequence = frame.get_sequences().end;
+        if end_sequence - keyframe_sequences.start > MAX_CHAIN_SPAN {
+            self.request_keyframe(now);
+            return Err(FrameError::ChainTooLong);
+        }
+        if end_sequence - keyframe_sequences.end > KEYFRAME_REQUEST_SPAN {
+            self.request_keyframe(now);
+        }
+        Ok(())
+    }
+
+    fn request_keyframe(&mut self, now: LocalTime) {
+        let previous_time = self.keyframe_request_time;
+        if previous_time.is_none_or(|time| now - time >= KEYFRAME_REQUEST_INTERVAL) {
+            self.keyframe_request_time = Some(now);
+            self.has_keyframe_request = true;
+        }
+    }
+
+    pub fn take_keyframe_request(&mut self) -> bool {
+        std::mem::take(&mut self.has_keyframe_request)
+    }
+
+    /// Removes the frames that precede a keyframe and are past their deadline, a whole group of
+    /// pictures at a time.
+    pub fn remove_superseded_frames(&mut self, now: LocalTime) {
+        let is_boundary = |&position: &usize| {
+            self.frames[position].is_keyframe() && self.frames[position - 1].send_deadline < now
+        };
+        if let Some(position) = (1..self.frames.len()).rfind(is_boundary) {
+            self.frames.drain(..position);
+        }
+    }
+
+    /// Returns the position, before `end`, of the frame that `header` references.
+    fn find_reference(&self, header: &FrameHeader, end: usize) -> Option<usize> {
+        let index = header.get_reference_index()?;
+        (0..end).rfind(|&position| self.frames[position].header.index == index)
+    }
+
+    /// Iterates from the frame at `position` back through its references to the keyframe.
+    pub fn get_chain(&self, position: usize) -> impl Iterator<Item = &QueuedFrame> {
+        iter::successors(Some(position), |&position| {
+            self.find_reference(&self.frames[position].header, position)
+        })
+        .map(|position| &self.frames[position])
+    }
+
+    /// Iterates over the source symbols in `sequences`, which starts at the start of a frame.
+    pub fn get_symbols(&self, sequences: Range<u64>) -> impl Iterator<Item = (u64, &[u8])> {
+        let frames = &self.frames;
+        let position = frames.partition_point(|frame| frame.first_sequence < sequences.start);
+        let symbols = frames.range(position..).flat_map(QueuedFrame::get_symbols);
+        symbols.take_while(move |&(sequence, _)| sequence < sequences.end)
+    }
+}
