@@ -3,6 +3,7 @@
 use lectern_types::GrantId;
 use lectern_types::limits::SLOT_COUNT;
 
+use crate::control::is_release;
 use crate::key::GrantKey;
 use crate::replay::ReplayFilter;
 use crate::{HEADER_BYTES, Header, KeyRing, MAX_PACKET_BYTES, ParseError, TAG_BYTES};
@@ -49,7 +50,7 @@ impl Opener {
         self.grant_keys = Default::default();
     }
 
-    /// Rejects every later packet of `grant` as a replay.
+    /// Rejects every later packet of `grant` as a replay, except the repetitions of its release.
     pub fn release_grant(&mut self, grant: GrantId) {
         self.replay_filter.release_grant(grant);
     }
@@ -60,7 +61,9 @@ impl Opener {
         packet: &'a mut [u8],
     ) -> Result<(Header, &'a [u8]), OpenError> {
         let (header, body) = self.decrypt_packet(packet)?;
-        if self.replay_filter.accept_packet(&header) {
+        let is_obsolete =
+            self.replay_filter.is_released(header.grant) && !is_release(&header, body);
+        if !is_obsolete && self.replay_filter.accept_packet(&header) {
             Ok((header, body))
         } else {
             Err(OpenError::Replayed)

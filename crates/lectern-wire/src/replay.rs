@@ -25,10 +25,13 @@ impl ReplayFilter {
             PacketKind::Claim => &mut self.claim_windows,
             _ => &mut self.holder_windows,
         };
-        !self.released_grants.contains_key(&header.grant)
-            && windows
-                .get_or_default((header.grant, header.kind))
-                .insert(header.sequence)
+        windows
+            .get_or_default((header.grant, header.kind))
+            .insert(header.sequence)
+    }
+
+    pub(crate) fn is_released(&self, grant: GrantId) -> bool {
+        self.released_grants.contains_key(&grant)
     }
 
     pub(crate) fn release_grant(&mut self, grant: GrantId) {
