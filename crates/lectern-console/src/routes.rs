@@ -98,10 +98,8 @@ async fn get_floor(
     match query.wait.as_deref() {
         None => {}
         Some("grant") => {
-            if tokio::time::timeout(GRANT_WAIT_TIMEOUT, wait_for_grant(&station))
-                .await
-                .is_err()
-            {
+            let wait = tokio::time::timeout(GRANT_WAIT_TIMEOUT, wait_for_grant(&station));
+            if wait.await.is_err() {
                 return Ok(StatusCode::NO_CONTENT.into_response());
             }
         }
