@@ -4,5 +4,6 @@
 
 mod emulator;
 pub mod model;
+pub mod terminal;
 
 pub use emulator::{Bus, BusConfig, BusStats, Delivery, StationAddress};

@@ -1,0 +1,112 @@
+//! Operation from a terminal: faults typed on standard input, and termination by signal.
+
+use std::io;
+use std::ops::Range;
+use std::sync::mpsc;
+use std::thread;
+use std::time::Duration;
+
+use lectern_trace::scenario::{Link, StationSet};
+use nix::sys::signal::{SigSet, Signal};
+
+use crate::Bus;
+use crate::model::Fault;
+
+/// The commands that [`Terminal::serve_commands`] accepts.
+pub const USAGE: &str = "\
+Commands on standard input, with STATIONS such as 2 or 0-3,7:
+  cut STATIONS SECONDS [down|up|both]
+  fade STATIONS SECONDS [down|up|both]
+  loss STATIONS SECONDS PERCENT
+  stats";
+
+const MAX_FAULT_SECONDS: f64 = 86_400.0;
+
+enum Input {
+    Line(String),
+    Termination,
+}
+
+/// The standard input and the termination signals of the process.
+pub struct Terminal(mpsc::Receiver<Input>);
+
+impl Terminal {
+    /// Takes over SIGINT and SIGTERM. Call it before starting any thread, which inherits the mask.
+    pub fn open() -> io::Result<Self> {
+        let signals = Signal::SIGINT | Signal::SIGTERM;
+        // With SIGTTIN blocked, a background job's read fails and does not stop the process.
+        SigSet::thread_block(&(signals | Signal::SIGTTIN))?;
+        let (line_sender, inputs) = mpsc::channel();
+        let signal_sender = line_sender.clone();
+        thread::spawn(move || {
+            signals
+                .wait()
+                .map(|_| signal_sender.send(Input::Termination))
+        });
+        thread::spawn(move || {
+            let mut lines = io::stdin().lines().map_while(Result::ok);
+            lines.try_for_each(|line| line_sender.send(Input::Line(line)))
+        });
+        Ok(Self(inputs))
+    }
+
+    /// Executes commands on the given stations of `bus` until SIGINT or SIGTERM arrives.
+    pub fn serve_commands(self, bus: &Bus, stations: Range<usize>) {
+        while let Ok(Input::Line(line)) = self.0.recv() {
+            match Vec::from_iter(line.split_whitespace())[..] {
+                [] => {}
+                ["stats"] => println!("{}", bus.get_stats()),
+                ref words => match parse_fault(words, &stations) {
+                    Ok((targets, fault, duration)) => {
+                        targets
+                            .iter()
+                            .for_each(|&station| bus.apply_fault(station, fault, duration));
+                        println!(
+                            "{} applied to stations {targets} for {duration:?}",
+                            words[0]
+                        );
+                    }
+                    Err(message) => eprintln!("error: {message}"),
+                },
+            }
+        }
+    }
+}
+
+fn parse_fault(
+    words: &[&str],
+    stations: &Range<usize>,
+) -> Result<(StationSet, Fault, Duration), String> {
+    let fault = match words {
+        ["cut", _, _, link @ ..] => Fault::Cut(parse_link(link)?),
+        ["fade", _, _, link @ ..] => Fault::Fade(parse_link(link)?),
+        ["loss", _, _, percent] => Fault::Loss(parse_number("PERCENT", percent, 100.0)?),
+        _ => return Err(format!("{:?} is not a command\n{USAGE}", words.join(" "))),
+    };
+    let targets = StationSet::parse(words[1], stations.end)?;
+    if let Some(index) = targets.iter().find(|index| !stations.contains(index)) {
+        return Err(format!("station {index} is on another host"));
+    }
+    let seconds = parse_number("SECONDS", words[2], MAX_FAULT_SECONDS)?;
+    Ok((targets, fault, Duration::from_secs_f64(seconds)))
+}
+
+fn parse_link(words: &[&str]) -> Result<Link, String> {
+    match words {
+        [] | ["both"] => Ok(Link::Both),
+        ["down"] => Ok(Link::Down),
+        ["up"] => Ok(Link::Up),
+        _ => Err(format!(
+            "expected down, up or both, found {:?}",
+            words.join(" ")
+        )),
+    }
+}
+
+fn parse_number(name: &str, text: &str, max: f64) -> Result<f64, String> {
+    let number = text
+        .parse()
+        .ok()
+        .filter(|number| (0.0..=max).contains(number));
+    number.ok_or_else(|| format!("{name} must be a number from 0 to {max}, found {text:?}"))
+}
