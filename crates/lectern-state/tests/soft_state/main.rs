@@ -1,0 +1,5 @@
+//! Tests of soft state between stations whose arbitration is scripted.
+
+mod announcements;
+mod network;
+mod questions;

@@ -1,0 +1,134 @@
+//! Delivery, hand-over and removal of questions.
+
+use lectern_state::SoftState;
+use lectern_types::{CommandError, QuestionId, QuestionStatus};
+
+use crate::network::Network;
+
+const ASKER: usize = 3;
+
+/// Gives the asker a slot for 2 s, by which time it must no longer need it.
+fn grant_slot_to_asker(network: &mut Network, presenter_index: usize) {
+    assert!(network.stations[ASKER].needs_slot());
+    network.set_floor(&[presenter_index, ASKER], Some(presenter_index));
+    network.advance_ms(2000);
+    assert!(!network.stations[ASKER].needs_slot());
+    network.set_floor(&[presenter_index], Some(presenter_index));
+}
+
+fn queue_question() -> (Network, QuestionId) {
+    let mut network = Network::new(8);
+    network.stations[ASKER]
+        .ask_question(network.now, "Why?".into())
+        .unwrap();
+    grant_slot_to_asker(&mut network, 0);
+    assert_queue(&network, &["Why?"], QuestionStatus::Queued);
+    let id = network.views[0].questions[0].id;
+    (network, id)
+}
+
+#[track_caller]
+fn assert_queue(network: &Network, expected_texts: &[&str], expected_status: QuestionStatus) {
+    for view in &network.views {
+        let texts: Vec<_> = view
+            .questions
+            .iter()
+            .map(|question| &question.text)
+            .collect();
+        assert_eq!(texts, expected_texts);
+        assert!(
+            view.questions
+                .iter()
+                .all(|question| question.asker == "station-3")
+        );
+    }
+    assert_eq!(
+        network.views[ASKER].own_questions[0].status,
+        expected_status
+    );
+}
+
+#[test]
+fn queue_survives_a_hand_over_without_the_asker() {
+    let (mut network, _) = queue_question();
+    network.set_floor(&[1], None);
+    network.advance_ms(1000);
+    network.stations[7] = SoftState::new("late joiner".into(), network.now, 1);
+    network.set_floor(&[1], Some(1));
+    network.advance_ms(2000);
+    assert_queue(&network, &["Why?"], QuestionStatus::Queued);
+    assert!(!network.stations[ASKER].needs_slot());
+}
+
+#[test]
+fn asker_resubmits_to_a_restarted_presenter() {
+    let (mut network, _) = queue_question();
+    network.stations[1] = SoftState::new("restarted".into(), network.now, 1);
+    network.set_floor(&[1], Some(1));
+    network.advance_ms(1000);
+    assert_queue(&network, &[], QuestionStatus::Sending);
+    grant_slot_to_asker(&mut network, 1);
+    assert_queue(&network, &["Why?"], QuestionStatus::Queued);
+}
+
+#[test]
+fn only_the_presenter_dismisses_another_stations_question() {
+    let (mut network, id) = queue_question();
+    assert_eq!(
+        network.stations[1].dismiss_question(network.now, id),
+        Err(CommandError::NotPresenter)
+    );
+    network.stations[0]
+        .dismiss_question(network.now, id)
+        .unwrap();
+    network.advance_ms(2000);
+    assert_queue(&network, &[], QuestionStatus::Dismissed);
+    assert!(!network.stations[ASKER].needs_slot());
+    assert_eq!(
+        network.stations[0].dismiss_question(network.now, id),
+        Err(CommandError::NoSuchQuestion)
+    );
+}
+
+#[test]
+fn asker_withdraws_a_queued_question() {
+    let (mut network, id) = queue_question();
+    network.stations[ASKER]
+        .dismiss_question(network.now, id)
+        .unwrap();
+    grant_slot_to_asker(&mut network, 0);
+    assert_queue(&network, &[], QuestionStatus::Dismissed);
+}
+
+#[test]
+fn unacknowledged_asker_leaves_the_slot_and_retries() {
+    let mut network = Network::new(4);
+    network.set_floor(&[], None);
+    network.stations[ASKER]
+        .ask_question(network.now, String::new())
+        .unwrap();
+    assert!(
+        !network.stations[ASKER].needs_slot(),
+        "there is no presenter to submit to"
+    );
+    network.set_floor(&[ASKER], Some(0));
+    network.advance_ms(6000);
+    assert!(!network.stations[ASKER].needs_slot());
+    network.set_floor(&[], Some(0));
+    network.advance_ms(12_000);
+    grant_slot_to_asker(&mut network, 0);
+    assert_queue(&network, &[""], QuestionStatus::Queued);
+}
+
+#[test]
+fn queue_expires_after_the_seminar() {
+    let (mut network, _) = queue_question();
+    network.set_floor(&[], None);
+    network.advance_ms(15 * 60 * 1000);
+    assert!(
+        network
+            .views
+            .iter()
+            .all(|view| view.questions.is_empty() && view.own_questions.is_empty())
+    );
+}
