@@ -6,10 +6,12 @@
 
 mod config;
 mod error;
+mod pacer;
 mod receiver;
 mod sender;
 
 pub use config::{MediaConfig, get_media_rates};
 pub use error::{FrameError, MAX_FRAME_BYTES};
+pub use pacer::Pacer;
 pub use receiver::MediaReceiver;
 pub use sender::MediaSender;
