@@ -1,1 +1,45 @@
-//! Slot and presenter arbitration.
+//! Slot and presenter arbitration without a server.
+//!
+//! [`Floor`] is one station's state machine. It has no I/O, clock or hidden randomness.
+//! `docs/protocol-arbitration.md` specifies the protocol and explains why it is safe.
+
+mod channel;
+mod echo;
+mod floor;
+mod grant_record;
+mod presenter;
+mod probe;
+mod queue;
+mod random;
+mod release;
+mod request;
+mod slot_record;
+mod tenure;
+mod timing;
+
+use std::time::Duration;
+
+use lectern_types::GrantId;
+use lectern_wire::PacketKind;
+
+pub use floor::Floor;
+
+/// A claim or control packet to send now.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct ControlPacket {
+    /// The sender's identity. A release names an earlier grant than the current one.
+    pub grant: GrantId,
+    /// [`PacketKind::Claim`] or [`PacketKind::Control`].
+    pub kind: PacketKind,
+    /// The unencrypted body.
+    pub body: Vec<u8>,
+}
+
+/// The only grant of a slot whose media a station may output.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct FollowedGrant {
+    /// The grant.
+    pub grant: GrantId,
+    /// The one-way delay that the holder measured from its echoes.
+    pub channel_delay: Duration,
+}

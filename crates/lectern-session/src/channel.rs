@@ -1,0 +1,149 @@
+//! What a station knows about the channel: its four slots, and the gaps in reception.
+
+use std::time::Duration;
+
+use lectern_types::limits::SLOT_COUNT;
+use lectern_types::{GrantId, LocalTime, Slot, SlotState};
+use lectern_wire::control::{Announcement, TableEntry};
+use lectern_wire::{Header, WireTime};
+
+use crate::grant_record::GrantRecord;
+use crate::slot_record::SlotRecord;
+use crate::timing::{DISTANT_PAST, MEDIUM_GAP, SHORT_GAP};
+
+/// The delay that a station assumes until it has measured or been told one.
+const DEFAULT_CHANNEL_DELAY: Duration = Duration::from_millis(350);
+/// The largest announced delay that timeouts adapt to.
+const MAX_CHANNEL_DELAY: Duration = Duration::from_secs(2);
+/// The allowance for jitter and scheduling in [`Channel::get_echo_timeout`].
+const ECHO_MARGIN: Duration = Duration::from_millis(100);
+/// The bound on releases that the caller has not polled.
+const MAX_PENDING_RELEASE_COUNT: usize = 16;
+
+/// The state that every station keeps, whether or not it transmits.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Channel {
+    slots: [SlotRecord; SLOT_COUNT],
+    /// The arrival of the last packet in any slot.
+    pub last_arrival_time: LocalTime,
+    /// The end of the last gap of at least [`MEDIUM_GAP`].
+    pub last_gap_end_time: LocalTime,
+    /// The channel delay that was last measured or announced.
+    pub delay: Duration,
+    /// The arrival and send time of the last announcement in the lowest slot in use.
+    pub clock_reference: Option<(LocalTime, WireTime)>,
+    /// Newly released grants, for the caller's replay filter.
+    pub pending_releases: Vec<GrantId>,
+}
+
+impl Channel {
+    pub fn new() -> Self {
+        Self {
+            slots: Slot::ALL.map(SlotRecord::new),
+            last_arrival_time: DISTANT_PAST,
+            last_gap_end_time: DISTANT_PAST,
+            delay: DEFAULT_CHANNEL_DELAY,
+            clock_reference: None,
+            pending_releases: Vec::new(),
+        }
+    }
+
+    pub fn get_slot(&self, slot: Slot) -> &SlotRecord {
+        &self.slots[slot.index()]
+    }
+
+    pub fn get_slot_mut(&mut self, slot: Slot) -> &mut SlotRecord {
+        &mut self.slots[slot.index()]
+    }
+
+    /// Returns the time after which a packet without an echo counts as lost.
+    pub fn get_echo_timeout(&self) -> Duration {
+        self.delay.min(MAX_CHANNEL_DELAY) + ECHO_MARGIN
+    }
+
+    /// Records a packet as proof that the downlink works. Returns `arrival_time`, made monotonic.
+    pub fn handle_arrival(&mut self, arrival_time: LocalTime) -> LocalTime {
+        let gap = arrival_time - self.last_arrival_time;
+        if gap >= SHORT_GAP {
+            for record in &mut self.slots {
+                record.handle_gap(self.last_arrival_time, arrival_time);
+            }
+        }
+        if gap >= MEDIUM_GAP {
+            self.last_gap_end_time = arrival_time;
+        }
+        self.last_arrival_time = self.last_arrival_time.max(arrival_time);
+        self.last_arrival_time
+    }
+
+    pub fn handle_announcement(
+        &mut self,
+        arrival_time: LocalTime,
+        header: &Header,
+        announcement: &Announcement<'_>,
+    ) {
+        let GrantId { slot, nonce } = header.grant;
+        self.get_slot_mut(slot)
+            .handle_announcement(arrival_time, nonce, announcement);
+        self.delay = announcement.description.channel_delay;
+        if !self.slots[..slot.index()]
+            .iter()
+            .any(|record| record.is_on_air(arrival_time))
+        {
+            self.clock_reference = Some((arrival_time, header.send_time));
+        }
+        let send_time = arrival_time - self.delay;
+        for entry in &announcement.table {
+            let slot = entry.slot;
+            if let Some(nonce) = entry.released_nonce {
+                self.handle_release(arrival_time, GrantId { slot, nonce });
+            }
+            self.get_slot_mut(slot)
+                .merge_table_entry(arrival_time, send_time, entry);
+        }
+    }
+
+    pub fn handle_release(&mut self, arrival_time: LocalTime, grant: GrantId) {
+        let is_new = self
+            .get_slot_mut(grant.slot)
+            .handle_release(arrival_time, grant.nonce);
+        if is_new && self.pending_releases.len() < MAX_PENDING_RELEASE_COUNT {
+            self.pending_releases.push(grant);
+        }
+    }
+
+    /// Returns the records of every slot except `own_slot`.
+    pub fn list_other_slots(&self, own_slot: Option<Slot>) -> impl Iterator<Item = &SlotRecord> {
+        let other_slots = Slot::ALL
+            .into_iter()
+            .filter(move |&slot| Some(slot) != own_slot);
+        other_slots.map(|slot| self.get_slot(slot))
+    }
+
+    /// Returns the table that the holder of `own_slot` relays.
+    pub fn build_table(&self, now: LocalTime, own_slot: Slot) -> Vec<TableEntry<'_>> {
+        let is_receiving = now - self.last_arrival_time < SHORT_GAP;
+        self.list_other_slots(Some(own_slot))
+            .map(|record| record.to_table_entry(now, is_receiving))
+            .collect()
+    }
+
+    pub fn get_slot_state(&self, now: LocalTime, slot: Slot) -> SlotState {
+        let record = self.get_slot(slot);
+        match record.get_live_grant(now) {
+            Some(grant) => SlotState::Held(grant.holder.clone()),
+            None if record.is_certain(now) && now - self.last_arrival_time < MEDIUM_GAP => {
+                SlotState::Free
+            }
+            None => SlotState::Unknown,
+        }
+    }
+
+    /// Returns the most recently verified presenter outside `own_slot`.
+    pub fn find_presenter(&self, now: LocalTime, own_slot: Option<Slot>) -> Option<&GrantRecord> {
+        self.list_other_slots(own_slot)
+            .filter_map(|record| record.get_live_grant(now))
+            .filter(|grant| grant.presenter_verified_time.is_some())
+            .max_by_key(|grant| grant.presenter_verified_time)
+    }
+}

@@ -1,0 +1,227 @@
+//! Mutual exclusion for the presenter role among the slot holders.
+//!
+//! A holder announces a request, waits until echoes show that the request was broadcast, and
+//! takes the role once every other holder is known to neither have nor request it.
+
+use std::time::Duration;
+
+use lectern_types::{GrantId, LocalTime, PresenterStatus, Slot};
+use lectern_wire::control::PresenterState;
+
+use crate::channel::Channel;
+use crate::echo::EchoRun;
+use crate::grant_record::GrantRecord;
+use crate::timing::{DISTANT_PAST, GRANT_TIMEOUT, MEDIUM_RUN};
+
+/// How long a presenter offers the role before keeping it.
+const OFFER_DURATION: Duration = Duration::from_secs(2);
+/// The priority of a request that answers an offer.
+const ACCEPTANCE_PRIORITY: u32 = u32::MAX;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Offer {
+    target: GrantId,
+    deadline: LocalTime,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Role {
+    Idle,
+    Requesting { priority: u32 },
+    Presenting { offer: Option<Offer> },
+}
+
+/// This station's side of presenter arbitration.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Presenter {
+    role: Role,
+    /// A wrapping count of the changes of `role`.
+    pub version: u16,
+    /// The echoes of announcements with the current `version`.
+    run: EchoRun,
+    /// When this station last verified that no other station has the role.
+    verified_time: LocalTime,
+    /// When the user asked for the role. The request outlives the loss of a slot.
+    request_time: Option<LocalTime>,
+    /// Until when this station pursues the role because it was offered.
+    acceptance_deadline: LocalTime,
+}
+
+impl Presenter {
+    pub const IDLE: Self = Self {
+        role: Role::Idle,
+        version: 0,
+        run: EchoRun::EMPTY,
+        verified_time: DISTANT_PAST,
+        request_time: None,
+        acceptance_deadline: DISTANT_PAST,
+    };
+
+    pub fn request_role(&mut self, now: LocalTime) {
+        self.request_time.get_or_insert(now);
+    }
+
+    /// Gives up the role and the request for it.
+    pub fn release_role(&mut self) {
+        self.request_time = None;
+        self.yield_role();
+    }
+
+    /// Gives up the role but not the user's request.
+    pub fn yield_role(&mut self) {
+        self.acceptance_deadline = DISTANT_PAST;
+        self.set_role(Role::Idle);
+    }
+
+    /// Offers the role, which this station must have, to `target`.
+    pub fn offer_role(&mut self, now: LocalTime, target: GrantId) {
+        let offer = Some(Offer {
+            target,
+            deadline: now + OFFER_DURATION,
+        });
+        self.set_role(Role::Presenting { offer });
+    }
+
+    pub fn get_status(&self) -> PresenterStatus {
+        match (self.role, self.request_time) {
+            (Role::Presenting { .. }, _) => PresenterStatus::Presenting,
+            (Role::Idle, None) => PresenterStatus::Idle,
+            _ => PresenterStatus::Waiting,
+        }
+    }
+
+    /// Returns the state to announce.
+    pub fn get_state(&self, now: LocalTime) -> PresenterState {
+        match self.role {
+            Role::Idle => PresenterState::Idle,
+            Role::Requesting { priority } => PresenterState::Requesting { priority },
+            Role::Presenting { offer } => PresenterState::Presenting {
+                verified_age: now - self.verified_time,
+                offered_slot: offer.map(|offer| offer.target.slot),
+            },
+        }
+    }
+
+    /// Handles the echo of an own announcement that carried `version`.
+    pub fn handle_echo(
+        &mut self,
+        arrival_time: LocalTime,
+        version: u16,
+        own_slot: Slot,
+        channel: &Channel,
+    ) {
+        if self.role == Role::Idle || version != self.version {
+            return;
+        }
+        self.run.add_echo(arrival_time);
+        if self.run.has_lasted(MEDIUM_RUN)
+            && are_other_holders_idle(arrival_time, own_slot, channel)
+        {
+            self.verified_time = arrival_time;
+            if let Role::Requesting { .. } = self.role {
+                self.set_role(Role::Presenting { offer: None });
+            }
+        }
+    }
+
+    /// Applies timeouts and the other holders' states. Only a holder with a lease may request.
+    pub fn update_role(
+        &mut self,
+        now: LocalTime,
+        own_slot: Slot,
+        has_lease: bool,
+        channel: &Channel,
+    ) {
+        let Role::Presenting { offer } = self.role else {
+            let priority = self
+                .select_priority(now, own_slot, channel)
+                .filter(|_| has_lease);
+            self.set_role(priority.map_or(Role::Idle, |priority| Role::Requesting { priority }));
+            return;
+        };
+        let rival = channel.find_presenter(now, Some(own_slot));
+        if rival.is_some_and(|rival| rival.presenter_verified_time > Some(self.verified_time)) {
+            self.yield_role();
+        } else if let Some(offer) = offer {
+            let acceptance = PresenterState::Requesting {
+                priority: ACCEPTANCE_PRIORITY,
+            };
+            if list_other_holders(now, own_slot, channel).any(|other| {
+                other.holder.grant == offer.target && other.presenter_state == acceptance
+            }) {
+                self.release_role();
+            } else if now >= offer.deadline {
+                self.set_role(Role::Presenting { offer: None });
+            }
+        }
+    }
+
+    /// Returns the priority with which to request the role now, if this station should.
+    fn select_priority(
+        &mut self,
+        now: LocalTime,
+        own_slot: Slot,
+        channel: &Channel,
+    ) -> Option<u32> {
+        let mut best_rival = None;
+        for other in list_other_holders(now, own_slot, channel) {
+            match other.presenter_state {
+                PresenterState::Idle => {}
+                PresenterState::Requesting { priority } => {
+                    best_rival = best_rival.max(Some((priority, other.holder.grant.slot)));
+                }
+                PresenterState::Presenting { offered_slot, .. }
+                    if offered_slot == Some(own_slot) =>
+                {
+                    self.acceptance_deadline = other.last_announcement_time + GRANT_TIMEOUT;
+                }
+                PresenterState::Presenting { .. } => {
+                    self.acceptance_deadline = DISTANT_PAST;
+                    return None;
+                }
+            }
+        }
+        let priority = if now < self.acceptance_deadline {
+            ACCEPTANCE_PRIORITY
+        } else {
+            let wait_millis = (now - self.request_time?).as_millis();
+            match self.role {
+                // A priority that grew in flight would let each of two holders rank itself first.
+                Role::Requesting { priority } => priority,
+                _ => wait_millis.try_into().unwrap_or(ACCEPTANCE_PRIORITY - 1),
+            }
+        };
+        (Some((priority, own_slot)) > best_rival).then_some(priority)
+    }
+
+    fn set_role(&mut self, role: Role) {
+        if role != self.role {
+            self.role = role;
+            self.version = self.version.wrapping_add(1);
+            self.run = EchoRun::EMPTY;
+        }
+    }
+}
+
+/// Returns the other holders, except those that have been silent long enough to lose the role.
+fn list_other_holders(
+    now: LocalTime,
+    own_slot: Slot,
+    channel: &Channel,
+) -> impl Iterator<Item = &GrantRecord> {
+    channel
+        .list_other_slots(Some(own_slot))
+        .filter_map(move |record| record.get_live_grant(now))
+        .filter(move |grant| now < grant.get_takeover_time())
+}
+
+/// Returns whether no other holder has or requests the role, even after a reception gap.
+fn are_other_holders_idle(now: LocalTime, own_slot: Slot, channel: &Channel) -> bool {
+    channel
+        .list_other_slots(Some(own_slot))
+        .all(|record| record.is_certain(now))
+        && list_other_holders(now, own_slot, channel).all(|other| {
+            other.presenter_state == PresenterState::Idle
+                && other.last_announcement_time >= channel.last_gap_end_time
+        })
+}

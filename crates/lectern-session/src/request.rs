@@ -1,0 +1,261 @@
+//! A pending floor request: reservation ALOHA, confirmed by echo.
+
+use std::time::Duration;
+
+use lectern_types::limits::SLOT_COUNT;
+use lectern_types::{GrantId, LocalTime, Slot, WaitReason};
+use lectern_wire::PacketKind;
+use lectern_wire::control::{Claim, ClaimPriority, ClaimStage};
+
+use crate::ControlPacket;
+use crate::channel::Channel;
+use crate::echo::EchoRun;
+use crate::probe::Prober;
+use crate::queue::QueuePosition;
+use crate::random::Random;
+use crate::timing::{LONG_GAP, SHORT_GAP, SHORT_RUN};
+
+const RESERVATION_INTERVAL: Duration = Duration::from_millis(10);
+/// Random extra interval, so that two reservations don't collide repeatedly.
+const RESERVATION_JITTER: Duration = Duration::from_millis(4);
+/// A reservation that completes no echo run for this long is abandoned.
+const RESERVATION_TIMEOUT: Duration = Duration::from_millis(900);
+/// A holder's silence after which claimants contend, so that one is ready at the takeover time.
+const CLAIMABLE_SILENCE: Duration = Duration::from_secs(4);
+/// The same if every holder is silent: only a reservation's echoes can then verify the silence.
+const COLD_CLAIMABLE_SILENCE: Duration = Duration::from_secs(1);
+
+/// One claim on one slot.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Attempt {
+    grant: GrantId,
+    priority: ClaimPriority,
+    /// When the next reservation is due. `None` until the bid has echoed.
+    next_send_time: Option<LocalTime>,
+    deadline: LocalTime,
+    run: EchoRun,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+enum Phase {
+    /// No slot can be claimed.
+    Blocked,
+    /// The station receives nothing.
+    Probing(Prober),
+    /// A bid is due at `end_time` plus the queue delay.
+    Backoff {
+        end_time: LocalTime,
+    },
+    Claiming(Attempt),
+}
+
+/// The state of a station between its user's request and its grant.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Request {
+    phase: Phase,
+    queue: QueuePosition,
+    /// The last grant seen in each slot, to count the grants that begin during the request.
+    known_grants: [Option<GrantId>; SLOT_COUNT],
+}
+
+impl Request {
+    pub fn new(now: LocalTime, channel: &Channel, random: &mut Random) -> Self {
+        Self {
+            phase: Phase::Blocked,
+            queue: QueuePosition::new(random),
+            known_grants: list_grants(now, channel),
+        }
+    }
+
+    /// Returns the identity under which this station is sending claims.
+    pub fn get_grant(&self) -> Option<GrantId> {
+        match &self.phase {
+            Phase::Probing(prober) => Some(prober.grant),
+            Phase::Claiming(attempt) => Some(attempt.grant),
+            Phase::Blocked | Phase::Backoff { .. } => None,
+        }
+    }
+
+    pub fn get_wait_reason(&self, now: LocalTime, channel: &Channel) -> WaitReason {
+        match &self.phase {
+            Phase::Probing(prober) if prober.sent_count > 2 => WaitReason::NoEcho,
+            _ if list_grants(now, channel).iter().all(Option::is_some) => WaitReason::AllSlotsHeld,
+            Phase::Claiming(attempt) if attempt.run.has_lasted(SHORT_RUN) => WaitReason::Listening,
+            _ if self.queue.is_link_failing() => WaitReason::NoEcho,
+            Phase::Blocked | Phase::Probing(_) => WaitReason::Listening,
+            Phase::Backoff { .. } | Phase::Claiming(_) => WaitReason::Claiming,
+        }
+    }
+
+    /// Handles the echo of an own claim. Returns whether the station has won the slot.
+    pub fn handle_echo(
+        &mut self,
+        arrival_time: LocalTime,
+        stage: ClaimStage,
+        channel: &Channel,
+        random: &mut Random,
+    ) -> bool {
+        if let Phase::Probing(_) = self.phase {
+            // The probe was the first packet on a silent channel, so it serves as the bid.
+            self.start_attempt(arrival_time, channel, random);
+        }
+        let Phase::Claiming(attempt) = &mut self.phase else {
+            return false;
+        };
+        if attempt.next_send_time.is_none() {
+            attempt.next_send_time = Some(arrival_time);
+            attempt.deadline = arrival_time + channel.get_echo_timeout() + RESERVATION_TIMEOUT;
+        }
+        if stage != ClaimStage::Reservation {
+            return false;
+        }
+        attempt.run.add_echo(arrival_time);
+        if !attempt.run.has_lasted(SHORT_RUN) {
+            return false;
+        }
+        attempt.deadline = arrival_time + RESERVATION_TIMEOUT;
+        arrival_time >= channel.get_slot(attempt.grant.slot).get_available_time()
+    }
+
+    /// Handles another station's claim.
+    pub fn handle_claim(&mut self, arrival_time: LocalTime, grant: GrantId, claim: Claim) {
+        match claim.stage {
+            ClaimStage::Probe => return,
+            ClaimStage::Bid => self.queue.handle_bid(arrival_time, claim.priority),
+            ClaimStage::Reservation => {}
+        }
+        if let Phase::Claiming(attempt) = &mut self.phase
+            && attempt.grant.slot == grant.slot
+        {
+            if (claim.priority, grant.nonce) > (attempt.priority, attempt.grant.nonce) {
+                self.phase = Phase::Blocked;
+            } else if claim.stage == ClaimStage::Reservation {
+                attempt.run = EchoRun::EMPTY;
+            }
+        }
+    }
+
+    /// Withdraws any claim on `slot`, in which a holder is transmitting.
+    pub fn handle_holder_packet(&mut self, slot: Slot) {
+        if self.get_grant().is_some_and(|grant| grant.slot == slot) {
+            self.phase = Phase::Blocked;
+        }
+    }
+
+    /// Applies timeouts and changes of the channel.
+    pub fn update_phase(&mut self, now: LocalTime, channel: &Channel, random: &mut Random) {
+        self.count_new_grants(now, channel);
+        if let Phase::Claiming(attempt) = &self.phase {
+            if now < attempt.deadline {
+                return;
+            }
+            self.queue.handle_failure();
+        }
+        let is_receiving = now - channel.last_arrival_time < LONG_GAP;
+        self.phase = match (&self.phase, is_receiving) {
+            _ if select_slot(now, channel).is_none() => Phase::Blocked,
+            (Phase::Backoff { .. }, true) | (Phase::Probing(_), false) => return,
+            (_, false) => Phase::Probing(Prober::new(now, channel, random)),
+            (_, true) => {
+                // Directly after a gap, a slot in use may still look idle.
+                let start_time = now.max(channel.last_gap_end_time + SHORT_GAP);
+                Phase::Backoff {
+                    end_time: start_time + random.draw_duration(self.queue.get_backoff_window()),
+                }
+            }
+        };
+    }
+
+    pub fn get_next_send_time(&self) -> Option<LocalTime> {
+        match &self.phase {
+            Phase::Blocked => None,
+            Phase::Probing(prober) => Some(prober.next_send_time),
+            Phase::Backoff { end_time } => Some(*end_time + self.queue.get_queue_delay()),
+            Phase::Claiming(attempt) => attempt.next_send_time,
+        }
+    }
+
+    /// Returns the claim that is due, if any. Call [`Self::update_phase`] first.
+    pub fn poll_transmit(
+        &mut self,
+        now: LocalTime,
+        channel: &Channel,
+        random: &mut Random,
+    ) -> Option<ControlPacket> {
+        if now < self.get_next_send_time()? {
+            return None;
+        }
+        let (stage, priority) = match &mut self.phase {
+            Phase::Blocked => return None,
+            Phase::Probing(prober) => {
+                prober.schedule_next_probe(now, random);
+                (ClaimStage::Probe, self.queue.start_attempt())
+            }
+            Phase::Backoff { .. } => (ClaimStage::Bid, self.start_attempt(now, channel, random)?),
+            Phase::Claiming(attempt) => {
+                attempt.next_send_time =
+                    Some(now + RESERVATION_INTERVAL + random.draw_duration(RESERVATION_JITTER));
+                (ClaimStage::Reservation, attempt.priority)
+            }
+        };
+        Some(ControlPacket {
+            grant: self.get_grant()?,
+            kind: PacketKind::Claim,
+            body: Claim { stage, priority }.to_bytes(),
+        })
+    }
+
+    /// Claims the best slot under a new nonce, if there is one, and returns the claim's priority.
+    fn start_attempt(
+        &mut self,
+        now: LocalTime,
+        channel: &Channel,
+        random: &mut Random,
+    ) -> Option<ClaimPriority> {
+        let slot = select_slot(now, channel)?;
+        let priority = self.queue.start_attempt();
+        self.phase = Phase::Claiming(Attempt {
+            grant: GrantId {
+                slot,
+                nonce: random.draw_nonce(),
+            },
+            priority,
+            next_send_time: None,
+            deadline: now + channel.get_echo_timeout(),
+            run: EchoRun::EMPTY,
+        });
+        Some(priority)
+    }
+
+    fn count_new_grants(&mut self, now: LocalTime, channel: &Channel) {
+        for (known_grant, grant) in self.known_grants.iter_mut().zip(list_grants(now, channel)) {
+            if grant.is_some() && grant != *known_grant {
+                *known_grant = grant;
+                self.queue.handle_new_grant();
+            }
+        }
+    }
+}
+
+fn list_grants(now: LocalTime, channel: &Channel) -> [Option<GrantId>; SLOT_COUNT] {
+    Slot::ALL.map(|slot| Some(channel.get_slot(slot).get_live_grant(now)?.holder.grant))
+}
+
+/// Returns the idle, uncontested slot that is available first.
+fn select_slot(now: LocalTime, channel: &Channel) -> Option<Slot> {
+    let get_silence = |slot| now - channel.get_slot(slot).last_holder_packet_time;
+    let is_cold = Slot::ALL
+        .into_iter()
+        .all(|slot| get_silence(slot) >= COLD_CLAIMABLE_SILENCE);
+    Slot::ALL
+        .into_iter()
+        .filter(|&slot| is_cold || get_silence(slot) >= CLAIMABLE_SILENCE)
+        .filter(|&slot| now - channel.get_slot(slot).last_claim_time >= channel.get_echo_timeout())
+        .min_by_key(|&slot| {
+            let record = channel.get_slot(slot);
+            (
+                record.get_available_time().max(now),
+                record.has_unreleased_grant(),
+            )
+        })
+}

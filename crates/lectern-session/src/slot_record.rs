@@ -1,0 +1,289 @@
+//! What a station knows about one slot.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use lectern_types::{GrantId, LocalTime, Slot};
+use lectern_wire::control::{
+    Announcement, ClaimStage, GrantDescription, HolderPhase, RelayedGrant, TableEntry,
+};
+
+use crate::grant_record::GrantRecord;
+use crate::timing::*;
+
+/// The number of released grants that no table or reordered packet can restore.
+const RELEASED_NONCE_COUNT: usize = 16;
+/// The age that each relay adds, so that jitter in a relay loop never extends a grant.
+const RELAY_PENALTY: Duration = Duration::from_millis(30);
+/// A holder or claimant heard this recently before a gap may have transmitted during it.
+const ACTIVITY_TIMEOUT: Duration = Duration::from_millis(250);
+/// A bid heard this recently before a [`MEDIUM_GAP`] may have won the slot during it.
+const BID_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// The grant, the claims and the uncertainty of one slot. All times are arrival times.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct SlotRecord {
+    slot: Slot,
+    /// The newest unreleased grant. It stays after it has timed out.
+    grant: Option<GrantRecord>,
+    /// Released grants, newest first.
+    released_nonces: VecDeque<u64>,
+    last_release_time: LocalTime,
+    /// The last time at which a holder other than `grant` may have transmitted.
+    uncertainty_start_time: LocalTime,
+    /// When the lease or grant of such a holder has expired.
+    uncertainty_end_time: LocalTime,
+    /// The last packet of any unreleased grant.
+    pub last_holder_packet_time: LocalTime,
+    /// The last announcement in which `grant` had a lease.
+    last_on_air_time: LocalTime,
+    /// Another station's last bid or reservation.
+    pub last_claim_time: LocalTime,
+    last_reservation_time: LocalTime,
+}
+
+impl SlotRecord {
+    pub fn new(slot: Slot) -> Self {
+        Self {
+            slot,
+            grant: None,
+            released_nonces: VecDeque::new(),
+            last_release_time: DISTANT_PAST,
+            uncertainty_start_time: DISTANT_PAST,
+            uncertainty_end_time: DISTANT_PAST,
+            last_holder_packet_time: DISTANT_PAST,
+            last_on_air_time: DISTANT_PAST,
+            last_claim_time: DISTANT_PAST,
+            last_reservation_time: DISTANT_PAST,
+        }
+    }
+
+    pub fn get_live_grant(&self, now: LocalTime) -> Option<&GrantRecord> {
+        self.grant.as_ref().filter(|grant| grant.is_live(now))
+    }
+
+    /// Returns whether a holder that never released the slot may return to it.
+    pub fn has_unreleased_grant(&self) -> bool {
+        self.grant.is_some()
+    }
+
+    /// Returns whether the station can exclude a grant or lease that it has no record of.
+    pub fn is_certain(&self, now: LocalTime) -> bool {
+        now >= self.uncertainty_end_time
+    }
+
+    /// Returns whether the recorded holder is sending media.
+    pub fn is_on_air(&self, now: LocalTime) -> bool {
+        now - self.last_on_air_time < ACTIVITY_TIMEOUT
+    }
+
+    /// Returns the earliest time at which a claimant may win the slot.
+    pub fn get_available_time(&self) -> LocalTime {
+        let takeover_time = self
+            .grant
+            .as_ref()
+            .map_or(DISTANT_PAST, GrantRecord::get_takeover_time);
+        takeover_time.max(self.uncertainty_end_time)
+    }
+
+    pub fn is_released(&self, nonce: u64) -> bool {
+        self.released_nonces.contains(&nonce)
+    }
+
+    /// Accounts for an interval of at least [`SHORT_GAP`] with no packet in any slot.
+    pub fn handle_gap(&mut self, start_time: LocalTime, end_time: LocalTime) {
+        if let Some(grant) = &mut self.grant
+            && start_time - grant.silence_start_time < ACTIVITY_TIMEOUT
+        {
+            grant.silence_start_time = end_time.min(start_time + LONG_GAP);
+        }
+        let gap = end_time - start_time;
+        let may_hide_grant = gap >= LONG_GAP
+            || (gap >= MEDIUM_GAP && start_time - self.last_claim_time < BID_TIMEOUT)
+            || start_time - self.last_reservation_time < SHORT_GAP;
+        if may_hide_grant {
+            self.add_uncertainty(end_time, SILENCE_TIMEOUT);
+        } else if gap >= MEDIUM_GAP {
+            self.add_uncertainty(end_time, LEASE_TIMEOUT);
+        }
+    }
+
+    /// Records another station's claim.
+    pub fn handle_claim(&mut self, arrival_time: LocalTime, stage: ClaimStage) {
+        if stage != ClaimStage::Probe {
+            self.last_claim_time = arrival_time;
+        }
+        if stage == ClaimStage::Reservation {
+            self.last_reservation_time = arrival_time;
+        }
+    }
+
+    /// Records any packet of an unreleased grant other than a claim.
+    pub fn handle_holder_packet(&mut self, arrival_time: LocalTime, nonce: u64) {
+        self.last_holder_packet_time = arrival_time;
+        match &mut self.grant {
+            Some(grant) if grant.has_nonce(nonce) => {
+                grant.last_packet_time = arrival_time;
+                grant.silence_start_time = arrival_time;
+            }
+            _ => self.add_uncertainty(arrival_time, SILENCE_TIMEOUT),
+        }
+    }
+
+    /// Records what the holder of an unreleased grant says about itself.
+    pub fn handle_announcement(
+        &mut self,
+        arrival_time: LocalTime,
+        nonce: u64,
+        announcement: &Announcement<'_>,
+    ) {
+        let description = &announcement.description;
+        let send_time = arrival_time - description.channel_delay;
+        let Some(grant) = self.select_grant(arrival_time, send_time, nonce, description) else {
+            return;
+        };
+        let is_reordered = is_newer_version(grant.presenter_version, description.presenter_version)
+            && arrival_time - grant.last_announcement_time < SHORT_GAP;
+        if !is_reordered {
+            grant.set_description(description, send_time);
+            grant.last_announcement_time = arrival_time;
+        }
+        if announcement.phase == HolderPhase::OnAir {
+            self.last_on_air_time = arrival_time;
+            if description.verified_age < FULL_LEASE {
+                self.uncertainty_end_time = DISTANT_PAST;
+            }
+        }
+    }
+
+    /// Ends the grant with `nonce`. Returns whether the release was new to this station.
+    pub fn handle_release(&mut self, arrival_time: LocalTime, nonce: u64) -> bool {
+        if self.is_released(nonce) {
+            return false;
+        }
+        self.released_nonces.truncate(RELEASED_NONCE_COUNT - 1);
+        self.released_nonces.push_front(nonce);
+        self.last_release_time = arrival_time;
+        self.remove_grant_if(|grant| grant.has_nonce(nonce));
+        true
+    }
+
+    /// Merges another holder's record, sent at `send_time`, except for its release.
+    pub fn merge_table_entry(
+        &mut self,
+        arrival_time: LocalTime,
+        send_time: LocalTime,
+        entry: &TableEntry<'_>,
+    ) {
+        let covers_uncertainty = send_time - self.uncertainty_start_time >= SHORT_GAP;
+        if entry.is_certain && covers_uncertainty && !self.is_certain(arrival_time) {
+            self.uncertainty_end_time = DISTANT_PAST;
+            let start_time = self.uncertainty_start_time;
+            self.remove_grant_if(|grant| {
+                grant.last_packet_time < start_time
+                    && entry
+                        .grant
+                        .is_none_or(|relayed| !grant.has_nonce(relayed.nonce))
+            });
+        }
+        if let Some(relayed) = entry
+            .grant
+            .filter(|relayed| !self.is_released(relayed.nonce))
+        {
+            self.merge_relayed_grant(arrival_time, send_time - RELAY_PENALTY, &relayed);
+        }
+    }
+
+    /// Returns the record to relay. `is_receiving` tells whether the downlink works now.
+    pub fn to_table_entry(&self, now: LocalTime, is_receiving: bool) -> TableEntry<'_> {
+        let is_release_recent = now - self.last_release_time < GRANT_TIMEOUT;
+        TableEntry {
+            slot: self.slot,
+            is_certain: is_receiving && self.is_certain(now),
+            released_nonce: self
+                .released_nonces
+                .front()
+                .copied()
+                .filter(|_| is_release_recent),
+            grant: self
+                .get_live_grant(now)
+                .map(|grant| grant.to_relayed_grant(now)),
+        }
+    }
+
+    fn merge_relayed_grant(
+        &mut self,
+        arrival_time: LocalTime,
+        send_time: LocalTime,
+        relayed: &RelayedGrant<'_>,
+    ) {
+        let last_packet_time = send_time - relayed.last_packet_age;
+        if arrival_time - last_packet_time >= GRANT_TIMEOUT {
+            return;
+        }
+        let description = &relayed.description;
+        let Some(grant) = self.select_grant(arrival_time, send_time, relayed.nonce, description)
+        else {
+            return;
+        };
+        if is_newer_version(description.presenter_version, grant.presenter_version)
+            || (description.presenter_version == grant.presenter_version
+                && last_packet_time > grant.last_packet_time)
+        {
+            grant.set_description(description, send_time);
+        }
+        grant.last_packet_time = grant.last_packet_time.max(last_packet_time);
+        grant.silence_start_time = grant
+            .silence_start_time
+            .max(send_time - relayed.verified_silence);
+        self.last_holder_packet_time = self.last_holder_packet_time.max(last_packet_time);
+    }
+
+    /// Returns the record of the described grant, unless the recorded grant supersedes it.
+    fn select_grant(
+        &mut self,
+        arrival_time: LocalTime,
+        send_time: LocalTime,
+        nonce: u64,
+        description: &GrantDescription<'_>,
+    ) -> Option<&mut GrantRecord> {
+        if self
+            .grant
+            .as_ref()
+            .is_some_and(|grant| grant.has_nonce(nonce))
+        {
+            return self.grant.as_mut();
+        }
+        if let Some(grant) = self.get_live_grant(arrival_time)
+            && (self.is_on_air(arrival_time)
+                || grant.verified_time >= send_time - description.verified_age)
+        {
+            return None;
+        }
+        let grant = GrantId {
+            slot: self.slot,
+            nonce,
+        };
+        Some(
+            self.grant
+                .insert(GrantRecord::new(grant, description, send_time)),
+        )
+    }
+
+    fn remove_grant_if(&mut self, predicate: impl FnOnce(&mut GrantRecord) -> bool) {
+        if self.grant.take_if(predicate).is_some() {
+            self.last_holder_packet_time = DISTANT_PAST;
+            self.last_on_air_time = DISTANT_PAST;
+        }
+    }
+
+    fn add_uncertainty(&mut self, start_time: LocalTime, duration: Duration) {
+        self.uncertainty_start_time = start_time;
+        self.uncertainty_end_time = self.uncertainty_end_time.max(start_time + duration);
+    }
+}
+
+/// Compares two wrapping counters.
+fn is_newer_version(version: u16, other_version: u16) -> bool {
+    version.wrapping_sub(other_version) as i16 > 0
+}

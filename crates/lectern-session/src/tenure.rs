@@ -1,0 +1,191 @@
+//! A held slot: the lease that echoes renew, and the announcement schedule.
+
+use std::time::Duration;
+
+use lectern_types::{GrantId, LocalTime};
+use lectern_wire::control::HolderPhase;
+
+use crate::channel::Channel;
+use crate::echo::EchoRun;
+use crate::random::Random;
+use crate::timing::*;
+
+/// The announcement interval for an empty name.
+const BASE_INTERVAL: Duration = Duration::from_millis(18);
+/// The extra interval for each byte of the name, which keeps the bit rate constant.
+const INTERVAL_PER_NAME_BYTE: Duration = Duration::from_micros(220);
+/// The announcement interval of an isolated holder, whose slot may have a successor.
+const ISOLATED_INTERVAL: Duration = Duration::from_millis(100);
+/// Random extra interval, so that two holders' announcements don't collide repeatedly.
+const INTERVAL_JITTER: Duration = Duration::from_millis(4);
+/// The first announcement this long after the previous table carries the next one.
+const TABLE_INTERVAL: Duration = Duration::from_millis(190);
+/// The time without any packet, while transmitting, after which a holder is isolated.
+const ISOLATION_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The state of a station from winning a slot until releasing or losing it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Tenure {
+    pub grant: GrantId,
+    /// When this station last verified that it has no successor.
+    pub verified_time: LocalTime,
+    pub next_send_time: LocalTime,
+    /// The current run of all echoes, which continues the reservation's.
+    short_run: EchoRun,
+    /// The current run without reservations, which don't make other stations wait for a lease.
+    holder_run: EchoRun,
+    lease_end_time: LocalTime,
+    /// No successor can have started before this time.
+    exclusive_end_time: LocalTime,
+    /// When any lease of another holder that was heard in the slot has expired.
+    rival_lease_end_time: LocalTime,
+    last_echo_time: LocalTime,
+    last_send_time: LocalTime,
+    last_table_time: LocalTime,
+    /// When transmission resumed after the last pause of this process.
+    resume_time: LocalTime,
+}
+
+impl Tenure {
+    /// Starts the tenure that a reservation won with the echo at `arrival_time`.
+    pub fn new(grant: GrantId, arrival_time: LocalTime) -> Self {
+        Self {
+            grant,
+            verified_time: arrival_time,
+            next_send_time: arrival_time,
+            short_run: EchoRun::new_completed(arrival_time, SHORT_RUN),
+            holder_run: EchoRun::EMPTY,
+            lease_end_time: arrival_time + SHORT_LEASE,
+            exclusive_end_time: arrival_time + SHORT_LEASE,
+            rival_lease_end_time: DISTANT_PAST,
+            last_echo_time: arrival_time,
+            last_send_time: arrival_time,
+            last_table_time: DISTANT_PAST,
+            resume_time: arrival_time,
+        }
+    }
+
+    pub fn has_lease(&self, now: LocalTime) -> bool {
+        now < self.lease_end_time
+    }
+
+    pub fn get_phase(&self, now: LocalTime, channel: &Channel) -> HolderPhase {
+        let is_isolated = now - self.last_echo_time >= SILENCE_TIMEOUT
+            && now - channel.last_arrival_time.max(self.resume_time) >= ISOLATION_TIMEOUT;
+        match (self.has_lease(now), is_isolated) {
+            (true, _) => HolderPhase::OnAir,
+            (false, false) => HolderPhase::Confirming,
+            (false, true) => HolderPhase::Isolated,
+        }
+    }
+
+    /// Handles the echo of a reservation that was sent before the slot was won.
+    pub fn handle_reservation_echo(&mut self, arrival_time: LocalTime, channel: &Channel) {
+        self.last_echo_time = arrival_time;
+        self.short_run.add_echo(arrival_time);
+        self.holder_run = EchoRun::EMPTY;
+        self.renew_lease(arrival_time, channel);
+    }
+
+    /// Handles the echo of a packet that was sent in `phase`.
+    pub fn handle_echo(&mut self, arrival_time: LocalTime, phase: HolderPhase, channel: &Channel) {
+        self.last_echo_time = arrival_time;
+        if phase != HolderPhase::Isolated {
+            self.short_run.add_echo(arrival_time);
+            self.holder_run.add_echo(arrival_time);
+            self.renew_lease(arrival_time, channel);
+        }
+    }
+
+    /// Handles another station's reservation in this slot.
+    pub fn handle_rival_reservation(&mut self, arrival_time: LocalTime) {
+        if !self.has_lease(arrival_time) {
+            self.reset_runs();
+        }
+    }
+
+    /// Handles a packet that another holder of this slot sent in `phase`.
+    pub fn handle_rival_holder(&mut self, arrival_time: LocalTime, phase: HolderPhase) {
+        let may_have_lease = match phase {
+            HolderPhase::OnAir => true,
+            HolderPhase::Confirming => !self.has_lease(arrival_time),
+            HolderPhase::Isolated => false,
+        };
+        if may_have_lease {
+            self.rival_lease_end_time = arrival_time + LEASE_TIMEOUT;
+            self.reset_runs();
+        }
+    }
+
+    /// Returns whether the slot has a successor, or the other stations have timed the grant out.
+    pub fn is_lost(&self, now: LocalTime, channel: &Channel) -> bool {
+        let has_successor = channel
+            .get_slot(self.grant.slot)
+            .get_live_grant(now)
+            .is_some_and(|record| {
+                record.holder.grant != self.grant && record.verified_time > self.verified_time
+            });
+        let reception_without_echo =
+            channel.last_arrival_time - self.last_echo_time.max(channel.last_gap_end_time);
+        let is_uplink_cut =
+            now - self.last_echo_time >= GRANT_TIMEOUT && reception_without_echo >= SILENCE_TIMEOUT;
+        let was_paused = now - self.last_send_time >= GRANT_TIMEOUT;
+        !self.has_lease(now) && (has_successor || is_uplink_cut || was_paused)
+    }
+
+    /// Records an announcement at `now`. Returns whether it must carry the slot table.
+    pub fn schedule_announcement(
+        &mut self,
+        now: LocalTime,
+        name: &str,
+        channel: &Channel,
+        random: &mut Random,
+    ) -> bool {
+        if now - self.last_send_time >= MEDIUM_GAP {
+            self.resume_time = now;
+        }
+        self.last_send_time = now;
+        let interval = match self.get_phase(now, channel) {
+            HolderPhase::Isolated => ISOLATED_INTERVAL,
+            _ => BASE_INTERVAL + INTERVAL_PER_NAME_BYTE * name.len() as u32,
+        };
+        self.next_send_time = now + interval + random.draw_duration(INTERVAL_JITTER);
+        let is_table_due = now - self.last_table_time >= TABLE_INTERVAL;
+        if is_table_due {
+            self.last_table_time = now;
+        }
+        is_table_due
+    }
+
+    fn reset_runs(&mut self) {
+        self.short_run = EchoRun::EMPTY;
+        self.holder_run = EchoRun::EMPTY;
+    }
+
+    fn renew_lease(&mut self, arrival_time: LocalTime, channel: &Channel) {
+        let is_verified = channel.last_gap_end_time <= self.exclusive_end_time
+            || channel.get_slot(self.grant.slot).is_certain(arrival_time);
+        let is_rival_lease_excluded = arrival_time >= self.rival_lease_end_time
+            && (is_verified || arrival_time - channel.last_gap_end_time >= LEASE_TIMEOUT);
+        if !self.short_run.has_lasted(SHORT_RUN)
+            || !(self.has_lease(arrival_time) || is_rival_lease_excluded)
+        {
+            return;
+        }
+        let lease = if self.holder_run.has_lasted(MEDIUM_RUN) {
+            FULL_LEASE
+        } else {
+            SHORT_LEASE
+        };
+        self.lease_end_time = self.lease_end_time.max(arrival_time + lease);
+        if is_verified {
+            let exclusive_period = if self.holder_run.has_lasted(LONG_RUN) {
+                EXCLUSIVE_PERIOD
+            } else {
+                lease
+            };
+            self.verified_time = arrival_time;
+            self.exclusive_end_time = self.exclusive_end_time.max(arrival_time + exclusive_period);
+        }
+    }
+}
