@@ -1,0 +1,136 @@
+//! The media metrics of a set of transmissions.
+
+use lectern_trace::{ImpairmentKind, MILLISECOND, Micros, SECOND};
+use lectern_types::MediaKind;
+use rand::Rng;
+
+use crate::simulation::{ReceiverSetup, Reception, Transmission};
+
+/// Frames this close to the start or the end of a run are not measured. It also bounds a join.
+const MARGIN: Micros = 4 * SECOND;
+const JOINS_PER_RECEIVER: usize = 10;
+
+#[derive(Default)]
+pub struct Samples {
+    screen_delays: Vec<Micros>,
+    join_times: Vec<Micros>,
+    video_losses: Vec<bool>,
+    audio_losses: Vec<bool>,
+    /// The number of 10 ms audio frames whose whole useful send period lay in fades.
+    audio_floor_count: f64,
+}
+
+impl Samples {
+    pub fn measure(transmission: &Transmission, random: &mut impl Rng) -> Self {
+        let mut samples = Self::default();
+        let period = MARGIN..transmission.setup.duration - MARGIN;
+        for station in 0..transmission.setup.receiver_count {
+            let setup = ReceiverSetup {
+                station,
+                drift_ppm: random.random_range(-200..=200),
+                ..Default::default()
+            };
+            let reception: Reception<'_> = transmission.receive_frames(setup.clone());
+            samples
+                .screen_delays
+                .extend(reception.get_screen_delays(period.clone()));
+            samples
+                .video_losses
+                .extend(reception.get_losses(MediaKind::Video, period.clone()));
+            samples
+                .audio_losses
+                .extend(reception.get_losses(MediaKind::Audio, period.clone()));
+            samples.audio_floor_count += count_unsavable_audio(transmission, station);
+            for _ in 0..JOINS_PER_RECEIVER {
+                let start = random.random_range(period.clone());
+                let joiner = ReceiverSetup {
+                    lifetime: start..start + MARGIN,
+                    ..setup.clone()
+                };
+                samples.join_times.push(
+                    transmission
+                        .receive_frames(joiner)
+                        .get_join_time(start)
+                        .min(MARGIN),
+                );
+            }
+        }
+        samples
+    }
+
+    pub fn merge(mut self, other: Self) -> Self {
+        self.screen_delays.extend(other.screen_delays);
+        self.join_times.extend(other.join_times);
+        self.video_losses.extend(other.video_losses);
+        self.audio_losses.extend(other.audio_losses);
+        self.audio_floor_count += other.audio_floor_count;
+        self
+    }
+
+    pub fn summarize(self) -> String {
+        let count_lost = |losses: &[bool]| losses.iter().filter(|&&is_lost| is_lost).count() as f64;
+        let get_percent = |losses: &[bool]| 100.0 * count_lost(losses) / losses.len() as f64;
+        let freezes = self
+            .video_losses
+            .split(|is_lost| !is_lost)
+            .filter(|run| !run.is_empty());
+        format!(
+            "screen {} | video {:.2}% freeze {} | audio {:.3}% {:.3}x floor | join {}",
+            format_percentiles(self.screen_delays),
+            get_percent(&self.video_losses),
+            format_percentiles(
+                freezes
+                    .map(|run| run.len() as Micros * SECOND / 30)
+                    .collect()
+            ),
+            get_percent(&self.audio_losses),
+            count_lost(&self.audio_losses) / self.audio_floor_count,
+            format_percentiles(self.join_times),
+        )
+    }
+}
+
+/// Formats the median, the 99th percentile and the maximum, in milliseconds.
+fn format_percentiles(mut times: Vec<Micros>) -> String {
+    times.sort_unstable();
+    let percentiles = [50, 99, 100].map(|percent| {
+        let time = times.get(times.len().saturating_sub(1) * percent / 100);
+        time.map_or(0, |time| time / MILLISECOND).to_string()
+    });
+    percentiles.join("/")
+}
+
+fn count_unsavable_audio(transmission: &Transmission, station: usize) -> f64 {
+    let setup = &transmission.setup;
+    let delay = setup.channel.delay_ms as Micros * MILLISECOND;
+    let fades =
+        transmission
+            .fades
+            .iter()
+            .filter_map(|fade| match (fade.kind, fade.station as usize) {
+                (ImpairmentKind::DownlinkFade, index) if index == station => {
+                    Some((fade.start - delay, fade.end - delay))
+                }
+                (ImpairmentKind::UplinkFade, index) if index == setup.receiver_count => {
+                    Some((fade.start, fade.end))
+                }
+                _ => None,
+            });
+    let mut send_periods: Vec<_> = fades
+        .filter(|(start, _)| (MARGIN..setup.duration - MARGIN).contains(start))
+        .collect();
+    send_periods.sort_unstable();
+    send_periods.dedup_by(|next, period| {
+        let is_overlapping = next.0 <= period.1;
+        if is_overlapping {
+            period.1 = period.1.max(next.1);
+        }
+        is_overlapping
+    });
+    let useful_span = setup.config.playout_delay.as_micros() as Micros - delay - 20 * MILLISECOND;
+    let lost_time: Micros = send_periods
+        .iter()
+        .map(|(start, end)| (end - start - useful_span).max(0))
+        .sum();
+    lost_time as f64 / (10 * MILLISECOND) as f64
+}

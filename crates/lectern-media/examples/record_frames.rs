@@ -1,0 +1,70 @@
+//! Encodes generated media and prints each frame's size, reference and encoding time as CSV, for
+//! the `evaluate` example.
+
+use std::io;
+use std::time::{Duration, Instant};
+
+use clap::Parser;
+use lectern_codec::{ScreenContent, ScreenSource, Source, VideoSource};
+use lectern_media::get_media_rates;
+use lectern_types::{LocalTime, MediaKind};
+
+use self::frame::SourceFrame;
+
+#[path = "../tests/simulation/frame.rs"]
+mod frame;
+
+#[derive(Parser)]
+struct Arguments {
+    /// The screen content to encode. Without it, the camera is encoded.
+    #[arg(long)]
+    screen: Option<ScreenContent>,
+    #[arg(long, default_value_t = 60)]
+    duration_s: u64,
+    #[arg(long, default_value_t = 5000)]
+    slot_rate_kbps: u32,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+}
+
+fn main() -> anyhow::Result<()> {
+    let Arguments {
+        screen,
+        duration_s,
+        slot_rate_kbps,
+        seed,
+    } = Arguments::parse();
+    let (start, rates) = (LocalTime::default(), get_media_rates(slot_rate_kbps));
+    let (kind, mut source): (_, Box<dyn Source>) = match screen {
+        Some(content) => (
+            MediaKind::Screen,
+            Box::new(ScreenSource::new(start, seed, rates, content.into())?),
+        ),
+        None => (
+            MediaKind::Video,
+            Box::new(VideoSource::new(start, seed, rates)?),
+        ),
+    };
+    let end = start + Duration::from_secs(duration_s);
+    let mut writer = csv::Writer::from_writer(io::stdout());
+    while source
+        .get_next_capture_time()
+        .is_some_and(|time| time < end)
+    {
+        source.render()?;
+        let encode_start = Instant::now();
+        let capture = source.encode()?;
+        if capture.frame.is_some() || capture.change.is_some() {
+            let frame = capture.frame.unwrap_or_default();
+            writer.serialize(SourceFrame {
+                kind,
+                capture_time: capture.time.as_micros(),
+                encode_delay: encode_start.elapsed().as_micros() as i64,
+                byte_count: frame.data.len(),
+                reference_distance: frame.reference_distance,
+                is_discardable: frame.is_discardable,
+            })?;
+        }
+    }
+    Ok(writer.flush()?)
+}

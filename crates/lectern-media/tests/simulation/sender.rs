@@ -1,0 +1,171 @@
+//! Runs the sender and records what the channel delivers.
+
+use std::iter;
+use std::time::Duration;
+
+use bytes::Bytes;
+use lectern_bus::model::{Broadcast, Channel};
+use lectern_media::{MediaConfig, MediaSender, Pacer};
+use lectern_trace::scenario::ChannelSettings;
+use lectern_trace::{BusRecord, Impairment, MILLISECOND, Micros, StationIndex};
+use lectern_types::{FrameIndex, GrantId, InputFrame, LocalTime, Slot, SourceId};
+use lectern_wire::{Header, MAX_BODY_BYTES, PacketKind, TAG_BYTES};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::SourceFrame;
+
+pub const GRANT: GrantId = GrantId {
+    slot: Slot::ALL[0],
+    nonce: 1,
+};
+/// Control traffic of 80 kbit/s, headers included.
+const CONTROL_INTERVAL: Micros = 25 * MILLISECOND;
+const CONTROL_BODY_BYTES: usize = 182;
+
+#[derive(Clone, Default)]
+pub struct Setup {
+    pub config: MediaConfig,
+    pub channel: ChannelSettings,
+    /// Seeds the channel, the frame content and the sender's counters.
+    pub seed: u64,
+    /// Receivers are stations 0 to `receiver_count - 1`, and the sender is the next station.
+    pub receiver_count: usize,
+    /// The sender's clock at time 0.
+    pub clock_offset: Micros,
+    pub duration: Micros,
+}
+
+/// A finished run of the sender.
+pub struct Transmission {
+    pub setup: Setup,
+    /// In the order in which the sender got them. A frame's RTP timestamp is its position here.
+    pub frames: Vec<SourceFrame>,
+    /// The index and content of each frame that the sender accepted.
+    pub accepted: Vec<Option<(FrameIndex, Bytes)>>,
+    pub broadcasts: Vec<Broadcast>,
+    pub fades: Vec<Impairment>,
+}
+
+impl Setup {
+    /// Sends `frames` until `self.duration`.
+    pub fn transmit_frames(self, mut frames: Vec<SourceFrame>) -> Transmission {
+        frames.sort_by_key(get_ready_time);
+        let mut run = SenderRun {
+            sender: MediaSender::new(&self.config, self.convert_time(0), self.seed),
+            pacer: Pacer::new(self.channel.slot_rate_kbps, self.convert_time(0)),
+            channel: Channel::new(&self.channel, self.seed, self.receiver_count + 1, 0),
+            random: ChaCha8Rng::seed_from_u64(self.seed),
+            control_time: 0,
+            result: Transmission {
+                setup: self,
+                frames,
+                accepted: Vec::new(),
+                broadcasts: Vec::new(),
+                fades: Vec::new(),
+            },
+        };
+        run.run_to_end();
+        run.result
+    }
+
+    pub fn get_channel_delay(&self) -> Duration {
+        // An echo also includes the time that a small packet occupies the slot.
+        Duration::from_secs_f64((self.channel.delay_ms + 0.5) / 1000.0)
+    }
+
+    fn convert_time(&self, time: Micros) -> LocalTime {
+        LocalTime::from_micros(time + self.clock_offset)
+    }
+}
+
+fn get_ready_time(frame: &SourceFrame) -> Micros {
+    frame.capture_time + frame.encode_delay
+}
+
+struct SenderRun {
+    sender: MediaSender,
+    pacer: Pacer,
+    channel: Channel,
+    random: ChaCha8Rng,
+    control_time: Micros,
+    result: Transmission,
+}
+
+impl SenderRun {
+    fn run_to_end(&mut self) {
+        let setup = self.result.setup.clone();
+        self.sender.set_channel_delay(setup.get_channel_delay());
+        let mut now = 0;
+        while now < setup.duration {
+            self.feed_frames(now);
+            now = match self.create_packet(now) {
+                Some(packet) => {
+                    self.pacer
+                        .record_packet(setup.convert_time(now), packet.len());
+                    let station = setup.receiver_count as StationIndex;
+                    self.channel.send_packet(now, station, GRANT.slot, packet);
+                    now.max(self.pacer.get_ready_time().as_micros() - setup.clock_offset)
+                }
+                None => now + MILLISECOND / 4,
+            };
+            let broadcasts = iter::from_fn(|| self.channel.poll_broadcast(now));
+            self.result.broadcasts.extend(broadcasts);
+            for record in self.channel.drain_records() {
+                if let BusRecord::Impairment(fade) = record {
+                    self.result.fades.push(fade);
+                }
+            }
+        }
+    }
+
+    fn feed_frames(&mut self, now: Micros) {
+        let Transmission {
+            setup,
+            frames,
+            accepted,
+            ..
+        } = &mut self.result;
+        while let Some(frame) = frames.get(accepted.len())
+            && get_ready_time(frame) <= now
+        {
+            let mut data = vec![0; frame.byte_count];
+            self.random.fill(&mut data[..]);
+            let data = Bytes::from(data);
+            let input = InputFrame {
+                capture_time: setup.convert_time(frame.capture_time),
+                rtp_timestamp: accepted.len() as u32,
+                reference_distance: frame.reference_distance,
+                is_discardable: frame.is_discardable,
+                is_scene_change: false,
+                data: data.clone(),
+            };
+            let result = (!data.is_empty()).then(|| {
+                self.sender
+                    .handle_frame(setup.convert_time(now), frame.kind, input)
+            });
+            accepted.push(result.map(|result| (result.unwrap(), data)));
+        }
+    }
+
+    fn create_packet(&mut self, now: Micros) -> Option<Vec<u8>> {
+        let send_time = self.result.setup.convert_time(now);
+        let mut body = Vec::new();
+        let kind = if self.control_time <= now {
+            self.control_time += CONTROL_INTERVAL;
+            body.resize(CONTROL_BODY_BYTES, 0);
+            PacketKind::Control
+        } else {
+            self.sender.poll_packet(send_time, &mut body)?
+        };
+        assert!(body.len() <= MAX_BODY_BYTES);
+        let header = Header {
+            kind,
+            grant: GRANT,
+            source_id: SourceId(0),
+            sequence: 0,
+            send_time: send_time.into(),
+        };
+        Some([&header.to_bytes()[..], &body, &[0; TAG_BYTES]].concat())
+    }
+}

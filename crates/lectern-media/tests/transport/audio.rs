@@ -1,0 +1,76 @@
+//! Audio framing, pacing and deadlines.
+
+use lectern_trace::scenario::Profile;
+use lectern_trace::{MILLISECOND, SECOND};
+use lectern_types::MediaKind::Audio;
+
+use crate::clips::*;
+use crate::simulation::{ReceiverSetup, SourceFrame, create_audio};
+
+#[test]
+fn any_frame_duration_size_and_burstiness_is_protected() {
+    let template = create_audio(SECOND)[0];
+    for (frame_duration, burst_length) in [
+        (2500, 1),
+        (2500, 16),
+        (5000, 1),
+        (20_000, 1),
+        (20_000, 3),
+        (40_000, 1),
+        (60_000, 1),
+    ] {
+        let frames = (0..20 * SECOND / frame_duration).map(|index| SourceFrame {
+            capture_time: index * frame_duration,
+            encode_delay: (burst_length - index % burst_length) * frame_duration,
+            // A variable rate of up to 180 kbit/s.
+            byte_count: 1 + (index * 7919 % (frame_duration / 44)) as usize,
+            ..template
+        });
+        let transmission =
+            create_setup(Profile::Lossy, 21 * SECOND).transmit_frames(frames.collect());
+        let loss_percent =
+            get_loss_percent(&receive_everywhere(&transmission), Audio, 0..20 * SECOND);
+        assert!(
+            loss_percent < 0.1,
+            "{loss_percent}% of {frame_duration} us frames in bursts of {burst_length}"
+        );
+    }
+}
+
+#[test]
+fn deadline_holds_for_any_channel_delay() {
+    for (delay_ms, expected_percent) in [
+        (0.0, 0.0..0.1),
+        (240.0, 0.0..0.1),
+        (300.0, 0.0..0.1),
+        (370.0, 0.0..0.5),
+        (395.0, 100.0..100.1),
+    ] {
+        let mut setup = create_setup(Profile::Lossy, 11 * SECOND);
+        setup.channel.delay_ms = delay_ms;
+        let transmission = setup.transmit_frames(create_lecture(10 * SECOND));
+        let loss_percent =
+            get_loss_percent(&receive_everywhere(&transmission), Audio, 0..10 * SECOND);
+        assert!(
+            expected_percent.contains(&loss_percent),
+            "{loss_percent}% at {delay_ms} ms"
+        );
+    }
+}
+
+#[test]
+fn playout_is_paced_under_jitter() {
+    let mut setup = create_setup(Profile::Clear, 11 * SECOND);
+    setup.channel.jitter_ms = 20.0;
+    let transmission = setup.transmit_frames(create_audio(10 * SECOND));
+    let reception = transmission.receive_frames(ReceiverSetup::default());
+    let outputs = &reception.outputs[Audio as usize];
+    assert_eq!(outputs.len(), 1000);
+    for &(position, time) in &outputs[100..] {
+        let age = time - transmission.frames[position].capture_time;
+        assert!(
+            (373 * MILLISECOND..383 * MILLISECOND).contains(&age),
+            "age of {age} us"
+        );
+    }
+}

@@ -1,0 +1,10 @@
+//! Tests of the sender and receiver together.
+
+mod audio;
+mod clips;
+mod clocks;
+mod input;
+mod loss;
+mod packets;
+#[path = "../simulation/mod.rs"]
+mod simulation;

@@ -1,0 +1,103 @@
+//! The receiver with packets that no channel model produces.
+
+use std::iter;
+use std::time::Duration;
+
+use lectern_media::{MediaConfig, MediaReceiver};
+use lectern_types::{GrantId, InputFrame, LocalTime, MediaKind, Slot, SourceId};
+use lectern_wire::Header;
+use rand::prelude::*;
+use rand_chacha::ChaCha8Rng;
+
+use crate::input::{create_frame, create_sender};
+
+const GRANT: GrantId = GrantId {
+    slot: Slot::ALL[0],
+    nonce: 1,
+};
+
+/// Returns the send time, header and body of 6 s of packets.
+fn create_packets() -> Vec<(LocalTime, Header, Vec<u8>)> {
+    let mut sender = create_sender();
+    let packets = (0..3000).filter_map(|step| {
+        let now = LocalTime::from_micros(step * 2000);
+        let reference_distance = u16::from(step % 300 != 0);
+        for (kind, period, byte_count) in [
+            (MediaKind::Audio, 5, 80),
+            (MediaKind::Video, 15, 4000),
+            (MediaKind::Screen, 50, 9000),
+        ] {
+            if step % period == 0 {
+                let frame = InputFrame {
+                    capture_time: now,
+                    ..create_frame(byte_count, reference_distance)
+                };
+                sender.handle_frame(now, kind, frame).unwrap();
+            }
+        }
+        let mut body = Vec::new();
+        let kind = sender.poll_packet(now, &mut body)?;
+        Some((
+            now,
+            Header {
+                kind,
+                grant: GRANT,
+                source_id: SourceId(0),
+                sequence: 0,
+                send_time: now.into(),
+            },
+            body,
+        ))
+    });
+    packets.collect()
+}
+
+#[test]
+fn mutated_packets_cause_no_panic_and_no_busy_timer() {
+    let packets = create_packets();
+    let (mut error_count, mut frame_count) = (0, 0);
+    for seed in 0..30 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let mut receiver = MediaReceiver::new(&MediaConfig::default(), GRANT);
+        for (now, mut header, mut body) in packets.clone() {
+            let position = random.random_range(0..body.len().min(32));
+            match random.random_range(0..10 + 30 * seed) {
+                0 => body.truncate(position),
+                1 => header.send_time.0 = random.random(),
+                2..6 => body[position] ^= 1 << random.random_range(0..8),
+                _ => {}
+            }
+            error_count += usize::from(receiver.handle_packet(now, now, &header, &body).is_err());
+            frame_count += iter::from_fn(|| receiver.poll_frame(now)).count();
+            assert!(receiver.poll_timeout().is_none_or(|timeout| timeout > now));
+        }
+    }
+    assert!(
+        error_count > 100 && frame_count > 1000,
+        "{error_count} errors, {frame_count} frames"
+    );
+}
+
+#[test]
+fn audio_resumes_after_the_sender_clock_stood_still() {
+    let mut receiver = MediaReceiver::new(&MediaConfig::default(), GRANT);
+    let mut audio_indices = Vec::new();
+    for (send_time, header, body) in create_packets() {
+        // The sender's host is suspended for 3 s when its clock reads 2 s.
+        let suspension_s = if send_time.as_micros() < 2_000_000 {
+            0
+        } else {
+            3
+        };
+        let now = send_time + Duration::from_millis(270) + Duration::from_secs(suspension_s);
+        receiver.handle_packet(now, now, &header, &body).unwrap();
+        let frames = iter::from_fn(|| receiver.poll_frame(now));
+        audio_indices.extend(
+            frames
+                .filter(|frame| frame.kind == MediaKind::Audio)
+                .map(|frame| frame.index.0),
+        );
+    }
+    assert!((310..580).all(|index| audio_indices.contains(&index)));
+    assert!((190..200).all(|index| !audio_indices.contains(&index)));
+}
