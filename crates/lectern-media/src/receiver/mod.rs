@@ -110,6 +110,13 @@ impl MediaReceiver {
         Some(due_time + TIMER_SLACK)
     }
 
+    /// Returns the time since the newest output screen frame was last known to be on the sender's
+    /// screen. It grows while nothing arrives or a newer frame is incomplete.
+    pub fn get_screen_age(&self, now: LocalTime) -> Option<Duration> {
+        let [_, screen] = &self.pictures;
+        Some(now - self.clock.convert_time(screen.current_time?))
+    }
+
     fn add_repair(&mut self, send_time: SenderTime, seed: u16, window: &Window, symbol: &[u8]) {
         for ranges in window.chunk_by(|left, right| left.stream == right.stream) {
             let last = &ranges[ranges.len() - 1];

@@ -40,6 +40,10 @@ pub(super) struct PicturePlayout {
     previous: Option<(FrameIndex, u64)>,
     /// The reference frames that were output since the newest keyframe.
     reference_indices: VecDeque<FrameIndex>,
+    /// The highest end sequence number of any packet, and the newest send time of such a packet.
+    newest_packet: (u64, SenderTime),
+    /// When the newest output frame was last known to be the sender's newest frame.
+    pub current_time: Option<SenderTime>,
 }
 
 impl PicturePlayout {
@@ -53,6 +57,8 @@ impl PicturePlayout {
             has_stale_frames: false,
             previous: None,
             reference_indices: VecDeque::new(),
+            newest_packet: Default::default(),
+            current_time: None,
         }
     }
 
@@ -75,8 +81,10 @@ impl PicturePlayout {
         self.update_frames();
     }
 
-    /// Renews the stale frames that are at least as new as a packet that ends at `end_sequence`.
+    /// Confirms the frames that are at least as new as a packet that ends at `end_sequence`.
     pub fn confirm_frames(&mut self, end_sequence: u64, send_time: SenderTime) {
+        self.newest_packet = self.newest_packet.max((end_sequence, send_time));
+        self.update_current_time();
         let is_confirmed = |buffered: &BufferedFrame| end_sequence <= buffered.frame.sequences.end;
         if self.has_stale_frames && self.frames.back().is_some_and(is_confirmed) {
             for buffered in self
@@ -138,6 +146,8 @@ impl PicturePlayout {
             data,
         } = buffered.frame;
         self.previous = Some((header.index, sequences.end));
+        self.current_time = Some(buffered.capture_time);
+        self.update_current_time();
         if header.reference_distance == 0 {
             self.reference_indices.clear();
         }
@@ -156,6 +166,13 @@ impl PicturePlayout {
             scene: header.scene,
             data,
         })
+    }
+
+    fn update_current_time(&mut self) {
+        let (end_sequence, send_time) = self.newest_packet;
+        if self.previous.is_some_and(|(_, end)| end_sequence <= end) {
+            self.current_time = Some(send_time);
+        }
     }
 
     fn count_frames_before(&self, sequence: u64) -> usize {

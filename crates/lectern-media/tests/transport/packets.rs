@@ -3,7 +3,7 @@
 use std::iter;
 use std::time::Duration;
 
-use lectern_media::{MediaConfig, MediaReceiver};
+use lectern_media::{MediaConfig, MediaReceiver, MediaSender};
 use lectern_types::{GrantId, InputFrame, LocalTime, MediaKind, Slot, SourceId};
 use lectern_wire::Header;
 use rand::prelude::*;
@@ -15,6 +15,18 @@ const GRANT: GrantId = GrantId {
     slot: Slot::ALL[0],
     nonce: 1,
 };
+
+fn poll_packet(sender: &mut MediaSender, now: LocalTime) -> Option<(Header, Vec<u8>)> {
+    let mut body = Vec::new();
+    let header = Header {
+        kind: sender.poll_packet(now, &mut body)?,
+        grant: GRANT,
+        source_id: SourceId(0),
+        sequence: 0,
+        send_time: now.into(),
+    };
+    Some((header, body))
+}
 
 /// Returns the send time, header and body of 6 s of packets.
 fn create_packets() -> Vec<(LocalTime, Header, Vec<u8>)> {
@@ -35,19 +47,7 @@ fn create_packets() -> Vec<(LocalTime, Header, Vec<u8>)> {
                 sender.handle_frame(now, kind, frame).unwrap();
             }
         }
-        let mut body = Vec::new();
-        let kind = sender.poll_packet(now, &mut body)?;
-        Some((
-            now,
-            Header {
-                kind,
-                grant: GRANT,
-                source_id: SourceId(0),
-                sequence: 0,
-                send_time: now.into(),
-            },
-            body,
-        ))
+        poll_packet(&mut sender, now).map(|(header, body)| (now, header, body))
     });
     packets.collect()
 }
@@ -100,4 +100,30 @@ fn audio_resumes_after_the_sender_clock_stood_still() {
     }
     assert!((310..580).all(|index| audio_indices.contains(&index)));
     assert!((190..200).all(|index| !audio_indices.contains(&index)));
+}
+
+#[test]
+fn screen_age_grows_only_without_confirmation() {
+    let mut sender = create_sender();
+    let mut receiver = MediaReceiver::new(&MediaConfig::default(), GRANT);
+    assert_eq!(receiver.get_screen_age(LocalTime::default()), None);
+    // One packet arrives each second. The second slide needs many more.
+    let ages_ms = [(0, 100), (1, 0), (2, 0), (3, 50_000), (4, 0)].map(|(second, byte_count)| {
+        let send_time = LocalTime::default() + Duration::from_secs(second);
+        if byte_count > 0 {
+            let frame = InputFrame {
+                capture_time: send_time,
+                ..create_frame(byte_count, 0)
+            };
+            sender
+                .handle_frame(send_time, MediaKind::Screen, frame)
+                .unwrap();
+        }
+        let (header, body) = poll_packet(&mut sender, send_time).unwrap();
+        let now = send_time + Duration::from_millis(270);
+        receiver.handle_packet(now, now, &header, &body).unwrap();
+        assert_eq!(receiver.poll_frame(now).is_some(), second == 0);
+        receiver.get_screen_age(now).unwrap().as_millis()
+    });
+    assert_eq!(ages_ms, [270, 270, 270, 1270, 2270]);
 }
