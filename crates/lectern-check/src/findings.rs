@@ -1,0 +1,195 @@
+//! Counts samples and collects violations.
+
+use lectern_trace::{MILLISECOND, Micros, SECOND};
+use serde::{Deserialize, Serialize};
+
+use crate::time_set::{Span, TimeSet};
+
+/// The length of continuously judged time that counts as one sample.
+const SAMPLE_DURATION: Micros = 100 * MILLISECOND;
+/// The number of violations of one check whose evidence is retained. All are counted.
+const MAX_LISTED_VIOLATIONS: usize = 50;
+
+/// A promise, or a condition for the evidence to be valid.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::EnumCount, strum::EnumIter, strum::Display)]
+#[strum(serialize_all = "snake_case")]
+pub enum Check {
+    SingleSender,
+    Agreement,
+    FrameIntegrity,
+    ScreenFreshness,
+    AudioPlayout,
+    LateJoin,
+    SilentReceivers,
+    FloorStability,
+    FloorProgress,
+    StateSync,
+    ControlBudget,
+    Reporting,
+    ObserverAgreement,
+    HostOverload,
+    Coverage,
+}
+
+const CHECK_COUNT: usize = <Check as strum::EnumCount>::COUNT;
+
+impl Check {
+    pub fn is_promise(self) -> bool {
+        !matches!(
+            self,
+            Self::Reporting | Self::ObserverAgreement | Self::HostOverload | Self::Coverage
+        )
+    }
+}
+
+/// The sample counts of one check.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    /// Samples that were judged.
+    pub checked: u64,
+    /// Samples that an outage or a running timer exempted.
+    pub excused: u64,
+    /// Breaches. One that lasts counts once.
+    pub violations: u64,
+}
+
+/// One breach and its evidence.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Violation {
+    /// The name of the promise or validity check.
+    pub check: String,
+    /// The scenario time at which the breach began.
+    pub time_s: f64,
+    /// What was expected and what the logs show.
+    pub message: String,
+}
+
+/// The results of all checks over a part of the evidence.
+#[derive(Debug, Default)]
+pub struct Findings {
+    tallies: [Tally; CHECK_COUNT],
+    violations: [Vec<Violation>; CHECK_COUNT],
+}
+
+impl Findings {
+    pub fn get_tally(&self, check: Check) -> Tally {
+        self.tallies[check as usize]
+    }
+
+    pub fn add_checked(&mut self, check: Check, count: u64) {
+        self.tallies[check as usize].checked += count;
+    }
+
+    pub fn add_excused(&mut self, check: Check, count: u64) {
+        self.tallies[check as usize].excused += count;
+    }
+
+    pub fn add_violation(&mut self, check: Check, time: Micros, describe: impl FnOnce() -> String) {
+        self.tallies[check as usize].violations += 1;
+        let violations = &mut self.violations[check as usize];
+        if violations.len() < MAX_LISTED_VIOLATIONS {
+            violations.push(Violation {
+                check: check.to_string(),
+                time_s: to_seconds(time),
+                message: describe(),
+            });
+        }
+    }
+
+    /// Counts one sample, which is a violation unless `is_valid`.
+    pub fn judge_sample(
+        &mut self,
+        check: Check,
+        time: Micros,
+        is_valid: bool,
+        describe: impl FnOnce() -> String,
+    ) {
+        self.add_checked(check, 1);
+        if !is_valid {
+            self.add_violation(check, time, describe);
+        }
+    }
+
+    /// Counts the samples of `scope`, and returns the instants that `excused` leaves to be judged.
+    pub fn count_time(&mut self, check: Check, scope: &TimeSet, excused: &TimeSet) -> TimeSet {
+        let count_samples = |duration: Micros| (duration as u64).div_ceil(SAMPLE_DURATION as u64);
+        let judged = scope - excused;
+        self.add_checked(check, count_samples(judged.get_duration()));
+        self.add_excused(
+            check,
+            count_samples(scope.get_duration() - judged.get_duration()),
+        );
+        judged
+    }
+
+    /// Adds one violation for each span of `breaches`.
+    pub fn add_breaches(
+        &mut self,
+        check: Check,
+        breaches: &TimeSet,
+        describe: impl Fn(Micros) -> String,
+    ) {
+        for span in breaches.iter() {
+            self.add_violation(check, span.start, || {
+                format!("From {}, {}", format_span(&span), describe(span.start))
+            });
+        }
+    }
+
+    /// Adds the counts of `other`, and retains the earliest violations of both.
+    pub fn merge(&mut self, other: Self) {
+        for (tally, other) in self.tallies.iter_mut().zip(other.tallies) {
+            tally.checked += other.checked;
+            tally.excused += other.excused;
+            tally.violations += other.violations;
+        }
+        for (violations, other) in self.violations.iter_mut().zip(other.violations) {
+            violations.extend(other);
+            sort_violations(violations);
+            violations.truncate(MAX_LISTED_VIOLATIONS);
+        }
+    }
+
+    /// Returns the retained violations in time order.
+    pub fn into_violations(self) -> Vec<Violation> {
+        let mut violations = self.violations.concat();
+        sort_violations(&mut violations);
+        violations
+    }
+}
+
+fn sort_violations(violations: &mut [Violation]) {
+    violations.sort_by(|left, right| left.time_s.total_cmp(&right.time_s));
+}
+
+pub fn to_seconds(time: Micros) -> f64 {
+    time as f64 / SECOND as f64
+}
+
+pub fn to_milliseconds(time: Micros) -> f64 {
+    time as f64 / MILLISECOND as f64
+}
+
+pub fn format_time(time: Micros) -> String {
+    format!("{:.3} s", to_seconds(time))
+}
+
+pub fn format_span(span: &Span) -> String {
+    format!("{:.3} to {}", to_seconds(span.start), format_time(span.end))
+}
+
+/// Returns a sentence that lists the outages of the 7 s before `time`.
+pub fn describe_outages(outages: &TimeSet, time: Micros) -> String {
+    let spans = Vec::from_iter(
+        outages
+            .clip(&(time - 7 * SECOND..time))
+            .iter()
+            .map(|span| format_span(&span)),
+    );
+    let list = if spans.is_empty() {
+        "none".to_owned()
+    } else {
+        spans.join(", ")
+    };
+    format!("Outages in the 7 s before {}: {list}.", format_time(time))
+}

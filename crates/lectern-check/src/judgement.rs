@@ -1,0 +1,171 @@
+//! Runs every check: first each process by itself, in parallel, then those across processes.
+
+use lectern_trace::{Evidence, Micros};
+use lectern_types::MediaKind;
+use lectern_types::limits::SLOT_COUNT;
+use rayon::prelude::*;
+
+use crate::CheckError;
+use crate::findings::{Findings, to_milliseconds};
+use crate::lease::{Lease, list_leases};
+use crate::metrics::floor::{FirstAudioTimes, count_grants};
+use crate::metrics::{Histogram, Metric, Reception};
+use crate::playback::{Playback, Receiver};
+use crate::promises::single_sender::FollowedTimes;
+use crate::promises::{
+    agreement, audio_playout, control_budget, floor_progress, floor_stability, frame_integrity,
+    late_join, screen_freshness, silent_receivers, single_sender, state_sync,
+};
+use crate::truth::{Process, Truth};
+use crate::validity::observer_agreement::{self, Observations};
+use crate::validity::{coverage, host_overload, reporting};
+
+/// The number of output frames, at 16 bytes each, that may be in memory at once.
+const MAX_BUFFERED_FRAME_COUNT: usize = 32 << 20;
+/// The number of processes whose results may await merging.
+const MAX_BATCH_SIZE: usize = 256;
+
+/// The findings and measurements of some processes, or of the whole run.
+#[derive(Debug, Default)]
+pub struct Judgement {
+    pub findings: Findings,
+    /// The reception of each slot.
+    pub reception: [Reception; SLOT_COUNT],
+    pub join_times: Histogram,
+    pub first_audio_times: FirstAudioTimes,
+    /// The metrics that the checks across processes yield.
+    pub metrics: Vec<Metric>,
+    observations: Observations,
+    followed_times: FollowedTimes,
+}
+
+pub fn judge_run(truth: &Truth, evidence: &Evidence) -> Result<Judgement, CheckError> {
+    let frame_count: usize = truth
+        .grants
+        .iter()
+        .flat_map(|grant| &grant.sources)
+        .map(|source| source.frames.len())
+        .sum();
+    let batch_size = (MAX_BUFFERED_FRAME_COUNT / frame_count.max(1)).clamp(1, MAX_BATCH_SIZE);
+    let (mut judgement, mut receivers) = (Judgement::default(), Vec::new());
+    for batch in truth.run.processes.chunks(batch_size) {
+        let results: Vec<_> = batch
+            .par_iter()
+            .map(|process| judge_process(truth, evidence, process))
+            .collect();
+        for result in results {
+            let (process_judgement, receiver) = result?;
+            judgement.merge(process_judgement);
+            receivers.push(receiver);
+        }
+    }
+    judgement.check_floor(truth, &list_leases(truth, &receivers), &receivers);
+    judgement.check_channel(truth);
+    coverage::check_run(truth, &mut judgement.findings);
+    Ok(judgement)
+}
+
+fn judge_process<'a>(
+    truth: &'a Truth,
+    evidence: &Evidence,
+    process: &'a Process,
+) -> Result<(Judgement, Receiver<'a>), CheckError> {
+    let mut judgement = Judgement::default();
+    let findings = &mut judgement.findings;
+    let log = evidence.station_logs.get(&process.id);
+    let playback =
+        Playback::read(truth, process, log, findings).map_err(CheckError::in_log(process.id))?;
+    let receiver = &playback.receiver;
+    for stream in &playback.streams {
+        match stream.source.kind {
+            MediaKind::Audio => audio_playout::check_stream(truth, receiver, stream, findings),
+            MediaKind::Video => frame_integrity::check_stream(truth, receiver, stream, findings),
+            MediaKind::Screen => {
+                frame_integrity::check_stream(truth, receiver, stream, findings);
+                screen_freshness::check_stream(truth, receiver, stream, findings);
+            }
+        }
+        judgement.reception[stream.grant.id.slot.index()].add_stream(truth, receiver, stream);
+    }
+    state_sync::check_playback(truth, &playback, findings);
+    reporting::check_playback(&playback, findings);
+    host_overload::check_playback(&playback, findings);
+    judgement
+        .join_times
+        .extend(late_join::check_playback(truth, &playback, findings));
+    judgement.followed_times = single_sender::check_playback(truth, &playback, findings);
+    judgement.first_audio_times = FirstAudioTimes::new(&playback);
+    judgement.observations =
+        observer_agreement::check_playback(truth, evidence, &playback, findings).map_err(
+            CheckError::in_log(format_args!("the observer of {}", process.id)),
+        )?;
+    Ok((judgement, playback.receiver))
+}
+
+impl Judgement {
+    fn merge(&mut self, other: Self) {
+        self.findings.merge(other.findings);
+        self.reception
+            .iter_mut()
+            .zip(&other.reception)
+            .for_each(|(reception, other)| reception.merge(other));
+        self.join_times.merge(&other.join_times);
+        self.first_audio_times.merge(other.first_audio_times);
+        self.observations
+            .merge(other.observations, &mut self.findings);
+        self.followed_times.merge(other.followed_times);
+    }
+
+    fn check_floor(&mut self, truth: &Truth, leases: &[Lease], receivers: &[Receiver]) {
+        let check_agreement = |receiver| {
+            let mut findings = Findings::default();
+            (
+                agreement::check_receiver(truth, leases, receiver, &mut findings),
+                findings,
+            )
+        };
+        let (times, findings): (Vec<Option<Micros>>, Vec<Findings>) =
+            receivers.par_iter().map(check_agreement).unzip();
+        findings
+            .into_iter()
+            .for_each(|findings| self.findings.merge(findings));
+        for lease in leases {
+            floor_stability::check_lease(truth, lease, receivers, &mut self.findings);
+        }
+        floor_progress::check_run(truth, &mut self.findings);
+        self.followed_times
+            .check_overlaps(truth, &mut self.findings);
+        self.metrics.extend([
+            (
+                "agreement_max_ms",
+                times.into_iter().flatten().max().map(to_milliseconds),
+            ),
+            (
+                "grant_count",
+                Some(count_grants(leases, truth.run.end) as f64),
+            ),
+        ]);
+    }
+
+    fn check_channel(&mut self, truth: &Truth) {
+        let findings = &mut self.findings;
+        silent_receivers::check_run(truth, findings);
+        reporting::check_run(truth, findings);
+        self.observations.check_station_count(truth, findings);
+        let control_share = control_budget::check_run(truth, findings);
+        let lateness = host_overload::check_run(truth, findings);
+        self.metrics.extend([
+            ("control_percent_mean", Some(control_share.mean_percent)),
+            ("control_percent_max", Some(control_share.max_percent)),
+            ("bus_lateness_p99_ms", lateness.get_percentile_ms(99.0)),
+            (
+                "observer_lag_p99_ms",
+                self.observations.lag.get_percentile_ms(99.0),
+            ),
+            (
+                "observed_station_count",
+                Some(self.observations.stations.len() as f64),
+            ),
+        ]);
+    }
+}

@@ -1,0 +1,68 @@
+//! A distribution of durations.
+
+use std::collections::BTreeMap;
+
+use lectern_trace::Micros;
+
+use crate::findings::to_milliseconds;
+
+/// The width of a bucket in microseconds. Samples are rounded up.
+const BUCKET_WIDTH: u64 = 100;
+
+/// Sample counts by duration, with a resolution of 0.1 ms.
+#[derive(Clone, Debug, Default)]
+pub struct Histogram(BTreeMap<Micros, u64>);
+
+impl Histogram {
+    pub fn add_samples(&mut self, value: Micros, count: u64) {
+        *self
+            .0
+            .entry((value.max(0) as u64).next_multiple_of(BUCKET_WIDTH) as Micros)
+            .or_default() += count;
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        other
+            .0
+            .iter()
+            .for_each(|(&value, &count)| self.add_samples(value, count));
+    }
+
+    pub fn count_samples(&self) -> u64 {
+        self.0.values().sum()
+    }
+
+    /// Returns the nearest-rank percentile, or `None` if there is no sample.
+    pub fn get_percentile_ms(&self, percent: f64) -> Option<f64> {
+        let rank = (self.count_samples() as f64 * percent / 100.0).ceil() as u64;
+        let mut cumulative_count = 0;
+        let bucket = self.0.iter().find(|&(_, count)| {
+            cumulative_count += count;
+            cumulative_count >= rank
+        });
+        bucket.map(|(&value, _)| to_milliseconds(value))
+    }
+}
+
+impl Extend<Micros> for Histogram {
+    fn extend<I: IntoIterator<Item = Micros>>(&mut self, values: I) {
+        values
+            .into_iter()
+            .for_each(|value| self.add_samples(value, 1));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn percentiles_use_the_nearest_rank_and_round_up() {
+        let mut histogram = Histogram::default();
+        assert_eq!(histogram.get_percentile_ms(50.0), None);
+        histogram.extend((1..=200).map(|milliseconds| milliseconds * 1000 + 1));
+        assert_eq!(histogram.get_percentile_ms(50.0), Some(100.1));
+        assert_eq!(histogram.get_percentile_ms(99.0), Some(198.1));
+        assert_eq!(histogram.get_percentile_ms(100.0), Some(200.1));
+    }
+}

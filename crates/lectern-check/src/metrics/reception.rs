@@ -1,0 +1,190 @@
+//! Delay, loss and picture quality at the receivers.
+
+use lectern_trace::{MILLISECOND, Micros};
+use lectern_types::MediaKind;
+use lectern_types::limits::LIP_SYNC_LIMIT;
+
+use super::{Histogram, Mean, Metric, find_measured_times};
+use crate::playback::{Receiver, Stream};
+use crate::terms::{CONVERGENCE_LIMIT, FRESHNESS_LIMIT};
+use crate::time_set::{Span, TimeSet};
+use crate::truth::Truth;
+
+const AUDIO_FRAME_DURATION: Micros = 10 * MILLISECOND;
+/// The time before the last useful send time until which a fade must last to make a loss unavoidable.
+const LOSS_FLOOR_MARGIN: Micros = 10 * MILLISECOND;
+
+/// The reception of some sources at some stations.
+#[derive(Clone, Debug, Default)]
+pub struct Reception {
+    pub screen_delay: Histogram,
+    pub video_freezes: Histogram,
+    screen_psnr_db: Mean,
+    screen_psnr_min_db: Option<f64>,
+    audio_loss: Mean,
+    audio_loss_floor: Mean,
+    video_loss: Mean,
+}
+
+impl Reception {
+    pub fn add_stream(&mut self, truth: &Truth, receiver: &Receiver, stream: &Stream) {
+        let settled = receiver.span.start + CONVERGENCE_LIMIT..receiver.span.end;
+        let source_times = find_measured_times(truth, stream.grant, stream.source).clip(&settled);
+        let measured = &source_times - &truth.find_scripted_faults(receiver.process);
+        match stream.source.kind {
+            MediaKind::Audio => self.add_audio(truth, receiver, stream, &measured),
+            MediaKind::Video => self.add_video(truth, stream, &measured),
+            MediaKind::Screen => measured
+                .iter()
+                .for_each(|span| self.add_screen(stream, &span)),
+        }
+    }
+
+    fn add_audio(
+        &mut self,
+        truth: &Truth,
+        receiver: &Receiver,
+        stream: &Stream,
+        measured: &TimeSet,
+    ) {
+        let (limit, channel_delay) = (truth.run.info.playout_delay, truth.run.info.channel_delay);
+        let downlink_fades = &truth.get_link(receiver.process.id.station).downlink_fades;
+        let uplink_fades = &truth
+            .get_link(truth.get_holder(stream.grant).id.station)
+            .uplink_fades;
+        let faded_send_times =
+            &downlink_fades.offset_bounds(-channel_delay, -channel_delay) | uplink_fades;
+        let last_send_offset =
+            (limit - channel_delay - LOSS_FLOOR_MARGIN).max(AUDIO_FRAME_DURATION);
+        let unrecoverable =
+            faded_send_times.offset_bounds(-AUDIO_FRAME_DURATION, -last_send_offset);
+        for span in measured.offset_bounds(0, -limit).iter() {
+            let frame_count = stream.source.find_captures(&span).len() as f64;
+            let lost_count = iter_deliveries(stream, &span, limit)
+                .filter(|(_, is_on_time)| !is_on_time)
+                .count();
+            let floor_count: usize = unrecoverable
+                .clip(&span)
+                .iter()
+                .map(|span| stream.source.find_captures(&span).len())
+                .sum();
+            self.audio_loss.add_total(lost_count as f64, frame_count);
+            self.audio_loss_floor
+                .add_total(floor_count as f64, frame_count);
+        }
+    }
+
+    fn add_video(&mut self, truth: &Truth, stream: &Stream, measured: &TimeSet) {
+        let limit = truth.run.info.playout_delay + LIP_SYNC_LIMIT.as_micros() as Micros;
+        for span in measured.offset_bounds(0, -limit).iter() {
+            let mut freeze_start = None;
+            for (capture_time, is_on_time) in iter_deliveries(stream, &span, limit) {
+                self.video_loss.add_total(f64::from(!is_on_time), 1.0);
+                if is_on_time {
+                    self.video_freezes
+                        .extend(freeze_start.take().map(|start| capture_time - start));
+                } else {
+                    freeze_start.get_or_insert(capture_time);
+                }
+            }
+            self.video_freezes
+                .extend(freeze_start.map(|start| span.end - start));
+        }
+    }
+
+    fn add_screen(&mut self, stream: &Stream, span: &Span) {
+        for &change_time in stream.source.find_captures(span) {
+            let later_outputs = stream.split_outputs(change_time).1.iter();
+            match later_outputs
+                .take_while(|output| output.time < span.end)
+                .find(|output| output.frame.capture_time >= change_time)
+            {
+                Some(output) => {
+                    self.screen_delay.add_samples(output.time - change_time, 1);
+                    if let Some(psnr_db) = output.frame.psnr_db.map(f64::from) {
+                        self.screen_psnr_db.add_total(psnr_db, 1.0);
+                        self.lower_min_psnr(Some(psnr_db));
+                    }
+                }
+                // A fault or the end cut the wait short. An overdue change counts with its age.
+                None if span.end - change_time > FRESHNESS_LIMIT => {
+                    self.screen_delay.add_samples(span.end - change_time, 1)
+                }
+                None => {}
+            }
+        }
+    }
+
+    fn lower_min_psnr(&mut self, psnr_db: Option<f64>) {
+        self.screen_psnr_min_db = self
+            .screen_psnr_min_db
+            .into_iter()
+            .chain(psnr_db)
+            .reduce(f64::min);
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        self.screen_delay.merge(&other.screen_delay);
+        self.video_freezes.merge(&other.video_freezes);
+        self.screen_psnr_db.merge(other.screen_psnr_db);
+        self.lower_min_psnr(other.screen_psnr_min_db);
+        self.audio_loss.merge(other.audio_loss);
+        self.audio_loss_floor.merge(other.audio_loss_floor);
+        self.video_loss.merge(other.video_loss);
+    }
+
+    pub fn list_metrics(&self) -> Vec<Metric> {
+        let to_percent = |mean: Mean| mean.get_value().map(|fraction| 100.0 * fraction);
+        let no_freeze = self.video_loss.get_value().map(|_| 0.0);
+        vec![
+            (
+                "screen_delay_p50_ms",
+                self.screen_delay.get_percentile_ms(50.0),
+            ),
+            (
+                "screen_delay_p99_ms",
+                self.screen_delay.get_percentile_ms(99.0),
+            ),
+            (
+                "screen_delay_max_ms",
+                self.screen_delay.get_percentile_ms(100.0),
+            ),
+            ("screen_psnr_db", self.screen_psnr_db.get_value()),
+            ("screen_psnr_min_db", self.screen_psnr_min_db),
+            ("audio_loss_percent", to_percent(self.audio_loss)),
+            (
+                "audio_loss_floor_percent",
+                to_percent(self.audio_loss_floor),
+            ),
+            ("video_loss_percent", to_percent(self.video_loss)),
+            (
+                "video_freeze_p99_ms",
+                self.video_freezes.get_percentile_ms(99.0).or(no_freeze),
+            ),
+        ]
+    }
+}
+
+/// Iterates over the capture times in `span`, each with whether its frame was output within `limit`.
+fn iter_deliveries<'a>(
+    stream: &'a Stream,
+    span: &Span,
+    limit: Micros,
+) -> impl Iterator<Item = (Micros, bool)> + use<'a> {
+    let mut outputs = stream.split_outputs(span.start).1.iter().peekable();
+    stream
+        .source
+        .find_captures(span)
+        .iter()
+        .map(move |&capture_time| {
+            while outputs
+                .next_if(|output| output.frame.capture_time < capture_time)
+                .is_some()
+            {}
+            let output = outputs.next_if(|output| output.frame.capture_time == capture_time);
+            (
+                capture_time,
+                output.is_some_and(|output| output.time - capture_time <= limit),
+            )
+        })
+}

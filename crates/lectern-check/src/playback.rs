@@ -1,0 +1,235 @@
+//! Streams the log of one process, and matches each output frame to the frame that its sender encoded.
+
+use std::collections::BTreeMap;
+
+use lectern_trace::{
+    LogError, LogSource, Micros, OutputRecord, StateSummary, StationEvent, StationLogReader,
+    truncate_hash,
+};
+use lectern_types::limits::SLOT_COUNT;
+use lectern_types::{FloorView, GrantId, MediaKind, Point};
+
+use crate::findings::{Check, Findings};
+use crate::terms::EXPIRY_LIMIT;
+use crate::time_set::{Span, TimeSet};
+use crate::timeline::Timeline;
+use crate::truth::{Frame, Grant, GrantIndex, Process, Source, Truth};
+
+/// A process as a receiver, with its view of the floor. It is retained for the floor promises.
+#[derive(Debug)]
+pub struct Receiver<'a> {
+    pub process: &'a Process,
+    /// The part of the lifetime that the log covers.
+    pub span: Span,
+    /// The time of the first record, by which the sockets were open.
+    pub ready_time: Micros,
+    /// Downlink fades and cuts, pauses, and random loss above 5%.
+    pub outages: TimeSet,
+    pub floor: Timeline<FloorView>,
+}
+
+/// Everything that one process output.
+#[derive(Debug)]
+pub struct Playback<'a> {
+    pub receiver: Receiver<'a>,
+    /// One entry for each source that was active in the process's lifetime or that it output.
+    pub streams: Vec<Stream<'a>>,
+    pub pointer: Timeline<Option<Point>>,
+    pub state: Timeline<StateSummary>,
+    /// The time and the local drop count of each heartbeat.
+    pub heartbeats: Vec<(Micros, u64)>,
+    truth: &'a Truth,
+    stream_indices: BTreeMap<(GrantIndex, MediaKind), usize>,
+    /// The grant and the stream index of the last output, by slot and `MediaKind`.
+    current_streams: [[Option<(GrantId, usize)>; MediaKind::ALL.len()]; SLOT_COUNT],
+}
+
+/// What one process output of one source.
+#[derive(Debug)]
+pub struct Stream<'a> {
+    pub grant_index: GrantIndex,
+    pub grant: &'a Grant,
+    pub source: &'a Source,
+    /// The outages of the receiver and of the source.
+    pub outages: TimeSet,
+    /// The bit-identical frames, in output order.
+    pub outputs: Vec<Output<'a>>,
+    /// The indices in `outputs` of the frames that did not follow a frame of the same sender.
+    pub switch_indices: Vec<usize>,
+}
+
+/// The output of one frame.
+#[derive(Clone, Copy, Debug)]
+pub struct Output<'a> {
+    pub time: Micros,
+    pub frame: &'a Frame,
+}
+
+impl<'a> Playback<'a> {
+    /// Reads `log`. An output frame that no sender encoded is a violation.
+    pub fn read(
+        truth: &'a Truth,
+        process: &'a Process,
+        log: Option<&LogSource>,
+        findings: &mut Findings,
+    ) -> Result<Self, LogError> {
+        let mut playback = Self::new(truth, process);
+        if let Some(log) = log {
+            for record in StationLogReader::new(log.open()?)? {
+                let record = record?;
+                playback.apply_event(record.time - truth.run.origin, record.event, findings);
+            }
+        }
+        for (index, grant) in truth.grants.iter().enumerate() {
+            for source in grant
+                .sources
+                .iter()
+                .filter(|source| source.active.overlaps(&process.lifetime))
+            {
+                playback.open_stream(index, source.kind);
+            }
+        }
+        Ok(playback)
+    }
+
+    fn new(truth: &'a Truth, process: &'a Process) -> Self {
+        let receiver = Receiver {
+            process,
+            span: process.lifetime.start..process.lifetime.start,
+            ready_time: process.lifetime.end,
+            outages: &truth.get_link(process.id.station).downlink_outages | &process.pauses,
+            floor: Timeline::default(),
+        };
+        Self {
+            receiver,
+            streams: Vec::new(),
+            pointer: Timeline::default(),
+            state: Timeline::default(),
+            heartbeats: Vec::new(),
+            truth,
+            stream_indices: BTreeMap::new(),
+            current_streams: Default::default(),
+        }
+    }
+
+    fn apply_event(&mut self, time: Micros, event: StationEvent, findings: &mut Findings) {
+        let receiver = &mut self.receiver;
+        receiver.ready_time = receiver.ready_time.min(time);
+        receiver.span.end = receiver
+            .span
+            .end
+            .max(time.min(receiver.process.lifetime.end));
+        match event {
+            _ if time >= self.truth.run.end => {}
+            StationEvent::Output(output) => {
+                if let Err(defect) = self.add_output(time, &output) {
+                    self.report_foreign_frame(time, &output, defect, findings);
+                }
+            }
+            StationEvent::Floor(view) => receiver.floor.set_value(time, *view),
+            StationEvent::Pointer(pointer) => self
+                .pointer
+                .set_value(time, pointer.map(|pointer| pointer.position)),
+            StationEvent::State(state) => self.state.set_value(time, *state),
+            StationEvent::Heartbeat { local_drop_count } => {
+                self.heartbeats.push((time, local_drop_count))
+            }
+            _ => {}
+        }
+    }
+
+    fn add_output(&mut self, time: Micros, output: &OutputRecord) -> Result<(), &'static str> {
+        let (slot_index, kind) = (output.grant.slot.index(), output.kind);
+        let stream_index = match self.current_streams[slot_index][kind as usize] {
+            Some((grant, index)) if grant == output.grant => index,
+            _ => {
+                let grant_index = self
+                    .truth
+                    .find_grant(output.grant)
+                    .ok_or("no process held that grant")?;
+                let index = self.open_stream(grant_index, kind);
+                self.current_streams[slot_index][kind as usize] = Some((output.grant, index));
+                let stream = &mut self.streams[index];
+                stream.switch_indices.push(stream.outputs.len());
+                index
+            }
+        };
+        let stream = &mut self.streams[stream_index];
+        let frame = stream
+            .source
+            .find_frame(output.index)
+            .ok_or("its sender encoded no such frame")?;
+        if truncate_hash(kind, frame.hash) != output.hash {
+            return Err("its content differs from the frame that its sender encoded");
+        }
+        stream.outputs.push(Output { time, frame });
+        Ok(())
+    }
+
+    fn report_foreign_frame(
+        &self,
+        time: Micros,
+        output: &OutputRecord,
+        defect: &str,
+        findings: &mut Findings,
+    ) {
+        let check = if output.kind == MediaKind::Audio {
+            Check::AudioPlayout
+        } else {
+            Check::FrameIntegrity
+        };
+        findings.judge_sample(check, time, false, || {
+            let (id, kind) = (self.receiver.process.id, output.kind.as_str());
+            format!(
+                "{id} output {kind} frame {} of grant {}, but {defect}.",
+                output.index.0, output.grant
+            )
+        });
+    }
+
+    fn open_stream(&mut self, grant_index: GrantIndex, kind: MediaKind) -> usize {
+        *self
+            .stream_indices
+            .entry((grant_index, kind))
+            .or_insert_with(|| {
+                let grant = &self.truth.grants[grant_index];
+                self.streams.push(Stream {
+                    grant_index,
+                    grant,
+                    source: &grant.sources[kind as usize],
+                    outages: self.receiver.combine_outages(grant),
+                    outputs: Vec::new(),
+                    switch_indices: Vec::new(),
+                });
+                self.streams.len() - 1
+            })
+    }
+}
+
+impl Receiver<'_> {
+    /// Returns the outages of this receiver and of the holder of `grant`, around the time it was held.
+    pub fn combine_outages(&self, grant: &Grant) -> TimeSet {
+        let window = grant.held.start - EXPIRY_LIMIT..grant.held.end + EXPIRY_LIMIT;
+        self.outages
+            .find_overlapping(&window)
+            .chain(grant.outages.find_overlapping(&window))
+            .collect()
+    }
+}
+
+impl Stream<'_> {
+    /// Splits the outputs into those before `time` and the rest.
+    pub fn split_outputs(&self, time: Micros) -> (&[Output<'_>], &[Output<'_>]) {
+        self.outputs
+            .split_at(self.outputs.partition_point(|output| output.time < time))
+    }
+
+    /// Names the source, for a violation message.
+    pub fn describe_source(&self, truth: &Truth) -> String {
+        format!(
+            "the {} of {}",
+            self.source.kind.as_str(),
+            truth.describe_grant(self.grant)
+        )
+    }
+}

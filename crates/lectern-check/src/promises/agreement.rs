@@ -1,0 +1,242 @@
+//! Within 3 s of a change or an outage, a station names the true holders and the true presenter.
+
+use lectern_trace::Micros;
+use lectern_types::Holder;
+
+use crate::findings::{Check, Findings, describe_outages, format_time};
+use crate::lease::Lease;
+use crate::playback::Receiver;
+use crate::terms::{
+    ANNOUNCEMENT_INTERVAL, CONVERGENCE_LIMIT, EXPIRY_LIMIT, SHORT_OUTAGE, find_agreement_excuses,
+    list_recovery_spans,
+};
+use crate::time_set::{FOREVER, Span, TimeSet};
+use crate::truth::{Grant, Role, Truth};
+
+/// Returns the longest time that the receiver took to agree, or `None` if it was never judged.
+pub fn check_receiver(
+    truth: &Truth,
+    leases: &[Lease],
+    receiver: &Receiver,
+    findings: &mut Findings,
+) -> Option<Micros> {
+    let times = Role::iter_all().filter_map(|role| {
+        let leases = leases
+            .iter()
+            .filter(|lease| lease.tenure.role == role)
+            .collect();
+        RoleJudge {
+            truth,
+            receiver,
+            role,
+            leases,
+        }
+        .check_views(findings)
+    });
+    times.max()
+}
+
+/// Judges one receiver's view of one role, which has a timer of its own.
+struct RoleJudge<'a> {
+    truth: &'a Truth,
+    receiver: &'a Receiver<'a>,
+    role: Role,
+    leases: Vec<&'a Lease<'a>>,
+}
+
+impl RoleJudge<'_> {
+    fn check_views(&self, findings: &mut Findings) -> Option<Micros> {
+        let span = &self.receiver.span;
+        let timers = self.list_timers();
+        let running_timers = TimeSet::from_iter(timers.clone());
+        let start_up = TimeSet::from(span.start..span.start + CONVERGENCE_LIMIT);
+        let judged = findings.count_time(
+            Check::Agreement,
+            &span.clone().into(),
+            &(&running_timers | &start_up),
+        );
+
+        let (false_names, expired_names) = self.find_false_names();
+        let omissions = self.leases.iter().map(|lease| self.find_omissions(lease));
+        let disagreements: TimeSet = omissions.chain([false_names]).collect();
+        // A new station has 3 s to learn of a holder, but no time in which to deny a silent one.
+        let denials: TimeSet = self
+            .leases
+            .iter()
+            .map(|lease| self.find_denials(lease))
+            .collect();
+        let breaches = [
+            &disagreements & &judged,
+            &(&denials & &disagreements) - &running_timers,
+            expired_names,
+        ];
+        findings.add_breaches(Check::Agreement, &TimeSet::from_iter(breaches), |time| {
+            self.describe_breach(time)
+        });
+
+        let times = disagreements.iter().map(|disagreement| {
+            let started_timers = timers.iter().filter(|timer| timer.start < disagreement.end);
+            let restart_time = started_timers
+                .map(|timer| timer.end - CONVERGENCE_LIMIT)
+                .fold(disagreement.start, Micros::max);
+            (disagreement.end - restart_time).max(0)
+        });
+        times.max().or((judged.get_duration() > 0).then_some(0))
+    }
+
+    /// Lists one span for each change and outage. It ends 3 s after the timer restarts.
+    fn list_timers(&self) -> Vec<Span> {
+        let starts = self.leases.iter().map(|lease| lease.span.start);
+        let ends = self
+            .truth
+            .iter_tenures(self.role)
+            .map(|tenure| tenure.holding.span.end);
+        let changes = starts
+            .chain(ends)
+            .map(|time| time..time + CONVERGENCE_LIMIT);
+        changes
+            .chain(list_recovery_spans(
+                &self.receiver.outages,
+                CONVERGENCE_LIMIT,
+            ))
+            .collect()
+    }
+
+    /// Returns when the receiver names a false holder, and when it names one silent for over 8 s.
+    fn find_false_names(&self) -> (TimeSet, TimeSet) {
+        let receiver = self.receiver;
+        let names = receiver
+            .floor
+            .map_values(&receiver.span, |view| self.role.get_holder(view).cloned());
+        let (mut false_names, mut expired_names) = (Vec::new(), Vec::new());
+        for (span, holder) in names.iter_segments(&receiver.span) {
+            let Some(holder) = holder else { continue };
+            let Some(grant) = self.find_named_grant(holder) else {
+                false_names.push(span.into());
+                continue;
+            };
+            let tenures = self
+                .truth
+                .iter_tenures(self.role)
+                .filter(|tenure| self.truth.grants[tenure.grant].id == grant.id);
+            let nameable: TimeSet = tenures.flat_map(|tenure| tenure.nameable.iter()).collect();
+            let false_times = nameable.complement_within(&span);
+            if self.truth.get_holder(grant).id == receiver.process.id {
+                // Without echoes, a holder cannot tell a cut uplink from a cut downlink, which must not end its grant.
+                false_names
+                    .push(&false_times - &find_agreement_excuses(&grant.outages).clip(&grant.held));
+            } else {
+                false_names.push(false_times);
+                expired_names.push(grant.activity.find_silences(EXPIRY_LIMIT).clip(&span));
+            }
+        }
+        let stopped = receiver
+            .process
+            .pauses
+            .offset_bounds(0, ANNOUNCEMENT_INTERVAL);
+        (
+            TimeSet::from_iter(false_names),
+            &TimeSet::from_iter(expired_names) - &stopped,
+        )
+    }
+
+    fn find_named_grant(&self, holder: &Holder) -> Option<&Grant> {
+        let grant = &self.truth.grants[self.truth.find_grant(holder.grant)?];
+        (*self.truth.get_holder(grant).name == *holder.name).then_some(grant)
+    }
+
+    /// Returns when the receiver should name the holder of `lease` and does not.
+    fn find_omissions(&self, lease: &Lease) -> TimeSet {
+        let (receiver, span) = (self.receiver, &lease.span);
+        let omissions = lease
+            .find_naming_times(receiver, span)
+            .complement_within(span)
+            .clip(&receiver.span);
+        let expired = lease.find_expiries(receiver.process.id.station, CONVERGENCE_LIMIT);
+        let silences = lease.grant.activity.find_silences(0).clip(span);
+        let holder_outages = &silences | &lease.grant.outages.clip(span);
+        let unestablished =
+            find_agreement_excuses(&holder_outages).clip(&(span.start..lease.established.start));
+        let unknown = receiver
+            .floor
+            .select_times(span, |view| self.role.is_unknown(view));
+        let mut uninformed = &unknown & &silences.offset_bounds(0, CONVERGENCE_LIMIT);
+        if uninformed.overlaps(&receiver.span) {
+            uninformed = &uninformed - &self.find_informed_times(lease.grant);
+        }
+        &omissions - &TimeSet::from_iter([expired, unestablished, uninformed])
+    }
+
+    /// Returns when the holder of `lease` is established and silent, and the receiver does not say `unknown`.
+    fn find_denials(&self, lease: &Lease) -> TimeSet {
+        let statements = self
+            .receiver
+            .floor
+            .select_times(&lease.established, |view| !self.role.is_unknown(view));
+        &statements & &lease.grant.activity.find_silences(0)
+    }
+
+    /// Returns the instants from each delivered description of `grant` until the next long outage.
+    fn find_informed_times(&self, grant: &Grant) -> TimeSet {
+        let receiver = self.receiver;
+        let long_outages =
+            &receiver.outages.select_longer_than(SHORT_OUTAGE) | &receiver.process.pauses;
+        let delivered = grant.activity.descriptions.iter().filter(|description| {
+            description.delivery_time >= receiver.ready_time
+                && !description.lost_by.contains(&receiver.process.id.station)
+        });
+        let spans = delivered.map(|description| {
+            let next_outage = long_outages
+                .find_overlapping(&(description.delivery_time..FOREVER))
+                .next();
+            description.delivery_time + ANNOUNCEMENT_INTERVAL
+                ..next_outage.map_or(FOREVER, |outage| outage.start)
+        });
+        spans.collect()
+    }
+
+    fn describe_breach(&self, time: Micros) -> String {
+        let view = self.receiver.floor.get_value(time);
+        let expected = match self
+            .leases
+            .iter()
+            .find(|lease| lease.span.contains(&time) && !lease.is_named_in(view))
+        {
+            Some(lease) => format!(
+                "{} had held it since {} and {}",
+                self.truth.describe_grant(lease.grant),
+                format_time(lease.span.start),
+                lease.describe_silence(time)
+            ),
+            None => self.describe_false_name(self.role.get_holder(view), time),
+        };
+        format!(
+            "{} showed {} as {}, but {expected}. {}",
+            self.receiver.process.id,
+            self.role,
+            self.role.describe_view(view),
+            describe_outages(&self.receiver.outages, time)
+        )
+    }
+
+    fn describe_false_name(&self, holder: Option<&Holder>, time: Micros) -> String {
+        let Some(grant) = holder.and_then(|holder| self.find_named_grant(holder)) else {
+            return "no process of that name held that grant".to_owned();
+        };
+        let tenures = self
+            .truth
+            .iter_tenures(self.role)
+            .filter(|tenure| self.truth.grants[tenure.grant].id == grant.id);
+        match tenures
+            .map(|tenure| &tenure.holding.span)
+            .filter(|held| held.start <= time)
+            .last()
+        {
+            Some(held) if held.end <= time => {
+                format!("that holder gave it up at {}", format_time(held.end))
+            }
+            Some(_) => "that holder had been silent for 8 s".to_owned(),
+            None => "that station had not won it".to_owned(),
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! A free slot or presenter role goes to somebody within 10 s while an eligible station asks for it.
+
+use lectern_trace::{CommandSummary, Micros, SECOND};
+
+use crate::findings::{Check, Findings, format_span};
+use crate::terms::SHORT_OUTAGE;
+use crate::time_set::{TimeSet, get_length};
+use crate::timeline::Timeline;
+use crate::truth::{Process, ProcessIndex, Role, Truth};
+
+const PROGRESS_LIMIT: Micros = 10 * SECOND;
+const MAX_BACKOFF: Micros = 60 * SECOND;
+
+pub fn check_run(truth: &Truth, findings: &mut Findings) {
+    let roles =
+        Vec::from_iter(Role::iter_all().map(|role| (role, truth.find_occupied_times(role))));
+    for (index, process) in truth
+        .run
+        .processes
+        .iter()
+        .enumerate()
+        .filter(|(_, process)| process.is_sender())
+    {
+        let excused = find_excuses(truth, process);
+        let slot_requests = &process.find_floor_request_times() - &truth.find_holding_times(index);
+        let presenter_requests = find_presenter_requests(truth, index);
+        for (role, occupied) in &roles {
+            let requests = if *role == Role::Presenter {
+                &presenter_requests
+            } else {
+                &slot_requests
+            };
+            let waits = requests - occupied;
+            findings.add_excused(
+                Check::FloorProgress,
+                (&waits & &excused).iter().count() as u64,
+            );
+            for wait in (&waits - &excused).iter() {
+                let deadline = wait.start + PROGRESS_LIMIT;
+                findings.judge_sample(Check::FloorProgress, deadline, wait.end <= deadline, || {
+                    format!(
+                        "From {}, {role} was free and {} asked for it without an outage, but nobody got it. \
+                         After 10 s the station's floor status was {:?}.",
+                        format_span(&wait),
+                        process.id,
+                        truth.senders[index].floor_status.get_value(deadline)
+                    )
+                });
+            }
+        }
+    }
+}
+
+/// Returns the requester's outages other than short fades, and its backoff after a cut on a silent channel.
+fn find_excuses(truth: &Truth, process: &Process) -> TimeSet {
+    let link = truth.get_link(process.id.station);
+    let backoffs: TimeSet = link
+        .cuts
+        .iter()
+        .map(|cut| cut.end..cut.end + get_length(&cut).min(MAX_BACKOFF))
+        .collect();
+    TimeSet::from_iter([
+        link.downlink_outages.select_longer_than(SHORT_OUTAGE),
+        link.uplink_outages.select_longer_than(SHORT_OUTAGE),
+        &link.cuts | &process.pauses,
+        &backoffs - &truth.channel_activity,
+    ])
+}
+
+/// Returns the instants at which the process asks for the presenter role and holds a working slot.
+fn find_presenter_requests(truth: &Truth, index: ProcessIndex) -> TimeSet {
+    let process = &truth.run.processes[index];
+    let changes = process
+        .commands
+        .iter()
+        .filter_map(|entry| match entry.command {
+            CommandSummary::RequestPresenter => Some((entry.submit_time, true)),
+            CommandSummary::ReleasePresenter
+            | CommandSummary::HandOverPresenter(_)
+            | CommandSummary::ReleaseFloor => Some((entry.submit_time, false)),
+            _ => None,
+        });
+    let requests =
+        Timeline::from_iter(changes).select_times(&process.lifetime, |&is_requested| is_requested);
+    let grants = truth.grants.iter().filter(|grant| grant.holder == index);
+    let eligible: TimeSet = grants
+        .map(|grant| {
+            grant
+                .outages
+                .select_longer_than(SHORT_OUTAGE)
+                .complement_within(&grant.held)
+        })
+        .collect();
+    &requests & &eligible
+}

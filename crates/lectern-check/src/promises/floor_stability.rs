@@ -1,0 +1,95 @@
+//! An established grant ends only by its user's release or by 5 s of its holder's silence.
+
+use lectern_trace::{Micros, SECOND};
+
+use crate::findings::{Check, Findings, describe_outages, format_time};
+use crate::lease::Lease;
+use crate::playback::Receiver;
+use crate::time_set::{FOREVER, Span};
+use crate::truth::Truth;
+
+const OUTAGE_WINDOW: Micros = 7 * SECOND;
+const MAX_OUTAGE_DURATION: Micros = SECOND;
+
+pub fn check_lease(truth: &Truth, lease: &Lease, receivers: &[Receiver], findings: &mut Findings) {
+    let end = lease
+        .span
+        .end
+        .min(lease.tenure.holding.release_time.unwrap_or(FOREVER));
+    let protected = lease.established.start..end.min(truth.run.end);
+    if protected.is_empty() {
+        return;
+    }
+    check_holder(truth, lease, findings);
+    for receiver in receivers {
+        check_receiver(truth, lease, &protected, receiver, findings);
+    }
+}
+
+fn check_holder(truth: &Truth, lease: &Lease, findings: &mut Findings) {
+    let (holding, time) = (&lease.tenure.holding, lease.span.end);
+    let is_dropped =
+        holding.release_time.is_none() && holding.span.end == time && time < truth.run.end;
+    let expiries = lease.find_expiries(
+        truth.get_holder(lease.grant).id.station,
+        truth.run.info.channel_delay,
+    );
+    findings.judge_sample(
+        Check::FloorStability,
+        time,
+        !is_dropped || expiries.contains(time),
+        || {
+            let holder = truth.describe_grant(lease.grant);
+            format!(
+                "{holder} gave up {}. {}",
+                lease.tenure.role,
+                describe_lease(lease, time)
+            )
+        },
+    );
+}
+
+fn check_receiver(
+    truth: &Truth,
+    lease: &Lease,
+    protected: &Span,
+    receiver: &Receiver,
+    findings: &mut Findings,
+) {
+    for naming in lease.find_naming_times(receiver, protected).iter() {
+        let time = naming.end;
+        if time == protected.end {
+            findings.add_checked(Check::FloorStability, 1);
+        } else if receiver
+            .outages
+            .clip(&(time - OUTAGE_WINDOW..time))
+            .get_duration()
+            > MAX_OUTAGE_DURATION
+            || lease
+                .find_expiries(receiver.process.id.station, truth.run.info.channel_delay)
+                .contains(time)
+        {
+            findings.add_excused(Check::FloorStability, 1);
+        } else {
+            findings.judge_sample(Check::FloorStability, time, false, || {
+                let role = lease.tenure.role;
+                format!(
+                    "{} changed {role} from {} to {}. {} {}",
+                    receiver.process.id,
+                    truth.describe_grant(lease.grant),
+                    role.describe_view(receiver.floor.get_value(time)),
+                    describe_lease(lease, time),
+                    describe_outages(&receiver.outages, time)
+                )
+            });
+        }
+    }
+}
+
+fn describe_lease(lease: &Lease, time: Micros) -> String {
+    format!(
+        "The grant was established at {}, its user had not released it, and {}.",
+        format_time(lease.established.start),
+        lease.describe_silence(time)
+    )
+}

@@ -1,0 +1,13 @@
+//! One module per promise. `docs/guarantees.md` states each in full.
+
+pub mod agreement;
+pub mod audio_playout;
+pub mod control_budget;
+pub mod floor_progress;
+pub mod floor_stability;
+pub mod frame_integrity;
+pub mod late_join;
+pub mod screen_freshness;
+pub mod silent_receivers;
+pub mod single_sender;
+pub mod state_sync;

@@ -1,0 +1,66 @@
+//! The screen frame that a station shows was on the sender's screen within the last 2 s.
+
+use lectern_trace::Micros;
+
+use crate::findings::{Check, Findings, describe_outages, format_time};
+use crate::playback::{Receiver, Stream};
+use crate::terms::{CONVERGENCE_LIMIT, FRESHNESS_LIMIT, find_freshness_excuses};
+use crate::time_set::{FOREVER, TimeSet};
+use crate::truth::Truth;
+
+pub fn check_stream(truth: &Truth, receiver: &Receiver, stream: &Stream, findings: &mut Findings) {
+    let scope = stream
+        .source
+        .active
+        .clip(&receiver.span)
+        .offset_bounds(CONVERGENCE_LIMIT, 0);
+    let judged = findings.count_time(
+        Check::ScreenFreshness,
+        &scope,
+        &find_freshness_excuses(&stream.outages),
+    );
+    findings.add_breaches(
+        Check::ScreenFreshness,
+        &(&judged - &find_fresh_times(stream)),
+        |time| {
+            format!(
+                "{} was stale at {}, which showed {}. {}",
+                stream.describe_source(truth),
+                receiver.process.id,
+                describe_shown_frame(stream, time),
+                describe_outages(&stream.outages, time)
+            )
+        },
+    );
+}
+
+fn find_fresh_times(stream: &Stream) -> TimeSet {
+    let next_times = stream
+        .outputs
+        .iter()
+        .skip(1)
+        .map(|output| output.time)
+        .chain([FOREVER]);
+    let spans = stream
+        .outputs
+        .iter()
+        .zip(next_times)
+        .map(|(output, next_time)| {
+            output.time
+                ..next_time.min(stream.source.find_replacement_time(output.frame) + FRESHNESS_LIMIT)
+        });
+    spans.collect()
+}
+
+fn describe_shown_frame(stream: &Stream, time: Micros) -> String {
+    let Some(output) = stream.split_outputs(time + 1).0.last() else {
+        return "nothing".to_owned();
+    };
+    format!(
+        "frame {} (captured at {}, replaced at the sender at {}, output at {})",
+        output.frame.index.0,
+        format_time(output.frame.capture_time),
+        format_time(stream.source.find_replacement_time(output.frame)),
+        format_time(output.time)
+    )
+}

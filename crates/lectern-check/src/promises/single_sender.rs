@@ -1,0 +1,148 @@
+//! A station follows one sender per slot, and no two senders' simultaneous media is output anywhere.
+
+use std::collections::BTreeMap;
+
+use lectern_trace::{MILLISECOND, Micros, ProcessId, SECOND};
+use lectern_types::MediaKind;
+
+use crate::findings::{Check, Findings};
+use crate::playback::{Output, Playback, Receiver, Stream};
+use crate::terms::ANNOUNCEMENT_INTERVAL;
+use crate::time_set::TimeSet;
+use crate::truth::{GrantIndex, Role, Truth};
+
+/// The shortest time for which a frame counts as being sent: one audio frame.
+const FRAME_DURATION: Micros = 10 * MILLISECOND;
+
+/// The send times of the media that was output, by grant and by the process that output it.
+#[derive(Debug, Default)]
+pub struct FollowedTimes(BTreeMap<GrantIndex, Vec<(ProcessId, TimeSet)>>);
+
+/// Checks that the process output no sender while it named another, and returns whom it followed.
+pub fn check_playback(
+    truth: &Truth,
+    playback: &Playback,
+    findings: &mut Findings,
+) -> FollowedTimes {
+    let receiver = &playback.receiver;
+    let mut followed = BTreeMap::<GrantIndex, TimeSet>::new();
+    for stream in &playback.streams {
+        check_named_sender(truth, receiver, stream, findings);
+        let mut send_times = TimeSet::default();
+        for output in &stream.outputs {
+            let time = estimate_send_time(truth, receiver, stream.source.kind, output);
+            send_times.push_span(time..time + FRAME_DURATION, ANNOUNCEMENT_INTERVAL);
+        }
+        let times = followed.entry(stream.grant_index).or_default();
+        *times = &*times | &send_times;
+    }
+    FollowedTimes(
+        followed
+            .into_iter()
+            .map(|(grant, times)| (grant, vec![(receiver.process.id, times)]))
+            .collect(),
+    )
+}
+
+fn check_named_sender(
+    truth: &Truth,
+    receiver: &Receiver,
+    stream: &Stream,
+    findings: &mut Findings,
+) {
+    let (Some(first), Some(last)) = (stream.outputs.first(), stream.outputs.last()) else {
+        return;
+    };
+    findings.add_checked(Check::SingleSender, stream.outputs.len() as u64);
+    let role = Role::Slot(stream.grant.id.slot);
+    let names_other = receiver
+        .floor
+        .select_times(&(first.time - 1..last.time + 1), |view| {
+            role.get_holder(view)
+                .is_some_and(|holder| holder.grant != stream.grant.id)
+        });
+    for span in names_other.iter() {
+        // A frame with the same timestamp as the change may precede it.
+        if let Some(output) = stream
+            .split_outputs(span.start + 1)
+            .1
+            .first()
+            .filter(|output| output.time < span.end)
+        {
+            findings.add_violation(Check::SingleSender, output.time, || {
+                let (id, source) = (receiver.process.id, stream.describe_source(truth));
+                let named = role.describe_view(receiver.floor.get_value(output.time));
+                format!("{id} output {source} while it followed {named} in {role}.")
+            });
+        }
+    }
+}
+
+/// A screen frame is repeated for as long as it is current, so it was sent one channel delay before
+/// its output, unless a pause held it up. Audio and video are sent when they are encoded.
+fn estimate_send_time(
+    truth: &Truth,
+    receiver: &Receiver,
+    kind: MediaKind,
+    output: &Output,
+) -> Micros {
+    if kind == MediaKind::Screen
+        && !receiver
+            .process
+            .pauses
+            .overlaps(&(output.time - SECOND..output.time))
+    {
+        output.time - truth.run.info.channel_delay
+    } else {
+        output.frame.input_time
+    }
+}
+
+impl FollowedTimes {
+    pub fn merge(&mut self, other: Self) {
+        for (grant, followers) in other.0 {
+            self.0.entry(grant).or_default().extend(followers);
+        }
+    }
+
+    /// Checks every pair of grants of one slot over all stations.
+    pub fn check_overlaps(&self, truth: &Truth, findings: &mut Findings) {
+        let unions: Vec<(GrantIndex, TimeSet)> = self
+            .0
+            .iter()
+            .map(|(&grant, followers)| {
+                (
+                    grant,
+                    followers
+                        .iter()
+                        .flat_map(|(_, times)| times.iter())
+                        .collect(),
+                )
+            })
+            .collect();
+        for (index, (first, first_times)) in unions.iter().enumerate() {
+            let slot = truth.grants[*first].id.slot;
+            for (second, second_times) in unions[..index]
+                .iter()
+                .filter(|(grant, _)| truth.grants[*grant].id.slot == slot)
+            {
+                findings.add_breaches(Check::SingleSender, &(first_times & second_times), |time| {
+                    let [first, second] =
+                        [*first, *second].map(|grant| self.describe_follower(truth, grant, time));
+                    format!("two senders transmitted in slot {slot}: {first}, and {second}.")
+                });
+            }
+        }
+    }
+
+    fn describe_follower(&self, truth: &Truth, grant: GrantIndex, time: Micros) -> String {
+        let follower = self.0[&grant]
+            .iter()
+            .find(|(_, times)| times.contains(time));
+        let (process, _) = follower.expect("the time is in the union of the followers' times");
+        format!(
+            "{process} output the media of {}",
+            truth.describe_grant(&truth.grants[grant])
+        )
+    }
+}

@@ -1,0 +1,195 @@
+//! A station shows the current pointer, focus areas, source lists, descriptions and questions.
+
+use lectern_trace::{Digest, Micros, SECOND};
+
+use crate::findings::{Check, Findings, describe_outages, format_time};
+use crate::playback::Playback;
+use crate::terms::{CONVERGENCE_LIMIT, find_agreement_excuses, find_freshness_excuses};
+use crate::time_set::{ALL_TIME, Span, TimeSet, intersect_spans};
+use crate::timeline::Timeline;
+use crate::truth::{ExpectedState, Grant, Role, StateItem, Tenure, Truth};
+
+/// The amount of cold state that extends its deadline by one second.
+const COLD_BYTES_PER_SECOND: i64 = 4000;
+
+pub fn check_playback(truth: &Truth, playback: &Playback, findings: &mut Findings) {
+    let receiver = &playback.receiver;
+    for (tenure, expected) in truth.tenures.iter().zip(&truth.expected_states) {
+        let end = tenure
+            .holding
+            .release_time
+            .map_or(receiver.span.end, |time| time.min(receiver.span.end));
+        for span in tenure.leases.clip(&(receiver.span.start..end)).iter() {
+            let grant = &truth.grants[tenure.grant];
+            let outages = receiver.combine_outages(grant);
+            let start_up = TimeSet::from(span.start..span.start + CONVERGENCE_LIMIT);
+            let excused = &find_agreement_excuses(&outages) | &start_up;
+            let judge = StateJudge {
+                truth,
+                playback,
+                tenure,
+                grant,
+                span,
+                outages,
+                excused,
+            };
+            for (item, values) in &expected.items {
+                judge.check_item(*item, values, findings);
+            }
+            if tenure.role == Role::Presenter {
+                judge.check_pointer(expected, findings);
+            }
+        }
+    }
+    check_earlier_presenters(truth, playback, findings);
+}
+
+/// Judges one receiver during one lease.
+struct StateJudge<'a> {
+    truth: &'a Truth,
+    playback: &'a Playback<'a>,
+    tenure: &'a Tenure,
+    grant: &'a Grant,
+    span: Span,
+    outages: TimeSet,
+    /// The 3 s after the start and after each outage.
+    excused: TimeSet,
+}
+
+impl StateJudge<'_> {
+    fn check_item(&self, item: StateItem, values: &Timeline<Digest>, findings: &mut Findings) {
+        let changes = values
+            .iter_segments(&self.span)
+            .map(|(span, _)| span.start..span.start + CONVERGENCE_LIMIT);
+        let mut excused: TimeSet = changes.chain(self.excused.iter()).collect();
+        if item.is_cold() {
+            excused = self.extend_for_cold_state(&excused);
+        }
+        let judged = findings.count_time(Check::StateSync, &self.span.clone().into(), &excused);
+        let state = &self.playback.state;
+        for (span, expected) in values.iter_segments(&self.span) {
+            let mismatches = state.select_times(&span, |state| {
+                item.get_shown_value(state, self.grant.id) != *expected
+            });
+            findings.add_breaches(Check::StateSync, &(&mismatches & &judged), |time| {
+                format!(
+                    "{} showed the {item} of {} as {}, but the value since {} was {}. {}",
+                    self.playback.receiver.process.id,
+                    self.truth.describe_grant(self.grant),
+                    describe_digest(item.get_shown_value(state.get_value(time), self.grant.id)),
+                    format_time(span.start),
+                    describe_digest(*expected),
+                    describe_outages(&self.outages, time)
+                )
+            });
+        }
+    }
+
+    /// Extends each timer by 1 s per 4 kB of the cold state that the grant announces at the time.
+    fn extend_for_cold_state(&self, timers: &TimeSet) -> TimeSet {
+        let mut size_changes: Vec<(Micros, i64)> = Vec::new();
+        let states = self.truth.tenures.iter().zip(&self.truth.expected_states);
+        for (tenure, state) in states.filter(|(tenure, _)| tenure.grant == self.tenure.grant) {
+            let cold_items = state.items.iter().filter(|(item, _)| item.is_cold());
+            for (span, value) in
+                cold_items.flat_map(|(_, values)| values.iter_segments(&tenure.holding.span))
+            {
+                size_changes.extend([
+                    (span.start, value.byte_count.into()),
+                    (span.end, -i64::from(value.byte_count)),
+                ]);
+            }
+        }
+        size_changes.sort();
+        let sizes = Timeline::from_iter(size_changes.into_iter().scan(
+            0,
+            |byte_count, (time, change)| {
+                *byte_count += change;
+                Some((time, *byte_count))
+            },
+        ));
+        let extended = sizes.iter_segments(&self.span).map(|(span, byte_count)| {
+            let extension = byte_count * SECOND / COLD_BYTES_PER_SECOND;
+            timers
+                .clip(&(span.start - extension..span.end))
+                .offset_bounds(0, extension)
+                .clip(&span)
+        });
+        extended.collect()
+    }
+
+    /// The pointer is judged wherever the timing of `agreement` or of `screen_freshness` applies.
+    fn check_pointer(&self, expected: &ExpectedState, findings: &mut Findings) {
+        let scope = TimeSet::from(self.span.start + CONVERGENCE_LIMIT..self.span.end);
+        let excused = &self.excused & &find_freshness_excuses(&self.outages);
+        let judged = findings.count_time(Check::StateSync, &scope, &excused);
+        let mut fresh = TimeSet::default();
+        for (shown, position) in self.playback.pointer.iter_segments(&self.span) {
+            for span in expected
+                .fresh_pointers
+                .get(position)
+                .iter()
+                .flat_map(|times| times.find_overlapping(&shown))
+            {
+                fresh.push_span(intersect_spans(&span, &shown), 0);
+            }
+        }
+        findings.add_breaches(Check::StateSync, &(&judged - &fresh), |time| {
+            let position = self.playback.pointer.get_value(time);
+            format!(
+                "{} showed {}, which was not the pointer state of {} within the last 2 s. {}",
+                self.playback.receiver.process.id,
+                position.map_or("no pointer".to_owned(), |point| format!(
+                    "the pointer at ({}, {})",
+                    point.x, point.y
+                )),
+                self.truth.describe_grant(self.grant),
+                describe_outages(&self.outages, time)
+            )
+        });
+    }
+}
+
+/// Checks that no pointer or focus area outlives the role of the presenter who set it.
+fn check_earlier_presenters(truth: &Truth, playback: &Playback, findings: &mut Findings) {
+    let receiver = &playback.receiver;
+    let excused = find_agreement_excuses(&receiver.outages);
+    for (span, &author) in playback
+        .state
+        .map_values(&ALL_TIME, |state| state.presenter)
+        .iter_segments(&receiver.span)
+    {
+        let shown = &playback.pointer.select_times(&span, Option::is_some)
+            | &playback
+                .state
+                .select_times(&span, |state| state.rectangles != Digest::default());
+        let tenures = truth
+            .iter_tenures(Role::Presenter)
+            .filter(|tenure| Some(truth.grants[tenure.grant].id) == author);
+        let permitted: TimeSet = tenures
+            .map(|tenure| {
+                let held = &tenure.holding.span;
+                let is_own =
+                    truth.get_holder(&truth.grants[tenure.grant]).id == receiver.process.id;
+                let start = if is_own { held.start } else { held.end };
+                &tenure.nameable | &(start..held.end + CONVERGENCE_LIMIT).into()
+            })
+            .collect();
+        findings.add_breaches(Check::StateSync, &(&(&shown - &permitted) - &excused), |time| {
+            format!(
+                "{} showed a pointer or focus areas from {}, which did not hold the presenter role. {}",
+                receiver.process.id,
+                author.map_or("an unnamed grant".to_owned(), |grant| format!("grant {grant}")),
+                describe_outages(&receiver.outages, time)
+            )
+        });
+    }
+}
+
+fn describe_digest(digest: Digest) -> String {
+    if digest == Digest::default() {
+        "empty".to_owned()
+    } else {
+        format!("{} bytes with hash {:08x}", digest.byte_count, digest.hash)
+    }
+}

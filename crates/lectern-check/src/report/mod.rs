@@ -1,0 +1,160 @@
+//! The report of a run, as JSON, HTML and terminal text.
+
+mod build;
+mod text;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::{fs, io};
+
+use lectern_trace::StationIndex;
+use lectern_types::Slot;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::build::build_report;
+use crate::{CheckError, Tally, Violation};
+
+/// The name of the JSON report in an output directory.
+pub const JSON_REPORT_FILE_NAME: &str = "report.json";
+/// The name of the HTML report in an output directory.
+pub const HTML_REPORT_FILE_NAME: &str = "report.html";
+
+/// Metric values by name. A metric for which the run gave no sample is `None`.
+pub type Metrics = BTreeMap<String, Option<f64>>;
+
+/// The verdict on a run. Times are in seconds from time 0 of the scenario.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    /// Whether no promise and no validity check has a violation.
+    pub passed: bool,
+    /// The name of the scenario.
+    pub title: String,
+    /// The seed in effect.
+    pub seed: u64,
+    /// The judged time.
+    pub duration_s: f64,
+    /// Whether the run was in virtual time.
+    pub is_simulated: bool,
+    /// The number of stations in the scenario.
+    pub station_count: u32,
+    /// The sample counts of each promise.
+    pub promises: BTreeMap<String, Tally>,
+    /// The sample counts of each validity check.
+    pub checks: BTreeMap<String, Tally>,
+    /// The metrics over all stations and sources.
+    pub metrics: Metrics,
+    /// The reception metrics of each slot.
+    pub slot_metrics: Vec<Metrics>,
+    /// The first 50 violations of each check, in time order.
+    pub violations: Vec<Violation>,
+    /// The actions that stations refused.
+    pub refused_actions: Vec<RefusedAction>,
+    /// The true holders of the slots and the presenter role, in time order.
+    pub tenures: Vec<TenureEntry>,
+    /// The scripted faults, in time order.
+    pub faults: Vec<FaultEntry>,
+    /// The distributions behind the percentile metrics.
+    pub distributions: BTreeMap<String, Distribution>,
+}
+
+/// An action that did not fit the state of its station.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RefusedAction {
+    /// When it was first refused.
+    pub time_s: f64,
+    /// The station.
+    pub station: StationIndex,
+    /// The name of the scenario action.
+    pub action: String,
+    /// The error message.
+    pub reason: String,
+    /// The number of consecutive identical refusals by the station.
+    pub count: u64,
+}
+
+/// An unbroken time for which a station held a slot or the presenter role.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TenureEntry {
+    /// The slot, or `None` for the presenter role.
+    pub slot: Option<Slot>,
+    /// The holder.
+    pub station: StationIndex,
+    /// The holder's display name.
+    pub name: String,
+    /// The first transmission.
+    pub start_s: f64,
+    /// The release, the end of the run, or 5 s into the holder's silence.
+    pub end_s: f64,
+}
+
+/// A scripted fault of one station.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FaultEntry {
+    /// The scenario action.
+    pub kind: FaultKind,
+    /// The station.
+    pub station: StationIndex,
+    /// The start.
+    pub start_s: f64,
+    /// The end. A kill lasts until the restart.
+    pub end_s: f64,
+}
+
+/// The scenario action that caused a fault.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display, strum::EnumIter,
+)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum FaultKind {
+    /// The process was killed.
+    Kill,
+    /// The process was stopped.
+    Pause,
+    /// A link was cut.
+    Cut,
+    /// The random loss was overridden.
+    SetLoss,
+}
+
+/// A distribution of durations.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Distribution {
+    /// The number of samples.
+    pub sample_count: u64,
+    /// Pairs of a percentile and its value in milliseconds, in ascending order.
+    pub percentiles_ms: Vec<(f64, f64)>,
+}
+
+impl Report {
+    /// Returns the value of the metric `name`, if the run gave a sample.
+    pub fn get_metric(&self, name: &str) -> Option<f64> {
+        *self.metrics.get(name)?
+    }
+
+    /// Returns the names of the promises and validity checks that have violations.
+    pub fn get_failed_checks(&self) -> Vec<&str> {
+        let tallies = self.promises.iter().chain(&self.checks);
+        tallies
+            .filter(|(_, tally)| tally.violations > 0)
+            .map(|(name, _)| name.as_str())
+            .collect()
+    }
+
+    /// Writes `report.json` and `report.html` to `directory`.
+    pub fn save(&self, directory: &Path) -> Result<(), CheckError> {
+        self.write_files(directory)
+            .map_err(|error| CheckError::Report(directory.to_owned(), error))
+    }
+
+    fn write_files(&self, directory: &Path) -> io::Result<()> {
+        fs::write(
+            directory.join(JSON_REPORT_FILE_NAME),
+            serde_json::to_string_pretty(self)? + "\n",
+        )?;
+        fs::write(
+            directory.join(HTML_REPORT_FILE_NAME),
+            maud::html! { pre { (self) } }.into_string(),
+        )
+    }
+}

@@ -1,0 +1,75 @@
+//! The limits and timer rules that several promises share.
+
+use lectern_trace::{MILLISECOND, Micros, SECOND};
+
+use crate::time_set::{Span, TimeSet, get_length};
+
+/// The longest period of slot and presenter announcements.
+pub const ANNOUNCEMENT_INTERVAL: Micros = 250 * MILLISECOND;
+/// The longest outage that excuses nothing by itself.
+pub const SHORT_OUTAGE: Micros = 200 * MILLISECOND;
+/// The time allowed for agreeing, and for joining a source.
+pub const CONVERGENCE_LIMIT: Micros = 3 * SECOND;
+/// The maximum age of a shown screen frame or pointer position.
+pub const FRESHNESS_LIMIT: Micros = 2 * SECOND;
+/// The silence after which a grant may end.
+pub const LEASE_DURATION: Micros = 5 * SECOND;
+/// The silence after which a grant must have ended.
+pub const EXPIRY_LIMIT: Micros = 8 * SECOND;
+
+/// Lists the instants whose last `window` held an outage, other than a single short one.
+/// Each span ends `window` after the outage that restarted the timer.
+pub fn list_recovery_spans(outages: &TimeSet, window: Micros) -> impl Iterator<Item = Span> {
+    let long_outages = outages
+        .iter()
+        .filter(|outage| get_length(outage) > SHORT_OUTAGE);
+    let pairs = outages.iter().zip(outages.iter().skip(1));
+    long_outages
+        .map(move |outage| outage.start..outage.end + window)
+        .chain(pairs.map(move |(first, second)| second.start..first.end + window))
+        .filter(|span| !span.is_empty())
+}
+
+/// Returns the instants that `outages` excuse under the timing of `agreement`.
+pub fn find_agreement_excuses(outages: &TimeSet) -> TimeSet {
+    list_recovery_spans(outages, CONVERGENCE_LIMIT).collect()
+}
+
+/// Returns the instants that `outages` excuse under the timing of `screen_freshness`.
+pub fn find_freshness_excuses(outages: &TimeSet) -> TimeSet {
+    let recovering: TimeSet = list_recovery_spans(outages, 2 * FRESHNESS_LIMIT).collect();
+    &recovering & &outages.offset_bounds(0, FRESHNESS_LIMIT)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_set(spans_ms: &[(i64, i64)]) -> TimeSet {
+        spans_ms
+            .iter()
+            .map(|(start, end)| start * MILLISECOND..end * MILLISECOND)
+            .collect()
+    }
+
+    #[test]
+    fn single_short_outage_excuses_nothing() {
+        let outages = build_set(&[(0, 200), (4200, 4400)]);
+        assert_eq!(find_agreement_excuses(&outages), TimeSet::default());
+        assert_eq!(find_freshness_excuses(&outages), TimeSet::default());
+    }
+
+    #[test]
+    fn long_outage_restarts_both_timers() {
+        let outages = build_set(&[(0, 201)]);
+        assert_eq!(find_agreement_excuses(&outages), build_set(&[(0, 3201)]));
+        assert_eq!(find_freshness_excuses(&outages), build_set(&[(0, 2201)]));
+    }
+
+    #[test]
+    fn two_short_outages_excuse_only_while_both_are_in_the_window() {
+        let outages = build_set(&[(0, 200), (2500, 2700)]);
+        assert_eq!(find_agreement_excuses(&outages), build_set(&[(2500, 3200)]));
+        assert_eq!(find_freshness_excuses(&outages), build_set(&[(2500, 4200)]));
+    }
+}

@@ -1,0 +1,163 @@
+//! Indexes the bus log in one pass.
+
+use std::collections::BTreeMap;
+
+use lectern_trace::{
+    BusHealth, BusRecord, Fate, LogError, LogSource, MILLISECOND, Micros, PacketRecord,
+    StationIndex,
+};
+use lectern_types::GrantId;
+use lectern_types::limits::IP_UDP_HEADER_BYTES;
+use lectern_wire::control::list_described_grants;
+use lectern_wire::{Header, NetworkKey, Opener, PacketKind};
+
+use super::link::LinkRecords;
+use super::{Activity, Link, ProcessIndex, Run};
+use crate::time_set::TimeSet;
+
+/// The longest gap inside one span of [`Traffic::send_times`].
+const SEND_TIME_RESOLUTION: Micros = 20 * MILLISECOND;
+
+/// What the bus saw.
+#[derive(Debug, Default)]
+pub struct Channel {
+    pub links: BTreeMap<StationIndex, Link>,
+    /// What each process sent. The key `None` stands for senders that the runner did not start.
+    pub traffic: BTreeMap<Option<ProcessIndex>, Traffic>,
+    /// The packets of each reported grant, until [`super::Grant`] takes them.
+    pub activities: BTreeMap<GrantId, Activity>,
+    pub health: Vec<BusHealth>,
+}
+
+/// What one process sent, whatever its fate.
+#[derive(Debug, Default)]
+pub struct Traffic {
+    pub packet_count: u64,
+    pub send_times: TimeSet,
+    pub control_packets: Vec<ControlPacket>,
+    /// The send times of media under a grant that the process never reported.
+    pub unreported_media: TimeSet,
+}
+
+/// A packet that counts against the control budget.
+#[derive(Clone, Copy, Debug)]
+pub struct ControlPacket {
+    pub send_time: Micros,
+    /// The size with IP and UDP headers.
+    pub byte_count: u32,
+    pub is_claim: bool,
+}
+
+impl Channel {
+    /// Reads `log`. `holders` maps each grant to the process that reported holding it.
+    pub fn read(
+        log: &LogSource,
+        key: NetworkKey,
+        run: &Run,
+        holders: &BTreeMap<GrantId, ProcessIndex>,
+    ) -> Result<Self, LogError> {
+        let activities = holders
+            .keys()
+            .map(|&grant| (grant, Activity::default()))
+            .collect();
+        let mut channel = Self {
+            activities,
+            ..Self::default()
+        };
+        let mut opener = Opener::new(key.into());
+        let mut links = BTreeMap::<StationIndex, LinkRecords>::new();
+        for record in log.read_records()? {
+            match record? {
+                BusRecord::Packet(mut packet) => {
+                    packet.send_time -= run.origin;
+                    let sender = packet
+                        .sender
+                        .and_then(|station| run.find_process(station, packet.send_time));
+                    let header = Header::parse(&packet.bytes).ok();
+                    let holder_header = header.filter(|header| {
+                        sender.is_some() && holders.get(&header.grant) == sender.as_ref()
+                    });
+                    let traffic = channel.traffic.entry(sender).or_default();
+                    traffic.add_packet(
+                        &packet,
+                        header.map(|header| header.kind),
+                        holder_header.is_some(),
+                    );
+                    if let Some(header) = holder_header {
+                        channel.add_holder_packet(&mut opener, &header, packet);
+                    }
+                }
+                BusRecord::Impairment(impairment) => links
+                    .entry(impairment.station)
+                    .or_default()
+                    .impairments
+                    .push(impairment),
+                BusRecord::LossRate {
+                    station,
+                    time,
+                    percent,
+                } => links
+                    .entry(station)
+                    .or_default()
+                    .loss_rates
+                    .push((time, percent)),
+                BusRecord::Health(health) => channel.health.push(BusHealth {
+                    time: health.time - run.origin,
+                    ..health
+                }),
+            }
+        }
+        channel.links = links
+            .into_iter()
+            .map(|(station, records)| (station, Link::new(records, run.origin)))
+            .collect();
+        Ok(channel)
+    }
+
+    fn add_holder_packet(
+        &mut self,
+        opener: &mut Opener,
+        header: &Header,
+        mut packet: PacketRecord,
+    ) {
+        self.activities
+            .entry(header.grant)
+            .or_default()
+            .add_packet(&packet, header.kind);
+        if packet.fate == Fate::Broadcast
+            && matches!(header.kind, PacketKind::Claim | PacketKind::Control)
+            && let Ok((_, body)) = opener.decrypt_packet(&mut packet.bytes)
+        {
+            for grant in list_described_grants(header, body).unwrap_or_default() {
+                self.activities
+                    .entry(grant)
+                    .and_modify(|activity| activity.add_description(&packet));
+            }
+        }
+    }
+}
+
+impl Traffic {
+    /// `kind` is `None` for a packet with an invalid header, which counts as control.
+    fn add_packet(
+        &mut self,
+        packet: &PacketRecord,
+        kind: Option<PacketKind>,
+        is_from_holder: bool,
+    ) {
+        let instant = packet.send_time..packet.send_time + 1;
+        self.packet_count += 1;
+        self.send_times
+            .push_span(instant.clone(), SEND_TIME_RESOLUTION);
+        if kind.is_none_or(PacketKind::is_control) {
+            self.control_packets.push(ControlPacket {
+                send_time: packet.send_time,
+                byte_count: packet.byte_count + IP_UDP_HEADER_BYTES as u32,
+                is_claim: kind == Some(PacketKind::Claim),
+            });
+        } else if !is_from_holder {
+            self.unreported_media
+                .push_span(instant, SEND_TIME_RESOLUTION);
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! The fades, cuts and loss rates of one station.
+
+use lectern_trace::{Impairment, ImpairmentKind, Micros};
+
+use crate::time_set::{ALL_TIME, TimeSet};
+use crate::timeline::Timeline;
+
+/// The highest random loss that is not an outage.
+const MAX_TOLERATED_LOSS_PERCENT: f64 = 5.0;
+
+/// The conditions on the links of one station. Uplink times are send times.
+#[derive(Clone, Debug, Default)]
+pub struct Link {
+    pub downlink_fades: TimeSet,
+    pub uplink_fades: TimeSet,
+    /// Downlink fades and cuts, and random loss above 5%.
+    pub downlink_outages: TimeSet,
+    /// Uplink fades and cuts.
+    pub uplink_outages: TimeSet,
+    /// Cuts of either link.
+    pub cuts: TimeSet,
+    /// The instants under `set_loss`.
+    pub loss_overrides: TimeSet,
+}
+
+/// The bus log's records about one station.
+#[derive(Debug, Default)]
+pub struct LinkRecords {
+    pub impairments: Vec<Impairment>,
+    pub loss_rates: Vec<(Micros, f64)>,
+}
+
+impl Link {
+    pub fn new(mut records: LinkRecords, origin: Micros) -> Self {
+        let select_kinds = |kinds: &[ImpairmentKind]| -> TimeSet {
+            let impairments = records
+                .impairments
+                .iter()
+                .filter(|impairment| kinds.contains(&impairment.kind));
+            impairments
+                .map(|impairment| impairment.start - origin..impairment.end - origin)
+                .collect()
+        };
+        records.loss_rates.sort_by_key(|&(time, _)| time);
+        let base_percent = records.loss_rates.first().map(|&(_, percent)| percent);
+        let loss_rate: Timeline<_> = records
+            .loss_rates
+            .iter()
+            .map(|&(time, percent)| (time - origin, Some(percent)))
+            .collect();
+        let heavy_loss = loss_rate.select_times(&ALL_TIME, |&percent| {
+            percent > Some(MAX_TOLERATED_LOSS_PERCENT)
+        });
+        Self {
+            downlink_fades: select_kinds(&[ImpairmentKind::DownlinkFade]),
+            uplink_fades: select_kinds(&[ImpairmentKind::UplinkFade]),
+            downlink_outages: &select_kinds(&[
+                ImpairmentKind::DownlinkFade,
+                ImpairmentKind::DownlinkCut,
+            ]) | &heavy_loss,
+            uplink_outages: select_kinds(&[ImpairmentKind::UplinkFade, ImpairmentKind::UplinkCut]),
+            cuts: select_kinds(&[ImpairmentKind::DownlinkCut, ImpairmentKind::UplinkCut]),
+            loss_overrides: loss_rate.select_times(&ALL_TIME, |&percent| {
+                percent.is_some() && percent != base_percent
+            }),
+        }
+    }
+}

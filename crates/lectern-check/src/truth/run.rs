@@ -1,0 +1,251 @@
+//! Indexes the runner log: processes, their faults and their users' commands.
+
+use std::collections::BTreeMap;
+
+use lectern_trace::{
+    CommandSummary, LogSource, Micros, ProcessId, RunInfo, RunnerEvent, RunnerRecord, StationIndex,
+};
+use lectern_types::{MediaKind, MediaSet};
+
+use crate::CheckError;
+use crate::findings::to_seconds;
+use crate::report::RefusedAction;
+use crate::time_set::{FOREVER, Span, TimeSet};
+use crate::timeline::Timeline;
+
+/// The index of a process in [`Run::processes`].
+pub type ProcessIndex = usize;
+
+/// What the runner did.
+#[derive(Debug, Default)]
+pub struct Run {
+    pub info: RunInfo,
+    /// Time 0 on the observer clock. Every other time in the checker is relative to it.
+    pub origin: Micros,
+    pub end: Micros,
+    /// The processes in spawn order.
+    pub processes: Vec<Process>,
+    pub refused_actions: Vec<RefusedAction>,
+    pub overloads: Vec<(Micros, String)>,
+    process_indices: BTreeMap<StationIndex, Vec<ProcessIndex>>,
+}
+
+/// One process of a station.
+#[derive(Debug)]
+pub struct Process {
+    pub id: ProcessId,
+    pub name: String,
+    /// From the spawn until the kill, the exit or the end of the run.
+    pub lifetime: Span,
+    pub pauses: TimeSet,
+    pub commands: Vec<TimedCommand>,
+    pub is_screen_off: Timeline<bool>,
+    pub usage: Vec<Usage>,
+    pub unexpected_exit: Option<String>,
+}
+
+/// An accepted command, which took effect between its two times.
+#[derive(Clone, Copy, Debug)]
+pub struct TimedCommand {
+    pub submit_time: Micros,
+    pub response_time: Micros,
+    pub command: CommandSummary,
+}
+
+/// A sample of resource use.
+#[derive(Clone, Copy, Debug)]
+pub struct Usage {
+    pub time: Micros,
+    pub cpu_time: Micros,
+    pub rss_kib: u64,
+    pub peak_rss_kib: u64,
+}
+
+impl Run {
+    pub fn read(log: &LogSource) -> Result<Self, CheckError> {
+        let mut records: Vec<RunnerRecord> = log
+            .read_records()
+            .and_then(Iterator::collect)
+            .map_err(CheckError::in_log("the runner"))?;
+        records.sort_by_key(|record| record.time);
+        let find_time = |name, predicate: fn(&RunnerEvent) -> bool| {
+            let record = records.iter().find(|record| predicate(&record.event));
+            record
+                .map(|record| record.time)
+                .ok_or(CheckError::IncompleteRun(name))
+        };
+        let origin = find_time("start", |event| matches!(event, RunnerEvent::Start(_)))?;
+        let end = find_time("end", |event| matches!(event, RunnerEvent::End))?;
+        let mut run = Self {
+            origin,
+            end: end - origin,
+            ..Self::default()
+        };
+        for record in records.into_iter().take_while(|record| record.time <= end) {
+            run.apply_event(record.time - origin, record.event);
+        }
+        Ok(run)
+    }
+
+    /// Returns the last process of `station` that was spawned by `time`.
+    pub fn find_process(&self, station: StationIndex, time: Micros) -> Option<ProcessIndex> {
+        let mut indices = self.process_indices.get(&station)?.iter().copied();
+        indices.rfind(|&index| self.processes[index].lifetime.start <= time)
+    }
+
+    fn get_current_process(&mut self, station: StationIndex) -> Option<&mut Process> {
+        self.find_process(station, FOREVER)
+            .map(|index| &mut self.processes[index])
+    }
+
+    /// Returns `None` for an event of a station that was never spawned, which has no effect.
+    fn apply_event(&mut self, time: Micros, event: RunnerEvent) -> Option<()> {
+        match event {
+            RunnerEvent::Start(info) => self.info = info,
+            RunnerEvent::End => {}
+            RunnerEvent::Spawn { process, name } => {
+                self.process_indices
+                    .entry(process.station)
+                    .or_default()
+                    .push(self.processes.len());
+                self.processes
+                    .push(Process::new(process, name, time..self.end));
+            }
+            RunnerEvent::Kill(station) => self.get_current_process(station)?.end_lifetime(time),
+            RunnerEvent::Pause(station) => self
+                .get_current_process(station)?
+                .pauses
+                .push_span(time..FOREVER, 0),
+            RunnerEvent::Resume(station) => {
+                let pauses = &mut self.get_current_process(station)?.pauses;
+                *pauses = pauses.clip(&(-FOREVER..time));
+            }
+            RunnerEvent::UnexpectedExit { station, status } => {
+                let process = self.get_current_process(station)?;
+                process.end_lifetime(time);
+                process.unexpected_exit = Some(status);
+            }
+            RunnerEvent::Command {
+                station,
+                command,
+                latency,
+            } => {
+                let command = TimedCommand {
+                    submit_time: time,
+                    response_time: time + latency,
+                    command,
+                };
+                self.get_current_process(station)?.commands.push(command);
+            }
+            RunnerEvent::Refusal {
+                station,
+                action,
+                reason,
+            } => {
+                self.add_refusal(RefusedAction {
+                    time_s: to_seconds(time),
+                    station,
+                    action,
+                    reason,
+                    count: 1,
+                });
+            }
+            RunnerEvent::SetScreen { station, screen } => {
+                self.get_current_process(station)?
+                    .is_screen_off
+                    .set_value(time, screen == "off");
+            }
+            RunnerEvent::Usage {
+                station,
+                cpu_time,
+                rss_kib,
+                peak_rss_kib,
+            } => {
+                self.get_current_process(station)?.usage.push(Usage {
+                    time,
+                    cpu_time,
+                    rss_kib,
+                    peak_rss_kib,
+                });
+            }
+            RunnerEvent::HostOverload(reason) => self.overloads.push((time, reason)),
+        }
+        Some(())
+    }
+
+    /// Counts a repetition of the station's previous refusal, such as a pointer move, in that entry.
+    fn add_refusal(&mut self, refusal: RefusedAction) {
+        match self
+            .refused_actions
+            .iter_mut()
+            .rfind(|previous| previous.station == refusal.station)
+        {
+            Some(previous)
+                if previous.action == refusal.action && previous.reason == refusal.reason =>
+            {
+                previous.count += 1
+            }
+            _ => self.refused_actions.push(refusal),
+        }
+    }
+}
+
+impl Process {
+    fn new(id: ProcessId, name: String, lifetime: Span) -> Self {
+        Self {
+            id,
+            name,
+            lifetime,
+            pauses: TimeSet::default(),
+            commands: Vec::new(),
+            is_screen_off: Timeline::default(),
+            usage: Vec::new(),
+            unexpected_exit: None,
+        }
+    }
+
+    fn end_lifetime(&mut self, time: Micros) {
+        self.lifetime.end = self.lifetime.end.min(time);
+    }
+
+    /// Returns whether its user ever asked it to transmit.
+    pub fn is_sender(&self) -> bool {
+        self.commands.iter().any(|entry| {
+            matches!(
+                entry.command,
+                CommandSummary::RequestFloor(_) | CommandSummary::AskQuestion(_)
+            )
+        })
+    }
+
+    /// Returns the sources of the user's floor request, which lasts until the user releases it.
+    pub fn build_floor_requests(&self) -> Timeline<Option<MediaSet>> {
+        let changes = self
+            .commands
+            .iter()
+            .filter_map(|entry| match entry.command {
+                CommandSummary::RequestFloor(media) => Some((entry.submit_time, Some(media))),
+                CommandSummary::ReleaseFloor => Some((entry.response_time, None)),
+                _ => None,
+            });
+        changes.collect()
+    }
+
+    /// Returns the instants between a floor request and its release.
+    pub fn find_floor_request_times(&self) -> TimeSet {
+        self.build_floor_requests()
+            .select_times(&self.lifetime, Option::is_some)
+    }
+
+    /// Returns the instants of `window` at which the user had requested a source of `kind`.
+    pub fn find_source_request_times(&self, kind: MediaKind, window: &Span) -> TimeSet {
+        let requests = self.build_floor_requests();
+        let requested = requests.select_times(window, |media| {
+            media.is_some_and(|media| media.contains(kind))
+        });
+        let disabled = self
+            .is_screen_off
+            .select_times(window, |&is_off| is_off && kind == MediaKind::Screen);
+        (&requested - &disabled).clip(&self.lifetime)
+    }
+}

@@ -1,0 +1,105 @@
+//! Indexes the log of a process that may transmit: its input frames and the roles it reported.
+
+use std::collections::BTreeMap;
+
+use lectern_trace::{
+    Digest, InputRecord, LogError, LogSource, Micros, StationEvent, StationLogReader,
+};
+use lectern_types::{FloorStatus, GrantId, MediaKind, PresenterStatus, QuestionId};
+
+use super::Frame;
+use crate::timeline::Timeline;
+
+/// The number of newest frames of a grant among which a PSNR record finds its frame.
+const PSNR_SEARCH_DEPTH: usize = 4096;
+
+/// What one process was fed, and what it reported about itself.
+#[derive(Debug, Default)]
+pub struct Sender {
+    pub floor_status: Timeline<FloorStatus>,
+    /// The grant under which the process presents.
+    pub presenting_grant: Timeline<Option<GrantId>>,
+    /// The question queue that the process shows.
+    pub questions: Timeline<Vec<(QuestionId, Digest)>>,
+    /// The capture times of new screen pictures.
+    pub screen_changes: Vec<Micros>,
+    /// The capture time of every frame, sent or not, by `MediaKind`.
+    pub capture_times: [Vec<Micros>; MediaKind::ALL.len()],
+    /// The accepted frames, until [`super::Source`] takes them.
+    pub frames: BTreeMap<(GrantId, MediaKind), Vec<Frame>>,
+    last_grant: Option<GrantId>,
+}
+
+impl Sender {
+    pub fn read(log: &LogSource, origin: Micros) -> Result<Self, LogError> {
+        let mut sender = Self::default();
+        for record in StationLogReader::new(log.open()?)? {
+            let record = record?;
+            sender.apply_event(record.time - origin, record.event, origin);
+        }
+        sender.screen_changes.sort();
+        sender
+            .capture_times
+            .iter_mut()
+            .for_each(|times| times.sort());
+        Ok(sender)
+    }
+
+    fn apply_event(&mut self, time: Micros, event: StationEvent, origin: Micros) {
+        match event {
+            StationEvent::Input(input) => self.add_input(time, input.capture_time - origin, &input),
+            StationEvent::SkippedCapture { kind, capture_time } => {
+                self.capture_times[kind as usize].push(capture_time - origin)
+            }
+            StationEvent::ScreenChange { capture_time, .. } => {
+                self.screen_changes.push(capture_time - origin)
+            }
+            StationEvent::Psnr {
+                kind,
+                rtp_timestamp,
+                psnr_db,
+            } => {
+                if let Some(frame) = self.find_recent_frame(kind, rtp_timestamp) {
+                    frame.psnr_db = Some(psnr_db);
+                }
+            }
+            StationEvent::Floor(view) => {
+                let is_presenting = view.presenter_status == PresenterStatus::Presenting;
+                self.floor_status.set_value(time, view.floor_status);
+                self.presenting_grant
+                    .set_value(time, view.floor_status.grant().filter(|_| is_presenting));
+            }
+            StationEvent::State(state) => self.questions.set_value(time, state.questions),
+            _ => {}
+        }
+    }
+
+    fn add_input(&mut self, input_time: Micros, capture_time: Micros, input: &InputRecord) {
+        self.capture_times[input.kind as usize].push(capture_time);
+        if let Some((grant, index)) = input.assignment {
+            self.last_grant = Some(grant);
+            self.frames
+                .entry((grant, input.kind))
+                .or_default()
+                .push(Frame {
+                    capture_time,
+                    input_time,
+                    index,
+                    rtp_timestamp: input.rtp_timestamp,
+                    hash: input.hash,
+                    byte_count: input.byte_count,
+                    reference_distance: input.reference_distance,
+                    psnr_db: None,
+                });
+        }
+    }
+
+    fn find_recent_frame(&mut self, kind: MediaKind, rtp_timestamp: u32) -> Option<&mut Frame> {
+        let frames = self.frames.get_mut(&(self.last_grant?, kind))?;
+        frames
+            .iter_mut()
+            .rev()
+            .take(PSNR_SEARCH_DEPTH)
+            .find(|frame| frame.rtp_timestamp == rtp_timestamp)
+    }
+}

@@ -1,0 +1,97 @@
+//! One stream of one grant, as its sender was fed it.
+
+use std::ops::Range;
+
+use lectern_trace::Micros;
+use lectern_types::{FrameIndex, GrantId, MediaKind};
+
+use super::{Process, Sender};
+use crate::time_set::{FOREVER, Span, TimeSet};
+
+/// An encoded frame that a sender accepted.
+#[derive(Clone, Copy, Debug)]
+pub struct Frame {
+    pub capture_time: Micros,
+    /// When the encoded frame could first be sent.
+    pub input_time: Micros,
+    pub index: FrameIndex,
+    pub rtp_timestamp: u32,
+    pub hash: u32,
+    pub byte_count: u32,
+    pub reference_distance: u16,
+    pub psnr_db: Option<f32>,
+}
+
+/// One stream of one grant.
+#[derive(Debug)]
+pub struct Source {
+    pub kind: MediaKind,
+    /// The instants at which the grant was held and its user had requested this stream.
+    pub active: TimeSet,
+    /// The accepted frames in index order.
+    pub frames: Vec<Frame>,
+    /// The capture times of every audio or video frame, or of every screen change, sent or not.
+    pub capture_times: Vec<Micros>,
+}
+
+impl Source {
+    pub fn new(
+        grant: GrantId,
+        kind: MediaKind,
+        held: &Span,
+        process: &Process,
+        sender: &mut Sender,
+    ) -> Self {
+        let frames = sender.frames.remove(&(grant, kind)).unwrap_or_default();
+        let times = match kind {
+            MediaKind::Screen => &sender.screen_changes,
+            MediaKind::Audio | MediaKind::Video => &sender.capture_times[kind as usize],
+        };
+        let start = frames
+            .first()
+            .map_or(held.start, |frame| frame.capture_time.min(held.start));
+        Self {
+            kind,
+            active: process.find_source_request_times(kind, held),
+            capture_times: times[find_index_range(times, &(start..held.end))].to_vec(),
+            frames,
+        }
+    }
+
+    /// Returns the frame that the sender numbered `index`.
+    #[inline]
+    pub fn find_frame(&self, index: FrameIndex) -> Option<&Frame> {
+        let first_index = self.frames.first()?.index;
+        let get_offset = |index: FrameIndex| index.0.wrapping_sub(first_index.0) as usize;
+        self.frames
+            .get(get_offset(index))
+            .filter(|frame| frame.index == index)
+            .or_else(|| {
+                let offset = self
+                    .frames
+                    .binary_search_by_key(&get_offset(index), |frame| get_offset(frame.index));
+                offset.ok().map(|offset| &self.frames[offset])
+            })
+    }
+
+    /// Returns the capture times inside `window`.
+    pub fn find_captures(&self, window: &Span) -> &[Micros] {
+        &self.capture_times[find_index_range(&self.capture_times, window)]
+    }
+
+    /// Returns when the picture of the screen frame `frame` left the sender's screen.
+    pub fn find_replacement_time(&self, frame: &Frame) -> Micros {
+        self.find_captures(&(frame.capture_time + 1..FOREVER))
+            .first()
+            .copied()
+            .unwrap_or(FOREVER)
+    }
+}
+
+fn find_index_range(sorted_times: &[Micros], window: &Span) -> Range<usize> {
+    let start = sorted_times.partition_point(|&time| time < window.start);
+    start
+        ..sorted_times
+            .partition_point(|&time| time < window.end)
+            .max(start)
+}

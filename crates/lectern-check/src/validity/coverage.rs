@@ -1,0 +1,72 @@
+//! Every promise that the scenario exercises has a checked sample.
+
+use lectern_trace::{Micros, SECOND};
+use lectern_types::MediaKind;
+
+use crate::findings::{Check, Findings};
+use crate::time_set::{TimeSet, get_length};
+use crate::truth::{Process, Truth};
+
+/// A station or a source that runs this long without a scripted fault outlasts every timer.
+const MIN_ACTIVE_DURATION: Micros = 7 * SECOND;
+/// A request that lasts this long without a scripted fault leads to an established grant.
+const MIN_REQUEST_DURATION: Micros = 15 * SECOND;
+
+pub fn check_run(truth: &Truth, findings: &mut Findings) {
+    let lasts = |process: &Process, times: &TimeSet, duration| {
+        (times - &truth.find_scripted_faults(process))
+            .iter()
+            .any(|span| get_length(&span) >= duration)
+    };
+    let processes = &truth.run.processes;
+    let has_station = processes.iter().any(|process| {
+        lasts(
+            process,
+            &process.lifetime.clone().into(),
+            MIN_ACTIVE_DURATION,
+        )
+    });
+    let has_request = processes.iter().any(|process| {
+        lasts(
+            process,
+            &process.find_floor_request_times(),
+            MIN_REQUEST_DURATION,
+        )
+    });
+    let [has_audio, has_video, has_screen] = MediaKind::ALL.map(|kind| {
+        let mut grants = truth.grants.iter();
+        grants.any(|grant| {
+            lasts(
+                truth.get_holder(grant),
+                &grant.sources[kind as usize].active,
+                MIN_ACTIVE_DURATION,
+            )
+        })
+    });
+    let has_source = has_audio || has_video || has_screen;
+    let promises = [
+        (Check::SingleSender, has_source),
+        (Check::Agreement, has_station),
+        (Check::FrameIntegrity, has_video || has_screen),
+        (Check::ScreenFreshness, has_screen),
+        (Check::AudioPlayout, has_audio),
+        (Check::LateJoin, has_source),
+        (Check::SilentReceivers, true),
+        (Check::FloorStability, has_request || has_source),
+        (Check::FloorProgress, has_request),
+        (Check::StateSync, has_source),
+        (Check::ControlBudget, has_request || has_source),
+    ];
+    for (promise, _) in promises
+        .into_iter()
+        .filter(|&(_, is_exercised)| is_exercised)
+    {
+        let tally = findings.get_tally(promise);
+        findings.judge_sample(Check::Coverage, truth.run.end, tally.checked > 0, || {
+            format!(
+                "The scenario exercises {promise}, but no sample was checked ({} were excused).",
+                tally.excused
+            )
+        });
+    }
+}

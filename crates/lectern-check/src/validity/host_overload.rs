@@ -1,0 +1,86 @@
+//! The host added no loss or delay of its own to the scenario's.
+
+use lectern_trace::{MILLISECOND, Micros, SECOND};
+
+use crate::findings::{Check, Findings, format_span, to_milliseconds};
+use crate::metrics::Histogram;
+use crate::playback::Playback;
+use crate::truth::Truth;
+
+/// The highest 99th percentile of bus lateness: two audio frames.
+const MAX_LATENESS_P99: Micros = 20 * MILLISECOND;
+/// The highest lateness of any delivery. A longer stall would act as a fade.
+const MAX_LATENESS: Micros = crate::terms::SHORT_OUTAGE;
+
+/// Checks the runner's and the bus's records, and returns the bus's lateness.
+pub fn check_run(truth: &Truth, findings: &mut Findings) -> Histogram {
+    for (time, reason) in &truth.run.overloads {
+        findings.judge_sample(Check::HostOverload, *time, false, || reason.clone());
+    }
+    let (mut lateness, mut previous_drop_count) = (Histogram::default(), 0);
+    for health in &truth.channel.health {
+        let drop_count = health
+            .unplanned_drop_count
+            .saturating_sub(previous_drop_count);
+        previous_drop_count = health.unplanned_drop_count;
+        findings.judge_sample(Check::HostOverload, health.time, drop_count == 0, || {
+            format!("The bus dropped {drop_count} packets that the scenario did not plan to lose.")
+        });
+        let counts = health
+            .lateness_counts
+            .iter()
+            .filter(|&&(_, count)| count > 0);
+        let max_lateness = counts.clone().map(|&(value, _)| value).max().unwrap_or(0);
+        findings.judge_sample(
+            Check::HostOverload,
+            health.time,
+            max_lateness <= MAX_LATENESS,
+            || {
+                format!(
+                    "The bus stalled and delivered packets {} ms late.",
+                    to_milliseconds(max_lateness)
+                )
+            },
+        );
+        counts.for_each(|&(value, count)| lateness.add_samples(value, count));
+    }
+    if let Some(p99_ms) = lateness.get_percentile_ms(99.0) {
+        let limit_ms = to_milliseconds(MAX_LATENESS_P99);
+        findings.judge_sample(Check::HostOverload, truth.run.end, p99_ms <= limit_ms, || {
+            format!("The 99th percentile of the bus's lateness is {p99_ms} ms (limit: {limit_ms} ms).")
+        });
+    }
+    lateness
+}
+
+/// Checks that the station's socket overflowed only because of a pause.
+pub fn check_playback(playback: &Playback, findings: &mut Findings) {
+    let process = playback.receiver.process;
+    for (&(start, previous_count), &(end, count)) in playback
+        .heartbeats
+        .iter()
+        .zip(playback.heartbeats.iter().skip(1))
+    {
+        // The kernel reports drops with the next datagram that it queues, which an outage postpones.
+        let outages = playback
+            .receiver
+            .outages
+            .find_overlapping(&(start - SECOND..end));
+        if count > previous_count
+            && outages
+                .into_iter()
+                .any(|outage| process.pauses.overlaps(&outage))
+        {
+            findings.add_excused(Check::HostOverload, 1);
+            continue;
+        }
+        findings.judge_sample(Check::HostOverload, start, count <= previous_count, || {
+            let span = format_span(&(start..end));
+            format!(
+                "From {span}, the socket of {} dropped {} datagrams.",
+                process.id,
+                count - previous_count
+            )
+        });
+    }
+}

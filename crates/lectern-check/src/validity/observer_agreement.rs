@@ -1,0 +1,359 @@
+//! A station's own log agrees with what observers saw on its RTP output and its HTTP API.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lectern_trace::{
+    Evidence, LogError, MILLISECOND, Micros, ObservedSlot, ObserverEvent, ObserverRecord,
+    ProcessId, StationIndex,
+};
+use lectern_types::{FloorView, MediaKind, Slot, SlotState};
+
+use crate::findings::{Check, Findings, to_milliseconds};
+use crate::metrics::Histogram;
+use crate::playback::{Output, Playback, Stream};
+use crate::promises::audio_playout::PlayoutJudge;
+use crate::terms::CONVERGENCE_LIMIT;
+use crate::truth::{GrantIndex, Truth};
+
+/// The number of stations that a real run must observe.
+const MIN_OBSERVED_STATION_COUNT: usize = 8;
+/// The largest difference between a station's time for an event and an observer's.
+const TIME_TOLERANCE: Micros = 200 * MILLISECOND;
+const PSNR_TOLERANCE_DB: f32 = 0.05;
+
+/// What the observers of some processes saw.
+#[derive(Debug, Default)]
+pub struct Observations {
+    /// The time from a frame's entry in the station's log until its last RTP packet.
+    pub lag: Histogram,
+    pub stations: BTreeSet<StationIndex>,
+    /// The pixel hash of each decoded screen frame, by grant and frame index, and who output it.
+    pictures: BTreeMap<(GrantIndex, u32), (u32, ProcessId, Micros)>,
+}
+
+/// Compares the playback of one process with the observer logs of its station, if it has any.
+pub fn check_playback(
+    truth: &Truth,
+    evidence: &Evidence,
+    playback: &Playback,
+    findings: &mut Findings,
+) -> Result<Observations, LogError> {
+    let station = playback.receiver.process.id.station;
+    let logs = Vec::from_iter(
+        evidence
+            .observer_logs
+            .iter()
+            .filter(|(observed, _)| *observed == station),
+    );
+    if logs.is_empty() {
+        return Ok(Observations::default());
+    }
+    let mut comparison = Comparison::new(truth, playback, findings);
+    for (_, log) in logs {
+        for record in log.read_records::<ObserverRecord>()? {
+            let record = record?;
+            comparison.apply_event(record.time - truth.run.origin, record.event);
+        }
+    }
+    Ok(comparison.finish())
+}
+
+impl Observations {
+    /// Adds `other`, and checks that both decoded each common frame to the same pixels.
+    pub fn merge(&mut self, other: Self, findings: &mut Findings) {
+        self.lag.merge(&other.lag);
+        self.stations.extend(other.stations);
+        for (key, picture @ (hash, process, time)) in other.pictures {
+            let (first_hash, first_process, _) = *self.pictures.entry(key).or_insert(picture);
+            findings.judge_sample(Check::FrameIntegrity, time, hash == first_hash, || {
+                format!("Screen frame {} decoded to different pixels at {first_process} and at {process}.", key.1)
+            });
+        }
+    }
+
+    /// Checks that a real run observed enough stations.
+    pub fn check_station_count(&self, truth: &Truth, findings: &mut Findings) {
+        if truth.run.info.is_simulated {
+            return;
+        }
+        let processes = truth.run.processes.iter();
+        let observable = processes.filter(|process| {
+            process
+                .pauses
+                .complement_within(&process.lifetime)
+                .get_duration()
+                > CONVERGENCE_LIMIT
+        });
+        let stations = BTreeSet::from_iter(observable.map(|process| process.id.station));
+        let expected_count = stations.len().min(MIN_OBSERVED_STATION_COUNT);
+        findings.judge_sample(Check::ObserverAgreement, truth.run.end, self.stations.len() >= expected_count, || {
+            format!("{} stations were observed from outside, but this run requires {expected_count}.", self.stations.len())
+        });
+    }
+}
+
+/// The logged frames of one RTP port, as pairs of a stream index and an output index, in time order.
+#[derive(Default)]
+struct Port {
+    entries: Vec<(u32, u32)>,
+    /// The index of the first entry that has not been compared.
+    next_index: usize,
+}
+
+struct Comparison<'a> {
+    truth: &'a Truth,
+    playback: &'a Playback<'a>,
+    findings: &'a mut Findings,
+    ports: BTreeMap<(Slot, MediaKind), Port>,
+    /// One judge per stream of `playback`.
+    playout_judges: Vec<PlayoutJudge>,
+    screen_frame_count: usize,
+    observations: Observations,
+}
+
+fn get_entry<'a>(
+    playback: &'a Playback,
+    (stream_index, output_index): (u32, u32),
+) -> (&'a Stream<'a>, &'a Output<'a>) {
+    let stream = &playback.streams[stream_index as usize];
+    (stream, &stream.outputs[output_index as usize])
+}
+
+impl<'a> Comparison<'a> {
+    fn new(truth: &'a Truth, playback: &'a Playback<'a>, findings: &'a mut Findings) -> Self {
+        let mut ports = BTreeMap::<_, Port>::new();
+        for (stream_index, stream) in (0..).zip(&playback.streams) {
+            let port = ports
+                .entry((stream.grant.id.slot, stream.source.kind))
+                .or_default();
+            port.entries.extend(
+                (0..stream.outputs.len() as u32).map(|output_index| (stream_index, output_index)),
+            );
+        }
+        for port in ports.values_mut() {
+            port.entries
+                .sort_by_key(|&entry| get_entry(playback, entry).1.time);
+        }
+        let playout_judges = vec![PlayoutJudge::default(); playback.streams.len()];
+        Self {
+            truth,
+            playback,
+            findings,
+            ports,
+            playout_judges,
+            screen_frame_count: 0,
+            observations: Observations::default(),
+        }
+    }
+
+    fn apply_event(&mut self, time: Micros, event: ObserverEvent) {
+        let receiver = &self.playback.receiver;
+        match event {
+            _ if !receiver.span.contains(&time) => {}
+            ObserverEvent::Frame { slot, kind, hash } => self.compare_frame(time, slot, kind, hash),
+            ObserverEvent::Picture {
+                slot,
+                hash,
+                pixel_hash,
+                psnr_db,
+            } => self.compare_picture(time, slot, hash, pixel_hash, psnr_db),
+            ObserverEvent::State { latency, .. } if time + latency >= receiver.span.end => {}
+            ObserverEvent::State {
+                latency,
+                slots,
+                presenter,
+            } => {
+                self.observations
+                    .stations
+                    .insert(receiver.process.id.station);
+                let start = receiver
+                    .process
+                    .pauses
+                    .find_span(time - TIME_TOLERANCE)
+                    .map_or(time, |pause| pause.start);
+                let mut views = receiver
+                    .floor
+                    .iter_segments(&(start - TIME_TOLERANCE..time + latency + TIME_TOLERANCE));
+                let is_logged =
+                    views.any(|(_, view)| is_same_state(view, &slots, presenter.as_deref()));
+                self.findings.judge_sample(Check::ObserverAgreement, time, is_logged, || {
+                    let (id, view) = (receiver.process.id, receiver.floor.get_value(time));
+                    format!("The HTTP API of {id} showed {slots:?} and presenter {presenter:?}, but its log has {view:?}.")
+                });
+            }
+            ObserverEvent::SocketDrops(count) => {
+                self.findings
+                    .judge_sample(Check::HostOverload, time, count == 0, || {
+                        format!(
+                            "The observer of {} dropped {count} datagrams.",
+                            receiver.process.id
+                        )
+                    })
+            }
+        }
+    }
+
+    fn compare_frame(&mut self, time: Micros, slot: Slot, kind: MediaKind, hash: u32) {
+        let (playback, id) = (self.playback, self.playback.receiver.process.id);
+        let port = self.ports.entry((slot, kind)).or_default();
+        let pending = port.entries[port.next_index..]
+            .iter()
+            .map(|&entry| get_entry(playback, entry).1);
+        let offset = pending
+            .take_while(|output| output.time <= time + TIME_TOLERANCE)
+            .position(|output| output.frame.hash == hash);
+        let Some(offset) = offset else {
+            return self.findings.judge_sample(Check::ObserverAgreement, time, false, || {
+                format!("{id} sent a frame with hash {hash:08x} on the {} RTP port of slot {slot}, but its log has none.", kind.as_str())
+            });
+        };
+        let unobserved = port.entries[port.next_index..][..offset].to_vec();
+        let entry = port.entries[port.next_index + offset];
+        port.next_index += offset + 1;
+        unobserved
+            .into_iter()
+            .for_each(|entry| self.report_unobserved(entry));
+
+        let (stream, output) = get_entry(playback, entry);
+        let lag = self.get_running_time(output.time, time);
+        self.observations.lag.add_samples(lag, 1);
+        self.screen_frame_count += usize::from(kind == MediaKind::Screen);
+        self.findings.judge_sample(Check::ObserverAgreement, time, lag <= TIME_TOLERANCE, || {
+            let (index, source) = (output.frame.index.0, stream.describe_source(self.truth));
+            format!("{id} sent frame {index} of {source} on its RTP output {} ms after it logged it.", to_milliseconds(lag))
+        });
+        if kind == MediaKind::Audio {
+            let observed = Output { time, ..*output };
+            let judge = &mut self.playout_judges[entry.0 as usize];
+            judge.check_output(
+                self.truth,
+                &playback.receiver,
+                stream,
+                &observed,
+                "its RTP output",
+                self.findings,
+            );
+        }
+    }
+
+    fn compare_picture(
+        &mut self,
+        time: Micros,
+        slot: Slot,
+        hash: u32,
+        pixel_hash: Option<u32>,
+        psnr_db: Option<f32>,
+    ) {
+        let (playback, id) = (self.playback, self.playback.receiver.process.id);
+        let entries = &self
+            .ports
+            .entry((slot, MediaKind::Screen))
+            .or_default()
+            .entries;
+        let count = entries
+            .partition_point(|&entry| get_entry(playback, entry).1.time <= time + TIME_TOLERANCE);
+        let mut candidates = entries[..count]
+            .iter()
+            .map(|&entry| get_entry(playback, entry));
+        // `compare_frame` reports a frame that the log lacks.
+        let Some((stream, output)) = candidates.rfind(|(_, output)| output.frame.hash == hash)
+        else {
+            return;
+        };
+        let index = output.frame.index.0;
+        let describe_frame = || {
+            format!(
+                "Frame {index} of {} on the RTP output of {id}",
+                stream.describe_source(self.truth)
+            )
+        };
+        match pixel_hash {
+            Some(pixel_hash) => drop(
+                self.observations
+                    .pictures
+                    .insert((stream.grant_index, index), (pixel_hash, id, time)),
+            ),
+            None => self
+                .findings
+                .judge_sample(Check::FrameIntegrity, time, false, || {
+                    format!("{} did not decode.", describe_frame())
+                }),
+        }
+        if let Some((observed, logged)) = psnr_db.zip(output.frame.psnr_db) {
+            self.findings.judge_sample(
+                Check::ObserverAgreement,
+                time,
+                (observed - logged).abs() <= PSNR_TOLERANCE_DB,
+                || {
+                    format!(
+                        "{} has a PSNR of {observed:.2} dB, but its sender logged {logged:.2} dB.",
+                        describe_frame()
+                    )
+                },
+            );
+        }
+    }
+
+    fn report_unobserved(&mut self, entry: (u32, u32)) {
+        let (stream, output) = get_entry(self.playback, entry);
+        self.findings
+            .judge_sample(Check::ObserverAgreement, output.time, false, || {
+                let (id, source) = (
+                    self.playback.receiver.process.id,
+                    stream.describe_source(self.truth),
+                );
+                format!(
+                    "{id} logged frame {} of {source}, but its RTP output did not carry it.",
+                    output.frame.index.0
+                )
+            });
+    }
+
+    /// Returns the time from `start` to `end` during which the process was not paused.
+    fn get_running_time(&self, start: Micros, end: Micros) -> Micros {
+        (end - start).max(0)
+            - self
+                .playback
+                .receiver
+                .process
+                .pauses
+                .clip(&(start..end))
+                .get_duration()
+    }
+
+    fn finish(mut self) -> Observations {
+        let receiver = &self.playback.receiver;
+        for port in std::mem::take(&mut self.ports).values() {
+            for &entry in &port.entries[port.next_index..] {
+                if self.get_running_time(get_entry(self.playback, entry).1.time, receiver.span.end)
+                    > TIME_TOLERANCE
+                {
+                    self.report_unobserved(entry);
+                }
+            }
+        }
+        let is_decoded = self.screen_frame_count == 0 || !self.observations.pictures.is_empty();
+        self.findings.judge_sample(
+            Check::ObserverAgreement,
+            receiver.span.end,
+            is_decoded,
+            || {
+                format!(
+                    "The observer of {} decoded none of {} screen frames.",
+                    receiver.process.id, self.screen_frame_count
+                )
+            },
+        );
+        self.observations
+    }
+}
+
+fn is_same_state(view: &FloorView, slots: &[ObservedSlot], presenter: Option<&str>) -> bool {
+    let is_same_slot = |pair: (&SlotState, &ObservedSlot)| match pair {
+        (SlotState::Held(holder), ObservedSlot::Held(name)) => *holder.name == **name,
+        (SlotState::Free, ObservedSlot::Free) | (SlotState::Unknown, ObservedSlot::Unknown) => true,
+        _ => false,
+    };
+    view.presenter.as_ref().map(|holder| &*holder.name) == presenter
+        && view.slots.iter().zip(slots).all(is_same_slot)
+}
