@@ -125,7 +125,7 @@ impl Channel {
             .or_default()
             .add_packet(&packet, header.kind);
         if packet.fate == Fate::Broadcast
-            && matches!(header.kind, PacketKind::Claim | PacketKind::Control)
+            && header.kind == PacketKind::Control
             && let Ok((_, body)) = opener.decrypt_packet(&mut packet.bytes)
         {
             for grant in list_described_grants(header, body).unwrap_or_default() {

@@ -53,8 +53,6 @@ pub enum StationEvent {
     Pointer(Option<Pointer>),
     /// Shown soft state other than the pointer changed.
     State(Box<StateSummary>),
-    /// The following screen frames of a slot belong to the given scene.
-    Scene(Slot, SceneId),
     /// The process is running.
     Heartbeat {
         /// Datagrams that the downlink socket dropped since the process started.

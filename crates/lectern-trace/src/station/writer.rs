@@ -3,9 +3,8 @@
 use std::io::{self, Write};
 use std::sync::Arc;
 
-use lectern_types::limits::SLOT_COUNT;
 use lectern_types::{
-    Event, FrameIndex, GrantId, HolderState, InputFrame, MediaKind, OutputFrame, SceneId, StateView,
+    Event, FrameIndex, GrantId, HolderState, InputFrame, MediaKind, OutputFrame, StateView,
 };
 
 use super::stored::{StoredEvent, StoredRecord, StreamPositions};
@@ -26,7 +25,6 @@ pub struct StationLogWriter<W> {
     log: LogWriter<StoredRecord, W>,
     time: Micros,
     positions: StreamPositions,
-    scenes: [SceneId; SLOT_COUNT],
     state: StateView,
 }
 
@@ -37,7 +35,6 @@ impl<W: Write> StationLogWriter<W> {
             log: LogWriter::new(output),
             time: 0,
             positions: StreamPositions::default(),
-            scenes: Default::default(),
             state: StateView::default(),
         }
     }
@@ -143,11 +140,6 @@ impl<W: Write> StationLogWriter<W> {
     }
 
     fn record_output(&mut self, now: Micros, frame: &OutputFrame) {
-        let slot = frame.grant.slot;
-        if frame.kind == MediaKind::Screen && self.scenes[slot.index()] != frame.scene {
-            self.scenes[slot.index()] = frame.scene;
-            self.append(now, StationEvent::Scene(slot, frame.scene));
-        }
         let output = OutputRecord {
             grant: frame.grant,
             kind: frame.kind,
