@@ -1,1 +1,13 @@
 //! The state machine of one station.
+//!
+//! [`Station`] has no I/O, clock or hidden randomness, so the daemon and the simulator run the same code.
+
+mod config;
+mod link_monitor;
+mod slot_receiver;
+mod station;
+mod uplink;
+
+pub use config::StationConfig;
+pub use lectern_media::{FrameError, MediaConfig, get_media_rates};
+pub use station::Station;

@@ -1,0 +1,127 @@
+//! Counts losses, fades, echoes and rejected datagrams for the operator.
+
+use std::time::Duration;
+
+use lectern_types::limits::SLOT_COUNT;
+use lectern_types::{GrantId, LinkStats, LocalTime, MediaKind};
+use lectern_wire::{Header, OpenError, PacketKind, ParseError, WireTime};
+
+/// The shortest gap in reception that counts as a fade.
+const MIN_FADE_DURATION: Duration = Duration::from_millis(80);
+
+/// The highest sequence number and its arrival time for each packet kind of one grant.
+#[derive(Clone, Copy, Debug)]
+struct GrantStreams {
+    grant: GrantId,
+    newest_packets: [Option<(u64, LocalTime)>; PacketKind::ALL.len()],
+}
+
+/// The source of [`LinkStats`].
+#[derive(Debug, Default)]
+pub(crate) struct LinkMonitor {
+    counters: LinkStats,
+    streams: [Option<GrantStreams>; SLOT_COUNT],
+    own_grants: [Option<GrantId>; SLOT_COUNT],
+    last_arrival_time: Option<LocalTime>,
+    /// The end and length of a gap in reception, until a sequence number shows whether it hid packets.
+    unclassified_gap: Option<(LocalTime, Duration)>,
+}
+
+impl LinkMonitor {
+    pub(crate) fn record_rejection(&mut self, error: OpenError) {
+        let rejected = &mut self.counters.rejected;
+        *match error {
+            OpenError::Parse(ParseError::Truncated) => &mut rejected.truncated,
+            OpenError::Parse(ParseError::Invalid(_)) => &mut rejected.malformed,
+            OpenError::Parse(ParseError::NewerVersion(_)) => &mut rejected.newer_version,
+            OpenError::Oversized => &mut rejected.oversized,
+            OpenError::Unauthenticated => &mut rejected.unauthenticated,
+            OpenError::Replayed => &mut rejected.replayed,
+        } += 1;
+    }
+
+    pub(crate) fn record_transmission(&mut self, grant: GrantId) {
+        self.counters.sent_packet_count += 1;
+        self.own_grants[grant.slot.index()] = Some(grant);
+    }
+
+    /// Records an accepted packet. `held_grant` is the grant that this station holds.
+    pub(crate) fn record_packet(
+        &mut self,
+        arrival_time: LocalTime,
+        header: &Header,
+        held_grant: Option<GrantId>,
+    ) {
+        let slot = header.grant.slot;
+        self.counters.slots[slot.index()].received_packet_count += 1;
+        if self.own_grants[slot.index()] == Some(header.grant) {
+            self.counters.echo_count += 1;
+            let delay_micros = WireTime::from(arrival_time).micros_since(header.send_time);
+            self.counters.echo_delay_ms = Some(delay_micros as f64 / 1000.0);
+        } else if held_grant.is_some_and(|grant| grant.slot == slot) {
+            self.counters.collision_count += 1;
+        }
+        if let Some(previous_time) = self.last_arrival_time.replace(arrival_time)
+            && arrival_time - previous_time >= MIN_FADE_DURATION
+        {
+            self.unclassified_gap = Some((arrival_time, arrival_time - previous_time));
+        }
+    }
+
+    /// Records the sequence number of a packet of a followed grant.
+    pub(crate) fn record_sequence(&mut self, arrival_time: LocalTime, header: &Header) {
+        let grant = header.grant;
+        let streams = &mut self.streams[grant.slot.index()];
+        streams.take_if(|streams| streams.grant != grant);
+        let streams = streams.get_or_insert_with(|| GrantStreams {
+            grant,
+            newest_packets: Default::default(),
+        });
+        let newest_packet = &mut streams.newest_packets[header.kind as usize];
+        let lost_count = &mut self.counters.slots[grant.slot.index()].lost_packet_count;
+
+        match *newest_packet {
+            Some((sequence, _)) if header.sequence < sequence => {
+                // A reordered packet was counted as lost when its successor arrived.
+                *lost_count = lost_count.saturating_sub(1);
+                return;
+            }
+            Some((sequence, previous_time)) if header.sequence > sequence + 1 => {
+                *lost_count += header.sequence - sequence - 1;
+                if let Some((_, duration)) = self
+                    .unclassified_gap
+                    .take_if(|(end_time, _)| *end_time > previous_time)
+                {
+                    self.counters.fade_count += 1;
+                    self.counters.last_fade_ms = Some(duration.as_millis() as u64);
+                }
+            }
+            _ => {}
+        }
+        *newest_packet = Some((header.sequence, arrival_time));
+    }
+
+    /// Returns the counters, with source ages for the grants that `is_followed` accepts.
+    pub(crate) fn get_stats(
+        &self,
+        now: LocalTime,
+        is_followed: impl Fn(GrantId) -> bool,
+    ) -> LinkStats {
+        let get_age_ms = |time: LocalTime| (now - time).as_millis() as u64;
+        let mut stats = self.counters;
+        stats.silence_ms = self.last_arrival_time.map(get_age_ms);
+        for streams in self
+            .streams
+            .iter()
+            .flatten()
+            .filter(|streams| is_followed(streams.grant))
+        {
+            stats.slots[streams.grant.slot.index()].source_silence_ms =
+                MediaKind::ALL.map(|kind| {
+                    streams.newest_packets[PacketKind::from(kind) as usize]
+                        .map(|(_, time)| get_age_ms(time))
+                });
+        }
+        stats
+    }
+}

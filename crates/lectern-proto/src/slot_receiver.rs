@@ -1,0 +1,48 @@
+//! Receives the media of the one grant that a station follows in a slot.
+
+use lectern_media::{MediaConfig, MediaReceiver};
+use lectern_session::FollowedGrant;
+use lectern_types::{GrantId, LocalTime, OutputFrame};
+
+/// The media receivers of one slot.
+#[derive(Default)]
+pub(crate) struct SlotReceiver {
+    /// The receiver of the grant followed last. It plays out its buffered frames after a release.
+    current: Option<(GrantId, Box<MediaReceiver>)>,
+    /// It outputs nothing, but prevents repeated frames if its grant is followed again.
+    previous: Option<(GrantId, Box<MediaReceiver>)>,
+}
+
+impl SlotReceiver {
+    /// Makes `followed` the slot's only source of output and returns its receiver.
+    pub(crate) fn select_receiver(
+        &mut self,
+        config: &MediaConfig,
+        followed: FollowedGrant,
+    ) -> &mut MediaReceiver {
+        if self
+            .current
+            .as_ref()
+            .is_some_and(|(grant, _)| *grant != followed.grant)
+        {
+            std::mem::swap(&mut self.current, &mut self.previous);
+            self.current.take_if(|(grant, _)| *grant != followed.grant);
+        }
+        let (_, receiver) = self.current.get_or_insert_with(|| {
+            (
+                followed.grant,
+                Box::new(MediaReceiver::new(config, followed.grant)),
+            )
+        });
+        receiver.set_channel_delay(followed.channel_delay);
+        receiver
+    }
+
+    pub(crate) fn poll_frame(&mut self, now: LocalTime) -> Option<OutputFrame> {
+        self.current.as_mut()?.1.poll_frame(now)
+    }
+
+    pub(crate) fn poll_timeout(&self) -> Option<LocalTime> {
+        self.current.as_ref()?.1.poll_timeout()
+    }
+}

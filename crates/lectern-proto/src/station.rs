@@ -1,0 +1,333 @@
+//! Connects arbitration, soft state and media.
+
+use std::collections::VecDeque;
+
+use lectern_media::{FrameError, MediaConfig, MediaSender};
+use lectern_session::{Floor, FollowedGrant};
+use lectern_state::SoftState;
+use lectern_types::limits::SLOT_COUNT;
+use lectern_types::{
+    Command, CommandError, Event, FloorStatus, FloorView, FrameIndex, GrantId, InputFrame,
+    LinkStats, LocalTime, MediaKind, MediaSet, Pointer, SceneId, Transmit,
+};
+use lectern_wire::{Header, KeyRing, Opener, PacketKind, ParseError};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+
+use crate::StationConfig;
+use crate::link_monitor::LinkMonitor;
+use crate::slot_receiver::SlotReceiver;
+use crate::uplink::Uplink;
+
+/// The protocol state of one station.
+///
+/// After any `handle_*` call, the driver calls [`Self::poll_transmit`] and [`Self::poll_event`]
+/// until both return `None`, and then waits for input or for the time from [`Self::poll_timeout`].
+/// `now` never decreases.
+pub struct Station {
+    media_config: MediaConfig,
+    opener: Opener,
+    floor: Floor,
+    state: SoftState,
+    receivers: [SlotReceiver; SLOT_COUNT],
+    /// The grant that this station holds, and its media.
+    sender: Option<(GrantId, Box<MediaSender>)>,
+    uplink: Uplink,
+    monitor: LinkMonitor,
+    /// The sources for which the user requested the floor.
+    requested_sources: Option<MediaSet>,
+    /// Whether a slot is requested, for the user's sources or for a question.
+    is_slot_requested: bool,
+    floor_view: FloorView,
+    view_events: VecDeque<Event>,
+    body_buffer: Vec<u8>,
+}
+
+impl Station {
+    /// Creates a silent station. Outside tests, `seed` must come from the operating system:
+    /// two stations with equal seeds would draw equal grants and reuse encryption nonces.
+    pub fn new(config: StationConfig, now: LocalTime, seed: [u8; 32]) -> Self {
+        let mut rng = ChaCha20Rng::from_seed(seed);
+        Self {
+            floor: Floor::new(config.name.clone(), now, rng.random()),
+            state: SoftState::new(config.name.clone(), now, rng.random()),
+            uplink: Uplink::new(&config, now, rng.random()),
+            opener: Opener::new(config.keys),
+            media_config: config.media,
+            receivers: Default::default(),
+            sender: None,
+            monitor: LinkMonitor::default(),
+            requested_sources: None,
+            is_slot_requested: false,
+            floor_view: FloorView::default(),
+            view_events: VecDeque::new(),
+            body_buffer: Vec::new(),
+        }
+    }
+
+    /// Replaces the network keys without interrupting a grant.
+    pub fn set_keys(&mut self, keys: KeyRing) {
+        self.uplink.set_key(keys.send_key.clone());
+        self.opener.set_keys(keys);
+    }
+
+    /// Handles one packet that reached the host at `arrival_time`, decrypting it in place.
+    /// An invalid packet is counted and dropped.
+    pub fn handle_datagram(&mut self, now: LocalTime, arrival_time: LocalTime, packet: &mut [u8]) {
+        let result = self
+            .opener
+            .open_packet(packet)
+            .and_then(|(header, body)| Ok(self.handle_packet(now, arrival_time, &header, body)?));
+        if let Err(error) = result {
+            self.monitor.record_rejection(error);
+        }
+    }
+
+    /// Carries out a user's action.
+    pub fn handle_command(&mut self, now: LocalTime, command: Command) -> Result<(), CommandError> {
+        match command {
+            Command::RequestFloor(sources) => self.set_requested_sources(now, Some(sources)),
+            Command::ReleaseFloor => {
+                self.floor.release_presenter(now);
+                self.set_requested_sources(now, None);
+            }
+            Command::RequestPresenter => self.floor.request_presenter(now),
+            Command::ReleasePresenter => self.floor.release_presenter(now),
+            Command::HandOverPresenter(slot) => self.floor.hand_over_presenter(now, slot)?,
+            Command::SetPointer { position, scene } => {
+                let scene = scene.unwrap_or(self.get_scene());
+                self.state
+                    .set_pointer(now, position.map(|position| Pointer { position, scene }))?;
+            }
+            Command::SetFocus { areas, scene } => {
+                self.state
+                    .set_focus(now, areas, scene.unwrap_or(self.get_scene()))?
+            }
+            Command::SetDescription(text) => self.state.set_description(now, text)?,
+            Command::AskQuestion(text) => self.state.ask_question(now, text)?,
+            Command::DismissQuestion(id) => self.state.dismiss_question(now, id)?,
+        }
+        self.propagate_changes(now);
+        Ok(())
+    }
+
+    /// Queues an encoded frame and returns its identity. The driver passes every frame, in order.
+    ///
+    /// Returns `None` if the station holds no grant or the user did not request this source.
+    pub fn handle_frame(
+        &mut self,
+        now: LocalTime,
+        kind: MediaKind,
+        frame: InputFrame,
+    ) -> Result<Option<(GrantId, FrameIndex)>, FrameError> {
+        match &mut self.sender {
+            Some((grant, sender)) if self.requested_sources.unwrap_or_default().contains(kind) => {
+                Ok(Some((*grant, sender.handle_frame(now, kind, frame)?)))
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// Handles every deadline up to `now`.
+    pub fn handle_timeout(&mut self, now: LocalTime) {
+        self.floor.handle_timeout(now);
+        self.state.handle_timeout(now);
+        self.propagate_changes(now);
+    }
+
+    /// Returns the next time at which the station has work without new input.
+    pub fn poll_timeout(&self) -> Option<LocalTime> {
+        [
+            self.floor.poll_timeout(),
+            self.state.poll_timeout(),
+            self.get_next_send_time(),
+        ]
+        .into_iter()
+        .chain(self.receivers.iter().map(SlotReceiver::poll_timeout))
+        .flatten()
+        .min()
+    }
+
+    /// Returns a packet to send now. Arbitration goes first, then soft state, then media.
+    pub fn poll_transmit(&mut self, now: LocalTime) -> Option<Transmit> {
+        let control_packet = self.floor.poll_transmit(now);
+        self.propagate_changes(now);
+        let (grant, kind) = match control_packet {
+            Some(packet) => {
+                self.body_buffer = packet.body;
+                (packet.grant, packet.kind)
+            }
+            None => self.fill_body_buffer(now)?,
+        };
+        self.monitor.record_transmission(grant);
+        Some(
+            self.uplink
+                .build_transmit(now, grant, kind, &self.body_buffer),
+        )
+    }
+
+    /// Returns the next event. An audio frame is within its deadline at `now`.
+    pub fn poll_event(&mut self, now: LocalTime) -> Option<Event> {
+        self.view_events
+            .pop_front()
+            .or_else(|| {
+                self.receivers
+                    .iter_mut()
+                    .find_map(|receiver| receiver.poll_frame(now))
+                    .map(Event::Frame)
+            })
+            .or_else(|| {
+                self.sender
+                    .as_mut()?
+                    .1
+                    .poll_keyframe_request()
+                    .map(Event::KeyframeRequired)
+            })
+    }
+
+    /// Returns the link counters.
+    pub fn get_stats(&self, now: LocalTime) -> LinkStats {
+        self.monitor
+            .get_stats(now, |grant| self.get_followed(grant).is_some())
+    }
+
+    fn handle_packet(
+        &mut self,
+        now: LocalTime,
+        arrival_time: LocalTime,
+        header: &Header,
+        body: &[u8],
+    ) -> Result<(), ParseError> {
+        self.monitor.record_packet(
+            arrival_time,
+            header,
+            self.sender.as_ref().map(|(grant, _)| *grant),
+        );
+        self.floor.handle_packet(now, arrival_time, header, body)?;
+        if header.kind == PacketKind::State {
+            self.state.handle_packet(now, header, body)?;
+        }
+        self.propagate_changes(now);
+
+        let Some(followed) = self.get_followed(header.grant) else {
+            return Ok(());
+        };
+        self.monitor.record_sequence(arrival_time, header);
+        if header.kind.is_control() {
+            return Ok(());
+        }
+        self.receivers[header.grant.slot.index()]
+            .select_receiver(&self.media_config, followed)
+            .handle_packet(now, arrival_time, header, body)
+    }
+
+    fn get_followed(&self, grant: GrantId) -> Option<FollowedGrant> {
+        self.floor
+            .get_followed_grant(grant.slot)
+            .filter(|followed| followed.grant == grant)
+    }
+
+    fn get_scene(&self) -> SceneId {
+        self.sender
+            .as_ref()
+            .map(|(_, sender)| sender.get_scene())
+            .unwrap_or_default()
+    }
+
+    fn set_requested_sources(&mut self, now: LocalTime, requested_sources: Option<MediaSet>) {
+        let sources = requested_sources.unwrap_or_default();
+        if let Some((_, sender)) = &mut self.sender {
+            for kind in self
+                .requested_sources
+                .unwrap_or_default()
+                .iter()
+                .filter(|&kind| !sources.contains(kind))
+            {
+                sender.stop_source(kind);
+            }
+        }
+        self.requested_sources = requested_sources;
+        self.state.set_sources(now, sources);
+        if self.state.needs_slot() {
+            self.queue_floor_event();
+        }
+    }
+
+    /// Passes the results of arbitration and of the soft state to each other and to the driver.
+    fn propagate_changes(&mut self, now: LocalTime) {
+        self.apply_floor_view(now);
+        let needs_slot = self.requested_sources.is_some() || self.state.needs_slot();
+        if needs_slot != self.is_slot_requested {
+            self.is_slot_requested = needs_slot;
+            if needs_slot {
+                self.floor.request_floor(now);
+            } else {
+                self.floor.release_floor(now);
+            }
+            self.apply_floor_view(now);
+        }
+        while let Some(grant) = self.floor.poll_released_grant() {
+            self.opener.release_grant(grant);
+        }
+        if let Some(view) = self.state.poll_view() {
+            self.view_events
+                .push_back(Event::StateChanged(Box::new(view)));
+        }
+    }
+
+    fn apply_floor_view(&mut self, now: LocalTime) {
+        let Some(view) = self.floor.poll_view() else {
+            return;
+        };
+        let held_grant = view.floor_status.grant();
+        if held_grant != self.sender.as_ref().map(|(grant, _)| *grant) {
+            self.sender = held_grant.map(|grant| {
+                (
+                    grant,
+                    Box::new(MediaSender::new(&self.media_config, now, grant.nonce)),
+                )
+            });
+        }
+        self.state.handle_floor_view(now, view.clone());
+        self.floor_view = view;
+        self.queue_floor_event();
+    }
+
+    /// A slot that is only needed for a question does not put the user on air.
+    fn queue_floor_event(&mut self) {
+        let mut view = Box::new(self.floor_view.clone());
+        if self.requested_sources.is_none() {
+            view.floor_status = FloorStatus::Idle;
+        }
+        self.view_events.push_back(Event::FloorChanged(view));
+    }
+
+    /// Returns when the next state or media packet is due, unless the lease has ended by then.
+    fn get_next_send_time(&self) -> Option<LocalTime> {
+        let (_, sender) = self.sender.as_ref()?;
+        let due_time = sender
+            .poll_timeout()
+            .into_iter()
+            .fold(self.state.get_next_send_time(), LocalTime::min);
+        let send_time = due_time.max(self.uplink.get_next_send_time());
+        self.floor.get_sending_grant(send_time).map(|_| send_time)
+    }
+
+    /// Writes the next state or media body if the lease and the pacer allow one.
+    fn fill_body_buffer(&mut self, now: LocalTime) -> Option<(GrantId, PacketKind)> {
+        let (_, sender) = self.sender.as_mut()?;
+        let grant = self
+            .floor
+            .get_sending_grant(now)
+            .filter(|_| now >= self.uplink.get_next_send_time())?;
+        if let Some(body) = self.state.poll_body(now) {
+            self.body_buffer = body;
+            return Some((grant, PacketKind::State));
+        }
+        if let Some(followed) = self.floor.get_followed_grant(grant.slot) {
+            sender.set_channel_delay(followed.channel_delay);
+        }
+        self.body_buffer.clear();
+        Some((grant, sender.poll_packet(now, &mut self.body_buffer)?))
+    }
+}
