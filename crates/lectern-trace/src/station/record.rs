@@ -2,7 +2,7 @@
 
 use lectern_types::limits::SLOT_COUNT;
 use lectern_types::{
-    FloorView, FrameIndex, GrantId, MediaKind, MediaSet, Pointer, QuestionId, SceneId, Slot,
+    FloorView, FrameIndex, GrantId, MediaKind, MediaSet, Pointer, QuestionId, SceneId,
 };
 use serde::{Deserialize, Serialize};
 
