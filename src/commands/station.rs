@@ -2,9 +2,38 @@
 
 use std::process::ExitCode;
 
-#[derive(clap::Args)]
-pub struct Arguments {}
+use anyhow::{Context, Result};
+use lectern_console::{Console, ConsoleConfig, start_console};
+use lectern_station::{Daemon, OptionSources, StationHandle, StationOptions};
 
-pub fn run_command(_arguments: Arguments) -> anyhow::Result<ExitCode> {
-    anyhow::bail!("`lectern station` is not implemented")
+pub type Arguments = OptionSources;
+
+pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
+    let options = arguments.load_options()?;
+    Daemon::start(&options)?.run_until_signal(|handle| open_console(&options, handle))?;
+    Ok(ExitCode::SUCCESS)
+}
+
+fn open_console(options: &StationOptions, handle: StationHandle) -> Result<Option<Console>> {
+    let Some(address) = options.console else {
+        return Ok(None);
+    };
+    let config = ConsoleConfig {
+        address,
+        token: options
+            .console_token_file
+            .as_deref()
+            .map(read_token_file)
+            .transpose()?,
+        frame_ancestor: options.console_frame_ancestor.clone(),
+    };
+    let console = start_console(handle, config)?;
+    println!("console: http://{}", console.local_address());
+    Ok(Some(console))
+}
+
+pub(super) fn read_token_file(path: &std::path::Path) -> Result<String> {
+    let text = std::fs::read_to_string(path)
+        .with_context(|| format!("cannot read --console-token-file {}", path.display()))?;
+    Ok(text.trim_start_matches('\u{feff}').trim().to_owned())
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use h264_reader::rbsp::{BitRead, BitReader, ByteReader};
+use lectern_types::{InputFrame, LocalTime};
 use memchr::memmem;
 
 pub(crate) const START_CODE: [u8; 4] = [0, 0, 0, 1];
@@ -71,10 +72,22 @@ pub struct AccessUnit {
     pub reference_distance: u16,
     /// Whether no later frame depends on this one.
     pub is_discardable: bool,
-    /// Whether the frame is bidirectionally predicted.
-    pub is_b_frame: bool,
     /// Annex B with four-byte start codes. A keyframe includes its SPS and PPS.
     pub data: Bytes,
+}
+
+impl AccessUnit {
+    /// Adds the timing that makes this access unit a station's input.
+    pub fn into_frame(self, capture_time: LocalTime, rtp_timestamp: u32) -> InputFrame {
+        InputFrame {
+            capture_time,
+            rtp_timestamp,
+            reference_distance: self.reference_distance,
+            is_discardable: self.is_discardable,
+            is_scene_change: false,
+            data: self.data,
+        }
+    }
 }
 
 /// The reason why an access unit cannot be decoded.
@@ -137,11 +150,9 @@ impl H264Analyzer {
         } else {
             Some(1)
         };
-        let slice_type = read_fields(slice, 0).nth(1);
         Ok(AccessUnit {
             reference_distance,
             is_discardable,
-            is_b_frame: matches!(slice_type, Some(1 | 6)),
             data,
         })
     }

@@ -18,6 +18,7 @@ pub use h264::{AccessUnit, H264Analyzer, H264Error, split_nal_units};
 pub use output::{OutputConfig, OutputPacket, OutputStream};
 pub use packetizer::Packetizer;
 pub use sdp::{OUTPUT_PORT_COUNT, format_sdp, get_port_offset};
+pub use timeline::{Position, Timeline};
 
 /// Returns the RTP clock rate of `kind` in hertz.
 pub const fn get_clock_rate(kind: MediaKind) -> u32 {

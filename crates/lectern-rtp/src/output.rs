@@ -53,6 +53,7 @@ pub struct OutputStream {
     last_frame_time: Option<LocalTime>,
     /// The screen's current frame if it is a keyframe, and the time of its next repetition.
     repetition: Option<(Bytes, LocalTime)>,
+    is_source_active: bool,
 }
 
 impl OutputStream {
@@ -67,6 +68,7 @@ impl OutputStream {
             next_report_time: None,
             last_frame_time: None,
             repetition: None,
+            is_source_active: true,
         }
     }
 
@@ -86,10 +88,9 @@ impl OutputStream {
             .then(|| (frame.data.clone(), static_time.max(now + REPEAT_INTERVAL)));
     }
 
-    /// Stops repeating the current frame, because its source has ended.
-    pub fn stop_repetition(&mut self) {
-        self.repetition = None;
-        self.last_frame_time = None;
+    /// Sets whether the current frame's source is still on air. Otherwise the frame is not repeated.
+    pub fn set_source_active(&mut self, is_active: bool) {
+        self.is_source_active = is_active;
     }
 
     /// Returns the next datagram that is due at `now`.
@@ -110,7 +111,8 @@ impl OutputStream {
     /// Returns when the next datagram is due.
     pub fn poll_timeout(&self) -> Option<LocalTime> {
         if self.queue.is_empty() {
-            self.repetition.as_ref().map(|&(_, time)| time)
+            let (_, time) = self.repetition.as_ref()?;
+            self.is_source_active.then_some(*time)
         } else {
             self.next_send_time
         }

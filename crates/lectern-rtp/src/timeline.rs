@@ -16,12 +16,15 @@ const SLEW_DIVISOR: i64 = 50;
 
 /// An output timestamp and the time that it stands for.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Position {
+pub struct Position {
+    /// The smoothed capture time.
     pub time: LocalTime,
+    /// The wrapping timestamp on the timeline.
     pub rtp_timestamp: u32,
 }
 
-pub(crate) struct Timeline {
+/// One RTP timeline that continues across senders and encoder restarts.
+pub struct Timeline {
     kind: MediaKind,
     position: Option<Position>,
     /// The sender of the frame at `position`, and that frame's own timestamp.
@@ -29,6 +32,7 @@ pub(crate) struct Timeline {
 }
 
 impl Timeline {
+    /// Creates an empty timeline with the clock rate of `kind`.
     pub fn new(kind: MediaKind) -> Self {
         Self {
             kind,

@@ -21,3 +21,9 @@ pub enum StationError {
     #[error("this station is shutting down")]
     Stopping,
 }
+
+impl StationError {
+    pub(crate) fn from_cause(cause: impl std::fmt::Display) -> Self {
+        Self::InvalidInput(format!("{cause:#}"))
+    }
+}

@@ -1,74 +1,104 @@
 //! The interface between a running station and its clients.
-#![allow(missing_docs, unused_variables)]
 
 use std::sync::Arc;
 
+use lectern_rtp::format_sdp;
 use lectern_types::{Command, FloorView, LocalTime, MediaKind, MediaSet, Slot, StateView};
 
-use crate::{StationError, StationInfo, StationStatus, Subscription};
+use crate::driver::Driver;
+use crate::metrics::render_metrics;
+use crate::shared::Shared;
+use crate::{CaptureInput, ScreenUpdate, StationError, StationInfo, StationStatus, Subscription};
 
+/// A cloneable reference to a running station. Its methods wait only for a briefly held lock.
 #[derive(Clone)]
-pub struct StationHandle(Arc<StationInfo>);
-
-#[derive(Clone, Debug, Default, serde::Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct ScreenUpdate {
-    pub screen: Option<String>,
-    pub size: Option<String>,
-    pub slide_s: Option<f64>,
-}
+pub struct StationHandle(pub(crate) Arc<Shared>);
 
 impl StationHandle {
+    /// Returns the settings with which the station started.
     pub fn get_info(&self) -> &StationInfo {
-        &self.0
+        &self.0.info
     }
+
+    /// Reads the clock to which all capture times refer.
     pub fn get_time(&self) -> LocalTime {
-        todo!()
+        self.0.clock.read_time()
     }
+
+    /// Executes a user's command.
     pub fn execute_command(&self, command: Command) -> Result<(), StationError> {
-        todo!()
+        self.0
+            .access_driver(|driver| driver.execute_command(command))
     }
+
+    /// Returns the media of the pending or granted floor request.
     pub fn get_requested_media(&self) -> Option<MediaSet> {
-        todo!()
+        self.0.lock_driver().inputs.requested_media
     }
+
+    /// Returns the slots, the presenter and the state of this station's requests.
     pub fn get_floor_view(&self) -> FloorView {
-        todo!()
+        self.0.access_driver(|driver| driver.views.floor.clone())
     }
+
+    /// Returns the soft state.
     pub fn get_state_view(&self) -> StateView {
-        todo!()
+        self.0.access_driver(|driver| driver.views.state.clone())
     }
+
+    /// Returns the counters and the current faults.
     pub fn get_status(&self) -> StationStatus {
-        todo!()
+        self.0.access_driver(Driver::get_status)
     }
+
+    /// Returns the counters and the current faults in the Prometheus text format.
     pub fn render_metrics(&self) -> String {
-        todo!()
+        render_metrics(&self.get_status(), &self.get_floor_view())
     }
+
+    /// Returns the SDP file for `media` of `slot`.
+    ///
+    /// Players wait for every stream in the file, so `None` selects only the sources that the slot's
+    /// holder announces. If there are none, it selects all media.
     pub fn get_sdp(&self, slot: Slot, media: Option<MediaSet>) -> Result<String, StationError> {
-        todo!()
+        let driver = self.0.lock_driver();
+        let output = driver
+            .rtp_output
+            .as_ref()
+            .ok_or(StationError::NoRtpOutput)?;
+        let sources = driver.views.state.holders[slot.index()]
+            .as_ref()
+            .map(|holder| holder.sources);
+        let media = media
+            .or(sources)
+            .filter(|&media| media != MediaSet::default());
+        Ok(format_sdp(
+            output.socket.base_address,
+            slot,
+            media.unwrap_or(MediaSet::ALL),
+        ))
     }
+
+    /// Changes the content of the screen source. A directory is checked before anything changes.
     pub fn set_screen(&self, update: ScreenUpdate) -> Result<(), StationError> {
-        todo!()
+        let current_settings = self.0.lock_driver().inputs.screen_settings.clone();
+        let settings = update
+            .apply_to(current_settings)
+            .map_err(StationError::from_cause)?;
+        self.0
+            .access_driver(|driver| driver.set_screen_settings(settings))
     }
+
+    /// Returns the current views and reference chains, and a bounded queue of all later events.
     pub fn subscribe(&self) -> Subscription {
-        todo!()
+        self.0.access_driver(|driver| driver.views.subscribe())
     }
+
+    /// Replaces the input of `kind` with the caller's frames, until the result is dropped.
     pub fn open_capture(&self, kind: MediaKind) -> Result<CaptureInput, StationError> {
-        todo!()
-    }
-}
-
-pub struct CaptureInput(());
-
-impl CaptureInput {
-    pub fn push_encoded(
-        &mut self,
-        capture_time: LocalTime,
-        rtp_timestamp: u32,
-        data: &[u8],
-    ) -> Result<(), StationError> {
-        todo!()
-    }
-    pub fn take_keyframe_request(&mut self) -> bool {
-        todo!()
+        if !self.0.info.can_transmit {
+            return Err(StationError::ReceiveOnly);
+        }
+        Ok(CaptureInput::open(self.0.clone(), kind))
     }
 }

@@ -1,12 +1,38 @@
-//! Station daemon: sockets, clock, media inputs and outputs.
+//! The station daemon: sockets, clock, media inputs and outputs around `lectern-proto`.
+//!
+//! All state is in one `Driver` behind a mutex. The protocol thread waits for the sockets and the
+//! next timeout, and then runs the driver. Encoder threads and clients lock it and run it themselves,
+//! so a frame or a command reaches the uplink with no thread switch. A receive-only station
+//! therefore has one busy thread.
 
+mod clock;
+mod config;
+mod daemon;
+mod diagnosis;
+mod driver;
 mod error;
 mod handle;
+mod input;
+mod metrics;
+mod net;
+mod rtp_output;
+mod shared;
 mod status;
-#[allow(dead_code)]
 mod views;
 
+pub use clock::Clock;
+pub use config::{InputSpec, OptionSources, StationOptions, generate_key_file, read_config_file};
+pub use daemon::Daemon;
 pub use error::StationError;
-pub use handle::{CaptureInput, ScreenUpdate, StationHandle};
+pub use handle::StationHandle;
+pub use input::{CaptureInput, ScreenUpdate};
+pub use net::{DatagramReceiver, Interface};
 pub use status::{Problem, ProblemKind, StationInfo, StationStatus};
 pub use views::Subscription;
+
+/// Draws bytes from the operating system, so that cloned disk images differ.
+fn draw_random_bytes<const LENGTH: usize>() -> anyhow::Result<[u8; LENGTH]> {
+    let mut bytes = [0; LENGTH];
+    rand::TryRngCore::try_fill_bytes(&mut rand::rngs::OsRng, &mut bytes)?;
+    Ok(bytes)
+}

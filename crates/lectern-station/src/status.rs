@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lectern_types::{LinkStats, MediaRates, MediaSet};
+use lectern_types::{LinkStats, MediaKind, MediaRates, MediaSet};
 use serde::{Deserialize, Serialize};
 
 /// The settings of a station that its clients need.
@@ -42,9 +42,60 @@ pub struct Problem {
 }
 
 /// The classes of [`Problem`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
+    strum::Display,
+    strum::VariantArray,
+)]
 #[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
 pub enum ProblemKind {
     /// No datagram arrives on the downlink.
     NothingArriving,
+    /// Packets fail authentication.
+    WrongKey,
+    /// Packets have a format version that this release cannot read.
+    NewerFormatVersion,
+    /// Datagrams arrive that are not Lectern packets.
+    ForeignTraffic,
+    /// This station's packets do not come back.
+    NoEcho,
+    /// Another station sends in this station's slot.
+    Collisions,
+    /// The downlink's receive buffer overflows.
+    LocalDrops,
+    /// Sending on the uplink fails.
+    Uplink,
+    /// Sending to the RTP output fails.
+    RtpOutput,
+    /// The audio input is silent or refused.
+    AudioInput,
+    /// The video input is silent or refused.
+    VideoInput,
+    /// The screen input is silent or refused.
+    ScreenInput,
+    /// The key file could not be read again.
+    KeyFile,
+    /// The recording loses frames.
+    Recording,
+    /// The trace file cannot be written.
+    TraceFile,
+}
+
+impl ProblemKind {
+    pub(crate) fn from_input(kind: MediaKind) -> Self {
+        match kind {
+            MediaKind::Audio => Self::AudioInput,
+            MediaKind::Video => Self::VideoInput,
+            MediaKind::Screen => Self::ScreenInput,
+        }
+    }
 }

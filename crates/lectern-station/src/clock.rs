@@ -1,0 +1,50 @@
+//! The station's clock: the host's monotonic clock, optionally with an emulated drift and offset.
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use lectern_trace::{Micros, read_observer_clock};
+use lectern_types::LocalTime;
+
+/// Converts between host time, which is `CLOCK_MONOTONIC`, and [`LocalTime`].
+#[derive(Clone, Copy, Debug)]
+pub struct Clock {
+    start_host_time: Micros,
+    rate: f64,
+    offset_micros: i64,
+}
+
+impl Clock {
+    /// Creates a clock that reads `offset_s` at `start_host_time` and runs `drift_ppm` fast.
+    pub fn starting_at(start_host_time: Micros, drift_ppm: f64, offset_s: f64) -> Self {
+        Self {
+            start_host_time,
+            rate: 1.0 + drift_ppm / 1e6,
+            offset_micros: (offset_s * 1e6) as i64,
+        }
+    }
+
+    /// Returns the current time.
+    pub fn read_time(&self) -> LocalTime {
+        self.to_local_time(read_observer_clock())
+    }
+
+    /// Returns this clock's reading at `host_time`.
+    pub fn to_local_time(self, host_time: Micros) -> LocalTime {
+        let elapsed_micros = (host_time - self.start_host_time) as f64 * self.rate;
+        LocalTime::from_micros(elapsed_micros as i64 + self.offset_micros)
+    }
+
+    /// Returns the host time at which this clock reaches `time`.
+    pub fn to_host_time(self, time: LocalTime) -> Micros {
+        let elapsed_micros = (time.as_micros() - self.offset_micros) as f64 / self.rate;
+        self.start_host_time + elapsed_micros.ceil() as i64
+    }
+}
+
+/// Returns the wall clock in microseconds since the Unix epoch. It may step at any time.
+pub(crate) fn read_wall_clock() -> i64 {
+    SystemTime::now()
+        .duration_since(UNIX_EPOCH)
+        .unwrap_or_default()
+        .as_micros() as i64
+}

@@ -1,0 +1,169 @@
+//! The TOML configuration file. Its entries pass through the command line's parsers.
+
+use std::collections::BTreeMap;
+use std::error::Error;
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use clap::error::{ContextKind, ErrorKind};
+use clap::{ArgMatches, Args, Command, FromArgMatches, Parser};
+use toml::{Spanned, Value};
+
+use super::{InputSpec, StationOptions};
+
+/// The command line of a station, before it is merged with the configuration file that it names.
+#[derive(Clone, Debug)]
+pub struct OptionSources(ArgMatches);
+
+impl OptionSources {
+    /// Reads the configuration file, if any, and applies the command line on top of it.
+    pub fn load_options(&self) -> Result<StationOptions> {
+        let mut options = match StationOptions::from_arg_matches(&self.0)?.config {
+            Some(path) => read_config_file(&path)?,
+            None => StationOptions::default(),
+        };
+        options.update_from_arg_matches(&self.0)?;
+        Ok(options)
+    }
+}
+
+impl FromArgMatches for OptionSources {
+    fn from_arg_matches(matches: &ArgMatches) -> Result<Self, clap::Error> {
+        Ok(Self(matches.clone()))
+    }
+
+    fn update_from_arg_matches(&mut self, matches: &ArgMatches) -> Result<(), clap::Error> {
+        self.0 = matches.clone();
+        Ok(())
+    }
+}
+
+impl Args for OptionSources {
+    fn augment_args(command: Command) -> Command {
+        StationOptions::augment_args(command)
+    }
+
+    fn augment_args_for_update(command: Command) -> Command {
+        StationOptions::augment_args_for_update(command)
+    }
+}
+
+/// Reads a configuration file. Its relative paths are relative to its directory.
+pub fn read_config_file(path: &Path) -> Result<StationOptions> {
+    let read_options = || parse_config(&fs::read_to_string(path)?);
+    let mut options =
+        read_options().with_context(|| format!("configuration file {}", path.display()))?;
+    resolve_paths(&mut options, path.parent().unwrap_or(Path::new("")));
+    Ok(options)
+}
+
+fn parse_config(text: &str) -> Result<StationOptions> {
+    let entries: BTreeMap<Spanned<String>, Value> = toml::from_str(text)?;
+    let mut options = StationOptions::default();
+    for (key, value) in entries {
+        let line_number = text[..key.span().start].split('\n').count();
+        apply_entry(&mut options, key.get_ref(), value)
+            .with_context(|| format!("line {line_number}, key {:?}", key.get_ref()))?;
+    }
+    Ok(options)
+}
+
+fn apply_entry(options: &mut StationOptions, key: &str, value: Value) -> Result<()> {
+    ensure!(!matches!(key, "config" | "help"), "unknown key");
+    let text = match value {
+        Value::String(text) => text,
+        Value::Integer(number) => number.to_string(),
+        Value::Float(number) => number.to_string(),
+        other => bail!("expected a string or a number, found {}", other.type_str()),
+    };
+    let argument = format!("--{}={text}", key.replace('_', "-"));
+    options
+        .try_update_from(["station", &argument])
+        .map_err(|error| {
+            match (
+                error.kind(),
+                error.get(ContextKind::SuggestedArg),
+                error.source(),
+            ) {
+                (ErrorKind::UnknownArgument, Some(option), _) => {
+                    let similar_key = option.to_string().trim_start_matches('-').replace('-', "_");
+                    anyhow!("unknown key; did you mean {similar_key:?}?")
+                }
+                (ErrorKind::UnknownArgument, None, _) => anyhow!("unknown key"),
+                (_, _, Some(cause)) => anyhow!("invalid value {text:?}: {cause}"),
+                (_, _, None) => anyhow!("invalid value {text:?}"),
+            }
+        })
+}
+
+/// Makes the relative paths in `options` relative to `directory`.
+fn resolve_paths(options: &mut StationOptions, directory: &Path) {
+    let slide_directory = match &mut options.screen_input {
+        Some(InputSpec::Directory(path)) => Some(path),
+        _ => None,
+    };
+    let paths = [
+        options.key_file.as_mut(),
+        options.console_token_file.as_mut(),
+        options.record.as_mut(),
+        options.trace_file.as_mut(),
+        slide_directory,
+    ];
+    for path in paths.into_iter().flatten() {
+        *path = directory.join(&*path);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn windows_file_equals_the_command_line() {
+        let text =
+            "\u{feff}name = \"Liège\"\r\nslot_rate_kbps = 3750\r\nclock-drift-ppm = -1.5\r\n";
+        let arguments = "station --name Liège --slot-rate-kbps 3750 --clock-drift-ppm -1.5";
+        assert_eq!(
+            parse_config(text).unwrap(),
+            StationOptions::parse_from(arguments.split(' '))
+        );
+    }
+
+    #[test]
+    fn errors_name_the_key_and_the_line() {
+        for (entry, expected) in [
+            ("downlnk = \"127.0.0.1:5000\"", "did you mean \"downlink\""),
+            ("downlink = \"modem\"", "IP:PORT"),
+            ("downlink = 127.0.0.1:5000", "downlink"),
+            ("slot_rate_kbps = 5", "1000"),
+            ("uplink = \"127.0.0.1:65535\"", "65532"),
+            ("record = true", "boolean"),
+            ("name = \"again\"", "duplicate"),
+        ] {
+            let error = parse_config(&format!("name = \"Namur\"\r\n\r\n{entry}\r\n")).unwrap_err();
+            let message = format!("{error:#}");
+            for part in ["line 3", entry.split(' ').next().unwrap(), expected] {
+                assert!(
+                    message.contains(part),
+                    "{part:?} is missing from {message:?}"
+                );
+            }
+        }
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig {
+            rng_seed: proptest::test_runner::RngSeed::Fixed(1),
+            ..ProptestConfig::default()
+        })]
+
+        #[test]
+        fn name_stays_text(name in "[-=a-zé\"\\\\][-= a-z#]{0,20}") {
+            let text = format!("name = {}", Value::String(name.clone()));
+            prop_assert_eq!(parse_config(&text).unwrap().name, Some(name));
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! The options of a station, from the command line and from a configuration file.
+
+mod file;
+mod keys;
+mod values;
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use clap::value_parser;
+
+pub use file::{OptionSources, read_config_file};
+pub use keys::generate_key_file;
+pub(crate) use keys::read_key_file;
+pub use values::InputSpec;
+use values::{
+    parse_address, parse_drift, parse_name, parse_offset, parse_output_address, parse_screen_input,
+    parse_stream_input, parse_uplink_address,
+};
+
+/// Every option of `lectern station`. `None` selects the default.
+#[derive(Clone, Debug, Default, PartialEq, clap::Parser)]
+#[command(about = None, long_about = None)]
+pub struct StationOptions {
+    /// TOML file whose keys are these options' names; the command line overrides it
+    #[arg(long, value_name = "FILE")]
+    pub config: Option<PathBuf>,
+    /// Display name, which need not be unique (required)
+    #[arg(long, value_parser = parse_name)]
+    pub name: Option<String>,
+    /// Network keys, one per line: the first is sent with, all are accepted; SIGHUP rereads it (required)
+    #[arg(long, value_name = "FILE")]
+    pub key_file: Option<PathBuf>,
+    /// Address at which all four slots arrive; a multicast group is joined (required)
+    #[arg(long, value_name = "IP:PORT", value_parser = parse_address)]
+    pub downlink: Option<SocketAddr>,
+    /// Name or IP address of the network interface that faces the modem
+    #[arg(long)]
+    pub interface: Option<String>,
+    /// Slot s is sent to PORT + s; without it the station is receive-only
+    #[arg(long, value_name = "IP:PORT", value_parser = parse_uplink_address)]
+    pub uplink: Option<SocketAddr>,
+    /// Source address of uplink packets
+    #[arg(long, value_name = "IP:PORT")]
+    pub uplink_source: Option<SocketAddr>,
+    /// Capacity of one slot [default: 5000]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1000..=100_000))]
+    pub slot_rate_kbps: Option<u32>,
+    /// Audio deadline from capture, channel delay included [default: 400]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(50..=5000))]
+    pub playout_delay_ms: Option<u64>,
+    /// Receive buffer to request for the downlink [default: 2097152]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(4096..=1 << 28))]
+    pub receive_buffer_bytes: Option<u32>,
+
+    /// Address of the HTTP API and the browser console
+    #[arg(long, value_name = "IP:PORT", help_heading = "Console")]
+    pub console: Option<SocketAddr>,
+    /// File with the token that clients must present; required unless the console is on loopback
+    #[arg(long, value_name = "FILE", help_heading = "Console")]
+    pub console_token_file: Option<PathBuf>,
+    /// Origin of a page that may embed the console
+    #[arg(long, value_name = "ORIGIN", help_heading = "Console")]
+    pub console_frame_ancestor: Option<String>,
+
+    /// `rtp://IP:PORT` (Opus) or `generated`
+    #[arg(long, value_name = "INPUT", value_parser = parse_stream_input, help_heading = "Media")]
+    pub audio_input: Option<InputSpec>,
+    /// `rtp://IP:PORT` (H.264) or `generated`
+    #[arg(long, value_name = "INPUT", value_parser = parse_stream_input, help_heading = "Media")]
+    pub video_input: Option<InputSpec>,
+    /// `rtp://IP:PORT` (H.264), `generated` or a directory of PNG or JPEG images
+    #[arg(long, value_name = "INPUT", value_parser = parse_screen_input, help_heading = "Media")]
+    pub screen_input: Option<InputSpec>,
+    /// Slot s is output as RTP to PORT + 6s (audio), + 2 (video) and + 4 (screen)
+    #[arg(long, value_name = "IP:PORT", value_parser = parse_output_address, help_heading = "Media")]
+    pub rtp_output: Option<SocketAddr>,
+    /// Directory in which to record the seminar
+    #[arg(long, value_name = "DIRECTORY", help_heading = "Media")]
+    pub record: Option<PathBuf>,
+
+    /// File for the station log that `lectern check` reads
+    #[arg(long, value_name = "FILE", help_heading = "Testing")]
+    pub trace_file: Option<PathBuf>,
+    /// Emulated rate error of the station's clock [default: 0]
+    #[arg(long, value_name = "PPM", value_parser = parse_drift, allow_hyphen_values = true, help_heading = "Testing")]
+    pub clock_drift_ppm: Option<f64>,
+    /// Emulated offset of the station's clock [default: 0]
+    #[arg(long, value_name = "SECONDS", value_parser = parse_offset, allow_hyphen_values = true, help_heading = "Testing")]
+    pub clock_offset_s: Option<f64>,
+    /// Number of random bits in source IDs [default: 32]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(0..=32), help_heading = "Testing")]
+    pub source_id_bits: Option<u32>,
+    /// Seed of the source IDs [default: random]
+    #[arg(long, value_name = "N", help_heading = "Testing")]
+    pub source_id_seed: Option<u64>,
+    /// Seed of the generated media [default: random]
+    #[arg(long, value_name = "N", help_heading = "Testing")]
+    pub media_seed: Option<u64>,
+}

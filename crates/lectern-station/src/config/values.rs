@@ -1,0 +1,91 @@
+//! Parsers for option values.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail, ensure};
+use lectern_rtp::OUTPUT_PORT_COUNT;
+use lectern_types::limits::{MAX_NAME_BYTES, SLOT_COUNT};
+
+/// The origin of one of a station's media streams.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum InputSpec {
+    /// RTP that arrives at the given address.
+    Rtp(SocketAddr),
+    /// Synthetic media.
+    Generated,
+    /// A directory of slide images.
+    Directory(PathBuf),
+}
+
+pub(super) fn parse_name(text: &str) -> Result<String> {
+    ensure!(!text.trim().is_empty(), "the name is empty");
+    ensure!(
+        !text.contains(char::is_control),
+        "the name contains a control character"
+    );
+    let length = text.len();
+    ensure!(
+        length <= MAX_NAME_BYTES,
+        "the name has {length} bytes, above the limit of {MAX_NAME_BYTES}"
+    );
+    Ok(text.to_owned())
+}
+
+/// Parses the first of `port_count` consecutive ports.
+fn parse_port_range(text: &str, port_count: u16) -> Result<SocketAddr> {
+    let address: SocketAddr = text
+        .parse()
+        .ok()
+        .context("expected IP:PORT, such as 127.0.0.1:5004")?;
+    let max_port = u16::MAX - (port_count - 1);
+    ensure!(
+        (1..=max_port).contains(&address.port()),
+        "the port must be from 1 to {max_port}"
+    );
+    Ok(address)
+}
+
+pub(super) fn parse_address(text: &str) -> Result<SocketAddr> {
+    parse_port_range(text, 1)
+}
+
+pub(super) fn parse_uplink_address(text: &str) -> Result<SocketAddr> {
+    parse_port_range(text, SLOT_COUNT as u16)
+}
+
+pub(super) fn parse_output_address(text: &str) -> Result<SocketAddr> {
+    parse_port_range(text, OUTPUT_PORT_COUNT)
+}
+
+pub(super) fn parse_stream_input(text: &str) -> Result<InputSpec> {
+    match text.strip_prefix("rtp://") {
+        Some(address) => Ok(InputSpec::Rtp(parse_address(address)?)),
+        None if text == "generated" => Ok(InputSpec::Generated),
+        None => bail!("expected rtp://IP:PORT or generated"),
+    }
+}
+
+pub(super) fn parse_screen_input(text: &str) -> Result<InputSpec> {
+    if text == "generated" || text.contains("://") {
+        parse_stream_input(text)
+    } else {
+        Ok(InputSpec::Directory(text.into()))
+    }
+}
+
+fn parse_bounded_number(text: &str, limit: f64) -> Result<f64> {
+    let number = text
+        .parse()
+        .ok()
+        .filter(|number: &f64| number.abs() <= limit);
+    number.with_context(|| format!("expected a number from -{limit} to {limit}"))
+}
+
+pub(super) fn parse_drift(text: &str) -> Result<f64> {
+    parse_bounded_number(text, 10_000.0)
+}
+
+pub(super) fn parse_offset(text: &str) -> Result<f64> {
+    parse_bounded_number(text, 1e9)
+}

@@ -1,0 +1,131 @@
+//! The life cycle of a station: start, signals and orderly shutdown.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use lectern_types::{Command, LocalTime};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+
+use crate::config::read_key_file;
+use crate::driver::build_driver;
+use crate::shared::Shared;
+use crate::{ProblemKind, StationHandle, StationOptions};
+
+/// A release has been announced once the uplink has been idle for this long.
+const RELEASE_IDLE_TIME: Duration = Duration::from_millis(300);
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// A running station. Dropping it releases the floor and stops it.
+pub struct Daemon {
+    shared: Arc<Shared>,
+    key_file: PathBuf,
+    protocol_thread: Option<JoinHandle<Result<()>>>,
+}
+
+impl Daemon {
+    /// Binds the sockets and starts the protocol thread. The console options are left to the caller.
+    pub fn start(options: &StationOptions) -> Result<Self> {
+        let (info, driver) = build_driver(options)?;
+        let shared = Shared::new(info, driver)?;
+        let thread_shared = shared.clone();
+        let protocol_thread = thread::Builder::new()
+            .name("protocol".into())
+            .spawn(move || thread_shared.run_protocol_loop())?;
+        Ok(Self {
+            shared,
+            key_file: options.key_file.clone().unwrap_or_default(),
+            protocol_thread: Some(protocol_thread),
+        })
+    }
+
+    /// Returns the interface for clients.
+    pub fn get_handle(&self) -> StationHandle {
+        StationHandle(self.shared.clone())
+    }
+
+    /// Runs until SIGTERM or SIGINT, or until the protocol thread fails. SIGHUP rereads the key file.
+    ///
+    /// `start_clients` is called once the signals are handled, and its result lives until the end.
+    pub fn run_until_signal<T>(
+        mut self,
+        start_clients: impl FnOnce(StationHandle) -> Result<T>,
+    ) -> Result<()> {
+        let mut signals = Signals::new([SIGHUP, SIGINT, SIGTERM])?;
+        let _clients = start_clients(self.get_handle())?;
+        let signals_handle = signals.handle();
+        let protocol_thread = self.protocol_thread.take();
+        thread::scope(|scope| {
+            scope.spawn(|| self.handle_signals(&mut signals));
+            let result = protocol_thread.and_then(|thread| thread.join().ok());
+            signals_handle.close();
+            result.context("the protocol thread panicked")?
+        })
+    }
+
+    fn handle_signals(&self, signals: &mut Signals) {
+        for signal in signals {
+            if signal != SIGHUP {
+                return self.stop_driver();
+            }
+            self.reload_keys();
+        }
+    }
+
+    fn reload_keys(&self) {
+        let result = read_key_file(&self.key_file);
+        self.shared.access_driver(|driver| match result {
+            Ok(keys) => {
+                tracing::info!(
+                    "reloaded {} with {} key(s)",
+                    self.key_file.display(),
+                    1 + keys.additional_keys.len()
+                );
+                driver.station.set_keys(keys);
+                driver.diagnosis.clear_problem(ProblemKind::KeyFile);
+            }
+            Err(error) => {
+                let message = format!("{error:#}; the previous keys stay in use");
+                driver.diagnosis.report_problem(
+                    LocalTime::from_micros(i64::MAX),
+                    ProblemKind::KeyFile,
+                    message,
+                );
+            }
+        });
+    }
+
+    fn stop_driver(&self) {
+        self.shared.access_driver(|driver| {
+            driver.is_stopping = true;
+            driver
+                .execute_command(Command::ReleaseFloor)
+                .expect("a release is never refused");
+        });
+        let deadline = Instant::now() + RELEASE_TIMEOUT;
+        while self.is_uplink_active() && Instant::now() < deadline {
+            thread::sleep(RELEASE_IDLE_TIME / 10);
+        }
+        self.shared.access_driver(|driver| {
+            driver.is_stopped = true;
+            driver.check_health(driver.clock.read_time());
+        });
+    }
+
+    fn is_uplink_active(&self) -> bool {
+        let last_send_time = self.shared.lock_driver().last_send_time;
+        last_send_time.is_some_and(|time| self.shared.clock.read_time() - time < RELEASE_IDLE_TIME)
+    }
+}
+
+impl Drop for Daemon {
+    fn drop(&mut self) {
+        if let Some(thread) = self.protocol_thread.take_if(|thread| !thread.is_finished()) {
+            self.stop_driver();
+            _ = thread.join();
+        }
+    }
+}

@@ -1,0 +1,194 @@
+//! Derives the faults that an operator can act on, and logs when each begins and ends.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use lectern_types::{FloorStatus, LinkStats, LocalTime, WaitReason};
+use lectern_wire::FORMAT_VERSION;
+
+use crate::{Problem, ProblemKind};
+
+/// Time for which a single occurrence stays listed.
+const INCIDENT_LIFETIME: Duration = Duration::from_secs(10);
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Corruption rejects a few of the packets that arrive. A fault rejects at least one in this many,
+/// as one holder of four with the wrong key does.
+const REJECTION_DIVISOR: u64 = 10;
+
+/// The state of the link at one health check.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct LinkSample {
+    pub stats: LinkStats,
+    pub floor_status: FloorStatus,
+    /// Time since any datagram arrived.
+    pub silence: Duration,
+    pub local_drop_count: u64,
+}
+
+pub(crate) struct Diagnosis {
+    downlink_description: String,
+    receive_buffer_bytes: usize,
+    previous_sample: LinkSample,
+    /// The message and the expiry time of each current problem.
+    problems: BTreeMap<ProblemKind, (String, LocalTime)>,
+}
+
+impl Diagnosis {
+    pub fn new(downlink_description: String, receive_buffer_bytes: usize) -> Self {
+        Self {
+            downlink_description,
+            receive_buffer_bytes,
+            previous_sample: LinkSample::default(),
+            problems: BTreeMap::new(),
+        }
+    }
+
+    pub fn get_problems(&self) -> Vec<Problem> {
+        self.problems
+            .iter()
+            .map(|(&kind, (message, _))| Problem {
+                kind,
+                message: message.clone(),
+            })
+            .collect()
+    }
+
+    /// Lists a problem until the first health check after `expiry_time`.
+    pub fn report_problem(&mut self, expiry_time: LocalTime, kind: ProblemKind, message: String) {
+        if self
+            .problems
+            .get(&kind)
+            .is_none_or(|(previous, _)| *previous != message)
+        {
+            tracing::warn!("{kind}: {message}");
+        }
+        self.problems.insert(kind, (message, expiry_time));
+    }
+
+    /// Lists a problem that occurred at `now` for long enough that an operator can see it.
+    pub fn report_incident(&mut self, now: LocalTime, kind: ProblemKind, message: String) {
+        self.report_problem(now + INCIDENT_LIFETIME, kind, message);
+    }
+
+    pub fn clear_problem(&mut self, kind: ProblemKind) {
+        self.problems.remove(&kind);
+    }
+
+    pub fn expire_problems(&mut self, now: LocalTime) {
+        for (kind, _) in self
+            .problems
+            .extract_if(.., |_, (_, expiry_time)| *expiry_time < now)
+        {
+            tracing::info!("{kind}: resolved");
+        }
+    }
+
+    pub fn check_link(&mut self, now: LocalTime, sample: LinkSample) {
+        let previous = std::mem::replace(&mut self.previous_sample, sample);
+        if sample.silence >= SILENCE_TIMEOUT {
+            let message = format!(
+                "nothing is arriving at {}; nobody is on air, or the modem, the cable or the address is wrong",
+                self.downlink_description
+            );
+            self.report_problem(now, ProblemKind::NothingArriving, message);
+        }
+        if let FloorStatus::Waiting(WaitReason::NoEcho) | FloorStatus::Suspended(_) =
+            sample.floor_status
+        {
+            let message =
+                "no echo of this station's packets is heard; check --uplink and the transmitter";
+            self.report_problem(now, ProblemKind::NoEcho, message.into());
+        }
+        if sample.stats.collision_count > previous.stats.collision_count {
+            let message = "collisions: another station is sending in this station's slot";
+            self.report_incident(now, ProblemKind::Collisions, message.into());
+        }
+        if sample.local_drop_count > previous.local_drop_count {
+            let message = format!(
+                "local drops: the receive buffer of {} bytes overflowed; raise net.core.rmem_max \
+                 or reduce this host's load",
+                self.receive_buffer_bytes
+            );
+            self.report_incident(now, ProblemKind::LocalDrops, message);
+        }
+        self.check_rejections(now, &previous.stats, &sample.stats);
+    }
+
+    fn check_rejections(&mut self, now: LocalTime, old: &LinkStats, new: &LinkStats) {
+        let get_increase = |get_count: fn(&LinkStats) -> u64| get_count(new) - get_count(old);
+        let accepted_count = get_increase(|stats| {
+            stats
+                .slots
+                .iter()
+                .map(|slot| slot.received_packet_count)
+                .sum()
+        });
+        let is_frequent = |get_count| get_increase(get_count) * REJECTION_DIVISOR > accepted_count;
+        if is_frequent(|stats| stats.rejected.unauthenticated) {
+            let message = "wrong key: packets fail authentication with every key in --key-file";
+            self.report_incident(now, ProblemKind::WrongKey, message.into());
+        }
+        if is_frequent(|stats| stats.rejected.newer_version) {
+            let message = format!(
+                "packets have a newer format version than {FORMAT_VERSION}; upgrade this station"
+            );
+            self.report_incident(now, ProblemKind::NewerFormatVersion, message);
+        }
+        if is_frequent(|LinkStats { rejected, .. }| {
+            rejected.truncated + rejected.oversized + rejected.malformed
+        }) {
+            let message = format!(
+                "datagrams at {} are not Lectern packets",
+                self.downlink_description
+            );
+            self.report_incident(now, ProblemKind::ForeignTraffic, message);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn diagnose_sample(
+        diagnosis: &mut Diagnosis,
+        time_s: i64,
+        sample: LinkSample,
+    ) -> Vec<ProblemKind> {
+        let now = LocalTime::from_micros(time_s * 1_000_000);
+        diagnosis.check_link(now, sample);
+        diagnosis.expire_problems(now);
+        diagnosis.problems.keys().copied().collect()
+    }
+
+    #[test]
+    fn collision_is_listed_for_ten_seconds() {
+        let mut diagnosis = Diagnosis::new(String::new(), 0);
+        let mut sample = LinkSample::default();
+        sample.stats.collision_count = 1;
+        assert_eq!(
+            diagnose_sample(&mut diagnosis, 0, sample),
+            [ProblemKind::Collisions]
+        );
+        assert_eq!(
+            diagnose_sample(&mut diagnosis, 10, sample),
+            [ProblemKind::Collisions]
+        );
+        assert_eq!(diagnose_sample(&mut diagnosis, 11, sample), []);
+    }
+
+    #[test]
+    fn corruption_is_not_a_wrong_key_but_one_holder_of_four_is() {
+        let mut diagnosis = Diagnosis::new(String::new(), 0);
+        let mut sample = LinkSample::default();
+        sample.stats.slots[0].received_packet_count = 950;
+        sample.stats.rejected.unauthenticated = 50;
+        assert_eq!(diagnose_sample(&mut diagnosis, 0, sample), []);
+        sample.stats.slots[0].received_packet_count += 750;
+        sample.stats.rejected.unauthenticated += 250;
+        assert_eq!(
+            diagnose_sample(&mut diagnosis, 1, sample),
+            [ProblemKind::WrongKey]
+        );
+    }
+}

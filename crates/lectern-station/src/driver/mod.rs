@@ -1,0 +1,237 @@
+//! Connects the protocol state machine to the sockets, the clock, the inputs and the outputs.
+
+mod setup;
+
+use std::fs::File;
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::Weak;
+use std::time::Duration;
+
+use lectern_proto::Station;
+use lectern_trace::{HEARTBEAT_INTERVAL, StationLogWriter, read_observer_clock};
+use lectern_types::{Command, Event, FloorView, LocalTime};
+use lectern_wire::bundle::split_datagram;
+
+pub(crate) use setup::build_driver;
+
+use crate::clock::Clock;
+use crate::diagnosis::{Diagnosis, LinkSample};
+use crate::input::Inputs;
+use crate::net::{DatagramReceiver, DatagramSender};
+use crate::rtp_output::RtpOutput;
+use crate::shared::Shared;
+use crate::views::Views;
+use crate::{ProblemKind, StationError, StationStatus};
+
+const HEALTH_CHECK_INTERVAL: Duration = Duration::from_micros(HEARTBEAT_INTERVAL as u64);
+
+pub(crate) struct Driver {
+    pub shared: Weak<Shared>,
+    pub clock: Clock,
+    pub station: Station,
+    pub inputs: Inputs,
+    pub views: Views,
+    pub diagnosis: Diagnosis,
+    pub rtp_output: Option<RtpOutput>,
+    pub trace: Option<StationLogWriter<File>>,
+    downlink: DatagramReceiver,
+    uplink: Option<DatagramSender>,
+    last_arrival_time: LocalTime,
+    next_health_check_time: LocalTime,
+    /// The time until which the protocol thread waits.
+    pub wake_time: LocalTime,
+    pub last_send_time: Option<LocalTime>,
+    /// Whether commands are refused because the station is releasing the floor before it exits.
+    pub is_stopping: bool,
+    pub is_stopped: bool,
+}
+
+impl Driver {
+    /// Reads the sockets, expires the timers and sends whatever is due.
+    pub fn run_step(&mut self) {
+        // Timers expire as of a time up to which all packets have been read, even if the process
+        // is paused in between. Otherwise a pause would look like silence on the channel.
+        let start_time = self.clock.read_time();
+        let now = self.receive_downlink().unwrap_or(start_time);
+        if self
+            .station
+            .poll_timeout()
+            .is_some_and(|timeout| timeout <= now)
+        {
+            self.station.handle_timeout(now);
+        }
+        self.receive_rtp_inputs();
+        self.flush_output();
+        if self.next_health_check_time <= now {
+            self.next_health_check_time = now + HEALTH_CHECK_INTERVAL;
+            self.check_health(now);
+        }
+    }
+
+    /// Returns the time at which the last datagram was handled.
+    fn receive_downlink(&mut self) -> Option<LocalTime> {
+        let mut last_read_time = None;
+        self.downlink
+            .drain_queue(|read_time, arrival_time, datagram| {
+                let now = *last_read_time.insert(self.clock.to_local_time(read_time));
+                self.last_arrival_time = self.clock.to_local_time(arrival_time);
+                for packet in split_datagram(datagram) {
+                    self.station
+                        .handle_datagram(now, self.last_arrival_time, packet);
+                }
+            });
+        last_read_time
+    }
+
+    /// Delivers the due events and sends the due packets.
+    pub fn flush_output(&mut self) {
+        self.deliver_events();
+        let Some(uplink) = &mut self.uplink else {
+            return;
+        };
+        // The lease is checked against a fresh clock reading for every packet.
+        let mut now = self.clock.read_time();
+        let previous_send_time = self.last_send_time;
+        while let Some(transmit) = self.station.poll_transmit(now) {
+            uplink.send_datagram(u8::from(transmit.slot).into(), &transmit.datagram);
+            now = self.clock.read_time();
+            self.last_send_time = Some(now);
+        }
+        if self.last_send_time != previous_send_time {
+            self.deliver_events();
+        }
+    }
+
+    fn deliver_events(&mut self) {
+        loop {
+            // Each audio frame is checked against its deadline immediately before its hand-over.
+            let host_time = read_observer_clock();
+            let now = self.clock.to_local_time(host_time);
+            let Some(event) = self.station.poll_event(now) else {
+                if let Some(output) = &mut self.rtp_output {
+                    output.handle_timeout(now, &self.views);
+                }
+                return;
+            };
+            if let (Some(output), Event::Frame(frame)) = (&mut self.rtp_output, &event) {
+                output.handle_frame(now, frame);
+            }
+            if let Some(trace) = &mut self.trace {
+                trace.record_event(host_time, &event);
+            }
+            self.apply_event(event);
+        }
+    }
+
+    fn apply_event(&mut self, event: Event) {
+        match &event {
+            Event::KeyframeRequired(kind) => self.request_keyframe(*kind),
+            Event::FloorChanged(floor) => log_floor_change(&self.views.floor, floor),
+            Event::Frame(_) | Event::StateChanged(_) => {}
+        }
+        let is_floor_change = matches!(event, Event::FloorChanged(_));
+        self.views.handle_event(event);
+        if is_floor_change {
+            self.reconcile_inputs();
+        }
+    }
+
+    pub fn execute_command(&mut self, command: Command) -> Result<(), StationError> {
+        let is_release = matches!(command, Command::ReleaseFloor | Command::ReleasePresenter);
+        if !is_release && self.uplink.is_none() {
+            return Err(StationError::ReceiveOnly);
+        }
+        if !is_release && self.is_stopping {
+            return Err(StationError::Stopping);
+        }
+        match command {
+            Command::RequestFloor(media) => self.inputs.requested_media = Some(media),
+            command => {
+                if command == Command::ReleaseFloor {
+                    self.inputs.requested_media = None;
+                }
+                self.station
+                    .handle_command(self.clock.read_time(), command)?;
+            }
+        }
+        self.reconcile_inputs();
+        Ok(())
+    }
+
+    /// Returns when [`Self::run_step`] must run even if no datagram arrives.
+    pub fn poll_timeout(&mut self) -> LocalTime {
+        let output_timeout = self.rtp_output.as_ref().and_then(RtpOutput::poll_timeout);
+        [
+            self.station.poll_timeout(),
+            self.inputs.poll_timeout(),
+            output_timeout,
+        ]
+        .into_iter()
+        .flatten()
+        .fold(self.next_health_check_time, LocalTime::min)
+    }
+
+    pub fn clone_receive_sockets(&self) -> io::Result<Vec<OwnedFd>> {
+        std::iter::once(&self.downlink)
+            .chain(self.inputs.get_sockets())
+            .map(|socket| socket.as_fd().try_clone_to_owned())
+            .collect()
+    }
+
+    pub fn get_status(&mut self) -> StationStatus {
+        StationStatus {
+            link: self.station.get_stats(self.clock.read_time()),
+            local_drop_count: self.downlink.get_drop_count(),
+            problems: self.diagnosis.get_problems(),
+        }
+    }
+
+    pub fn check_health(&mut self, now: LocalTime) {
+        let sample = LinkSample {
+            stats: self.station.get_stats(now),
+            floor_status: self.views.floor.floor_status,
+            silence: now - self.last_arrival_time,
+            local_drop_count: self.downlink.get_drop_count(),
+        };
+        let heartbeat = self
+            .trace
+            .as_mut()
+            .map(|trace| trace.record_heartbeat(read_observer_clock(), sample.local_drop_count));
+        let output_socket = self.rtp_output.as_mut().map(|output| &mut output.socket);
+        let failures = [
+            (
+                ProblemKind::Uplink,
+                self.uplink.as_mut().and_then(DatagramSender::take_failure),
+            ),
+            (
+                ProblemKind::RtpOutput,
+                output_socket.and_then(DatagramSender::take_failure),
+            ),
+            (
+                ProblemKind::TraceFile,
+                heartbeat
+                    .and_then(Result::err)
+                    .map(|error| error.to_string()),
+            ),
+        ];
+        for (kind, message) in failures {
+            if let Some(message) = message {
+                self.diagnosis.report_incident(now, kind, message);
+            }
+        }
+        self.check_inputs(now);
+        self.diagnosis.check_link(now, sample);
+        self.diagnosis.expire_problems(now);
+    }
+}
+
+fn log_floor_change(old: &FloorView, new: &FloorView) {
+    match (old.floor_status.grant(), new.floor_status.grant()) {
+        (old_grant, Some(grant)) if old_grant != Some(grant) => {
+            tracing::info!("holding slot {}", grant.slot)
+        }
+        (Some(grant), None) => tracing::info!("no longer holding slot {}", grant.slot),
+        _ => {}
+    }
+}

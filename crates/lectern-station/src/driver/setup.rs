@@ -1,0 +1,137 @@
+//! Builds a driver from the options: reads the keys, opens the files and binds the sockets.
+
+use std::fs::File;
+use std::net::SocketAddr;
+use std::sync::Weak;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use lectern_media::get_media_rates;
+use lectern_proto::{Station, StationConfig};
+use lectern_trace::{StationLogWriter, read_observer_clock};
+
+use super::Driver;
+use crate::clock::Clock;
+use crate::config::read_key_file;
+use crate::diagnosis::Diagnosis;
+use crate::input::Inputs;
+use crate::net::{DEFAULT_RECEIVE_BUFFER_BYTES, DatagramReceiver, DatagramSender, Interface};
+use crate::rtp_output::RtpOutput;
+use crate::views::Views;
+use crate::{StationInfo, StationOptions, draw_random_bytes};
+
+pub(crate) fn build_driver(options: &StationOptions) -> Result<(StationInfo, Driver)> {
+    let config = build_protocol_config(options)?;
+    let clock = Clock::starting_at(
+        read_observer_clock(),
+        options.clock_drift_ppm.unwrap_or(0.0),
+        options.clock_offset_s.unwrap_or(0.0),
+    );
+    let interface = options
+        .interface
+        .as_deref()
+        .map(Interface::find)
+        .transpose()?;
+    let media_rates = get_media_rates(config.media.slot_rate_kbps);
+    let inputs = Inputs::open(options, media_rates)?;
+    let (downlink, diagnosis) = open_downlink(options, interface.as_ref())?;
+    let now = clock.read_time();
+    let info = StationInfo {
+        name: config.name.clone(),
+        can_transmit: options.uplink.is_some(),
+        configured_inputs: inputs.get_available_media(),
+        media_rates,
+        playout_delay: config.media.playout_delay,
+    };
+    let uplink = options
+        .uplink
+        .map(|address| open_uplink(address, options.uplink_source, interface.as_ref()));
+    let rtp_output = options.rtp_output.map(|address| {
+        RtpOutput::open(address, now, info.playout_delay)
+            .with_context(|| format!("cannot open --rtp-output {address}"))
+    });
+    let trace_file = options.trace_file.as_ref().map(|path| {
+        File::create(path).with_context(|| format!("cannot create --trace-file {}", path.display()))
+    });
+    let driver = Driver {
+        shared: Weak::new(),
+        clock,
+        station: Station::new(config, now, draw_random_bytes()?),
+        inputs,
+        views: Views::default(),
+        diagnosis,
+        rtp_output: rtp_output.transpose()?,
+        trace: trace_file.transpose()?.map(StationLogWriter::new),
+        downlink,
+        uplink: uplink.transpose()?,
+        last_arrival_time: now,
+        next_health_check_time: now,
+        wake_time: now,
+        last_send_time: None,
+        is_stopping: false,
+        is_stopped: false,
+    };
+    Ok((info, driver))
+}
+
+fn require_option<'a, T>(value: &'a Option<T>, key: &str) -> Result<&'a T> {
+    value.as_ref().with_context(|| {
+        format!(
+            "--{} is required, or the key {key} in the --config file",
+            key.replace('_', "-")
+        )
+    })
+}
+
+fn build_protocol_config(options: &StationOptions) -> Result<StationConfig> {
+    let name = require_option(&options.name, "name")?;
+    let keys = read_key_file(require_option(&options.key_file, "key_file")?)?;
+    let mut config = StationConfig::new(name.as_str(), keys);
+    let media = &mut config.media;
+    media.slot_rate_kbps = options.slot_rate_kbps.unwrap_or(media.slot_rate_kbps);
+    media.playout_delay = options
+        .playout_delay_ms
+        .map_or(media.playout_delay, Duration::from_millis);
+    config.source_id_bits = options.source_id_bits.unwrap_or(config.source_id_bits);
+    config.source_id_seed = options.source_id_seed;
+    Ok(config)
+}
+
+fn open_downlink(
+    options: &StationOptions,
+    interface: Option<&Interface>,
+) -> Result<(DatagramReceiver, Diagnosis)> {
+    let address = *require_option(&options.downlink, "downlink")?;
+    let buffer_bytes = options
+        .receive_buffer_bytes
+        .unwrap_or(DEFAULT_RECEIVE_BUFFER_BYTES);
+    let socket = DatagramReceiver::bind(address, interface, buffer_bytes)
+        .with_context(|| format!("cannot receive on --downlink {address}"))?;
+    let description = match interface {
+        Some(interface) => format!("{address} on interface {}", interface.description),
+        None if address.ip().is_multicast() => {
+            format!("{address} on the default route's interface (set --interface)")
+        }
+        None => address.to_string(),
+    };
+    let diagnosis = Diagnosis::new(description, socket.get_buffer_bytes());
+    Ok((socket, diagnosis))
+}
+
+fn open_uplink(
+    address: SocketAddr,
+    source_address: Option<SocketAddr>,
+    interface: Option<&Interface>,
+) -> Result<DatagramSender> {
+    ensure!(
+        source_address.is_none_or(|source| source.is_ipv4() == address.is_ipv4()),
+        "--uplink and --uplink-source have different IP versions"
+    );
+    let source = source_address.map(|source| format!(" from --uplink-source {source}"));
+    DatagramSender::open(address, source_address, interface).with_context(|| {
+        format!(
+            "cannot open --uplink {address}{}",
+            source.unwrap_or_default()
+        )
+    })
+}

@@ -1,0 +1,93 @@
+//! Media that a client, such as the browser console, captures and pushes.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lectern_rtp::{H264Analyzer, H264Error};
+use lectern_types::{InputFrame, LocalTime, MediaKind};
+
+use super::ProducerId;
+use crate::StationError;
+use crate::shared::Shared;
+
+/// Replaces the configured input of one medium until it is dropped or another one is opened.
+pub struct CaptureInput {
+    shared: Arc<Shared>,
+    producer: ProducerId,
+    analyzer: H264Analyzer,
+}
+
+impl CaptureInput {
+    pub(crate) fn open(shared: Arc<Shared>, kind: MediaKind) -> Self {
+        let producer = shared.access_driver(|driver| {
+            let producer = driver.inputs.replace_producer(kind);
+            driver.inputs.by_kind[kind as usize].is_captured = true;
+            driver.reconcile_inputs();
+            producer
+        });
+        Self {
+            shared,
+            producer,
+            analyzer: H264Analyzer::default(),
+        }
+    }
+
+    /// Sends one Opus packet or one Annex B access unit, if the station is on air with this medium.
+    pub fn push_encoded(
+        &mut self,
+        capture_time: LocalTime,
+        rtp_timestamp: u32,
+        data: &[u8],
+    ) -> Result<(), StationError> {
+        let kind = self.producer.kind;
+        let frame = if kind == MediaKind::Audio {
+            Ok(InputFrame {
+                capture_time,
+                rtp_timestamp,
+                data: Bytes::copy_from_slice(data),
+                ..InputFrame::default()
+            })
+        } else {
+            self.analyzer
+                .analyze_frame(data)
+                .map(|unit| unit.into_frame(capture_time, rtp_timestamp))
+        };
+        self.shared.access_driver(|driver| match frame {
+            _ if !driver.inputs.is_current(self.producer) => Err(StationError::from_cause(
+                format_args!("another client has taken over the {} input", kind.as_str()),
+            )),
+            Ok(frame) => driver
+                .submit_frame(kind, frame)
+                .map(drop)
+                .map_err(StationError::from_cause),
+            Err(H264Error::MissingReference) => {
+                driver.request_keyframe(kind);
+                Ok(())
+            }
+            Err(error) => Err(StationError::from_cause(error)),
+        })
+    }
+
+    /// Returns whether no later capture has replaced this one.
+    pub fn is_current(&self) -> bool {
+        self.shared.lock_driver().inputs.is_current(self.producer)
+    }
+
+    /// Returns whether the station has needed a keyframe since the last call.
+    pub fn take_keyframe_request(&mut self) -> bool {
+        let inputs = &mut self.shared.lock_driver().inputs;
+        inputs.is_current(self.producer)
+            && std::mem::take(&mut inputs.by_kind[self.producer.kind as usize].has_keyframe_request)
+    }
+}
+
+impl Drop for CaptureInput {
+    fn drop(&mut self) {
+        self.shared.access_driver(|driver| {
+            if driver.inputs.is_current(self.producer) {
+                driver.inputs.replace_producer(self.producer.kind);
+                driver.reconcile_inputs();
+            }
+        });
+    }
+}

@@ -1,0 +1,188 @@
+//! A thread that captures and encodes one source in real time.
+
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::thread;
+use std::time::Duration;
+
+use lectern_codec::{
+    AudioSource, Capture, CodecError, ScreenSettings, ScreenSource, Source, VideoSource,
+};
+use lectern_trace::read_observer_clock;
+use lectern_types::{LocalTime, MediaKind};
+
+use super::ProducerId;
+use super::meter::MeterThread;
+use crate::driver::Driver;
+use crate::shared::Shared;
+
+/// A capture that is later than this is skipped, so that a slow encoder builds no backlog.
+const MAX_CAPTURE_LATENESS: Duration = Duration::from_millis(100);
+
+/// Time that a source needs to create its encoder and to render its first picture.
+const PICTURE_SETUP_TIME: Duration = Duration::from_millis(200);
+
+pub(super) enum SourceSpec {
+    Audio { seed: u64 },
+    Video { seed: u64 },
+    Screen { seed: u64, settings: ScreenSettings },
+}
+
+pub(super) enum EncoderControl {
+    RequestKeyframe,
+    SetSettings(LocalTime, ScreenSettings),
+}
+
+/// The thread ends when this value is dropped.
+pub(super) struct EncoderThread(Sender<EncoderControl>);
+
+impl EncoderThread {
+    pub fn spawn(shared: Arc<Shared>, producer: ProducerId, spec: SourceSpec) -> Self {
+        let (sender, controls) = mpsc::channel();
+        let run_thread = move || {
+            let is_metered =
+                producer.kind != MediaKind::Audio && shared.lock_driver().trace.is_some();
+            let meter = is_metered.then(|| MeterThread::spawn(shared.clone(), producer.kind));
+            let mut encoder = Encoder {
+                shared,
+                producer,
+                controls,
+                meter,
+            };
+            if let Err(error) = encoder.run_source(spec) {
+                encoder.report_error(error);
+            }
+        };
+        let builder = thread::Builder::new().name(producer.kind.as_str().into());
+        builder
+            .spawn(run_thread)
+            .expect("the host allows another thread");
+        Self(sender)
+    }
+
+    pub fn send_control(&self, control: EncoderControl) {
+        // A thread that has ended has already reported why.
+        _ = self.0.send(control);
+    }
+}
+
+struct Encoder {
+    shared: Arc<Shared>,
+    producer: ProducerId,
+    controls: Receiver<EncoderControl>,
+    meter: Option<MeterThread>,
+}
+
+impl Encoder {
+    fn run_source(&mut self, spec: SourceSpec) -> Result<(), CodecError> {
+        let (start, rates) = (self.shared.clock.read_time(), self.shared.info.media_rates);
+        match spec {
+            SourceSpec::Audio { seed } => {
+                self.run_loop(AudioSource::new(start, seed)?, |_, _| Ok(()))
+            }
+            SourceSpec::Video { seed } => self.run_loop(
+                VideoSource::new(start + PICTURE_SETUP_TIME, seed, rates)?,
+                |_, _| Ok(()),
+            ),
+            SourceSpec::Screen { seed, settings } => {
+                self.run_loop(
+                    ScreenSource::new(start + PICTURE_SETUP_TIME, seed, rates, settings)?,
+                    |source, control| match control {
+                        EncoderControl::SetSettings(time, settings) => {
+                            source.set_settings(time, settings)
+                        }
+                        _ => Ok(()),
+                    },
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs `source` until the control channel closes. `apply_control` handles its specific controls.
+    fn run_loop<S: Source>(
+        &mut self,
+        mut source: S,
+        apply_control: impl Fn(&mut S, EncoderControl) -> Result<(), CodecError>,
+    ) {
+        loop {
+            let is_behind = self.is_behind(&source);
+            if !is_behind {
+                // A failure recurs in `encode`, which reports it and advances.
+                _ = source.render();
+            }
+            let capture_time = source.get_next_capture_time();
+            let timeout =
+                capture_time.map_or(Duration::MAX, |time| time - self.shared.clock.read_time());
+            let result = match self.controls.recv_timeout(timeout) {
+                Ok(EncoderControl::RequestKeyframe) => {
+                    source.request_keyframe();
+                    Ok(())
+                }
+                Ok(control) => apply_control(&mut source, control),
+                Err(RecvTimeoutError::Timeout) => self.capture_frame(&mut source, is_behind),
+                Err(RecvTimeoutError::Disconnected) => return,
+            };
+            if let Err(error) = result {
+                self.report_error(error);
+            }
+        }
+    }
+
+    fn is_behind(&self, source: &impl Source) -> bool {
+        let now = self.shared.clock.read_time();
+        source
+            .get_next_capture_time()
+            .is_some_and(|time| now - time > MAX_CAPTURE_LATENESS)
+    }
+
+    fn capture_frame(
+        &mut self,
+        source: &mut impl Source,
+        is_behind: bool,
+    ) -> Result<(), CodecError> {
+        let capture = if is_behind {
+            source.skip()
+        } else {
+            source.encode()?
+        };
+        self.shared
+            .access_driver(|driver| driver.submit_capture(self.producer, &capture));
+        if let (Some(meter), Some(frame), Some(picture)) =
+            (&mut self.meter, capture.frame, capture.picture)
+        {
+            meter.submit_frame(frame, picture);
+        }
+        Ok(())
+    }
+
+    fn report_error(&self, error: CodecError) {
+        self.shared
+            .lock_driver()
+            .report_input_incident(self.producer.kind, error);
+    }
+}
+
+impl Driver {
+    fn submit_capture(&mut self, producer: ProducerId, capture: &Capture) {
+        if !self.inputs.is_current(producer) {
+            return;
+        }
+        let kind = producer.kind;
+        if let Some(trace) = &mut self.trace {
+            let (now, capture_time) =
+                (read_observer_clock(), self.clock.to_host_time(capture.time));
+            if let Some(descriptor) = &capture.change {
+                trace.record_screen_change(now, capture_time, &descriptor.to_string());
+            }
+            if capture.frame.is_none() && kind != MediaKind::Screen {
+                trace.record_skipped_capture(now, kind, capture_time);
+            }
+        }
+        if let Some(frame) = capture.frame.clone()
+            && let Err(error) = self.submit_frame(kind, frame)
+        {
+            self.report_input_incident(kind, error);
+        }
+    }
+}

@@ -1,0 +1,221 @@
+//! An input from an external encoder, whose frames pass through unchanged.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use anyhow::Context;
+use lectern_rtp::{Depacketizer, H264Analyzer, H264Error, RtpFrame};
+use lectern_types::{FloorStatus, GrantId, InputFrame, LocalTime, MediaKind, MediaRates};
+
+use super::admission::Admission;
+use crate::ProblemKind;
+use crate::clock::Clock;
+use crate::driver::Driver;
+use crate::net::{DEFAULT_RECEIVE_BUFFER_BYTES, DatagramReceiver};
+
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+
+pub(super) struct RtpInput {
+    pub socket: DatagramReceiver,
+    kind: MediaKind,
+    address: SocketAddr,
+    depacketizer: Depacketizer,
+    analyzer: H264Analyzer,
+    admission: Admission,
+    ssrc: Option<u32>,
+    last_capture_time: Option<LocalTime>,
+    /// The newest reason for dropping a datagram or a frame since the last health check.
+    last_error: Option<String>,
+    /// A screen's frames since its newest keyframe. A static screen may never send another.
+    screen_chain: Vec<InputFrame>,
+    /// The grant that the frames were last offered to.
+    grant: Option<GrantId>,
+}
+
+impl RtpInput {
+    pub fn bind(kind: MediaKind, address: SocketAddr, rates: MediaRates) -> anyhow::Result<Self> {
+        let socket = DatagramReceiver::bind(address, None, DEFAULT_RECEIVE_BUFFER_BYTES);
+        Ok(Self {
+            socket: socket.with_context(|| format!("rtp://{address}"))?,
+            kind,
+            address,
+            depacketizer: Depacketizer::new(kind),
+            analyzer: H264Analyzer::default(),
+            admission: Admission::new(kind, rates),
+            ssrc: None,
+            last_capture_time: None,
+            last_error: None,
+            screen_chain: Vec::new(),
+            grant: None,
+        })
+    }
+
+    pub fn is_refused(&self) -> bool {
+        self.admission.is_refused()
+    }
+
+    pub fn poll_timeout(&self) -> Option<LocalTime> {
+        self.depacketizer.poll_timeout()
+    }
+
+    /// Reads the socket and returns the admitted frames for `grant`, the grant that is on air.
+    fn receive_frames(&mut self, clock: Clock, grant: Option<GrantId>) -> Vec<InputFrame> {
+        let now = clock.read_time();
+        let mut rtp_frames = Vec::new();
+        self.socket.drain_queue(|_, arrival_time, datagram| {
+            let arrival_time = clock.to_local_time(arrival_time);
+            if let Err(error) = self.depacketizer.handle_packet(arrival_time, datagram) {
+                self.last_error = Some(error.to_string());
+            }
+            rtp_frames.extend(std::iter::from_fn(|| {
+                self.depacketizer.poll_frame(arrival_time)
+            }));
+        });
+        rtp_frames.extend(std::iter::from_fn(|| self.depacketizer.poll_frame(now)));
+        let frames = rtp_frames
+            .into_iter()
+            .filter_map(|frame| self.admit_frame(frame))
+            .collect();
+        let is_new_grant = std::mem::replace(&mut self.grant, grant) != grant;
+        match grant {
+            None => Vec::new(),
+            Some(_) if is_new_grant && self.kind == MediaKind::Screen => {
+                let frames = self.screen_chain.iter().cloned();
+                frames
+                    .map(|frame| InputFrame {
+                        capture_time: now,
+                        ..frame
+                    })
+                    .collect()
+            }
+            Some(_) => frames,
+        }
+    }
+
+    fn admit_frame(&mut self, rtp_frame: RtpFrame) -> Option<InputFrame> {
+        if self.ssrc.replace(rtp_frame.ssrc) != Some(rtp_frame.ssrc) {
+            self.admission.reset_stream();
+        }
+        // Reordered packets must not make capture times go backwards.
+        self.last_capture_time = self
+            .last_capture_time
+            .max(Some(rtp_frame.first_arrival_time));
+        let (frame, is_decodable) = self.analyze_frame(self.last_capture_time?, rtp_frame);
+        self.admission.check_frame(&frame);
+        if self.is_refused() || frame.reference_distance == 0 {
+            self.screen_chain.clear();
+        }
+        let frame = (is_decodable && !self.is_refused()).then_some(frame)?;
+        if self.kind == MediaKind::Screen {
+            self.screen_chain.push(frame.clone());
+        }
+        Some(frame)
+    }
+
+    /// Returns the frame, and whether its reference chain and its parameter sets have arrived.
+    fn analyze_frame(
+        &mut self,
+        capture_time: LocalTime,
+        rtp_frame: RtpFrame,
+    ) -> (InputFrame, bool) {
+        let RtpFrame {
+            rtp_timestamp,
+            data,
+            follows_gap,
+            ..
+        } = rtp_frame;
+        let frame = InputFrame {
+            capture_time,
+            rtp_timestamp,
+            data,
+            ..InputFrame::default()
+        };
+        if self.kind == MediaKind::Audio {
+            return (frame, true);
+        }
+        if follows_gap {
+            self.analyzer.handle_gap();
+        }
+        match self.analyzer.analyze_frame(&frame.data) {
+            Ok(unit) => return (unit.into_frame(capture_time, rtp_timestamp), true),
+            Err(error @ H264Error::MissingParameterSets) => {
+                self.last_error = Some(error.to_string())
+            }
+            Err(H264Error::NoSlice | H264Error::MissingReference) => {}
+        }
+        (
+            InputFrame {
+                reference_distance: 1,
+                ..frame
+            },
+            false,
+        )
+    }
+
+    /// Describes a refusal, or the absence of media that is on air.
+    fn describe_problem(&self, now: LocalTime) -> Option<String> {
+        let is_silent = self.screen_chain.is_empty()
+            && self
+                .last_capture_time
+                .is_none_or(|time| now - time > SILENCE_TIMEOUT);
+        let silence =
+            || (self.grant.is_some() && is_silent).then(|| "no frames are arriving".to_owned());
+        self.admission.describe_refusal().or_else(silence)
+    }
+}
+
+impl Driver {
+    pub fn receive_rtp_inputs(&mut self) {
+        for kind in MediaKind::ALL {
+            let is_selected = self
+                .inputs
+                .requested_media
+                .is_some_and(|media| media.contains(kind))
+                && !self.inputs.by_kind[kind as usize].is_captured;
+            let Some(input) = self.inputs.get_rtp_input(kind) else {
+                continue;
+            };
+            let grant = match self.views.floor.floor_status {
+                FloorStatus::OnAir(grant) if is_selected => Some(grant),
+                _ => None,
+            };
+            let was_refused = input.is_refused();
+            let frames = input.receive_frames(self.clock, grant);
+            if input.is_refused() != was_refused {
+                self.reconcile_inputs();
+            }
+            let result = frames
+                .into_iter()
+                .try_for_each(|frame| self.submit_frame(kind, frame));
+            if let (Err(error), Some(input)) = (result, self.inputs.get_rtp_input(kind)) {
+                input
+                    .admission
+                    .refuse_stream(self.clock.read_time(), error.to_string());
+                self.reconcile_inputs();
+            }
+        }
+    }
+
+    pub fn check_inputs(&mut self, now: LocalTime) {
+        for kind in MediaKind::ALL {
+            let Some(input) = self.inputs.get_rtp_input(kind) else {
+                continue;
+            };
+            let problem_kind = ProblemKind::from_input(kind);
+            let address = input.address;
+            if let Some(error) = input.last_error.take() {
+                self.diagnosis.report_incident(
+                    now,
+                    problem_kind,
+                    format!("rtp://{address}: {error}"),
+                );
+            } else if let Some(problem) = input.describe_problem(now) {
+                self.diagnosis.report_problem(
+                    now,
+                    problem_kind,
+                    format!("rtp://{address}: {problem}"),
+                );
+            }
+        }
+    }
+}

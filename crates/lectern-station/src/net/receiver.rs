@@ -1,0 +1,249 @@
+//! A UDP socket that reads datagrams in batches, each with its time of arrival in the kernel.
+
+use std::net::{IpAddr, SocketAddr};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::{io, mem, ptr};
+
+use lectern_trace::{MILLISECOND, Micros, SECOND, read_observer_clock};
+use socket2::{Domain, InterfaceIndexOrAddress, Socket, Type};
+
+use super::Interface;
+use crate::clock::read_wall_clock;
+
+const BATCH_LENGTH: usize = 12;
+/// Holds any UDP datagram. The extra cache lines keep the buffers in different cache sets.
+const BUFFER_BYTES: usize = 65_536 + 1_472;
+/// Bounds one call, so that a flood cannot starve the timers.
+const MAX_BATCH_COUNT: usize = 1024;
+/// Time that a datagram may take from the kernel's timestamp to the socket's queue.
+const QUEUEING_TOLERANCE: Micros = 5 * MILLISECOND;
+
+/// The only control message that the socket enables.
+#[repr(C)]
+struct TimestampMessage {
+    header: libc::cmsghdr,
+    time: libc::timespec,
+}
+
+/// A non-blocking UDP socket with kernel receive timestamps.
+pub struct DatagramReceiver {
+    socket: Socket,
+    /// Zeroed pages that become resident only as far as datagrams fill them.
+    buffers: Vec<u8>,
+    /// The clocks when the queue was last empty.
+    drained_at: ClockReading,
+}
+
+impl DatagramReceiver {
+    /// Binds `address`. A multicast group is joined, and other groups on its port are not received.
+    pub fn bind(
+        address: SocketAddr,
+        interface: Option<&Interface>,
+        buffer_bytes: u32,
+    ) -> io::Result<Self> {
+        let socket = Socket::new(
+            Domain::for_address(address),
+            Type::DGRAM.nonblocking(),
+            None,
+        )?;
+        socket.set_recv_buffer_size(buffer_bytes as usize)?;
+        socket.set_reuse_address(address.ip().is_multicast())?;
+        nix::sys::socket::setsockopt(
+            &socket,
+            nix::sys::socket::sockopt::ReceiveTimestampns,
+            &true,
+        )?;
+        if let Some(interface) = interface.filter(|_| !address.ip().is_loopback()) {
+            socket.bind_device(Some(interface.name.as_bytes()))?;
+        }
+        join_group(
+            &socket,
+            address.ip(),
+            interface.map_or(0, |interface| interface.index),
+        )?;
+        socket.bind(&address.into())?;
+        Ok(Self {
+            socket,
+            buffers: vec![0; BATCH_LENGTH * BUFFER_BYTES],
+            drained_at: ClockReading::read(),
+        })
+    }
+
+    /// Calls `handle_datagram(read_time, arrival_time, datagram)`, in host time, until the queue is empty.
+    pub fn drain_queue(&mut self, mut handle_datagram: impl FnMut(Micros, Micros, &mut [u8])) {
+        for _ in 0..MAX_BATCH_COUNT {
+            let mut entries = [(0, 0); BATCH_LENGTH];
+            let start_time = read_observer_clock();
+            let count = self.receive_batch(&mut entries);
+            let now = ClockReading::read();
+            let buffers = self.buffers.chunks_exact_mut(BUFFER_BYTES);
+            for (&(length, wall_time), buffer) in entries[..count].iter().zip(buffers) {
+                let arrival_time = convert_timestamp(wall_time, self.drained_at, now);
+                handle_datagram(now.host_time, arrival_time, &mut buffer[..length]);
+            }
+            // If the process was paused around the system call, the queue may have filled again.
+            if count < BATCH_LENGTH && now.host_time - start_time < QUEUEING_TOLERANCE {
+                self.drained_at = now;
+                return;
+            }
+        }
+    }
+
+    /// Fills `entries` with lengths and wall-clock timestamps, and returns their number.
+    fn receive_batch(&mut self, entries: &mut [(usize, i64); BATCH_LENGTH]) -> usize {
+        type Batch<T> = [T; BATCH_LENGTH];
+        // SAFETY: These C structures hold only integers and raw pointers, for which zero is valid.
+        let (mut headers, mut vectors, mut messages) = unsafe {
+            mem::zeroed::<(
+                Batch<libc::mmsghdr>,
+                Batch<libc::iovec>,
+                Batch<TimestampMessage>,
+            )>()
+        };
+        for (index, buffer) in self.buffers.chunks_exact_mut(BUFFER_BYTES).enumerate() {
+            vectors[index].iov_base = buffer.as_mut_ptr().cast();
+            vectors[index].iov_len = buffer.len();
+            let header = &mut headers[index].msg_hdr;
+            header.msg_iov = &raw mut vectors[index];
+            header.msg_iovlen = 1;
+            header.msg_control = (&raw mut messages[index]).cast();
+            header.msg_controllen = size_of::<TimestampMessage>() as _;
+        }
+        // SAFETY: Each header points to its own live buffers of the stated lengths.
+        let result = unsafe {
+            let descriptor = self.socket.as_raw_fd();
+            libc::recvmmsg(
+                descriptor,
+                headers.as_mut_ptr(),
+                BATCH_LENGTH as _,
+                0,
+                ptr::null_mut(),
+            )
+        };
+        // An unconnected, non-blocking socket fails only when its queue is empty.
+        let count = usize::try_from(result).unwrap_or(0);
+        for (index, entry) in entries[..count].iter_mut().enumerate() {
+            let time = messages[index].time;
+            let wall_time = time.tv_sec as Micros * SECOND + time.tv_nsec as Micros / 1000;
+            *entry = (headers[index].msg_len as usize, wall_time);
+        }
+        count
+    }
+
+    /// Returns the number of datagrams that the kernel dropped at this socket.
+    pub fn get_drop_count(&self) -> u64 {
+        let mut values = [0u32; libc::SK_MEMINFO_DROPS as usize + 1];
+        let mut length = size_of_val(&values) as libc::socklen_t;
+        // SAFETY: `values` is writable for `length` bytes. A failure leaves it zeroed.
+        unsafe {
+            let (descriptor, output) = (self.socket.as_raw_fd(), values.as_mut_ptr().cast());
+            libc::getsockopt(
+                descriptor,
+                libc::SOL_SOCKET,
+                libc::SO_MEMINFO,
+                output,
+                &mut length,
+            );
+        }
+        values[libc::SK_MEMINFO_DROPS as usize].into()
+    }
+
+    /// Returns the size of the receive buffer that the kernel granted.
+    pub fn get_buffer_bytes(&self) -> usize {
+        self.socket.recv_buffer_size().unwrap_or(0)
+    }
+}
+
+impl AsFd for DatagramReceiver {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
+}
+
+/// Joins `ip` if it is a multicast group, and excludes the groups that other sockets joined.
+fn join_group(socket: &Socket, ip: IpAddr, interface_index: u32) -> io::Result<()> {
+    match ip {
+        IpAddr::V4(_) => socket.set_multicast_all_v4(false)?,
+        IpAddr::V6(_) => socket.set_multicast_all_v6(false)?,
+    }
+    let result = match ip {
+        _ if !ip.is_multicast() => Ok(()),
+        IpAddr::V4(group) => {
+            socket.join_multicast_v4_n(&group, &InterfaceIndexOrAddress::Index(interface_index))
+        }
+        IpAddr::V6(group) => socket.join_multicast_v6(&group, interface_index),
+    };
+    result.map_err(|error| {
+        io::Error::other(format!("cannot join the group; check --interface: {error}"))
+    })
+}
+
+#[derive(Clone, Copy)]
+struct ClockReading {
+    host_time: Micros,
+    /// Wall clock minus host time.
+    wall_offset: i64,
+}
+
+impl ClockReading {
+    fn read() -> Self {
+        // In this order, preemption between the two reads can only make arrivals look later.
+        let wall_time = read_wall_clock();
+        let host_time = read_observer_clock();
+        Self {
+            host_time,
+            wall_offset: wall_time - host_time,
+        }
+    }
+}
+
+/// Converts the wall-clock timestamp of a datagram that arrived between two readings to host time.
+///
+/// If the wall clock stepped in between, either offset may apply. The later plausible result is
+/// chosen: an arrival that looks late is mere jitter, but an early one would corrupt clock tracking.
+fn convert_timestamp(wall_time: i64, before: ClockReading, after: ClockReading) -> Micros {
+    let plausible_times = before.host_time - QUEUEING_TOLERANCE..=after.host_time;
+    let candidates = [before, after].map(|reading| wall_time - reading.wall_offset);
+    let latest_time = candidates
+        .into_iter()
+        .filter(|time| plausible_times.contains(time))
+        .max();
+    latest_time.unwrap_or(after.host_time)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn wall_clock_step_during_a_pause_keeps_arrival_times() {
+        let before = ClockReading {
+            host_time: 100 * SECOND,
+            wall_offset: 5000 * SECOND,
+        };
+        for step in [-10 * SECOND, 0, 10 * SECOND] {
+            let after = ClockReading {
+                host_time: 103 * SECOND,
+                wall_offset: before.wall_offset + step,
+            };
+            for (arrival_time, reading) in [(101 * SECOND, before), (102 * SECOND, after)] {
+                let wall_time = arrival_time + reading.wall_offset;
+                assert_eq!(convert_timestamp(wall_time, before, after), arrival_time);
+            }
+        }
+    }
+
+    #[test]
+    fn ambiguous_or_missing_timestamp_is_never_early() {
+        let before = ClockReading {
+            host_time: 0,
+            wall_offset: 5000 * SECOND,
+        };
+        let after = ClockReading {
+            host_time: 60 * SECOND,
+            wall_offset: 5010 * SECOND,
+        };
+        assert_eq!(convert_timestamp(5030 * SECOND, before, after), 30 * SECOND);
+        assert_eq!(convert_timestamp(0, before, after), after.host_time);
+    }
+}

@@ -1,0 +1,88 @@
+//! The state that a station's threads share, and the protocol thread's loop.
+
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use nix::errno::Errno;
+use nix::poll::{PollFd, PollFlags, ppoll};
+use nix::sys::eventfd::EventFd;
+
+use crate::StationInfo;
+use crate::clock::Clock;
+use crate::driver::Driver;
+
+pub(crate) struct Shared {
+    pub info: StationInfo,
+    pub clock: Clock,
+    driver: Mutex<Driver>,
+    /// Interrupts the protocol thread's wait.
+    waker: EventFd,
+}
+
+impl Shared {
+    pub fn new(info: StationInfo, mut driver: Driver) -> nix::Result<Arc<Self>> {
+        let waker = EventFd::new()?;
+        Ok(Arc::new_cyclic(|shared| {
+            driver.shared = shared.clone();
+            Self {
+                info,
+                clock: driver.clock,
+                driver: Mutex::new(driver),
+                waker,
+            }
+        }))
+    }
+
+    /// Locks the driver without running it.
+    pub fn lock_driver(&self) -> MutexGuard<'_, Driver> {
+        self.driver
+            .lock()
+            .expect("another thread panicked in the driver")
+    }
+
+    /// Applies `operation` to the driver from any thread.
+    ///
+    /// The driver runs first, because after a pause the queued packets precede the operation, and
+    /// again afterwards to send what the operation produced.
+    pub fn access_driver<T>(&self, operation: impl FnOnce(&mut Driver) -> T) -> T {
+        let mut driver = self.lock_driver();
+        driver.run_step();
+        let result = operation(&mut driver);
+        driver.flush_output();
+        let timeout = driver.poll_timeout();
+        if timeout < driver.wake_time || driver.is_stopped {
+            driver.wake_time = timeout;
+            self.waker
+                .write(1)
+                .expect("an eventfd accepts a small increment");
+        }
+        result
+    }
+
+    /// Runs the driver whenever a socket is readable or a timeout expires, until it is stopped.
+    pub fn run_protocol_loop(&self) -> anyhow::Result<()> {
+        let sockets: Vec<OwnedFd> = self.lock_driver().clone_receive_sockets()?;
+        let descriptors =
+            std::iter::once(self.waker.as_fd()).chain(sockets.iter().map(AsFd::as_fd));
+        let mut poll_set: Vec<_> = descriptors
+            .map(|fd| PollFd::new(fd, PollFlags::POLLIN))
+            .collect();
+        loop {
+            let wake_time = {
+                let mut driver = self.lock_driver();
+                if driver.is_stopped {
+                    return Ok(());
+                }
+                driver.run_step();
+                driver.wake_time = driver.poll_timeout();
+                driver.wake_time
+            };
+            let timeout = wake_time - self.clock.read_time();
+            match ppoll(&mut poll_set, Some(timeout.into()), None) {
+                Ok(_) if poll_set[0].any() == Some(true) => _ = self.waker.read()?,
+                Ok(_) | Err(Errno::EINTR) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+    }
+}
