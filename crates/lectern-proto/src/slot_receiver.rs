@@ -1,5 +1,7 @@
 //! Receives the media of the one grant that a station follows in a slot.
 
+use std::time::Duration;
+
 use lectern_media::{MediaConfig, MediaReceiver};
 use lectern_session::FollowedGrant;
 use lectern_types::{GrantId, LocalTime, OutputFrame};
@@ -40,6 +42,10 @@ impl SlotReceiver {
 
     pub(crate) fn poll_frame(&mut self, now: LocalTime) -> Option<OutputFrame> {
         self.current.as_mut()?.1.poll_frame(now)
+    }
+
+    pub(crate) fn get_screen_age(&self, now: LocalTime) -> Option<Duration> {
+        self.current.as_ref()?.1.get_screen_age(now)
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<LocalTime> {

@@ -32,6 +32,8 @@ pub struct Station {
     receivers: [SlotReceiver; SLOT_COUNT],
     /// The grant that this station holds, and its media.
     sender: Option<(GrantId, Box<MediaSender>)>,
+    /// Whether the sender may have a packet ready. Repair keeps this true while any picture is sent.
+    has_pending_media: bool,
     uplink: Uplink,
     monitor: LinkMonitor,
     /// The sources for which the user requested the floor.
@@ -56,6 +58,7 @@ impl Station {
             media_config: config.media,
             receivers: Default::default(),
             sender: None,
+            has_pending_media: false,
             monitor: LinkMonitor::default(),
             requested_sources: None,
             is_slot_requested: false,
@@ -122,6 +125,7 @@ impl Station {
     ) -> Result<Option<(GrantId, FrameIndex)>, FrameError> {
         match &mut self.sender {
             Some((grant, sender)) if self.requested_sources.unwrap_or_default().contains(kind) => {
+                self.has_pending_media = true;
                 Ok(Some((*grant, sender.handle_frame(now, kind, frame)?)))
             }
             _ => Ok(None),
@@ -187,8 +191,14 @@ impl Station {
 
     /// Returns the link counters.
     pub fn get_stats(&self, now: LocalTime) -> LinkStats {
-        self.monitor
-            .get_stats(now, |grant| self.get_followed(grant).is_some())
+        let is_followed = |grant| self.get_followed(grant).is_some();
+        let mut stats = self.monitor.get_stats(now, is_followed);
+        for (slot_stats, receiver) in stats.slots.iter_mut().zip(&self.receivers) {
+            slot_stats.screen_age_ms = receiver
+                .get_screen_age(now)
+                .map(|age| age.as_millis() as u64);
+        }
+        stats
     }
 
     fn handle_packet(
@@ -302,15 +312,21 @@ impl Station {
         self.view_events.push_back(Event::FloorChanged(view));
     }
 
-    /// Returns when the next state or media packet is due, unless the lease has ended by then.
+    /// Returns when the next state or media packet is due.
     fn get_next_send_time(&self) -> Option<LocalTime> {
-        let (_, sender) = self.sender.as_ref()?;
+        let is_on_air = matches!(self.floor_view.floor_status, FloorStatus::OnAir(_));
+        let (_, sender) = self.sender.as_ref().filter(|_| is_on_air)?;
         let due_time = sender
             .poll_timeout()
             .into_iter()
             .fold(self.state.get_next_send_time(), LocalTime::min);
-        let send_time = due_time.max(self.uplink.get_next_send_time());
-        self.floor.get_sending_grant(send_time).map(|_| send_time)
+        let ready_time = self.uplink.get_next_send_time();
+        let send_time = if self.has_pending_media {
+            ready_time
+        } else {
+            ready_time.max(due_time)
+        };
+        Some(send_time)
     }
 
     /// Writes the next state or media body if the lease and the pacer allow one.
@@ -328,6 +344,8 @@ impl Station {
             sender.set_channel_delay(followed.channel_delay);
         }
         self.body_buffer.clear();
-        Some((grant, sender.poll_packet(now, &mut self.body_buffer)?))
+        let kind = sender.poll_packet(now, &mut self.body_buffer);
+        self.has_pending_media = kind.is_some();
+        Some((grant, kind?))
     }
 }

@@ -30,6 +30,8 @@ pub struct SlotStats {
     pub lost_packet_count: u64,
     /// Time since the last packet of each source of the current holder, indexed by `MediaKind`.
     pub source_silence_ms: [Option<u64>; 3],
+    /// Time since the screen frame shown was last known to be on the sender's screen.
+    pub screen_age_ms: Option<u64>,
 }
 
 /// Reception and transmission of one station.
