@@ -43,6 +43,9 @@ pub struct Presenter {
     verified_time: LocalTime,
     /// When the user asked for the role. The request outlives the loss of a slot.
     request_time: Option<LocalTime>,
+    /// The milliseconds from the request until another presenter was last seen. It must not grow
+    /// during an election, or two holders would outrank each other in turn.
+    priority: u32,
     /// Until when this station pursues the role because it was offered.
     acceptance_deadline: LocalTime,
 }
@@ -54,6 +57,7 @@ impl Presenter {
         run: EchoRun::EMPTY,
         verified_time: DISTANT_PAST,
         request_time: None,
+        priority: 0,
         acceptance_deadline: DISTANT_PAST,
     };
 
@@ -64,6 +68,7 @@ impl Presenter {
     /// Gives up the role and the request for it.
     pub fn release_role(&mut self) {
         self.request_time = None;
+        self.priority = 0;
         self.yield_role();
     }
 
@@ -176,6 +181,9 @@ impl Presenter {
                     self.acceptance_deadline = other.last_announcement_time + GRANT_TIMEOUT;
                 }
                 PresenterState::Presenting { .. } => {
+                    let wait = now - self.request_time.unwrap_or(now);
+                    self.priority =
+                        wait.as_millis().min(u128::from(ACCEPTANCE_PRIORITY - 1)) as u32;
                     self.acceptance_deadline = DISTANT_PAST;
                     return None;
                 }
@@ -184,12 +192,7 @@ impl Presenter {
         let priority = if now < self.acceptance_deadline {
             ACCEPTANCE_PRIORITY
         } else {
-            let wait_millis = (now - self.request_time?).as_millis();
-            match self.role {
-                // A priority that grew in flight would let each of two holders rank itself first.
-                Role::Requesting { priority } => priority,
-                _ => wait_millis.try_into().unwrap_or(ACCEPTANCE_PRIORITY - 1),
-            }
+            self.request_time.and(Some(self.priority))?
         };
         (Some((priority, own_slot)) > best_rival).then_some(priority)
     }
