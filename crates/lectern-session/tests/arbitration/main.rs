@@ -1,0 +1,8 @@
+//! Tests of the real `Floor` on a scripted channel in virtual time.
+
+mod counterexamples;
+mod model_check;
+mod monitor;
+mod network;
+mod random_faults;
+mod station;

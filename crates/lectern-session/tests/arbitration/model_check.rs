@@ -1,0 +1,274 @@
+//! A bounded model check of the real `Floor`.
+//!
+//! A state is a whole network at a decision point: the start, a change of any station's view, or
+//! the end of a fault. At each one, the checker either starts any fault of the alphabet on a
+//! target station or continues to the next. The monitor checks every event in between.
+//! `docs/protocol-arbitration.md` lists the bounds.
+
+use lectern_session::Floor;
+use stateright::{Checker, Model, Property};
+
+use crate::monitor::Violation;
+use crate::network::Network;
+use crate::random_faults::has_converged;
+use crate::station::{Fault, MILLISECOND, Micros, SECOND};
+
+const DEFAULT_FAULT_COUNT: usize = 2;
+/// The time after the last fault within which the network must converge.
+const CONVERGENCE_TIMEOUT: Micros = 10 * SECOND;
+
+/// Faults and their milliseconds: each class of reception gap, and both sides of the 5 s limit.
+const FAULTS: &[(Fault, i64)] = &[
+    (Fault::CutDownlink, 200),
+    (Fault::CutDownlink, 600),
+    (Fault::CutDownlink, 7000),
+    (Fault::CutUplink, 600),
+    (Fault::CutUplink, 5400),
+    (Fault::CutBoth, 7000),
+    (Fault::Pause, 4900),
+    (Fault::Pause, 5400),
+    (Fault::Crash, 100),
+];
+
+struct Arbitration {
+    initial_network: Network,
+    /// Every fault on every target station, as station index, fault and milliseconds.
+    alphabet: Vec<(usize, Fault, i64)>,
+    max_fault_count: usize,
+    /// The longest time between two decision points.
+    max_step_ms: i64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct State {
+    network: Network,
+    fault_count: usize,
+    /// Faults at one instant commute, so they start in alphabet order only.
+    first_fault_index: usize,
+    /// Whether the network converged. `None` until the run has ended.
+    outcome: Option<bool>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Action {
+    StartFault { alphabet_index: usize },
+    Continue,
+}
+
+impl Arbitration {
+    fn new(initial_network: Network, target_indices: [usize; 2], faults: &[(Fault, i64)]) -> Self {
+        let alphabet = target_indices
+            .iter()
+            .flat_map(|&index| {
+                faults
+                    .iter()
+                    .map(move |&(fault, duration_ms)| (index, fault, duration_ms))
+            })
+            .collect();
+        let max_fault_count = std::env::var("LECTERN_MODEL_FAULTS")
+            .map_or(DEFAULT_FAULT_COUNT, |count| count.parse().unwrap());
+        Self {
+            initial_network,
+            alphabet,
+            max_fault_count,
+            max_step_ms: i64::MAX,
+        }
+    }
+
+    fn run_checker(self) -> impl Checker<Self> {
+        let thread_count = std::thread::available_parallelism().unwrap().get().min(4);
+        self.checker().threads(thread_count).spawn_dfs().join()
+    }
+
+    fn assert_properties(self) {
+        let checker = self.run_checker();
+        println!("{} states", checker.unique_state_count());
+        checker.assert_properties();
+    }
+
+    /// Runs to the next decision point, or ends the run.
+    fn advance_state(&self, state: &mut State) {
+        let network = &mut state.network;
+        let fault_ends: Vec<_> = network
+            .stations
+            .iter()
+            .map(|station| station.get_fault_end())
+            .collect();
+        let next_fault_end = fault_ends
+            .iter()
+            .copied()
+            .filter(|&time| time > network.now)
+            .min();
+        let deadline = fault_ends
+            .into_iter()
+            .fold(self.initial_network.now, Micros::max)
+            + CONVERGENCE_TIMEOUT;
+        if next_fault_end.is_none() && (has_converged(network) || network.now >= deadline) {
+            // Packets in flight could still undo the result.
+            network.run_until(2 * network.delay_ms, |_| false);
+            if has_converged(network) || network.now >= deadline {
+                state.outcome = Some(has_converged(network));
+            }
+            return;
+        }
+        let views: Vec<_> = network
+            .stations
+            .iter()
+            .map(|station| station.view.clone())
+            .collect();
+        let timeout_ms = (next_fault_end.unwrap_or(deadline) - network.now) / MILLISECOND + 1;
+        network.run_until(timeout_ms.min(self.max_step_ms), |network| {
+            network
+                .stations
+                .iter()
+                .map(|station| &station.view)
+                .ne(&views)
+        });
+    }
+}
+
+impl Model for Arbitration {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State {
+            network: self.initial_network.clone(),
+            fault_count: 0,
+            first_fault_index: 0,
+            outcome: None,
+        }]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        if state.outcome.is_some() || state.network.monitor.violation.is_some() {
+            return;
+        }
+        actions.push(Action::Continue);
+        if state.fault_count < self.max_fault_count {
+            let indices = state.first_fault_index..self.alphabet.len();
+            actions.extend(indices.map(|alphabet_index| Action::StartFault { alphabet_index }));
+        }
+    }
+
+    fn next_state(&self, state: &State, action: Action) -> Option<State> {
+        let mut state = state.clone();
+        match action {
+            Action::StartFault { alphabet_index } => {
+                let (index, fault, duration_ms) = self.alphabet[alphabet_index];
+                state.network.start_fault(index, fault, duration_ms);
+                state.fault_count += 1;
+                state.first_fault_index = alphabet_index + 1;
+            }
+            Action::Continue => {
+                state.first_fault_index = 0;
+                self.advance_state(&mut state);
+            }
+        }
+        Some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always("one sender per slot", |_, state| {
+                !has_violation(state, Violation::TwoSenders)
+            }),
+            Property::always("one presenter", |_, state| {
+                !has_violation(state, Violation::TwoPresenters)
+            }),
+            Property::always("stable at the holder", |_, state| {
+                !has_violation(state, Violation::EndedAtHolder)
+            }),
+            Property::always("stable at receivers", |_, state| {
+                !has_violation(state, Violation::EndedAtReceiver)
+            }),
+            Property::always("converges in time", |_, state: &State| {
+                state.outcome != Some(false)
+            }),
+            Property::sometimes(
+                "recovers from the most faults",
+                |model: &Self, state: &State| {
+                    state.outcome == Some(true) && state.fault_count == model.max_fault_count
+                },
+            ),
+        ]
+    }
+}
+
+fn has_violation(state: &State, expected: Violation) -> bool {
+    state
+        .network
+        .monitor
+        .violation
+        .is_some_and(|(violation, _)| violation == expected)
+}
+
+/// Stations 3 and 4 ask for the only free slot.
+fn build_slot_contention() -> Network {
+    let mut network = Network::new(5, 1).with_holders(3);
+    network.request_floors(3..5);
+    network
+}
+
+/// Holders 0 and 1 ask for the presenter role.
+fn build_presenter_contention() -> Network {
+    let mut network = Network::new(3, 1).with_holders(2);
+    network.run_command(0, Floor::request_presenter);
+    network.run_command(1, Floor::request_presenter);
+    network
+}
+
+#[test]
+fn two_claimants_contend_for_the_last_slot() {
+    Arbitration::new(build_slot_contention(), [3, 4], FAULTS).assert_properties();
+}
+
+#[test]
+fn rival_waits_for_the_slot_and_role_of_a_presenter() {
+    let mut network = Network::new(5, 1).with_holders(4);
+    network.run_command(3, Floor::request_presenter);
+    network.run_for(2000);
+    network.run_command(4, Floor::request_floor);
+    network.run_command(4, Floor::request_presenter);
+    // No view changes while the rival waits and reserves, so this model needs periodic decision points.
+    Arbitration {
+        max_step_ms: 650,
+        ..Arbitration::new(network, [3, 4], FAULTS)
+    }
+    .assert_properties();
+}
+
+#[test]
+fn two_stations_ask_for_slot_and_role_on_a_silent_channel() {
+    let mut network = Network::new(2, 1);
+    for index in 0..2 {
+        network.run_command(index, Floor::request_floor);
+        network.run_command(index, Floor::request_presenter);
+    }
+    Arbitration::new(network, [0, 1], FAULTS).assert_properties();
+}
+
+#[test]
+fn two_holders_contend_for_the_presenter_role() {
+    Arbitration::new(build_presenter_contention(), [0, 1], FAULTS).assert_properties();
+}
+
+#[test]
+fn presenter_hands_over_while_a_third_holder_waits() {
+    let mut network = Network::new(3, 1).with_holders(3);
+    network.run_command(0, Floor::request_presenter);
+    network.run_for(2000);
+    network.run_command(2, Floor::request_presenter);
+    assert!(network.hand_over_presenter(0, 1));
+    Arbitration::new(network, [0, 1], FAULTS).assert_properties();
+}
+
+/// The protocol assumes that a station which hears its echo hears its rivals too.
+#[test]
+fn checker_finds_violations_on_a_partitioned_channel() {
+    let faults = [(Fault::Partition, 9000)];
+    let checker = Arbitration::new(build_slot_contention(), [3, 4], &faults).run_checker();
+    checker.assert_any_discovery("one sender per slot");
+    let checker = Arbitration::new(build_presenter_contention(), [0, 1], &faults).run_checker();
+    checker.assert_any_discovery("one presenter");
+}

@@ -1,0 +1,207 @@
+//! Checks the safety properties while a test runs.
+
+use std::ops::Range;
+
+use lectern_types::{GrantId, PresenterStatus};
+
+use crate::station::{Fault, MILLISECOND, Micros, SECOND, Station};
+
+/// The time from being named by another station until a grant or role must be stable.
+const ESTABLISHMENT_DELAY: Micros = 500 * MILLISECOND;
+/// The silence that may end a grant.
+const SILENCE_LIMIT: Micros = 5 * SECOND;
+/// The time without a fault in which a holder must learn that such a silence ended its grant.
+const RECOVERY_TIME: Micros = 8 * SECOND;
+/// A station with more than 1 s of outage in this window may stop naming a holder.
+const OUTAGE_WINDOW: Micros = 7 * SECOND;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Violation {
+    /// Two stations had a lease on one slot at once.
+    TwoSenders,
+    /// Two stations presented at once, and neither had been silent for 5 s.
+    TwoPresenters,
+    /// A holder lost an established grant or role without a release or 5 s of silence.
+    EndedAtHolder,
+    /// A station without much outage stopped naming such a grant.
+    EndedAtReceiver,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Tenure {
+    holder_index: usize,
+    grant: GrantId,
+    first_named_time: Option<Micros>,
+    first_presenter_time: Option<Micros>,
+    /// The last time at which the holder had been silent for [`SILENCE_LIMIT`], until it recovers.
+    long_silence_time: Option<Micros>,
+    offer_deadline: Micros,
+    is_named_by: Vec<bool>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Monitor {
+    /// The first violation and its time.
+    pub violation: Option<(Violation, Micros)>,
+    tenures: Vec<Tenure>,
+    outages: Vec<Vec<Range<Micros>>>,
+}
+
+impl Monitor {
+    pub fn new(station_count: usize) -> Self {
+        Self {
+            violation: None,
+            tenures: Vec::new(),
+            outages: vec![Vec::new(); station_count],
+        }
+    }
+
+    /// Accepts whatever a user's command or a crash ended.
+    pub fn handle_command(&mut self, index: usize, station: &Station) {
+        self.tenures.retain_mut(|tenure| {
+            if tenure.holder_index == index
+                && station.view.presenter_status != PresenterStatus::Presenting
+            {
+                tenure.first_presenter_time = None;
+            }
+            tenure.holder_index != index || station.get_grant() == Some(tenure.grant)
+        });
+    }
+
+    pub fn handle_offer(&mut self, now: Micros, index: usize) {
+        for tenure in self
+            .tenures
+            .iter_mut()
+            .filter(|tenure| tenure.holder_index == index)
+        {
+            tenure.offer_deadline = now + 2100 * MILLISECOND;
+        }
+    }
+
+    pub fn handle_fault(&mut self, index: usize, fault: Fault, interval: Range<Micros>) {
+        match fault {
+            Fault::CutUplink => {}
+            Fault::Crash => self.outages[index].push(0..interval.end),
+            _ => self.outages[index].push(interval),
+        }
+    }
+
+    pub fn check_stations(&mut self, now: Micros, stations: &[Station]) {
+        if self.violation.is_none() {
+            self.violation = self
+                .find_violation(now, stations)
+                .map(|violation| (violation, now));
+        }
+    }
+
+    fn find_violation(&mut self, now: Micros, stations: &[Station]) -> Option<Violation> {
+        let violation = self
+            .tenures
+            .iter_mut()
+            .find_map(|tenure| tenure.check_stability(now, stations, &self.outages));
+        self.update_tenures(stations);
+        violation.or_else(|| {
+            let mut pairs = (1..self.tenures.len())
+                .flat_map(|second| (0..second).map(move |first| [first, second]));
+            pairs.find_map(|pair| {
+                check_exclusion(now, stations, pair.map(|index| &self.tenures[index]))
+            })
+        })
+    }
+
+    fn update_tenures(&mut self, stations: &[Station]) {
+        self.tenures
+            .retain(|tenure| stations[tenure.holder_index].get_grant() == Some(tenure.grant));
+        for (holder_index, station) in stations.iter().enumerate() {
+            if let Some(grant) = station.get_grant()
+                && self.tenures.iter().all(|tenure| tenure.grant != grant)
+            {
+                self.tenures.push(Tenure {
+                    holder_index,
+                    grant,
+                    first_named_time: None,
+                    first_presenter_time: None,
+                    long_silence_time: None,
+                    offer_deadline: 0,
+                    is_named_by: vec![false; stations.len()],
+                });
+            }
+        }
+    }
+}
+
+fn check_exclusion(now: Micros, stations: &[Station], pair: [&Tenure; 2]) -> Option<Violation> {
+    let is_sending = |tenure: &Tenure| {
+        stations[tenure.holder_index]
+            .get_sending_grant(now)
+            .is_some()
+    };
+    let is_presenting =
+        |tenure: &Tenure| tenure.is_presenting(stations) && tenure.long_silence_time.is_none();
+    if pair[0].grant.slot == pair[1].grant.slot && pair.into_iter().all(is_sending) {
+        return Some(Violation::TwoSenders);
+    }
+    pair.into_iter()
+        .all(is_presenting)
+        .then_some(Violation::TwoPresenters)
+}
+
+impl Tenure {
+    fn is_presenting(&self, stations: &[Station]) -> bool {
+        stations[self.holder_index].get_presenter_grant() == Some(self.grant)
+    }
+
+    fn check_stability(
+        &mut self,
+        now: Micros,
+        stations: &[Station],
+        outages: &[Vec<Range<Micros>>],
+    ) -> Option<Violation> {
+        let holder = &stations[self.holder_index];
+        if now - holder.last_broadcast_time >= SILENCE_LIMIT {
+            self.long_silence_time = Some(now);
+        }
+        self.long_silence_time
+            .take_if(|time| now - holder.get_fault_end().max(*time) >= RECOVERY_TIME);
+        let may_end = self.long_silence_time.is_some();
+        let must_last = |named_time: Option<Micros>| {
+            !may_end && named_time.is_some_and(|time| now - time >= ESTABLISHMENT_DELAY)
+        };
+        let is_presenting = self.is_presenting(stations);
+        if (must_last(self.first_named_time) && holder.get_grant() != Some(self.grant))
+            || (must_last(self.first_presenter_time)
+                && !is_presenting
+                && now >= self.offer_deadline)
+        {
+            return Some(Violation::EndedAtHolder);
+        }
+        self.first_presenter_time.take_if(|_| !is_presenting);
+        for (index, station) in stations
+            .iter()
+            .enumerate()
+            .filter(|(index, _)| *index != self.holder_index)
+        {
+            let is_named = station.names_holder(self.grant);
+            let was_named = std::mem::replace(&mut self.is_named_by[index], is_named);
+            if is_named {
+                self.first_named_time.get_or_insert(now);
+            } else if was_named
+                && must_last(self.first_named_time)
+                && sum_recent_outage(now, &outages[index]) <= SECOND
+            {
+                return Some(Violation::EndedAtReceiver);
+            }
+            if is_presenting && station.get_presenter_grant() == Some(self.grant) {
+                self.first_presenter_time.get_or_insert(now);
+            }
+        }
+        None
+    }
+}
+
+fn sum_recent_outage(now: Micros, outages: &[Range<Micros>]) -> Micros {
+    outages
+        .iter()
+        .map(|outage| (outage.end.min(now) - outage.start.max(now - OUTAGE_WINDOW)).max(0))
+        .sum()
+}

@@ -1,0 +1,232 @@
+//! A channel in virtual time. Unlike the bus's model it can be cloned and hashed, as the model
+//! checker requires.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use lectern_session::Floor;
+use lectern_types::{LocalTime, PresenterStatus, SlotState};
+use lectern_wire::PACKET_OVERHEAD_BYTES;
+
+use crate::monitor::Monitor;
+use crate::station::{Fault, MILLISECOND, Micros, Packet, Station};
+
+/// The time for which a claim occupies a 5 Mbit/s slot.
+const CLAIM_DURATION: Micros = 117;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Transmission {
+    send_time: Micros,
+    sender_index: usize,
+    is_destroyed: bool,
+    packet: Arc<Packet>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Network {
+    pub now: Micros,
+    pub stations: Vec<Station>,
+    pub monitor: Monitor,
+    pub delay_ms: i64,
+    /// Whether overlapping packets are destroyed. Otherwise they all survive.
+    pub has_collisions: bool,
+    in_flight: VecDeque<Transmission>,
+    /// The state of a linear congruential generator, for random loss.
+    random_state: u64,
+}
+
+impl Network {
+    pub fn new(station_count: usize, seed: u64) -> Self {
+        Self {
+            now: 0,
+            stations: (0..station_count)
+                .map(|index| Station::new(index, 0, seed))
+                .collect(),
+            monitor: Monitor::new(station_count),
+            delay_ms: 270,
+            has_collisions: true,
+            in_flight: VecDeque::new(),
+            random_state: seed,
+        }
+    }
+
+    /// Makes station `i` the established holder of slot `i`, for each `i` below `holder_count`.
+    pub fn with_holders(mut self, holder_count: usize) -> Self {
+        for index in 0..holder_count {
+            self.run_command(index, Floor::request_floor);
+            self.wait_until(7000, |network| network.is_on_air(index));
+        }
+        self.run_for(2000);
+        self
+    }
+
+    pub fn run_command<T>(
+        &mut self,
+        index: usize,
+        command: impl FnOnce(&mut Floor, LocalTime) -> T,
+    ) -> T {
+        let station = &mut self.stations[index];
+        let local_time = station.get_local_time(self.now);
+        let result = command(&mut station.floor, local_time);
+        station.read_outputs(self.now);
+        self.monitor.handle_command(index, station);
+        result
+    }
+
+    pub fn request_floors(&mut self, indices: Range<usize>) {
+        indices.for_each(|index| self.run_command(index, Floor::request_floor));
+    }
+
+    /// Returns whether the command was accepted.
+    pub fn hand_over_presenter(&mut self, index: usize, target_index: usize) -> bool {
+        let Some(target) = self.stations[target_index].get_grant() else {
+            return false;
+        };
+        self.monitor.handle_offer(self.now, index);
+        self.run_command(index, |floor, now| {
+            floor.hand_over_presenter(now, target.slot)
+        })
+        .is_ok()
+    }
+
+    pub fn start_fault(&mut self, index: usize, fault: Fault, duration_ms: i64) {
+        let end_time = self.now + duration_ms * MILLISECOND;
+        if fault == Fault::Crash {
+            self.stations[index] = Station::new(index, self.now, self.random_state);
+            self.monitor.handle_command(index, &self.stations[index]);
+        }
+        self.stations[index].start_fault(fault, end_time);
+        self.monitor.handle_fault(index, fault, self.now..end_time);
+    }
+
+    pub fn is_on_air(&self, index: usize) -> bool {
+        self.stations[index].get_sending_grant(self.now).is_some()
+    }
+
+    pub fn is_presenting(&self, index: usize) -> bool {
+        self.stations[index].view.presenter_status == PresenterStatus::Presenting
+    }
+
+    pub fn count_senders(&self) -> usize {
+        (0..self.stations.len())
+            .filter(|&index| self.is_on_air(index))
+            .count()
+    }
+
+    /// Returns whether every station names exactly the true holders and the true presenter.
+    pub fn has_agreement(&self) -> bool {
+        let grants: Vec<_> = self
+            .stations
+            .iter()
+            .filter_map(Station::get_grant)
+            .collect();
+        let presenter_index = (0..self.stations.len()).find(|&index| self.is_presenting(index));
+        let presenter_grant = presenter_index.and_then(|index| self.stations[index].get_grant());
+        self.stations.iter().all(|station| {
+            let held_slots = station
+                .view
+                .slots
+                .iter()
+                .filter(|state| matches!(state, SlotState::Held(_)));
+            held_slots.count() == grants.len()
+                && grants.iter().all(|&grant| station.names_holder(grant))
+                && station.get_presenter_grant() == presenter_grant
+        })
+    }
+
+    /// Advances by `duration_ms`, and panics on a violation.
+    #[track_caller]
+    pub fn run_for(&mut self, duration_ms: i64) {
+        self.run_until(duration_ms, |_| false);
+        assert_eq!(self.monitor.violation, None);
+    }
+
+    /// Returns the milliseconds until `condition` holds. Panics on a violation or timeout.
+    #[track_caller]
+    pub fn wait_until(&mut self, timeout_ms: i64, condition: impl FnMut(&Self) -> bool) -> i64 {
+        let start_time = self.now;
+        let is_met = self.run_until(timeout_ms, condition);
+        assert_eq!(self.monitor.violation, None);
+        assert!(is_met, "the condition is false after {timeout_ms} ms");
+        (self.now - start_time) / MILLISECOND
+    }
+
+    /// Advances until `condition` holds or `timeout_ms` has elapsed. Returns whether it holds.
+    pub fn run_until(&mut self, timeout_ms: i64, mut condition: impl FnMut(&Self) -> bool) -> bool {
+        let deadline = self.now + timeout_ms * MILLISECOND;
+        while !condition(self) {
+            let wake_times = self.stations.iter().map(|station| station.wake_time);
+            let (wake_time, index) = wake_times.zip(0..).min().unwrap();
+            let arrival_time = self.in_flight.front().map_or(Micros::MAX, |first| {
+                first.send_time + self.delay_ms * MILLISECOND
+            });
+            self.now = deadline.min(wake_time).min(arrival_time);
+            if self.now == deadline {
+                return false;
+            } else if self.now == arrival_time {
+                self.broadcast_packet();
+            } else {
+                let packet = self.stations[index].poll_packet(self.now);
+                self.monitor.check_stations(self.now, &self.stations);
+                packet
+                    .into_iter()
+                    .for_each(|packet| self.send_packet(index, packet));
+            }
+        }
+        true
+    }
+
+    fn send_packet(&mut self, sender_index: usize, packet: Packet) {
+        let (now, slot) = (self.now, packet.header.grant.slot);
+        let sender = &mut self.stations[sender_index];
+        sender.sent_packet_count += 1;
+        if packet.header.kind.is_control() {
+            sender.sent_control_bytes += PACKET_OVERHEAD_BYTES + packet.body.len();
+        }
+        if now < sender.uplink_cut_end {
+            return;
+        }
+        sender.last_broadcast_time = now;
+        // Real media fills the slot, so it overlaps every packet of another station.
+        let mut is_destroyed = self.stations.iter().enumerate().any(|(index, station)| {
+            index != sender_index
+                && now >= station.uplink_cut_end.max(station.pause_end)
+                && station
+                    .get_sending_grant(now)
+                    .is_some_and(|grant| grant.slot == slot)
+        });
+        let recent = self.in_flight.iter_mut().rev();
+        for other in recent.take_while(|other| now - other.send_time < CLAIM_DURATION) {
+            if other.sender_index != sender_index && other.packet.header.grant.slot == slot {
+                other.is_destroyed = true;
+                is_destroyed = true;
+            }
+        }
+        self.in_flight.push_back(Transmission {
+            send_time: now,
+            sender_index,
+            is_destroyed,
+            packet: Arc::new(packet),
+        });
+    }
+
+    fn broadcast_packet(&mut self) {
+        let transmission = self.in_flight.pop_front().unwrap();
+        if transmission.is_destroyed && self.has_collisions {
+            return;
+        }
+        for (index, station) in self.stations.iter_mut().enumerate() {
+            self.random_state = self
+                .random_state
+                .wrapping_mul(6_364_136_223_846_793_005)
+                .wrapping_add(1);
+            let is_lost = (self.random_state >> 32) % 100 < station.loss_percent
+                || self.now < station.downlink_cut_end
+                || (self.now < station.partition_end && index != transmission.sender_index);
+            if !is_lost {
+                station.deliver_packet(self.now, &transmission.packet);
+            }
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! Dense random mixes of commands and faults, followed by a recovery period.
+
+use lectern_session::Floor;
+use lectern_types::{FloorStatus, PresenterStatus};
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
+
+use crate::network::Network;
+use crate::station::Fault;
+
+const STATION_COUNT: usize = 7;
+const ACTION_COUNT: usize = 150;
+const DEFAULT_SEED_COUNT: u64 = 200;
+
+fn apply_random_action(network: &mut Network, generator: &mut ChaCha8Rng) {
+    const FAULTS: [Fault; 5] = [
+        Fault::CutDownlink,
+        Fault::CutUplink,
+        Fault::CutBoth,
+        Fault::Pause,
+        Fault::Crash,
+    ];
+    let index = generator.random_range(0..STATION_COUNT);
+    if network.now < network.stations[index].pause_end {
+        return;
+    }
+    match generator.random_range(0..20) {
+        0..4 => network.run_command(index, Floor::request_floor),
+        4 => network.run_command(index, Floor::release_floor),
+        5..7 => network.run_command(index, Floor::request_presenter),
+        7 => network.run_command(index, Floor::release_presenter),
+        8 => _ = network.hand_over_presenter(index, generator.random_range(0..STATION_COUNT)),
+        9..12 => network.start_fault(
+            index,
+            *FAULTS.choose(generator).unwrap(),
+            generator.random_range(500..10_000),
+        ),
+        _ => network.start_fault(
+            index,
+            *FAULTS[..2].choose(generator).unwrap(),
+            generator.random_range(100..600),
+        ),
+    }
+}
+
+/// Returns whether the stations agree and every request that can be granted has been.
+pub fn has_converged(network: &Network) -> bool {
+    let views = || network.stations.iter().map(|station| &station.view);
+    let requester_count = views()
+        .filter(|view| view.floor_status != FloorStatus::Idle)
+        .count();
+    let is_role_unassigned = views().any(|view| {
+        view.floor_status.grant().is_some()
+            && view.presenter_status == PresenterStatus::Waiting
+            && view.presenter.is_none()
+    });
+    network.count_senders() == requester_count.min(4)
+        && !is_role_unassigned
+        && network.has_agreement()
+}
+
+fn run_seed(seed: u64) -> Result<(), String> {
+    let mut generator = ChaCha8Rng::seed_from_u64(seed);
+    let mut network = Network::new(STATION_COUNT, seed);
+    network.delay_ms = *[0, 240, 270, 300, 350].choose(&mut generator).unwrap();
+    network.has_collisions = generator.random_ratio(3, 4);
+    for station in &mut network.stations {
+        station.loss_percent = 5;
+    }
+    for _ in 0..ACTION_COUNT {
+        apply_random_action(&mut network, &mut generator);
+        network.run_until(generator.random_range(1..800), |_| false);
+    }
+    network.run_until(10_000, |network| {
+        network
+            .stations
+            .iter()
+            .all(|station| station.get_fault_end() < network.now)
+    });
+    match (
+        network.run_until(10_000, has_converged),
+        network.monitor.violation,
+    ) {
+        (_, Some(violation)) => Err(format!("seed {seed}: {violation:?}")),
+        (false, None) => Err(format!("seed {seed}: no convergence within 10 s")),
+        (true, None) => Ok(()),
+    }
+}
+
+/// `LECTERN_ARBITRATION_SEEDS` sets the number of seeds.
+#[test]
+fn random_faults_break_no_property() {
+    let seed_count = std::env::var("LECTERN_ARBITRATION_SEEDS")
+        .map_or(DEFAULT_SEED_COUNT, |count| count.parse().unwrap());
+    let failures: Vec<_> = (0..seed_count)
+        .into_par_iter()
+        .filter_map(|seed| run_seed(seed).err())
+        .collect();
+    assert!(failures.is_empty(), "{failures:#?}");
+}

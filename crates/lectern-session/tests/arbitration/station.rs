@@ -1,0 +1,195 @@
+//! One `Floor` with the faults of its process and link.
+
+use std::sync::Arc;
+
+use lectern_session::{ControlPacket, Floor};
+use lectern_types::{FloorView, GrantId, LocalTime, SlotState, SourceId};
+use lectern_wire::{Header, PacketKind};
+
+/// Virtual time, in microseconds.
+pub type Micros = i64;
+pub const MILLISECOND: Micros = 1000;
+pub const SECOND: Micros = 1000 * MILLISECOND;
+
+const MEDIA_INTERVAL: Micros = 20 * MILLISECOND;
+/// The packets that a paused station's socket keeps.
+const SOCKET_PACKET_COUNT: usize = 100;
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+pub struct Packet {
+    pub header: Header,
+    pub body: Vec<u8>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Fault {
+    CutDownlink,
+    CutUplink,
+    CutBoth,
+    Pause,
+    /// Kills the process. A new one starts when the fault ends.
+    Crash,
+    /// Hides other stations' packets but not the echoes, which the real channel cannot do.
+    Partition,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Station {
+    pub floor: Floor,
+    pub view: FloorView,
+    pub loss_percent: u64,
+    pub downlink_cut_end: Micros,
+    pub uplink_cut_end: Micros,
+    pub pause_end: Micros,
+    pub partition_end: Micros,
+    pub sent_packet_count: usize,
+    pub sent_control_bytes: usize,
+    pub last_broadcast_time: Micros,
+    /// When `poll_packet` has work to do.
+    pub wake_time: Micros,
+    clock_offset: Micros,
+    next_media_time: Micros,
+    socket: Vec<(Micros, Arc<Packet>)>,
+}
+
+impl Station {
+    pub fn new(index: usize, now: Micros, seed: u64) -> Self {
+        let mut floor_seed = [0; 32];
+        floor_seed[..24].copy_from_slice(
+            [seed, index as u64, now as u64]
+                .map(u64::to_le_bytes)
+                .as_flattened(),
+        );
+        // The 90 kHz clock of station 1 wraps after 7.9 s.
+        let clock_offset = index as Micros * 47_714 * SECOND;
+        let start_time = LocalTime::from_micros(now + clock_offset);
+        Self {
+            floor: Floor::new(format!("station-{index}").into(), start_time, floor_seed),
+            view: FloorView::default(),
+            loss_percent: 0,
+            downlink_cut_end: 0,
+            uplink_cut_end: 0,
+            pause_end: 0,
+            partition_end: 0,
+            sent_packet_count: 0,
+            sent_control_bytes: 0,
+            last_broadcast_time: 0,
+            wake_time: now,
+            clock_offset,
+            next_media_time: 0,
+            socket: Vec::new(),
+        }
+    }
+
+    pub fn get_local_time(&self, time: Micros) -> LocalTime {
+        LocalTime::from_micros(time + self.clock_offset)
+    }
+
+    pub fn get_grant(&self) -> Option<GrantId> {
+        self.view.floor_status.grant()
+    }
+
+    pub fn get_sending_grant(&self, now: Micros) -> Option<GrantId> {
+        self.floor.get_sending_grant(self.get_local_time(now))
+    }
+
+    pub fn names_holder(&self, grant: GrantId) -> bool {
+        matches!(&self.view.slots[grant.slot.index()], SlotState::Held(holder) if holder.grant == grant)
+    }
+
+    pub fn get_presenter_grant(&self) -> Option<GrantId> {
+        self.view.presenter.as_ref().map(|holder| holder.grant)
+    }
+
+    pub fn get_fault_end(&self) -> Micros {
+        self.downlink_cut_end
+            .max(self.uplink_cut_end)
+            .max(self.pause_end)
+            .max(self.partition_end)
+    }
+
+    pub fn start_fault(&mut self, fault: Fault, end_time: Micros) {
+        let end_times = match fault {
+            Fault::CutDownlink => vec![&mut self.downlink_cut_end],
+            Fault::CutUplink => vec![&mut self.uplink_cut_end],
+            Fault::CutBoth => vec![&mut self.downlink_cut_end, &mut self.uplink_cut_end],
+            Fault::Pause => vec![&mut self.pause_end],
+            Fault::Crash => vec![&mut self.pause_end, &mut self.downlink_cut_end],
+            Fault::Partition => vec![&mut self.partition_end],
+        };
+        for time in end_times {
+            *time = end_time.max(*time);
+        }
+        self.wake_time = self.wake_time.max(self.pause_end);
+    }
+
+    pub fn deliver_packet(&mut self, now: Micros, packet: &Arc<Packet>) {
+        if now >= self.pause_end {
+            self.drain_socket(now);
+            self.handle_packet(now, now, packet);
+            self.read_outputs(now);
+        } else if self.socket.len() < SOCKET_PACKET_COUNT {
+            self.socket.push((now, packet.clone()));
+        }
+    }
+
+    /// Returns a control packet, or an empty media packet while the station has a lease.
+    pub fn poll_packet(&mut self, now: Micros) -> Option<Packet> {
+        let local_time = self.get_local_time(now);
+        if self
+            .floor
+            .poll_timeout()
+            .is_some_and(|time| time <= local_time)
+        {
+            self.floor.handle_timeout(local_time);
+        }
+        let packet = self.floor.poll_transmit(local_time).or_else(|| {
+            let grant = self
+                .get_sending_grant(now)
+                .filter(|_| now >= self.next_media_time)?;
+            self.next_media_time = now + MEDIA_INTERVAL;
+            Some(ControlPacket {
+                grant,
+                kind: PacketKind::Audio,
+                body: Vec::new(),
+            })
+        });
+        // A resumed process may transmit before it reads its socket, which is the harder order.
+        self.drain_socket(now);
+        self.read_outputs(now);
+        packet.map(|ControlPacket { grant, kind, body }| Packet {
+            header: Header {
+                kind,
+                grant,
+                source_id: SourceId(0),
+                sequence: 0,
+                send_time: local_time.into(),
+            },
+            body,
+        })
+    }
+
+    pub fn read_outputs(&mut self, now: Micros) {
+        if let Some(view) = self.floor.poll_view() {
+            self.view = view;
+        }
+        let timeout = self.floor.poll_timeout().unwrap().as_micros() - self.clock_offset;
+        let media_time = self
+            .get_sending_grant(now)
+            .map_or(Micros::MAX, |_| self.next_media_time);
+        self.wake_time = timeout.min(media_time).max(now).max(self.pause_end);
+    }
+
+    fn drain_socket(&mut self, now: Micros) {
+        for (arrival_time, packet) in std::mem::take(&mut self.socket) {
+            self.handle_packet(now, arrival_time, &packet);
+        }
+    }
+
+    fn handle_packet(&mut self, now: Micros, arrival_time: Micros, packet: &Packet) {
+        let (now, arrival_time) = (self.get_local_time(now), self.get_local_time(arrival_time));
+        self.floor
+            .handle_packet(now, arrival_time, &packet.header, &packet.body)
+            .unwrap();
+    }
+}
