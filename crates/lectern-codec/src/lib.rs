@@ -19,6 +19,6 @@ pub use picture::{Picture, PictureSize};
 pub use quality::{QualityMeter, compute_psnr};
 pub use settings::{ScreenContent, ScreenSettings};
 pub use source::{
-    AUDIO_FRAME_DURATION, AudioSource, Capture, ClipEntry, ScreenSource, Source, VideoSource,
-    record_clip,
+    AUDIO_FRAME_DURATION, AudioSource, Capture, ClipEntry, LiveScreenSource, ScreenSource, Source,
+    VideoSource, record_clip,
 };

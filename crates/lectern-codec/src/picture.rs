@@ -166,8 +166,23 @@ impl Picture {
         }
     }
 
-    /// Converts RGBA pixels, ignoring alpha. `size` must be encodable.
+    /// Converts sRGB pixels of four bytes each, ignoring alpha. An odd side is padded by one pixel.
+    pub fn try_from_rgba(size: PictureSize, rgba: &[u8]) -> Result<Self, CodecError> {
+        if rgba.len() != size.validate()?.get_pixel_count() * 4 {
+            return Err(CodecError::invalid_value(
+                "RGBA length",
+                rgba.len(),
+                "width * height * 4 bytes",
+            ));
+        }
+        Ok(Self::from_rgba(size, rgba))
+    }
+
+    /// Like [`Self::try_from_rgba`], for `rgba` that is known to match `size`.
     pub(crate) fn from_rgba(size: PictureSize, rgba: &[u8]) -> Self {
+        if size != size.to_encodable() {
+            return Self::from_rgba(size.to_encodable(), &pad_to_encodable(rgba, size));
+        }
         let mut picture = Self::new(size);
         let [luma, blue, red] = &mut picture.planes;
         let mut target = YuvPlanarImageMut {
@@ -252,4 +267,21 @@ impl fmt::Debug for Picture {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "Picture({})", self.get_size())
     }
+}
+
+/// Extends pixels of `size` to its encodable size by repeating the last column and row.
+fn pad_to_encodable(rgba: &[u8], size: PictureSize) -> Vec<u8> {
+    let padded_size = size.to_encodable();
+    let pixels = rgba.as_chunks::<4>().0;
+    let mut padded = Vec::with_capacity(padded_size.get_pixel_count());
+    for row_index in 0..padded_size.height {
+        let row = &pixels[(row_index.min(size.height - 1) * size.width) as usize..]
+            [..size.width as usize];
+        padded.extend_from_slice(row);
+        padded.resize(
+            ((row_index + 1) * padded_size.width) as usize,
+            row[row.len() - 1],
+        );
+    }
+    padded.into_flattened()
 }

@@ -13,6 +13,8 @@ use super::room::draw_room;
 use super::speaker::Speaker;
 use crate::{Picture, PictureSize};
 
+/// The room is resampled through this size, because the camera is focused on the speaker.
+const DEFOCUS_SIZE: PictureSize = PictureSize::new(480, 270);
 const NOISE_TABLE_LENGTH: usize = 1 << 16;
 const BLINK_INTERVAL_S: f64 = 3.7;
 const BLINK_DURATION_S: f64 = 0.24;
@@ -37,7 +39,7 @@ impl CameraScene {
         draw_room(&mut canvas, rng, &Course::from_seed(seed));
         Self {
             seed,
-            room: canvas.to_picture(),
+            room: canvas.to_picture().resize(DEFOCUS_SIZE).resize(Self::SIZE),
             speaker: Speaker::new(rng),
             time_offset_s: rng.random_range(0.0..1000.0),
             noise_table: (0..NOISE_TABLE_LENGTH)
@@ -56,7 +58,7 @@ impl CameraScene {
         };
         let mut picture = self.room.clone();
 
-        let (waist_x, lean) = (640.0 + 45.0 * oscillate(0.07), 0.07 * oscillate(0.19));
+        let (waist_x, lean) = (640.0 + 45.0 * oscillate(0.07), 0.08 * oscillate(0.26));
         let torso_top = 345.0 + 5.0 * oscillate(0.27);
         draw_leaning(
             &mut picture,
@@ -82,7 +84,7 @@ impl CameraScene {
             draw_leaning(&mut picture, layer, head_top, neck, tilt);
         }
 
-        for (arm, (side, hertz)) in self.speaker.arms.iter().zip([(-1.0, 0.21), (1.0, 0.29)]) {
+        for (arm, (side, hertz)) in self.speaker.arms.iter().zip([(-1.0, 0.33), (1.0, 0.43)]) {
             let elbow = (waist_x + side * 205.0, 800.0);
             draw_leaning(
                 &mut picture,

@@ -92,10 +92,7 @@ pub(super) fn load_image(path: &Path, bounds: PictureSize) -> Result<Picture, Co
     let mut rgba = image.into_raw();
     composite_over_white(&mut rgba);
     let rgba = resize_pixels(&rgba, PixelType::U8x4, original_size, size);
-    Ok(Picture::from_rgba(
-        size.to_encodable(),
-        &pad_to_encodable(&rgba, size),
-    ))
+    Ok(Picture::from_rgba(size, &rgba))
 }
 
 fn composite_over_white(rgba: &mut [u8]) {
@@ -109,21 +106,4 @@ fn composite_over_white(rgba: &mut [u8]) {
             *channel = 255 - (u16::from(255 - *channel) * u16::from(*alpha) / 255) as u8;
         }
     }
-}
-
-/// Extends pixels of `size` to its encodable size by repeating the last column and row.
-fn pad_to_encodable(rgba: &[u8], size: PictureSize) -> Vec<u8> {
-    let padded_size = size.to_encodable();
-    let pixels = rgba.as_chunks::<4>().0;
-    let mut padded = Vec::with_capacity(padded_size.get_pixel_count());
-    for row_index in 0..padded_size.height {
-        let row = &pixels[(row_index.min(size.height - 1) * size.width) as usize..]
-            [..size.width as usize];
-        padded.extend_from_slice(row);
-        padded.resize(
-            ((row_index + 1) * padded_size.width) as usize,
-            row[row.len() - 1],
-        );
-    }
-    padded.into_flattened()
 }

@@ -58,7 +58,7 @@ const STRIPS: [Strip; 5] = [
         top: 740.0,
         height: 350.0,
         speed: 7.1,
-        wave: (4.0, 37.0),
+        wave: (9.0, 37.0),
         texture_strength: 0.08,
         draw: draw_lake,
     },
@@ -66,7 +66,7 @@ const STRIPS: [Strip; 5] = [
         top: 560.0,
         height: 530.0,
         speed: 13.7,
-        wave: (3.0, 420.0),
+        wave: (7.0, 260.0),
         texture_strength: 0.25,
         draw: draw_shore,
     },
@@ -102,7 +102,7 @@ impl Film {
 
     pub fn render(&self, frame_index: u64) -> Picture {
         let mut picture = Picture::new(self.size);
-        let wave_phase = (frame_index % 23) as f32 / 23.0;
+        let wave_phase = (frame_index % 17) as f32 / 17.0;
         for (strip, layer) in STRIPS.iter().zip(&self.layers) {
             let period = (layer.get_size().width - OVERLAP) as f32;
             let (amplitude, wavelength) = (strip.wave.0 * self.scale, strip.wave.1 * self.scale);

@@ -104,7 +104,44 @@ const COURSES: [Course; 4] = [
     },
 ];
 
-const SENTENCE_TEMPLATES: [&str; 12] = [
+/// There are enough forms that consecutive slides share few phrases, as in a real deck.
+const SENTENCE_TEMPLATES: [&str; 48] = [
+    "historical records of {0} are sparse before 1970 and often biased upward",
+    "plot {0} on a logarithmic axis to reveal seasonal cycles",
+    "remote sensing offers a cheap proxy for {0}, at coarser resolution",
+    "doubling {0} rarely doubles {1}; returns diminish quickly",
+    "local knowledge helps identify outliers in {0} that instruments miss",
+    "exercise: derive an upper bound on {0} using last week's figures",
+    "regulators usually publish {0} quarterly, rounded to whole units",
+    "beyond a critical threshold, {0} collapses and recovers very slowly",
+    "uncertainty about {0} dominates every long-range forecast",
+    "who pays when {0} falls short {context}?",
+    "neighbouring sites can differ threefold in {0} despite similar {1}",
+    "calibrate against independent observations, then validate on fresh samples",
+    "textbooks treat {0} as linear, although experiments suggest otherwise",
+    "monitoring {0} requires trained staff, spare parts and steady funding",
+    "correlation between {0} and {1} weakens at monthly time scales",
+    "always report confidence intervals alongside any estimate of {0}",
+    "pilot projects improved {0} within eighteen months {context}",
+    "missing values should be flagged, never silently replaced by zero",
+    "feedback through {0} amplifies small disturbances in {1}",
+    "reading: chapter 7 covers {0}; skim the appendix for worked examples",
+    "cheaper sensors have made continuous logging of {0} practical",
+    "policy makers prefer one headline number, which hides wide variation",
+    "group discussion: propose two ways of stabilising {0} on a tight budget",
+    "extreme events shape {0} far more than typical conditions do",
+    "definitions of {0} vary by country, making comparisons awkward",
+    "a sensitivity analysis ranks {0} first, followed closely by {1}",
+    "short-term gains in {0} may conceal lasting damage elsewhere",
+    "sampling twice daily captures nearly all useful detail",
+    "climate projections imply greater volatility of {0} by mid-century",
+    "start from a rough balance, then refine whichever term looks largest",
+    "maintenance delays account for a quarter of unexplained swings in {0}",
+    "randomised trials remain rare because they are slow and expensive",
+    "key assumption: {0} is spread evenly over the whole study area",
+    "communities adapt their behaviour, so yesterday's trend can mislead",
+    "next lecture extends this framework to include {0}",
+    "check units carefully: mixing annual and daily totals is a common mistake",
     "{0} rises with {1} {context}, but only while {2} stays constant",
     "a 10% change in {0} shifts {1} by about 4% {context}",
     "measure {0} and {1} separately before estimating {2}",
@@ -147,7 +184,7 @@ impl Course {
         self.fill_template(rng, template)
     }
 
-    /// Returns `count` sentences of different forms, at most 12.
+    /// Returns `count` sentences of different forms.
     pub fn generate_sentences(&self, rng: &mut ChaCha8Rng, count: usize) -> Vec<String> {
         SENTENCE_TEMPLATES
             .choose_multiple(rng, count)

@@ -17,7 +17,7 @@ const TEXT_WIDTH: f32 = 1920.0 - 2.0 * MARGIN - COLUMN_GAP - FIGURE_WIDTH;
 const ACCENT_COLORS: [u32; 6] = [0x1d4e89, 0x1b6b5a, 0x7a2e3b, 0x4b3f8f, 0x2f4858, 0x8a4b14];
 /// Bullets are added until they have this many characters. The value makes the mean slide 72 kB as
 /// an OpenH264 screen-mode keyframe at quantizer 30.
-const MIN_BULLET_CHARACTER_COUNT: usize = 330;
+const MIN_BULLET_CHARACTER_COUNT: usize = 441;
 
 /// Renders slide `slide_index` of the deck for `seed`, centered in a picture of `size`.
 pub(super) fn render_slide(size: PictureSize, seed: u64, slide_index: u64) -> Picture {
@@ -64,19 +64,19 @@ fn draw_bullets(
     accent: Color,
 ) {
     let style = TextStyle::new(Typeface::Sans, 40.0, TEXT_COLOR);
-    let mut baseline = rng.random_range(250.0..280.0);
+    let mut baseline = rng.random_range(212.0..236.0);
     let mut character_count = 0;
-    for sentence in course.generate_sentences(rng, 8) {
-        if character_count >= MIN_BULLET_CHARACTER_COUNT || baseline > 920.0 {
+    for sentence in course.generate_sentences(rng, 10) {
+        if character_count >= MIN_BULLET_CHARACTER_COUNT || baseline > 940.0 {
             break;
         }
         character_count += sentence.len();
         canvas.fill_ellipse((left + 9.0, baseline - 12.0), (8.0, 8.0), accent);
         for line in style.wrap_lines(&sentence, TEXT_WIDTH - 40.0) {
             canvas.draw_text((left + 40.0, baseline), style, &line);
-            baseline += 49.0;
+            baseline += 46.0;
         }
-        baseline += 30.0;
+        baseline += 16.0;
     }
 }
 

@@ -169,8 +169,8 @@ fn draw_head(rng: &mut ChaCha8Rng, skin_color: Color, hair_color: Color) -> Laye
     let hair_bottom = choose_item(rng, &[170.0, 190.0, 290.0, 340.0]);
     for side in [-1.0, 1.0] {
         let back_hair = [
-            (-30.0, 14.0),
-            (92.0, 14.0),
+            (-60.0, 20.0),
+            (78.0, 14.0),
             (120.0, 140.0),
             (70.0 + hair_bottom / 6.0, hair_bottom),
             (50.0, hair_bottom),

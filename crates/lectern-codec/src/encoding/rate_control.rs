@@ -18,7 +18,7 @@ pub(super) fn get_quantizer_step(ratio: f64) -> f64 {
 pub(super) struct RateController {
     group_bytes: f64,
     delta_frame_count: f64,
-    initial_quantizer: f64,
+    last_quantizer: f64,
     keyframe_complexity: f64,
     delta_complexity: Option<f64>,
     /// Bytes produced beyond the target rate, bounded so that an easy passage earns no long burst.
@@ -33,7 +33,7 @@ impl RateController {
         Self {
             group_bytes: frame_bytes * f64::from(group_length),
             delta_frame_count: f64::from(group_length - 1),
-            initial_quantizer: initial_quantizer.into(),
+            last_quantizer: initial_quantizer.into(),
             keyframe_complexity: 0.0,
             delta_complexity: None,
             excess_bytes: 0.0,
@@ -44,7 +44,7 @@ impl RateController {
     /// Returns the quantizer for the next frame, which can be outside the range of H.264.
     pub fn get_quantizer(&self) -> f64 {
         let Some(delta_complexity) = self.delta_complexity else {
-            return self.initial_quantizer;
+            return self.last_quantizer;
         };
         let group_complexity = self.keyframe_complexity + self.delta_frame_count * delta_complexity;
         let keyframe_excess =
@@ -53,13 +53,15 @@ impl RateController {
             keyframe_excess * (1.0 - self.group_position / self.delta_frame_count).max(0.0);
         let budget =
             (self.group_bytes + planned_excess - self.excess_bytes).max(self.group_bytes / 4.0);
-        get_quantizer_step(group_complexity / budget)
+        // A delta frame much finer than its reference re-encodes the whole picture.
+        get_quantizer_step(group_complexity / budget).max(self.last_quantizer - 1.0)
     }
 
     /// Records that a frame took `byte_count` bytes at `quantizer`.
     pub fn record_frame(&mut self, byte_count: usize, quantizer: u8, is_keyframe: bool) {
         let complexity =
             byte_count as f64 * (f64::from(quantizer) / QUANTIZER_STEPS_PER_HALVING).exp2();
+        self.last_quantizer = quantizer.into();
         if is_keyframe {
             self.keyframe_complexity = complexity;
             self.group_position = 0.0;
@@ -69,7 +71,7 @@ impl RateController {
             self.group_position += 1.0;
         }
         self.excess_bytes = (self.excess_bytes + byte_count as f64 - self.get_frame_bytes())
-            .clamp(-self.group_bytes / 4.0, self.group_bytes * 2.0);
+            .clamp(-self.group_bytes / 2.0, self.group_bytes * 2.0);
     }
 
     fn get_frame_bytes(&self) -> f64 {

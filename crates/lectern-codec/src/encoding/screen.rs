@@ -13,7 +13,7 @@ use crate::{CodecError, EncoderConfig, H264Encoder, Picture, PictureSize};
 pub(crate) const SCREEN_FRAME_RATE: u32 = 10;
 const KEYFRAME_INTERVAL: Duration = Duration::from_secs(1);
 /// The target of moving content as a fraction of the screen rate. The accepted range is 0.95 to 1.
-const RATE_FRACTION: f64 = 0.975;
+const RATE_FRACTION: f64 = 0.98;
 /// The size limit of a still picture, in seconds at the screen rate. With the channel delay, a
 /// fade and repair, such a frame still arrives within 2 s.
 const MAX_STILL_FRAME_S: f64 = 0.8;
@@ -25,7 +25,7 @@ const MAX_CHAIN_S: f64 = 1.25;
 const MAX_BACKLOG_S: f64 = 0.45;
 const TEXT_QUANTIZER: u8 = 30;
 const MIN_FILM_QUANTIZER: u8 = 18;
-const INITIAL_FILM_QUANTIZER: u8 = 36;
+const INITIAL_FILM_QUANTIZER: u8 = 33;
 /// Above this quantizer, halving the resolution gives the better picture.
 const MAX_QUANTIZER: u8 = 46;
 /// The size limit is never below this, which any picture meets at the smallest resolution.
@@ -43,6 +43,15 @@ pub(crate) enum Activity {
     Film,
 }
 
+/// What the next frame must be. A later variant includes the earlier ones.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum PendingFrame {
+    None,
+    Delta,
+    Keyframe,
+    SceneChange,
+}
+
 /// The encoder of one screen stream.
 pub(crate) struct ScreenEncoder {
     bytes_per_second: f64,
@@ -56,6 +65,7 @@ pub(crate) struct ScreenEncoder {
     keyframe_time: LocalTime,
     chain_bytes: usize,
     has_delta_frames: bool,
+    pending_frame: PendingFrame,
 }
 
 impl ScreenEncoder {
@@ -71,6 +81,7 @@ impl ScreenEncoder {
             keyframe_time: start,
             chain_bytes: 0,
             has_delta_frames: false,
+            pending_frame: PendingFrame::SceneChange,
         }
     }
 
@@ -80,34 +91,51 @@ impl ScreenEncoder {
         self.set_halving_count(0);
     }
 
-    /// Returns whether the backlog leaves room for a frame at `now`.
-    pub fn has_capacity(&self, now: LocalTime) -> bool {
+    pub fn get_activity(&self) -> Activity {
+        self.activity
+    }
+
+    /// Records that the next frame must be at least `frame`.
+    pub fn require_frame(&mut self, frame: PendingFrame) {
+        self.pending_frame = self.pending_frame.max(frame);
+    }
+
+    /// Returns when the backlog leaves room for the pending frame, if there is one.
+    pub fn get_pending_time(&self) -> Option<LocalTime> {
         let max_backlog_s = if self.activity == Activity::Still {
             0.1
         } else {
             MAX_BACKLOG_S
         };
-        (self.drain_time - now).as_secs_f64() <= max_backlog_s
+        (self.pending_frame != PendingFrame::None)
+            .then(|| self.drain_time - Duration::from_secs_f64(max_backlog_s))
     }
 
-    /// Returns whether the chain has delta frames and is old enough to be replaced by a keyframe.
-    pub fn is_keyframe_due(&self, now: LocalTime) -> bool {
-        self.has_delta_frames && now - self.keyframe_time >= KEYFRAME_INTERVAL
+    /// Returns when a keyframe is due to replace the chain, if the chain has delta frames.
+    pub fn get_keyframe_time(&self) -> Option<LocalTime> {
+        self.has_delta_frames
+            .then(|| self.keyframe_time + KEYFRAME_INTERVAL)
     }
 
-    /// Encodes `picture`, captured at `now`. The caller sets the frame's timestamps.
+    /// Encodes `picture` if a frame is due at `now`. The caller sets the frame's timestamps.
     pub fn encode(
         &mut self,
         now: LocalTime,
         picture: &Picture,
-        force_keyframe: bool,
-    ) -> Result<InputFrame, CodecError> {
+    ) -> Result<Option<InputFrame>, CodecError> {
+        if self.get_keyframe_time().is_some_and(|time| time <= now) {
+            self.require_frame(PendingFrame::Keyframe);
+        }
+        if self.get_pending_time().is_none_or(|time| time > now) {
+            return Ok(None);
+        }
         if self.activity == Activity::Still {
             self.set_halving_count(0);
         } else if self.is_resolution_too_high(picture.get_size()) {
             self.set_halving_count(self.halving_count + 1);
         }
-        let is_keyframe = force_keyframe || now - self.keyframe_time >= KEYFRAME_INTERVAL;
+        let is_keyframe = self.pending_frame >= PendingFrame::Keyframe
+            || now - self.keyframe_time >= KEYFRAME_INTERVAL;
         let unit = self.encode_within_limits(picture, is_keyframe, self.get_frame_limit(now))?;
         if unit.is_keyframe {
             self.keyframe_time = now;
@@ -117,11 +145,13 @@ impl ScreenEncoder {
         self.has_delta_frames = !unit.is_keyframe;
         self.drain_time = self.drain_time.max(now)
             + Duration::from_secs_f64(unit.data.len() as f64 / self.bytes_per_second);
-        Ok(InputFrame {
+        let pending_frame = std::mem::replace(&mut self.pending_frame, PendingFrame::None);
+        Ok(Some(InputFrame {
+            is_scene_change: pending_frame == PendingFrame::SceneChange,
             reference_distance: u16::from(!unit.is_keyframe),
             data: unit.data.into(),
             ..InputFrame::default()
-        })
+        }))
     }
 
     /// Returns whether moving content of `size` cannot be encoded in real time or within the rate.

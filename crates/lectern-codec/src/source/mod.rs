@@ -2,6 +2,7 @@
 
 mod audio;
 mod clip;
+mod live_screen;
 mod screen;
 mod timeline;
 mod video;
@@ -13,6 +14,7 @@ use lectern_types::{InputFrame, LocalTime};
 
 pub use audio::{AUDIO_FRAME_DURATION, AudioSource};
 pub use clip::{ClipEntry, record_clip};
+pub use live_screen::LiveScreenSource;
 pub use screen::ScreenSource;
 pub use video::VideoSource;
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use lectern_types::{LocalTime, MediaRates};
 
 use super::timeline::Timeline;
-use crate::encoding::{Activity, ScreenEncoder};
+use crate::encoding::{Activity, PendingFrame, ScreenEncoder};
 use crate::{
     Capture, CodecError, ContentDescriptor, Picture, ScreenContent, ScreenSettings, Source,
 };
@@ -14,15 +14,6 @@ use crate::{
 /// Added to the seed at each change of settings, so that generated content changes too. It is
 /// large so that the result differs from the seeds of other stations.
 const SEED_INCREMENT: u64 = 1_000_003;
-
-/// What the next frame must be. A later variant includes the earlier ones.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum PendingFrame {
-    None,
-    Delta,
-    Keyframe,
-    SceneChange,
-}
 
 /// A screen that is captured 10 times a second and emits frames only while it changes.
 ///
@@ -37,7 +28,6 @@ pub struct ScreenSource {
     last_capture_time: Option<LocalTime>,
     reported_content: Option<ContentDescriptor>,
     rendered_content: Option<(ContentDescriptor, Arc<Picture>)>,
-    pending_frame: PendingFrame,
 }
 
 impl ScreenSource {
@@ -58,7 +48,6 @@ impl ScreenSource {
             last_capture_time: None,
             reported_content: None,
             rendered_content: None,
-            pending_frame: PendingFrame::SceneChange,
         })
     }
 
@@ -83,12 +72,8 @@ impl ScreenSource {
         self.timeline_start = now.max(earliest_time);
         self.encoder.reset_content(self.timeline.get_activity());
         self.reported_content = None;
-        self.pending_frame = PendingFrame::SceneChange;
+        self.encoder.require_frame(PendingFrame::SceneChange);
         Ok(())
-    }
-
-    fn require_frame(&mut self, frame: PendingFrame) {
-        self.pending_frame = self.pending_frame.max(frame);
     }
 
     /// Returns the next capture's picture, or `None` if the screen is off.
@@ -98,7 +83,11 @@ impl ScreenSource {
         };
         let picture = match self.rendered_content.take() {
             Some((rendered, picture)) if rendered == descriptor => picture,
-            _ => Arc::new(descriptor.render()?),
+            _ => Arc::new(
+                descriptor
+                    .render()
+                    .inspect_err(|_| self.timeline.replace_slide(self.reported_content.clone()))?,
+            ),
         };
         self.rendered_content = Some((descriptor, picture.clone()));
         Ok(Some(picture))
@@ -118,21 +107,12 @@ impl Source for ScreenSource {
     fn encode(&mut self) -> Result<Capture, CodecError> {
         let picture = self.get_or_render_picture();
         let capture = self.skip();
-        if self.encoder.is_keyframe_due(capture.time) {
-            self.require_frame(PendingFrame::Keyframe);
-        }
-        let is_frame_due =
-            self.pending_frame != PendingFrame::None && self.encoder.has_capacity(capture.time);
-        let Some(picture) = picture?.filter(|_| is_frame_due) else {
+        let Some(picture) = picture? else {
             return Ok(capture);
         };
-        let mut frame = self.encoder.encode(
-            capture.time,
-            &picture,
-            self.pending_frame >= PendingFrame::Keyframe,
-        )?;
-        frame.is_scene_change = self.pending_frame == PendingFrame::SceneChange;
-        self.pending_frame = PendingFrame::None;
+        let Some(frame) = self.encoder.encode(capture.time, &picture)? else {
+            return Ok(capture);
+        };
         Ok(Capture {
             change: capture.change,
             ..Capture::from_picture(self.start, capture.time - self.start, frame, picture)
@@ -144,7 +124,7 @@ impl Source for ScreenSource {
         let descriptor = self.timeline.get_descriptor();
         if descriptor != self.reported_content {
             let is_still = self.timeline.get_activity() == Activity::Still;
-            self.require_frame(if is_still {
+            self.encoder.require_frame(if is_still {
                 PendingFrame::SceneChange
             } else {
                 PendingFrame::Delta
@@ -158,6 +138,6 @@ impl Source for ScreenSource {
     }
 
     fn request_keyframe(&mut self) {
-        self.require_frame(PendingFrame::Keyframe);
+        self.encoder.require_frame(PendingFrame::Keyframe);
     }
 }

@@ -26,6 +26,8 @@ pub(super) struct Timeline {
     next_slide_offset: Duration,
     /// Design pixels per capture.
     scroll_speed: u64,
+    /// A position whose image is unreadable, and the content shown in its place.
+    replacement: Option<(u64, Option<ContentDescriptor>)>,
 }
 
 impl Timeline {
@@ -39,6 +41,7 @@ impl Timeline {
             position: 0,
             next_slide_offset: Duration::ZERO,
             scroll_speed: 0,
+            replacement: None,
         };
         timeline.schedule_next_slide();
         Ok(timeline)
@@ -59,6 +62,11 @@ impl Timeline {
 
     /// Returns the content of the next capture, or `None` if the screen is off.
     pub fn get_descriptor(&self) -> Option<ContentDescriptor> {
+        if let Some((position, content)) = &self.replacement
+            && *position == self.position
+        {
+            return content.clone();
+        }
         let generate = |generator| Origin::Generated {
             generator,
             seed: self.seed,
@@ -78,6 +86,11 @@ impl Timeline {
             size: self.settings.size,
             origin,
         })
+    }
+
+    /// Shows `content` until the next slide is due.
+    pub fn replace_slide(&mut self, content: Option<ContentDescriptor>) {
+        self.replacement = Some((self.position, content));
     }
 
     /// Moves to the following capture.

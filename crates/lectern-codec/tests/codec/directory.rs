@@ -1,0 +1,145 @@
+//! The screen source with a directory of images.
+
+use std::fs::{self, File};
+use std::path::Path;
+use std::time::Duration;
+
+use image::codecs::jpeg::JpegEncoder;
+use image::{GrayImage, ImageBuffer, ImageEncoder, Luma, Rgb, Rgba, RgbaImage};
+use lectern_codec::{Picture, PictureSize, ScreenContent, ScreenSettings, Source, VideoDecoder};
+use rand::{Rng, SeedableRng};
+use tempfile::tempdir;
+
+use crate::support::*;
+
+fn create_settings(directory: &Path) -> ScreenSettings {
+    ScreenSettings {
+        slide_interval: Duration::from_secs(1),
+        ..ScreenContent::Directory(directory.into()).into()
+    }
+}
+
+fn decode_slides(directory: &Path, slide_count: u64) -> Vec<Picture> {
+    let mut decoder = VideoDecoder::new().unwrap();
+    get_frames(&record_screen(create_settings(directory), slide_count))
+        .iter()
+        .map(|frame| decoder.decode(&frame.data).unwrap())
+        .collect()
+}
+
+#[test]
+fn images_loop_in_natural_order_and_other_files_are_ignored() {
+    let directory = tempdir().unwrap();
+    for (name, width) in [
+        ("Slide 1.png", 32),
+        ("slide 2.JPG", 48),
+        ("Slide 03.jpeg", 64),
+        ("Slide 10.PNG", 80),
+    ] {
+        GrayImage::new(width, 32)
+            .save(directory.path().join(name))
+            .unwrap();
+    }
+    fs::write(directory.path().join("._Slide 1.png"), "metadata").unwrap();
+    fs::write(directory.path().join("notes.txt"), "notes").unwrap();
+    let widths: Vec<u32> = decode_slides(directory.path(), 5)
+        .iter()
+        .map(|slide| slide.get_size().width)
+        .collect();
+    assert_eq!(widths, [32, 48, 64, 80, 32]);
+}
+
+#[test]
+fn any_size_depth_and_alpha_is_shown_in_proportion_over_white() {
+    let directory = tempdir().unwrap();
+    let get_path = |name| directory.path().join(name);
+    ImageBuffer::from_pixel(801, 1003, Rgb([0x8080_u16; 3]))
+        .save(get_path("1.png"))
+        .unwrap();
+    RgbaImage::from_pixel(3000, 3000, Rgba([0; 4]))
+        .save(get_path("2.png"))
+        .unwrap();
+    GrayImage::new(1, 1).save(get_path("3.png")).unwrap();
+    let slides = decode_slides(directory.path(), 3);
+    assert_eq!(slides.len(), 3);
+    for (slide, (size, luma)) in
+        slides
+            .iter()
+            .zip([("802x1004", 126), ("1080x1080", 235), ("16x16", 16)])
+    {
+        assert_eq!(slide.get_size().to_string(), size);
+        assert!(
+            slide.get_planes()[0]
+                .iter()
+                .all(|sample| sample.abs_diff(luma) <= 2),
+            "{size}"
+        );
+    }
+}
+
+#[test]
+fn exif_rotation_is_applied() {
+    let directory = tempdir().unwrap();
+    let mut encoder = JpegEncoder::new(File::create(directory.path().join("photo.jpg")).unwrap());
+    let rotate_clockwise = b"II*\0\x08\0\0\0\x01\0\x12\x01\x03\0\x01\0\0\0\x06\0\0\0\0\0\0\0";
+    encoder
+        .set_exif_metadata(rotate_clockwise.to_vec())
+        .unwrap();
+    GrayImage::from_fn(64, 32, |x, _| Luma([if x < 32 { 255 } else { 0 }]))
+        .write_with_encoder(encoder)
+        .unwrap();
+    let slide = &decode_slides(directory.path(), 1)[0];
+    assert_eq!(slide.get_size(), PictureSize::new(32, 64));
+    let luma = slide.get_planes()[0];
+    assert!(luma[31] > 200 && luma[63 * 32] < 50);
+}
+
+#[test]
+fn an_incompressible_image_is_reduced_to_the_frame_limit() {
+    let directory = tempdir().unwrap();
+    let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+    GrayImage::from_fn(1920, 1080, |_, _| Luma([rng.random()]))
+        .save(directory.path().join("noise.png"))
+        .unwrap();
+    let frames = get_frames(&record_screen(create_settings(directory.path()), 3));
+    assert_eq!(decode_frames(&frames).len(), 1);
+    assert!(count_bytes(&frames) <= 200_000);
+}
+
+#[test]
+fn errors_name_the_directory_or_file() {
+    let directory = tempdir().unwrap();
+    let get_message = |path: &Path| create_settings(path).validate().unwrap_err().to_string();
+    assert!(get_message(&directory.path().join("missing")).contains("missing"));
+    assert!(get_message(directory.path()).contains("no PNG or JPEG"));
+    fs::write(directory.path().join("broken.png"), "not an image").unwrap();
+    assert!(get_message(directory.path()).contains("broken.png"));
+}
+
+#[test]
+fn a_file_that_becomes_unreadable_is_reported_once_and_the_previous_slide_stays() {
+    let directory = tempdir().unwrap();
+    for name in ["1.png", "2.png", "3.png"] {
+        GrayImage::new(32, 32)
+            .save(directory.path().join(name))
+            .unwrap();
+    }
+    let mut source = create_screen(create_settings(directory.path()));
+    fs::remove_file(directory.path().join("2.png")).unwrap();
+    let results: Vec<_> = (0..30).map(|_| source.encode()).collect();
+    assert_eq!(results.iter().filter(|result| result.is_err()).count(), 1);
+    assert!(
+        results[10]
+            .as_ref()
+            .unwrap_err()
+            .to_string()
+            .contains("2.png")
+    );
+    let changes: Vec<_> = results
+        .iter()
+        .flatten()
+        .filter(|capture| capture.change.is_some())
+        .collect();
+    assert_eq!(changes.len(), 2);
+    assert!(changes.iter().all(|capture| capture.frame.is_some()));
+}

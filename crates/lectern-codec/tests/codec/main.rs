@@ -1,0 +1,9 @@
+//! Tests of the sources through their public interface, with ffmpeg as an independent decoder.
+
+mod audio;
+mod directory;
+mod live_screen;
+mod parsing;
+mod screen;
+mod support;
+mod video;

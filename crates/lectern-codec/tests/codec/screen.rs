@@ -1,0 +1,200 @@
+//! The screen source with generated content.
+
+use std::time::Duration;
+
+use lectern_codec::*;
+use lectern_types::InputFrame;
+
+use crate::support::*;
+
+fn create_slide_settings(interval_ms: u64) -> ScreenSettings {
+    ScreenSettings {
+        slide_interval: Duration::from_millis(interval_ms),
+        ..ScreenSettings::default()
+    }
+}
+
+/// Asserts the limits on frame size, chain size and chain duration at 2,000 kbit/s.
+fn assert_limits(frames: &[InputFrame]) {
+    for group in split_groups(frames) {
+        assert!(group.iter().all(|frame| frame.data.len() <= 200_000));
+        assert!(count_bytes(group) <= 312_500);
+        assert!(
+            group[group.len() - 1].capture_time - group[0].capture_time < Duration::from_secs(1)
+        );
+    }
+}
+
+#[test]
+fn slides_differ_and_take_72_kb_as_plain_keyframes_at_quantizer_30() {
+    let mut encoder = H264Encoder::new(EncoderConfig {
+        size: PictureSize::FULL_HD,
+        frame_rate: 10,
+        is_screen_mode: true,
+        temporal_layer_count: 1,
+    })
+    .unwrap();
+    let mut sizes = Vec::new();
+    for seed in 0..8 {
+        let render_slide = |index| {
+            format!("slide:1920x1080:{seed}:{index}")
+                .parse::<ContentDescriptor>()
+                .unwrap()
+                .render()
+                .unwrap()
+        };
+        let slides = [0, 1, 2, 3].map(render_slide);
+        assert!(
+            slides
+                .windows(2)
+                .all(|pair| compute_psnr(&pair[0], &pair[1]) < 20.0)
+        );
+        sizes.extend(slides.map(|slide| encoder.encode(&slide, 30, true).unwrap().data.len()));
+    }
+    let mean_size = sizes.iter().sum::<usize>() / sizes.len();
+    assert!(
+        (70_500..73_500).contains(&mean_size),
+        "mean {mean_size} bytes"
+    );
+    assert!(
+        sizes.iter().all(|size| (57_600..86_400).contains(size)),
+        "{sizes:?}"
+    );
+}
+
+#[test]
+fn slides_are_legible_keyframes_that_match_their_descriptors() {
+    let clip = record_screen(ScreenContent::Slides, 60);
+    let mut psnr_sum = 0.0;
+    for entry in &clip {
+        let frame = entry.frame.as_ref().unwrap();
+        assert!(frame.is_scene_change && frame.reference_distance == 0);
+        let descriptor: ContentDescriptor =
+            entry.change.as_ref().unwrap().to_string().parse().unwrap();
+        let psnr_db = QualityMeter::new()
+            .unwrap()
+            .measure(&frame.data, &descriptor.render().unwrap())
+            .unwrap();
+        assert_eq!(Some(psnr_db), entry.psnr_db);
+        assert!(psnr_db >= 38.0, "{psnr_db} dB");
+        psnr_sum += psnr_db;
+    }
+    assert!(psnr_sum / clip.len() as f64 >= 40.0);
+    assert!(
+        clip.windows(2)
+            .all(|pair| (4000..=6000).contains(&(pair[1].offset - pair[0].offset).as_millis()))
+    );
+    let frames = get_frames(&clip);
+    assert!(decode_with_ffmpeg(&frames) == decode_frames(&frames).concat());
+}
+
+#[test]
+fn a_static_screen_emits_one_keyframe_and_another_only_on_request() {
+    let mut source = create_screen(ScreenContent::Static);
+    assert!(source.encode().unwrap().frame.is_some());
+    assert!((0..100).all(|_| source.encode().unwrap().frame.is_none()));
+    source.request_keyframe();
+    let capture = source.encode().unwrap();
+    let frame = capture.frame.unwrap();
+    assert!(capture.change.is_none() && !frame.is_scene_change && frame.reference_distance == 0);
+}
+
+#[test]
+fn scrolling_settles_on_a_keyframe() {
+    let clip = record_screen(ScreenContent::Scroll, 6);
+    let frames = get_frames(&clip);
+    assert_limits(&frames);
+    assert!(frames.len() >= 40, "{} frames", frames.len());
+    assert_eq!(
+        frames.iter().filter(|frame| frame.is_scene_change).count(),
+        1
+    );
+    assert_eq!(frames.last().unwrap().reference_distance, 0);
+    assert!(
+        clip.iter()
+            .filter_map(|entry| entry.psnr_db)
+            .all(|psnr_db| psnr_db > 36.0)
+    );
+}
+
+#[test]
+fn motion_fills_the_screen_rate() {
+    for rates in [FULL_RATES, REDUCED_RATES] {
+        let mut source = ScreenSource::new(START, 2, rates, ScreenContent::Motion.into()).unwrap();
+        let frames = get_frames(&record_clip(&mut source, Duration::from_secs(10)).unwrap());
+        assert_eq!(frames.len(), 100);
+        assert_rate(&frames, 10, rates.screen_kbps);
+        assert_limits(&frames);
+    }
+}
+
+#[test]
+fn noise_and_rapid_slides_stay_within_the_rate_and_report_every_change() {
+    for settings in [ScreenContent::Noise.into(), create_slide_settings(50)] {
+        let clip = record_screen(settings, 5);
+        let frames = get_frames(&clip);
+        assert_eq!(
+            clip.iter().filter(|entry| entry.change.is_some()).count(),
+            50
+        );
+        assert_limits(&frames);
+        assert!(count_bytes(&frames) <= 5 * 250_000 + 200_000);
+        assert!(frames.len() >= 10);
+        assert!(
+            frames
+                .windows(2)
+                .all(|pair| pair[1].capture_time - pair[0].capture_time
+                    <= Duration::from_millis(500))
+        );
+    }
+}
+
+#[test]
+fn a_skipped_change_is_reported_once_and_encoded_at_the_next_capture() {
+    let mut source = create_screen(ScreenContent::Slides);
+    assert!(source.skip().change.is_some());
+    let capture = source.encode().unwrap();
+    assert!(capture.change.is_none() && capture.frame.unwrap().is_scene_change);
+}
+
+#[test]
+fn new_settings_apply_at_once_for_every_content_and_size() {
+    let mut source = create_screen(ScreenContent::Off);
+    assert_eq!(source.get_next_capture_time(), None);
+    let mut decoder = VideoDecoder::new().unwrap();
+    let mut now = START;
+    for content in ["slides", "static", "scroll", "motion", "noise"] {
+        for (size, expected_size) in [
+            ("801x1003", "802x1004"),
+            ("16x16", "16x16"),
+            ("4096x17", "4096x18"),
+        ] {
+            now += Duration::from_millis(1234);
+            let settings = ScreenSettings {
+                content: content.parse().unwrap(),
+                size: size.parse().unwrap(),
+                ..ScreenSettings::default()
+            };
+            source.set_settings(now, settings).unwrap();
+            assert_eq!(source.get_next_capture_time(), Some(now));
+            let capture = source.encode().unwrap();
+            let frame = capture.frame.unwrap();
+            assert!(capture.change.is_some() && frame.is_scene_change);
+            let decoded_size = decoder.decode(&frame.data).unwrap().get_size();
+            assert!(
+                content == "noise" || decoded_size.to_string() == expected_size,
+                "{content} at {size} became {decoded_size}"
+            );
+        }
+    }
+}
+
+#[test]
+fn invalid_settings_are_refused_and_change_nothing() {
+    let mut source = create_screen(ScreenContent::Slides);
+    let error = source
+        .set_settings(START, create_slide_settings(0))
+        .unwrap_err();
+    assert!(error.to_string().contains("slide_s"), "{error}");
+    assert_eq!(source.get_settings(), &ScreenSettings::default());
+}
