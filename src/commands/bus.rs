@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use lectern_bus::terminal::{Terminal, USAGE};
-use lectern_bus::{Bus, BusConfig, Delivery, StationAddress};
+use lectern_bus::{Bus, BusConfig, Delivery, Hub, HubConfig, StationAddress};
 use lectern_trace::scenario::{ChannelSettings, MAX_STATION_COUNT, Scenario};
 
 /// A station's uplink source is its downlink address with this added to the port.
@@ -21,6 +21,10 @@ const MAX_LISTED_STATION_COUNT: usize = 8;
 pub struct Arguments {
     #[command(flatten)]
     host: HostArguments,
+    /// Serve no stations here: be the hub of --station-count stations behind `lectern relay` processes
+    #[arg(long, value_name = "IP:PORT", requires = "station_count")]
+    #[arg(conflicts_with_all = ["uplink", "downlink", "interface", "tick_ms", "trace_file"])]
+    listen: Option<SocketAddr>,
     /// Weather
     #[arg(long, default_value = "rain", value_parser = ["clear", "lossy", "rain", "storm"])]
     profile: String,
@@ -37,7 +41,7 @@ pub struct Arguments {
 pub struct HostArguments {
     /// Where slot 0 is received. Slot s uses PORT + s, and port 0 selects free ports
     #[arg(long, default_value = "127.0.0.1:7000", value_name = "IP:PORT")]
-    pub uplink: SocketAddr,
+    uplink: SocketAddr,
     /// Where a station receives. Repeat it for each station [default: 4 stations from 127.0.0.1:7100]
     #[arg(long, value_name = "IP:PORT")]
     downlink: Vec<SocketAddr>,
@@ -50,13 +54,25 @@ pub struct HostArguments {
     /// Send each station one bundle per tick and not one datagram per packet. Use it above about 100 stations
     #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u64).range(1..=100))]
     tick_ms: Option<u64>,
-    /// Log every packet, loss and fade to this file
+    /// Log every packet, loss and fade to this new file
     #[arg(long, value_name = "FILE")]
-    pub trace_file: Option<PathBuf>,
+    trace_file: Option<PathBuf>,
 }
 
 impl HostArguments {
-    pub fn list_stations(&self) -> anyhow::Result<Vec<StationAddress>> {
+    pub fn build_config(&self, channel: ChannelSettings, seed: u64) -> anyhow::Result<BusConfig> {
+        let stations = self.list_stations()?;
+        Ok(BusConfig {
+            channel,
+            seed,
+            uplink: self.uplink,
+            delivery: self.select_delivery(stations.len()),
+            stations,
+            log_file: self.trace_file.clone(),
+        })
+    }
+
+    fn list_stations(&self) -> anyhow::Result<Vec<StationAddress>> {
         let expand_ports = |first, count: u16| -> anyhow::Result<Vec<_>> {
             (0..count)
                 .map(|offset| add_to_port(first, offset))
@@ -86,7 +102,7 @@ impl HostArguments {
         downlinks.into_iter().map(create_address).collect()
     }
 
-    pub fn select_delivery(&self, station_count: usize) -> Delivery {
+    fn select_delivery(&self, station_count: usize) -> Delivery {
         match (self.interface, self.tick_ms) {
             (Some(interface), _) => Delivery::Multicast {
                 interfaces: vec![interface; station_count],
@@ -100,17 +116,24 @@ impl HostArguments {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let stations = arguments.host.list_stations()?;
+    let (channel, seed) = (
+        parse_channel(&arguments.profile, &arguments.channel)?,
+        arguments.seed,
+    );
     let terminal = Terminal::open()?;
-    let bus = Bus::start(BusConfig {
-        channel: parse_channel(&arguments.profile, &arguments.channel)?,
-        seed: arguments.seed,
-        uplink: arguments.host.uplink,
-        stations: stations.clone(),
-        delivery: arguments.host.select_delivery(stations.len()),
-        log_file: arguments.host.trace_file,
-    })?;
-    serve_terminal(terminal, bus, &stations, 0)
+    if let Some((listen, station_count)) = arguments.listen.zip(arguments.host.station_count) {
+        let hub = Hub::start(HubConfig {
+            listen,
+            channel,
+            seed,
+            station_count: station_count.into(),
+        })?;
+        println!("Hub: {}\nCtrl-C stops the hub.", hub.get_address());
+        terminal.wait_for_termination();
+        return Ok(ExitCode::SUCCESS);
+    }
+    let config = arguments.host.build_config(channel, seed)?;
+    serve_terminal(terminal, Bus::start(config.clone())?, &config.stations, 0)
 }
 
 /// Prints how to connect `stations`, executes commands until a signal arrives, and prints the totals.

@@ -1,10 +1,50 @@
 //! `lectern relay`.
 
+use std::net::ToSocketAddrs;
 use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::Context;
+use lectern_bus::terminal::{Terminal, USAGE};
+use lectern_bus::{Bus, RelayConfig, query_hub};
+
+use super::bus::{HostArguments, serve_terminal};
 
 #[derive(clap::Args)]
-pub struct Arguments {}
+#[command(after_help = USAGE)]
+pub struct Arguments {
+    /// The address of `lectern bus --listen`, which supplies the channel and the seed
+    #[arg(long, value_name = "HOST:PORT")]
+    hub: String,
+    /// The index, among the stations of all hosts, of this host's first station
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    first_station: u16,
+    /// How long to wait for the hub to start
+    #[arg(long, value_name = "SECONDS", default_value_t = 30)]
+    timeout_s: u64,
+    #[command(flatten)]
+    host: HostArguments,
+}
 
-pub fn run_command(_arguments: Arguments) -> anyhow::Result<ExitCode> {
-    anyhow::bail!("`lectern relay` is not implemented")
+pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let describe_error = || format!("cannot resolve --hub {}", arguments.hub);
+    let addresses = arguments
+        .hub
+        .to_socket_addrs()
+        .with_context(describe_error)?;
+    let relay = RelayConfig {
+        hub: addresses.min().with_context(describe_error)?,
+        first_station: arguments.first_station.into(),
+        timeout: Duration::from_secs(arguments.timeout_s),
+    };
+    let mut config = arguments.host.build_config(Default::default(), 0)?;
+    tracing::info!("waiting for hub {}", relay.hub);
+    (config.channel, config.seed) = query_hub(&relay)?;
+    let terminal = Terminal::open()?;
+    serve_terminal(
+        terminal,
+        Bus::start_relay(config.clone(), relay)?,
+        &config.stations,
+        relay.first_station,
+    )
 }

@@ -50,12 +50,17 @@ impl Terminal {
         Ok(Self(inputs))
     }
 
+    /// Returns once SIGINT or SIGTERM arrives.
+    pub fn wait_for_termination(self) {
+        while let Ok(Input::Line(_)) = self.0.recv() {}
+    }
+
     /// Executes commands on the given stations of `bus` until SIGINT or SIGTERM arrives.
     pub fn serve_commands(self, bus: &Bus, stations: Range<usize>) {
         while let Ok(Input::Line(line)) = self.0.recv() {
             match Vec::from_iter(line.split_whitespace())[..] {
                 [] => {}
-                ["stats"] => println!("{}", bus.get_stats()),
+                ["stats"] => print_stats(bus),
                 ref words => match parse_fault(words, &stations) {
                     Ok((targets, fault, duration)) => {
                         targets
@@ -70,6 +75,16 @@ impl Terminal {
                 },
             }
         }
+    }
+}
+
+fn print_stats(bus: &Bus) {
+    println!("{}", bus.get_stats());
+    if let Some(status) = bus.get_relay_status() {
+        println!(
+            "{} stations joined, hub silent for {} µs, clock error at most {} µs",
+            status.joined_station_count, status.silence, status.max_clock_error
+        );
     }
 }
 

@@ -25,7 +25,7 @@ pub struct BusConfig {
     pub stations: Vec<StationAddress>,
     /// How packets are sent to the stations.
     pub delivery: Delivery,
-    /// Where to write the bus log.
+    /// Where to write the bus log. An existing file is an error.
     pub log_file: Option<PathBuf>,
 }
 

@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -13,33 +14,74 @@ use super::health::Health;
 use super::ingress::Ingress;
 use super::recorder::Recorder;
 use super::{BusConfig, BusStats};
-use crate::model::{Downlinks, Fault, Uplinks, convert_millis};
+use crate::model::{Downlinks, Fault, UplinkInput, Uplinks, convert_millis};
+use crate::periodic::STEP_INTERVAL;
+use crate::relay::{HubClient, RelayConfig, query_hub};
 
 /// How long before its delivery a broadcast is decided, which hides delays of the engine's thread.
 const MAX_LOOKAHEAD: Micros = 30 * MILLISECOND;
-const STEPS_PER_LOOKAHEAD: Micros = 6;
-const MIN_STEP_INTERVAL: Micros = 250;
+const MIN_STEP_INTERVAL: Duration = Duration::from_micros(250);
+
+/// Where the fate of an uplink packet is decided.
+enum Satellite {
+    Local(Box<Uplinks>),
+    Remote(Box<HubClient>),
+}
+
+impl Satellite {
+    fn new(
+        config: &BusConfig,
+        relay: Option<&RelayConfig>,
+        stations: Range<StationIndex>,
+    ) -> io::Result<Self> {
+        let Some(relay) = relay else {
+            let uplinks = Uplinks::new(
+                &config.channel,
+                config.seed,
+                stations.len(),
+                read_observer_clock(),
+            );
+            return Ok(Self::Local(Box::new(uplinks)));
+        };
+        let (channel, seed) = query_hub(relay)?;
+        if (channel, seed) != (config.channel, config.seed) {
+            return Err(io::Error::other(format!(
+                "hub {} has a different seed or channel: seed {seed}, {channel:?}",
+                relay.hub
+            )));
+        }
+        Ok(Self::Remote(Box::new(HubClient::join_hub(
+            relay, stations,
+        )?)))
+    }
+}
 
 pub(super) struct Engine {
     ingress: Ingress,
-    uplinks: Uplinks,
+    satellite: Satellite,
     downlinks: Downlinks,
-    pub fanout: Fanout,
+    fanout: Fanout,
     recorder: Recorder,
+    first_station: usize,
     lookahead: Micros,
+    /// The time until which deliveries have been decided.
+    horizon: Micros,
 }
 
 impl Engine {
-    pub fn start(config: &BusConfig, health: &Arc<Mutex<Health>>) -> io::Result<Self> {
-        let BusConfig {
-            channel,
-            seed,
-            stations,
-            ..
-        } = config;
-        let ingress = Ingress::bind(config.uplink, stations, 0)?;
+    pub fn start(
+        config: &BusConfig,
+        relay: Option<&RelayConfig>,
+        health: &Arc<Mutex<Health>>,
+    ) -> io::Result<Self> {
+        let first_station = relay.map_or(0, |relay| relay.first_station);
+        let stations =
+            first_station as StationIndex..(first_station + config.stations.len()) as StationIndex;
+        let ingress = Ingress::bind(config.uplink, &config.stations, stations.start)?;
+        let fanout = Fanout::start(&config.stations, &config.delivery, health)?;
+        let satellite = Satellite::new(config, relay, stations.clone())?;
         let log_file = config.log_file.as_ref().map(|path| {
-            File::create(path).map_err(|error| {
+            File::create_new(path).map_err(|error| {
                 io::Error::new(
                     error.kind(),
                     format!("cannot create {}: {error}", path.display()),
@@ -49,11 +91,13 @@ impl Engine {
         let now = read_observer_clock();
         Ok(Self {
             ingress,
+            satellite,
+            downlinks: Downlinks::new(&config.channel, config.seed, stations, now),
+            fanout,
             recorder: Recorder::new(log_file.transpose()?, health.clone(), now),
-            uplinks: Uplinks::new(channel, *seed, stations.len(), now),
-            downlinks: Downlinks::new(channel, *seed, 0..stations.len() as StationIndex, now),
-            fanout: Fanout::start(stations, &config.delivery, health)?,
-            lookahead: MAX_LOOKAHEAD.min(convert_millis(channel.delay_ms)),
+            first_station,
+            lookahead: MAX_LOOKAHEAD.min(convert_millis(config.channel.delay_ms)),
+            horizon: now,
         })
     }
 
@@ -61,60 +105,100 @@ impl Engine {
         self.ingress.get_address()
     }
 
-    /// Returns the period at which [`Self::advance_model`] must run.
+    /// Returns the period at which [`Self::run_step`] must be called.
     pub fn get_step_interval(&self) -> Duration {
-        Duration::from_micros((self.lookahead / STEPS_PER_LOOKAHEAD).max(MIN_STEP_INTERVAL) as u64)
+        STEP_INTERVAL
+            .mul_f64(self.lookahead as f64 / MAX_LOOKAHEAD as f64)
+            .max(MIN_STEP_INTERVAL)
     }
 
-    /// Reads the uplink and schedules the broadcasts within the lookahead. Returns the model's time.
-    pub fn advance_model(&mut self) -> Micros {
-        let now = read_observer_clock();
-        match self.ingress.receive_packets() {
-            Ok(packets) => packets.into_iter().for_each(|packet| {
-                self.uplinks
-                    .send_packet(packet.send_time, packet.sender, packet.slot, packet.data);
-            }),
-            Err(error) => self.recorder.record_error(error),
+    pub fn get_hub_client(&mut self) -> Option<&mut HubClient> {
+        match &mut self.satellite {
+            Satellite::Local(_) => None,
+            Satellite::Remote(client) => Some(client),
         }
-        self.schedule_broadcasts(now, now + self.lookahead);
-        self.recorder
-            .sample_health_if_due(now, self.ingress.get_overflow_count());
-        now
+    }
+
+    /// Reads the uplink and schedules the broadcasts within the lookahead.
+    pub fn run_step(&mut self) {
+        let now = read_observer_clock();
+        let inputs = self.ingress.receive_packets();
+        self.advance_model(now, inputs);
+        let drop_count = self.get_input_drop_count();
+        self.recorder.sample_health_if_due(now, drop_count);
     }
 
     pub fn apply_fault(&mut self, station: StationIndex, fault: Fault, duration: Duration) {
-        let now = self.advance_model();
-        if let Some(kind) = fault.get_uplink_impairment() {
-            self.uplinks.impair_link(now, station, kind, duration);
-        }
+        let now = read_observer_clock();
+        let mut inputs = self.ingress.receive_packets();
+        inputs.extend(fault.to_uplink_input(now, station, duration));
+        inputs.sort_by_key(|input| input.time);
+        self.advance_model(now, inputs);
         self.downlinks
-            .apply_fault(now + self.lookahead + 1, station, fault, duration);
+            .apply_fault(self.horizon + 1, station, fault, duration);
+    }
+
+    pub fn set_running(&self, station: usize, is_running: bool) {
+        self.fanout
+            .set_running(station - self.first_station, is_running);
     }
 
     pub fn get_stats(&mut self) -> BusStats {
+        let drop_count = self.get_input_drop_count();
         self.recorder
-            .sample_health(read_observer_clock(), self.ingress.get_overflow_count())
+            .sample_health(read_observer_clock(), drop_count)
     }
 
     /// Sends what is scheduled, and logs the packets that are still in flight without sending them.
     pub fn stop(&mut self) -> io::Result<BusStats> {
-        self.advance_model();
+        self.run_step();
+        if let Satellite::Remote(client) = &mut self.satellite {
+            client.close_connection(self.horizon, &mut self.downlinks);
+        }
         self.fanout.stop_threads();
-        while let Some(time) = self
-            .downlinks
-            .poll_timeout()
-            .or(self.uplinks.get_earliest_delivery_time())
+        while let Satellite::Local(uplinks) = &self.satellite
+            && let Some(time) = uplinks.get_earliest_delivery_time()
         {
-            self.schedule_broadcasts(time, time);
+            self.advance_model(time, Vec::new());
+        }
+        self.schedule_broadcasts(self.horizon);
+        while let Some(time) = self.downlinks.poll_timeout() {
+            self.schedule_broadcasts(time);
         }
         let stats = self.get_stats();
         self.recorder.close_log().map(|()| stats)
     }
 
-    fn schedule_broadcasts(&mut self, now: Micros, horizon: Micros) {
-        while let Some(event) = self.uplinks.poll_event(now) {
-            self.downlinks.handle_uplink_event(event);
+    fn get_input_drop_count(&mut self) -> u64 {
+        let relay_drop_count = self
+            .get_hub_client()
+            .map_or(0, |client| client.get_unplanned_drop_count());
+        relay_drop_count + self.ingress.get_overflow_count()
+    }
+
+    fn advance_model(&mut self, now: Micros, inputs: Vec<UplinkInput>) {
+        match &mut self.satellite {
+            Satellite::Local(uplinks) => {
+                inputs
+                    .into_iter()
+                    .for_each(|input| uplinks.handle_input(input));
+                while let Some(event) = uplinks.poll_event(now) {
+                    self.downlinks.handle_uplink_event(event);
+                }
+            }
+            Satellite::Remote(client) => {
+                if let Err(error) =
+                    client.exchange_messages(now, inputs, self.horizon, &mut self.downlinks)
+                {
+                    self.recorder.record_error(error);
+                }
+            }
         }
+        self.schedule_broadcasts(now + self.lookahead);
+    }
+
+    fn schedule_broadcasts(&mut self, horizon: Micros) {
+        self.horizon = horizon;
         while let Some(broadcast) = self.downlinks.poll_broadcast(horizon) {
             self.fanout.schedule_broadcast(broadcast);
         }

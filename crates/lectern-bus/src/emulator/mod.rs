@@ -9,15 +9,15 @@ mod recorder;
 
 use std::io;
 use std::net::SocketAddr;
-use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use lectern_trace::StationIndex;
 use lectern_trace::scenario::Link;
 
 use crate::model::Fault;
+use crate::periodic::PeriodicThread;
+use crate::{RelayConfig, RelayStatus};
 pub use config::{BusConfig, Delivery, StationAddress};
 use engine::Engine;
 pub use health::BusStats;
@@ -31,34 +31,20 @@ use health::CpuMeter;
 pub struct Bus {
     engine: Arc<Mutex<Engine>>,
     uplink_address: SocketAddr,
-    /// The engine's thread, which ends when the sender is dropped.
-    thread: Option<(mpsc::Sender<()>, JoinHandle<()>)>,
+    /// `None` once the bus has stopped.
+    thread: Option<PeriodicThread>,
 }
 
 impl Bus {
     /// Binds the uplink ports and starts the threads.
     pub fn start(config: BusConfig) -> io::Result<Self> {
-        let health = Arc::default();
-        let engine = Engine::start(&config, &health)?;
-        let (uplink_address, interval) = (engine.get_uplink_address()?, engine.get_step_interval());
-        let engine = Arc::new(Mutex::new(engine));
-        let (stop_sender, stop_receiver) = mpsc::channel();
-        let thread_engine = engine.clone();
-        let thread = thread::Builder::new()
-            .name("bus-engine".into())
-            .spawn(move || {
-                let mut cpu_meter = CpuMeter::default();
-                while stop_receiver.recv_timeout(interval) == Err(RecvTimeoutError::Timeout) {
-                    lock_mutex(&thread_engine).advance_model();
-                    let cpu_time = cpu_meter.take_cpu_time();
-                    lock_mutex(&health).cpu_time += cpu_time;
-                }
-            })?;
-        Ok(Self {
-            engine,
-            uplink_address,
-            thread: Some((stop_sender, thread)),
-        })
+        Self::start_engine(&config, None)
+    }
+
+    /// Starts this host's part of a bus whose slots are in a [`Hub`](crate::Hub) with the same
+    /// channel and seed. `config` lists this host's stations, and methods take their indices among all hosts.
+    pub fn start_relay(config: BusConfig, relay: RelayConfig) -> io::Result<Self> {
+        Self::start_engine(&config, Some(&relay))
     }
 
     /// Returns the address of slot 0, which is the value of a station's `--uplink`.
@@ -89,9 +75,7 @@ impl Bus {
     /// Stops or resumes sending to `station`, which saves work while it has no process.
     /// The model and the log are unaffected. Every station starts as running.
     pub fn set_running(&self, station: usize, is_running: bool) {
-        lock_mutex(&self.engine)
-            .fanout
-            .set_running(station, is_running);
+        lock_mutex(&self.engine).set_running(station, is_running);
     }
 
     /// Returns the totals so far.
@@ -99,18 +83,55 @@ impl Bus {
         lock_mutex(&self.engine).get_stats()
     }
 
+    /// Returns the state of the connection to the hub, if this is a relay.
+    pub fn get_relay_status(&self) -> Option<RelayStatus> {
+        lock_mutex(&self.engine)
+            .get_hub_client()
+            .map(|client| client.status)
+    }
+
+    /// Sends `message` to every relay that has joined the hub, this one included. Messages arrive
+    /// in one order everywhere, after a partition too. Stations never see them. Only a relay sends any.
+    pub fn publish_message(&self, message: Vec<u8>) {
+        if let Some(client) = lock_mutex(&self.engine).get_hub_client() {
+            client.publish_message(message);
+        }
+    }
+
+    /// Removes and returns the published messages that have arrived.
+    pub fn take_messages(&self) -> Vec<Vec<u8>> {
+        let mut engine = lock_mutex(&self.engine);
+        engine
+            .get_hub_client()
+            .map(|client| std::mem::take(&mut client.application_messages))
+            .unwrap_or_default()
+    }
+
     /// Stops the threads and completes the log. Returns the totals, or the first I/O error of the run.
     pub fn stop(mut self) -> io::Result<BusStats> {
         self.stop_engine()
     }
 
+    fn start_engine(config: &BusConfig, relay: Option<&RelayConfig>) -> io::Result<Self> {
+        let health = Arc::default();
+        let engine = Engine::start(config, relay, &health)?;
+        let (uplink_address, interval) = (engine.get_uplink_address()?, engine.get_step_interval());
+        let engine = Arc::new(Mutex::new(engine));
+        let (thread_engine, mut cpu_meter) = (engine.clone(), CpuMeter::default());
+        let thread = PeriodicThread::spawn("bus-engine", interval, move || {
+            lock_mutex(&thread_engine).run_step();
+            let cpu_time = cpu_meter.take_cpu_time();
+            lock_mutex(&health).cpu_time += cpu_time;
+        })?;
+        Ok(Self {
+            engine,
+            uplink_address,
+            thread: Some(thread),
+        })
+    }
+
     fn stop_engine(&mut self) -> io::Result<BusStats> {
-        if let Some((stop_sender, thread)) = self.thread.take() {
-            drop(stop_sender);
-            thread
-                .join()
-                .map_err(|_| io::Error::other("the bus engine thread panicked"))?;
-        }
+        self.thread = None;
         lock_mutex(&self.engine).stop()
     }
 }

@@ -117,6 +117,14 @@ impl Downlinks {
         }
     }
 
+    /// Logs a broadcast packet as lost by every station.
+    pub fn log_missed_packet(&mut self, mut packet: PacketRecord) {
+        packet
+            .lost_by
+            .extend((self.first_station..).take(self.receivers.len()));
+        self.log_packet(packet);
+    }
+
     /// Applies the downlink part of `fault` from `now`. The caller has polled every broadcast due before `now`.
     pub fn apply_fault(
         &mut self,

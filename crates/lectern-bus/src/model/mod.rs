@@ -1,9 +1,10 @@
 //! The channel model. It has no I/O and no clock, and one seed determines all of its draws.
 //!
-//! A packet passes through [`Uplinks`], which decides whether the satellite repeats it, and then
-//! through [`Downlinks`], which decides what each station receives.
+//! A packet passes through `Uplinks`, which decides whether the satellite repeats it, and then
+//! through `Downlinks`, which decides what each station receives.
 
 mod downlink;
+mod input;
 mod reception;
 mod uplink;
 mod weather;
@@ -17,9 +18,10 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use rand_xoshiro::Xoshiro256PlusPlus;
 
-pub use downlink::Downlinks;
+pub(crate) use downlink::Downlinks;
+pub(crate) use input::{Sender, UplinkAction, UplinkEvent, UplinkInput};
 pub use reception::{Broadcast, REORDER_DELAY};
-pub use uplink::{MAX_QUEUE_DELAY, Sender, UplinkEvent, Uplinks};
+pub(crate) use uplink::Uplinks;
 
 /// A scripted change to one station's link.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -34,12 +36,26 @@ pub enum Fault {
 
 impl Fault {
     /// Returns the effect on the uplink, if any.
-    pub fn get_uplink_impairment(self) -> Option<ImpairmentKind> {
-        match self {
-            Self::Cut(link) if link.includes_uplink() => Some(ImpairmentKind::UplinkCut),
-            Self::Fade(link) if link.includes_uplink() => Some(ImpairmentKind::UplinkFade),
-            _ => None,
-        }
+    pub(crate) fn to_uplink_input(
+        self,
+        time: Micros,
+        station: StationIndex,
+        duration: Duration,
+    ) -> Option<UplinkInput> {
+        let kind = match self {
+            Self::Cut(link) if link.includes_uplink() => ImpairmentKind::UplinkCut,
+            Self::Fade(link) if link.includes_uplink() => ImpairmentKind::UplinkFade,
+            _ => return None,
+        };
+        let duration = duration.as_micros() as Micros;
+        Some(UplinkInput {
+            time,
+            action: UplinkAction::Impair {
+                station,
+                kind,
+                duration,
+            },
+        })
     }
 }
 
@@ -61,8 +77,12 @@ impl Channel {
 
     /// Accepts a packet that `station` sends at `now`.
     pub fn send_packet(&mut self, now: Micros, station: StationIndex, slot: Slot, data: Vec<u8>) {
-        self.uplinks
-            .send_packet(now, Sender::Station(station), slot, data);
+        let action = UplinkAction::Send {
+            sender: Sender::Station(station),
+            slot,
+            data,
+        };
+        self.uplinks.handle_input(UplinkInput { time: now, action });
     }
 
     /// Applies `fault` from `now`. The caller has polled every broadcast due before `now`.
@@ -73,8 +93,8 @@ impl Channel {
         fault: Fault,
         duration: Duration,
     ) {
-        if let Some(kind) = fault.get_uplink_impairment() {
-            self.uplinks.impair_link(now, station, kind, duration);
+        if let Some(input) = fault.to_uplink_input(now, station, duration) {
+            self.uplinks.handle_input(input);
         }
         self.downlinks.apply_fault(now, station, fault, duration);
     }
@@ -90,10 +110,16 @@ impl Channel {
 
     /// Returns the next broadcast that is due at `now`.
     pub fn poll_broadcast(&mut self, now: Micros) -> Option<Broadcast> {
+        self.poll_broadcast_ahead(now, now)
+    }
+
+    /// Returns the next broadcast that is due by `horizon`, which is at most the channel delay after
+    /// `now`. No packet sent from `now` on can affect it.
+    pub fn poll_broadcast_ahead(&mut self, now: Micros, horizon: Micros) -> Option<Broadcast> {
         while let Some(event) = self.uplinks.poll_event(now) {
             self.downlinks.handle_uplink_event(event);
         }
-        self.downlinks.poll_broadcast(now)
+        self.downlinks.poll_broadcast(horizon)
     }
 
     /// Removes and returns the log records produced so far.

@@ -34,7 +34,7 @@ pub struct Broadcast {
 impl Broadcast {
     /// Calls `deliver` with each copy that a station receives: none, one or two.
     ///
-    /// `receiver_index` counts from the first station of the [`Downlinks`](super::Downlinks).
+    /// `receiver_index` is the station's index, counted in a relay from the host's first station.
     #[inline]
     pub fn deliver_copies(&self, receiver_index: usize, mut deliver: impl FnMut(&[u8])) {
         let reception = self.receptions[receiver_index];

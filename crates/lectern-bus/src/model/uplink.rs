@@ -1,45 +1,24 @@
 //! The path from a sender to the satellite: fades, cuts, queues, collisions and delay.
 
 use std::collections::VecDeque;
-use std::net::SocketAddr;
-use std::time::Duration;
 
 use lectern_trace::scenario::{ChannelSettings, Collision};
 use lectern_trace::{
     Fate, Impairment, ImpairmentKind, MILLISECOND, Micros, PacketRecord, StationIndex,
 };
-use lectern_types::Slot;
 use lectern_types::limits::{IP_UDP_HEADER_BYTES, SLOT_COUNT};
 use rand::Rng;
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use super::weather::FadeSchedule;
-use super::{Stream, convert_millis, create_rng};
+use super::{Sender, Stream, UplinkEvent, UplinkInput, convert_millis, create_rng};
 
 /// The longest time that a packet waits behind its sender's earlier packets.
-pub const MAX_QUEUE_DELAY: Micros = 100 * MILLISECOND;
+const MAX_QUEUE_DELAY: Micros = 100 * MILLISECOND;
 
 /// Slot occupancy is computed in nanoseconds, so that rounding does not change the slot rate.
 type Nanos = i64;
 const NANOS_PER_MICRO: i64 = 1000;
-
-/// The identity of a transmitter. Packets of one sender queue; those of different senders collide.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Sender {
-    /// A configured station.
-    Station(StationIndex),
-    /// Any other source address. Its uplink has no fades or cuts.
-    Unregistered(SocketAddr),
-}
-
-/// An output of [`Uplinks`].
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum UplinkEvent {
-    /// A packet whose fate is final. `bytes` is the whole packet and `lost_by` is empty.
-    Packet(PacketRecord),
-    /// The start of an uplink fade or cut.
-    Impairment(Impairment),
-}
 
 /// A packet that is queued or on the air.
 struct Transmission {
@@ -109,59 +88,16 @@ impl Uplinks {
         }
     }
 
-    /// Queues a packet behind the earlier packets of `sender` in `slot`.
-    pub fn send_packet(&mut self, now: Micros, sender: Sender, slot: Slot, data: Vec<u8>) {
-        self.advance_time(now);
-        let mut transmissions = self.slots[slot.index()].transmissions.iter();
-        let previous = transmissions.rfind(|other| other.sender == sender);
-        let start = previous.map_or(self.time * NANOS_PER_MICRO, |previous| previous.end);
-        let end = start + self.compute_air_time(data.len());
-        let station = match sender {
-            Sender::Station(station) => Some(station),
-            Sender::Unregistered(_) => None,
-        };
-        let mut record = PacketRecord {
-            sender: station,
-            slot,
-            send_time: self.time,
-            queue_delay: start.div_euclid(NANOS_PER_MICRO) - self.time,
-            delivery_delay: 0,
-            byte_count: data.len() as u32,
-            fate: station.map_or(Fate::Broadcast, |station| self.get_link_fate(station)),
-            bytes: data,
-            lost_by: Vec::new(),
-        };
-        if record.queue_delay > MAX_QUEUE_DELAY {
-            record.fate = Fate::QueueOverflow;
-            self.events.push_back(UplinkEvent::Packet(record));
-            return;
+    pub fn handle_input(&mut self, input: UplinkInput) {
+        self.advance_time(input.time);
+        let sender = input.get_sender();
+        let fate = sender
+            .get_station()
+            .map_or(Fate::Broadcast, |station| self.get_link_fate(station));
+        match input.into_event(fate) {
+            UplinkEvent::Packet(record) => self.queue_packet(sender, record),
+            UplinkEvent::Impairment(impairment) => self.start_impairment(impairment),
         }
-        let power = self.rng.random();
-        self.insert_transmission(Transmission {
-            sender,
-            start,
-            end,
-            power,
-            record,
-        });
-    }
-
-    /// Starts a fade or a cut of the uplink of `station`.
-    pub fn impair_link(
-        &mut self,
-        now: Micros,
-        station: StationIndex,
-        kind: ImpairmentKind,
-        duration: Duration,
-    ) {
-        self.advance_time(now);
-        let (start, end) = (self.time, self.time + duration.as_micros() as Micros);
-        self.start_impairment(Impairment {
-            station,
-            kind,
-            start,
-            end,
-        });
     }
 
     /// Returns the next event that is final at `now`. Every packet sent before `now` must be known.
@@ -181,6 +117,30 @@ impl Uplinks {
             .filter_map(|slot| slot.transmissions.front());
         let end = fronts.map(|transmission| transmission.end).min()?;
         Some(round_up_to_micros(end) + convert_millis(self.settings.delay_ms))
+    }
+
+    /// Queues a packet behind the earlier packets of `sender` in its slot.
+    fn queue_packet(&mut self, sender: Sender, mut record: PacketRecord) {
+        let mut transmissions = self.slots[record.slot.index()].transmissions.iter();
+        let previous = transmissions.rfind(|other| other.sender == sender);
+        let start = previous.map_or(self.time * NANOS_PER_MICRO, |previous| previous.end);
+        record.send_time = self.time;
+        record.queue_delay = start.div_euclid(NANOS_PER_MICRO) - self.time;
+        if record.queue_delay > MAX_QUEUE_DELAY {
+            record.fate = Fate::QueueOverflow;
+            return self.events.push_back(UplinkEvent::Packet(record));
+        }
+        let (end, power) = (
+            start + self.compute_air_time(record.bytes.len()),
+            self.rng.random(),
+        );
+        self.insert_transmission(Transmission {
+            sender,
+            start,
+            end,
+            power,
+            record,
+        });
     }
 
     fn compute_air_time(&self, byte_count: usize) -> Nanos {

@@ -1,0 +1,95 @@
+//! The inputs and outputs of the uplink model.
+
+use std::net::SocketAddr;
+
+use lectern_trace::{Fate, Impairment, ImpairmentKind, Micros, PacketRecord, StationIndex};
+use lectern_types::Slot;
+use serde::{Deserialize, Serialize};
+
+/// The identity of a transmitter. Packets of one sender queue; those of different senders collide.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Sender {
+    Station(StationIndex),
+    /// Any other source address. Its uplink has no fades or cuts.
+    Unregistered(SocketAddr),
+}
+
+impl Sender {
+    pub fn get_station(self) -> Option<StationIndex> {
+        match self {
+            Self::Station(station) => Some(station),
+            Self::Unregistered(_) => None,
+        }
+    }
+}
+
+/// Something that happens on an uplink.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct UplinkInput {
+    pub time: Micros,
+    pub action: UplinkAction,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum UplinkAction {
+    Send {
+        sender: Sender,
+        slot: Slot,
+        #[serde(with = "serde_bytes")]
+        data: Vec<u8>,
+    },
+    Impair {
+        station: StationIndex,
+        kind: ImpairmentKind,
+        duration: Micros,
+    },
+}
+
+impl UplinkInput {
+    pub fn get_sender(&self) -> Sender {
+        match self.action {
+            UplinkAction::Send { sender, .. } => sender,
+            UplinkAction::Impair { station, .. } => Sender::Station(station),
+        }
+    }
+
+    pub fn is_packet(&self) -> bool {
+        matches!(self.action, UplinkAction::Send { .. })
+    }
+
+    /// Returns the input's event. A packet gets `fate` and no delays.
+    pub fn into_event(self, fate: Fate) -> UplinkEvent {
+        match self.action {
+            UplinkAction::Send { sender, slot, data } => UplinkEvent::Packet(PacketRecord {
+                sender: sender.get_station(),
+                slot,
+                send_time: self.time,
+                queue_delay: 0,
+                delivery_delay: 0,
+                byte_count: data.len() as u32,
+                fate,
+                bytes: data,
+                lost_by: Vec::new(),
+            }),
+            UplinkAction::Impair {
+                station,
+                kind,
+                duration,
+            } => UplinkEvent::Impairment(Impairment {
+                station,
+                kind,
+                start: self.time,
+                end: self.time + duration,
+            }),
+        }
+    }
+}
+
+/// An output of the uplink model.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum UplinkEvent {
+    /// A packet whose fate is final. `bytes` is the whole packet and `lost_by` is empty.
+    Packet(PacketRecord),
+    /// A fade or a cut, for the log.
+    Impairment(Impairment),
+}

@@ -1,0 +1,264 @@
+//! A relay's connection to the hub, which takes the place of a local model of the uplinks.
+
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use lectern_trace::scenario::ChannelSettings;
+use lectern_trace::{Fate, ImpairmentKind, Micros, PacketRecord, StationIndex};
+use lectern_types::limits::SLOT_COUNT;
+
+use super::connection::Connection;
+use super::message::{Datagram, HubMessage, RelayMessage};
+use super::outage::OutageTracker;
+use crate::model::{Downlinks, UplinkEvent, UplinkInput};
+use crate::periodic::STEP_INTERVAL;
+use crate::socket::TimestampedSocket;
+
+/// The most steps for which a closing relay waits for acknowledgements.
+const CLOSE_STEP_COUNT: usize = 100;
+
+/// Where a relay joins the bus.
+#[derive(Clone, Copy, Debug)]
+pub struct RelayConfig {
+    /// The address on which the hub listens.
+    pub hub: SocketAddr,
+    /// The index, among the stations of all hosts, of this host's first station.
+    pub first_station: usize,
+    /// How long to wait for the hub's first response.
+    pub timeout: Duration,
+}
+
+/// The state of a relay's connection.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RelayStatus {
+    /// The hub's observer clock minus this host's.
+    pub hub_clock_offset: Micros,
+    /// The largest error bound that `hub_clock_offset` has had while it converted a packet's time.
+    pub max_clock_error: Micros,
+    /// The number of stations whose relays have joined the hub.
+    pub joined_station_count: usize,
+    /// The time since the last datagram from the hub.
+    pub silence: Micros,
+}
+
+/// Returns the channel and the seed of the hub.
+pub fn query_hub(config: &RelayConfig) -> io::Result<(ChannelSettings, u64)> {
+    let mut socket = bind_socket(config.hub)?;
+    wait_for_hub(config, || {
+        Datagram::Query.send_to(&socket.socket, config.hub);
+        let mut replies = socket.receive_datagrams().into_iter();
+        Ok(
+            replies.find_map(|reply| match Datagram::parse(&reply.data)? {
+                Datagram::Parameters(channel, seed) => Some((channel, seed)),
+                _ => None,
+            }),
+        )
+    })
+}
+
+fn bind_socket(hub: SocketAddr) -> io::Result<TimestampedSocket> {
+    let any_address: IpAddr = if hub.is_ipv4() {
+        Ipv4Addr::UNSPECIFIED.into()
+    } else {
+        Ipv6Addr::UNSPECIFIED.into()
+    };
+    let socket = TimestampedSocket::bind((any_address, 0).into())?;
+    socket.socket.connect(hub)?;
+    socket.socket.set_nonblocking(true)?;
+    Ok(socket)
+}
+
+fn wait_for_hub<T>(
+    config: &RelayConfig,
+    mut poll_result: impl FnMut() -> io::Result<Option<T>>,
+) -> io::Result<T> {
+    let (RelayConfig { hub, timeout, .. }, start_time) = (config, Instant::now());
+    while start_time.elapsed() < *timeout {
+        if let Some(result) = poll_result()? {
+            return Ok(result);
+        }
+        std::thread::sleep(STEP_INTERVAL);
+    }
+    Err(io::Error::new(
+        io::ErrorKind::TimedOut,
+        format!("hub {hub} did not respond within {timeout:?}"),
+    ))
+}
+
+pub(crate) struct HubClient {
+    socket: TimestampedSocket,
+    connection: Connection,
+    outages: OutageTracker,
+    pub status: RelayStatus,
+    pub application_messages: Vec<Vec<u8>>,
+    /// The end of the time whose inputs have been sent.
+    input_time: Option<Micros>,
+    /// Every packet with an earlier delivery time has been received.
+    progress_time: Option<Micros>,
+    last_delivery_times: [Micros; SLOT_COUNT],
+    uplink_drop_count: u64,
+    downlink_drop_count: u64,
+}
+
+impl HubClient {
+    /// Returns once the hub has accepted `stations` and its clock offset is known.
+    pub fn join_hub(config: &RelayConfig, stations: Range<StationIndex>) -> io::Result<Self> {
+        let mut client = Self {
+            socket: bind_socket(config.hub)?,
+            connection: Connection::new(config.hub, 0),
+            outages: OutageTracker::new(stations.clone(), ImpairmentKind::DownlinkCut),
+            status: RelayStatus::default(),
+            application_messages: Vec::new(),
+            input_time: None,
+            progress_time: None,
+            last_delivery_times: [0; SLOT_COUNT],
+            uplink_drop_count: 0,
+            downlink_drop_count: 0,
+        };
+        let sample = wait_for_hub(config, || {
+            client.receive_datagrams()?;
+            match client.connection.last_arrival_time {
+                0 => Datagram::Join(stations.clone()).send_to(&client.socket.socket, config.hub),
+                _ => client.connection.send_datagrams(&client.socket.socket),
+            }
+            Ok(client.connection.clock.get_best_sample())
+        })?;
+        client.status.hub_clock_offset = sample.offset;
+        Ok(client)
+    }
+
+    /// Sends the `inputs` up to `now`, and passes the hub's events to `downlinks`, whose deliveries
+    /// are decided until `horizon`. An error means that the hub has ended the connection.
+    pub fn exchange_messages(
+        &mut self,
+        now: Micros,
+        mut inputs: Vec<UplinkInput>,
+        horizon: Micros,
+        downlinks: &mut Downlinks,
+    ) -> io::Result<()> {
+        self.receive_datagrams()?;
+        self.status.silence = (now - self.connection.last_arrival_time).max(0);
+        if let Some(sample) = self.connection.clock.get_best_sample() {
+            self.status.hub_clock_offset = sample.offset;
+        }
+        let offset = self.status.hub_clock_offset;
+        inputs.iter_mut().for_each(|input| input.time += offset);
+        let start = self.input_time.replace(now).unwrap_or(now);
+        self.connection
+            .sender
+            .write_message(&RelayMessage::Inputs(start + offset..now + offset, inputs));
+        self.connection.send_datagrams(&self.socket.socket);
+        while let Some(message) = self.connection.receiver.read_message() {
+            self.handle_message(message, horizon, downlinks);
+        }
+        Ok(())
+    }
+
+    pub fn publish_message(&mut self, message: Vec<u8>) {
+        self.connection
+            .sender
+            .write_message(&RelayMessage::Application(message));
+    }
+
+    pub fn get_unplanned_drop_count(&self) -> u64 {
+        self.uplink_drop_count + self.downlink_drop_count
+    }
+
+    /// Logs a partition that has not healed, and waits briefly until the hub has every message.
+    pub fn close_connection(&mut self, now: Micros, downlinks: &mut Downlinks) {
+        if let Some(time) = self.progress_time.filter(|&time| time < now) {
+            let mut uplink_outages =
+                OutageTracker::new(self.outages.stations.clone(), ImpairmentKind::UplinkCut);
+            uplink_outages.extend_outage(self.connection.last_arrival_time.min(time)..now, 0);
+            uplink_outages.end_outage(|event| downlinks.handle_uplink_event(event));
+            self.outages.extend_outage(time..now, 0);
+        }
+        self.end_outage(downlinks);
+        for _ in 0..CLOSE_STEP_COUNT {
+            if self.receive_datagrams().is_err() || self.connection.sender.is_idle() {
+                break;
+            }
+            self.connection.send_datagrams(&self.socket.socket);
+            std::thread::sleep(STEP_INTERVAL);
+        }
+    }
+
+    fn receive_datagrams(&mut self) -> io::Result<()> {
+        for received in self.socket.receive_datagrams() {
+            match Datagram::parse(&received.data) {
+                Some(Datagram::Refusal(reason)) => {
+                    let message = format!(
+                        "hub {} refused this relay: {reason}",
+                        self.connection.address
+                    );
+                    return Err(io::Error::new(io::ErrorKind::ConnectionRefused, message));
+                }
+                Some(datagram) => self
+                    .connection
+                    .handle_datagram(received.arrival_time, datagram),
+                None => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_message(&mut self, message: HubMessage, horizon: Micros, downlinks: &mut Downlinks) {
+        let offset = self.status.hub_clock_offset;
+        match message {
+            HubMessage::Event(UplinkEvent::Packet(packet)) => {
+                self.handle_packet(packet, horizon, downlinks)
+            }
+            HubMessage::Event(UplinkEvent::Impairment(mut impairment)) => {
+                impairment.start -= offset;
+                impairment.end -= offset;
+                downlinks.handle_uplink_event(UplinkEvent::Impairment(impairment));
+            }
+            HubMessage::Progress {
+                delivery_time,
+                joined_station_count,
+                unplanned_drop_count,
+            } => {
+                self.status.joined_station_count = joined_station_count;
+                self.uplink_drop_count = unplanned_drop_count;
+                if *self.progress_time.insert(delivery_time - offset) > horizon {
+                    self.end_outage(downlinks);
+                }
+            }
+            HubMessage::Application(message) => self.application_messages.push(message),
+        }
+    }
+
+    fn handle_packet(
+        &mut self,
+        mut packet: PacketRecord,
+        horizon: Micros,
+        downlinks: &mut Downlinks,
+    ) {
+        packet.send_time -= self.status.hub_clock_offset;
+        if packet.fate == Fate::Broadcast {
+            // A change of the clock offset must not reorder a slot.
+            let time = &mut self.last_delivery_times[packet.slot.index()];
+            *time = (packet.send_time + packet.delivery_delay).max(*time);
+            packet.delivery_delay = *time - packet.send_time;
+            if *time <= horizon {
+                self.outages.extend_outage(*time..*time + 1, 1);
+                return downlinks.log_missed_packet(packet);
+            }
+            let error = self
+                .connection
+                .clock
+                .get_best_sample()
+                .map_or(0, |sample| sample.get_error_bound());
+            self.status.max_clock_error = self.status.max_clock_error.max(error);
+        }
+        downlinks.handle_uplink_event(UplinkEvent::Packet(packet));
+    }
+
+    fn end_outage(&mut self, downlinks: &mut Downlinks) {
+        self.downlink_drop_count += self
+            .outages
+            .end_outage(|event| downlinks.handle_uplink_event(event));
+    }
+}
