@@ -1,1 +1,13 @@
-//! Plays scenarios in virtual time and generates random fault scenarios.
+//! Plays scenarios in virtual time, and searches for random fault scenarios that break a promise.
+//!
+//! The simulator runs the station state machine and the channel model of real runs, and writes the
+//! same evidence. A scenario and its seed determine every byte of that evidence.
+
+mod clip;
+pub mod explore;
+mod log_output;
+mod player;
+mod process;
+mod simulation;
+
+pub use simulation::{SimulationConfig, simulate_scenario};

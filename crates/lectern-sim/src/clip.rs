@@ -1,0 +1,167 @@
+//! Media that the real encoders produce once per process, for every simulated sender to replay.
+
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
+use lectern_codec::{AudioSource, ClipEntry, ScreenSource, Source, VideoSource};
+use lectern_media::get_media_rates;
+use lectern_trace::scenario::{Scenario, ScreenContent, ScreenSettings, Step, TimedStep, Timeline};
+use lectern_types::{LocalTime, MediaKind, MediaRates, MediaSet};
+use rayon::prelude::*;
+
+/// Length of a clip of moving content: a whole scroll cycle and the keyframe after it.
+const CLIP_DURATION: Duration = Duration::from_secs(7);
+const SLIDES_PER_CLIP: f64 = 20.0;
+/// Slides differ widely in size, so senders with the default screen are spread over this many decks.
+const DECK_COUNT: u64 = 4;
+
+/// Everything that determines a clip.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum ClipKey {
+    Audio,
+    Video(MediaRates),
+    Screen(MediaRates, ScreenSettings, u64),
+}
+
+impl ClipKey {
+    /// Returns the key of the `kind` source of the station with `station_index`.
+    pub fn new(
+        kind: MediaKind,
+        rates: MediaRates,
+        screen: &ScreenSettings,
+        station_index: usize,
+    ) -> Self {
+        let mut screen = screen.clone();
+        if !matches!(
+            screen.screen,
+            ScreenContent::Slides | ScreenContent::Directory(_)
+        ) {
+            screen.slide_s = ScreenSettings::default().slide_s;
+        }
+        let seed = if screen == ScreenSettings::default() {
+            station_index as u64 % DECK_COUNT
+        } else {
+            0
+        };
+        match kind {
+            MediaKind::Audio => Self::Audio,
+            MediaKind::Video => Self::Video(rates),
+            MediaKind::Screen => Self::Screen(rates, screen, seed),
+        }
+    }
+
+    /// Returns the source and the time for which to record it.
+    fn create_source(&self) -> Result<(Box<dyn Source>, Duration)> {
+        let start = LocalTime::default();
+        let (rates, screen, seed) = match self {
+            Self::Audio => return Ok((Box::new(AudioSource::new(start, 0)?), CLIP_DURATION)),
+            Self::Video(rates) => {
+                return Ok((Box::new(VideoSource::new(start, 0, *rates)?), CLIP_DURATION));
+            }
+            Self::Screen(rates, screen, seed) => (*rates, screen, *seed),
+        };
+        let settings = lectern_codec::ScreenSettings {
+            content: screen.screen.to_string().parse()?,
+            size: screen.size.to_string().parse()?,
+            slide_interval: Duration::from_secs_f64(screen.slide_s),
+        };
+        let duration = match &screen.screen {
+            ScreenContent::Slides => settings.slide_interval.mul_f64(SLIDES_PER_CLIP),
+            ScreenContent::Directory(path) => {
+                settings.slide_interval * (path.read_dir()?.count() as u32 + 1)
+            }
+            _ => CLIP_DURATION,
+        };
+        Ok((
+            Box::new(ScreenSource::new(start, seed, rates, settings)?),
+            duration,
+        ))
+    }
+}
+
+/// Recorded captures that start with a keyframe.
+pub(crate) struct Clip {
+    /// In a screen clip, `change` is the content at that entry, whether or not it is new.
+    pub entries: Vec<ClipEntry>,
+    /// The time after which the entries repeat, or `None` for a still picture.
+    pub period: Option<Duration>,
+}
+
+pub(crate) fn is_keyframe(entry: &ClipEntry) -> bool {
+    entry
+        .frame
+        .as_ref()
+        .is_some_and(|frame| frame.reference_distance == 0)
+}
+
+/// Returns the clip of `key`, recording it if this process has not done so yet.
+pub(crate) fn load_clip(key: &ClipKey) -> Result<Arc<Clip>> {
+    type CacheEntry = Arc<OnceLock<Result<Arc<Clip>>>>;
+    static CACHE: Mutex<Vec<(ClipKey, CacheEntry)>> = Mutex::new(Vec::new());
+
+    let mut cache = CACHE.lock().expect("no code panics with the lock held");
+    let entry = match cache.iter().find(|(other, _)| other == key) {
+        Some((_, entry)) => entry.clone(),
+        None => {
+            let entry = CacheEntry::default();
+            cache.push((key.clone(), entry.clone()));
+            entry
+        }
+    };
+    drop(cache);
+    let result = entry.get_or_init(|| record_clip(key).map(Arc::new));
+    result
+        .as_ref()
+        .cloned()
+        .map_err(|error| anyhow!("cannot encode media: {error:#}"))
+}
+
+fn record_clip(key: &ClipKey) -> Result<Clip> {
+    let (mut source, duration) = key.create_source()?;
+    let mut entries = lectern_codec::record_clip(source.as_mut(), duration)?;
+    for index in 1..entries.len() {
+        if entries[index].change.is_none() {
+            entries[index].change = entries[index - 1].change.clone();
+        }
+    }
+    // The first keyframe takes the place of the last, which keeps the rate and the keyframe interval.
+    let loop_index = entries
+        .iter()
+        .rposition(is_keyframe)
+        .filter(|&index| index > 0);
+    let period = loop_index.map(|index| entries[index].offset);
+    entries.truncate(loop_index.unwrap_or(entries.len()));
+    Ok(Clip { entries, period })
+}
+
+/// Records the clips that `scenario` may need, in parallel on the current Rayon pool.
+pub(crate) fn preload_clips(scenario: &Scenario) -> Result<()> {
+    let rates = get_media_rates(scenario.channel.slot_rate_kbps);
+    let mut sources =
+        vec![(MediaSet::default(), ScreenSettings::default()); scenario.station_count];
+    let mut timeline = Timeline::new(scenario);
+    let mut keys = Vec::new();
+    while let Some(TimedStep {
+        station_index,
+        step,
+        ..
+    }) = timeline.poll_step(scenario.duration)
+    {
+        let (media, screen) = &mut sources[station_index];
+        match step {
+            Step::RequestFloor(requested_media) => *media = requested_media,
+            Step::SetScreen(settings) => *screen = settings,
+            _ => continue,
+        }
+        for key in media
+            .iter()
+            .map(|kind| ClipKey::new(kind, rates, screen, station_index))
+        {
+            if !keys.contains(&key) {
+                keys.push(key);
+            }
+        }
+    }
+    keys.par_iter().try_for_each(|key| load_clip(key).map(drop))
+}

@@ -1,0 +1,313 @@
+//! One station process in virtual time: the state machine with a clock, sources, a socket and a log.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use lectern_bus::model::Broadcast;
+use lectern_media::get_media_rates;
+use lectern_proto::{Station, StationConfig};
+use lectern_station::Clock;
+use lectern_trace::scenario::{ScreenContent, ScreenSettings, StationSetup};
+use lectern_trace::{HEARTBEAT_INTERVAL, LogSource, Micros, ProcessId, StationLogWriter};
+use lectern_types::{
+    Command, CommandError, Event, GrantId, LocalTime, MediaKind, MediaRates, MediaSet, Transmit,
+};
+
+use crate::clip::{ClipKey, load_clip};
+use crate::log_output::LogOutput;
+use crate::player::{ClipPlayer, ReplayedCapture};
+
+/// The payload that the socket of a paused process holds before it drops packets.
+const SOCKET_BUFFER_BYTES: usize = 2 << 20;
+/// More consecutive expired timeouts than this would be a busy loop in a real process.
+const MAX_EXPIRED_TIMEOUT_COUNT: u32 = 1000;
+
+/// The packets that arrived during a pause, with their arrival times.
+#[derive(Default)]
+struct SocketBuffer {
+    packets: Vec<(Micros, Vec<u8>)>,
+    byte_count: usize,
+}
+
+pub(crate) struct Process {
+    pub id: ProcessId,
+    /// The grant that the station holds, and when it won it.
+    pub grant: Option<(GrantId, Micros)>,
+    /// The packets sent since the simulation last collected them, with their send times.
+    pub transmits: Vec<(Micros, Transmit)>,
+    station: Station,
+    clock: Clock,
+    log: StationLogWriter<LogOutput>,
+    time: Micros,
+    wake_time: Micros,
+    heartbeat_time: Micros,
+    expired_timeout_count: u32,
+    /// `Some` while the process is paused.
+    socket_buffer: Option<SocketBuffer>,
+    local_drop_count: u64,
+    packet_buffer: Vec<u8>,
+    requested_media: Option<MediaSet>,
+    screen: ScreenSettings,
+    rates: MediaRates,
+    media_seed: u64,
+    players: [Option<ClipPlayer>; MediaKind::ALL.len()],
+}
+
+impl Process {
+    pub fn new(
+        id: ProcessId,
+        config: StationConfig,
+        setup: &StationSetup,
+        seed: [u8; 32],
+        log: LogOutput,
+        time: Micros,
+    ) -> Self {
+        let clock = Clock::starting_at(time, setup.clock_drift_ppm, setup.clock_offset_s);
+        Self {
+            id,
+            grant: None,
+            transmits: Vec::new(),
+            rates: get_media_rates(config.media.slot_rate_kbps),
+            station: Station::new(config, clock.to_local_time(time), seed),
+            clock,
+            log: StationLogWriter::new(log),
+            time,
+            wake_time: time,
+            heartbeat_time: time,
+            expired_timeout_count: 0,
+            socket_buffer: None,
+            local_drop_count: 0,
+            packet_buffer: Vec::new(),
+            requested_media: None,
+            screen: ScreenSettings::default(),
+            media_seed: setup.media_seed,
+            players: Default::default(),
+        }
+    }
+
+    /// Runs until `end`, receiving `broadcasts`, which are in time order and not later than `end`.
+    pub fn run_until(&mut self, end: Micros, broadcasts: &[Broadcast]) -> Result<()> {
+        for broadcast in broadcasts {
+            self.run_timers(broadcast.time)?;
+            let mut is_received = false;
+            broadcast.deliver_copies(self.id.station as usize, |packet| {
+                is_received = true;
+                self.receive_packet(self.time, packet);
+            });
+            if is_received && self.socket_buffer.is_none() {
+                self.flush_output()?;
+            }
+        }
+        self.run_timers(end)
+    }
+
+    pub fn pause(&mut self) {
+        self.socket_buffer = Some(SocketBuffer::default());
+    }
+
+    /// Reads the whole socket buffer before any timer expires, as the daemon does.
+    pub fn resume(&mut self) -> Result<()> {
+        for (arrival_time, packet) in self.socket_buffer.take().unwrap_or_default().packets {
+            self.receive_packet(arrival_time, &packet);
+        }
+        let now = self.get_local_time();
+        self.players
+            .iter_mut()
+            .flatten()
+            .for_each(|player| player.skip_until(now));
+        self.handle_wake_up()
+    }
+
+    /// The inner result is the station's answer to its user.
+    pub fn execute_command(&mut self, mut command: Command) -> Result<Result<(), CommandError>> {
+        match &mut command {
+            Command::RequestFloor(media) => {
+                self.requested_media = Some(*media);
+                *media = self.get_active_media();
+            }
+            Command::ReleaseFloor => self.requested_media = None,
+            _ => {}
+        }
+        let answer = self.station.handle_command(self.get_local_time(), command);
+        self.reconcile_players()?;
+        self.flush_output().map(|()| answer)
+    }
+
+    pub fn set_screen(&mut self, screen: ScreenSettings) -> Result<()> {
+        let previous_media = self.get_active_media();
+        self.screen = screen;
+        self.players[MediaKind::Screen as usize] = None;
+        let media = self.get_active_media();
+        if media != previous_media {
+            self.station
+                .handle_command(self.get_local_time(), Command::RequestFloor(media))?;
+        }
+        self.reconcile_players()?;
+        self.flush_output()
+    }
+
+    pub fn finish_log(self) -> Result<LogSource> {
+        Ok(self.log.finish()?.into_source()?)
+    }
+
+    fn get_local_time(&self) -> LocalTime {
+        self.clock.to_local_time(self.time)
+    }
+
+    fn get_active_media(&self) -> MediaSet {
+        let is_on = |&kind: &MediaKind| {
+            kind != MediaKind::Screen || self.screen.screen != ScreenContent::Off
+        };
+        self.requested_media
+            .unwrap_or_default()
+            .iter()
+            .filter(is_on)
+            .collect()
+    }
+
+    fn run_timers(&mut self, end: Micros) -> Result<()> {
+        while self.wake_time <= end && self.socket_buffer.is_none() {
+            self.time = self.time.max(self.wake_time);
+            self.handle_wake_up()?;
+        }
+        self.time = self.time.max(end);
+        Ok(())
+    }
+
+    fn receive_packet(&mut self, arrival_time: Micros, packet: &[u8]) {
+        match &mut self.socket_buffer {
+            Some(buffer) if buffer.byte_count >= SOCKET_BUFFER_BYTES => self.local_drop_count += 1,
+            Some(buffer) => {
+                buffer.byte_count += packet.len();
+                buffer.packets.push((arrival_time, packet.to_vec()));
+            }
+            None => {
+                packet.clone_into(&mut self.packet_buffer);
+                let (now, arrival_time) = (
+                    self.get_local_time(),
+                    self.clock.to_local_time(arrival_time),
+                );
+                self.station
+                    .handle_datagram(now, arrival_time, &mut self.packet_buffer);
+            }
+        }
+    }
+
+    fn handle_wake_up(&mut self) -> Result<()> {
+        let now = self.get_local_time();
+        if self
+            .station
+            .poll_timeout()
+            .is_some_and(|timeout| timeout <= now)
+        {
+            self.station.handle_timeout(now);
+        }
+        for kind in MediaKind::ALL {
+            while let Some(capture) = self.players[kind as usize]
+                .as_mut()
+                .and_then(|player| player.poll_capture(now))
+            {
+                self.handle_capture(kind, capture);
+            }
+        }
+        if self.heartbeat_time <= self.time {
+            self.heartbeat_time = self.time + HEARTBEAT_INTERVAL;
+            self.log
+                .record_heartbeat(self.time, self.local_drop_count)?;
+        }
+        self.flush_output()
+    }
+
+    fn handle_capture(&mut self, kind: MediaKind, capture: ReplayedCapture) {
+        let capture_time = self.clock.to_host_time(capture.time);
+        if let Some(descriptor) = capture.change {
+            self.log
+                .record_screen_change(self.time, capture_time, &descriptor.to_string());
+        }
+        let Some(frame) = capture.frame else {
+            return;
+        };
+        let result = self
+            .station
+            .handle_frame(self.get_local_time(), kind, frame.clone());
+        self.log
+            .record_input(self.time, kind, capture_time, &frame, result.ok().flatten());
+        if let Some(psnr_db) = capture.psnr_db {
+            self.log
+                .record_psnr(self.time, kind, frame.rtp_timestamp, psnr_db as f32);
+        }
+    }
+
+    /// Sends the due packets, logs the due events and sets the next wake-up.
+    fn flush_output(&mut self) -> Result<()> {
+        let now = self.get_local_time();
+        while let Some(transmit) = self.station.poll_transmit(now) {
+            self.transmits.push((self.time, transmit));
+        }
+        while let Some(event) = self.station.poll_event(now) {
+            self.log.record_event(self.time, &event);
+            self.apply_event(now, &event)?;
+        }
+        let capture_times = self
+            .players
+            .iter()
+            .flatten()
+            .filter_map(ClipPlayer::poll_timeout);
+        let timeout = capture_times.chain(self.station.poll_timeout()).min();
+        // Adding 1 makes up for the truncation of both clock conversions.
+        let wake_time = timeout.map(|timeout| self.clock.to_host_time(timeout) + 1);
+        self.wake_time =
+            wake_time.map_or(self.heartbeat_time, |time| time.min(self.heartbeat_time));
+        self.expired_timeout_count = if self.wake_time <= self.time {
+            self.expired_timeout_count + 1
+        } else {
+            0
+        };
+        self.wake_time = self.wake_time.max(self.time + 1);
+        ensure!(
+            self.expired_timeout_count <= MAX_EXPIRED_TIMEOUT_COUNT,
+            "{} is in a busy loop at {:?}: its timeout stays in the past",
+            self.id,
+            Duration::from_micros(self.time as u64)
+        );
+        Ok(())
+    }
+
+    fn apply_event(&mut self, now: LocalTime, event: &Event) -> Result<()> {
+        match event {
+            Event::FloorChanged(view)
+                if view.floor_status.grant() != self.grant.map(|(grant, _)| grant) =>
+            {
+                self.grant = view.floor_status.grant().map(|grant| (grant, self.time));
+                self.players = Default::default();
+                self.reconcile_players()?;
+            }
+            Event::KeyframeRequired(kind) => {
+                if let Some(player) = &mut self.players[*kind as usize] {
+                    player.request_keyframe(now);
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Runs the requested sources while the station holds a grant, and no others.
+    fn reconcile_players(&mut self) -> Result<()> {
+        let (now, media) = (self.get_local_time(), self.get_active_media());
+        for (kind, player) in MediaKind::ALL.into_iter().zip(&mut self.players) {
+            if self.grant.is_none() || !media.contains(kind) {
+                *player = None;
+            } else if player.is_none() {
+                let clip = load_clip(&ClipKey::new(
+                    kind,
+                    self.rates,
+                    &self.screen,
+                    self.id.station as usize,
+                ))?;
+                *player = Some(ClipPlayer::new(kind, clip, now, self.media_seed));
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,324 @@
+//! Advances the channel, the processes and the scenario's steps in windows of virtual time.
+//!
+//! No station can affect another within the channel delay. In a shorter window each process
+//! therefore runs by itself, and the processes of a large scenario run in parallel.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use lectern_bus::model::{Channel, Fault};
+use lectern_proto::StationConfig;
+use lectern_trace::scenario::{Scenario, StationSetup, Step, TimedStep, Timeline};
+use lectern_trace::{
+    BUS_LOG_FILE_NAME, BusLogWriter, Evidence, KEY_FILE_NAME, LogSource, MILLISECOND, Micros,
+    ProcessId, RUNNER_LOG_FILE_NAME, RunnerEvent, RunnerLogWriter, RunnerRecord, StationIndex,
+    get_station_log_path,
+};
+use lectern_types::Command;
+use lectern_wire::NetworkKey;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
+
+use crate::clip::preload_clips;
+use crate::log_output::LogOutput;
+use crate::process::Process;
+
+const MAX_WINDOW: Micros = 100 * MILLISECOND;
+/// On a channel with a shorter delay, packets arrive up to this late.
+const MIN_WINDOW: Micros = 100;
+/// Time after the playout delay for which stations keep running once the scenario has ended.
+const DRAIN_MARGIN: Duration = Duration::from_millis(200);
+/// The fewest processes that are worth a task of the thread pool.
+const MIN_PROCESSES_PER_TASK: usize = 12;
+
+/// The parameters of [`simulate_scenario`].
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SimulationConfig<'a> {
+    /// The title of the report.
+    pub title: &'a str,
+    /// A prepared output directory for the evidence. `None` keeps the evidence in memory.
+    pub output_directory: Option<&'a Path>,
+}
+
+/// Plays `scenario` on the current Rayon pool, calling `report_progress` with the virtual time.
+pub fn simulate_scenario(
+    scenario: &Scenario,
+    config: SimulationConfig,
+    mut report_progress: impl FnMut(Duration),
+) -> Result<Evidence> {
+    preload_clips(scenario)?;
+    let run_info = scenario.to_run_info(config.title.into(), true);
+    let window = run_info.channel_delay.clamp(MIN_WINDOW, MAX_WINDOW);
+    let mut simulation = Simulation::new(scenario, config.output_directory)?;
+    for (index, setup) in simulation.timeline.initial_stations().to_vec() {
+        simulation.start_process(index, &setup)?;
+    }
+    simulation.log_event(RunnerEvent::Start(run_info));
+    while simulation.get_elapsed() < scenario.duration {
+        while let Some(step) = simulation.timeline.poll_step(simulation.get_elapsed()) {
+            simulation.execute_step(step)?;
+        }
+        let step_time = simulation
+            .timeline
+            .poll_timeout()
+            .unwrap_or(scenario.duration);
+        simulation.run_window(round_up_to_micros(step_time).min(simulation.time + window))?;
+        report_progress(simulation.get_elapsed());
+    }
+    simulation.log_event(RunnerEvent::End);
+    while simulation.get_elapsed()
+        < scenario.duration + scenario.stations.playout_delay() + DRAIN_MARGIN
+    {
+        simulation.run_window(simulation.time + window)?;
+    }
+    simulation.finish_evidence()
+}
+
+struct Simulation<'a> {
+    scenario: &'a Scenario,
+    output_directory: Option<&'a Path>,
+    time: Micros,
+    key: NetworkKey,
+    timeline: Timeline,
+    channel: Channel,
+    /// The running process of each station.
+    processes: Vec<Option<Box<Process>>>,
+    start_counts: Vec<u32>,
+    /// The event and station indices of the listed refusals, so that a movement is listed once.
+    refusals: BTreeSet<(usize, usize)>,
+    bus_log: BusLogWriter<LogOutput>,
+    runner_log: RunnerLogWriter<LogOutput>,
+    station_logs: BTreeMap<ProcessId, LogSource>,
+}
+
+impl<'a> Simulation<'a> {
+    fn new(scenario: &'a Scenario, output_directory: Option<&'a Path>) -> Result<Self> {
+        let create_log =
+            |name| LogOutput::create(output_directory.map(|directory| directory.join(name)));
+        Ok(Self {
+            scenario,
+            output_directory,
+            time: 0,
+            key: NetworkKey::from_bytes(ChaCha8Rng::seed_from_u64(scenario.seed).random()),
+            timeline: Timeline::new(scenario),
+            channel: Channel::new(&scenario.channel, scenario.seed, scenario.station_count, 0),
+            processes: (0..scenario.station_count).map(|_| None).collect(),
+            start_counts: vec![0; scenario.station_count],
+            refusals: BTreeSet::new(),
+            bus_log: BusLogWriter::new(create_log(BUS_LOG_FILE_NAME)?),
+            runner_log: RunnerLogWriter::new(create_log(RUNNER_LOG_FILE_NAME)?),
+            station_logs: BTreeMap::new(),
+        })
+    }
+
+    fn get_elapsed(&self) -> Duration {
+        Duration::from_micros(self.time as u64)
+    }
+
+    fn log_event(&mut self, event: RunnerEvent) {
+        self.runner_log.append(&RunnerRecord {
+            time: self.time,
+            event,
+        });
+    }
+
+    fn run_window(&mut self, end: Micros) -> Result<()> {
+        // A broadcast at `end` waits for the next window, so that a fault from `end` applies to it.
+        let broadcasts = Vec::from_iter(std::iter::from_fn(|| {
+            self.channel.poll_broadcast_ahead(self.time, end - 1)
+        }));
+        let processes = self
+            .processes
+            .par_iter_mut()
+            .with_min_len(MIN_PROCESSES_PER_TASK);
+        processes
+            .flatten_iter()
+            .try_for_each(|process| process.run_until(end, &broadcasts))?;
+
+        let mut transmits = Vec::new();
+        for process in self.processes.iter_mut().flatten() {
+            let station = process.id.station;
+            transmits.extend(
+                process
+                    .transmits
+                    .drain(..)
+                    .map(|(time, transmit)| (time, station, transmit)),
+            );
+            if let Some((_, grant_time)) = process.grant {
+                let elapsed = Duration::from_micros(grant_time.max(self.time) as u64);
+                self.timeline.handle_grant(station as usize, elapsed);
+            }
+        }
+        transmits.sort_by_key(|&(time, ..)| time);
+        for (time, station, transmit) in transmits {
+            self.channel
+                .send_packet(time, station, transmit.slot, transmit.datagram);
+        }
+        self.channel
+            .drain_records()
+            .for_each(|record| self.bus_log.append(&record));
+        self.time = end;
+        Ok(())
+    }
+
+    fn execute_step(&mut self, timed_step: TimedStep) -> Result<()> {
+        let TimedStep {
+            station_index,
+            event_index,
+            step,
+            refusal,
+            ..
+        } = timed_step;
+        let action = step.action_name();
+        let refusal = match refusal {
+            Some(refusal) => Some(refusal.to_string()),
+            None => self.apply_step(station_index, step)?,
+        };
+        if let Some(reason) = refusal.filter(|_| self.refusals.insert((event_index, station_index)))
+        {
+            let station = station_index as StationIndex;
+            self.log_event(RunnerEvent::Refusal {
+                station,
+                action: action.into(),
+                reason,
+            });
+        }
+        Ok(())
+    }
+
+    /// Returns the reason if the station refuses the step.
+    fn apply_step(&mut self, index: usize, step: Step) -> Result<Option<String>> {
+        let (time, station) = (self.time, index as StationIndex);
+        match step {
+            Step::Cut(link, duration) => {
+                self.channel
+                    .apply_fault(time, station, Fault::Cut(link), duration)
+            }
+            Step::Fade(link, duration) => {
+                self.channel
+                    .apply_fault(time, station, Fault::Fade(link), duration)
+            }
+            Step::SetLoss(percent, duration) => {
+                self.channel
+                    .apply_fault(time, station, Fault::Loss(percent), duration)
+            }
+            Step::Start(setup) => self.start_process(index, &setup)?,
+            Step::Kill => {
+                self.log_event(RunnerEvent::Kill(station));
+                self.end_process(index)?;
+            }
+            Step::Pause => {
+                self.log_event(RunnerEvent::Pause(station));
+                self.get_process(index)?.pause();
+            }
+            Step::Resume => {
+                self.log_event(RunnerEvent::Resume(station));
+                self.get_process(index)?.resume()?;
+            }
+            Step::SetScreen(settings) => {
+                self.log_event(RunnerEvent::SetScreen {
+                    station,
+                    screen: settings.screen.to_string(),
+                });
+                self.get_process(index)?.set_screen(settings)?;
+            }
+            Step::HandOverPresenter(target) => {
+                return match self.processes[target]
+                    .as_ref()
+                    .and_then(|process| process.grant)
+                {
+                    Some((grant, _)) => {
+                        self.submit_command(index, Command::HandOverPresenter(grant.slot))
+                    }
+                    None => Ok(Some(format!("station {target} holds no slot"))),
+                };
+            }
+            step => {
+                return self
+                    .submit_command(index, step.to_command().context("the step has no command")?);
+            }
+        }
+        Ok(None)
+    }
+
+    fn submit_command(&mut self, index: usize, command: Command) -> Result<Option<String>> {
+        let event = RunnerEvent::Command {
+            station: index as StationIndex,
+            command: (&command).into(),
+            latency: 0,
+        };
+        let answer = self.get_process(index)?.execute_command(command)?;
+        Ok(answer
+            .map(|()| self.log_event(event))
+            .err()
+            .map(|error| error.to_string()))
+    }
+
+    fn get_process(&mut self, index: usize) -> Result<&mut Process> {
+        self.processes[index]
+            .as_deref_mut()
+            .with_context(|| format!("station {index} has no process"))
+    }
+
+    fn start_process(&mut self, index: usize, setup: &StationSetup) -> Result<()> {
+        let id = ProcessId {
+            station: index as StationIndex,
+            generation: self.start_counts[index],
+        };
+        self.start_counts[index] += 1;
+        let mut config = StationConfig::new(setup.name.as_str(), self.key.clone().into());
+        config.media.slot_rate_kbps = self.scenario.channel.slot_rate_kbps;
+        config.media.playout_delay = self.scenario.stations.playout_delay();
+        config.source_id_bits = self.scenario.stations.source_id_bits.into();
+        config.source_id_seed = Some(setup.source_id_seed);
+        // `media_seed` differs between all processes, clones included, like a seed from the operating system.
+        let seed = ChaCha8Rng::seed_from_u64(setup.media_seed).random();
+        let log = LogOutput::create(
+            self.output_directory
+                .map(|directory| get_station_log_path(directory, id)),
+        )?;
+        self.log_event(RunnerEvent::Spawn {
+            process: id,
+            name: setup.name.clone(),
+        });
+        self.processes[index] = Some(Box::new(Process::new(
+            id, config, setup, seed, log, self.time,
+        )));
+        Ok(())
+    }
+
+    fn end_process(&mut self, index: usize) -> Result<()> {
+        if let Some(process) = self.processes[index].take() {
+            self.station_logs.insert(process.id, process.finish_log()?);
+        }
+        Ok(())
+    }
+
+    fn finish_evidence(mut self) -> Result<Evidence> {
+        (0..self.processes.len()).try_for_each(|index| self.end_process(index))?;
+        while let Some(time) = self.channel.poll_timeout() {
+            self.channel.poll_broadcast(time);
+        }
+        self.channel
+            .drain_records()
+            .for_each(|record| self.bus_log.append(&record));
+        let network_key = self.key.to_hex();
+        if let Some(directory) = self.output_directory {
+            std::fs::write(directory.join(KEY_FILE_NAME), &network_key)?;
+        }
+        Ok(Evidence {
+            network_key,
+            bus_log: self.bus_log.finish()?.into_source()?,
+            runner_log: self.runner_log.finish()?.into_source()?,
+            station_logs: self.station_logs,
+            observer_logs: Vec::new(),
+        })
+    }
+}
+
+fn round_up_to_micros(time: Duration) -> Micros {
+    time.as_nanos().div_ceil(1000) as Micros
+}
