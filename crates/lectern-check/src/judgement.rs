@@ -155,6 +155,7 @@ impl Judgement {
         let control_share = control_budget::check_run(truth, findings);
         let lateness = host_overload::check_run(truth, findings);
         self.metrics.extend([
+            ("clock_error_ms", truth.run.clock_error.map(to_milliseconds)),
             ("control_percent_mean", Some(control_share.mean_percent)),
             ("control_percent_max", Some(control_share.max_percent)),
             ("bus_lateness_p99_ms", lateness.get_percentile_ms(99.0)),

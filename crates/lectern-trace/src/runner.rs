@@ -106,6 +106,8 @@ pub enum RunnerEvent {
     },
     /// The runner found the host overloaded, for the given reason.
     HostOverload(String),
+    /// The largest error of a time measured between this host and another one.
+    ClockError(Micros),
 }
 
 /// The parameters of a run that the checker needs.

@@ -1,6 +1,8 @@
 //! The report of a run, as JSON, HTML and terminal text.
 
 mod build;
+mod chart;
+mod html;
 mod text;
 
 use std::collections::BTreeMap;
@@ -154,7 +156,7 @@ impl Report {
         )?;
         fs::write(
             directory.join(HTML_REPORT_FILE_NAME),
-            maud::html! { pre { (self) } }.into_string(),
+            html::render_page(self).into_string(),
         )
     }
 }

@@ -27,6 +27,8 @@ pub struct Run {
     pub processes: Vec<Process>,
     pub refused_actions: Vec<RefusedAction>,
     pub overloads: Vec<(Micros, String)>,
+    /// The largest error of a time measured across hosts, in a run on several.
+    pub clock_error: Option<Micros>,
     process_indices: BTreeMap<StationIndex, Vec<ProcessIndex>>,
 }
 
@@ -169,6 +171,7 @@ impl Run {
                 });
             }
             RunnerEvent::HostOverload(reason) => self.overloads.push((time, reason)),
+            RunnerEvent::ClockError(error) => self.clock_error = self.clock_error.max(Some(error)),
         }
         Some(())
     }

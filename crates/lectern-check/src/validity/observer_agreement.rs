@@ -268,11 +268,11 @@ impl<'a> Comparison<'a> {
             )
         };
         match pixel_hash {
-            Some(pixel_hash) => drop(
+            Some(pixel_hash) => {
                 self.observations
                     .pictures
-                    .insert((stream.grant_index, index), (pixel_hash, id, time)),
-            ),
+                    .insert((stream.grant_index, index), (pixel_hash, id, time));
+            }
             None => self
                 .findings
                 .judge_sample(Check::FrameIntegrity, time, false, || {

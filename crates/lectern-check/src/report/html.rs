@@ -1,0 +1,177 @@
+//! The HTML report: one page with no script and no external resource.
+
+use std::collections::BTreeMap;
+
+use maud::{DOCTYPE, Markup, PreEscaped, html};
+
+use super::chart::{render_distribution, render_timeline};
+use super::text::format_metric;
+use super::{RefusedAction, Report};
+use crate::Tally;
+
+const HEADLINE_METRICS: [(&str, &str, &str); 6] = [
+    ("screen_delay_p99_ms", "Screen delay p99", "ms"),
+    ("screen_psnr_db", "Screen PSNR", "dB"),
+    ("audio_loss_percent", "Audio loss", "%"),
+    ("video_loss_percent", "Video loss", "%"),
+    ("join_p99_ms", "Join p99", "ms"),
+    ("control_percent_mean", "Control traffic", "%"),
+];
+const DISTRIBUTION_TITLES: [(&str, &str); 4] = [
+    ("screen_delay", "Screen delay"),
+    ("join", "Join time"),
+    ("video_freeze", "Video freeze length"),
+    ("floor_access", "Floor access time"),
+];
+
+pub fn render_page(report: &Report) -> Markup {
+    let verdict = if report.passed { "Passed" } else { "Failed" };
+    html! {
+        (DOCTYPE)
+        html lang="en" {
+            head {
+                meta charset="utf-8";
+                meta name="viewport" content="width=device-width, initial-scale=1";
+                meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'";
+                title { (verdict) ": " (report.title) " · Lectern" }
+                style { (PreEscaped(include_str!("report.css"))) }
+            }
+            body {
+                header {
+                    h1 { (report.title) span.verdict.failed[!report.passed] { (verdict) } }
+                    p {
+                        "Lectern run report · " (report.station_count) " stations · " (report.duration_s.round()) " s · seed " (report.seed)
+                        @if report.is_simulated { " · virtual time" } @else { " · real processes" }
+                    }
+                }
+                (render_headlines(report))
+                section { h2 { "Slots and faults" } (render_timeline(report)) }
+                @if !report.passed { (render_violations(report)) }
+                (render_distributions(report))
+                div.columns {
+                    div {
+                        (render_tallies("Promises", &report.promises))
+                        (render_tallies("Validity of the evidence", &report.checks))
+                        (render_slot_metrics(report))
+                    }
+                    (render_metrics(report))
+                }
+                @if !report.refused_actions.is_empty() { (render_refusals(&report.refused_actions)) }
+            }
+        }
+    }
+}
+
+fn render_headlines(report: &Report) -> Markup {
+    html! {
+        dl.headlines {
+            @for (name, label, unit) in HEADLINE_METRICS {
+                @if let value @ Some(_) = report.get_metric(name) {
+                    div { dt { (label) } dd { (format_metric(name, value)) " " small { (unit) } } }
+                }
+            }
+        }
+    }
+}
+
+fn render_violations(report: &Report) -> Markup {
+    let failed_checks = report
+        .checks
+        .iter()
+        .chain(&report.promises)
+        .filter(|(_, tally)| tally.violations > 0);
+    html! {
+        section {
+            h2 { "Violations" }
+            @for (check, tally) in failed_checks {
+                @let violations = Vec::from_iter(report.violations.iter().filter(|violation| violation.check == *check));
+                details open {
+                    summary { code.failed { (check) } " " small { (violations.len()) " of " (tally.violations) " listed" } }
+                    div.scroll { table {
+                        @for violation in violations {
+                            tr { td { (format!("{:.3} s", violation.time_s)) } td.text { (violation.message) } }
+                        }
+                    } }
+                }
+            }
+        }
+    }
+}
+
+fn render_distributions(report: &Report) -> Markup {
+    html! {
+        div.columns {
+            @for (name, title) in DISTRIBUTION_TITLES {
+                @if let Some(distribution) = report.distributions.get(name).filter(|distribution| distribution.sample_count > 0) {
+                    section {
+                        h2 { (title) " " small { (distribution.sample_count) " samples" } }
+                        (render_distribution(distribution))
+                    }
+                }
+            }
+        }
+    }
+}
+
+fn render_tallies(title: &str, tallies: &BTreeMap<String, Tally>) -> Markup {
+    html! {
+        section {
+            h2 { (title) }
+            table {
+                tr { th {} th { "Checked" } th { "Excused" } th { "Violations" } }
+                @for (name, tally) in tallies {
+                    tr.failed[tally.violations > 0] {
+                        td.text { code { (name) } } td { (tally.checked) } td { (tally.excused) } td { (tally.violations) }
+                    }
+                }
+            }
+        }
+    }
+}
+
+fn render_metrics(report: &Report) -> Markup {
+    html! {
+        section {
+            h2 { "Metrics" }
+            table {
+                @for (name, &value) in &report.metrics {
+                    tr { td.text { code { (name) } } td { (format_metric(name, value)) } }
+                }
+            }
+        }
+    }
+}
+
+fn render_slot_metrics(report: &Report) -> Markup {
+    html! {
+        section {
+            h2 { "Reception by slot" }
+            table {
+                tr { th {} @for index in 0..report.slot_metrics.len() { th { "Slot " (index) } } }
+                @for name in ["screen_delay_p50_ms", "screen_delay_p99_ms", "audio_loss_percent", "video_loss_percent"] {
+                    tr {
+                        td.text { code { (name) } }
+                        @for metrics in &report.slot_metrics { td { (format_metric(name, metrics.get(name).copied().flatten())) } }
+                    }
+                }
+            }
+        }
+    }
+}
+
+fn render_refusals(refusals: &[RefusedAction]) -> Markup {
+    html! {
+        section {
+            h2 { "Refused actions" }
+            div.scroll { table {
+                tr { th { "Time" } th { "Station" } th { "Count" } th.text { "Action and reason" } }
+                @for refusal in refusals {
+                    tr {
+                        td { (format!("{:.3} s", refusal.time_s)) } td { (refusal.station) } td { (refusal.count) }
+                        td.text { code { (refusal.action) } ": " (refusal.reason) }
+                    }
+                }
+            } }
+        }
+    }
+}
