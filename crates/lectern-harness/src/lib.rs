@@ -1,9 +1,23 @@
-//! Plays scenarios on real processes.
+//! Plays scenarios on real processes: the bus, one process per station, and the observers.
+//!
+//! Stations are driven only through their command line, signals and the HTTP API.
 
 mod address;
+mod capacity;
+mod client;
+mod host;
 mod http;
+mod launcher;
+mod observer;
+mod output_directory;
 mod process;
+mod run;
 
 pub use address::{PortAllocator, draw_loopback_address};
+pub use capacity::HostRequirement;
+pub use client::StationClient;
+pub use host::{Interrupt, Priority};
 pub use http::{HttpClient, HttpResponse};
+pub use launcher::{StationLauncher, StationPorts};
 pub use process::{ChildProcess, ProcessGroup, Signal};
+pub use run::{RunConfig, run_scenario};

@@ -98,7 +98,7 @@ fn parse_channel(field: &Field) -> Result<ChannelSettings> {
     let profile: Option<Profile> = table.read_optional("profile", Field::deserialize)?;
     let mut channel = ChannelSettings::from(profile.unwrap_or_default());
     table.read_into("slot_rate_kbps", &mut channel.slot_rate_kbps, |field| {
-        Ok(field.to_number(500.0..=100_000.0)? as u32)
+        Ok(field.to_number(1000.0..=100_000.0)? as u32)
     })?;
     for (key, target, max) in [
         ("delay_ms", &mut channel.delay_ms, 10_000.0),

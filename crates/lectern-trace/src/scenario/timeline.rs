@@ -367,6 +367,22 @@ impl Timeline {
     }
 }
 
+impl Scenario {
+    /// Returns, by station index, whether the station starts before the run ends.
+    pub fn find_started_stations(&self) -> Vec<bool> {
+        let timeline = Timeline::new(self);
+        let mut is_started: Vec<_> = timeline
+            .stations
+            .iter()
+            .map(|station| station.is_running)
+            .collect();
+        for (_, task) in timeline.queue.range(..(self.duration, 0, 0)) {
+            is_started[task.station_index] |= matches!(task.action, Action::Start { .. });
+        }
+        is_started
+    }
+}
+
 /// Returns the stations whose earliest event, if any, is not `start`.
 fn find_initial_stations(scenario: &Scenario) -> impl Iterator<Item = usize> {
     let mut events = Vec::from_iter(&scenario.events);

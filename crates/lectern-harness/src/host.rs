@@ -1,0 +1,100 @@
+//! Scheduling priority, termination signals and resource accounting.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use anyhow::Result;
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use nix::time::ClockId;
+use nix::unistd::Pid;
+use signal_hook::consts::{SIGINT, SIGTERM};
+
+/// A nice value relative to that of the process's main thread.
+#[derive(Clone, Copy, Debug)]
+pub enum Priority {
+    /// The bus and the observers, whose lateness would distort every measurement.
+    Instrument = -15,
+    /// A station that sends, whose lateness would affect every receiver.
+    Sender = -10,
+    /// A station that only receives.
+    Receiver = -5,
+    /// Work without a deadline.
+    Background = 10,
+}
+
+impl Priority {
+    /// Applies to the calling thread and to the threads and processes that it starts later.
+    /// Without permission to raise the priority, the call has no effect.
+    pub fn apply_to_thread(self) {
+        // SAFETY: Both calls take only integers.
+        unsafe {
+            let main_nice = libc::getpriority(libc::PRIO_PROCESS, std::process::id());
+            libc::setpriority(libc::PRIO_PROCESS, 0, main_nice + self as i32);
+        }
+    }
+
+    /// Calls `function` on a new thread of this priority, and returns its result.
+    pub fn run_function<T: Send>(self, function: impl FnOnce() -> T + Send) -> T {
+        std::thread::scope(|scope| {
+            let thread = scope.spawn(|| {
+                self.apply_to_thread();
+                function()
+            });
+            join_thread(thread)
+        })
+    }
+}
+
+/// Returns the result of `thread`, or continues its panic.
+pub fn join_thread<T>(thread: std::thread::ScopedJoinHandle<'_, T>) -> T {
+    thread
+        .join()
+        .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
+/// Defers the first SIGINT or SIGTERM while it exists. A second signal ends the process at once.
+pub struct Interrupt(Arc<AtomicBool>);
+
+impl Interrupt {
+    /// Installs the signal handlers.
+    pub fn register() -> Result<Self> {
+        let flag = Arc::new(AtomicBool::new(false));
+        for signal in [SIGINT, SIGTERM] {
+            signal_hook::flag::register_conditional_default(signal, flag.clone())?;
+            signal_hook::flag::register(signal, flag.clone())?;
+        }
+        Ok(Self(flag))
+    }
+
+    /// Returns whether a signal has arrived.
+    pub fn is_requested(&self) -> bool {
+        self.0.load(Ordering::Relaxed)
+    }
+}
+
+impl Drop for Interrupt {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}
+
+/// Raises the soft limit of open files, often 1,024, to the hard limit.
+pub fn raise_open_file_limit() -> Result<()> {
+    let (_, hard_limit) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    Ok(setrlimit(Resource::RLIMIT_NOFILE, hard_limit, hard_limit)?)
+}
+
+/// Returns the CPU time of all threads of a process.
+pub fn read_cpu_time(pid: u32) -> Option<Duration> {
+    let clock = ClockId::pid_cpu_clock_id(Pid::from_raw(pid as i32)).ok()?;
+    clock.now().ok().map(Duration::from)
+}
+
+/// Returns the value of a line such as `VmRSS: 100 kB` in the text of a file in `/proc`.
+pub fn parse_kib_field(text: &str, name: &str) -> Option<u64> {
+    let value = text
+        .lines()
+        .find_map(|line| line.strip_prefix(name)?.strip_prefix(':'))?;
+    value.split_whitespace().next()?.parse().ok()
+}

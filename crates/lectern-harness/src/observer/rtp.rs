@@ -1,0 +1,158 @@
+//! Reassembles the frames on the RTP outputs of the observed stations.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::sync::mpsc::Sender;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use lectern_rtp::{Depacketizer, RtpFrame, get_port_offset};
+use lectern_station::DatagramReceiver;
+use lectern_trace::{ObserverEvent, ObserverRecord, hash_content, read_observer_clock};
+use lectern_types::{LocalTime, MediaKind, Slot};
+
+use super::decoder::ScreenFrame;
+use super::{ObserverLog, StopSignal};
+
+/// The kernel timestamps each datagram, so this interval affects only the buffer size required.
+const DRAIN_INTERVAL: Duration = Duration::from_millis(20);
+const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
+const SHARED_FRAME_COUNT: usize = 32;
+
+/// Drains every socket until `stop`. `screen_queues` is indexed by slot.
+pub fn receive_frames(
+    mut outputs: Vec<OutputObserver>,
+    mut screen_queues: Vec<ScreenQueue>,
+    stop: &StopSignal,
+) -> Result<()> {
+    let mut is_running = true;
+    while is_running {
+        is_running = stop.wait_interval(DRAIN_INTERVAL);
+        outputs
+            .iter_mut()
+            .for_each(|output| output.drain_streams(&mut screen_queues));
+    }
+    outputs.into_iter().try_for_each(OutputObserver::finish_log)
+}
+
+/// The queue to one slot's decoder. Equal frames of different stations share one buffer, which
+/// limits memory use while the decoder is behind.
+pub struct ScreenQueue {
+    sender: Sender<ScreenFrame>,
+    recent_data: VecDeque<Bytes>,
+}
+
+impl ScreenQueue {
+    pub fn new(sender: Sender<ScreenFrame>) -> Self {
+        Self {
+            sender,
+            recent_data: VecDeque::new(),
+        }
+    }
+
+    fn push_frame(&mut self, mut frame: ScreenFrame) {
+        match self.recent_data.iter().find(|data| **data == frame.data) {
+            Some(data) => frame.data = data.clone(),
+            None => self.recent_data.push_front(frame.data.clone()),
+        }
+        self.recent_data.truncate(SHARED_FRAME_COUNT);
+        // A decoder that has ended reports its own error.
+        let _ = self.sender.send(frame);
+    }
+}
+
+/// The twelve streams of one station.
+pub struct OutputObserver {
+    station_index: usize,
+    streams: Vec<Stream>,
+    log: ObserverLog,
+}
+
+impl OutputObserver {
+    pub fn bind(station_index: usize, base_address: SocketAddr, log: ObserverLog) -> Result<Self> {
+        let streams = Slot::ALL
+            .into_iter()
+            .flat_map(|slot| MediaKind::ALL.map(|kind| Stream::bind(base_address, slot, kind)));
+        Ok(Self {
+            station_index,
+            streams: streams.collect::<Result<_>>()?,
+            log,
+        })
+    }
+
+    fn drain_streams(&mut self, screen_queues: &mut [ScreenQueue]) {
+        for stream in &mut self.streams {
+            let Stream { slot, kind, .. } = *stream;
+            for frame in stream.read_frames() {
+                let (time, hash) = (
+                    frame.last_arrival_time.as_micros(),
+                    hash_content(&frame.data),
+                );
+                if kind == MediaKind::Screen {
+                    screen_queues[slot.index()].push_frame(ScreenFrame {
+                        station_index: self.station_index,
+                        time,
+                        hash,
+                        data: frame.data,
+                    });
+                }
+                self.log.append(&ObserverRecord {
+                    time,
+                    event: ObserverEvent::Frame { slot, kind, hash },
+                });
+            }
+        }
+    }
+
+    fn finish_log(mut self) -> Result<()> {
+        let drop_count = self
+            .streams
+            .iter()
+            .map(|stream| stream.receiver.get_drop_count())
+            .sum();
+        if drop_count > 0 {
+            self.log.append(&ObserverRecord {
+                time: read_observer_clock(),
+                event: ObserverEvent::SocketDrops(drop_count),
+            });
+        }
+        Ok(self.log.flush()?)
+    }
+}
+
+struct Stream {
+    slot: Slot,
+    kind: MediaKind,
+    receiver: DatagramReceiver,
+    depacketizer: Depacketizer,
+}
+
+impl Stream {
+    fn bind(base_address: SocketAddr, slot: Slot, kind: MediaKind) -> Result<Self> {
+        let address = SocketAddr::new(
+            base_address.ip(),
+            base_address.port() + get_port_offset(slot, kind),
+        );
+        let receiver = DatagramReceiver::bind(address, None, RECEIVE_BUFFER_BYTES)
+            .with_context(|| format!("cannot bind an observer to {address}"))?;
+        Ok(Self {
+            slot,
+            kind,
+            receiver,
+            depacketizer: Depacketizer::new(kind),
+        })
+    }
+
+    /// Returns the new frames. Their `LocalTime` values are on the observer clock.
+    fn read_frames(&mut self) -> Vec<RtpFrame> {
+        let mut frames = Vec::new();
+        self.receiver.drain_queue(|time, datagram| {
+            let time = LocalTime::from_micros(time);
+            // An invalid packet loses its frame, which the checker then reports as missing.
+            let _ = self.depacketizer.handle_packet(time, datagram);
+            frames.extend(std::iter::from_fn(|| self.depacketizer.poll_frame(time)));
+        });
+        frames
+    }
+}

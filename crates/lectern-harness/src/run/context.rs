@@ -1,0 +1,67 @@
+//! The state that the threads of a run share.
+
+use std::fs::File;
+use std::path::Path;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use anyhow::{Context, Result};
+use lectern_bus::Bus;
+use lectern_trace::scenario::StationSet;
+use lectern_trace::{
+    Micros, RUNNER_LOG_FILE_NAME, RunnerEvent, RunnerLogWriter, RunnerRecord, read_observer_clock,
+};
+
+use super::RunConfig;
+use crate::observer::Observers;
+use crate::{ProcessGroup, StationLauncher, StationPorts};
+
+pub struct RunContext<'a> {
+    pub config: &'a RunConfig,
+    /// The stations that run on this host.
+    pub local_stations: StationSet,
+    /// By station index.
+    pub ports: Vec<StationPorts>,
+    pub launcher: StationLauncher,
+    pub process_group: ProcessGroup,
+    pub observers: Observers,
+    pub bus: Bus,
+    pub log: RunnerLog,
+}
+
+impl RunContext<'_> {
+    /// Stops the bus and the observers, and completes the logs.
+    pub fn finish_run(self) -> Result<()> {
+        self.log.flush()?;
+        self.bus.stop().context("the bus failed")?;
+        self.observers.finish().context("an observer failed")
+    }
+}
+
+/// The runner log, writable from any thread.
+pub struct RunnerLog(Mutex<RunnerLogWriter<File>>);
+
+impl RunnerLog {
+    pub fn create(output_directory: &Path) -> Result<Self> {
+        let file = File::create(output_directory.join(RUNNER_LOG_FILE_NAME))?;
+        Ok(Self(Mutex::new(RunnerLogWriter::new(file))))
+    }
+
+    /// Logs `event` at the current time.
+    pub fn record_event(&self, event: RunnerEvent) {
+        self.record_event_at(read_observer_clock(), event);
+    }
+
+    pub fn record_event_at(&self, time: Micros, event: RunnerEvent) {
+        self.lock_writer().append(&RunnerRecord { time, event });
+    }
+
+    pub fn flush(&self) -> Result<()> {
+        self.lock_writer()
+            .flush()
+            .context("cannot write the runner log")
+    }
+
+    fn lock_writer(&self) -> MutexGuard<'_, RunnerLogWriter<File>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}

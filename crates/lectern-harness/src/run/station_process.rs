@@ -1,0 +1,103 @@
+//! One process of a station in a run.
+
+use std::fs::{self, File};
+use std::path::PathBuf;
+
+use anyhow::{Result, anyhow};
+use lectern_trace::scenario::StationSetup;
+use lectern_trace::{Micros, ProcessId, RunnerEvent, get_station_log_path};
+
+use super::context::RunContext;
+use crate::host::{parse_kib_field, read_cpu_time};
+use crate::{ChildProcess, StationClient};
+
+pub struct StationProcess {
+    pub child: ChildProcess,
+    id: ProcessId,
+    client: StationClient,
+    is_ready: bool,
+    error_log_path: PathBuf,
+}
+
+impl StationProcess {
+    pub fn spawn(context: &RunContext, id: ProcessId, setup: &StationSetup) -> Result<Self> {
+        let scenario = &context.config.scenario;
+        let station_index = id.station as usize;
+        let ports = context.ports[station_index];
+        let trace_path = get_station_log_path(&context.config.output_directory, id);
+        let error_log_path = trace_path.with_extension("log");
+        let rtp_output = context.observers.get_rtp_address(station_index);
+        let mut command = context
+            .launcher
+            .build_command(&setup.name, ports, setup.media_seed);
+        command
+            .args([
+                format!("--slot-rate-kbps={}", scenario.channel.slot_rate_kbps),
+                format!("--playout-delay-ms={}", scenario.stations.playout_delay_ms),
+                format!("--source-id-bits={}", scenario.stations.source_id_bits),
+                format!("--source-id-seed={}", setup.source_id_seed),
+                format!("--clock-drift-ppm={}", setup.clock_drift_ppm),
+                format!("--clock-offset-s={}", setup.clock_offset_s),
+            ])
+            .args(rtp_output.map(|address| format!("--rtp-output={address}")))
+            .arg("--trace-file")
+            .arg(trace_path)
+            .stderr(File::create(&error_log_path)?);
+        context.log.record_event(RunnerEvent::Spawn {
+            process: id,
+            name: setup.name.clone(),
+        });
+        Ok(Self {
+            child: context.process_group.spawn_process(&mut command)?,
+            id,
+            client: StationClient::new(ports.console),
+            is_ready: false,
+            error_log_path,
+        })
+    }
+
+    /// Returns the client, after waiting for a new process to open its API.
+    pub fn connect_client(&mut self) -> Result<&StationClient> {
+        if !self.is_ready {
+            let result = self.client.wait_until_ready(&mut self.child);
+            result.map_err(|error| {
+                anyhow!(
+                    "{} did not start: {error:#}; {}",
+                    self.id,
+                    self.read_error_output()
+                )
+            })?;
+            self.is_ready = true;
+        }
+        Ok(&self.client)
+    }
+
+    pub fn sample_usage(&self) -> Option<RunnerEvent> {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.child.id())).ok()?;
+        Some(RunnerEvent::Usage {
+            station: self.id.station,
+            cpu_time: read_cpu_time(self.child.id())?.as_micros() as Micros,
+            rss_kib: parse_kib_field(&status, "VmRSS")?,
+            peak_rss_kib: parse_kib_field(&status, "VmHWM")?,
+        })
+    }
+
+    /// Returns the event to log if the process has exited.
+    pub fn poll_exit(&mut self) -> Option<RunnerEvent> {
+        let status = self.child.poll_exit_status()?;
+        Some(RunnerEvent::UnexpectedExit {
+            station: self.id.station,
+            status: format!("{status}; {}", self.read_error_output()),
+        })
+    }
+
+    /// Describes the last lines of the standard error output, which hold an error or a panic message.
+    fn read_error_output(&self) -> String {
+        let text = fs::read_to_string(&self.error_log_path).unwrap_or_default();
+        let lines: Vec<_> = text.lines().collect();
+        format!(
+            "last output: {}",
+            lines[lines.len().saturating_sub(3)..].join(" ")
+        )
+    }
+}

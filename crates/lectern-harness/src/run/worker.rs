@@ -1,0 +1,298 @@
+//! One thread per station executes that station's steps in order, so a slow station delays no other.
+
+use std::collections::BTreeSet;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::thread::{self, Scope};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use lectern_trace::scenario::{Action, Refusal, StationSetup, Step, TimedStep};
+use lectern_trace::{ProcessId, RunnerEvent, StationIndex, read_observer_clock};
+use lectern_types::{Command, Slot};
+
+use super::context::RunContext;
+use super::station_process::StationProcess;
+use crate::{Priority, Signal, StationClient};
+
+/// Time between checks of a process's resource use and exit status.
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
+const TERMINATION_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Work for a station's worker.
+pub enum Job {
+    /// Starts the station before time 0, and answers with [`Notice::Started`].
+    StartInitial(StationSetup),
+    Execute(TimedStep),
+    /// Answers with [`Notice::Granted`] once the station holds a slot.
+    WatchGrant,
+}
+
+impl Job {
+    fn is_pointer_move(&self) -> bool {
+        matches!(self, Self::Execute(timed) if matches!(timed.step, Step::SetPointer(_)))
+    }
+}
+
+/// A worker's message to the scheduler.
+pub enum Notice {
+    /// An initial station answers requests, or any station failed to start, which ends the run.
+    Started(Result<()>),
+    /// The station with this index holds a slot.
+    Granted(usize),
+}
+
+/// Starts the worker of one station. It stops the station and ends when the result is dropped.
+pub fn start_worker<'scope>(
+    scope: &'scope Scope<'scope, '_>,
+    context: &'scope RunContext,
+    station_index: usize,
+    notices: Sender<Notice>,
+) -> Result<Sender<Job>> {
+    let (job_sender, jobs) = mpsc::channel();
+    let worker = Worker {
+        scope,
+        context,
+        notices,
+        station: station_index as StationIndex,
+        start_count: 0,
+        process: None,
+        refused_pointer_events: BTreeSet::new(),
+    };
+    let builder = thread::Builder::new().name(format!("worker-{station_index}"));
+    builder
+        .spawn_scoped(scope, move || worker.run_jobs(&jobs))
+        .context("cannot start a worker thread")?;
+    Ok(job_sender)
+}
+
+struct Worker<'scope, 'env> {
+    scope: &'scope Scope<'scope, 'env>,
+    context: &'scope RunContext<'scope>,
+    notices: Sender<Notice>,
+    station: StationIndex,
+    start_count: u32,
+    process: Option<StationProcess>,
+    /// The `move_pointer` events whose refusal has been listed.
+    refused_pointer_events: BTreeSet<usize>,
+}
+
+impl Worker<'_, '_> {
+    fn run_jobs(mut self, jobs: &Receiver<Job>) {
+        self.select_priority().apply_to_thread();
+        self.set_delivery(false);
+        let mut sample_time = Instant::now() + SAMPLE_INTERVAL;
+        loop {
+            match jobs.recv_timeout(sample_time.saturating_duration_since(Instant::now())) {
+                Ok(job) => {
+                    self.execute_backlog(std::iter::once(job).chain(jobs.try_iter()).collect())
+                }
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => break,
+            }
+            if Instant::now() >= sample_time {
+                // The workers' intervals differ slightly, so that they do not all wake together.
+                sample_time = Instant::now()
+                    + SAMPLE_INTERVAL
+                    + Duration::from_millis(u64::from(self.station % 500));
+                self.inspect_process();
+            }
+        }
+        self.inspect_process();
+        if let Some(mut process) = self.process.take() {
+            process.child.terminate(TERMINATION_TIMEOUT);
+        }
+    }
+
+    fn select_priority(&self) -> Priority {
+        let is_sender = self.context.config.scenario.events.iter().any(|event| {
+            matches!(event.action, Action::RequestFloor { .. })
+                && event.stations.contains(&(self.station as usize))
+        });
+        if is_sender {
+            Priority::Sender
+        } else {
+            Priority::Receiver
+        }
+    }
+
+    fn set_delivery(&self, is_enabled: bool) {
+        self.context
+            .bus
+            .set_running(self.station as usize, is_enabled);
+    }
+
+    /// Executes `backlog`, skipping each pointer position that the next job replaces.
+    fn execute_backlog(&mut self, backlog: Vec<Job>) {
+        let mut backlog = backlog.into_iter().peekable();
+        while let Some(job) = backlog.next() {
+            if !(job.is_pointer_move() && backlog.peek().is_some_and(Job::is_pointer_move)) {
+                self.execute_job(job);
+            }
+        }
+    }
+
+    fn execute_job(&mut self, job: Job) {
+        match job {
+            Job::StartInitial(setup) => {
+                let result = self
+                    .start_process(&setup)
+                    .and_then(|()| self.connect_client().map(drop));
+                let _ = self.notices.send(Notice::Started(result));
+            }
+            Job::Execute(TimedStep {
+                step: Step::Start(setup),
+                refusal: None,
+                ..
+            }) => {
+                if let result @ Err(_) = self.start_process(&setup) {
+                    let _ = self.notices.send(Notice::Started(result));
+                }
+            }
+            Job::Execute(timed) => {
+                let result = timed.refusal.map_or_else(
+                    || self.execute_step(&timed.step),
+                    |refusal| Err(refusal.into()),
+                );
+                if let Err(error) = result {
+                    self.record_refusal(&timed, &error);
+                }
+            }
+            Job::WatchGrant => {
+                let (notices, notice) =
+                    (self.notices.clone(), Notice::Granted(self.station as usize));
+                if let Ok(client) = self.connect_client().cloned() {
+                    self.scope
+                        .spawn(move || client.wait_for_grant().map(|()| notices.send(notice)));
+                }
+            }
+        }
+    }
+
+    fn execute_step(&mut self, step: &Step) -> Result<()> {
+        let station = self.station;
+        match step {
+            Step::Kill => {
+                self.inspect_process();
+                self.send_signal(Signal::SIGKILL, RunnerEvent::Kill(station))?;
+                self.process = None;
+                self.set_delivery(false);
+                Ok(())
+            }
+            Step::Pause => self.send_signal(Signal::SIGSTOP, RunnerEvent::Pause(station)),
+            Step::Resume => self.send_signal(Signal::SIGCONT, RunnerEvent::Resume(station)),
+            Step::SetScreen(settings) => {
+                let client = self.connect_client()?;
+                let time = read_observer_clock();
+                client.set_screen(settings)?;
+                let screen = settings.screen.to_string();
+                self.context
+                    .log
+                    .record_event_at(time, RunnerEvent::SetScreen { station, screen });
+                Ok(())
+            }
+            Step::HandOverPresenter(target_index) => {
+                let slot = self.find_held_slot(*target_index)?;
+                self.submit_command(&Command::HandOverPresenter(slot))
+            }
+            _ => self.submit_command(
+                &step
+                    .to_command()
+                    .expect("every other step of a worker is a command"),
+            ),
+        }
+    }
+
+    fn start_process(&mut self, setup: &StationSetup) -> Result<()> {
+        let id = ProcessId {
+            station: self.station,
+            generation: self.start_count,
+        };
+        self.start_count += 1;
+        self.set_delivery(true);
+        self.process = Some(
+            StationProcess::spawn(self.context, id, setup)
+                .with_context(|| format!("cannot start {id}"))?,
+        );
+        Ok(())
+    }
+
+    fn connect_client(&mut self) -> Result<&StationClient> {
+        self.process
+            .as_mut()
+            .ok_or(Refusal::NotRunning)?
+            .connect_client()
+    }
+
+    fn send_signal(&mut self, signal: Signal, event: RunnerEvent) -> Result<()> {
+        let process = self.process.as_mut().ok_or(Refusal::NotRunning)?;
+        self.context.log.record_event(event);
+        process.child.send_signal(signal);
+        Ok(())
+    }
+
+    fn submit_command(&mut self, command: &Command) -> Result<()> {
+        let client = self.connect_client()?;
+        let time = read_observer_clock();
+        client.submit_command(command)?;
+        let event = RunnerEvent::Command {
+            station: self.station,
+            command: command.into(),
+            latency: read_observer_clock() - time,
+        };
+        self.context.log.record_event_at(time, event);
+        Ok(())
+    }
+
+    /// Returns the slot of another station. A target that does not answer, being paused, dead or
+    /// on another host, is looked up by name in this station's view, as its user would do.
+    fn find_held_slot(&mut self, target_index: usize) -> Result<Slot> {
+        let target = StationClient::with_timeout(
+            self.context.ports[target_index].console,
+            Duration::from_millis(200),
+        );
+        let grant = match target.get_state() {
+            Ok(state) => state.own.grant,
+            Err(_) => {
+                let name = self
+                    .context
+                    .config
+                    .scenario
+                    .draw_station_setup(target_index, target_index, 0)
+                    .name;
+                let mut slots = self.connect_client()?.get_state()?.slots.into_iter();
+                slots
+                    .find(|slot| slot.holder.as_deref() == Some(&name))
+                    .and_then(|slot| slot.grant)
+            }
+        };
+        Ok(grant
+            .with_context(|| format!("station {target_index} holds no slot"))?
+            .0
+            .slot)
+    }
+
+    fn record_refusal(&mut self, timed: &TimedStep, error: &anyhow::Error) {
+        if !matches!(timed.step, Step::SetPointer(_))
+            || self.refused_pointer_events.insert(timed.event_index)
+        {
+            self.context.log.record_event(RunnerEvent::Refusal {
+                station: self.station,
+                action: timed.step.action_name().into(),
+                reason: format!("{error:#}"),
+            });
+        }
+    }
+
+    /// Logs the process's resource use, or that it has exited.
+    fn inspect_process(&mut self) {
+        let Some(process) = &mut self.process else {
+            return;
+        };
+        if let Some(exit) = process.poll_exit() {
+            self.context.log.record_event(exit);
+            self.process = None;
+        } else if let Some(usage) = process.sample_usage() {
+            self.context.log.record_event(usage);
+        }
+    }
+}
