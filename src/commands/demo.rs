@@ -1,10 +1,16 @@
 //! `lectern demo`.
 
+use std::net::SocketAddr;
 use std::process::ExitCode;
 
 #[derive(clap::Args)]
-pub struct Arguments {}
+pub struct Arguments {
+    /// Loopback address of the demo page. Ports in use are skipped, and the stations take the next ones
+    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:8700")]
+    address: SocketAddr,
+}
 
-pub fn run_command(_arguments: Arguments) -> anyhow::Result<ExitCode> {
-    anyhow::bail!("`lectern demo` is not implemented")
+pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    lectern_demo::run_demo(std::env::current_exe()?, arguments.address)?;
+    Ok(ExitCode::SUCCESS)
 }
