@@ -18,15 +18,21 @@ pub struct Arguments {
     seed: Option<u64>,
 }
 
+impl Arguments {
+    pub fn load_config(self) -> anyhow::Result<RunConfig> {
+        let mut scenario = Scenario::load(&self.scenario)?;
+        scenario.seed = self.seed.unwrap_or(scenario.seed);
+        Ok(RunConfig {
+            program: std::env::current_exe()?,
+            scenario_path: self.scenario,
+            scenario,
+            output_directory: self.output,
+        })
+    }
+}
+
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let mut scenario = Scenario::load(&arguments.scenario)?;
-    scenario.seed = arguments.seed.unwrap_or(scenario.seed);
-    let config = RunConfig {
-        program: std::env::current_exe()?,
-        scenario_path: arguments.scenario,
-        scenario,
-        output_directory: arguments.output,
-    };
+    let config = arguments.load_config()?;
     run_scenario(&config)?;
     tracing::info!(
         "checking the evidence in {}",

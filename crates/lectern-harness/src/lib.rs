@@ -11,6 +11,7 @@ mod launcher;
 mod observer;
 mod output_directory;
 mod process;
+mod progress;
 mod run;
 
 pub use address::{PortAllocator, draw_loopback_address};
@@ -19,5 +20,7 @@ pub use client::StationClient;
 pub use host::{Interrupt, Priority};
 pub use http::{HttpClient, HttpResponse};
 pub use launcher::{StationLauncher, StationPorts};
+pub use output_directory::claim_output_directory;
 pub use process::{ChildProcess, ProcessGroup, Signal};
+pub use progress::Progress;
 pub use run::{RunConfig, run_scenario};

@@ -1,7 +1,6 @@
 //! One run: set-up, the threads that play the scenario, and tear-down.
 
 mod context;
-mod progress;
 mod scheduler;
 mod station_process;
 mod worker;

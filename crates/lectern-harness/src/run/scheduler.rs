@@ -9,9 +9,8 @@ use lectern_trace::RunnerEvent;
 use lectern_trace::scenario::{Step, TimedStep, Timeline};
 
 use super::context::RunContext;
-use super::progress::Progress;
 use super::worker::{Job, Notice};
-use crate::Interrupt;
+use crate::{Interrupt, Progress};
 
 /// Longest time between checks for an interrupt.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);

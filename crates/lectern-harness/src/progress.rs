@@ -6,6 +6,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 
 const LOG_LINE_COUNT: u32 = 10;
 
+/// The progress display of one run.
 pub struct Progress {
     bar: ProgressBar,
     duration: Duration,
@@ -13,6 +14,7 @@ pub struct Progress {
 }
 
 impl Progress {
+    /// Creates the display for a scenario that lasts `duration`.
     pub fn new(duration: Duration) -> Self {
         let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} s")
             .expect("the template is valid");
@@ -23,6 +25,7 @@ impl Progress {
         }
     }
 
+    /// Shows that `elapsed` of the scenario has been played.
     pub fn show_elapsed(&mut self, elapsed: Duration) {
         self.bar.set_position(elapsed.as_secs());
         if self.bar.is_hidden()
