@@ -17,7 +17,7 @@ use super::{ObserverLog, StopSignal};
 
 /// The kernel timestamps each datagram, so this interval affects only the buffer size required.
 const DRAIN_INTERVAL: Duration = Duration::from_millis(20);
-const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
+const RECEIVE_BUFFER_BYTES: u32 = 4 << 20;
 const SHARED_FRAME_COUNT: usize = 32;
 
 /// Drains every socket until `stop`. `screen_queues` is indexed by slot.
@@ -147,7 +147,7 @@ impl Stream {
     /// Returns the new frames. Their `LocalTime` values are on the observer clock.
     fn read_frames(&mut self) -> Vec<RtpFrame> {
         let mut frames = Vec::new();
-        self.receiver.drain_queue(|time, datagram| {
+        self.receiver.drain_queue(|_, time, datagram| {
             let time = LocalTime::from_micros(time);
             // An invalid packet loses its frame, which the checker then reports as missing.
             let _ = self.depacketizer.handle_packet(time, datagram);
