@@ -1,1 +1,11 @@
 //! Crash-safe recording of a seminar without re-encoding.
+//!
+//! Each grant becomes one Matroska file, which is valid after every write.
+
+mod bitstream;
+mod file;
+mod matroska;
+mod recorder;
+mod recording;
+
+pub use recorder::{RecordError, Recorder, RecordingStatus};

@@ -1,0 +1,90 @@
+//! One recording file on disk.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use lectern_types::{MediaKind, OutputFrame};
+
+use crate::matroska::Muxer;
+
+/// A file that is complete and synchronized to the disk after every append.
+pub(crate) struct RecordingFile {
+    file: File,
+    path: PathBuf,
+    length: u64,
+    muxer: Muxer,
+}
+
+impl RecordingFile {
+    /// Creates a file whose name no other file in `directory` has.
+    pub(crate) fn create(
+        directory: &Path,
+        speaker_name: &str,
+        start_time: SystemTime,
+        muxer: Muxer,
+    ) -> io::Result<Self> {
+        let stem = format!(
+            "{}_{speaker_name}",
+            humantime::format_rfc3339_seconds(start_time)
+        )
+        .replace(
+            |character: char| !character.is_alphanumeric() && character != '_',
+            "-",
+        );
+        let mut path = directory.join(format!("{stem}.mkv"));
+        let mut suffix = 1;
+        let file = loop {
+            match File::create_new(&path) {
+                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => suffix += 1,
+                result => break result?,
+            }
+            path.set_file_name(format!("{stem}_{suffix}.mkv"));
+        };
+        File::open(directory)?.sync_all()?;
+        Ok(Self {
+            file,
+            path,
+            length: 0,
+            muxer,
+        })
+    }
+
+    pub(crate) fn has_track(&self, kind: MediaKind) -> bool {
+        self.muxer.has_track(kind)
+    }
+
+    /// Appends `frames` and returns the number of bytes written. After an error the file is closed.
+    pub(crate) fn append_frames(mut self, frames: &[OutputFrame]) -> io::Result<(Self, u64)> {
+        let bytes = self
+            .muxer
+            .serialize_frames(frames)
+            .map_err(io::Error::other)?;
+        if let Err(error) = self.write_durably(&bytes) {
+            self.discard_partial_write()?;
+            return Err(error);
+        }
+        if self.length == 0 {
+            tracing::info!(path = ?self.path, "started a recording");
+        }
+        self.length += bytes.len() as u64;
+        Ok((self, bytes.len() as u64))
+    }
+
+    fn write_durably(&self, bytes: &[u8]) -> io::Result<()> {
+        let (duration_offset, duration_bytes) = self.muxer.get_duration_field();
+        self.file.write_all_at(bytes, self.length)?;
+        self.file.write_all_at(&duration_bytes, duration_offset)?;
+        self.file.sync_data()
+    }
+
+    fn discard_partial_write(&self) -> io::Result<()> {
+        if self.length == 0 {
+            std::fs::remove_file(&self.path)
+        } else {
+            self.file.set_len(self.length)
+        }
+    }
+}

@@ -1,0 +1,260 @@
+//! Records encoded media and decodes the files with ffprobe.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
+
+use lectern_codec::{
+    AudioSource, PictureSize, ScreenContent, ScreenSettings, ScreenSource, Source,
+};
+use lectern_record::Recorder;
+use lectern_types::*;
+use serde_json::Value;
+
+const GRANT: GrantId = GrantId {
+    slot: Slot::ALL[0],
+    nonce: 1,
+};
+const RATES: MediaRates = MediaRates {
+    video_kbps: 1500,
+    screen_kbps: 2000,
+};
+
+fn convert_to_time(seconds: u64) -> LocalTime {
+    LocalTime::default() + Duration::from_secs(seconds)
+}
+
+fn build_settings(size: &str) -> ScreenSettings {
+    ScreenSettings {
+        content: ScreenContent::Motion,
+        size: size.parse::<PictureSize>().unwrap(),
+        ..Default::default()
+    }
+}
+
+fn create_screen(start_s: u64, size: &str) -> ScreenSource {
+    ScreenSource::new(convert_to_time(start_s), 1, RATES, build_settings(size)).unwrap()
+}
+
+fn encode_until(
+    source: &mut dyn Source,
+    kind: MediaKind,
+    end_s: u64,
+    frames: &mut Vec<OutputFrame>,
+) {
+    while source.get_next_capture_time().unwrap() < convert_to_time(end_s) {
+        if let Some(frame) = source.encode().unwrap().frame {
+            frames.push(OutputFrame {
+                grant: GRANT,
+                kind,
+                index: FrameIndex(frames.len() as u32),
+                capture_time: frame.capture_time,
+                rtp_timestamp: frame.rtp_timestamp,
+                reference_distance: frame.reference_distance,
+                scene: SceneId(0),
+                data: frame.data,
+            });
+        }
+    }
+}
+
+/// Returns audio from 0 s and a screen from `screen_start_s`.
+fn encode_talk(screen_start_s: u64, end_s: u64) -> Vec<OutputFrame> {
+    let mut frames = Vec::new();
+    encode_until(
+        &mut AudioSource::new(convert_to_time(0), 1).unwrap(),
+        MediaKind::Audio,
+        end_s,
+        &mut frames,
+    );
+    encode_until(
+        &mut create_screen(screen_start_s, "320x180"),
+        MediaKind::Screen,
+        end_s,
+        &mut frames,
+    );
+    frames.sort_by_key(|frame| frame.capture_time);
+    frames
+}
+
+fn record_frames(recorder: &Recorder, speaker_name: &str, frames: &[OutputFrame]) {
+    for frame in frames {
+        recorder.record_frame(frame.capture_time, &speaker_name.into(), frame);
+    }
+}
+
+fn list_files(directory: &Path) -> Vec<PathBuf> {
+    let mut paths: Vec<_> = directory
+        .read_dir()
+        .unwrap()
+        .map(|entry| entry.unwrap().path())
+        .collect();
+    paths.sort_by_key(|path| path.metadata().unwrap().len());
+    paths
+}
+
+/// Decodes one stream without error and returns its frames.
+fn decode_frames(path: &Path, stream_specifier: &str) -> Vec<Value> {
+    let output = Command::new("ffprobe")
+        .args([
+            "-v",
+            "error",
+            "-of",
+            "json",
+            "-show_frames",
+            "-select_streams",
+            stream_specifier,
+        ])
+        .arg(path)
+        .output()
+        .expect("ffprobe must be installed");
+    assert_eq!(String::from_utf8_lossy(&output.stderr), "");
+    serde_json::from_slice::<Value>(&output.stdout).unwrap()["frames"]
+        .as_array()
+        .unwrap()
+        .clone()
+}
+
+fn get_time_s(frame: &Value) -> f64 {
+    frame["pts_time"].as_str().unwrap().parse().unwrap()
+}
+
+fn wait_until(condition: impl Fn() -> bool) {
+    for _ in 0..3000 {
+        if condition() {
+            return;
+        }
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    panic!("the condition did not hold within 30 s");
+}
+
+#[test]
+fn unclosed_file_covers_both_sides_of_an_outage_in_sync() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut frames = encode_talk(0, 15);
+    frames.retain(|frame| !(2_350_000..12_350_000).contains(&frame.capture_time.as_micros()));
+    let recorder = Recorder::start(directory.path()).unwrap();
+    record_frames(&recorder, "Namur", &frames);
+    wait_until(|| recorder.get_status().written_bytes > 0);
+
+    let [path] = &list_files(directory.path())[..] else {
+        panic!("expected one file")
+    };
+    for (kind, stream_specifier) in [(MediaKind::Audio, "a"), (MediaKind::Screen, "v")] {
+        let times_s: Vec<_> = decode_frames(path, stream_specifier)
+            .iter()
+            .map(get_time_s)
+            .collect();
+        let last_frame = frames.iter().rfind(|frame| frame.kind == kind).unwrap();
+        assert_eq!(times_s[0], 0.0);
+        assert_eq!(
+            *times_s.last().unwrap(),
+            last_frame.capture_time.as_micros() as f64 / 1e6
+        );
+    }
+}
+
+#[test]
+fn resized_screen_keeps_every_frame_and_its_size() {
+    let mut frames = Vec::new();
+    let mut screen = create_screen(0, "1920x1080");
+    for (start_s, size) in (0..).zip(["1920x1080", "801x1003", "1920x1080"]) {
+        screen
+            .set_settings(convert_to_time(start_s), build_settings(size))
+            .unwrap();
+        encode_until(&mut screen, MediaKind::Screen, start_s + 1, &mut frames);
+    }
+    let directory = tempfile::tempdir().unwrap();
+    record_frames(
+        &Recorder::start(directory.path()).unwrap(),
+        "Namur",
+        &frames,
+    );
+
+    let decoded_frames = decode_frames(&list_files(directory.path())[0], "v");
+    assert_eq!(decoded_frames.len(), frames.len());
+    assert!(
+        decoded_frames
+            .iter()
+            .all(|frame| frame["sample_aspect_ratio"] == "1:1")
+    );
+    let mut aspect_ratios: Vec<_> = decoded_frames
+        .iter()
+        .map(|frame| {
+            format!(
+                "{:.2}",
+                frame["width"].as_f64().unwrap() / frame["height"].as_f64().unwrap()
+            )
+        })
+        .collect();
+    aspect_ratios.dedup();
+    assert_eq!(aspect_ratios, ["1.78", "0.80", "1.78"]);
+}
+
+#[test]
+fn each_speaker_gets_a_new_file_inside_the_directory() {
+    let directory = tempfile::tempdir().unwrap();
+    let recorder = Recorder::start(directory.path()).unwrap();
+    let mut frames = encode_talk(1, 1);
+    for nonce in 0..3 {
+        frames
+            .iter_mut()
+            .for_each(|frame| frame.grant.nonce = nonce);
+        record_frames(&recorder, "../Liège\n", &frames);
+    }
+    drop(recorder);
+    let paths = list_files(directory.path());
+    assert_eq!(paths.len(), 3);
+    for path in paths {
+        assert!(path.to_str().unwrap().contains("Z_---Liège-"), "{path:?}");
+        assert_eq!(decode_frames(&path, "a").len(), frames.len());
+    }
+}
+
+#[test]
+fn new_source_starts_a_new_file() {
+    let directory = tempfile::tempdir().unwrap();
+    let recorder = Recorder::start(directory.path()).unwrap();
+    let frames = encode_talk(1, 3);
+    record_frames(&recorder, "Namur", &frames[..100]);
+    wait_until(|| recorder.get_status().written_bytes > 0);
+    record_frames(&recorder, "Namur", &frames[100..]);
+    drop(recorder);
+    let paths = list_files(directory.path());
+    assert_eq!(decode_frames(&paths[0], "a").len(), 100);
+    assert_eq!(
+        decode_frames(&paths[1], "a").len() + decode_frames(&paths[1], "v").len(),
+        frames.len() - 100
+    );
+}
+
+#[test]
+fn recording_resumes_with_the_whole_chain_after_a_write_error() {
+    let directory = tempfile::tempdir().unwrap();
+    let recorder = Recorder::start(directory.path()).unwrap();
+    let frames = encode_talk(0, 2);
+    std::fs::remove_dir(directory.path()).unwrap();
+    record_frames(&recorder, "Namur", &frames[..5]);
+    wait_until(|| recorder.get_status().error.is_some());
+    std::fs::create_dir(directory.path()).unwrap();
+    record_frames(&recorder, "Namur", &frames[5..]);
+    wait_until(|| recorder.get_status().error.is_none());
+
+    assert_eq!(recorder.get_status().dropped_frame_count, 5);
+    let screen_frame_count = frames
+        .iter()
+        .filter(|frame| frame.kind == MediaKind::Screen)
+        .count();
+    assert_eq!(
+        decode_frames(&list_files(directory.path())[0], "v").len(),
+        screen_frame_count
+    );
+}
+
+#[test]
+fn unusable_directory_is_refused_at_the_start() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let error = Recorder::start(file.path()).err().unwrap();
+    assert!(error.to_string().contains(file.path().to_str().unwrap()));
+}
