@@ -2,9 +2,11 @@
 
 mod bus;
 mod check;
+mod completions;
 mod demo;
 mod explore;
 mod keygen;
+mod manual;
 mod relay;
 mod run;
 mod simulate;
@@ -35,6 +37,10 @@ pub enum Command {
     Explore(Box<explore::Arguments>),
     /// Judge saved evidence again
     Check(Box<check::Arguments>),
+    /// Print a completion script for a shell
+    Completions(completions::Arguments),
+    /// Write the man pages
+    Manual(manual::Arguments),
 }
 
 impl Command {
@@ -50,6 +56,8 @@ impl Command {
             Self::Simulate(arguments) => simulate::run_command(*arguments),
             Self::Explore(arguments) => explore::run_command(*arguments),
             Self::Check(arguments) => check::run_command(*arguments),
+            Self::Completions(arguments) => completions::run_command(arguments),
+            Self::Manual(arguments) => manual::run_command(arguments),
         }
     }
 }
