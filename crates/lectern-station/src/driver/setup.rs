@@ -6,8 +6,7 @@ use std::sync::Weak;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use lectern_media::get_media_rates;
-use lectern_proto::{Station, StationConfig};
+use lectern_proto::{Station, StationConfig, get_media_rates};
 use lectern_trace::{StationLogWriter, read_observer_clock};
 
 use super::Driver;

@@ -136,7 +136,7 @@ mod tests {
     }
 
     fn create_admission() -> Admission {
-        Admission::new(MediaKind::Video, lectern_media::get_media_rates(5000))
+        Admission::new(MediaKind::Video, lectern_proto::get_media_rates(5000))
     }
 
     #[test]

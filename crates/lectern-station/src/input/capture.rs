@@ -3,11 +3,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use lectern_codec::Picture;
 use lectern_rtp::{H264Analyzer, H264Error};
 use lectern_types::{InputFrame, LocalTime, MediaKind};
 
-use super::ProducerId;
+use super::{EncoderControl, EncoderThread, ProducerId, SourceSpec};
 use crate::StationError;
+use crate::driver::Driver;
 use crate::shared::Shared;
 
 /// Replaces the configured input of one medium until it is dropped or another one is opened.
@@ -52,10 +54,7 @@ impl CaptureInput {
                 .analyze_frame(data)
                 .map(|unit| unit.into_frame(capture_time, rtp_timestamp))
         };
-        self.shared.access_driver(|driver| match frame {
-            _ if !driver.inputs.is_current(self.producer) => Err(StationError::from_cause(
-                format_args!("another client has taken over the {} input", kind.as_str()),
-            )),
+        self.access_driver(|driver| match frame {
             Ok(frame) => driver
                 .submit_frame(kind, frame)
                 .map(drop)
@@ -65,6 +64,43 @@ impl CaptureInput {
                 Ok(())
             }
             Err(error) => Err(StationError::from_cause(error)),
+        })
+    }
+
+    /// Replaces the picture of a shared screen. Another thread encodes it, again for each new grant.
+    pub fn push_picture(
+        &mut self,
+        capture_time: LocalTime,
+        picture: Picture,
+        is_scene_change: bool,
+    ) -> Result<(), StationError> {
+        self.access_driver(|driver| {
+            let spawn_encoder =
+                || EncoderThread::spawn(self.shared.clone(), self.producer, SourceSpec::LiveScreen);
+            let input = &mut driver.inputs.by_kind[self.producer.kind as usize];
+            let encoder = input.encoder.get_or_insert_with(spawn_encoder);
+            encoder.send_control(EncoderControl::SetPicture {
+                capture_time,
+                picture,
+                is_scene_change,
+            });
+            Ok(())
+        })
+    }
+
+    /// Applies `operation` unless a later capture has replaced this one.
+    fn access_driver(
+        &self,
+        operation: impl FnOnce(&mut Driver) -> Result<(), StationError>,
+    ) -> Result<(), StationError> {
+        self.shared.access_driver(|driver| {
+            if driver.inputs.is_current(self.producer) {
+                return operation(driver);
+            }
+            let kind = self.producer.kind.as_str();
+            Err(StationError::InvalidInput(format!(
+                "another client has taken over the {kind} input"
+            )))
         })
     }
 

@@ -6,7 +6,8 @@ use std::thread;
 use std::time::Duration;
 
 use lectern_codec::{
-    AudioSource, Capture, CodecError, ScreenSettings, ScreenSource, Source, VideoSource,
+    AudioSource, Capture, CodecError, LiveScreenSource, Picture, ScreenSettings, ScreenSource,
+    Source, VideoSource,
 };
 use lectern_trace::read_observer_clock;
 use lectern_types::{LocalTime, MediaKind};
@@ -26,10 +27,16 @@ pub(super) enum SourceSpec {
     Audio { seed: u64 },
     Video { seed: u64 },
     Screen { seed: u64, settings: ScreenSettings },
+    LiveScreen,
 }
 
 pub(super) enum EncoderControl {
-    RequestKeyframe,
+    RequestKeyframe(LocalTime),
+    SetPicture {
+        capture_time: LocalTime,
+        picture: Picture,
+        is_scene_change: bool,
+    },
     SetSettings(LocalTime, ScreenSettings),
 }
 
@@ -87,13 +94,11 @@ impl Encoder {
             SourceSpec::Screen { seed, settings } => {
                 self.run_loop(
                     ScreenSource::new(start + PICTURE_SETUP_TIME, seed, rates, settings)?,
-                    |source, control| match control {
-                        EncoderControl::SetSettings(time, settings) => {
-                            source.set_settings(time, settings)
-                        }
-                        _ => Ok(()),
-                    },
+                    apply_screen_control,
                 );
+            }
+            SourceSpec::LiveScreen => {
+                self.run_loop(LiveScreenSource::new(start, rates), apply_live_control)
             }
         }
         Ok(())
@@ -115,11 +120,12 @@ impl Encoder {
             let timeout =
                 capture_time.map_or(Duration::MAX, |time| time - self.shared.clock.read_time());
             let result = match self.controls.recv_timeout(timeout) {
-                Ok(EncoderControl::RequestKeyframe) => {
-                    source.request_keyframe();
-                    Ok(())
+                Ok(control) => {
+                    if let EncoderControl::RequestKeyframe(_) = control {
+                        source.request_keyframe();
+                    }
+                    apply_control(&mut source, control)
                 }
-                Ok(control) => apply_control(&mut source, control),
                 Err(RecvTimeoutError::Timeout) => self.capture_frame(&mut source, is_behind),
                 Err(RecvTimeoutError::Disconnected) => return,
             };
@@ -161,6 +167,32 @@ impl Encoder {
             .lock_driver()
             .report_input_incident(self.producer.kind, error);
     }
+}
+
+fn apply_screen_control(
+    source: &mut ScreenSource,
+    control: EncoderControl,
+) -> Result<(), CodecError> {
+    match control {
+        EncoderControl::SetSettings(time, settings) => source.set_settings(time, settings),
+        _ => Ok(()),
+    }
+}
+
+fn apply_live_control(
+    source: &mut LiveScreenSource,
+    control: EncoderControl,
+) -> Result<(), CodecError> {
+    match control {
+        EncoderControl::RequestKeyframe(time) => source.confirm_picture(time),
+        EncoderControl::SetPicture {
+            capture_time,
+            picture,
+            is_scene_change,
+        } => source.set_picture(capture_time, picture, is_scene_change),
+        EncoderControl::SetSettings(..) => {}
+    }
+    Ok(())
 }
 
 impl Driver {

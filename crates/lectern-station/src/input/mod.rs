@@ -9,7 +9,7 @@ mod screen;
 
 use anyhow::{Context, Result};
 use lectern_codec::{ScreenContent, ScreenSettings};
-use lectern_media::FrameError;
+use lectern_proto::FrameError;
 use lectern_trace::read_observer_clock;
 use lectern_types::{Command, GrantId, InputFrame, LocalTime, MediaKind, MediaRates, MediaSet};
 
@@ -45,8 +45,9 @@ struct Input {
     generation: u64,
     /// Whether a [`CaptureInput`] replaces `origin`.
     is_captured: bool,
-    /// The running encoder of `origin`, and the grant for which it was started.
-    encoder: Option<(GrantId, EncoderThread)>,
+    /// The grant under which the current producer is on air.
+    grant: Option<GrantId>,
+    encoder: Option<EncoderThread>,
     /// Whether the current producer has supplied a keyframe, without which its frames are dropped.
     has_keyframe: bool,
     has_keyframe_request: bool,
@@ -182,40 +183,49 @@ impl Driver {
             result.expect("a floor request is never refused");
         }
         for kind in MediaKind::ALL {
-            self.reconcile_encoder(kind);
+            self.reconcile_producer(kind);
         }
     }
 
-    fn reconcile_encoder(&mut self, kind: MediaKind) {
+    fn reconcile_producer(&mut self, kind: MediaKind) {
+        let grant = self
+            .views
+            .floor
+            .floor_status
+            .grant()
+            .filter(|_| self.inputs.is_announced(kind));
         let input = &self.inputs.by_kind[kind as usize];
-        let is_needed = matches!(input.origin, Origin::Encoder)
-            && !input.is_captured
-            && self.inputs.is_announced(kind);
-        let grant = self.views.floor.floor_status.grant().filter(|_| is_needed);
-        if input.encoder.as_ref().map(|&(grant, _)| grant) == grant {
+        if input.grant == grant {
             return;
         }
-        let producer = self.inputs.replace_producer(kind);
-        if let (Some(grant), Some(shared)) = (grant, self.shared.upgrade()) {
-            let seed = self.inputs.media_seed;
-            let spec = match kind {
-                MediaKind::Audio => SourceSpec::Audio { seed },
-                MediaKind::Video => SourceSpec::Video { seed },
-                MediaKind::Screen => SourceSpec::Screen {
-                    seed,
-                    settings: self.inputs.screen_settings.clone(),
-                },
-            };
+        if input.is_captured {
+            self.request_keyframe(kind);
+        } else if matches!(input.origin, Origin::Encoder) {
+            let producer = self.inputs.replace_producer(kind);
             self.inputs.by_kind[kind as usize].encoder =
-                Some((grant, EncoderThread::spawn(shared, producer, spec)));
+                grant.and_then(|_| self.spawn_encoder(producer));
         }
+        self.inputs.by_kind[kind as usize].grant = grant;
+    }
+
+    fn spawn_encoder(&self, producer: ProducerId) -> Option<EncoderThread> {
+        let seed = self.inputs.media_seed;
+        let spec = match producer.kind {
+            MediaKind::Audio => SourceSpec::Audio { seed },
+            MediaKind::Video => SourceSpec::Video { seed },
+            MediaKind::Screen => SourceSpec::Screen {
+                seed,
+                settings: self.inputs.screen_settings.clone(),
+            },
+        };
+        Some(EncoderThread::spawn(self.shared.upgrade()?, producer, spec))
     }
 
     pub fn request_keyframe(&mut self, kind: MediaKind) {
         let input = &mut self.inputs.by_kind[kind as usize];
         input.has_keyframe_request = true;
-        if let Some((_, encoder)) = &input.encoder {
-            encoder.send_control(EncoderControl::RequestKeyframe);
+        if let Some(encoder) = &input.encoder {
+            encoder.send_control(EncoderControl::RequestKeyframe(self.clock.read_time()));
         }
     }
 

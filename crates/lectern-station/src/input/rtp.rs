@@ -30,6 +30,7 @@ pub(super) struct RtpInput {
     screen_chain: Vec<InputFrame>,
     /// The grant that the frames were last offered to.
     grant: Option<GrantId>,
+    grant_start_time: LocalTime,
 }
 
 impl RtpInput {
@@ -47,6 +48,7 @@ impl RtpInput {
             last_error: None,
             screen_chain: Vec::new(),
             grant: None,
+            grant_start_time: LocalTime::default(),
         })
     }
 
@@ -77,6 +79,9 @@ impl RtpInput {
             .filter_map(|frame| self.admit_frame(frame))
             .collect();
         let is_new_grant = std::mem::replace(&mut self.grant, grant) != grant;
+        if is_new_grant {
+            self.grant_start_time = now;
+        }
         match grant {
             None => Vec::new(),
             Some(_) if is_new_grant && self.kind == MediaKind::Screen => {
@@ -155,9 +160,8 @@ impl RtpInput {
     /// Describes a refusal, or the absence of media that is on air.
     fn describe_problem(&self, now: LocalTime) -> Option<String> {
         let is_silent = self.screen_chain.is_empty()
-            && self
-                .last_capture_time
-                .is_none_or(|time| now - time > SILENCE_TIMEOUT);
+            && self.last_capture_time.max(Some(self.grant_start_time))
+                < Some(now - SILENCE_TIMEOUT);
         let silence =
             || (self.grant.is_some() && is_silent).then(|| "no frames are arriving".to_owned());
         self.admission.describe_refusal().or_else(silence)

@@ -49,7 +49,7 @@ impl Driver {
             ));
         }
         input.origin = Origin::Encoder;
-        if let Some((_, encoder)) = &input.encoder {
+        if let Some(encoder) = &input.encoder {
             encoder.send_control(EncoderControl::SetSettings(
                 self.clock.read_time(),
                 settings.clone(),
