@@ -6,8 +6,10 @@ use std::process::ExitCode;
 use lectern_harness::{RunConfig, run_scenario};
 use lectern_trace::scenario::Scenario;
 
+pub type Arguments = ScenarioArguments;
+
 #[derive(clap::Args)]
-pub struct Arguments {
+pub struct ScenarioArguments {
     /// The scenario file
     scenario: PathBuf,
     /// Directory for the evidence and the report. An earlier run in it is moved to previous-N
@@ -18,7 +20,7 @@ pub struct Arguments {
     seed: Option<u64>,
 }
 
-impl Arguments {
+impl ScenarioArguments {
     pub fn load_config(self) -> anyhow::Result<RunConfig> {
         let mut scenario = Scenario::load(&self.scenario)?;
         scenario.seed = self.seed.unwrap_or(scenario.seed);

@@ -4,6 +4,7 @@
 #![allow(dead_code, unused_imports)]
 
 mod cores;
+pub mod run;
 
 use std::process::Command;
 use std::sync::LazyLock;
@@ -49,4 +50,14 @@ pub fn wait_until<T>(
         );
         std::thread::sleep(Duration::from_millis(20));
     }
+}
+
+/// Returns the number of live processes whose command line contains `text`.
+pub fn count_processes(text: &str) -> usize {
+    let entries = std::fs::read_dir("/proc").unwrap().flatten();
+    let command_lines =
+        entries.flat_map(|entry| std::fs::read_to_string(entry.path().join("cmdline")));
+    command_lines
+        .filter(|command_line| command_line.contains(text))
+        .count()
 }

@@ -1,0 +1,134 @@
+//! Plays scenarios with `lectern run` and reads their results.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use lectern_harness::HostRequirement;
+use lectern_trace::scenario::{Action, Scenario};
+use lectern_trace::{Evidence, RunnerRecord};
+use lectern_types::{MediaKind, MediaSet};
+use serde_json::Value;
+use tempfile::TempDir;
+
+use super::{create_command, get_core_count, reserve_cores};
+
+/// Reserved cores per busy core. Real-time threads must find an idle core when they wake.
+const CORE_MARGIN: f64 = 1.7;
+
+/// Returns the path of `scenarios/NAME.toml`.
+pub fn get_scenario_path(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("scenarios/{name}.toml"))
+}
+
+/// Loads `scenarios/NAME.toml`.
+pub fn load_scenario(name: &str) -> Scenario {
+    Scenario::load(&get_scenario_path(name)).unwrap()
+}
+
+/// Returns the estimated number of cores that `scenario` keeps busy.
+pub fn estimate_cores(scenario: &Scenario) -> f64 {
+    HostRequirement::estimate(scenario, 0..scenario.station_count).core_count
+}
+
+/// Restricts every sender but station 0 to audio if this host cannot encode the full load.
+pub fn fit_to_host(mut scenario: Scenario) -> Scenario {
+    if estimate_cores(&scenario) * CORE_MARGIN <= get_core_count() as f64 {
+        return scenario;
+    }
+    eprintln!(
+        "only station 0 sends video and a screen: this host has {} cores",
+        get_core_count()
+    );
+    for event in std::mem::take(&mut scenario.events) {
+        scenario.events.extend(event.stations.iter().map(|&index| {
+            let mut event = event.clone();
+            event.stations = [index].into_iter().collect();
+            if let (Action::RequestFloor { media, .. }, 1..) = (&mut event.action, index) {
+                *media = MediaSet::from_iter([MediaKind::Audio]);
+            }
+            event
+        }));
+    }
+    scenario
+}
+
+/// A scenario file and an output directory, which are kept if the test fails.
+pub struct ScenarioRun(TempDir);
+
+impl ScenarioRun {
+    /// Writes the scenario file.
+    pub fn prepare(scenario_text: &str) -> Self {
+        let directory = TempDir::with_prefix_in("run-", env!("CARGO_TARGET_TMPDIR")).unwrap();
+        std::fs::write(directory.path().join("input.toml"), scenario_text).unwrap();
+        Self(directory)
+    }
+
+    /// Plays `scenario` on reserved cores and asserts that it passes.
+    pub fn assert_passes(scenario: &Scenario) -> Self {
+        let run = Self::prepare(&scenario.to_toml());
+        let _cores = reserve_cores((estimate_cores(scenario) * CORE_MARGIN).ceil() as usize);
+        let output = run.create_command().output().unwrap();
+        let text = [output.stdout, output.stderr].concat();
+        assert!(
+            output.status.success(),
+            "{}",
+            String::from_utf8_lossy(&text)
+        );
+        assert_eq!(run.read_report()["passed"], true);
+        run
+    }
+
+    /// Returns the `lectern run` command.
+    pub fn create_command(&self) -> Command {
+        let mut command = create_command("run");
+        command
+            .arg(self.0.path().join("input.toml"))
+            .arg("--output")
+            .arg(self.get_output_directory());
+        command
+    }
+
+    /// Returns the value of `--output`.
+    pub fn get_output_directory(&self) -> PathBuf {
+        self.0.path().join("output")
+    }
+
+    /// Returns the content of `report.json`.
+    pub fn read_report(&self) -> Value {
+        serde_json::from_slice(
+            &std::fs::read(self.get_output_directory().join("report.json")).unwrap(),
+        )
+        .unwrap()
+    }
+
+    /// Returns a metric that has a sample.
+    pub fn read_metric(&self, name: &str) -> f64 {
+        self.read_report()["metrics"][name]
+            .as_f64()
+            .unwrap_or_else(|| panic!("{name} has no sample"))
+    }
+
+    /// Opens the logs.
+    pub fn open_evidence(&self) -> Evidence {
+        Evidence::open(&self.get_output_directory()).unwrap()
+    }
+
+    /// Returns the runner log.
+    pub fn read_runner_log(&self) -> Vec<RunnerRecord> {
+        self.open_evidence()
+            .runner_log
+            .read_records()
+            .unwrap()
+            .map(Result::unwrap)
+            .collect()
+    }
+}
+
+impl Drop for ScenarioRun {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.0.disable_cleanup(true);
+            eprintln!("the evidence is in {}", self.0.path().display());
+        }
+    }
+}
