@@ -66,15 +66,19 @@ impl DelayFilter {
         previous_minimum: Duration::MAX,
     };
 
-    pub fn add_echo(&mut self, send_time: WireTime, arrival_time: LocalTime) {
+    /// Adds a sample and returns it.
+    pub fn add_echo(&mut self, send_time: WireTime, arrival_time: LocalTime) -> Duration {
+        if arrival_time - self.window_start_time >= 2 * DELAY_WINDOW {
+            *self = Self::EMPTY;
+        }
         if arrival_time - self.window_start_time >= DELAY_WINDOW {
             self.window_start_time = arrival_time;
             self.previous_minimum = std::mem::replace(&mut self.current_minimum, Duration::MAX);
         }
         let micros = WireTime::from(arrival_time).micros_since(send_time).max(0);
-        self.current_minimum = self
-            .current_minimum
-            .min(Duration::from_micros(micros as u64));
+        let sample = Duration::from_micros(micros as u64);
+        self.current_minimum = self.current_minimum.min(sample);
+        sample
     }
 
     /// Returns the channel delay. It is valid after the first echo.

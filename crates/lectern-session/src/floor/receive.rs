@@ -71,8 +71,7 @@ impl Floor {
         header: &Header,
         stage: ClaimStage,
     ) {
-        self.delay_filter.add_echo(header.send_time, arrival_time);
-        self.channel.delay = self.delay_filter.get_delay();
+        self.channel.delay = self.delay_filter.add_echo(header.send_time, arrival_time);
         match &mut self.activity {
             Activity::Requesting(request) => {
                 let has_won =

@@ -1,5 +1,6 @@
 //! Tests of the real `Floor` on a scripted channel in virtual time.
 
+mod behavior;
 mod counterexamples;
 mod model_check;
 mod monitor;
