@@ -21,6 +21,9 @@ const MAX_QUEUE_DELAY: Duration = Duration::from_millis(1200);
 const MAX_DOUBLING_COUNT: u8 = 3;
 /// Consecutive failures after which a station stops outranking those whose links work.
 const FAILING_LINK_COUNT: u8 = 2;
+/// The extra wait for a bid's echo after each consecutive failure.
+const TIMEOUT_EXTENSION: Duration = Duration::from_millis(100);
+const MAX_EXTENSION_COUNT: u8 = 10;
 /// A bid this long after the previous one belongs to a new round.
 const ROUND_TIMEOUT: Duration = Duration::from_millis(100);
 
@@ -71,6 +74,11 @@ impl QueuePosition {
 
     pub fn handle_failure(&mut self) {
         self.failure_count = self.failure_count.saturating_add(1);
+    }
+
+    /// Returns how much longer than the echo timeout a bid waits, in case the delay has grown.
+    pub fn get_timeout_extension(&self) -> Duration {
+        TIMEOUT_EXTENSION * self.failure_count.min(MAX_EXTENSION_COUNT).into()
     }
 
     /// Counts another station's bid.

@@ -221,7 +221,7 @@ impl Request {
             },
             priority,
             next_send_time: None,
-            deadline: now + channel.get_echo_timeout(),
+            deadline: now + channel.get_echo_timeout() + self.queue.get_timeout_extension(),
             run: EchoRun::EMPTY,
         });
         Some(priority)
