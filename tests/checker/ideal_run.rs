@@ -1,0 +1,200 @@
+//! The evidence of an idealized run, whose every figure can be computed by hand.
+//!
+//! Three stations run for 30 s. Station 0 asks for the floor at 0 s, wins slot 0 at 1 s and is named
+//! by the others at 1.3 s. From 1 s on it sends a packet every 10 ms and the streams of [`STREAMS`].
+
+use lectern_trace::*;
+use lectern_types::*;
+use lectern_wire::{Header, PacketKind, WireTime};
+
+use crate::records::{Records, to_micros};
+
+pub const GRANT: GrantId = GrantId {
+    slot: Slot::ALL[0],
+    nonce: 1,
+};
+const STATION_COUNT: u32 = 3;
+const END: Micros = 30 * SECOND;
+
+/// The kind, the frame interval in ms, the delay until output in ms, and the frame size in bytes.
+const STREAMS: [(MediaKind, i64, i64, u32); 3] = [
+    (MediaKind::Audio, 10, 390, 80),
+    (MediaKind::Video, 50, 450, 10_000),
+    (MediaKind::Screen, 1000, 500, 50_000),
+];
+
+pub fn build_view(is_held: bool, floor_status: FloorStatus) -> FloorView {
+    let mut view = FloorView {
+        slots: [const { SlotState::Free }; 4],
+        floor_status,
+        ..Default::default()
+    };
+    if is_held {
+        view.slots[0] = SlotState::Held(Holder {
+            grant: GRANT,
+            name: "station-0".into(),
+        });
+    }
+    view
+}
+
+/// Builds a packet that takes `wire_byte_count` bytes with its IP and UDP headers.
+pub fn build_packet(
+    sender: StationIndex,
+    kind: PacketKind,
+    send_time: Micros,
+    wire_byte_count: u32,
+) -> BusRecord {
+    let header = Header {
+        kind,
+        grant: GRANT,
+        source_id: SourceId(0),
+        sequence: 0,
+        send_time: WireTime(0),
+    };
+    BusRecord::Packet(PacketRecord {
+        sender: Some(sender),
+        slot: GRANT.slot,
+        send_time,
+        queue_delay: 0,
+        delivery_delay: 270 * MILLISECOND,
+        byte_count: wire_byte_count - 28,
+        fate: Fate::Broadcast,
+        bytes: header.to_bytes().to_vec(),
+        lost_by: Vec::new(),
+    })
+}
+
+pub fn build_ideal_run() -> Records {
+    let mut records = Records {
+        network_key: "00".repeat(32),
+        ..Default::default()
+    };
+    let info = RunInfo {
+        title: "ideal".to_owned(),
+        seed: 1,
+        station_count: STATION_COUNT,
+        slot_rate_kbps: 5000,
+        channel_delay: 270 * MILLISECOND,
+        playout_delay: 400 * MILLISECOND,
+        is_simulated: true,
+    };
+    records.add_runner_event(0.0, RunnerEvent::Start(info));
+    records.add_runner_event(30.0, RunnerEvent::End);
+    (0..STATION_COUNT).for_each(|station| add_station(&mut records, station));
+    records.add_command(0, 0.0, CommandSummary::RequestFloor(MediaSet::ALL));
+    records.bus.extend(
+        (SECOND..END)
+            .step_by(10_000)
+            .map(|time| build_packet(0, PacketKind::Audio, time, 150)),
+    );
+    STREAMS
+        .into_iter()
+        .for_each(|stream| add_stream(&mut records, stream));
+    records
+}
+
+fn add_station(records: &mut Records, station: StationIndex) {
+    let process = ProcessId {
+        station,
+        generation: 0,
+    };
+    records.add_runner_event(
+        0.0,
+        RunnerEvent::Spawn {
+            process,
+            name: format!("station-{station}"),
+        },
+    );
+    for time in (0..=END).step_by(HEARTBEAT_INTERVAL as usize) {
+        records.add_station_event(
+            station,
+            time,
+            StationEvent::Heartbeat {
+                local_drop_count: 0,
+            },
+        );
+    }
+    let (time_s, status) = if station == 0 {
+        (1.0, FloorStatus::OnAir(GRANT))
+    } else {
+        (1.3, FloorStatus::Idle)
+    };
+    records.add_view(station, time_s, build_view(true, status));
+    add_description(records, station, time_s, Digest::default());
+}
+
+/// Makes `station` show the holder's source list and `description`.
+pub fn add_description(
+    records: &mut Records,
+    station: StationIndex,
+    time_s: f64,
+    description: Digest,
+) {
+    let mut state = StateSummary::default();
+    state.holders[0] = Some(HolderSummary {
+        grant: GRANT,
+        sources: MediaSet::ALL,
+        description,
+    });
+    records.add_station_event(
+        station,
+        to_micros(time_s),
+        StationEvent::State(Box::new(state)),
+    );
+}
+
+/// Frames with an even index have a PSNR of 40 dB, and the others 44 dB.
+fn add_stream(
+    records: &mut Records,
+    (kind, interval_ms, delay_ms, byte_count): (MediaKind, i64, i64, u32),
+) {
+    for (count, capture_time) in
+        (0..).zip((SECOND..END).step_by((interval_ms * MILLISECOND) as usize))
+    {
+        let (index, hash, rtp_timestamp) = (FrameIndex(count), count, count);
+        if kind == MediaKind::Screen {
+            records.add_station_event(
+                0,
+                capture_time,
+                StationEvent::ScreenChange {
+                    capture_time,
+                    descriptor: "".into(),
+                },
+            );
+        }
+        let input = InputRecord {
+            kind,
+            capture_time,
+            rtp_timestamp,
+            reference_distance: 0,
+            byte_count,
+            hash,
+            assignment: Some((GRANT, index)),
+        };
+        records.add_station_event(0, capture_time, StationEvent::Input(input));
+        let psnr_db = if count % 2 == 0 { 40.0 } else { 44.0 };
+        records.add_station_event(
+            0,
+            capture_time,
+            StationEvent::Psnr {
+                kind,
+                rtp_timestamp,
+                psnr_db,
+            },
+        );
+        for station in 0..STATION_COUNT {
+            let output = OutputRecord {
+                grant: GRANT,
+                kind,
+                index,
+                hash,
+            };
+            records.add_station_event(
+                station,
+                capture_time + delay_ms * MILLISECOND,
+                StationEvent::Output(output),
+            );
+        }
+    }
+}

@@ -1,0 +1,263 @@
+//! Each numeric limit of the promises, from both sides, on the idealized run.
+
+use lectern_trace::*;
+use lectern_types::{FloorStatus, FloorView, MediaKind, MediaSet};
+use lectern_wire::PacketKind;
+
+use crate::ideal_run::{GRANT, add_description, build_ideal_run, build_packet, build_view};
+use crate::records::{Records, to_micros};
+
+/// Asserts that `check` holds when `alter` is applied with `valid`, and is violated with `invalid`.
+#[track_caller]
+pub fn assert_limit<T>(check: &str, [valid, invalid]: [T; 2], alter: impl Fn(&mut Records, T)) {
+    let is_violated = |value| {
+        let mut records = build_ideal_run();
+        alter(&mut records, value);
+        records.is_violated(check)
+    };
+    assert!(!is_violated(valid), "{check} is violated inside its limit");
+    assert!(is_violated(invalid), "{check} holds outside its limit");
+}
+
+/// Sets the fate of the holder's packets sent after `start_s` and before `end_s`.
+fn set_fate(records: &mut Records, start_s: f64, end_s: f64, fate: Fate) {
+    let span = to_micros(start_s) + 1..to_micros(end_s);
+    records
+        .iter_packets()
+        .filter(|packet| span.contains(&packet.send_time))
+        .for_each(|packet| packet.fate = fate);
+}
+
+fn remove_views(records: &mut Records, station: StationIndex) {
+    records
+        .get_log(station)
+        .retain(|record| !matches!(record.event, StationEvent::Floor(_)));
+}
+
+fn delay_naming(records: &mut Records, time_s: f64) {
+    remove_views(records, 1);
+    records.add_view(1, time_s, build_view(true, FloorStatus::Idle));
+}
+
+fn drop_holder(records: &mut Records, station: StationIndex, time_s: f64) {
+    records.add_view(station, time_s, build_view(false, FloorStatus::Idle));
+}
+
+#[test]
+fn agreement_allows_3_s() {
+    assert_limit("agreement", [4.0, 4.001], delay_naming);
+}
+
+#[test]
+fn agreement_timer_restarts_only_for_a_fade_over_200_ms() {
+    assert_limit("agreement", [2.201, 2.2], |records, fade_end_s| {
+        delay_naming(records, 5.0);
+        records.add_impairment(1, ImpairmentKind::DownlinkFade, 2.0, fade_end_s);
+    });
+}
+
+#[test]
+fn random_loss_is_an_outage_only_above_5_percent() {
+    assert_limit("agreement", [5.1, 5.0], |records, percent| {
+        delay_naming(records, 5.0);
+        records.bus.push(BusRecord::LossRate {
+            station: 1,
+            time: 0,
+            percent,
+        });
+    });
+}
+
+#[test]
+fn silent_holder_is_gone_within_8_s_even_at_a_cut_station() {
+    assert_limit("agreement", [18.0, 18.01], |records, time_s| {
+        set_fate(records, 10.0, 30.0, Fate::UplinkCut);
+        records.add_runner_event(10.0, RunnerEvent::Kill(0));
+        records.add_impairment(1, ImpairmentKind::DownlinkCut, 12.0, 30.0);
+        drop_holder(records, 1, time_s);
+        drop_holder(records, 2, 16.0);
+    });
+}
+
+#[test]
+fn uninformed_station_says_unknown_and_never_free() {
+    assert_limit(
+        "agreement",
+        [FloorView::default(), build_view(false, FloorStatus::Idle)],
+        |records, view| {
+            set_fate(records, 10.0, 14.9, Fate::UplinkCut);
+            let is_spawn = |record: &&mut RunnerRecord| matches!(record.event, RunnerEvent::Spawn { process, .. } if process.station == 1);
+            records.runner.iter_mut().find(is_spawn).unwrap().time = to_micros(11.0);
+            delay_naming(records, 15.2);
+            records.add_view(1, 11.5, view);
+            records.add_view(1, 12.0, FloorView::default());
+        },
+    );
+}
+
+#[test]
+fn screen_may_be_2_s_old() {
+    // The frame captured at 10 s is replaced at 11 s, and the next one to arrive was captured at 12 s.
+    assert_limit("screen_freshness", [13.0, 13.001], |records, time_s| {
+        records.remove_outputs(1, MediaKind::Screen, 11.0, 12.0);
+        records.find_output(1, MediaKind::Screen, 12.0).time = to_micros(time_s);
+    });
+}
+
+#[test]
+fn suspension_is_an_outage_only_if_echoes_were_lost() {
+    assert_limit("screen_freshness", [0, 2], |records, cut_station| {
+        records.add_impairment(cut_station, ImpairmentKind::DownlinkCut, 5.0, 15.0);
+        records.add_view(0, 10.0, build_view(true, FloorStatus::Suspended(GRANT)));
+        records.add_view(0, 16.0, build_view(true, FloorStatus::OnAir(GRANT)));
+        records.remove_outputs(1, MediaKind::Screen, 10.0, 16.0);
+    });
+}
+
+#[test]
+fn audio_may_be_400_ms_old() {
+    assert_limit("audio_playout", [10_000, 10_001], |records, extra_delay| {
+        records.remove_outputs(1, MediaKind::Audio, 10.01, 10.1);
+        records.find_output(1, MediaKind::Audio, 10.0).time += extra_delay;
+    });
+}
+
+#[test]
+fn pause_excuses_one_audio_frame() {
+    assert_limit(
+        "audio_playout",
+        [&[10.0][..], &[9.99, 10.0]],
+        |records, output_times_s| {
+            records.add_runner_event(10.0, RunnerEvent::Pause(1));
+            records.add_runner_event(12.0, RunnerEvent::Resume(1));
+            records.remove_outputs(1, MediaKind::Audio, 10.01, 12.5);
+            for &time_s in output_times_s.iter().rev() {
+                records.find_output(1, MediaKind::Audio, time_s).time += to_micros(2.1);
+            }
+        },
+    );
+}
+
+#[test]
+fn late_join_allows_3_s_from_the_source_start_and_from_an_outage() {
+    assert_limit("late_join", [4.0, 4.01], |records, time_s| {
+        records.remove_outputs(1, MediaKind::Audio, 0.0, time_s)
+    });
+    assert_limit("late_join", [14.0, 14.05], |records, time_s| {
+        records.add_impairment(1, ImpairmentKind::DownlinkCut, 10.0, 11.0);
+        records.add_impairment(1, ImpairmentKind::DownlinkFade, 12.0, 12.2);
+        records.remove_outputs(1, MediaKind::Video, 10.0, time_s);
+    });
+}
+
+#[test]
+fn station_is_silent_5_s_after_cancelling() {
+    assert_limit("silent_receivers", [15.999, 16.001], |records, time_s| {
+        records.add_command(1, 10.0, CommandSummary::RequestFloor(MediaSet::ALL));
+        records.add_command(1, 11.0, CommandSummary::ReleaseFloor);
+        records
+            .bus
+            .push(build_packet(1, PacketKind::Claim, to_micros(time_s), 80));
+    });
+}
+
+#[test]
+fn grant_lasts_through_5_s_of_silence() {
+    for station in [0, 1] {
+        assert_limit("floor_stability", [15.01, 14.99], |records, time_s| {
+            set_fate(records, 10.0, 30.0, Fate::UplinkCut);
+            drop_holder(records, station, time_s);
+        });
+    }
+}
+
+#[test]
+fn collisions_are_not_silence() {
+    assert_limit(
+        "floor_stability",
+        [Fate::UplinkCut, Fate::Collided],
+        |records, fate| {
+            set_fate(records, 10.0, 30.0, fate);
+            drop_holder(records, 1, 16.0);
+        },
+    );
+}
+
+#[test]
+fn silences_add_up_only_for_a_station_that_received_nothing_between_them() {
+    assert_limit("floor_stability", [1, 2], |records, station| {
+        set_fate(records, 10.0, 13.0, Fate::UplinkCut);
+        set_fate(records, 13.0, 17.0, Fate::UplinkCut);
+        records
+            .iter_packets()
+            .find(|packet| packet.send_time == to_micros(13.0))
+            .unwrap()
+            .lost_by = vec![1];
+        drop_holder(records, station, 16.0);
+    });
+}
+
+#[test]
+fn floor_stability_is_excused_by_over_1_s_of_outage() {
+    assert_limit("floor_stability", [11.001, 11.0], |records, cut_end_s| {
+        records.add_impairment(1, ImpairmentKind::DownlinkCut, 10.0, cut_end_s);
+        drop_holder(records, 1, 16.0);
+    });
+}
+
+#[test]
+fn floor_progress_allows_10_s_and_ignores_short_fades() {
+    let requests = [
+        (1, CommandSummary::RequestFloor(MediaSet::ALL)),
+        (0, CommandSummary::RequestPresenter),
+    ];
+    for (station, request) in requests {
+        assert_limit("floor_progress", [15.0, 15.001], |records, time_s| {
+            records.add_impairment(station, ImpairmentKind::DownlinkFade, 9.0, 9.2);
+            records.add_impairment(station, ImpairmentKind::UplinkFade, 10.0, 10.2);
+            records.add_command(station, 5.0, request);
+            records.add_command(station, time_s, CommandSummary::ReleaseFloor);
+        });
+    }
+}
+
+#[test]
+fn description_gets_3_s_plus_1_s_per_4_kb() {
+    assert_limit("state_sync", [15.0, 15.001], |records, time_s| {
+        let description = Digest::from_text(&"x".repeat(8000));
+        records.add_command(0, 10.0, CommandSummary::SetDescription(description));
+        (0..3).for_each(|station| add_description(records, station, time_s, description));
+    });
+}
+
+#[test]
+fn holder_stays_under_178_kbps_in_a_sliding_second() {
+    assert_limit("control_budget", [177, 178], |records, kilobit_count| {
+        records.bus.extend(
+            (0..kilobit_count).map(|index| {
+                build_packet(0, PacketKind::State, to_micros(9.6) + index * 5000, 125)
+            }),
+        );
+    });
+}
+
+#[test]
+fn channel_budget_has_a_5_s_window_for_claims_and_1_s_otherwise() {
+    // 5% of four slots of 100 kbit/s is 20 kbit/s.
+    for (kind, kilobit_counts) in [
+        (PacketKind::Claim, [99, 100]),
+        (PacketKind::Control, [19, 20]),
+    ] {
+        assert_limit(
+            "control_budget",
+            kilobit_counts,
+            |records, kilobit_count| {
+                records.get_run_info().slot_rate_kbps = 100;
+                records.bus.extend(
+                    (0..kilobit_count)
+                        .map(|index| build_packet(0, kind, to_micros(10.0) + index, 125)),
+                );
+            },
+        );
+    }
+}

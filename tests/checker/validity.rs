@@ -1,0 +1,236 @@
+//! Evidence that cannot be trusted fails a run, under the name of its defect.
+
+use lectern_trace::*;
+use lectern_types::MediaKind;
+use lectern_wire::PacketKind;
+
+use crate::ideal_run::{build_ideal_run, build_packet};
+use crate::limits::assert_limit;
+use crate::records::{Records, to_micros};
+
+/// Returns the idealized run as a real one, with observers that saw exactly what the stations logged.
+fn build_observed_run() -> Records {
+    let mut records = build_ideal_run();
+    records.get_run_info().is_simulated = false;
+    for (&station, log) in &records.stations {
+        let mut slots = [const { ObservedSlot::Free }; 4];
+        slots[0] = ObservedSlot::Held("station-0".to_owned());
+        let mut events = vec![(
+            10 * SECOND,
+            ObserverEvent::State {
+                latency: MILLISECOND,
+                slots,
+                presenter: None,
+            },
+        )];
+        for record in log {
+            if let StationEvent::Output(OutputRecord {
+                grant, kind, hash, ..
+            }) = record.event
+            {
+                events.push((
+                    record.time,
+                    ObserverEvent::Frame {
+                        slot: grant.slot,
+                        kind,
+                        hash,
+                    },
+                ));
+                if kind == MediaKind::Screen {
+                    let psnr_db = (hash == 0).then_some(40.0);
+                    events.push((
+                        record.time,
+                        ObserverEvent::Picture {
+                            slot: grant.slot,
+                            hash,
+                            pixel_hash: Some(hash),
+                            psnr_db,
+                        },
+                    ));
+                }
+            }
+        }
+        records.observers.insert(
+            station,
+            events
+                .into_iter()
+                .map(|(time, event)| ObserverRecord { time, event })
+                .collect(),
+        );
+    }
+    records.assert_passes();
+    records
+}
+
+fn alter_observations(alter: impl FnMut(&mut ObserverRecord)) -> Records {
+    let mut records = build_observed_run();
+    records
+        .observers
+        .get_mut(&1)
+        .unwrap()
+        .iter_mut()
+        .for_each(alter);
+    records
+}
+
+#[test]
+fn real_run_requires_observers() {
+    let mut records = build_observed_run();
+    records.observers.remove(&2);
+    records.assert_violation(
+        "observer_agreement",
+        "2 stations were observed from outside, but this run requires 3",
+    );
+}
+
+#[test]
+fn logged_frame_must_appear_on_the_rtp_output() {
+    for span in [
+        to_micros(15.0)..to_micros(15.01),
+        to_micros(25.0)..Micros::MAX,
+    ] {
+        let mut records = build_observed_run();
+        records
+            .observers
+            .get_mut(&1)
+            .unwrap()
+            .retain(|record| !span.contains(&record.time));
+        records.assert_violation("observer_agreement", "its RTP output did not carry it");
+    }
+}
+
+#[test]
+fn frame_on_the_rtp_output_must_be_logged() {
+    let mut records = build_observed_run();
+    records.remove_outputs(1, MediaKind::Video, 15.0, 15.05);
+    records.assert_violation(
+        "observer_agreement",
+        "on the video RTP port of slot 0, but its log has none",
+    );
+}
+
+#[test]
+fn audio_deadline_applies_at_the_rtp_output() {
+    alter_observations(|record| record.time += 11 * MILLISECOND).assert_violation(
+        "audio_playout",
+        "401 ms after its capture (limit: 400 ms), according to its RTP output",
+    );
+}
+
+#[test]
+fn http_state_must_match_the_log() {
+    let records = alter_observations(|record| {
+        if let ObserverEvent::State { slots, .. } = &mut record.event {
+            slots[0] = ObservedSlot::Free;
+        }
+    });
+    records.assert_violation("observer_agreement", "The HTTP API of station 1");
+}
+
+#[test]
+fn decoded_pictures_must_match_across_stations_and_the_logged_psnr() {
+    let alter_pictures = |new_pixel_hash, new_psnr_db| {
+        alter_observations(|record| {
+            if let ObserverEvent::Picture {
+                pixel_hash,
+                psnr_db,
+                ..
+            } = &mut record.event
+            {
+                (*pixel_hash, *psnr_db) = (new_pixel_hash, new_psnr_db);
+            }
+        })
+    };
+    alter_pictures(None, None).assert_violation("frame_integrity", "did not decode");
+    let records = alter_pictures(Some(999), Some(30.0));
+    records.assert_violation("frame_integrity", "decoded to different pixels");
+    records.assert_violation(
+        "observer_agreement",
+        "has a PSNR of 30.00 dB, but its sender logged 40.00 dB",
+    );
+}
+
+#[test]
+fn running_station_must_keep_reporting() {
+    let mut records = build_ideal_run();
+    records
+        .get_log(1)
+        .retain(|record| record.time <= to_micros(20.0));
+    records.assert_violation(
+        "reporting",
+        "From 20.000 to 30.000 s, station 1 was running",
+    );
+    records.add_runner_event(20.4, RunnerEvent::Kill(1));
+    records.assert_passes();
+    records.stations.remove(&2);
+    records.assert_violation("reporting", "From 0.000 to 30.000 s, station 2 was running");
+}
+
+#[test]
+fn crash_and_unreported_grant_fail_the_run() {
+    let mut records = build_ideal_run();
+    records.add_runner_event(
+        20.0,
+        RunnerEvent::UnexpectedExit {
+            station: 1,
+            status: "signal 11".to_owned(),
+        },
+    );
+    records
+        .bus
+        .push(build_packet(2, PacketKind::Video, to_micros(10.0), 1000));
+    records.assert_violation("reporting", "station 1 exited unexpectedly: signal 11");
+    records.assert_violation("reporting", "station 2 sent media under a grant");
+}
+
+#[test]
+fn promise_that_is_excused_throughout_fails_the_run() {
+    let mut records = build_ideal_run();
+    records
+        .bus
+        .extend((0..3).map(|station| BusRecord::LossRate {
+            station,
+            time: 0,
+            percent: 6.0,
+        }));
+    records.assert_violation(
+        "coverage",
+        "exercises screen_freshness, but no sample was checked",
+    );
+}
+
+#[test]
+fn late_or_lossy_bus_is_a_host_overload() {
+    let add_health = |records: &mut Records, unplanned_drop_count, lateness_counts| {
+        records.bus.push(BusRecord::Health(BusHealth {
+            time: SECOND,
+            cpu_time: 0,
+            unplanned_drop_count,
+            lateness_counts,
+        }));
+    };
+    assert_limit("host_overload", [0, 1], |records, drop_count| {
+        add_health(records, drop_count, Vec::new())
+    });
+    assert_limit("host_overload", [20_000, 21_000], |records, lateness| {
+        add_health(records, 0, vec![(0, 98), (lateness, 2)])
+    });
+    assert_limit("host_overload", [200_000, 201_000], |records, lateness| {
+        add_health(records, 0, vec![(0, 999), (lateness, 1)])
+    });
+}
+
+#[test]
+fn socket_overflow_is_a_host_overload_unless_the_station_was_paused() {
+    assert_limit("host_overload", [1, 2], |records, paused_station| {
+        records.add_runner_event(10.0, RunnerEvent::Pause(paused_station));
+        records.add_runner_event(13.0, RunnerEvent::Resume(paused_station));
+        records.add_station_event(
+            1,
+            to_micros(13.1),
+            StationEvent::Heartbeat {
+                local_drop_count: 50,
+            },
+        );
+    });
+}
