@@ -88,6 +88,9 @@ pub fn build_ideal_run() -> Records {
             .step_by(10_000)
             .map(|time| build_packet(0, PacketKind::Audio, time, 150)),
     );
+    records
+        .bus
+        .push(build_packet(0, PacketKind::State, SECOND, 1250));
     STREAMS
         .into_iter()
         .for_each(|stream| add_stream(&mut records, stream));

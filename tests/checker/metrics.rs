@@ -134,16 +134,12 @@ fn missing_late_and_unencoded_video_frames_are_lost() {
 fn control_share_counts_claims_and_headers() {
     let mut records = build_ideal_run();
     records.add_command(1, 9.0, CommandSummary::RequestFloor(MediaSet::ALL));
-    for (sender, kind, time_s) in [
-        (0, PacketKind::Control, 9.6),
-        (1, PacketKind::Claim, 10.4),
-        (0, PacketKind::State, 20.0),
-    ] {
+    for (sender, kind, time_s) in [(0, PacketKind::Control, 9.6), (1, PacketKind::Claim, 10.4)] {
         records
             .bus
             .push(build_packet(sender, kind, to_micros(time_s), 1250));
     }
-    // Each packet is 10 kbit, and the channel carries 20,000 kbit/s.
+    // These and the run's own state packet have 10 kbit each, and the channel carries 20,000 kbit/s.
     assert_metrics(
         &records,
         &[

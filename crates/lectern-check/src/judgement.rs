@@ -48,7 +48,7 @@ pub fn judge_run(truth: &Truth, evidence: &Evidence) -> Result<Judgement, CheckE
         .sum();
     let batch_size = (MAX_BUFFERED_FRAME_COUNT / frame_count.max(1)).clamp(1, MAX_BATCH_SIZE);
     let (mut judgement, mut receivers) = (Judgement::default(), Vec::new());
-    for batch in truth.run.processes.chunks(batch_size) {
+    for batch in Vec::from_iter(truth.run.iter_local_processes()).chunks(batch_size) {
         let results: Vec<_> = batch
             .par_iter()
             .map(|process| judge_process(truth, evidence, process))

@@ -108,6 +108,9 @@ pub enum RunnerEvent {
     HostOverload(String),
     /// The largest error of a time measured between this host and another one.
     ClockError(Micros),
+    /// The station runs on another host. Its records, shifted to this host's clock, are the truth
+    /// about what it sent. It is not judged as a receiver.
+    RemoteStation(StationIndex),
 }
 
 /// The parameters of a run that the checker needs.

@@ -1,6 +1,6 @@
 //! Indexes the runner log: processes, their faults and their users' commands.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lectern_trace::{
     CommandSummary, LogSource, Micros, ProcessId, RunInfo, RunnerEvent, RunnerRecord, StationIndex,
@@ -29,6 +29,7 @@ pub struct Run {
     pub overloads: Vec<(Micros, String)>,
     /// The largest error of a time measured across hosts, in a run on several.
     pub clock_error: Option<Micros>,
+    remote_stations: BTreeSet<StationIndex>,
     process_indices: BTreeMap<StationIndex, Vec<ProcessIndex>>,
 }
 
@@ -93,6 +94,13 @@ impl Run {
     pub fn find_process(&self, station: StationIndex, time: Micros) -> Option<ProcessIndex> {
         let mut indices = self.process_indices.get(&station)?.iter().copied();
         indices.rfind(|&index| self.processes[index].lifetime.start <= time)
+    }
+
+    /// Iterates over the processes of this host, which are judged as receivers.
+    pub fn iter_local_processes(&self) -> impl Iterator<Item = &Process> {
+        self.processes
+            .iter()
+            .filter(|process| !self.remote_stations.contains(&process.id.station))
     }
 
     fn get_current_process(&mut self, station: StationIndex) -> Option<&mut Process> {
@@ -171,6 +179,9 @@ impl Run {
                 });
             }
             RunnerEvent::HostOverload(reason) => self.overloads.push((time, reason)),
+            RunnerEvent::RemoteStation(station) => {
+                self.remote_stations.insert(station);
+            }
             RunnerEvent::ClockError(error) => self.clock_error = self.clock_error.max(Some(error)),
         }
         Some(())

@@ -76,7 +76,7 @@ impl Observations {
         if truth.run.info.is_simulated {
             return;
         }
-        let processes = truth.run.processes.iter();
+        let processes = truth.run.iter_local_processes();
         let observable = processes.filter(|process| {
             process
                 .pauses
@@ -203,7 +203,14 @@ impl<'a> Comparison<'a> {
             .take_while(|output| output.time <= time + TIME_TOLERANCE)
             .position(|output| output.frame.hash == hash);
         let Some(offset) = offset else {
-            return self.findings.judge_sample(Check::ObserverAgreement, time, false, || {
+            // The RTP output repeats the keyframe of a static screen, for players that start late.
+            let previous = port.entries[..port.next_index]
+                .last()
+                .map(|&entry| get_entry(playback, entry).1.frame);
+            let is_repetition = kind == MediaKind::Screen
+                && previous
+                    .is_some_and(|frame| frame.hash == hash && frame.reference_distance == 0);
+            return self.findings.judge_sample(Check::ObserverAgreement, time, is_repetition, || {
                 format!("{id} sent a frame with hash {hash:08x} on the {} RTP port of slot {slot}, but its log has none.", kind.as_str())
             });
         };
