@@ -1,0 +1,45 @@
+//! No input opens without the key, and every body that parses survives a round trip.
+
+#![no_main]
+
+use lectern_wire::bundle::split_datagram;
+use lectern_wire::control::{Claim, Control};
+use lectern_wire::media::{AudioEntry, Fragment, FrameHeader, SymbolBody};
+use lectern_wire::state::{Item, ItemKind, StateBody};
+use lectern_wire::{Header, NetworkKey, Opener, Reader};
+
+macro_rules! assert_round_trip {
+    ($bytes:expr, $($format:ty),+) => {$(
+        if let Ok(value) = <$format>::parse($bytes) {
+            assert_eq!(<$format>::parse(&value.to_bytes()), Ok(value));
+        }
+    )+};
+}
+
+libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
+    let mut opener = Opener::new(NetworkKey::from_bytes([1; 32]).into());
+    for packet in split_datagram(&mut bytes.to_vec()) {
+        assert!(opener.open_packet(packet).is_err());
+    }
+
+    assert_round_trip!(bytes, Header, Claim, Control, StateBody);
+    for kind in ItemKind::ALL {
+        if let Ok(item) = Item::parse(kind, bytes) {
+            assert_eq!(item.to_bytes(), bytes);
+        }
+    }
+    if let Ok(symbol) = SymbolBody::parse(bytes) {
+        let mut body = Vec::new();
+        symbol.write(&mut body);
+        assert_eq!(SymbolBody::parse(&body), Ok(symbol));
+    }
+    if let Ok(entry) = AudioEntry::read(&mut Reader::new(bytes)) {
+        let mut body = Vec::new();
+        entry.write(&mut body);
+        assert_eq!(AudioEntry::read(&mut Reader::new(&body)), Ok(entry));
+    }
+    let _ = (
+        Fragment::parse(bytes),
+        FrameHeader::read(&mut Reader::new(bytes)),
+    );
+});
