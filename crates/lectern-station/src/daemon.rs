@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use lectern_types::{Command, LocalTime};
-use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGXFSZ};
 use signal_hook::iterator::Signals;
 
 use crate::config::read_key_file;
@@ -54,7 +54,7 @@ impl Daemon {
         mut self,
         start_clients: impl FnOnce(StationHandle) -> Result<T>,
     ) -> Result<()> {
-        let mut signals = Signals::new([SIGHUP, SIGINT, SIGTERM])?;
+        let mut signals = Signals::new([SIGHUP, SIGINT, SIGTERM, SIGXFSZ])?;
         let _clients = start_clients(self.get_handle())?;
         let signals_handle = signals.handle();
         let protocol_thread = self.protocol_thread.take();
@@ -68,10 +68,12 @@ impl Daemon {
 
     fn handle_signals(&self, signals: &mut Signals) {
         for signal in signals {
-            if signal != SIGHUP {
-                return self.stop_driver();
+            match signal {
+                SIGHUP => self.reload_keys(),
+                // The write that exceeded the file size limit fails, and is reported like a full disk.
+                SIGXFSZ => {}
+                _ => return self.stop_driver(),
             }
-            self.reload_keys();
         }
     }
 
@@ -109,10 +111,13 @@ impl Daemon {
         while self.is_uplink_active() && Instant::now() < deadline {
             thread::sleep(RELEASE_IDLE_TIME / 10);
         }
-        self.shared.access_driver(|driver| {
+        let recorder = self.shared.access_driver(|driver| {
             driver.is_stopped = true;
             driver.check_health(driver.clock.read_time());
+            driver.recorder.take()
         });
+        // This waits for the disk, so it happens outside the lock.
+        drop(recorder);
     }
 
     fn is_uplink_active(&self) -> bool {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use lectern_record::RecordingStatus;
 use lectern_types::{FloorStatus, LinkStats, LocalTime, WaitReason};
 use lectern_wire::FORMAT_VERSION;
 
@@ -29,6 +30,7 @@ pub(crate) struct Diagnosis {
     downlink_description: String,
     receive_buffer_bytes: usize,
     previous_sample: LinkSample,
+    unrecorded_frame_count: u64,
     /// The message and the expiry time of each current problem.
     problems: BTreeMap<ProblemKind, (String, LocalTime)>,
 }
@@ -39,6 +41,7 @@ impl Diagnosis {
             downlink_description,
             receive_buffer_bytes,
             previous_sample: LinkSample::default(),
+            unrecorded_frame_count: 0,
             problems: BTreeMap::new(),
         }
     }
@@ -80,6 +83,16 @@ impl Diagnosis {
             .extract_if(.., |_, (_, expiry_time)| *expiry_time < now)
         {
             tracing::info!("{kind}: resolved");
+        }
+    }
+
+    pub fn check_recording(&mut self, now: LocalTime, status: RecordingStatus) {
+        if status.dropped_frame_count > self.unrecorded_frame_count {
+            self.unrecorded_frame_count = status.dropped_frame_count;
+            let message = status
+                .error
+                .unwrap_or("the disk is too slow for the recording".into());
+            self.report_incident(now, ProblemKind::Recording, message);
         }
     }
 

@@ -1,7 +1,9 @@
 //! The current views and reference chains, and their distribution to subscribers.
 
 use lectern_types::limits::SLOT_COUNT;
-use lectern_types::{Event, FloorView, GrantId, MediaKind, OutputFrame, SlotState, StateView};
+use lectern_types::{
+    Event, FloorView, GrantId, Holder, MediaKind, OutputFrame, SlotState, StateView,
+};
 use tokio::sync::broadcast;
 
 /// About two seconds of events from four full senders.
@@ -51,11 +53,17 @@ impl Views {
         chain.push(frame);
     }
 
+    pub fn find_holder(&self, grant: GrantId) -> Option<&Holder> {
+        match &self.floor.slots[grant.slot.index()] {
+            SlotState::Held(holder) if holder.grant == grant => Some(holder),
+            _ => None,
+        }
+    }
+
     /// Returns whether `grant` holds its slot and has not withdrawn `kind` from its source list.
     pub fn is_source_active(&self, grant: GrantId, kind: MediaKind) -> bool {
-        let index = grant.slot.index();
-        matches!(&self.floor.slots[index], SlotState::Held(holder) if holder.grant == grant)
-            && self.state.holders[index]
+        self.find_holder(grant).is_some()
+            && self.state.holders[grant.slot.index()]
                 .as_ref()
                 .is_none_or(|holder| holder.grant != grant || holder.sources.contains(kind))
     }

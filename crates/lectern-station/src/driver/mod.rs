@@ -9,6 +9,7 @@ use std::sync::Weak;
 use std::time::Duration;
 
 use lectern_proto::Station;
+use lectern_record::Recorder;
 use lectern_trace::{HEARTBEAT_INTERVAL, StationLogWriter, read_observer_clock};
 use lectern_types::{Command, Event, FloorView, LocalTime};
 use lectern_wire::bundle::split_datagram;
@@ -34,6 +35,7 @@ pub(crate) struct Driver {
     pub views: Views,
     pub diagnosis: Diagnosis,
     pub rtp_output: Option<RtpOutput>,
+    pub recorder: Option<Recorder>,
     pub trace: Option<StationLogWriter<File>>,
     downlink: DatagramReceiver,
     uplink: Option<DatagramSender>,
@@ -120,15 +122,22 @@ impl Driver {
             if let Some(trace) = &mut self.trace {
                 trace.record_event(host_time, &event);
             }
-            self.apply_event(event);
+            self.apply_event(now, event);
         }
     }
 
-    fn apply_event(&mut self, event: Event) {
+    fn apply_event(&mut self, now: LocalTime, event: Event) {
         match &event {
             Event::KeyframeRequired(kind) => self.request_keyframe(*kind),
             Event::FloorChanged(floor) => log_floor_change(&self.views.floor, floor),
-            Event::Frame(_) | Event::StateChanged(_) => {}
+            Event::Frame(frame) => {
+                if let Some(recorder) = &self.recorder
+                    && let Some(holder) = self.views.find_holder(frame.grant)
+                {
+                    recorder.record_frame(now, &holder.name, frame);
+                }
+            }
+            Event::StateChanged(_) => {}
         }
         let is_floor_change = matches!(event, Event::FloorChanged(_));
         self.views.handle_event(event);
@@ -192,6 +201,7 @@ impl Driver {
             stats: self.station.get_stats(now),
             floor_status: self.views.floor.floor_status,
             silence: now - self.last_arrival_time,
+
             local_drop_count: self.downlink.get_drop_count(),
         };
         let heartbeat = self
@@ -219,6 +229,9 @@ impl Driver {
             if let Some(message) = message {
                 self.diagnosis.report_incident(now, kind, message);
             }
+        }
+        if let Some(recorder) = &self.recorder {
+            self.diagnosis.check_recording(now, recorder.get_status());
         }
         self.check_inputs(now);
         self.diagnosis.check_link(now, sample);

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use lectern_proto::{Station, StationConfig, get_media_rates};
+use lectern_record::Recorder;
 use lectern_trace::{StationLogWriter, read_observer_clock};
 
 use super::Driver;
@@ -60,6 +61,7 @@ pub(crate) fn build_driver(options: &StationOptions) -> Result<(StationInfo, Dri
         views: Views::default(),
         diagnosis,
         rtp_output: rtp_output.transpose()?,
+        recorder: options.record.as_deref().map(Recorder::start).transpose()?,
         trace: trace_file.transpose()?.map(StationLogWriter::new),
         downlink,
         uplink: uplink.transpose()?,

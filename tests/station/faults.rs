@@ -1,0 +1,177 @@
+//! Faults of the host: pauses, wall-clock steps and a small receive buffer.
+
+use std::fs;
+use std::net::{SocketAddr, UdpSocket};
+use std::sync::Arc;
+use std::thread::{self, sleep};
+use std::time::Duration;
+
+use lectern_rtp::{Packetizer, RtpFrame};
+use lectern_station::ProblemKind;
+use lectern_trace::scenario::Profile;
+use lectern_types::limits::DEFAULT_PLAYOUT_DELAY;
+use lectern_types::{LocalTime, MediaKind};
+
+use crate::media::{RtpSource, encode_clip, read_time};
+use crate::network::{JOIN_LIMIT, TIMEOUT, TestNetwork, TestStation, run_to_success};
+use crate::support::{Signal, wait_until};
+
+/// Sends a frame every 10 ms that holds its index and its send time, until the result is dropped.
+fn start_timestamped_audio(address: SocketAddr) -> Arc<UdpSocket> {
+    let socket = Arc::new(UdpSocket::bind((address.ip(), 0)).unwrap());
+    let (weak_socket, start_time) = (Arc::downgrade(&socket), read_time());
+    thread::spawn(move || {
+        let mut packetizer = Packetizer::new(MediaKind::Audio, 1, 0);
+        for (socket, index) in std::iter::from_fn(|| weak_socket.upgrade()).zip(0u32..) {
+            sleep(start_time + Duration::from_millis(10) * index - read_time());
+            let payload = [index.into(), read_time().as_micros()]
+                .map(i64::to_be_bytes)
+                .concat();
+            socket
+                .send_to(
+                    &packetizer.packetize_frame(480 * index, &payload)[0],
+                    address,
+                )
+                .unwrap();
+        }
+    });
+    socket
+}
+
+/// Asserts that the frames are in order and on time, and returns how many are missing among them.
+fn check_playout(frames: &[RtpFrame]) -> i64 {
+    let read_field =
+        |frame: &RtpFrame, index: usize| i64::from_be_bytes(frame.data.as_chunks().0[index]);
+    for frame in frames {
+        let delay = frame.last_arrival_time - LocalTime::from_micros(read_field(frame, 1));
+        assert!(
+            delay <= DEFAULT_PLAYOUT_DELAY,
+            "a frame was played after {delay:?}"
+        );
+    }
+    let steps = frames
+        .windows(2)
+        .map(|pair| read_field(&pair[1], 0) - read_field(&pair[0], 0));
+    steps
+        .inspect(|&step| assert!(step > 0))
+        .map(|step| step - 1)
+        .sum()
+}
+
+fn pause_station(station: &mut TestStation, duration: Duration) -> LocalTime {
+    station.process.send_signal(Signal::SIGSTOP);
+    sleep(duration);
+    let resume_time = read_time();
+    station.process.send_signal(Signal::SIGCONT);
+    resume_time
+}
+
+#[test]
+fn no_queued_audio_is_played_after_a_receiver_or_a_sender_was_stopped() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let input = network.allocate_address();
+    let mut sender = network.start_station(
+        0,
+        &format!("--audio-input rtp://{input} --screen-input generated"),
+    );
+    let mut receiver = network.start_receiver(1);
+    let grant = sender.acquire_floor();
+    let probe = network.start_probe(grant.slot, MediaKind::Audio);
+    let _source = start_timestamped_audio(input);
+    probe.wait_for_frames(read_time(), 150);
+
+    for station in [&mut receiver, &mut sender] {
+        let resume_time = pause_station(station, Duration::from_secs(3));
+        // The first frame may be one whose hand-over the signal interrupted.
+        let frames = &probe.wait_for_frames(resume_time, 300)[1..];
+        assert!(frames[0].last_arrival_time - resume_time <= JOIN_LIMIT);
+        assert_eq!(check_playout(frames), 0);
+        assert_eq!(station.find_grant("station-0"), Some(grant));
+    }
+}
+
+#[test]
+fn wall_clock_steps_interrupt_neither_audio_nor_the_grant() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    fs::write(
+        network.get_path("shim.c"),
+        include_str!("wall_clock_shim.c"),
+    )
+    .unwrap();
+    run_to_success(&mut network.create_command("cc -shared -fPIC -o shim.so shim.c"));
+    let offset_file = fs::File::create(network.get_path("wall-clock-offset")).unwrap();
+    offset_file.set_len(10).unwrap();
+    let input = network.allocate_address();
+    let options = [
+        format!("--audio-input rtp://{input}"),
+        format!("--rtp-output {}", network.rtp_output),
+    ];
+    let stations = [0, 1].map(|index| {
+        let (mut command, console) = network.create_station_command(index, &options[index]);
+        command.env("LD_PRELOAD", network.get_path("shim.so"));
+        TestStation::start(command, console, &network.get_path(&format!("{index}.log")))
+    });
+    let grant = stations[0].acquire_floor();
+    let probe = network.start_probe(grant.slot, MediaKind::Audio);
+    let _source = start_timestamped_audio(input);
+    probe.wait_for_frames(read_time(), 100);
+
+    let start_time = read_time();
+    for offset_s in [10, 0, -10] {
+        offset_file.set_len((10 + offset_s) as u64).unwrap();
+        sleep(Duration::from_millis(1500));
+    }
+    assert_eq!(check_playout(&probe.wait_for_frames(start_time, 450)), 0);
+    for station in &stations {
+        assert_eq!(station.find_grant("station-0"), Some(grant));
+    }
+}
+
+#[test]
+fn overflow_of_a_small_receive_buffer_is_counted_apart_from_link_loss() {
+    let mut network = TestNetwork::start(Profile::Clear, 2);
+    let clip = encode_clip(
+        &network,
+        "testsrc2=s=1280x720:r=30:d=1",
+        "-bf 0 -b:v 1500k -maxrate 1500k -bufsize 750k",
+    );
+    let inputs = [(); 4].map(|()| network.allocate_address());
+    let senders = [0, 1, 2, 3].map(|index| {
+        network.start_station(index, &format!("--video-input rtp://{}", inputs[index]))
+    });
+    // The kernel doubles the requested size.
+    let mut receiver = network.start_station(4, "--receive-buffer-bytes 106496");
+    for sender in &senders {
+        sender.acquire_floor();
+    }
+    let _sources = inputs.map(|input| RtpSource::start(input, 1, clip.clone().into_iter().cycle()));
+    sleep(Duration::from_secs(3));
+
+    pause_station(&mut receiver, Duration::from_millis(500));
+    assert!(
+        receiver
+            .wait_for_problem(ProblemKind::LocalDrops)
+            .contains("212992 bytes")
+    );
+    wait_until(
+        "local drops account for every missing packet",
+        TIMEOUT,
+        || {
+            let state = receiver.get_state();
+            let missing_count: u64 = state
+                .link
+                .slots
+                .iter()
+                .map(|slot| slot.lost_packet_count)
+                .sum();
+            (missing_count == state.local_drop_count).then_some(())
+        },
+    );
+    assert!(
+        receiver
+            .client
+            .get_text("/metrics")
+            .unwrap()
+            .contains("lectern_link_lost_packets 0\n")
+    );
+}

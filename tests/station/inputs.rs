@@ -1,0 +1,194 @@
+//! RTP inputs from encoders that behave unusually.
+
+use std::net::SocketAddr;
+use std::thread::sleep;
+use std::time::Duration;
+
+use lectern_rtp::split_nal_units;
+use lectern_station::ProblemKind;
+use lectern_trace::scenario::Profile;
+use lectern_types::{MediaKind, MediaSet};
+
+use crate::media::{RtpSource, encode_clip, join_nal_units, read_time};
+use crate::network::{JOIN_LIMIT, TIMEOUT, TestNetwork, TestStation};
+use crate::support::{spawn_process, wait_until};
+
+const SMALL_PATTERN: &str = "testsrc2=s=320x240:r=30:d=2";
+const CONFORMING_OPTIONS: &str = "-g 30 -bf 0";
+
+fn start_sender(network: &mut TestNetwork, kind: MediaKind) -> (TestStation, SocketAddr) {
+    let address = network.allocate_address();
+    (
+        network.start_station(0, &format!("--{}-input rtp://{address}", kind.as_str())),
+        address,
+    )
+}
+
+fn remove_parameter_sets(frame: &[u8]) -> Vec<u8> {
+    join_nal_units(split_nal_units(frame).filter(|unit| !matches!(unit[0] & 0x1f, 7 | 8)))
+}
+
+#[test]
+fn media_returns_after_an_encoder_restart_under_the_same_grant() {
+    let mut network = TestNetwork::start(Profile::Lossy, 1);
+    let clips = [SMALL_PATTERN, "testsrc2=s=160x120:r=30:d=2"]
+        .map(|source| encode_clip(&network, source, CONFORMING_OPTIONS));
+    let (sender, input) = start_sender(&mut network, MediaKind::Video);
+    let receiver = network.start_receiver(1);
+    let grant = sender.acquire_floor();
+    let probe = network.start_probe(grant.slot, MediaKind::Video);
+
+    // The second encoder's sequence numbers and timestamps wrap at once.
+    let output_ssrcs = [(0x7000_7000, &clips[0]), (u32::MAX - 2, &clips[1])].map(|(ssrc, clip)| {
+        let start_time = read_time();
+        let _source = RtpSource::start(input, ssrc, clip.clone().into_iter().cycle());
+        wait_until("the new encoder's video is output", JOIN_LIMIT, || {
+            let mut frames = probe.get_frames_since(start_time).into_iter();
+            Some(frames.find(|frame| frame.data == clip[10])?.ssrc)
+        })
+    });
+    assert_eq!(output_ssrcs[0], output_ssrcs[1]);
+    assert_eq!(receiver.find_grant("station-0"), Some(grant));
+}
+
+#[test]
+fn parameter_sets_sent_once_reach_a_station_started_30_seconds_later() {
+    let mut network = TestNetwork::start(Profile::Lossy, 1);
+    let clip = encode_clip(
+        &network,
+        SMALL_PATTERN,
+        &format!("{CONFORMING_OPTIONS} -bsf:v filter_units=remove_types=6"),
+    );
+    let (sender, input) = start_sender(&mut network, MediaKind::Video);
+    let later_frames = clip
+        .clone()
+        .into_iter()
+        .cycle()
+        .map(|frame| remove_parameter_sets(&frame));
+    let _source = RtpSource::start(input, 1, clip.clone().into_iter().chain(later_frames));
+    let spawn_time = read_time() + Duration::from_secs(30);
+    let probe = network.start_probe(sender.acquire_floor().slot, MediaKind::Video);
+    sleep(spawn_time - read_time());
+
+    let _receiver = network.start_receiver(1);
+    let frames = probe.wait_for_frames(spawn_time, 31);
+    assert!(frames[0].last_arrival_time - spawn_time <= JOIN_LIMIT);
+    assert!(frames[0].data == clip[0] || frames[0].data == clip[30]);
+    assert!(
+        frames
+            .iter()
+            .all(|frame| clip.contains(&frame.data.to_vec()))
+    );
+}
+
+#[test]
+fn missing_parameter_sets_are_named() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let clip = encode_clip(&network, SMALL_PATTERN, CONFORMING_OPTIONS);
+    let (sender, input) = start_sender(&mut network, MediaKind::Video);
+    let _source = RtpSource::start(
+        input,
+        1,
+        clip.into_iter()
+            .cycle()
+            .map(|frame| remove_parameter_sets(&frame)),
+    );
+    assert!(
+        sender
+            .wait_for_problem(ProblemKind::VideoInput)
+            .contains("h264_mp4toannexb")
+    );
+}
+
+#[test]
+fn x264_defaults_are_refused_and_b_frames_with_frequent_keyframes_pass() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let clip = encode_clip(&network, SMALL_PATTERN, "-g 30 -bf 3");
+    let (sender, input) = start_sender(&mut network, MediaKind::Video);
+    let receiver = network.start_receiver(1);
+    let slot = sender.acquire_floor().slot;
+    let encoder = spawn_process(&mut network.create_command(&format!(
+        "ffmpeg -v error -re -f lavfi -i testsrc2=s=160x120:r=30 -c:v libx264 -threads 1 -sdp_file sent.sdp -f rtp rtp://{input}"
+    )));
+    let message = sender.wait_for_problem(ProblemKind::VideoInput);
+    assert!(
+        ["keyframe interval", "-g 30", "-bf 0", "-maxrate"]
+            .iter()
+            .all(|part| message.contains(part)),
+        "{message}"
+    );
+    wait_until("the video leaves the source list", TIMEOUT, || {
+        (receiver.get_state().slots[slot.index()].sources == Some(MediaSet::default()))
+            .then_some(())
+    });
+
+    drop(encoder);
+    let (probe, start_time) = (network.start_probe(slot, MediaKind::Video), read_time());
+    let _source = RtpSource::start(input, 1, clip.clone().into_iter());
+    wait_until("the whole clip is output bit-exact", TIMEOUT, || {
+        let frames: Vec<_> = probe
+            .get_frames_since(start_time)
+            .iter()
+            .map(|frame| frame.data.to_vec())
+            .collect();
+        frames.ends_with(&clip).then_some(())
+    });
+    assert_eq!(sender.find_problem(ProblemKind::VideoInput), None);
+}
+
+#[test]
+fn static_screen_sent_before_the_grant_is_shown() {
+    let mut network = TestNetwork::start(Profile::Lossy, 1);
+    let clip = encode_clip(&network, SMALL_PATTERN, "-bf 0 -frames:v 3");
+    let (sender, input) = start_sender(&mut network, MediaKind::Screen);
+    let _source = RtpSource::start(input, 1, clip.clone().into_iter());
+    sleep(Duration::from_millis(500));
+    let probe = network.start_probe(sender.acquire_floor().slot, MediaKind::Screen);
+    let spawn_time = read_time();
+    let _receiver = network.start_receiver(1);
+    assert!(
+        probe
+            .wait_for_frames(spawn_time, 3)
+            .iter()
+            .map(|frame| &frame.data)
+            .eq(&clip)
+    );
+}
+
+/// Returns how many frames of a clip of `source` are never output at 5% loss.
+fn count_lost_frames(source: &str, rate_options: &str) -> usize {
+    let mut network = TestNetwork::start(Profile::Lossy, 1);
+    let clip = encode_clip(
+        &network,
+        source,
+        &format!("{CONFORMING_OPTIONS} -t 10 {rate_options}"),
+    );
+    let (sender, input) = start_sender(&mut network, MediaKind::Video);
+    let _receiver = network.start_receiver(1);
+    let probe = network.start_probe(sender.acquire_floor().slot, MediaKind::Video);
+    let (start_time, frame_count) = (read_time(), clip.len());
+    let _source = RtpSource::start(input, 1, clip.into_iter().cycle());
+    let frames = probe.wait_for_frames(start_time, frame_count);
+    let sent_count = frames[frame_count - 1]
+        .rtp_timestamp
+        .wrapping_sub(frames[0].rtp_timestamp)
+        / 3000
+        + 1;
+    sent_count as usize - frame_count
+}
+
+#[test]
+fn tiny_frames_are_lost_no_more_often_than_large_ones() {
+    let large = std::thread::spawn(|| {
+        count_lost_frames(
+            "testsrc2=s=1280x720:r=30",
+            "-b:v 1500k -maxrate 1500k -bufsize 750k",
+        )
+    });
+    let tiny_count = count_lost_frames("color=s=128x128:r=30", "");
+    let large_count = large.join().unwrap();
+    assert!(
+        tiny_count <= large_count,
+        "{tiny_count} tiny and {large_count} large frames were lost"
+    );
+}

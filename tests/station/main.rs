@@ -1,0 +1,13 @@
+//! Tests of `lectern station` as a real process, driven through its sockets, signals and HTTP API.
+
+#[path = "../support/mod.rs"]
+mod support;
+
+mod faults;
+mod inputs;
+mod media;
+mod multicast;
+mod network;
+mod operation;
+mod players;
+mod recording;
