@@ -5,6 +5,7 @@ use std::fmt;
 use lectern_types::{Command, MediaSet, Point, QuestionId, Slot};
 use serde::{Deserialize, Serialize};
 
+use crate::scenario::ScreenSettings;
 use crate::{Digest, LogRecord, LogWriter, Micros, StationIndex};
 
 /// Writes a runner log.
@@ -111,6 +112,16 @@ pub enum RunnerEvent {
     /// The station runs on another host. Its records, shifted to this host's clock, are the truth
     /// about what it sent. It is not judged as a receiver.
     RemoteStation(StationIndex),
+}
+
+impl RunnerEvent {
+    /// Returns the event for a `set_screen` action that `station` accepted.
+    pub fn from_screen_settings(station: StationIndex, settings: &ScreenSettings) -> Self {
+        Self::SetScreen {
+            station,
+            screen: settings.screen.to_string(),
+        }
+    }
 }
 
 /// The parameters of a run that the checker needs.

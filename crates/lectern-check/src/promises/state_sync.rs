@@ -76,9 +76,9 @@ impl StateJudge<'_> {
                     "{} showed the {item} of {} as {}, but the value since {} was {}. {}",
                     self.playback.receiver.process.id,
                     self.truth.describe_grant(self.grant),
-                    describe_digest(item.get_shown_value(state.get_value(time), self.grant.id)),
+                    item.describe_value(item.get_shown_value(state.get_value(time), self.grant.id)),
                     format_time(span.start),
-                    describe_digest(*expected),
+                    item.describe_value(*expected),
                     describe_outages(&self.outages, time)
                 )
             });
@@ -183,13 +183,5 @@ fn check_earlier_presenters(truth: &Truth, playback: &Playback, findings: &mut F
                 describe_outages(&receiver.outages, time)
             )
         });
-    }
-}
-
-fn describe_digest(digest: Digest) -> String {
-    if digest == Digest::default() {
-        "empty".to_owned()
-    } else {
-        format!("{} bytes with hash {:08x}", digest.byte_count, digest.hash)
     }
 }

@@ -176,7 +176,7 @@ impl Truth {
         {
             let tenure = Tenure::new(role, self.grants.len(), &grant, holding);
             self.expected_states
-                .push(ExpectedState::new(&tenure, process, sender));
+                .push(ExpectedState::new(&tenure, &grant, process, sender));
             self.tenures.push(tenure);
         }
         self.grants.push(grant);

@@ -1,11 +1,11 @@
 //! The soft state that users entered during a tenure.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use lectern_trace::{CommandSummary, Digest, Micros, StateSummary};
 use lectern_types::{GrantId, MediaKind, MediaSet, Point, QuestionId};
 
-use super::{Process, Role, Sender, Tenure};
+use super::{Grant, Process, Role, Sender, Tenure};
 use crate::terms::FRESHNESS_LIMIT;
 use crate::time_set::{ALL_TIME, FOREVER, Span, TimeSet};
 use crate::timeline::Timeline;
@@ -27,11 +27,27 @@ impl StateItem {
         matches!(self, Self::Description | Self::Labels | Self::Questions)
     }
 
+    /// Describes a value of the item, for a violation message.
+    pub fn describe_value(self, value: Digest) -> String {
+        match self {
+            _ if value == Digest::default() => "empty".to_owned(),
+            Self::Sources => Vec::from_iter(
+                MediaSet::from_bits(value.hash as u8)
+                    .iter()
+                    .map(MediaKind::as_str),
+            )
+            .join("+"),
+            _ => format!("{} bytes with hash {:08x}", value.byte_count, value.hash),
+        }
+    }
+
     /// Returns the value that `state` shows for the holder of `grant`.
     pub fn get_shown_value(self, state: &StateSummary, grant: GrantId) -> Digest {
         let holder = state.holders[grant.slot.index()].filter(|holder| holder.grant == grant);
         match self {
-            Self::Sources => digest_sources(holder.map(|holder| holder.sources)),
+            Self::Sources => {
+                digest_sources(holder.map(|holder| holder.sources).unwrap_or_default())
+            }
             Self::Description => holder.map(|holder| holder.description).unwrap_or_default(),
             Self::Rectangles => state.rectangles,
             Self::Labels => state.labels,
@@ -49,24 +65,36 @@ pub struct ExpectedState {
 }
 
 impl ExpectedState {
-    pub fn new(tenure: &Tenure, process: &Process, sender: &Sender) -> Self {
+    pub fn new(tenure: &Tenure, grant: &Grant, process: &Process, sender: &Sender) -> Self {
         match tenure.role {
-            Role::Slot(_) => Self::for_holder(&tenure.holding.span, process),
+            Role::Slot(_) => Self::for_holder(grant, process),
             Role::Presenter => Self::for_presenter(&tenure.holding.span, process, sender),
         }
     }
 
-    fn for_holder(held: &Span, process: &Process) -> Self {
-        let sources = process
-            .build_floor_requests()
-            .map_values(held, |&media| digest_sources(media));
+    fn for_holder(grant: &Grant, process: &Process) -> Self {
+        let bounds = grant
+            .sources
+            .iter()
+            .flat_map(|source| source.active.iter())
+            .flat_map(|span| [span.start, span.end]);
+        let sources = BTreeSet::from_iter(bounds).into_iter().map(|time| {
+            let active = grant
+                .sources
+                .iter()
+                .filter(|source| source.active.contains(time));
+            (
+                time,
+                digest_sources(active.map(|source| source.kind).collect()),
+            )
+        });
         let description =
             list_commands(process, &ALL_TIME).filter_map(|(time, command)| match command {
                 CommandSummary::SetDescription(digest) => Some((time, digest)),
                 _ => None,
             });
         let items = vec![
-            (StateItem::Sources, sources),
+            (StateItem::Sources, sources.collect()),
             (StateItem::Description, description.collect()),
         ];
         Self {
@@ -126,8 +154,12 @@ fn list_commands(
         .map(|entry| (entry.submit_time, entry.command))
 }
 
-fn digest_sources(sources: Option<MediaSet>) -> Digest {
-    Digest::from_parts(sources.unwrap_or_default().iter().map(MediaKind::as_str))
+/// A source list is small enough to be its own hash.
+fn digest_sources(sources: MediaSet) -> Digest {
+    Digest {
+        byte_count: 0,
+        hash: sources.to_bits().into(),
+    }
 }
 
 fn digest_questions(queue: &[(QuestionId, Digest)]) -> Digest {
