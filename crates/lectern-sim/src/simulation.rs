@@ -219,10 +219,7 @@ impl<'a> Simulation<'a> {
                 self.get_process(index)?.resume()?;
             }
             Step::SetScreen(settings) => {
-                self.log_event(RunnerEvent::SetScreen {
-                    station,
-                    screen: settings.screen.to_string(),
-                });
+                self.log_event(RunnerEvent::from_screen_settings(station, &settings));
                 self.get_process(index)?.set_screen(settings)?;
             }
             Step::HandOverPresenter(target) => {

@@ -202,8 +202,11 @@ impl Engine {
         while let Some(broadcast) = self.downlinks.poll_broadcast(horizon) {
             self.fanout.schedule_broadcast(broadcast);
         }
-        self.downlinks
-            .drain_records()
-            .for_each(|record| self.recorder.append_record(&record));
+        for record in self.downlinks.drain_records() {
+            if let Satellite::Remote(client) = &mut self.satellite {
+                client.share_record(&record);
+            }
+            self.recorder.append_record(&record);
+        }
     }
 }

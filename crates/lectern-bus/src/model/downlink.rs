@@ -117,6 +117,11 @@ impl Downlinks {
         }
     }
 
+    /// Logs a record that does not affect these downlinks.
+    pub fn log_record(&mut self, record: BusRecord) {
+        self.records.push(record);
+    }
+
     /// Logs a broadcast packet as lost by every station.
     pub fn log_missed_packet(&mut self, mut packet: PacketRecord) {
         packet

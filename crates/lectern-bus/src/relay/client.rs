@@ -6,11 +6,11 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use lectern_trace::scenario::ChannelSettings;
-use lectern_trace::{Fate, ImpairmentKind, Micros, PacketRecord, StationIndex};
+use lectern_trace::{BusRecord, Fate, ImpairmentKind, Micros, PacketRecord, StationIndex};
 use lectern_types::limits::SLOT_COUNT;
 
 use super::connection::Connection;
-use super::message::{Datagram, HubMessage, RelayMessage};
+use super::message::{Datagram, HubMessage, RelayMessage, shift_downlink_record, shift_impairment};
 use super::outage::OutageTracker;
 use crate::model::{Downlinks, UplinkEvent, UplinkInput};
 use crate::periodic::STEP_INTERVAL;
@@ -156,6 +156,17 @@ impl HubClient {
         Ok(())
     }
 
+    /// Sends `record` to the other relays if it is about the downlink of a local station.
+    pub fn share_record(&mut self, record: &BusRecord) {
+        if let Some((station, record)) = shift_downlink_record(record, self.status.hub_clock_offset)
+            && self.outages.stations.contains(&station)
+        {
+            self.connection
+                .sender
+                .write_message(&RelayMessage::DownlinkRecord(record));
+        }
+    }
+
     pub fn publish_message(&mut self, message: Vec<u8>) {
         self.connection
             .sender
@@ -210,10 +221,15 @@ impl HubClient {
             HubMessage::Event(UplinkEvent::Packet(packet)) => {
                 self.handle_packet(packet, horizon, downlinks)
             }
-            HubMessage::Event(UplinkEvent::Impairment(mut impairment)) => {
-                impairment.start -= offset;
-                impairment.end -= offset;
-                downlinks.handle_uplink_event(UplinkEvent::Impairment(impairment));
+            HubMessage::Event(UplinkEvent::Impairment(impairment)) => {
+                downlinks.log_record(BusRecord::Impairment(shift_impairment(impairment, -offset)))
+            }
+            HubMessage::DownlinkRecord(record) => {
+                if let Some((station, record)) = shift_downlink_record(&record, -offset)
+                    && !self.outages.stations.contains(&station)
+                {
+                    downlinks.log_record(record);
+                }
             }
             HubMessage::Progress {
                 delivery_time,

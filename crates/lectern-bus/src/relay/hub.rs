@@ -6,7 +6,9 @@ use std::net::SocketAddr;
 use std::ops::Range;
 
 use lectern_trace::scenario::ChannelSettings;
-use lectern_trace::{Fate, ImpairmentKind, Micros, SECOND, StationIndex, read_observer_clock};
+use lectern_trace::{
+    BusRecord, Fate, ImpairmentKind, Micros, SECOND, StationIndex, read_observer_clock,
+};
 
 use super::connection::Connection;
 use super::history::History;
@@ -62,6 +64,7 @@ impl Hub {
             model_time: now,
             pending_inputs: Vec::new(),
             history: History::default(),
+            loss_rates: BTreeMap::new(),
             unplanned_drop_count: 0,
         };
         Ok(Self {
@@ -92,6 +95,8 @@ struct HubState {
     model_time: Micros,
     pending_inputs: Vec<UplinkInput>,
     history: History,
+    /// The latest loss rate record of each station, for relays that join later.
+    loss_rates: BTreeMap<StationIndex, BusRecord>,
     unplanned_drop_count: u64,
 }
 
@@ -164,8 +169,14 @@ impl HubState {
             ));
         }
         tracing::info!("relay {address} joined with stations {stations:?}");
+        let mut connection = Connection::new(address, now);
+        for record in self.loss_rates.values() {
+            connection
+                .sender
+                .write_message(&HubMessage::DownlinkRecord(record.clone()));
+        }
         let relay = Relay {
-            connection: Connection::new(address, now),
+            connection,
             outages: OutageTracker::new(stations, ImpairmentKind::UplinkCut),
             next_index: self.history.get_end_index(),
         };
@@ -183,6 +194,14 @@ impl HubState {
             while let Some(message) = connection.receiver.read_message() {
                 let (times, mut inputs) = match message {
                     RelayMessage::Inputs(times, inputs) => (times, inputs),
+                    RelayMessage::DownlinkRecord(record) => {
+                        if let BusRecord::LossRate { station, .. } = record {
+                            self.loss_rates.insert(station, record.clone());
+                        }
+                        self.history
+                            .push_message(HubMessage::DownlinkRecord(record));
+                        continue;
+                    }
                     RelayMessage::Application(bytes) => {
                         self.history.push_message(HubMessage::Application(bytes));
                         continue;

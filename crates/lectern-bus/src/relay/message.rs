@@ -4,7 +4,7 @@ use std::net::{SocketAddr, UdpSocket};
 use std::ops::Range;
 
 use lectern_trace::scenario::ChannelSettings;
-use lectern_trace::{Micros, StationIndex};
+use lectern_trace::{BusRecord, Impairment, ImpairmentKind, Micros, StationIndex};
 use serde::{Deserialize, Serialize};
 
 use super::clock::Timestamps;
@@ -49,6 +49,8 @@ impl Datagram {
 pub(super) enum RelayMessage {
     /// All that happened on the uplinks of the relay's stations in this time.
     Inputs(Range<Micros>, Vec<UplinkInput>),
+    /// A fade, cut or loss rate of the downlink of one of the relay's stations, for the other relays' logs.
+    DownlinkRecord(BusRecord),
     /// An opaque message for every relay.
     Application(#[serde(with = "serde_bytes")] Vec<u8>),
 }
@@ -57,6 +59,7 @@ pub(super) enum RelayMessage {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum HubMessage {
     Event(UplinkEvent),
+    DownlinkRecord(BusRecord),
     Progress {
         /// Every packet with an earlier delivery time precedes this message.
         delivery_time: Micros,
@@ -64,4 +67,45 @@ pub(super) enum HubMessage {
         unplanned_drop_count: u64,
     },
     Application(#[serde(with = "serde_bytes")] Vec<u8>),
+}
+
+/// Returns the station of a record about a downlink, and the record with `offset` added to its times.
+pub(super) fn shift_downlink_record(
+    record: &BusRecord,
+    offset: Micros,
+) -> Option<(StationIndex, BusRecord)> {
+    match *record {
+        BusRecord::LossRate {
+            station,
+            time,
+            percent,
+        } => Some((
+            station,
+            BusRecord::LossRate {
+                station,
+                time: time + offset,
+                percent,
+            },
+        )),
+        BusRecord::Impairment(impairment)
+            if matches!(
+                impairment.kind,
+                ImpairmentKind::DownlinkFade | ImpairmentKind::DownlinkCut
+            ) =>
+        {
+            Some((
+                impairment.station,
+                BusRecord::Impairment(shift_impairment(impairment, offset)),
+            ))
+        }
+        _ => None,
+    }
+}
+
+pub(super) fn shift_impairment(impairment: Impairment, offset: Micros) -> Impairment {
+    Impairment {
+        start: impairment.start + offset,
+        end: impairment.end + offset,
+        ..impairment
+    }
 }
