@@ -2,8 +2,11 @@
 
 mod access;
 pub mod api;
+mod assets;
 mod body;
 mod error;
+mod lease;
+mod live;
 mod routes;
 mod server;
 

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use axum::extract::{DefaultBodyLimit, Path, Query, State};
+use axum::extract::{DefaultBodyLimit, FromRef, Path, Query, State};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get, post, put};
 use axum::{Json, Router};
+use lectern_codec::ScreenContent;
 use lectern_station::{ScreenUpdate, StationHandle};
 use lectern_types::{Command, MediaSet, Slot};
 use serde::Deserialize;
@@ -18,11 +19,26 @@ use crate::api::{
 };
 use crate::body::{JsonBody, MAX_BODY_BYTES};
 use crate::error::ApiError;
+use crate::lease::FloorLease;
+use crate::live::build_live_router;
 
 /// How long `GET /api/floor?wait=grant` waits.
 const GRANT_WAIT_TIMEOUT: Duration = Duration::from_secs(30);
 /// Polling costs less than a subscription, which would wake this thread for every frame.
 const GRANT_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// The state that all handlers share.
+#[derive(Clone)]
+pub(crate) struct Context {
+    pub station: StationHandle,
+    pub lease: FloorLease,
+}
+
+impl FromRef<Context> for StationHandle {
+    fn from_ref(context: &Context) -> Self {
+        context.station.clone()
+    }
+}
 
 type Station = State<StationHandle>;
 
@@ -36,7 +52,10 @@ pub(crate) fn build_api_router(station: StationHandle, allows_directories: bool)
         .route("/api/status", get(get_status))
         .route(
             "/api/floor",
-            get(get_floor).post(request_floor).delete(release_floor),
+            get(get_floor)
+                .post(request_floor)
+                .patch(change_sources)
+                .delete(release_floor),
         )
         .route(
             "/api/presenter",
@@ -53,6 +72,7 @@ pub(crate) fn build_api_router(station: StationHandle, allows_directories: bool)
         .route("/api/questions/{id}", delete(dismiss_question))
         .route("/api/slots/{slot}/sdp", get(get_sdp))
         .route("/metrics", get(get_metrics))
+        .merge(build_live_router())
         .method_not_allowed_fallback(async || {
             ApiError::new(
                 StatusCode::METHOD_NOT_ALLOWED,
@@ -60,7 +80,10 @@ pub(crate) fn build_api_router(station: StationHandle, allows_directories: bool)
             )
         })
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
-        .with_state(station)
+        .with_state(Context {
+            station,
+            lease: FloorLease::default(),
+        })
 }
 
 fn execute_command(station: &StationHandle, command: Command) -> CommandResult {
@@ -88,7 +111,10 @@ async fn get_metrics(station: Station) -> impl IntoResponse {
 
 #[derive(Deserialize)]
 struct FloorQuery {
+    /// For `GET`: `grant` delays the response until this station holds a slot.
     wait: Option<String>,
+    /// For `POST`: the `/api/events` connection whose end releases the floor.
+    client_id: Option<String>,
 }
 
 async fn get_floor(
@@ -119,16 +145,46 @@ async fn wait_for_grant(station: &StationHandle) {
 }
 
 async fn request_floor(
+    State(Context { station, lease }): State<Context>,
+    Query(query): Query<FloorQuery>,
+    JsonBody(request): JsonBody<FloorRequest>,
+) -> CommandResult {
+    let media = request
+        .media
+        .unwrap_or(station.get_info().configured_inputs);
+    let response = execute_command(&station, Command::RequestFloor(media))?;
+    match query.client_id {
+        Some(client_id) => lease.assign(client_id, move || {
+            let result = station.execute_command(Command::ReleaseFloor);
+            tracing::info!(
+                ?result,
+                "releasing the floor: the browser tab that requested it is gone"
+            );
+        }),
+        None => lease.clear(),
+    }
+    Ok(response)
+}
+
+/// Changes the sources of the current request and leaves its lease alone.
+async fn change_sources(
     station: Station,
     JsonBody(request): JsonBody<FloorRequest>,
 ) -> CommandResult {
+    if station.get_requested_media().is_none() {
+        return Err(ApiError::new(
+            StatusCode::CONFLICT,
+            "this station has not requested the floor",
+        ));
+    }
     let media = request
         .media
         .unwrap_or(station.get_info().configured_inputs);
     execute_command(&station, Command::RequestFloor(media))
 }
 
-async fn release_floor(station: Station) -> CommandResult {
+async fn release_floor(State(Context { station, lease }): State<Context>) -> CommandResult {
+    lease.clear();
     execute_command(&station, Command::ReleaseFloor)
 }
 
@@ -157,7 +213,7 @@ async fn set_screen(
         && update
             .screen
             .as_ref()
-            .is_some_and(|screen| screen.contains('/'))
+            .is_some_and(|screen| matches!(screen.parse(), Ok(ScreenContent::Directory(_))))
     {
         return Err(ApiError::new(
             StatusCode::FORBIDDEN,

@@ -5,13 +5,13 @@ use std::net::{SocketAddr, TcpListener};
 use std::thread;
 
 use axum::Router;
-use axum::http::StatusCode;
 use axum::serve::ListenerExt;
 use lectern_station::StationHandle;
 use tokio::sync::oneshot;
 
 use crate::access::AccessGuard;
-use crate::error::{ApiError, ConsoleError};
+use crate::assets::build_asset_router;
+use crate::error::ConsoleError;
 use crate::routes::build_api_router;
 
 /// The settings of a station's console.
@@ -50,7 +50,7 @@ pub fn start_console(
     let listener = TcpListener::bind(config.address).map_err(to_listen_error)?;
     let local_address = listener.local_addr().map_err(to_listen_error)?;
     let router = build_api_router(station, config.token.is_none())
-        .fallback(async || ApiError::new(StatusCode::NOT_FOUND, "no resource has this path"));
+        .merge(build_asset_router(config.frame_ancestor.as_deref())?);
     let router = AccessGuard::new(local_address, config.token)?.protect(router);
     Ok(Console {
         local_address,

@@ -111,6 +111,8 @@ pub struct OwnStatus {
     pub floor: FloorPhase,
     /// Why the floor request is still pending.
     pub wait_reason: Option<WaitReason>,
+    /// The sources of the pending or granted floor request.
+    pub requested_media: Option<MediaSet>,
     /// The grant that this station holds.
     pub grant: Option<GrantText>,
     /// The state of the presenter request.
@@ -160,6 +162,7 @@ impl StateResponse {
             own: OwnStatus {
                 floor: floor_phase,
                 wait_reason,
+                requested_media: station.get_requested_media(),
                 grant: floor.floor_status.grant().map(GrantText),
                 presenter: floor.presenter_status,
                 questions: state

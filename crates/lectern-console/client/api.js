@@ -1,0 +1,43 @@
+/** @file Commands to the station. They are sent one at a time, so that they apply in order. */
+
+const REQUEST_TIMEOUT_MS = 5000;
+
+/** Identifies this page load, so that the station can release its floor request when it ends. */
+export const CLIENT_ID = crypto.getRandomValues(new BigUint64Array(1))[0].toString(16);
+
+/** A command that the station refused. */
+export class RefusalError extends Error {
+  /**
+   * @param {string} message
+   * @param {number} status The HTTP status code.
+   */
+  constructor(message, status) {
+    super(message);
+    this.status = status;
+  }
+}
+
+/** @type {Promise<unknown>} */
+let previousCommand = Promise.resolve();
+
+/**
+ * Sends a command after all earlier ones have finished.
+ * @param {string} method
+ * @param {string} path The path after `/api/`.
+ * @param {object} [body]
+ * @returns {Promise<void>} Rejects with a message for the user.
+ */
+export function sendCommand(method, path, body = {}) {
+  const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
+  const command = previousCommand.then(async () => {
+    const response = await fetch(`/api/${path}`, { method, body: JSON.stringify(body), signal }).catch((cause) => {
+      throw new Error("The station is not responding.", { cause });
+    });
+    if (!response.ok) {
+      const { error } = await response.json();
+      throw new RefusalError(`The station refused: ${error}.`, response.status);
+    }
+  });
+  previousCommand = command.catch(() => {});
+  return command;
+}

@@ -1,0 +1,62 @@
+/** @file The main thread's handle on the audio output. */
+
+import { SAMPLE_RATE } from "./timeline.js";
+
+/**
+ * The station hands a frame over up to 25 ms before its deadline. Rendering it just after the
+ * deadline keeps the console's buffer under 40 ms, including one 10 ms callback of the sound system.
+ */
+const RENDER_OFFSET_MS = 2;
+
+/** @typedef {{peakLevel: number, bufferMs: number, played: number, concealed: number, late: number}} AudioReport */
+
+export class AudioOutput {
+  /**
+   * The newest report of each speaker, by grant.
+   * @type {Map<string, AudioReport>}
+   */
+  reports = new Map();
+  isMuted = false;
+  #context = new AudioContext({ sampleRate: SAMPLE_RATE, latencyHint: "interactive" });
+  #volume = new GainNode(this.#context);
+  #worker = new Worker(new URL("worker.js", import.meta.url), { type: "module" });
+  #renderDelayMs = 0;
+
+  async start() {
+    this.#worker.onmessage = (event) => (this.reports = event.data);
+    // Browsers allow sound only after a user gesture.
+    for (const type of ["click", "keyup"]) addEventListener(type, () => this.#context.resume());
+    await this.#context.audioWorklet.addModule(new URL("mixer-worklet.js", import.meta.url));
+    const mixer = new AudioWorkletNode(this.#context, "mixer", { numberOfInputs: 0, outputChannelCount: [1] });
+    const { port1, port2 } = new MessageChannel();
+    mixer.port.postMessage(port1, [port1]);
+    this.#worker.postMessage(port2, [port2]);
+    mixer.connect(this.#volume).connect(this.#context.destination);
+  }
+
+  /** Whether the browser is waiting for a user gesture. */
+  get isBlocked() {
+    return this.#context.state !== "running";
+  }
+
+  /** The milliseconds from capture until a sample leaves the loudspeaker. Video uses the same delay. */
+  get totalDelayMs() {
+    return this.#renderDelayMs + (this.#context.baseLatency + this.#context.outputLatency) * 1000;
+  }
+
+  toggleMute() {
+    this.isMuted = !this.isMuted && !this.isBlocked;
+  }
+
+  /**
+   * Plays every speaker except this station, whose echo would disturb its own room.
+   * @param {import("../session.js").Session} session
+   */
+  update(session) {
+    // A page that embeds several consoles silences all but one through the URL fragment.
+    this.#volume.gain.value = this.isMuted || location.hash === "#muted" ? 0 : 1;
+    this.#renderDelayMs = session.state.own.playout_delay_ms + RENDER_OFFSET_MS;
+    const grants = session.speakers.filter((speaker) => !speaker.isOwn).map((speaker) => speaker.grant);
+    this.#worker.postMessage({ grants, delayMs: this.#renderDelayMs });
+  }
+}

@@ -1,0 +1,77 @@
+/** @file Receives, decodes and schedules all audio, so that a busy main thread cannot delay it. */
+
+import { reconcileMap } from "../reconcile.js";
+import { SourcePlayer } from "./source-player.js";
+import { SAMPLES_PER_MS } from "./timeline.js";
+
+/** About 170 ms of render quanta: the mapping recovers that soon after the output stalls. */
+const CLOCK_HISTORY_LENGTH = 64;
+/** An output that has rendered nothing for this long is not running. */
+const RENDER_TIMEOUT_MS = 200;
+/** Concealment must reach the mixer before the sound system requests its next 10 ms. */
+const CONCEALMENT_LEAD = 12 * SAMPLES_PER_MS;
+const REPORT_INTERVAL_MS = 200;
+/** Audio is still due for this long after a speaker has left. */
+const CLOSE_DELAY_MS = 500;
+
+/** @type {Map<string, SourcePlayer>} */
+const players = new Map();
+/** @type {MessagePort} */
+let mixerPort;
+/** The time from capture to rendering. */
+let delayMs = 0;
+let renderTime = -Infinity;
+/**
+ * Recent estimates of the `performance.now()` value at output position 0.
+ * @type {number[]}
+ */
+let clockOrigins = [];
+
+/** @type {import("./source-player.js").Mixer} */
+const mixer = {
+  locateFrame(captureTime) {
+    const now = performance.now();
+    if (now - renderTime > RENDER_TIMEOUT_MS) return null;
+    const origin = Math.min(...clockOrigins);
+    return {
+      targetPosition: Math.round((captureTime + delayMs - origin) * SAMPLES_PER_MS),
+      renderPosition: Math.round((now - origin) * SAMPLES_PER_MS),
+    };
+  },
+  writeSamples: (slot, position, samples) => mixerPort.postMessage({ slot, position, samples }, [samples.buffer]),
+};
+
+/** @param {number} position The first output position that has not been rendered. */
+function handleRenderProgress(position) {
+  const now = performance.now();
+  if (now - renderTime > RENDER_TIMEOUT_MS) clockOrigins = [];
+  renderTime = now;
+  if (clockOrigins.push(now - position / SAMPLES_PER_MS) > CLOCK_HISTORY_LENGTH) clockOrigins.shift();
+  for (const player of players.values()) player.concealUntil(position + CONCEALMENT_LEAD);
+}
+
+function sendReports() {
+  const reports = new Map();
+  for (const [grant, player] of players) {
+    reports.set(grant, { peakLevel: player.peakLevel, bufferMs: player.bufferMs, ...player.counts });
+    player.peakLevel = 0;
+  }
+  postMessage(reports);
+}
+
+onmessage = (/** @type {MessageEvent<MessagePort | {grants: string[], delayMs: number}>} */ { data }) => {
+  if (data instanceof MessagePort) {
+    mixerPort = data;
+    mixerPort.onmessage = (event) => handleRenderProgress(event.data);
+    return;
+  }
+  delayMs = data.delayMs;
+  reconcileMap(
+    players,
+    data.grants,
+    (grant) => new SourcePlayer(grant, mixer),
+    (player) => setTimeout(() => player.close(), CLOSE_DELAY_MS),
+  );
+};
+
+setInterval(sendReports, REPORT_INTERVAL_MS);

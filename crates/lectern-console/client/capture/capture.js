@@ -1,0 +1,67 @@
+/** @file The main thread's handle on one capture worker. */
+
+const CLOSE_TIMEOUT_MS = 2000;
+
+export class Capture {
+  /** Whether the station has replaced its configured input with this capture. */
+  isOpen = false;
+  /** @type {MediaStreamTrack | null} */
+  track = null;
+  #worker = new Worker(new URL("worker.js", import.meta.url), { type: "module" });
+
+  /**
+   * @param {MediaKind} kind
+   * @param {number} videoKbps
+   * @param {{onOpen: () => void, onError: (message: string) => void}} handlers `onOpen` also runs after a reconnection.
+   */
+  constructor(kind, videoKbps, { onOpen, onError }) {
+    this.#worker.onmessage = ({ data }) => {
+      if (data.type === "error") return onError(data.message);
+      this.isOpen = true;
+      onOpen();
+    };
+    this.#worker.onerror = (event) => {
+      event.preventDefault();
+      onError(event.message ?? "the capture worker did not load");
+    };
+    this.#sendRequest({ type: "open", kind, videoKbps });
+  }
+
+  /** @param {MediaStreamTrack} track Replaces the previous track or slide. */
+  sendTrack(track) {
+    this.#replaceTrack(track);
+    const stream = new MediaStreamTrackProcessor({ track: /** @type {MediaStreamVideoTrack} */ (track) }).readable;
+    this.#sendRequest({ type: "stream", stream }, [stream]);
+  }
+
+  /** @param {VideoFrame} picture Replaces the previous track or slide. */
+  sendSlide(picture) {
+    this.#replaceTrack(null);
+    this.#sendRequest({ type: "slide", picture }, [picture]);
+  }
+
+  /** Stops the device at once, and resolves when the station has withdrawn the source. */
+  async close() {
+    this.#replaceTrack(null);
+    this.#sendRequest({ type: "close" });
+    await new Promise((resolve) => {
+      this.#worker.onmessage = ({ data }) => data.type === "closed" && resolve(null);
+      setTimeout(resolve, CLOSE_TIMEOUT_MS);
+    });
+    this.#worker.terminate();
+  }
+
+  /** @param {MediaStreamTrack | null} track */
+  #replaceTrack(track) {
+    this.track?.stop();
+    this.track = track;
+  }
+
+  /**
+   * @param {import("./worker.js").CaptureRequest} request
+   * @param {Transferable[]} transfer
+   */
+  #sendRequest(request, transfer = []) {
+    this.#worker.postMessage(request, transfer);
+  }
+}

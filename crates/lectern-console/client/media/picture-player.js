@@ -1,0 +1,174 @@
+/** @file Decodes one video or screen source onto a canvas. */
+
+import { openFrameSocket } from "./frame-socket.js";
+
+/** @import { Frame } from "./frame-socket.js" */
+
+/**
+ * High profile at level 5.2 includes every stream that a station outputs. Hardware decoders may
+ * hold a frame back until the next one, which for a static slide never comes.
+ * @type {VideoDecoderConfig}
+ */
+export const DECODER_CONFIG = {
+  codec: "avc1.640034",
+  optimizeForLatency: true,
+  hardwareAcceleration: "prefer-software",
+};
+/** A decoder that is this far behind skips to the next keyframe. */
+const MAX_DECODE_LAG_MS = 300;
+
+export class PicturePlayer {
+  /**
+   * The frame on the canvas.
+   * @type {Frame | null}
+   */
+  drawnFrame = null;
+  #grant;
+  #kind;
+  #context;
+  #options;
+  /** @type {import("../socket.js").ReconnectingSocket | null} */
+  #socket = null;
+  /** @type {VideoDecoder | null} */
+  #decoder = null;
+  /**
+   * The frames inside the decoder, by chunk timestamp.
+   * @type {Map<number, {frame: Frame, submitTime: number}>}
+   */
+  #pendingFrames = new Map();
+  #chunkCount = 0;
+  #outputCount = 0;
+  #drawnOutputIndex = -1;
+  /** The last time at which the canvas showed the station's newest frame. */
+  #upToDateTime = performance.now();
+
+  /**
+   * @param {string} grant
+   * @param {"video" | "screen"} kind
+   * @param {HTMLCanvasElement} canvas
+   * @param {{getDelay?: () => number, onDraw?: () => void}} options `getDelay` returns the
+   *   milliseconds from capture to drawing. Without it, frames are drawn at once.
+   */
+  constructor(grant, kind, canvas, options) {
+    this.#grant = grant;
+    this.#kind = kind;
+    this.#context = /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d", { alpha: false }));
+    this.#options = options;
+    document.addEventListener("visibilitychange", this.#restart);
+    this.#restart();
+  }
+
+  /** Returns the milliseconds by which the canvas may be behind the station's output. */
+  getLag() {
+    const now = performance.now();
+    if (this.#socket?.isOpen && this.#decoder?.state === "configured") {
+      this.#upToDateTime = this.#pendingFrames.values().next().value?.submitTime ?? now;
+    }
+    return now - this.#upToDateTime;
+  }
+
+  close() {
+    document.removeEventListener("visibilitychange", this.#restart);
+    this.#stop();
+  }
+
+  /** A hidden tab decodes nothing, so it has no backlog when it becomes visible. */
+  #restart = () => {
+    this.#stop();
+    if (!document.hidden) this.#socket = openFrameSocket(this.#grant, this.#kind, (frame) => this.#decodeFrame(frame));
+  };
+
+  #stop() {
+    this.#socket?.close();
+    this.#socket = null;
+    this.#closeDecoder();
+  }
+
+  #closeDecoder() {
+    if (this.#decoder?.state === "configured") this.#decoder.close();
+    this.#decoder = null;
+    this.#pendingFrames.clear();
+  }
+
+  /** Replaces a failed or reclaimed decoder. The new connection resends the reference chain. */
+  #recover() {
+    this.#closeDecoder();
+    this.#socket?.reconnect();
+  }
+
+  /** @param {Frame} frame */
+  #decodeFrame(frame) {
+    if (frame.isKeyframe && (!this.#decoder || this.getLag() > MAX_DECODE_LAG_MS)) {
+      this.#closeDecoder();
+      this.#decoder = new VideoDecoder({
+        output: (picture) => this.#schedulePicture(picture),
+        error: () => this.#recover(),
+      });
+      this.#decoder.configure(DECODER_CONFIG);
+    }
+    if (this.#decoder?.state !== "configured") {
+      this.#recover();
+      return;
+    }
+    const timestamp = this.#chunkCount++;
+    this.#pendingFrames.set(timestamp, { frame, submitTime: performance.now() });
+    try {
+      this.#decoder.decode(
+        new EncodedVideoChunk({ type: frame.isKeyframe ? "key" : "delta", timestamp, data: frame.data }),
+      );
+    } catch {
+      this.#recover();
+    }
+  }
+
+  /**
+   * Removes and returns the frame that was submitted with `timestamp`.
+   * @param {number} timestamp
+   */
+  #takePendingFrame(timestamp) {
+    const pending = this.#pendingFrames.get(timestamp);
+    if (!pending) return null;
+    for (const earlier of this.#pendingFrames.keys()) {
+      if (pending.frame.isKeyframe && earlier < timestamp) this.#pendingFrames.delete(earlier);
+    }
+    // With B-frames, pictures leave the decoder in another order than their capture times.
+    const [oldest] = this.#pendingFrames.values();
+    [oldest.frame.captureTime, pending.frame.captureTime] = [pending.frame.captureTime, oldest.frame.captureTime];
+    oldest.submitTime = pending.submitTime;
+    this.#pendingFrames.delete(timestamp);
+    return pending.frame;
+  }
+
+  /** @param {VideoFrame} picture */
+  #schedulePicture(picture) {
+    const frame = this.#takePendingFrame(picture.timestamp);
+    if (!frame || frame.isSuperseded) {
+      picture.close();
+      return;
+    }
+    const outputIndex = this.#outputCount++;
+    const drawIfNewest = () => {
+      if (this.#socket && outputIndex > this.#drawnOutputIndex) {
+        this.#drawnOutputIndex = outputIndex;
+        this.#drawPicture(picture, frame);
+      }
+      picture.close();
+    };
+    if (this.#options.getDelay)
+      setTimeout(drawIfNewest, frame.captureTime + this.#options.getDelay() - performance.now());
+    else drawIfNewest();
+  }
+
+  /**
+   * @param {VideoFrame} picture
+   * @param {Frame} frame
+   */
+  #drawPicture(picture, frame) {
+    const { canvas } = this.#context;
+    if (canvas.width !== picture.displayWidth) canvas.width = picture.displayWidth;
+    if (canvas.height !== picture.displayHeight) canvas.height = picture.displayHeight;
+    this.#context.drawImage(picture, 0, 0);
+    this.drawnFrame = frame;
+    this.#options.onDraw?.();
+  }
+}

@@ -1,0 +1,92 @@
+/** @file The station's state, and the list of speakers derived from it. */
+
+import { CLIENT_ID } from "./api.js";
+import { ReconnectingSocket } from "./socket.js";
+
+/** The station sends its state five times a second. */
+const CONNECTION_TIMEOUT_MS = 1500;
+/** How long a speaker stays visible, marked as frozen, once the state of its slot is unknown. */
+const SPEAKER_RETENTION_MS = 5000;
+
+/**
+ * @typedef {object} Speaker
+ * @property {number} slot
+ * @property {string} grant
+ * @property {string} name
+ * @property {MediaKind[]} sources
+ * @property {string} description
+ * @property {boolean} isOwn Whether this station holds or held the grant.
+ * @property {boolean} isPresenter
+ * @property {boolean} isHeard Whether the slot is known to be held now.
+ * @property {number} heardTime When the slot was last known to be held.
+ */
+
+export class Session {
+  /** Complete from the first change notification on. */
+  state = /** @type {StationState} */ ({});
+  /** When `state` arrived, on the `performance.now()` clock. */
+  updateTime = -Infinity;
+  /** @type {Speaker[]} */
+  speakers = [];
+
+  /** @param {() => void} onChange */
+  connect(onChange) {
+    new ReconnectingSocket(`events?client_id=${CLIENT_ID}`, {
+      onMessage: (changedFields) => {
+        this.state = { ...this.state, ...JSON.parse(changedFields) };
+        this.updateTime = performance.now();
+        this.speakers = this.state.slots.flatMap((slot, index) => this.#deriveSpeaker(slot, index) ?? []);
+        onChange();
+      },
+    });
+  }
+
+  get isConnected() {
+    return performance.now() - this.updateTime < CONNECTION_TIMEOUT_MS;
+  }
+
+  get isFloorRequested() {
+    return this.state.own.requested_media !== null;
+  }
+
+  get isPresenting() {
+    return this.state.own.presenter === "presenting";
+  }
+
+  /** The speakers with the presenter first. */
+  get rankedSpeakers() {
+    return this.speakers.toSorted((first, second) => Number(second.isPresenter) - Number(first.isPresenter));
+  }
+
+  /** The presenter's session description, or else another speaker's. */
+  get description() {
+    return this.rankedSpeakers.find((speaker) => speaker.description)?.description ?? "";
+  }
+
+  /**
+   * @param {SlotState} slot
+   * @param {number} index
+   * @returns {Speaker | null}
+   */
+  #deriveSpeaker(slot, index) {
+    const previous = this.speakers.find((speaker) => speaker.slot === index);
+    if (slot.grant === null) {
+      const isRetained =
+        slot.state === "unknown" && previous && this.updateTime - previous.heardTime < SPEAKER_RETENTION_MS;
+      return isRetained ? { ...previous, isHeard: false } : null;
+    }
+    const known = previous?.grant === slot.grant ? previous : undefined;
+    return {
+      slot: index,
+      grant: slot.grant,
+      name: slot.holder ?? "",
+      sources: slot.sources ?? known?.sources ?? [],
+      description: slot.description ?? known?.description ?? "",
+      // The echo of a released grant keeps arriving for one channel delay.
+      isOwn: slot.grant === this.state.own.grant || Boolean(known?.isOwn),
+      isPresenter: slot.grant === this.state.presenter_grant,
+      isHeard: true,
+      heardTime: this.updateTime,
+    };
+  }
+}

@@ -1,0 +1,77 @@
+// The fields of GET /api/state that the client reads. src/api/state.rs documents them.
+
+type MediaKind = "audio" | "video" | "screen";
+
+interface SlotState {
+  state: "held" | "free" | "unknown";
+  holder: string | null;
+  grant: string | null;
+  sources: MediaKind[] | null;
+  description: string | null;
+}
+
+interface ScreenPosition {
+  x: number;
+  y: number;
+}
+
+interface FocusArea extends ScreenPosition {
+  width: number;
+  height: number;
+  label: string | null;
+}
+
+interface Question {
+  id: string;
+  asker: string;
+  text: string;
+  status: "sending" | "queued" | "dismissed";
+}
+
+interface OwnStatus {
+  floor: "idle" | "waiting" | "on_air" | "suspended";
+  wait_reason: "listening" | "claiming" | "all_slots_held" | "no_echo" | null;
+  requested_media: MediaKind[] | null;
+  grant: string | null;
+  presenter: "idle" | "waiting" | "presenting";
+  questions: Question[];
+  can_transmit: boolean;
+  configured_inputs: MediaKind[];
+  media_rates: { video_kbps: number };
+  playout_delay_ms: number;
+}
+
+interface SlotStats {
+  received_packet_count: number;
+  lost_packet_count: number;
+  source_silence_ms: (number | null)[];
+  screen_age_ms: number | null;
+}
+
+interface LinkStats {
+  slots: SlotStats[];
+  silence_ms: number | null;
+  fade_count: number;
+  last_fade_ms: number | null;
+  echo_delay_ms: number | null;
+}
+
+interface StationState {
+  name: string;
+  slots: SlotState[];
+  presenter: string | null;
+  presenter_grant: string | null;
+  pointer: (ScreenPosition & { scene: number }) | null;
+  focus: { grant: string | null; scene: number; areas: FocusArea[] };
+  questions: Question[];
+  own: OwnStatus;
+  link: LinkStats;
+  local_drop_count: number;
+  problems: { kind: string; message: string }[];
+}
+
+// The globals of an audio worklet.
+declare class AudioWorkletProcessor {
+  port: MessagePort;
+}
+declare function registerProcessor(name: string, processor: typeof AudioWorkletProcessor): void;

@@ -1,0 +1,71 @@
+/** @file DOM helpers. Text is only ever inserted as text nodes, never parsed as HTML. */
+
+/**
+ * Returns the element that matches `selector`.
+ * @template {Element} [Type=HTMLElement]
+ * @param {string} selector
+ * @param {{new(): Type}} [type]
+ * @param {ParentNode} root
+ * @returns {Type}
+ */
+export function findElement(selector, type, root = document) {
+  const element = root.querySelector(selector);
+  if (!(element instanceof (type ?? HTMLElement)))
+    throw new TypeError(`no element of the expected type matches ${selector}`);
+  return /** @type {Type} */ (element);
+}
+
+/**
+ * @template {keyof HTMLElementTagNameMap} Tag
+ * @param {Tag} tag
+ * @param {Partial<HTMLElementTagNameMap[Tag]>} properties
+ * @param {(Node | string)[]} children
+ */
+export function createElement(tag, properties, ...children) {
+  const element = Object.assign(document.createElement(tag), properties);
+  element.append(...children);
+  return element;
+}
+
+/**
+ * Sets the text only if it differs, which preserves selections and keeps live regions quiet.
+ * @param {Element | string} target An element or a selector.
+ * @param {string} text
+ */
+export function setText(target, text) {
+  const element = typeof target === "string" ? findElement(target) : target;
+  if (element.textContent !== text) element.textContent = text;
+}
+
+/**
+ * @param {string} selector
+ * @param {boolean} isPressed
+ */
+export function setPressed(selector, isPressed) {
+  findElement(selector).ariaPressed = String(isPressed);
+}
+
+/** @type {WeakMap<Element, string>} */
+const renderedItems = new WeakMap();
+
+/**
+ * Replaces the children of the element at `selector`, unless `items` is unchanged.
+ * @template Item
+ * @param {string} selector
+ * @param {Item[]} items
+ * @param {(item: Item) => Element} renderItem
+ */
+export function renderList(selector, items, renderItem) {
+  const list = findElement(selector);
+  const json = JSON.stringify(items);
+  if (renderedItems.get(list) !== json) list.replaceChildren(...items.map(renderItem));
+  renderedItems.set(list, json);
+}
+
+/** @param {number | null} durationMs */
+export function formatDuration(durationMs) {
+  if (durationMs === null) return "–";
+  if (durationMs < 1000) return `${Math.round(durationMs)} ms`;
+  if (durationMs < 120_000) return `${(durationMs / 1000).toFixed(durationMs < 10_000 ? 1 : 0)} s`;
+  return `${Math.round(durationMs / 60_000)} min`;
+}

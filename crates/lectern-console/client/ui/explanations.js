@@ -1,0 +1,75 @@
+/** @file The sentences that explain the floor status, an empty stage and a frozen picture. */
+
+/** @import { Session, Speaker } from "../session.js" */
+
+/** Holders announce themselves four times a second, so a longer silence is an outage. */
+const SIGNAL_TIMEOUT_MS = 1000;
+
+const WAIT_REASONS = {
+  listening: "Listening for a free slot…",
+  claiming: "Claiming a slot…",
+  all_slots_held: "All four slots are held. You stay in line for one.",
+  no_echo: "No echo is heard. Check the uplink and the downlink.",
+};
+
+/** @param {Session} session */
+export function hasSignal({ state }) {
+  return (state.link.silence_ms ?? Infinity) < SIGNAL_TIMEOUT_MS;
+}
+
+/** @param {Session} session */
+function explainOnAir({ state: { own, presenter } }) {
+  if (own.presenter === "waiting") {
+    return presenter ? `Waiting for ${presenter} to hand over.` : "Taking the presenter role…";
+  }
+  if (!own.requested_media?.includes("audio")) return "Your microphone is off.";
+  return own.presenter === "presenting" ? "You are the presenter." : "Every campus can hear you.";
+}
+
+/**
+ * @param {Session} session
+ * @returns {{level: string, phase: string, detail: string}}
+ */
+export function explainFloor(session) {
+  const { own, slots } = session.state;
+  if (!session.isConnected) return { level: "bad", phase: "Disconnected", detail: "The station is not responding." };
+  if (!own.can_transmit) return { level: "idle", phase: "Receive-only", detail: "This station has no uplink." };
+  if (!session.isFloorRequested) {
+    const heldCount = slots.filter((slot) => slot.state === "held").length;
+    return { level: "idle", phase: "Not on air", detail: `${heldCount} of ${slots.length} slots in use.` };
+  }
+  if (own.floor === "on_air") return { level: "live", phase: "On air", detail: explainOnAir(session) };
+  if (own.floor === "suspended") return { level: "warning", phase: "Suspended", detail: WAIT_REASONS.no_echo };
+  return { level: "warning", phase: "Waiting", detail: WAIT_REASONS[own.wait_reason ?? "listening"] };
+}
+
+/**
+ * @param {Session} session
+ * @param {Speaker} speaker
+ */
+export function explainFreeze(session, speaker) {
+  if (!session.isConnected) return "the station is not responding";
+  if (!hasSignal(session)) return "no signal is arriving from the satellite";
+  return speaker.isHeard ? "waiting for a complete picture" : `no signal from ${speaker.name}`;
+}
+
+/**
+ * Returns the heading and the text of a stage without a picture.
+ * @param {Session} session
+ * @param {Speaker | undefined} speaker The speaker whose screen is selected.
+ */
+export function explainEmptyStage(session, speaker) {
+  const { own, problems } = session.state;
+  if (!session.isConnected)
+    return ["The station is not responding", "This page reconnects by itself when the station is back."];
+  if (speaker)
+    return [`Receiving the screen of ${speaker.name}…`, "It appears as soon as a whole picture has arrived."];
+  const problem = problems.find(({ kind }) => kind !== "nothing_arriving");
+  if (problem) return ["The link has a problem", problem.message];
+  const invitation =
+    own.can_transmit && !session.isFloorRequested ? " To start one, request the floor or open your slides." : "";
+  return [
+    "No seminar is being received",
+    `Nobody is on air, or the signal is lost. A seminar appears here by itself.${invitation}`,
+  ];
+}

@@ -1,0 +1,97 @@
+/** @file The large screen, or an explanation of why there is none. */
+
+import { PicturePlayer } from "../media/picture-player.js";
+import { findElement, formatDuration, setText } from "./dom.js";
+import { explainEmptyStage, explainFreeze } from "./explanations.js";
+import { renderOverlay } from "./overlay.js";
+
+/**
+ * The banner must appear before a picture is two seconds old. The known age can be too low by the
+ * time that the next picture spends in the sender's capture and encoder.
+ */
+const FROZEN_SCREEN_AGE_MS = 1200;
+
+export class Stage {
+  /**
+   * The speaker whose screen the user selected in place of the presenter's.
+   * @type {string | null}
+   */
+  pinnedGrant = null;
+  /** @type {import("../session.js").Speaker | undefined} */
+  speaker;
+  #session;
+  #screen = findElement("#screen");
+  #canvas = findElement("#screen-canvas", HTMLCanvasElement);
+  /** @type {PicturePlayer | undefined} */
+  #player;
+  /** @type {string | null} */
+  #presenterGrant = null;
+  /** The last time at which the station's newest frame was known to be on the sender's screen. */
+  #confirmedTime = -Infinity;
+
+  /** @param {import("../session.js").Session} session */
+  constructor(session) {
+    this.#session = session;
+  }
+
+  /** @returns {import("./overlay.js").DrawnScene | null} */
+  get drawnScene() {
+    const frame = this.#player?.drawnFrame;
+    return frame && this.speaker ? { grant: this.speaker.grant, scene: frame.scene } : null;
+  }
+
+  /** Returns the milliseconds since the drawn picture was last known to be on the sender's screen. */
+  getAge() {
+    if (!this.#player?.drawnFrame) return null;
+    return (
+      performance.now() - Math.max(this.#player.drawnFrame.captureTime, this.#confirmedTime - this.#player.getLag())
+    );
+  }
+
+  render() {
+    const session = this.#session;
+    this.#selectSpeaker();
+    const { speaker } = this;
+    const reportedAge = speaker && session.state.link.slots[speaker.slot].screen_age_ms;
+    if (typeof reportedAge === "number" && speaker?.isHeard) this.#confirmedTime = session.updateTime - reportedAge;
+    findElement("#main").dataset.layout = speaker ? "screen" : session.speakers.length > 0 ? "speakers" : "empty";
+    const [title, text] = explainEmptyStage(session, speaker);
+    setText("#placeholder-title", title);
+    setText("#placeholder-text", text);
+    this.#renderPicture();
+  }
+
+  #selectSpeaker() {
+    const { state, rankedSpeakers } = this.#session;
+    if (state.presenter_grant && state.presenter_grant !== this.#presenterGrant) {
+      this.#presenterGrant = state.presenter_grant;
+      this.pinnedGrant = null;
+    }
+    const candidates = rankedSpeakers.filter(({ sources }) => sources.includes("screen"));
+    const speaker = candidates.find(({ grant }) => grant === this.pinnedGrant) ?? candidates.at(0);
+    if (speaker?.grant !== this.speaker?.grant) {
+      this.#player?.close();
+      this.#player =
+        speaker && new PicturePlayer(speaker.grant, "screen", this.#canvas, { onDraw: () => this.#renderPicture() });
+      this.#confirmedTime = -Infinity;
+    }
+    this.speaker = speaker;
+  }
+
+  #renderPicture() {
+    const age = this.getAge();
+    const isFrozen = age !== null && age > FROZEN_SCREEN_AGE_MS;
+    this.#screen.hidden = age === null;
+    this.#screen.classList.toggle("frozen", isFrozen);
+    this.#screen.style.setProperty("--aspect-ratio", String(this.#canvas.width / this.#canvas.height));
+    findElement("#placeholder").hidden = age !== null;
+    findElement("#frozen-banner").hidden = !isFrozen;
+    if (isFrozen && this.speaker) {
+      setText(
+        "#frozen-banner",
+        `Not live. This picture is ${formatDuration(age)} old: ${explainFreeze(this.#session, this.speaker)}.`,
+      );
+    }
+    renderOverlay(this.#session.state, this.drawnScene);
+  }
+}

@@ -1,0 +1,6 @@
+//! The HTTP interface of a running station.
+
+mod access;
+mod api;
+mod geometry;
+mod support;

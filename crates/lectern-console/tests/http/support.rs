@@ -1,0 +1,102 @@
+//! A station with a console, and a client that sends exactly the given headers.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpStream, UdpSocket};
+
+use lectern_console::{Console, ConsoleConfig, start_console};
+use lectern_station::{Daemon, StationOptions, generate_key_file};
+use serde_json::Value;
+
+pub const TOKEN: &str = "0123456789abcdef+/=";
+
+pub struct TestStation {
+    pub console: Console,
+    _daemon: Daemon,
+    _uplink: UdpSocket,
+}
+
+pub struct Response {
+    pub status: u16,
+    headers: Vec<String>,
+    pub body: String,
+}
+
+impl Response {
+    pub fn get_header(&self, name: &str) -> Option<&str> {
+        self.headers
+            .iter()
+            .find_map(|line| line.strip_prefix(name)?.strip_prefix(": "))
+    }
+
+    pub fn parse_json(&self) -> Value {
+        serde_json::from_str(&self.body).unwrap()
+    }
+}
+
+impl TestStation {
+    pub fn start(configure: impl FnOnce(&mut StationOptions, &mut ConsoleConfig)) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let key_file = directory.path().join("network.key");
+        generate_key_file(&key_file).unwrap();
+        // The process ID selects a loopback address on which no other program uses the uplink ports.
+        let [_, high, middle, low] = std::process::id().to_be_bytes();
+        let uplink = UdpSocket::bind(format!("127.{}.{middle}.{low}:0", high + 128)).unwrap();
+        let mut options = StationOptions {
+            name: Some("Namur".into()),
+            key_file: Some(key_file),
+            downlink: "127.0.0.1:0".parse().ok(),
+            uplink: uplink.local_addr().ok(),
+            ..StationOptions::default()
+        };
+        let mut config = ConsoleConfig {
+            address: "127.0.0.1:0".parse().unwrap(),
+            token: None,
+            frame_ancestor: None,
+        };
+        configure(&mut options, &mut config);
+        let daemon = Daemon::start(&options).unwrap();
+        Self {
+            console: start_console(daemon.get_handle(), config).unwrap(),
+            _daemon: daemon,
+            _uplink: uplink,
+        }
+    }
+
+    pub fn send_request(&self, method_and_path: &str, body: &str) -> Response {
+        self.send_with_headers(method_and_path, &["Host: localhost"], body)
+    }
+
+    pub fn send_with_headers(
+        &self,
+        method_and_path: &str,
+        headers: &[&str],
+        body: &str,
+    ) -> Response {
+        let mut stream = TcpStream::connect(self.console.local_address()).unwrap();
+        let headers: String = headers.iter().flat_map(|header| [header, "\r\n"]).collect();
+        let request = format!(
+            "{method_and_path} HTTP/1.1\r\n{headers}Content-Length: {}\r\n\r\n{body}",
+            body.len()
+        );
+        stream.write_all(request.as_bytes()).unwrap();
+        let mut reader = BufReader::new(stream);
+        let headers: Vec<_> = (&mut reader)
+            .lines()
+            .map(Result::unwrap)
+            .take_while(|line| !line.is_empty())
+            .collect();
+        let mut response = Response {
+            status: headers[0][9..12].parse().unwrap(),
+            headers,
+            body: String::new(),
+        };
+        let length = response
+            .get_header("content-length")
+            .map_or(0, |length| length.parse().unwrap());
+        reader
+            .take(length)
+            .read_to_string(&mut response.body)
+            .unwrap();
+        response
+    }
+}

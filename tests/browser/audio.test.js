@@ -1,0 +1,133 @@
+/** @file Times a tone from one browser's microphone to another browser's output, across the bus in rain. */
+
+import assert from "node:assert/strict";
+import { after, before, describe, it } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { clickButton, getMedian, launchBrowser, openConsole } from "./support/browser.js";
+import { Network } from "./support/network.js";
+
+const PLAYOUT_DELAY_MS = 400;
+const MAX_CONSOLE_BUFFER_MS = 40;
+const MAX_CONCEALMENT_MS = 120;
+const LIP_SYNC_LIMIT_MS = 90;
+/** A microphone delivers a block when its first sample is this old. */
+const CAPTURE_BLOCK_MS = 10;
+const AUDIBLE_LEVEL = 0.1;
+const DURATION_MS = Number(process.env.LECTERN_AUDIO_TEST_S ?? 14) * 1000;
+
+const listAudibleTimes = (levels) => levels.filter(({ level }) => level > AUDIBLE_LEVEL).map(({ time }) => time);
+const listOnsets = (levels) => listAudibleTimes(levels).filter((time, index, times) => time - times[index - 1] > 800);
+
+describe("audio in rain", () => {
+  let network, listenerStation, speakerBrowser, listenerBrowser, speaker, listener;
+
+  const readLevels = (startTime) =>
+    Promise.all([
+      speaker.evaluate(() => window.readMicrophoneLevels(0)),
+      listener.evaluate((time) => window.readOutputLevels(time), startTime),
+    ]);
+
+  /** Suspends processes from the middle of a tone until the following silence, in which queued audio would stand out. */
+  async function assertPauseQueuesNothing(processIds, durationMs) {
+    const [microphone] = await readLevels(Date.now());
+    await sleep(2000 - ((Date.now() - listOnsets(microphone).at(-1) + 1100) % 2000));
+    for (const id of processIds) process.kill(id, "SIGSTOP");
+    await sleep(durationMs);
+    for (const id of processIds) process.kill(id, "SIGCONT");
+    // The sound system and the mixer still hold the samples that were being handed over.
+    const checkStartTime = Date.now() + 150;
+    await listener.waitForFunction((time) => window.countAudibleMilliseconds(time) > 600, checkStartTime, {
+      polling: 250,
+    });
+    const [spokenTimes, heardTimes] = (await readLevels(checkStartTime)).map(listAudibleTimes);
+    const maxDelay = PLAYOUT_DELAY_MS + MAX_CONSOLE_BUFFER_MS + MAX_CONCEALMENT_MS;
+    const lateTimes = heardTimes.filter(
+      (heardTime) => heardTime - spokenTimes.findLast((time) => time < heardTime - 270) > maxDelay,
+    );
+    assert.equal(lateTimes.length, 0, `${lateTimes.length} ms of audio played more than ${maxDelay} ms after capture`);
+  }
+
+  before(async () => {
+    network = await Network.start();
+    const speakerStation = await network.startStation("Namur");
+    listenerStation = await network.startStation("Mons", { "clock-drift-ppm": 200 });
+    [speakerBrowser, listenerBrowser] = await Promise.all([launchBrowser(network), launchBrowser(network)]);
+    speaker = await openConsole(speakerBrowser, speakerStation.url, { width: 800, height: 450 });
+    listener = await openConsole(listenerBrowser, listenerStation.url, { width: 800, height: 450 });
+    await speaker.evaluate(() => (window.cameraSettings = { width: 640, height: 360 }));
+    await clickButton(speaker, "Camera");
+    await clickButton(speaker, "Request floor");
+    await listener.waitForFunction(() => window.countAudibleMilliseconds(0) > 0, null, { polling: 250 });
+  });
+  after(async () => {
+    network.stop();
+    await Promise.all([speakerBrowser?.close(), listenerBrowser?.close()]);
+  });
+
+  it("plays within the playout delay and the console's buffer, in lip-sync", async (context) => {
+    const startTime = Date.now();
+    const bufferSizes = [];
+    while (Date.now() - startTime < DURATION_MS) {
+      await sleep(1000);
+      bufferSizes.push(Number.parseInt(await listener.locator("#audio-buffer").textContent()));
+    }
+    const [microphone, output] = await readLevels(startTime);
+    const spokenOnsets = listOnsets(microphone);
+    const heardOnsets = listOnsets(output);
+    const delays = heardOnsets.map((heardTime) => heardTime - spokenOnsets.findLast((time) => time < heardTime));
+    const renderDelay = getMedian(delays);
+    const mouthToEarDelay = CAPTURE_BLOCK_MS + renderDelay + (await listener.evaluate(() => window.getOutputLatency()));
+    const videoDelay = getMedian(
+      await listener.evaluate(() => window.videoSamples.map(({ time, code }) => time - code)),
+    );
+    const audibleTimes = listAudibleTimes(output).filter((time) => time >= heardOnsets[0] && time < heardOnsets.at(-1));
+    const audiblePercent = audibleTimes.length / (heardOnsets.length - 1) / 10;
+    context.diagnostic(`microphone to mixer output, per tone: ${delays.join(", ")} ms`);
+    context.diagnostic(
+      `mouth to ear ${mouthToEarDelay} ms, camera to canvas ${videoDelay} ms, ${audiblePercent.toFixed(1)}% audible`,
+    );
+    context.diagnostic(`console buffer: median ${getMedian(bufferSizes)} ms, maximum ${Math.max(...bufferSizes)} ms`);
+    assert.ok(renderDelay > 270 && renderDelay <= PLAYOUT_DELAY_MS + MAX_CONSOLE_BUFFER_MS);
+    assert.ok(Math.max(...bufferSizes) <= MAX_CONSOLE_BUFFER_MS);
+    assert.ok(Math.abs(videoDelay - mouthToEarDelay) <= LIP_SYNC_LIMIT_MS);
+  });
+
+  it("conceals a fade", async () => {
+    network.injectFault("fade", listenerStation, 0.4, "down");
+    await listener.waitForFunction(() => Number.parseFloat(document.querySelector("#audio-concealed").textContent) > 0);
+  });
+
+  it("drops the audio that queued while the browser was suspended", async () => {
+    const devTools = await listenerBrowser.newBrowserCDPSession();
+    const { processInfo } = await devTools.send("SystemInfo.getProcessInfo");
+    await assertPauseQueuesNothing(
+      processInfo.filter(({ type }) => type === "renderer").map(({ id }) => id),
+      700,
+    );
+  });
+
+  it("drops the audio that queued while the station was suspended", () =>
+    assertPauseQueuesNothing([listenerStation.process.pid], 2700));
+
+  it("keeps a camera that shows noise within the video rate", async (context) => {
+    await speaker.evaluate(() => (window.cameraSettings.isNoise = true));
+    await sleep(1500);
+    const { grant } = (await listenerStation.getState()).slots.find(({ holder }) => holder);
+    const rateKbps = await listener.evaluate(async (grantId) => {
+      const { openFrameSocket } = await import("/media/frame-socket.js");
+      const startTime = performance.now();
+      let byteCount = 0;
+      openFrameSocket(
+        grantId,
+        "video",
+        ({ captureTime, data }) => (byteCount += captureTime > startTime ? data.length : 0),
+      );
+      await new Promise((resolve) => setTimeout(resolve, 6000));
+      return (byteCount * 8) / (performance.now() - startTime);
+    }, grant);
+    context.diagnostic(`video rate ${Math.round(rateKbps)} kbit/s`);
+    assert.ok(rateKbps > 100 && rateKbps < 1575);
+    assert.deepEqual([...speaker.errors, ...listener.errors], []);
+  });
+});

@@ -1,0 +1,122 @@
+/** @file Headless Chromium with fake capture devices, and helpers that act on a console as a user would. */
+
+import assert from "node:assert/strict";
+import { execSync } from "node:child_process";
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+
+import { chromium } from "playwright-core";
+
+/** The timeout of steps whose duration no promise bounds. */
+const STEP_TIMEOUT_MS = 30_000;
+
+/** Writes the fake microphone's signal: one second of a 1 kHz tone and one second of silence. */
+function writeToneFile(path) {
+  const samples = Int16Array.from({ length: 96_000 }, (_, index) =>
+    index < 48_000 ? 16_384 * Math.sin((2 * Math.PI * index) / 48) : 0,
+  );
+  const encodeWords = (...words) => Buffer.from(Uint32Array.from(words).buffer);
+  const monoPcmFormat = encodeWords(16, 0x1_0001, 48_000, 96_000, 0x10_0002);
+  const parts = [
+    "RIFF",
+    encodeWords(36 + samples.byteLength),
+    "WAVEfmt ",
+    monoPcmFormat,
+    "data",
+    encodeWords(samples.byteLength),
+    samples.buffer,
+  ];
+  writeFileSync(path, Buffer.concat(parts.map((part) => Buffer.from(part))));
+}
+
+export function launchBrowser(network, { autoplayPolicy = "no-user-gesture-required" } = {}) {
+  const toneFile = join(network.directory, "tone.wav");
+  writeToneFile(toneFile);
+  return chromium.launch({
+    executablePath: execSync("command -v chromium || command -v chromium-browser || command -v google-chrome")
+      .toString()
+      .trim(),
+    args: [
+      "--disable-gpu",
+      "--use-fake-device-for-media-stream=fps=30,device-count=3",
+      "--use-fake-ui-for-media-stream",
+      `--use-file-for-fake-audio-capture=${toneFile}`,
+      `--autoplay-policy=${autoplayPolicy}`,
+    ],
+  });
+}
+
+/** Opens a console with the probes installed. `page.errors` collects its uncaught errors. */
+export async function openConsole(browser, url, viewport = { width: 1366, height: 768 }) {
+  const page = await browser.newPage({ viewport });
+  page.setDefaultTimeout(STEP_TIMEOUT_MS);
+  page.errors = [];
+  page.on("pageerror", (error) => page.errors.push(error.message));
+  for (const name of ["picture-probe.js", "audio-probe.js"]) {
+    await page.addInitScript({ path: fileURLToPath(new URL(name, import.meta.url)) });
+  }
+  await page.goto(url);
+  await page.locator("footer:not([inert])").waitFor();
+  return page;
+}
+
+/** Returns the first truthy result of `poll`. */
+export async function waitUntil(description, poll, timeoutMs = STEP_TIMEOUT_MS) {
+  const deadline = Date.now() + timeoutMs;
+  for (;;) {
+    const result = await poll();
+    if (result) return result;
+    assert.ok(Date.now() < deadline, `timeout after ${timeoutMs} ms: ${description}`);
+    await sleep(50);
+  }
+}
+
+export function waitForText(page, selector, text) {
+  return page.locator(selector).filter({ hasText: text }).first().waitFor();
+}
+
+export function clickButton(page, name) {
+  return page.getByRole("button", { name, exact: true }).click();
+}
+
+/** Returns the states of the screen canvas and its overlay that the page recorded since `startTime`. */
+export function readScreenSamples(page, startTime) {
+  return page.evaluate((time) => window.screenSamples.filter((sample) => sample.time >= time), startTime);
+}
+
+/** Returns the first sample since `startTime` that satisfies `predicate`. */
+export function waitForScreenSample(page, startTime, predicate) {
+  return waitUntil(String(predicate), async () => (await readScreenSamples(page, startTime)).find(predicate));
+}
+
+/** Selects one image per slide number, named "Slide N.png", whose barcode is that number. */
+export async function openSlides(page, slideNumbers) {
+  const images = await page.evaluate((numbers) => numbers.map(window.renderSlide), slideNumbers);
+  const [chooser] = await Promise.all([page.waitForEvent("filechooser"), clickButton(page, "Slides")]);
+  await chooser.setFiles(
+    images.map((image, index) => ({
+      name: `Slide ${slideNumbers[index]}.png`,
+      mimeType: "image/png",
+      buffer: Buffer.from(image, "base64"),
+    })),
+  );
+}
+
+/** Moves the mouse to fractions of the shared screen's width and height. */
+export async function moveMouse(page, x, y) {
+  const box = await page.locator("#screen").boundingBox();
+  await page.mouse.move(box.x + x * box.width, box.y + y * box.height);
+}
+
+export async function dragMouse(page, start, end) {
+  await moveMouse(page, ...start);
+  await page.mouse.down();
+  await moveMouse(page, ...end);
+  await page.mouse.up();
+}
+
+export function getMedian(values) {
+  return values.toSorted((first, second) => first - second)[values.length >> 1];
+}
