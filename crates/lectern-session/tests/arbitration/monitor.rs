@@ -183,9 +183,13 @@ impl Tenure {
         {
             let is_named = station.names_holder(self.grant);
             let was_named = std::mem::replace(&mut self.is_named_by[index], is_named);
+            // Separate silences add up for a station that received nothing between them.
+            let has_missed_return =
+                now - station.last_delivery_times[self.grant.slot.index()] > SILENCE_LIMIT + SECOND;
             if is_named {
                 self.first_named_time.get_or_insert(now);
             } else if was_named
+                && !has_missed_return
                 && must_last(self.first_named_time)
                 && sum_recent_outage(now, &outages[index]) <= SECOND
             {

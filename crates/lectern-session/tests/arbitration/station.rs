@@ -45,6 +45,8 @@ pub struct Station {
     pub sent_packet_count: usize,
     pub sent_control_bytes: usize,
     pub last_broadcast_time: Micros,
+    /// When a holder's packet last reached the host, by slot index.
+    pub last_delivery_times: [Micros; 4],
     /// When `poll_packet` has work to do.
     pub wake_time: Micros,
     clock_offset: Micros,
@@ -74,6 +76,7 @@ impl Station {
             sent_packet_count: 0,
             sent_control_bytes: 0,
             last_broadcast_time: 0,
+            last_delivery_times: [0; 4],
             wake_time: now,
             clock_offset,
             next_media_time: 0,
@@ -124,6 +127,9 @@ impl Station {
     }
 
     pub fn deliver_packet(&mut self, now: Micros, packet: &Arc<Packet>) {
+        if packet.header.kind != PacketKind::Claim {
+            self.last_delivery_times[packet.header.grant.slot.index()] = now;
+        }
         if now >= self.pause_end {
             self.drain_socket(now);
             self.handle_packet(now, now, packet);
