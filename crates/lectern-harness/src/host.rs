@@ -1,7 +1,7 @@
 //! Scheduling priority, termination signals and resource accounting.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -57,13 +57,18 @@ pub fn join_thread<T>(thread: std::thread::ScopedJoinHandle<'_, T>) -> T {
 pub struct Interrupt(Arc<AtomicBool>);
 
 impl Interrupt {
-    /// Installs the signal handlers.
+    /// Starts to defer the signals. The first call installs the handlers.
     pub fn register() -> Result<Self> {
-        let flag = Arc::new(AtomicBool::new(false));
-        for signal in [SIGINT, SIGTERM] {
-            signal_hook::flag::register_conditional_default(signal, flag.clone())?;
-            signal_hook::flag::register(signal, flag.clone())?;
-        }
+        static FLAG: LazyLock<std::io::Result<Arc<AtomicBool>>> = LazyLock::new(|| {
+            let flag = Arc::new(AtomicBool::new(true));
+            for signal in [SIGINT, SIGTERM] {
+                signal_hook::flag::register_conditional_default(signal, flag.clone())?;
+                signal_hook::flag::register(signal, flag.clone())?;
+            }
+            Ok(flag)
+        });
+        let flag = FLAG.as_ref()?.clone();
+        flag.store(false, Ordering::Relaxed);
         Ok(Self(flag))
     }
 

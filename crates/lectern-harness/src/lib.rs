@@ -5,6 +5,7 @@
 mod address;
 mod capacity;
 mod client;
+mod cluster;
 mod host;
 mod http;
 mod launcher;
@@ -13,14 +14,16 @@ mod output_directory;
 mod process;
 mod progress;
 mod run;
+mod stop;
 
 pub use address::{PortAllocator, draw_loopback_address};
 pub use capacity::HostRequirement;
 pub use client::StationClient;
+pub use cluster::HostShare;
 pub use host::{Interrupt, Priority};
 pub use http::{HttpClient, HttpResponse};
 pub use launcher::{StationLauncher, StationPorts};
 pub use output_directory::claim_output_directory;
 pub use process::{ChildProcess, ProcessGroup, Signal};
 pub use progress::Progress;
-pub use run::{RunConfig, run_scenario};
+pub use run::{RunConfig, run_scenario, run_share};

@@ -10,15 +10,15 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::net::SocketAddr;
 use std::path::Path;
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::sync::mpsc::{self, Sender};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use lectern_rtp::OUTPUT_PORT_COUNT;
 use lectern_trace::{ObserverLogWriter, StationIndex, get_observer_log_path};
 use lectern_types::Slot;
 
+use crate::stop::StopSignal;
 use crate::{PortAllocator, Priority, RunConfig, StationPorts};
 
 type ObserverLog = ObserverLogWriter<File>;
@@ -26,16 +26,6 @@ type ObserverLog = ObserverLogWriter<File>;
 fn create_log(output_directory: &Path, station_index: usize, label: &str) -> Result<ObserverLog> {
     let path = get_observer_log_path(output_directory, station_index as StationIndex, label);
     Ok(ObserverLog::new(File::create(path)?))
-}
-
-/// Ends a periodic thread when its sender is dropped.
-struct StopSignal(Receiver<()>);
-
-impl StopSignal {
-    /// Waits for `interval`, and returns whether the thread should continue.
-    fn wait_interval(&self, interval: Duration) -> bool {
-        self.0.recv_timeout(interval) == Err(RecvTimeoutError::Timeout)
-    }
 }
 
 /// The observer threads of a run.
@@ -47,17 +37,18 @@ pub struct Observers {
 }
 
 impl Observers {
-    /// Selects the observed stations among `candidates` and starts to watch their addresses.
+    /// Selects the observed stations among those in `ports` and starts to watch their addresses.
     pub fn start(
         config: &RunConfig,
-        candidates: &[usize],
-        ports: &[StationPorts],
+        ports: &BTreeMap<usize, StationPorts>,
         allocator: &mut PortAllocator,
     ) -> Result<Self> {
         let directory = &config.output_directory;
         let mut observers = Self::default();
         let mut outputs = Vec::new();
-        for index in selection::select_stations(&config.scenario, candidates) {
+        for index in
+            selection::select_stations(&config.scenario, &Vec::from_iter(ports.keys().copied()))
+        {
             let address = allocator.allocate_ports(OUTPUT_PORT_COUNT)?;
             observers.rtp_addresses.insert(index, address);
             outputs.push(rtp::OutputObserver::bind(
@@ -65,7 +56,7 @@ impl Observers {
                 address,
                 create_log(directory, index, "rtp")?,
             )?);
-            let (console, log) = (ports[index].console, create_log(directory, index, "http")?);
+            let (console, log) = (ports[&index].console, create_log(directory, index, "http")?);
             let stop = observers.create_stop_signal();
             observers.start_thread("observe-http", Priority::Instrument, move || {
                 state::poll_states(console, log, &stop)
@@ -102,9 +93,9 @@ impl Observers {
     }
 
     fn create_stop_signal(&mut self) -> StopSignal {
-        let (sender, receiver) = mpsc::channel();
+        let (sender, stop) = StopSignal::new();
         self.stop_senders.push(sender);
-        StopSignal(receiver)
+        stop
     }
 
     fn start_thread(

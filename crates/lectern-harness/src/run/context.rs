@@ -1,5 +1,6 @@
 //! The state that the threads of a run share.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::Path;
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -17,24 +18,15 @@ use crate::{ProcessGroup, StationLauncher, StationPorts};
 
 pub struct RunContext<'a> {
     pub config: &'a RunConfig,
-    /// The stations that run on this host.
-    pub local_stations: StationSet,
-    /// By station index.
-    pub ports: Vec<StationPorts>,
+    /// The stations that ever request the floor.
+    pub speakers: StationSet,
+    /// The stations of this host, by index.
+    pub ports: BTreeMap<usize, StationPorts>,
     pub launcher: StationLauncher,
     pub process_group: ProcessGroup,
     pub observers: Observers,
-    pub bus: Bus,
+    pub bus: &'a Bus,
     pub log: RunnerLog,
-}
-
-impl RunContext<'_> {
-    /// Stops the bus and the observers, and completes the logs.
-    pub fn finish_run(self) -> Result<()> {
-        self.log.flush()?;
-        self.bus.stop().context("the bus failed")?;
-        self.observers.finish().context("an observer failed")
-    }
 }
 
 /// The runner log, writable from any thread.

@@ -5,23 +5,31 @@ mod scheduler;
 mod station_process;
 mod worker;
 
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::mpsc;
 use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
-use lectern_bus::{Bus, BusConfig, Delivery};
-use lectern_trace::scenario::{Scenario, StationSet};
-use lectern_trace::{BUS_LOG_FILE_NAME, KEY_FILE_NAME};
+use lectern_bus::{Bus, BusConfig, Delivery, Hub, HubConfig, RelayConfig};
+use lectern_trace::scenario::Scenario;
+use lectern_trace::{BUS_LOG_FILE_NAME, KEY_FILE_NAME, read_observer_clock};
 
+use crate::cluster::{Cluster, JOIN_TIMEOUT};
+use crate::host::{join_thread, raise_open_file_limit};
 use crate::observer::Observers;
-use crate::output_directory::claim_output_directory;
+use crate::stop::StopSignal;
 use crate::{
-    HostRequirement, Interrupt, PortAllocator, Priority, ProcessGroup, StationLauncher,
-    StationPorts,
+    HostRequirement, HostShare, Interrupt, PortAllocator, Priority, ProcessGroup, StationLauncher,
+    StationPorts, claim_output_directory,
 };
-use context::{RunContext, RunnerLog};
+use context::RunContext;
+pub use context::RunnerLog;
 use scheduler::Scheduler;
+
+const EXCHANGE_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The parameters of [`run_scenario`].
 #[derive(Clone, Debug)]
@@ -38,59 +46,106 @@ pub struct RunConfig {
 
 /// Plays the scenario and writes the evidence. No station outlives the call.
 pub fn run_scenario(config: &RunConfig) -> Result<()> {
+    run_share(config, None)
+}
+
+/// Like [`run_scenario`], but runs only the stations of `share`, if it is given.
+pub fn run_share(config: &RunConfig, share: Option<&HostShare>) -> Result<()> {
     let RunConfig {
         scenario,
         output_directory,
         ..
     } = config;
-    let local_stations = StationSet::from_iter(0..scenario.station_count);
-    HostRequirement::estimate(scenario, local_stations.iter().copied()).check_host()?;
-    crate::host::raise_open_file_limit()?;
+    let stations = share.map_or(0..scenario.station_count, |share| share.stations.clone());
+    HostRequirement::estimate(scenario, stations.clone()).check_host()?;
+    raise_open_file_limit()?;
     let _lock = claim_output_directory(output_directory, &config.scenario_path, scenario)
         .with_context(|| format!("cannot use output directory {}", output_directory.display()))?;
     let key_file = output_directory.join(KEY_FILE_NAME);
     lectern_station::generate_key_file(&key_file)?;
 
     let mut allocator = PortAllocator::default();
-    let ports = (0..scenario.station_count)
-        .map(|_| StationPorts::allocate(&mut allocator))
-        .collect::<Result<Vec<_>>>()?;
-    let observers = Observers::start(config, &local_stations, &ports, &mut allocator)?;
-    let bus_config = BusConfig {
-        channel: scenario.channel,
-        seed: scenario.seed,
-        uplink: (ports[0].console.ip(), 0).into(),
-        stations: ports.iter().map(|ports| ports.link).collect(),
-        delivery: Delivery::for_station_count(scenario.station_count),
-        log_file: Some(output_directory.join(BUS_LOG_FILE_NAME)),
-    };
-    let bus = Priority::Instrument
-        .run_function(|| Bus::start(bus_config))
+    let uplink = allocator.allocate_ports(lectern_types::limits::SLOT_COUNT as u16)?;
+    let ports = stations
+        .map(|index| Ok((index, StationPorts::allocate(&mut allocator)?)))
+        .collect::<Result<_>>()?;
+    let (_hub, bus) = Priority::Instrument
+        .run_function(|| start_bus(config, share, uplink, &ports))
         .context("cannot start the bus")?;
+    let mut cluster = share
+        .map(|share| Cluster::join(config, share, &bus))
+        .transpose()?;
     let context = RunContext {
         config,
         launcher: StationLauncher {
             program: config.program.clone(),
             key_file,
-            uplink: bus.get_uplink_address(),
+            uplink,
         },
+        observers: Observers::start(config, &ports, &mut allocator)?,
         process_group: ProcessGroup::new()?,
         log: RunnerLog::create(output_directory)?,
-        local_stations,
+        speakers: scenario.find_speakers(),
         ports,
-        observers,
-        bus,
+        bus: &bus,
     };
-    let result = play_timeline(&context);
-    result.and(context.finish_run())
+    let result = play_timeline(&context, cluster.as_mut());
+    let RunContext { log, observers, .. } = context;
+    // Every log is completed even after a failure, so that `lectern check` can read it.
+    result
+        .and_then(|()| cluster.map_or(Ok(()), |cluster| cluster.finish_exchange(&log)))
+        .and(log.flush())
+        .and(bus.stop().context("the bus failed"))
+        .and(observers.finish().context("an observer failed"))
+}
+
+fn start_bus(
+    config: &RunConfig,
+    share: Option<&HostShare>,
+    uplink: SocketAddr,
+    ports: &BTreeMap<usize, StationPorts>,
+) -> Result<(Option<Hub>, Bus)> {
+    let Scenario {
+        channel,
+        seed,
+        station_count,
+        ..
+    } = config.scenario;
+    let bus_config = BusConfig {
+        channel,
+        seed,
+        uplink,
+        stations: ports.values().map(|ports| ports.link).collect(),
+        delivery: Delivery::for_station_count(ports.len()),
+        log_file: Some(config.output_directory.join(BUS_LOG_FILE_NAME)),
+    };
+    let Some(share) = share else {
+        return Ok((None, Bus::start(bus_config)?));
+    };
+    let hub_config = HubConfig {
+        listen: share.hub_address,
+        channel,
+        seed,
+        station_count,
+    };
+    let hub = share.is_hub.then(|| Hub::start(hub_config)).transpose()?;
+    let mut relay_config = RelayConfig {
+        hub: share.hub_address,
+        first_station: share.stations.start,
+        timeout: JOIN_TIMEOUT,
+    };
+    if relay_config.hub.ip().is_unspecified() {
+        relay_config.hub.set_ip(Ipv4Addr::LOCALHOST.into());
+    }
+    Ok((hub, Bus::start_relay(bus_config, relay_config)?))
 }
 
 /// Returns once every station has exited.
-fn play_timeline(context: &RunContext) -> Result<()> {
+fn play_timeline(context: &RunContext, cluster: Option<&mut Cluster>) -> Result<()> {
     let interrupt = Interrupt::register()?;
     let (notice_sender, notices) = mpsc::channel();
     thread::scope(|scope| {
-        let workers = context.local_stations.iter().map(|&index| {
+        let workers = context.ports.keys().map(|&index| {
             Ok((
                 index,
                 worker::start_worker(scope, context, index, notice_sender.clone())?,
@@ -103,6 +158,23 @@ fn play_timeline(context: &RunContext) -> Result<()> {
             notices,
             &interrupt,
         );
-        Priority::Instrument.run_function(|| scheduler.run_to_end())
+        scheduler.start_initial_stations()?;
+        let play_from = |start_time| {
+            Priority::Instrument.run_function(move || scheduler.run_to_end(start_time))
+        };
+        let Some(cluster) = cluster else {
+            return play_from(read_observer_clock());
+        };
+        let start_time = cluster.agree_on_start_time()?;
+        let (stop_sender, stop) = StopSignal::new();
+        let exchange_thread = scope.spawn(move || {
+            while stop.wait_interval(EXCHANGE_INTERVAL) {
+                cluster.exchange_evidence()?;
+            }
+            Ok(())
+        });
+        let result = play_from(start_time);
+        drop(stop_sender);
+        result.and(join_thread(exchange_thread))
     })
 }

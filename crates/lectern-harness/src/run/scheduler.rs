@@ -5,8 +5,8 @@ use std::sync::mpsc::{Receiver, Sender};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use lectern_trace::RunnerEvent;
 use lectern_trace::scenario::{Step, TimedStep, Timeline};
+use lectern_trace::{Micros, RunnerEvent, read_observer_clock};
 
 use super::context::RunContext;
 use super::worker::{Job, Notice};
@@ -43,9 +43,12 @@ impl<'a> Scheduler<'a> {
         }
     }
 
-    pub fn run_to_end(mut self) -> Result<()> {
+    /// Plays the timeline, whose time 0 is `start_time` on the observer clock.
+    pub fn run_to_end(mut self, start_time: Micros) -> Result<()> {
         let RunContext { config, log, .. } = self.context;
-        self.start_initial_stations()?;
+        std::thread::sleep(Duration::from_micros(
+            (start_time - read_observer_clock()).max(0) as u64,
+        ));
         let title = config
             .scenario_path
             .file_stem()
@@ -60,7 +63,7 @@ impl<'a> Scheduler<'a> {
         result
     }
 
-    fn start_initial_stations(&self) -> Result<()> {
+    pub fn start_initial_stations(&self) -> Result<()> {
         let mut pending_count = 0;
         for (index, setup) in self.timeline.initial_stations() {
             pending_count += usize::from(self.send_job(*index, Job::StartInitial(setup.clone())));
@@ -128,6 +131,7 @@ impl<'a> Scheduler<'a> {
     fn dispatch_step(&self, timed_step: TimedStep) {
         let (bus, index) = (&self.context.bus, timed_step.station_index);
         match timed_step.step {
+            _ if !self.workers.contains_key(&index) => {}
             Step::Cut(link, duration) => bus.cut(index, link, duration),
             Step::Fade(link, duration) => bus.fade(index, link, duration),
             Step::SetLoss(percent, duration) => bus.set_loss(index, percent, duration),

@@ -23,7 +23,7 @@ impl StationProcess {
     pub fn spawn(context: &RunContext, id: ProcessId, setup: &StationSetup) -> Result<Self> {
         let scenario = &context.config.scenario;
         let station_index = id.station as usize;
-        let ports = context.ports[station_index];
+        let ports = context.ports[&station_index];
         let trace_path = get_station_log_path(&context.config.output_directory, id);
         let error_log_path = trace_path.with_extension("log");
         let rtp_output = context.observers.get_rtp_address(station_index);

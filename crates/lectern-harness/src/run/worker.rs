@@ -6,7 +6,7 @@ use std::thread::{self, Scope};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use lectern_trace::scenario::{Action, Refusal, StationSetup, Step, TimedStep};
+use lectern_trace::scenario::{Refusal, StationSetup, Step, TimedStep};
 use lectern_trace::{ProcessId, RunnerEvent, StationIndex, read_observer_clock};
 use lectern_types::{Command, Slot};
 
@@ -16,6 +16,8 @@ use crate::{Priority, Signal, StationClient};
 
 /// Time between checks of a process's resource use and exit status.
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
+/// Time for the target of a hand-over to report its slot.
+const TARGET_TIMEOUT: Duration = Duration::from_millis(200);
 const TERMINATION_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Work for a station's worker.
@@ -104,11 +106,7 @@ impl Worker<'_, '_> {
     }
 
     fn select_priority(&self) -> Priority {
-        let is_sender = self.context.config.scenario.events.iter().any(|event| {
-            matches!(event.action, Action::RequestFloor { .. })
-                && event.stations.contains(&(self.station as usize))
-        });
-        if is_sender {
+        if self.context.speakers.contains(&(self.station as usize)) {
             Priority::Sender
         } else {
             Priority::Receiver
@@ -184,10 +182,10 @@ impl Worker<'_, '_> {
                 let client = self.connect_client()?;
                 let time = read_observer_clock();
                 client.set_screen(settings)?;
-                let screen = settings.screen.to_string();
+
                 self.context
                     .log
-                    .record_event_at(time, RunnerEvent::SetScreen { station, screen });
+                    .record_event_at(time, RunnerEvent::from_screen_settings(station, settings));
                 Ok(())
             }
             Step::HandOverPresenter(target_index) => {
@@ -246,13 +244,12 @@ impl Worker<'_, '_> {
     /// Returns the slot of another station. A target that does not answer, being paused, dead or
     /// on another host, is looked up by name in this station's view, as its user would do.
     fn find_held_slot(&mut self, target_index: usize) -> Result<Slot> {
-        let target = StationClient::with_timeout(
-            self.context.ports[target_index].console,
-            Duration::from_millis(200),
-        );
-        let grant = match target.get_state() {
-            Ok(state) => state.own.grant,
-            Err(_) => {
+        let target_ports = self.context.ports.get(&target_index);
+        let target =
+            target_ports.map(|ports| StationClient::with_timeout(ports.console, TARGET_TIMEOUT));
+        let grant = match target.and_then(|target| target.get_state().ok()) {
+            Some(state) => state.own.grant,
+            None => {
                 let name = self
                     .context
                     .config

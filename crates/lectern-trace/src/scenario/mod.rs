@@ -124,6 +124,17 @@ impl Scenario {
             .map_err(|error| LoadError::Invalid(path.into(), error))
     }
 
+    /// Returns the stations that ever request the floor.
+    pub fn find_speakers(&self) -> StationSet {
+        let requests = self
+            .events
+            .iter()
+            .filter(|event| matches!(event.action, Action::RequestFloor { .. }));
+        requests
+            .flat_map(|event| event.stations.iter().copied())
+            .collect()
+    }
+
     /// Returns the parameters that start a runner log.
     pub fn to_run_info(&self, title: String, is_simulated: bool) -> RunInfo {
         RunInfo {
