@@ -1,10 +1,25 @@
-//! `lectern run` and the scenario files in the repository.
+//! The scenario files, and how `lectern run` starts, fails and ends.
 
 mod support;
 
 use std::path::Path;
+use std::process::{Command, Stdio};
+use std::time::Duration;
 
+use lectern_trace::RunnerEvent;
 use lectern_trace::scenario::Scenario;
+use support::run::{ScenarioRun, load_scenario};
+use support::{PortAllocator, Signal, count_processes, reserve_cores, spawn_process, wait_until};
+
+const TIMEOUT: Duration = Duration::from_secs(30);
+const IDLE_SCENARIO: &str = "duration_s = 1\nstation_count = 2\n";
+
+fn assert_refused(command: &mut Command, expected_message: &str) {
+    let output = command.output().unwrap();
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert_eq!(output.status.code(), Some(2), "{message}");
+    assert!(message.contains(expected_message), "{message}");
+}
 
 #[test]
 fn every_scenario_file_loads() {
@@ -14,8 +29,117 @@ fn every_scenario_file_loads() {
         .unwrap()
         .map(|entry| entry.unwrap().path());
     let scenarios: Vec<_> = paths
-        .filter(|path| path.is_file())
+        .filter(|path| path.extension() == Some("toml".as_ref()))
         .map(|path| Scenario::load(&path).unwrap())
         .collect();
     assert!(scenarios.len() >= 4);
+}
+
+#[test]
+fn invalid_scenario_is_refused_before_anything_is_written() {
+    for (line, expected_message) in [
+        ("sead = 1", "line 3: `sead`: unknown key"),
+        (
+            r#"event = [{ at_s = 0, stations = 0, action = "set_screen", screen = "./absent" }]"#,
+            "line 3: `screen`: cannot read directory",
+        ),
+    ] {
+        let run = ScenarioRun::prepare(&format!("{IDLE_SCENARIO}{line}"));
+        assert_refused(&mut run.create_command(), expected_message);
+        assert!(!run.get_output_directory().exists());
+    }
+}
+
+#[test]
+fn small_host_is_refused_at_the_start() {
+    let run = ScenarioRun::prepare(&load_scenario("faults-1000").to_toml());
+    let command = run.create_command();
+    // SAFETY: The call has no arguments and no preconditions.
+    let cpu_index = unsafe { libc::sched_getcpu() }.to_string();
+    assert_refused(
+        Command::new("taskset")
+            .args(["-c", &cpu_index])
+            .arg(command.get_program())
+            .args(command.get_args()),
+        "this host is too small",
+    );
+}
+
+#[test]
+fn second_run_keeps_the_first_and_records_its_own_seed() {
+    let _cores = reserve_cores(1);
+    let run = ScenarioRun::prepare(IDLE_SCENARIO);
+    for seed in ["7", "8"] {
+        let output = run
+            .create_command()
+            .args(["--seed", seed])
+            .output()
+            .unwrap();
+        assert!(output.status.success(), "{output:?}");
+    }
+    for (subdirectory, expected_seed) in [("previous-1", 7), (".", 8)] {
+        let directory = run.get_output_directory().join(subdirectory);
+        assert_eq!(
+            Scenario::load(&directory.join("scenario.toml"))
+                .unwrap()
+                .seed,
+            expected_seed
+        );
+        assert!(directory.join("report.html").exists());
+    }
+}
+
+#[test]
+fn no_station_outlives_the_runner_even_if_paused() {
+    let _cores = reserve_cores(1);
+    for signal in [Signal::SIGINT, Signal::SIGTERM, Signal::SIGKILL] {
+        let run = ScenarioRun::prepare(
+            r#"duration_s = 600
+            station_count = 3
+            event = [{ at_s = 0, stations = 0, action = "pause", duration_s = 500 }]"#,
+        );
+        let station_directory = run.get_output_directory().join("stations");
+        let count_stations = || count_processes(station_directory.to_str().unwrap());
+        let mut runner = spawn_process(run.create_command().stderr(Stdio::null()));
+        wait_until("three stations run and one is paused", TIMEOUT, || {
+            let log = (count_stations() == 3).then(|| run.read_runner_log())?;
+            log.into_iter()
+                .find(|record| record.event == RunnerEvent::Pause(0))
+        });
+        runner.send_signal(signal);
+        assert!(!runner.wait_for_exit(TIMEOUT).unwrap().success());
+        let timeout = if signal == Signal::SIGKILL {
+            TIMEOUT
+        } else {
+            Duration::ZERO
+        };
+        wait_until("every station has ended", timeout, || {
+            (count_stations() == 0).then_some(())
+        });
+    }
+}
+
+#[test]
+fn each_of_two_hosts_checks_its_share_against_remote_speakers() {
+    let _cores = reserve_cores(3);
+    let text = load_scenario("faults/every-action").to_toml();
+    let hub_address = PortAllocator::default()
+        .allocate_ports(1)
+        .unwrap()
+        .to_string();
+    let hosts = [("2-5", "--hub"), ("0-1", "--listen")].map(|(stations, role)| {
+        let run = ScenarioRun::prepare(&text);
+        let process =
+            spawn_process(
+                run.create_command()
+                    .args(["--stations", stations, role, &hub_address]),
+            );
+        (process, run)
+    });
+    for (mut process, run) in hosts {
+        assert!(process.wait().unwrap().success());
+        assert_eq!(run.read_metric("grant_count"), 3.0);
+        assert!(run.read_metric("screen_delay_p50_ms") > 270.0);
+        assert!(run.read_metric("clock_error_ms") < 50.0);
+    }
 }
