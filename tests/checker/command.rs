@@ -72,6 +72,43 @@ fn violation_exits_with_1_and_the_page_escapes_user_text() {
 }
 
 #[test]
+fn dump_prints_each_record_as_a_line_of_json() {
+    let records = build_ideal_run();
+    let directory = save_records(&records);
+    let logs = [
+        (
+            "bus.trace",
+            records.bus.len(),
+            "/Packet/send_time",
+            1_000_000,
+        ),
+        (
+            "runner.trace",
+            records.runner.len(),
+            "/event/Start/station_count",
+            3,
+        ),
+        (
+            "stations/station-1-0.trace",
+            records.stations[&1].len(),
+            "/event/Heartbeat/local_drop_count",
+            0,
+        ),
+    ];
+    for (name, record_count, pointer, expected) in logs {
+        let output = create_command("check")
+            .arg(directory.path())
+            .args(["--dump", name])
+            .output()
+            .unwrap();
+        let text = String::from_utf8(output.stdout).unwrap();
+        let values: Vec<Value> = text.lines().map(|line| line.parse().unwrap()).collect();
+        assert_eq!(values.len(), record_count);
+        assert_eq!(values[0].pointer(pointer), Some(&expected.into()));
+    }
+}
+
+#[test]
 fn unreadable_evidence_exits_with_2_and_names_the_cause() {
     let mut records = build_ideal_run();
     let directory = save_records(&records);

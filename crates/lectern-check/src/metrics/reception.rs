@@ -135,6 +135,10 @@ impl Reception {
 
     pub fn list_metrics(&self) -> Vec<Metric> {
         let to_percent = |mean: Mean| mean.get_value().map(|fraction| 100.0 * fraction);
+        let psnr_coverage = Mean {
+            total: self.screen_psnr_db.weight,
+            weight: self.screen_delay.count_samples() as f64,
+        };
         let no_freeze = self.video_loss.get_value().map(|_| 0.0);
         vec![
             (
@@ -150,6 +154,7 @@ impl Reception {
                 self.screen_delay.get_percentile_ms(100.0),
             ),
             ("screen_psnr_db", self.screen_psnr_db.get_value()),
+            ("screen_psnr_coverage_percent", to_percent(psnr_coverage)),
             ("screen_psnr_min_db", self.screen_psnr_min_db),
             ("audio_loss_percent", to_percent(self.audio_loss)),
             (

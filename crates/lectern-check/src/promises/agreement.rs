@@ -87,10 +87,11 @@ impl RoleJudge<'_> {
     /// Lists one span for each change and outage. It ends 3 s after the timer restarts.
     fn list_timers(&self) -> Vec<Span> {
         let starts = self.leases.iter().map(|lease| lease.span.start);
-        let ends = self
-            .truth
-            .iter_tenures(self.role)
-            .map(|tenure| tenure.holding.span.end);
+        let released = self
+            .leases
+            .iter()
+            .filter(|lease| lease.span.end == lease.tenure.holding.span.end);
+        let ends = released.map(|lease| lease.span.end);
         let changes = starts
             .chain(ends)
             .map(|time| time..time + CONVERGENCE_LIMIT);

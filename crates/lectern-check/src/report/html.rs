@@ -104,7 +104,7 @@ fn render_distributions(report: &Report) -> Markup {
             @for (name, title) in DISTRIBUTION_TITLES {
                 @if let Some(distribution) = report.distributions.get(name).filter(|distribution| distribution.sample_count > 0) {
                     section {
-                        h2 { (title) " " small { (distribution.sample_count) " samples" } }
+                        h2 { (title) " " small { "n = " (distribution.sample_count) } }
                         (render_distribution(distribution))
                     }
                 }

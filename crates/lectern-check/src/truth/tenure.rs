@@ -126,15 +126,22 @@ impl Tenure {
             .activity
             .find_silences(LEASE_DURATION)
             .complement_within(held);
-        let leases = occupied.iter().filter_map(|span| {
+        let leases = TimeSet::from_iter(occupied.iter().filter_map(|span| {
             let transmission = grant.activity.transmitting.find_overlapping(&span).next()?;
             Some(transmission.start.max(span.start)..span.end)
-        });
+        }));
+        // The end of a holding whose lease has expired is no change of holder, but it takes as long to spread.
+        let earliest_end = held.end
+            + if leases.contains(held.end - 1) {
+                0
+            } else {
+                CONVERGENCE_LIMIT
+            };
         // An outage of the holder while its release is being announced restarts the timer.
         let recovery = find_agreement_excuses(&grant.outages.clip(&(held.end..FOREVER)));
         let end = recovery
             .find_span(held.end + CONVERGENCE_LIMIT)
-            .map_or(held.end, |span| span.end);
+            .map_or(earliest_end, |span| span.end);
         let nameable = grant
             .activity
             .find_silences(EXPIRY_LIMIT)
@@ -142,7 +149,7 @@ impl Tenure {
         Self {
             role,
             grant: grant_index,
-            leases: leases.collect(),
+            leases,
             holding,
             occupied,
             nameable,

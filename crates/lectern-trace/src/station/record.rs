@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Digest, Micros};
 
 /// One entry of a station log.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct StationRecord {
     /// When the station logged the event.
     pub time: Micros,

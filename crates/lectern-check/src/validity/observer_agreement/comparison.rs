@@ -1,96 +1,19 @@
-//! A station's own log agrees with what observers saw on its RTP output and its HTTP API.
+//! Matches the observations of one process to the entries of its log.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use lectern_trace::{
-    Evidence, LogError, MILLISECOND, Micros, ObservedSlot, ObserverEvent, ObserverRecord,
-    ProcessId, StationIndex,
-};
+use lectern_trace::{MILLISECOND, Micros, ObservedSlot, ObserverEvent};
 use lectern_types::{FloorView, MediaKind, Slot, SlotState};
 
+use super::Observations;
 use crate::findings::{Check, Findings, to_milliseconds};
-use crate::metrics::Histogram;
 use crate::playback::{Output, Playback, Stream};
 use crate::promises::audio_playout::PlayoutJudge;
-use crate::terms::CONVERGENCE_LIMIT;
-use crate::truth::{GrantIndex, Truth};
+use crate::truth::Truth;
 
-/// The number of stations that a real run must observe.
-const MIN_OBSERVED_STATION_COUNT: usize = 8;
 /// The largest difference between a station's time for an event and an observer's.
 const TIME_TOLERANCE: Micros = 200 * MILLISECOND;
 const PSNR_TOLERANCE_DB: f32 = 0.05;
-
-/// What the observers of some processes saw.
-#[derive(Debug, Default)]
-pub struct Observations {
-    /// The time from a frame's entry in the station's log until its last RTP packet.
-    pub lag: Histogram,
-    pub stations: BTreeSet<StationIndex>,
-    /// The pixel hash of each decoded screen frame, by grant and frame index, and who output it.
-    pictures: BTreeMap<(GrantIndex, u32), (u32, ProcessId, Micros)>,
-}
-
-/// Compares the playback of one process with the observer logs of its station, if it has any.
-pub fn check_playback(
-    truth: &Truth,
-    evidence: &Evidence,
-    playback: &Playback,
-    findings: &mut Findings,
-) -> Result<Observations, LogError> {
-    let station = playback.receiver.process.id.station;
-    let logs = Vec::from_iter(
-        evidence
-            .observer_logs
-            .iter()
-            .filter(|(observed, _)| *observed == station),
-    );
-    if logs.is_empty() {
-        return Ok(Observations::default());
-    }
-    let mut comparison = Comparison::new(truth, playback, findings);
-    for (_, log) in logs {
-        for record in log.read_records::<ObserverRecord>()? {
-            let record = record?;
-            comparison.apply_event(record.time - truth.run.origin, record.event);
-        }
-    }
-    Ok(comparison.finish())
-}
-
-impl Observations {
-    /// Adds `other`, and checks that both decoded each common frame to the same pixels.
-    pub fn merge(&mut self, other: Self, findings: &mut Findings) {
-        self.lag.merge(&other.lag);
-        self.stations.extend(other.stations);
-        for (key, picture @ (hash, process, time)) in other.pictures {
-            let (first_hash, first_process, _) = *self.pictures.entry(key).or_insert(picture);
-            findings.judge_sample(Check::FrameIntegrity, time, hash == first_hash, || {
-                format!("Screen frame {} decoded to different pixels at {first_process} and at {process}.", key.1)
-            });
-        }
-    }
-
-    /// Checks that a real run observed enough stations.
-    pub fn check_station_count(&self, truth: &Truth, findings: &mut Findings) {
-        if truth.run.info.is_simulated {
-            return;
-        }
-        let processes = truth.run.iter_local_processes();
-        let observable = processes.filter(|process| {
-            process
-                .pauses
-                .complement_within(&process.lifetime)
-                .get_duration()
-                > CONVERGENCE_LIMIT
-        });
-        let stations = BTreeSet::from_iter(observable.map(|process| process.id.station));
-        let expected_count = stations.len().min(MIN_OBSERVED_STATION_COUNT);
-        findings.judge_sample(Check::ObserverAgreement, truth.run.end, self.stations.len() >= expected_count, || {
-            format!("{} stations were observed from outside, but this run requires {expected_count}.", self.stations.len())
-        });
-    }
-}
 
 /// The logged frames of one RTP port, as pairs of a stream index and an output index, in time order.
 #[derive(Default)]
@@ -100,7 +23,7 @@ struct Port {
     next_index: usize,
 }
 
-struct Comparison<'a> {
+pub struct Comparison<'a> {
     truth: &'a Truth,
     playback: &'a Playback<'a>,
     findings: &'a mut Findings,
@@ -120,7 +43,7 @@ fn get_entry<'a>(
 }
 
 impl<'a> Comparison<'a> {
-    fn new(truth: &'a Truth, playback: &'a Playback<'a>, findings: &'a mut Findings) -> Self {
+    pub fn new(truth: &'a Truth, playback: &'a Playback<'a>, findings: &'a mut Findings) -> Self {
         let mut ports = BTreeMap::<_, Port>::new();
         for (stream_index, stream) in (0..).zip(&playback.streams) {
             let port = ports
@@ -146,7 +69,7 @@ impl<'a> Comparison<'a> {
         }
     }
 
-    fn apply_event(&mut self, time: Micros, event: ObserverEvent) {
+    pub fn apply_event(&mut self, time: Micros, event: ObserverEvent) {
         let receiver = &self.playback.receiver;
         match event {
             _ if !receiver.span.contains(&time) => {}
@@ -328,7 +251,7 @@ impl<'a> Comparison<'a> {
                 .get_duration()
     }
 
-    fn finish(mut self) -> Observations {
+    pub fn finish(mut self) -> Observations {
         let receiver = &self.playback.receiver;
         for port in std::mem::take(&mut self.ports).values() {
             for &entry in &port.entries[port.next_index..] {
