@@ -22,13 +22,9 @@ impl SlotReceiver {
         config: &MediaConfig,
         followed: FollowedGrant,
     ) -> &mut MediaReceiver {
-        if self
-            .current
-            .as_ref()
-            .is_some_and(|(grant, _)| *grant != followed.grant)
-        {
-            std::mem::swap(&mut self.current, &mut self.previous);
-            self.current.take_if(|(grant, _)| *grant != followed.grant);
+        self.stop_other_grant(followed.grant);
+        if self.current.is_none() {
+            self.current = self.previous.take_if(|(grant, _)| *grant == followed.grant);
         }
         let (_, receiver) = self.current.get_or_insert_with(|| {
             (
@@ -38,6 +34,18 @@ impl SlotReceiver {
         });
         receiver.set_channel_delay(followed.channel_delay);
         receiver
+    }
+
+    /// Ends the output of the current receiver unless it belongs to `holder_grant`.
+    pub(crate) fn stop_other_grant(&mut self, holder_grant: GrantId) {
+        if self
+            .current
+            .as_ref()
+            .is_some_and(|(grant, _)| *grant != holder_grant)
+        {
+            std::mem::swap(&mut self.current, &mut self.previous);
+            self.current.take_if(|(grant, _)| *grant != holder_grant);
+        }
     }
 
     pub(crate) fn poll_frame(&mut self, now: LocalTime) -> Option<OutputFrame> {

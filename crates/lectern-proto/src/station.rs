@@ -8,7 +8,7 @@ use lectern_state::SoftState;
 use lectern_types::limits::SLOT_COUNT;
 use lectern_types::{
     Command, CommandError, Event, FloorStatus, FloorView, FrameIndex, GrantId, InputFrame,
-    LinkStats, LocalTime, MediaKind, MediaSet, Pointer, SceneId, Transmit,
+    LinkStats, LocalTime, MediaKind, MediaSet, Pointer, SceneId, SlotState, Transmit,
 };
 use lectern_wire::{Header, KeyRing, Opener, PacketKind, ParseError};
 use rand::{Rng, SeedableRng};
@@ -297,6 +297,11 @@ impl Station {
                     Box::new(MediaSender::new(&self.media_config, now, grant.nonce)),
                 )
             });
+        }
+        for (slot, receiver) in view.slots.iter().zip(&mut self.receivers) {
+            if let SlotState::Held(holder) = slot {
+                receiver.stop_other_grant(holder.grant);
+            }
         }
         self.state.handle_floor_view(now, view.clone());
         self.floor_view = view;
