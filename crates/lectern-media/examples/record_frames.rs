@@ -63,6 +63,8 @@ fn main() -> anyhow::Result<()> {
                 byte_count: frame.data.len(),
                 reference_distance: frame.reference_distance,
                 is_discardable: frame.is_discardable,
+                is_scene_change: frame.is_scene_change,
+                is_change: capture.change.is_some(),
             })?;
         }
     }

@@ -84,7 +84,7 @@ impl AudioPlayout {
             let frame = self.frames.pop_front()?;
             self.previous_index = Some(frame.index);
             let capture_time = clock.convert_time(frame.capture_time);
-            if now + HANDOVER_MARGIN <= capture_time + self.playout_delay {
+            if now + HANDOVER_MARGIN + clock.uncertainty <= capture_time + self.playout_delay {
                 return Some(OutputFrame {
                     grant: self.grant,
                     kind: MediaKind::Audio,

@@ -12,6 +12,12 @@ const DRIFT_DIVISOR: i64 = 2000;
 /// Excess transit time that is a step in the path or the clock if it lasts for `STEP_NANOS`.
 const STEP_THRESHOLD_NANOS: i64 = 10_000_000;
 const STEP_NANOS: i64 = 1_000_000_000;
+/// Error bound of a mapping from one packet, which jitter and reordering may have delayed.
+const INITIAL_UNCERTAINTY: Duration = Duration::from_millis(20);
+/// Decrease of the error bound with each further packet.
+const UNCERTAINTY_DECREMENT: Duration = Duration::from_micros(500);
+/// A gap between packets after which the mapping is as uncertain as a new one.
+const MAX_GAP_NANOS: i64 = 1_000_000_000;
 
 /// An instant on the sender's clock, in unwrapped 90 kHz ticks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -47,6 +53,8 @@ struct Transit {
 #[derive(Debug)]
 pub(super) struct SenderClock {
     pub channel_delay: Duration,
+    /// How much too late a converted time may be because few packets support the mapping.
+    pub uncertainty: Duration,
     /// The lowest transit time, as of the newest send time.
     lowest: Option<Transit>,
     /// The first of an unbroken series of late packets.
@@ -57,6 +65,7 @@ impl SenderClock {
     pub fn new() -> Self {
         Self {
             channel_delay: DEFAULT_CHANNEL_DELAY,
+            uncertainty: INITIAL_UNCERTAINTY,
             lowest: None,
             step: None,
         }
@@ -71,8 +80,14 @@ impl SenderClock {
         let sample = Transit { send_time, nanos };
 
         let lowest = self.lowest.get_or_insert(sample);
-        if send_time > lowest.send_time {
-            lowest.nanos += (send_time.as_nanos() - lowest.send_time.as_nanos()) / DRIFT_DIVISOR;
+        let gap_nanos = send_time.as_nanos() - lowest.send_time.as_nanos();
+        self.uncertainty = if gap_nanos > MAX_GAP_NANOS {
+            INITIAL_UNCERTAINTY
+        } else {
+            self.uncertainty.saturating_sub(UNCERTAINTY_DECREMENT)
+        };
+        if gap_nanos > 0 {
+            lowest.nanos += gap_nanos / DRIFT_DIVISOR;
             lowest.send_time = send_time;
         }
         lowest.nanos = lowest.nanos.min(nanos);

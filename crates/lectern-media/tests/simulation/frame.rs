@@ -15,4 +15,7 @@ pub struct SourceFrame {
     pub byte_count: usize,
     pub reference_distance: u16,
     pub is_discardable: bool,
+    pub is_scene_change: bool,
+    /// Whether the screen changed, so that this frame counts for screen delay.
+    pub is_change: bool,
 }

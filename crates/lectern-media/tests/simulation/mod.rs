@@ -22,6 +22,8 @@ pub fn create_audio(duration: Micros) -> Vec<SourceFrame> {
         byte_count: 80,
         reference_distance: 0,
         is_discardable: false,
+        is_scene_change: false,
+        is_change: false,
     };
     (0..duration)
         .step_by(10 * MILLISECOND as usize)

@@ -107,6 +107,7 @@ impl Reception<'_> {
             output.map_or(Micros::MAX, |(_, time)| time - frame.capture_time)
         };
         self.select_frames(MediaKind::Screen, period)
+            .filter(|(_, frame)| frame.is_change)
             .map(get_delay)
             .collect()
     }

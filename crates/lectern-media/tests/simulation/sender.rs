@@ -137,7 +137,7 @@ impl SenderRun {
                 rtp_timestamp: accepted.len() as u32,
                 reference_distance: frame.reference_distance,
                 is_discardable: frame.is_discardable,
-                is_scene_change: false,
+                is_scene_change: frame.is_scene_change,
                 data: data.clone(),
             };
             let result = (!data.is_empty()).then(|| {

@@ -22,6 +22,8 @@ pub fn create_video(duration: Micros, byte_counts: [usize; 4]) -> Vec<SourceFram
             byte_count: byte_counts[class],
             reference_distance: [0, 4, 2, 1][class],
             is_discardable: class == 3,
+            is_scene_change: false,
+            is_change: false,
         }
     };
     (0..duration * 30 / SECOND).map(create_frame).collect()
@@ -38,6 +40,8 @@ pub fn create_slide(capture_time: Micros, byte_count: usize) -> SourceFrame {
         byte_count,
         reference_distance: 0,
         is_discardable: false,
+        is_scene_change: true,
+        is_change: true,
     }
 }
 

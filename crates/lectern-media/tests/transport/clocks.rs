@@ -57,3 +57,20 @@ fn counters_wrap_during_a_fade_and_a_late_join() {
         }
     }
 }
+
+#[test]
+fn delayed_first_packets_cause_no_late_audio() {
+    let mut setup = create_setup(Profile::Lossy, 20 * SECOND);
+    setup.channel.jitter_ms = 10.0;
+    setup.channel.reorder_percent = 30.0;
+    let transmission = setup.transmit_frames(create_audio(20 * SECOND));
+    for start in (SECOND..19 * SECOND).step_by(7000) {
+        let lifetime = start..start + 300 * MILLISECOND;
+        // The simulation checks the deadline of each output frame.
+        let reception = transmission.receive_frames(ReceiverSetup {
+            lifetime,
+            ..Default::default()
+        });
+        assert!(reception.outputs[Audio as usize].len() > 15);
+    }
+}
