@@ -1,0 +1,34 @@
+# Soft state
+
+## Problem
+
+A holder has 178 kbit/s of control, of which arbitration needs about 56. The worst legal load is a
+1,000 Hz pointer, 256 rectangles (1.5 kB), 64 kB of labels and a 64 kB description, and the cold part
+must still arrive at 4 kB/s (32 kbit/s) at 5% loss.
+
+## Options
+
+The rejected options were calculated, not built.
+
+| Option | Result |
+|---|---|
+| One token bucket, with all rectangles in every 250 ms summary | Rectangles take 54 kbit/s and leave 31 of useful cold rate. Too slow. |
+| Plain repetition of fragments | 66 fragments at 5% loss need 4 to 5 cycles to reach 1,000 stations. |
+| All cold state as one coded object | A presenter who drags a focus area restarts the description for ever. |
+| Round robin between items | A 64 kB description beside 8 kB of labels gets half the rate: over 23 s against a bound of 21. |
+| One symbol per second for a small item | 2 or 3 copies in 3 s. At 5% loss, some station in 1,000 misses them in 12% to 92% of changes. |
+| **Three separate rate limits, a rateless code per item, shares in proportion to size, 3 repair symbols per cycle** | Chosen. |
+
+Measured in the crate's tests with 300 receivers, 5% loss and 50 ms of reordering: seven mixes from
+1 byte to 128 kB all arrive at least 400 ms inside their bound, and no second exceeds 118 kbit.
+
+## Questions
+
+The first plan had receipts in the summary and a latch on the queue's version, for fear that a stream
+of askers would change the queue faster than it is delivered. Neither is needed. An asker keeps its
+slot until it sees itself in the queue, and there are only three other slots, so changes stop by
+themselves until the queue has arrived.
+
+A hand-over can reach a station whose copy of the queue is old, or empty after a restart. Merging
+copies would need every listener to transmit. Instead an asker resubmits whenever the queue lists its
+question neither as open nor as dismissed, which is the rule that it follows anyway.
