@@ -122,9 +122,9 @@ impl Channel {
 
     /// Returns the table that the holder of `own_slot` relays.
     pub fn build_table(&self, now: LocalTime, own_slot: Slot) -> Vec<TableEntry<'_>> {
-        let is_receiving = now - self.last_arrival_time < SHORT_GAP;
+        let current_gap = now - self.last_arrival_time;
         self.list_other_slots(Some(own_slot))
-            .map(|record| record.to_table_entry(now, is_receiving))
+            .map(|record| record.to_table_entry(now, current_gap))
             .collect()
     }
 

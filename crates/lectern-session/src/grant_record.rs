@@ -25,6 +25,8 @@ pub struct GrantRecord {
     pub silence_start_time: LocalTime,
     /// When the holder's own last announcement arrived.
     pub last_announcement_time: LocalTime,
+    /// Whether a long reception gap followed the last news of the grant. It is then not relayed.
+    pub is_stale: bool,
 }
 
 impl GrantRecord {
@@ -43,6 +45,7 @@ impl GrantRecord {
             last_packet_time: DISTANT_PAST,
             silence_start_time: DISTANT_PAST,
             last_announcement_time: DISTANT_PAST,
+            is_stale: false,
         };
         record.set_description(description, send_time);
         record

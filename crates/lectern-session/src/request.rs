@@ -243,6 +243,13 @@ fn list_grants(now: LocalTime, channel: &Channel) -> [Option<GrantId>; SLOT_COUN
 
 /// Returns the idle, uncontested slot that is available first.
 fn select_slot(now: LocalTime, channel: &Channel) -> Option<Slot> {
+    // A fade hides claims, so their age doesn't grow until the channel counts as silent.
+    let is_receiving = now - channel.last_arrival_time < LONG_GAP;
+    let observation_time = if is_receiving {
+        channel.last_arrival_time
+    } else {
+        now
+    };
     let get_silence = |slot| now - channel.get_slot(slot).last_holder_packet_time;
     let is_cold = Slot::ALL
         .into_iter()
@@ -250,7 +257,9 @@ fn select_slot(now: LocalTime, channel: &Channel) -> Option<Slot> {
     Slot::ALL
         .into_iter()
         .filter(|&slot| is_cold || get_silence(slot) >= CLAIMABLE_SILENCE)
-        .filter(|&slot| now - channel.get_slot(slot).last_claim_time >= channel.get_echo_timeout())
+        .filter(|&slot| {
+            observation_time - channel.get_slot(slot).last_claim_time >= channel.get_echo_timeout()
+        })
         .min_by_key(|&slot| {
             let record = channel.get_slot(slot);
             (

@@ -33,6 +33,8 @@ pub struct SlotRecord {
     uncertainty_start_time: LocalTime,
     /// When the lease or grant of such a holder has expired.
     uncertainty_end_time: LocalTime,
+    /// The end of a gap in which a claimant may have won, unless reservations followed the gap.
+    hidden_win_time: LocalTime,
     /// The last packet of any unreleased grant.
     pub last_holder_packet_time: LocalTime,
     /// The last announcement in which `grant` had a lease.
@@ -51,6 +53,7 @@ impl SlotRecord {
             last_release_time: DISTANT_PAST,
             uncertainty_start_time: DISTANT_PAST,
             uncertainty_end_time: DISTANT_PAST,
+            hidden_win_time: DISTANT_PAST,
             last_holder_packet_time: DISTANT_PAST,
             last_on_air_time: DISTANT_PAST,
             last_claim_time: DISTANT_PAST,
@@ -69,7 +72,7 @@ impl SlotRecord {
 
     /// Returns whether the station can exclude a grant or lease that it has no record of.
     pub fn is_certain(&self, now: LocalTime) -> bool {
-        now >= self.uncertainty_end_time
+        now >= self.get_certain_time()
     }
 
     /// Returns whether the recorded holder is sending media.
@@ -83,7 +86,7 @@ impl SlotRecord {
             .grant
             .as_ref()
             .map_or(DISTANT_PAST, GrantRecord::get_takeover_time);
-        takeover_time.max(self.uncertainty_end_time)
+        takeover_time.max(self.get_certain_time())
     }
 
     pub fn is_released(&self, nonce: u64) -> bool {
@@ -92,16 +95,20 @@ impl SlotRecord {
 
     /// Accounts for an interval of at least [`SHORT_GAP`] with no packet in any slot.
     pub fn handle_gap(&mut self, start_time: LocalTime, end_time: LocalTime) {
-        if let Some(grant) = &mut self.grant
-            && start_time - grant.silence_start_time < ACTIVITY_TIMEOUT
-        {
-            grant.silence_start_time = end_time.min(start_time + LONG_GAP);
-        }
         let gap = end_time - start_time;
-        let may_hide_grant = gap >= LONG_GAP
-            || (gap >= MEDIUM_GAP && start_time - self.last_claim_time < BID_TIMEOUT)
-            || start_time - self.last_reservation_time < SHORT_GAP;
-        if may_hide_grant {
+        if let Some(grant) = &mut self.grant {
+            grant.is_stale |= gap >= LONG_GAP;
+            if start_time - grant.silence_start_time < ACTIVITY_TIMEOUT {
+                grant.silence_start_time = end_time.min(start_time + LONG_GAP);
+            }
+        }
+        if (gap >= MEDIUM_GAP && start_time - self.last_claim_time < BID_TIMEOUT)
+            || start_time - self.last_reservation_time < SHORT_GAP
+        {
+            self.hidden_win_time = end_time;
+            self.uncertainty_start_time = end_time;
+        }
+        if gap >= LONG_GAP {
             self.add_uncertainty(end_time, SILENCE_TIMEOUT);
         } else if gap >= MEDIUM_GAP {
             self.add_uncertainty(end_time, LEASE_TIMEOUT);
@@ -115,6 +122,9 @@ impl SlotRecord {
         }
         if stage == ClaimStage::Reservation {
             self.last_reservation_time = arrival_time;
+            if arrival_time - self.hidden_win_time < ACTIVITY_TIMEOUT {
+                self.hidden_win_time = DISTANT_PAST;
+            }
         }
     }
 
@@ -123,6 +133,7 @@ impl SlotRecord {
         self.last_holder_packet_time = arrival_time;
         match &mut self.grant {
             Some(grant) if grant.has_nonce(nonce) => {
+                grant.is_stale = false;
                 grant.last_packet_time = arrival_time;
                 grant.silence_start_time = arrival_time;
             }
@@ -151,7 +162,7 @@ impl SlotRecord {
         if announcement.phase == HolderPhase::OnAir {
             self.last_on_air_time = arrival_time;
             if description.verified_age < FULL_LEASE {
-                self.uncertainty_end_time = DISTANT_PAST;
+                self.clear_uncertainty();
             }
         }
     }
@@ -177,7 +188,7 @@ impl SlotRecord {
     ) {
         let covers_uncertainty = send_time - self.uncertainty_start_time >= SHORT_GAP;
         if entry.is_certain && covers_uncertainty && !self.is_certain(arrival_time) {
-            self.uncertainty_end_time = DISTANT_PAST;
+            self.clear_uncertainty();
             let start_time = self.uncertainty_start_time;
             self.remove_grant_if(|grant| {
                 grant.last_packet_time < start_time
@@ -194,12 +205,12 @@ impl SlotRecord {
         }
     }
 
-    /// Returns the record to relay. `is_receiving` tells whether the downlink works now.
-    pub fn to_table_entry(&self, now: LocalTime, is_receiving: bool) -> TableEntry<'_> {
+    /// Returns the record to relay. `current_gap` is the time since the last packet in any slot.
+    pub fn to_table_entry(&self, now: LocalTime, current_gap: Duration) -> TableEntry<'_> {
         let is_release_recent = now - self.last_release_time < GRANT_TIMEOUT;
         TableEntry {
             slot: self.slot,
-            is_certain: is_receiving && self.is_certain(now),
+            is_certain: current_gap < SHORT_GAP && self.is_certain(now),
             released_nonce: self
                 .released_nonces
                 .front()
@@ -207,6 +218,7 @@ impl SlotRecord {
                 .filter(|_| is_release_recent),
             grant: self
                 .get_live_grant(now)
+                .filter(|grant| !grant.is_stale && current_gap < LONG_GAP)
                 .map(|grant| grant.to_relayed_grant(now)),
         }
     }
@@ -232,6 +244,7 @@ impl SlotRecord {
         {
             grant.set_description(description, send_time);
         }
+        grant.is_stale = false;
         grant.last_packet_time = grant.last_packet_time.max(last_packet_time);
         grant.silence_start_time = grant
             .silence_start_time
@@ -275,6 +288,16 @@ impl SlotRecord {
             self.last_holder_packet_time = DISTANT_PAST;
             self.last_on_air_time = DISTANT_PAST;
         }
+    }
+
+    fn get_certain_time(&self) -> LocalTime {
+        self.uncertainty_end_time
+            .max(self.hidden_win_time + SILENCE_TIMEOUT)
+    }
+
+    fn clear_uncertainty(&mut self) {
+        self.uncertainty_end_time = DISTANT_PAST;
+        self.hidden_win_time = DISTANT_PAST;
     }
 
     fn add_uncertainty(&mut self, start_time: LocalTime, duration: Duration) {
