@@ -3,38 +3,38 @@
 mod support;
 
 use std::fs::{self, File};
-use std::io::{PipeWriter, Write};
+use std::io::Write;
 use std::net::{SocketAddr, UdpSocket};
+use std::process::{Child, Stdio};
 use std::time::Duration;
 
 use lectern_trace::{BusRecord, Fate, LogSource};
-use support::{ChildProcess, PortAllocator, create_command, spawn_process, wait_until};
+use support::{PortAllocator, create_command, wait_until};
 use tempfile::TempDir;
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A command that runs in its own directory, with its input and output captured.
 struct Session {
-    process: ChildProcess,
-    input: PipeWriter,
+    process: Child,
     directory: TempDir,
 }
 
 impl Session {
     fn start(subcommand: &str, arguments: &str) -> Self {
-        let (directory, (reader, input)) = (tempfile::tempdir().unwrap(), std::io::pipe().unwrap());
+        let directory = tempfile::tempdir().unwrap();
         let output = File::create(directory.path().join("output.txt")).unwrap();
         let mut command = create_command(subcommand);
         command
             .args(arguments.split(' '))
             .current_dir(&directory)
-            .stdin(reader);
-        let process = spawn_process(command.stderr(output.try_clone().unwrap()).stdout(output));
-        Self {
-            process,
-            input,
-            directory,
-        }
+            .stdin(Stdio::piped());
+        let process = command
+            .stderr(output.try_clone().unwrap())
+            .stdout(output)
+            .spawn()
+            .unwrap();
+        Self { process, directory }
     }
 
     /// Returns the rest of the first line of output that starts with `prefix`.
@@ -51,12 +51,21 @@ impl Session {
     }
 
     fn execute_command(&mut self, line: &str, expected_prefix: &str) {
-        writeln!(self.input, "{line}").unwrap();
+        writeln!(self.process.stdin.as_mut().unwrap(), "{line}").unwrap();
         self.wait_for_line(expected_prefix);
     }
 
     fn assert_clean_exit(&mut self) {
-        assert!(self.process.terminate(TIMEOUT).unwrap().success());
+        // SAFETY: `kill` has no memory preconditions, and the child has not been reaped.
+        unsafe { libc::kill(self.process.id() as i32, libc::SIGTERM) };
+        assert!(wait_until("exit", TIMEOUT, || self.process.try_wait().unwrap()).success());
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        _ = self.process.kill();
+        _ = self.process.wait();
     }
 }
 
