@@ -111,13 +111,13 @@ impl Daemon {
         while self.is_uplink_active() && Instant::now() < deadline {
             thread::sleep(RELEASE_IDLE_TIME / 10);
         }
-        let recorder = self.shared.access_driver(|driver| {
+        let files = self.shared.access_driver(|driver| {
             driver.is_stopped = true;
             driver.check_health(driver.clock.read_time());
-            driver.recorder.take()
+            (driver.trace.take(), driver.recorder.take())
         });
         // This waits for the disk, so it happens outside the lock.
-        drop(recorder);
+        drop(files);
     }
 
     fn is_uplink_active(&self) -> bool {

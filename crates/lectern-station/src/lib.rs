@@ -18,6 +18,7 @@ mod net;
 mod rtp_output;
 mod shared;
 mod status;
+mod trace_file;
 mod views;
 
 pub use clock::Clock;

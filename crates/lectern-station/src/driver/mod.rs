@@ -2,7 +2,6 @@
 
 mod setup;
 
-use std::fs::File;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Weak;
@@ -22,6 +21,7 @@ use crate::input::Inputs;
 use crate::net::{DatagramReceiver, DatagramSender};
 use crate::rtp_output::RtpOutput;
 use crate::shared::Shared;
+use crate::trace_file::TraceFile;
 use crate::views::Views;
 use crate::{ProblemKind, StationError, StationStatus};
 
@@ -36,7 +36,7 @@ pub(crate) struct Driver {
     pub diagnosis: Diagnosis,
     pub rtp_output: Option<RtpOutput>,
     pub recorder: Option<Recorder>,
-    pub trace: Option<StationLogWriter<File>>,
+    pub trace: Option<StationLogWriter<TraceFile>>,
     downlink: DatagramReceiver,
     uplink: Option<DatagramSender>,
     last_arrival_time: LocalTime,

@@ -1,6 +1,5 @@
 //! Builds a driver from the options: reads the keys, opens the files and binds the sockets.
 
-use std::fs::File;
 use std::net::SocketAddr;
 use std::sync::Weak;
 use std::time::Duration;
@@ -17,6 +16,7 @@ use crate::diagnosis::Diagnosis;
 use crate::input::Inputs;
 use crate::net::{DEFAULT_RECEIVE_BUFFER_BYTES, DatagramReceiver, DatagramSender, Interface};
 use crate::rtp_output::RtpOutput;
+use crate::trace_file::TraceFile;
 use crate::views::Views;
 use crate::{StationInfo, StationOptions, draw_random_bytes};
 
@@ -51,7 +51,8 @@ pub(crate) fn build_driver(options: &StationOptions) -> Result<(StationInfo, Dri
             .with_context(|| format!("cannot open --rtp-output {address}"))
     });
     let trace_file = options.trace_file.as_ref().map(|path| {
-        File::create(path).with_context(|| format!("cannot create --trace-file {}", path.display()))
+        TraceFile::create(path)
+            .with_context(|| format!("cannot create --trace-file {}", path.display()))
     });
     let driver = Driver {
         shared: Weak::new(),
