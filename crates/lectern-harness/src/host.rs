@@ -41,16 +41,11 @@ impl Priority {
                 self.apply_to_thread();
                 function()
             });
-            join_thread(thread)
+            thread
+                .join()
+                .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
         })
     }
-}
-
-/// Returns the result of `thread`, or continues its panic.
-pub fn join_thread<T>(thread: std::thread::ScopedJoinHandle<'_, T>) -> T {
-    thread
-        .join()
-        .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
 /// Defers the first SIGINT or SIGTERM while it exists. A second signal ends the process at once.

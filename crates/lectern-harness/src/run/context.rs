@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::Path;
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::{Mutex, PoisonError};
 
 use anyhow::{Context, Result};
 use lectern_bus::Bus;
@@ -29,13 +30,20 @@ pub struct RunContext<'a> {
     pub log: RunnerLog,
 }
 
-/// The runner log, writable from any thread.
-pub struct RunnerLog(Mutex<RunnerLogWriter<File>>);
+/// The runner log, writable from any thread. Only [`Self::flush`] can block on the disk.
+pub struct RunnerLog {
+    queue: Sender<RunnerRecord>,
+    output: Mutex<(Receiver<RunnerRecord>, RunnerLogWriter<File>)>,
+}
 
 impl RunnerLog {
     pub fn create(output_directory: &Path) -> Result<Self> {
         let file = File::create(output_directory.join(RUNNER_LOG_FILE_NAME))?;
-        Ok(Self(Mutex::new(RunnerLogWriter::new(file))))
+        let (queue, records) = mpsc::channel();
+        Ok(Self {
+            queue,
+            output: Mutex::new((records, RunnerLogWriter::new(file))),
+        })
     }
 
     /// Logs `event` at the current time.
@@ -44,16 +52,14 @@ impl RunnerLog {
     }
 
     pub fn record_event_at(&self, time: Micros, event: RunnerEvent) {
-        self.lock_writer().append(&RunnerRecord { time, event });
+        self.queue
+            .send(RunnerRecord { time, event })
+            .expect("the log owns the receiver");
     }
 
     pub fn flush(&self) -> Result<()> {
-        self.lock_writer()
-            .flush()
-            .context("cannot write the runner log")
-    }
-
-    fn lock_writer(&self) -> MutexGuard<'_, RunnerLogWriter<File>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        let (records, writer) = &mut *self.output.lock().unwrap_or_else(PoisonError::into_inner);
+        records.try_iter().for_each(|record| writer.append(&record));
+        writer.flush().context("cannot write the runner log")
     }
 }

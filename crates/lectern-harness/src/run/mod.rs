@@ -18,7 +18,7 @@ use lectern_trace::scenario::Scenario;
 use lectern_trace::{BUS_LOG_FILE_NAME, KEY_FILE_NAME, read_observer_clock};
 
 use crate::cluster::{Cluster, JOIN_TIMEOUT};
-use crate::host::{join_thread, raise_open_file_limit};
+use crate::host::raise_open_file_limit;
 use crate::observer::Observers;
 use crate::stop::StopSignal;
 use crate::{
@@ -28,8 +28,9 @@ use crate::{
 use context::RunContext;
 pub use context::RunnerLog;
 use scheduler::Scheduler;
+use worker::Notice;
 
-const EXCHANGE_INTERVAL: Duration = Duration::from_millis(250);
+const FLUSH_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The parameters of [`run_scenario`].
 #[derive(Clone, Debug)]
@@ -141,7 +142,7 @@ fn start_bus(
 }
 
 /// Returns once every station has exited.
-fn play_timeline(context: &RunContext, cluster: Option<&mut Cluster>) -> Result<()> {
+fn play_timeline(context: &RunContext, mut cluster: Option<&mut Cluster>) -> Result<()> {
     let interrupt = Interrupt::register()?;
     let (notice_sender, notices) = mpsc::channel();
     thread::scope(|scope| {
@@ -159,22 +160,29 @@ fn play_timeline(context: &RunContext, cluster: Option<&mut Cluster>) -> Result<
             &interrupt,
         );
         scheduler.start_initial_stations()?;
-        let play_from = |start_time| {
-            Priority::Instrument.run_function(move || scheduler.run_to_end(start_time))
+        let start_time = match &mut cluster {
+            Some(cluster) => cluster.agree_on_start_time()?,
+            None => read_observer_clock(),
         };
-        let Some(cluster) = cluster else {
-            return play_from(read_observer_clock());
-        };
-        let start_time = cluster.agree_on_start_time()?;
-        let (stop_sender, stop) = StopSignal::new();
-        let exchange_thread = scope.spawn(move || {
-            while stop.wait_interval(EXCHANGE_INTERVAL) {
-                cluster.exchange_evidence()?;
-            }
-            Ok(())
+        let (_stop_sender, stop) = StopSignal::new();
+        scope.spawn(move || {
+            save_evidence(&context.log, cluster, &stop)
+                .map_err(|error| notice_sender.send(Notice::Failed(error)))
         });
-        let result = play_from(start_time);
-        drop(stop_sender);
-        result.and(join_thread(exchange_thread))
+        Priority::Instrument.run_function(|| scheduler.run_to_end(start_time))
     })
+}
+
+fn save_evidence(
+    log: &RunnerLog,
+    mut cluster: Option<&mut Cluster>,
+    stop: &StopSignal,
+) -> Result<()> {
+    while stop.wait_interval(FLUSH_INTERVAL) {
+        log.flush()?;
+        if let Some(cluster) = &mut cluster {
+            cluster.exchange_evidence()?;
+        }
+    }
+    Ok(())
 }

@@ -74,9 +74,10 @@ impl<'a> Scheduler<'a> {
                 !self.interrupt.is_requested(),
                 "interrupted while the stations started"
             );
-            if let Ok(Notice::Started(result)) = self.notices.recv_timeout(POLL_INTERVAL) {
-                result?;
-                pending_count -= 1;
+            match self.notices.recv_timeout(POLL_INTERVAL) {
+                Ok(Notice::Started) => pending_count -= 1,
+                Ok(Notice::Failed(error)) => return Err(error),
+                _ => {}
             }
         }
         Ok(())
@@ -107,8 +108,8 @@ impl<'a> Scheduler<'a> {
                 Ok(Notice::Granted(index)) => {
                     self.timeline.handle_grant(index, start_time.elapsed())
                 }
-                Ok(Notice::Started(result)) => result?,
-                Err(_) => {}
+                Ok(Notice::Failed(error)) => return Err(error),
+                _ => {}
             }
         }
     }
@@ -125,7 +126,7 @@ impl<'a> Scheduler<'a> {
                 .log
                 .record_event(RunnerEvent::HostOverload(reason));
         }
-        self.context.log.flush()
+        Ok(())
     }
 
     fn dispatch_step(&self, timed_step: TimedStep) {

@@ -35,10 +35,12 @@ impl Job {
     }
 }
 
-/// A worker's message to the scheduler.
+/// A message to the scheduler.
 pub enum Notice {
-    /// An initial station answers requests, or any station failed to start, which ends the run.
-    Started(Result<()>),
+    /// An initial station answers requests.
+    Started,
+    /// The run cannot continue.
+    Failed(anyhow::Error),
     /// The station with this index holds a slot.
     Granted(usize),
 }
@@ -135,15 +137,17 @@ impl Worker<'_, '_> {
                 let result = self
                     .start_process(&setup)
                     .and_then(|()| self.connect_client().map(drop));
-                let _ = self.notices.send(Notice::Started(result));
+                let _ = self
+                    .notices
+                    .send(result.map_or_else(Notice::Failed, |()| Notice::Started));
             }
             Job::Execute(TimedStep {
                 step: Step::Start(setup),
                 refusal: None,
                 ..
             }) => {
-                if let result @ Err(_) = self.start_process(&setup) {
-                    let _ = self.notices.send(Notice::Started(result));
+                if let Err(error) = self.start_process(&setup) {
+                    let _ = self.notices.send(Notice::Failed(error));
                 }
             }
             Job::Execute(timed) => {
