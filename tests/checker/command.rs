@@ -119,8 +119,10 @@ fn unreadable_evidence_exits_with_2_and_names_the_cause() {
     );
     fs::write(directory.path().join(BUS_LOG_FILE_NAME), "not a log").unwrap();
     assert_check_result(directory.path(), 2, "cannot read the log of the bus");
-    records
-        .runner
-        .retain(|record| record.event != RunnerEvent::End);
-    assert_check_result(save_records(&records).path(), 2, "the run was interrupted");
+    records.runner.clear();
+    assert_check_result(
+        save_records(&records).path(),
+        2,
+        "the run ended before time 0",
+    );
 }

@@ -4,7 +4,7 @@ use lectern_trace::*;
 use lectern_types::MediaKind;
 use lectern_wire::PacketKind;
 
-use crate::ideal_run::{build_ideal_run, build_packet};
+use crate::ideal_run::{GRANT, build_ideal_run, build_packet};
 use crate::limits::assert_limit;
 use crate::records::{Records, to_micros};
 
@@ -233,4 +233,52 @@ fn socket_overflow_is_a_host_overload_unless_the_station_was_paused() {
             },
         );
     });
+}
+
+#[test]
+fn interrupted_run_is_judged_as_far_as_its_logs_go() {
+    let mut records = build_ideal_run();
+    records
+        .runner
+        .retain(|record| record.event != RunnerEvent::End);
+    records.add_command(1, 23.0, CommandSummary::ReleaseFloor);
+    records.assert_violation("reporting", "The run was interrupted");
+    let report = records.build_report();
+    assert_eq!((report.duration_s, report.violations.len()), (20.0, 1));
+}
+
+#[test]
+fn hung_screen_source_does_not_pass_as_a_static_screen() {
+    assert_limit("reporting", ["static", "slides"], |records, screen| {
+        records.add_runner_event(
+            0.0,
+            RunnerEvent::SetScreen {
+                station: 0,
+                screen: screen.to_owned(),
+                slide_s: 1.0,
+            },
+        );
+        records.get_log(0).retain(|record| {
+            record.time < 20 * SECOND || !matches!(record.event, StationEvent::ScreenChange { .. })
+        });
+    });
+}
+
+#[test]
+fn rtp_output_may_repeat_only_the_current_screen_keyframe() {
+    for (hash, is_valid) in [(9, true), (8, false)] {
+        let mut records = build_observed_run();
+        let log = records.observers.get_mut(&1).unwrap();
+        let event = ObserverEvent::Frame {
+            slot: GRANT.slot,
+            kind: MediaKind::Screen,
+            hash,
+        };
+        log.push(ObserverRecord {
+            time: to_micros(10.7),
+            event,
+        });
+        log.sort_by_key(|record| record.time);
+        assert_eq!(records.build_report().passed, is_valid);
+    }
 }

@@ -14,9 +14,9 @@ pub enum CheckError {
     /// The named log is missing or corrupt.
     #[error("cannot read the log of {0}")]
     Log(String, #[source] LogError),
-    /// The runner log lacks the named record.
-    #[error("the runner log has no {0} record: the run was interrupted")]
-    IncompleteRun(&'static str),
+    /// The runner log has no time 0.
+    #[error("the runner log has no start record: the run ended before time 0")]
+    NotStarted,
     /// The key file is invalid.
     #[error("cannot read the network key of the run")]
     Key(#[from] lectern_wire::KeyError),

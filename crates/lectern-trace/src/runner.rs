@@ -93,6 +93,8 @@ pub enum RunnerEvent {
         station: StationIndex,
         /// The scenario's `screen` value. `off` stops the source.
         screen: String,
+        /// The mean time between slide changes.
+        slide_s: f64,
     },
     /// A periodic sample of the resource use of a station's current process.
     Usage {
@@ -120,6 +122,7 @@ impl RunnerEvent {
         Self::SetScreen {
             station,
             screen: settings.screen.to_string(),
+            slide_s: settings.slide_s,
         }
     }
 }

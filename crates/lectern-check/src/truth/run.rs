@@ -2,8 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use lectern_trace::scenario::{ScreenContent, ScreenSettings};
 use lectern_trace::{
-    CommandSummary, LogSource, Micros, ProcessId, RunInfo, RunnerEvent, RunnerRecord, StationIndex,
+    CommandSummary, LogSource, Micros, ProcessId, RunInfo, RunnerEvent, RunnerRecord, SECOND,
+    StationIndex,
 };
 use lectern_types::{MediaKind, MediaSet};
 
@@ -12,6 +14,9 @@ use crate::findings::to_seconds;
 use crate::report::RefusedAction;
 use crate::time_set::{FOREVER, Span, TimeSet};
 use crate::timeline::Timeline;
+
+/// The age from which a record is in its file, whichever log it belongs to.
+const MAX_FLUSH_DELAY: Micros = 3 * SECOND;
 
 /// The index of a process in [`Run::processes`].
 pub type ProcessIndex = usize;
@@ -23,6 +28,8 @@ pub struct Run {
     /// Time 0 on the observer clock. Every other time in the checker is relative to it.
     pub origin: Micros,
     pub end: Micros,
+    /// Whether the runner died without logging the end.
+    pub is_interrupted: bool,
     /// The processes in spawn order.
     pub processes: Vec<Process>,
     pub refused_actions: Vec<RefusedAction>,
@@ -42,7 +49,7 @@ pub struct Process {
     pub lifetime: Span,
     pub pauses: TimeSet,
     pub commands: Vec<TimedCommand>,
-    pub is_screen_off: Timeline<bool>,
+    pub screen_settings: Timeline<ScreenSettings>,
     pub usage: Vec<Usage>,
     pub unexpected_exit: Option<String>,
 }
@@ -71,17 +78,23 @@ impl Run {
             .and_then(Iterator::collect)
             .map_err(CheckError::in_log("the runner"))?;
         records.sort_by_key(|record| record.time);
-        let find_time = |name, predicate: fn(&RunnerEvent) -> bool| {
-            let record = records.iter().find(|record| predicate(&record.event));
-            record
+        let find_time = |predicate: fn(&RunnerEvent) -> bool| {
+            records
+                .iter()
+                .rfind(|record| predicate(&record.event))
                 .map(|record| record.time)
-                .ok_or(CheckError::IncompleteRun(name))
         };
-        let origin = find_time("start", |event| matches!(event, RunnerEvent::Start(_)))?;
-        let end = find_time("end", |event| matches!(event, RunnerEvent::End))?;
+        let origin = find_time(|event| matches!(event, RunnerEvent::Start(_)))
+            .ok_or(CheckError::NotStarted)?;
+        let logged_end = find_time(|event| matches!(event, RunnerEvent::End));
+        let flushed_end = records.last().map(|record| record.time - MAX_FLUSH_DELAY);
+        let end = logged_end
+            .or(flushed_end)
+            .map_or(origin, |end| end.max(origin));
         let mut run = Self {
             origin,
             end: end - origin,
+            is_interrupted: logged_end.is_none(),
             ..Self::default()
         };
         for record in records.into_iter().take_while(|record| record.time <= end) {
@@ -160,10 +173,19 @@ impl Run {
                     count: 1,
                 });
             }
-            RunnerEvent::SetScreen { station, screen } => {
+            RunnerEvent::SetScreen {
+                station,
+                screen,
+                slide_s,
+            } => {
+                let settings = ScreenSettings {
+                    screen: screen.try_into().ok()?,
+                    slide_s,
+                    ..ScreenSettings::default()
+                };
                 self.get_current_process(station)?
-                    .is_screen_off
-                    .set_value(time, screen == "off");
+                    .screen_settings
+                    .set_value(time, settings);
             }
             RunnerEvent::Usage {
                 station,
@@ -212,7 +234,7 @@ impl Process {
             lifetime,
             pauses: TimeSet::default(),
             commands: Vec::new(),
-            is_screen_off: Timeline::default(),
+            screen_settings: Timeline::default(),
             usage: Vec::new(),
             unexpected_exit: None,
         }
@@ -257,9 +279,9 @@ impl Process {
         let requested = requests.select_times(window, |media| {
             media.is_some_and(|media| media.contains(kind))
         });
-        let disabled = self
-            .is_screen_off
-            .select_times(window, |&is_off| is_off && kind == MediaKind::Screen);
+        let disabled = self.screen_settings.select_times(window, |settings| {
+            kind == MediaKind::Screen && settings.screen == ScreenContent::Off
+        });
         (&requested - &disabled).clip(&self.lifetime)
     }
 }
