@@ -141,3 +141,23 @@ fn block_decoder_rejects_invalid_sizes() {
     assert_eq!(decoder.add_symbol(0, b"abc"), None);
     assert_eq!(decoder.add_symbol(0, b"abcd"), Some(b"abcd".to_vec()));
 }
+
+#[test]
+fn coefficients_and_field_match_the_protocol_document() {
+    for (sequence, coefficient) in (0..).zip([28, 238, 74_u8]) {
+        let mut repair = [0; 2];
+        encode_repair(
+            7,
+            [(
+                SymbolId {
+                    stream: 1,
+                    sequence,
+                },
+                &[1, 2][..],
+            )],
+            &mut repair,
+        );
+        let doubled = (coefficient << 1) ^ ((coefficient >> 7) * 0x1b);
+        assert_eq!(repair, [coefficient, doubled]);
+    }
+}

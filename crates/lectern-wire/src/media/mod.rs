@@ -3,6 +3,8 @@
 mod audio;
 mod frame;
 mod symbol;
+#[cfg(test)]
+mod tests;
 
 pub use audio::{AudioEntry, MAX_AUDIO_FRAME_BYTES};
 pub use frame::{Fragment, FrameHeader};
