@@ -101,6 +101,20 @@ fn missing_parameter_sets_are_named() {
 }
 
 #[test]
+fn aac_is_named() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let (sender, input) = start_sender(&mut network, MediaKind::Audio);
+    let _encoder = spawn_process(&mut network.create_command(&format!(
+        "ffmpeg -v error -re -f lavfi -i sine -c:a aac -sdp_file sent.sdp -f rtp rtp://{input}"
+    )));
+    assert!(
+        sender
+            .wait_for_problem(ProblemKind::AudioInput)
+            .contains("-c:a libopus")
+    );
+}
+
+#[test]
 fn x264_defaults_are_refused_and_b_frames_with_frequent_keyframes_pass() {
     let mut network = TestNetwork::start(Profile::Clear, 1);
     let clip = encode_clip(&network, SMALL_PATTERN, "-g 30 -bf 3");

@@ -17,7 +17,8 @@ const PACKET_INTERVAL: Duration = Duration::from_micros(500);
 const BURST_PACKET_COUNT: u32 = 64;
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 /// A screen with no more than one frame in this time is static, and its keyframe is repeated.
-const STATIC_SCREEN_TIMEOUT: Duration = Duration::from_secs(2);
+/// A source with a keyframe every second stays clear of it.
+const STATIC_SCREEN_TIMEOUT: Duration = Duration::from_millis(2500);
 /// With default options, ffmpeg probes a stream's frame rate on dozens of frames before it shows one.
 const REPEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// Seconds from the NTP epoch (1900) to the Unix epoch.

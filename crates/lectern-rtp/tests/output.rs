@@ -137,7 +137,7 @@ fn static_keyframe_repeats_only_while_it_is_current() {
     let mut fixture = Fixture::new(MediaKind::Screen, 100);
     fixture.output_frame(0, 0);
     (0..5000).for_each(|now_ms| fixture.poll_packets(now_ms));
-    assert_eq!(fixture.packets.len(), 1 + 30);
+    assert_eq!(fixture.packets.len(), 1 + 25);
 
     fixture.output_frame(4600, 90 * 4600);
     assert!(

@@ -8,6 +8,8 @@ use tokio::sync::broadcast;
 
 /// About two seconds of events from four full senders.
 const SUBSCRIPTION_CAPACITY: usize = 1024;
+/// Bounds the memory of a stream whose sender never starts a new reference chain.
+const MAX_CHAIN_FRAME_COUNT: usize = 1024;
 
 /// A consistent snapshot and the events that follow it.
 pub struct Subscription {
@@ -49,6 +51,8 @@ impl Views {
         let chain = &mut self.chains[frame.grant.slot.index()][frame.kind as usize];
         if frame.reference_distance == 0 {
             chain.clear();
+        } else if !(1..MAX_CHAIN_FRAME_COUNT).contains(&chain.len()) {
+            return chain.clear();
         }
         chain.push(frame);
     }

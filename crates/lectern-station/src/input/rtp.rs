@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use lectern_rtp::{Depacketizer, H264Analyzer, H264Error, RtpFrame};
-use lectern_types::{FloorStatus, GrantId, InputFrame, LocalTime, MediaKind, MediaRates};
+use lectern_types::{GrantId, InputFrame, LocalTime, MediaKind, MediaRates};
 
 use super::admission::Admission;
 use crate::ProblemKind;
@@ -14,6 +14,9 @@ use crate::driver::Driver;
 use crate::net::{DEFAULT_RECEIVE_BUFFER_BYTES, DatagramReceiver};
 
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+const AAC_FRAME_TICKS: u32 = 1024;
+/// Every Opus frame duration is a multiple of this.
+const MIN_OPUS_FRAME_TICKS: u32 = 120;
 
 pub(super) struct RtpInput {
     pub socket: DatagramReceiver,
@@ -23,8 +26,9 @@ pub(super) struct RtpInput {
     analyzer: H264Analyzer,
     admission: Admission,
     ssrc: Option<u32>,
+    last_rtp_timestamp: u32,
     last_capture_time: Option<LocalTime>,
-    /// The newest reason for dropping a datagram or a frame since the last health check.
+    /// The newest fault in a datagram or a frame since the last health check.
     last_error: Option<String>,
     /// A screen's frames since its newest keyframe. A static screen may never send another.
     screen_chain: Vec<InputFrame>,
@@ -44,6 +48,7 @@ impl RtpInput {
             analyzer: H264Analyzer::default(),
             admission: Admission::new(kind, rates),
             ssrc: None,
+            last_rtp_timestamp: 0,
             last_capture_time: None,
             last_error: None,
             screen_chain: Vec::new(),
@@ -100,7 +105,10 @@ impl RtpInput {
     fn admit_frame(&mut self, rtp_frame: RtpFrame) -> Option<InputFrame> {
         if self.ssrc.replace(rtp_frame.ssrc) != Some(rtp_frame.ssrc) {
             self.admission.reset_stream();
+        } else if let Some(anomaly) = self.find_anomaly(&rtp_frame) {
+            self.last_error = Some(anomaly.into());
         }
+        self.last_rtp_timestamp = rtp_frame.rtp_timestamp;
         // Reordered packets must not make capture times go backwards.
         self.last_capture_time = self
             .last_capture_time
@@ -115,6 +123,22 @@ impl RtpInput {
             self.screen_chain.push(frame.clone());
         }
         Some(frame)
+    }
+
+    /// Compares `frame` with the previous frame of the same encoder.
+    fn find_anomaly(&self, frame: &RtpFrame) -> Option<&'static str> {
+        let ticks = frame.rtp_timestamp.wrapping_sub(self.last_rtp_timestamp);
+        let is_aac_step =
+            ticks.is_multiple_of(AAC_FRAME_TICKS) && !ticks.is_multiple_of(MIN_OPUS_FRAME_TICKS);
+        if frame.follows_gap {
+            Some("packets are lost between the encoder and this station")
+        } else if self.kind == MediaKind::Audio && is_aac_step {
+            Some(
+                "the timestamps are those of AAC, which receivers cannot play (ffmpeg: -c:a libopus)",
+            )
+        } else {
+            None
+        }
     }
 
     /// Returns the frame, and whether its reference chain and its parameter sets have arrived.
@@ -179,10 +203,12 @@ impl Driver {
             let Some(input) = self.inputs.get_rtp_input(kind) else {
                 continue;
             };
-            let grant = match self.views.floor.floor_status {
-                FloorStatus::OnAir(grant) if is_selected => Some(grant),
-                _ => None,
-            };
+            let grant = self
+                .views
+                .floor
+                .floor_status
+                .grant()
+                .filter(|_| is_selected);
             let was_refused = input.is_refused();
             let frames = input.receive_frames(self.clock, grant);
             if input.is_refused() != was_refused {
@@ -207,7 +233,7 @@ impl Driver {
             };
             let problem_kind = ProblemKind::from_input(kind);
             let address = input.address;
-            if let Some(error) = input.last_error.take() {
+            if let Some(error) = input.last_error.take().filter(|_| !input.is_refused()) {
                 self.diagnosis.report_incident(
                     now,
                     problem_kind,

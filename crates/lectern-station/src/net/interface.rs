@@ -1,11 +1,14 @@
 //! Resolves the `--interface` option.
 
+use std::io;
 use std::net::IpAddr;
 
 use anyhow::{Context, Result};
-use nix::ifaddrs::getifaddrs;
+use ipnet::IpNet;
+use nix::ifaddrs::{InterfaceAddress, getifaddrs};
 use nix::net::if_::if_nametoindex;
 use nix::sys::socket::SockaddrStorage;
+use socket2::Socket;
 
 /// A network interface of this host.
 #[derive(Clone, Debug)]
@@ -14,6 +17,8 @@ pub struct Interface {
     pub(crate) index: u32,
     /// The name, and the address if the user selected the interface by it.
     pub(crate) description: String,
+    /// The directly connected subnets of this host, and whether each is on this interface.
+    subnets: Vec<(IpNet, bool)>,
 }
 
 impl Interface {
@@ -36,14 +41,42 @@ impl Interface {
                 names.join(", ")
             )
         })?;
-        // An address label such as eth0:1 names the device before the colon.
-        let name = entry.interface_name.split(':').next().unwrap_or_default();
+        let name = get_device_name(entry);
+        let subnets = entries
+            .iter()
+            .filter_map(|entry| Some((get_subnet(entry)?, get_device_name(entry) == name)));
         Ok(Self {
             name: name.to_owned(),
             index: if_nametoindex(name)?,
+            subnets: subnets.collect(),
             description: expected_ip.map_or(name.to_owned(), |ip| format!("{name} ({ip})")),
         })
     }
+
+    /// Restricts `socket` to this interface, unless `ip` is directly connected only to another one.
+    pub(super) fn restrict_socket(&self, socket: &Socket, ip: IpAddr) -> io::Result<()> {
+        let matches = self
+            .subnets
+            .iter()
+            .filter(|(subnet, _)| subnet.contains(&ip));
+        match matches.map(|&(_, is_own)| is_own).max() {
+            Some(false) => Ok(()),
+            Some(true) | None => socket.bind_device(Some(self.name.as_bytes())),
+        }
+    }
+}
+
+/// An address label such as `eth0:1` names the device before the colon.
+fn get_device_name(entry: &InterfaceAddress) -> &str {
+    entry.interface_name.split(':').next().unwrap_or_default()
+}
+
+fn get_subnet(entry: &InterfaceAddress) -> Option<IpNet> {
+    IpNet::with_netmask(
+        get_ip_address(entry.address?)?,
+        get_ip_address(entry.netmask?)?,
+    )
+    .ok()
 }
 
 fn get_ip_address(address: SockaddrStorage) -> Option<IpAddr> {

@@ -53,8 +53,8 @@ impl DatagramReceiver {
             nix::sys::socket::sockopt::ReceiveTimestampns,
             &true,
         )?;
-        if let Some(interface) = interface.filter(|_| !address.ip().is_loopback()) {
-            socket.bind_device(Some(interface.name.as_bytes()))?;
+        if let Some(interface) = interface {
+            interface.restrict_socket(&socket, address.ip())?;
         }
         join_group(
             &socket,

@@ -14,7 +14,6 @@ pub(crate) struct DatagramSender {
 }
 
 impl DatagramSender {
-    /// Creates a socket that uses only `interface`, unless `base_address` is on loopback.
     pub fn open(
         base_address: SocketAddr,
         source_address: Option<SocketAddr>,
@@ -25,8 +24,8 @@ impl DatagramSender {
             Type::DGRAM.nonblocking(),
             None,
         )?;
-        if let Some(interface) = interface.filter(|_| !base_address.ip().is_loopback()) {
-            socket.bind_device(Some(interface.name.as_bytes()))?;
+        if let Some(interface) = interface {
+            interface.restrict_socket(&socket, base_address.ip())?;
         }
         if let Some(address) = source_address {
             socket.bind(&address.into())?;
