@@ -15,6 +15,9 @@ const UPLINK_SOURCE_PORT_OFFSET: u16 = 1000;
 const DEFAULT_DOWNLINK: &str = "127.0.0.1:7100";
 const DEFAULT_STATION_COUNT: u16 = 4;
 const MAX_LISTED_STATION_COUNT: usize = 8;
+/// The options that have no meaning in a process with no stations of its own.
+pub const LOCAL_STATION_OPTIONS: [&str; 5] =
+    ["uplink", "downlink", "interface", "tick_ms", "trace_file"];
 
 #[derive(clap::Args)]
 #[command(after_help = USAGE)]
@@ -23,7 +26,7 @@ pub struct Arguments {
     host: HostArguments,
     /// Serve no stations here: be the hub of --station-count stations behind `lectern relay` processes
     #[arg(long, value_name = "IP:PORT", requires = "station_count")]
-    #[arg(conflicts_with_all = ["uplink", "downlink", "interface", "tick_ms", "trace_file"])]
+    #[arg(conflicts_with_all = LOCAL_STATION_OPTIONS)]
     listen: Option<SocketAddr>,
     /// Weather
     #[arg(long, default_value = "rain", value_parser = ["clear", "lossy", "rain", "storm"])]
@@ -47,7 +50,7 @@ pub struct HostArguments {
     downlink: Vec<SocketAddr>,
     /// Serve this many stations on consecutive ports from one --downlink
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=MAX_STATION_COUNT as i64))]
-    station_count: Option<u16>,
+    pub station_count: Option<u16>,
     /// Address of the local interface on which to send to a multicast --downlink
     #[arg(long, value_name = "IP", conflicts_with = "tick_ms")]
     interface: Option<Ipv4Addr>,

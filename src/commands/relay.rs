@@ -1,14 +1,14 @@
 //! `lectern relay`.
 
-use std::net::ToSocketAddrs;
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Context;
 use lectern_bus::terminal::{Terminal, USAGE};
-use lectern_bus::{Bus, RelayConfig, query_hub};
+use lectern_bus::{Bus, RelayConfig, Repeater, query_hub};
 
-use super::bus::{HostArguments, serve_terminal};
+use super::bus::{HostArguments, LOCAL_STATION_OPTIONS, serve_terminal};
 
 #[derive(clap::Args)]
 #[command(after_help = USAGE)]
@@ -22,6 +22,9 @@ pub struct Arguments {
     /// How long to wait for the hub to start
     #[arg(long, value_name = "SECONDS", default_value_t = 30)]
     timeout_s: u64,
+    /// Serve no stations here: repeat the hub's stream to the relays of --station-count stations
+    #[arg(long, value_name = "IP:PORT", requires = "station_count", conflicts_with_all = LOCAL_STATION_OPTIONS)]
+    listen: Option<SocketAddr>,
     #[command(flatten)]
     host: HostArguments,
 }
@@ -41,6 +44,15 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     tracing::info!("waiting for hub {}", relay.hub);
     (config.channel, config.seed) = query_hub(&relay)?;
     let terminal = Terminal::open()?;
+    if let Some(listen) = arguments.listen {
+        let repeater = Repeater::start(listen, relay, config.stations.len())?;
+        println!(
+            "Repeater: {}\nCtrl-C stops the repeater.",
+            repeater.get_address()
+        );
+        terminal.wait_for_termination();
+        return Ok(ExitCode::SUCCESS);
+    }
     serve_terminal(
         terminal,
         Bus::start_relay(config.clone(), relay)?,

@@ -10,4 +10,4 @@ mod socket;
 pub mod terminal;
 
 pub use emulator::{Bus, BusConfig, BusStats, Delivery, StationAddress};
-pub use relay::{Hub, HubConfig, RelayConfig, RelayStatus, query_hub};
+pub use relay::{Hub, HubConfig, RelayConfig, RelayStatus, Repeater, query_hub};

@@ -1,34 +1,15 @@
-//! A relay's connection to the hub, which takes the place of a local model of the uplinks.
+//! A relay's exchange with the hub, which takes the place of a local model of the uplinks.
 
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::ops::Range;
-use std::time::{Duration, Instant};
 
-use lectern_trace::scenario::ChannelSettings;
 use lectern_trace::{BusRecord, Fate, ImpairmentKind, Micros, PacketRecord, StationIndex};
 use lectern_types::limits::SLOT_COUNT;
 
-use super::connection::Connection;
-use super::message::{Datagram, HubMessage, RelayMessage, shift_downlink_record, shift_impairment};
+use super::message::{HubMessage, RelayMessage, shift_downlink_record, shift_impairment};
 use super::outage::OutageTracker;
+use super::upstream::{RelayConfig, Upstream};
 use crate::model::{Downlinks, UplinkEvent, UplinkInput};
-use crate::periodic::STEP_INTERVAL;
-use crate::socket::TimestampedSocket;
-
-/// The most steps for which a closing relay waits for acknowledgements.
-const CLOSE_STEP_COUNT: usize = 100;
-
-/// Where a relay joins the bus.
-#[derive(Clone, Copy, Debug)]
-pub struct RelayConfig {
-    /// The address on which the hub listens.
-    pub hub: SocketAddr,
-    /// The index, among the stations of all hosts, of this host's first station.
-    pub first_station: usize,
-    /// How long to wait for the hub's first response.
-    pub timeout: Duration,
-}
 
 /// The state of a relay's connection.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -43,53 +24,8 @@ pub struct RelayStatus {
     pub silence: Micros,
 }
 
-/// Returns the channel and the seed of the hub.
-pub fn query_hub(config: &RelayConfig) -> io::Result<(ChannelSettings, u64)> {
-    let mut socket = bind_socket(config.hub)?;
-    wait_for_hub(config, || {
-        Datagram::Query.send_to(&socket.socket, config.hub);
-        let mut replies = socket.receive_datagrams().into_iter();
-        Ok(
-            replies.find_map(|reply| match Datagram::parse(&reply.data)? {
-                Datagram::Parameters(channel, seed) => Some((channel, seed)),
-                _ => None,
-            }),
-        )
-    })
-}
-
-fn bind_socket(hub: SocketAddr) -> io::Result<TimestampedSocket> {
-    let any_address: IpAddr = if hub.is_ipv4() {
-        Ipv4Addr::UNSPECIFIED.into()
-    } else {
-        Ipv6Addr::UNSPECIFIED.into()
-    };
-    let socket = TimestampedSocket::bind((any_address, 0).into())?;
-    socket.socket.connect(hub)?;
-    socket.socket.set_nonblocking(true)?;
-    Ok(socket)
-}
-
-fn wait_for_hub<T>(
-    config: &RelayConfig,
-    mut poll_result: impl FnMut() -> io::Result<Option<T>>,
-) -> io::Result<T> {
-    let (RelayConfig { hub, timeout, .. }, start_time) = (config, Instant::now());
-    while start_time.elapsed() < *timeout {
-        if let Some(result) = poll_result()? {
-            return Ok(result);
-        }
-        std::thread::sleep(STEP_INTERVAL);
-    }
-    Err(io::Error::new(
-        io::ErrorKind::TimedOut,
-        format!("hub {hub} did not respond within {timeout:?}"),
-    ))
-}
-
 pub(crate) struct HubClient {
-    socket: TimestampedSocket,
-    connection: Connection,
+    upstream: Upstream,
     outages: OutageTracker,
     pub status: RelayStatus,
     pub application_messages: Vec<Vec<u8>>,
@@ -105,28 +41,21 @@ pub(crate) struct HubClient {
 impl HubClient {
     /// Returns once the hub has accepted `stations` and its clock offset is known.
     pub fn join_hub(config: &RelayConfig, stations: Range<StationIndex>) -> io::Result<Self> {
-        let mut client = Self {
-            socket: bind_socket(config.hub)?,
-            connection: Connection::new(config.hub, 0),
-            outages: OutageTracker::new(stations.clone(), ImpairmentKind::DownlinkCut),
-            status: RelayStatus::default(),
+        let upstream = Upstream::join_hub(config, stations.clone())?;
+        Ok(Self {
+            outages: OutageTracker::new(stations, ImpairmentKind::DownlinkCut),
+            status: RelayStatus {
+                hub_clock_offset: upstream.get_hub_clock().offset,
+                ..RelayStatus::default()
+            },
+            upstream,
             application_messages: Vec::new(),
             input_time: None,
             progress_time: None,
             last_delivery_times: [0; SLOT_COUNT],
             uplink_drop_count: 0,
             downlink_drop_count: 0,
-        };
-        let sample = wait_for_hub(config, || {
-            client.receive_datagrams()?;
-            match client.connection.last_arrival_time {
-                0 => Datagram::Join(stations.clone()).send_to(&client.socket.socket, config.hub),
-                _ => client.connection.send_datagrams(&client.socket.socket),
-            }
-            Ok(client.connection.clock.get_best_sample())
-        })?;
-        client.status.hub_clock_offset = sample.offset;
-        Ok(client)
+        })
     }
 
     /// Sends the `inputs` up to `now`, and passes the hub's events to `downlinks`, whose deliveries
@@ -138,19 +67,22 @@ impl HubClient {
         horizon: Micros,
         downlinks: &mut Downlinks,
     ) -> io::Result<()> {
-        self.receive_datagrams()?;
-        self.status.silence = (now - self.connection.last_arrival_time).max(0);
-        if let Some(sample) = self.connection.clock.get_best_sample() {
-            self.status.hub_clock_offset = sample.offset;
-        }
+        self.upstream.receive_datagrams()?;
+        self.status.silence = (now - self.upstream.connection.last_arrival_time).max(0);
+        self.status.hub_clock_offset = self.upstream.get_hub_clock().offset;
         let offset = self.status.hub_clock_offset;
         inputs.iter_mut().for_each(|input| input.time += offset);
         let start = self.input_time.replace(now).unwrap_or(now);
-        self.connection
+        self.upstream
+            .connection
             .sender
-            .write_message(&RelayMessage::Inputs(start + offset..now + offset, inputs));
-        self.connection.send_datagrams(&self.socket.socket);
-        while let Some(message) = self.connection.receiver.read_message() {
+            .write_message(&RelayMessage::Inputs {
+                stations: self.outages.stations.clone(),
+                times: start + offset..now + offset,
+                inputs,
+            });
+        self.upstream.send_datagrams();
+        while let Some(message) = self.upstream.connection.receiver.read_message() {
             self.handle_message(message, horizon, downlinks);
         }
         Ok(())
@@ -161,14 +93,16 @@ impl HubClient {
         if let Some((station, record)) = shift_downlink_record(record, self.status.hub_clock_offset)
             && self.outages.stations.contains(&station)
         {
-            self.connection
+            self.upstream
+                .connection
                 .sender
                 .write_message(&RelayMessage::DownlinkRecord(record));
         }
     }
 
     pub fn publish_message(&mut self, message: Vec<u8>) {
-        self.connection
+        self.upstream
+            .connection
             .sender
             .write_message(&RelayMessage::Application(message));
     }
@@ -182,37 +116,13 @@ impl HubClient {
         if let Some(time) = self.progress_time.filter(|&time| time < now) {
             let mut uplink_outages =
                 OutageTracker::new(self.outages.stations.clone(), ImpairmentKind::UplinkCut);
-            uplink_outages.extend_outage(self.connection.last_arrival_time.min(time)..now, 0);
+            uplink_outages
+                .extend_outage(self.upstream.connection.last_arrival_time.min(time)..now, 0);
             uplink_outages.end_outage(|event| downlinks.handle_uplink_event(event));
             self.outages.extend_outage(time..now, 0);
         }
         self.end_outage(downlinks);
-        for _ in 0..CLOSE_STEP_COUNT {
-            if self.receive_datagrams().is_err() || self.connection.sender.is_idle() {
-                break;
-            }
-            self.connection.send_datagrams(&self.socket.socket);
-            std::thread::sleep(STEP_INTERVAL);
-        }
-    }
-
-    fn receive_datagrams(&mut self) -> io::Result<()> {
-        for received in self.socket.receive_datagrams() {
-            match Datagram::parse(&received.data) {
-                Some(Datagram::Refusal(reason)) => {
-                    let message = format!(
-                        "hub {} refused this relay: {reason}",
-                        self.connection.address
-                    );
-                    return Err(io::Error::new(io::ErrorKind::ConnectionRefused, message));
-                }
-                Some(datagram) => self
-                    .connection
-                    .handle_datagram(received.arrival_time, datagram),
-                None => {}
-            }
-        }
-        Ok(())
+        self.upstream.flush_messages();
     }
 
     fn handle_message(&mut self, message: HubMessage, horizon: Micros, downlinks: &mut Downlinks) {
@@ -262,11 +172,7 @@ impl HubClient {
                 self.outages.extend_outage(*time..*time + 1, 1);
                 return downlinks.log_missed_packet(packet);
             }
-            let error = self
-                .connection
-                .clock
-                .get_best_sample()
-                .map_or(0, |sample| sample.get_error_bound());
+            let error = self.upstream.get_hub_clock().error_bound;
             self.status.max_clock_error = self.status.max_clock_error.max(error);
         }
         downlinks.handle_uplink_event(UplinkEvent::Packet(packet));

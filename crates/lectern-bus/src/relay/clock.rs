@@ -9,9 +9,19 @@ const SAMPLE_LIFETIME: Micros = SECOND;
 /// The drift of two clocks 100 ppm apart over [`SAMPLE_LIFETIME`].
 const DRIFT_ERROR: Micros = 100;
 
+/// The hub's clock relative to the local one.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct HubClock {
+    /// The hub's clock minus the local clock.
+    pub offset: Micros,
+    /// The bound of the error of `offset`, however asymmetric the path is.
+    pub error_bound: Micros,
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Timestamps {
     send_time: Micros,
+    error_bound: Micros,
     /// The arrival time minus the send time of the last timestamps received, each on its own clock.
     last_transit: Option<Micros>,
 }
@@ -19,20 +29,14 @@ pub(super) struct Timestamps {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct ClockSample {
     time: Micros,
-    /// The peer's clock minus the local clock.
-    pub offset: Micros,
+    pub clock: HubClock,
     pub round_trip: Micros,
-}
-
-impl ClockSample {
-    /// Returns the bound of the error of `offset`, however asymmetric the path is.
-    pub fn get_error_bound(&self) -> Micros {
-        self.round_trip / 2 + DRIFT_ERROR
-    }
 }
 
 #[derive(Default)]
 pub(super) struct ClockEstimator {
+    /// Applied to the times that the peer sees, so that a repeater presents the hub's clock.
+    pub reference: HubClock,
     /// The arrival time and the transit of the last timestamps received.
     last_arrival: Option<(Micros, Micros)>,
     /// Recent samples in ascending order of both time and round trip.
@@ -45,13 +49,14 @@ impl ClockEstimator {
             .last_arrival
             .filter(|(time, _)| now - time < SAMPLE_LIFETIME / 10);
         Timestamps {
-            send_time: now,
+            send_time: now + self.reference.offset,
+            error_bound: self.reference.error_bound,
             last_transit: recent_arrival.map(|(_, transit)| transit),
         }
     }
 
     pub fn handle_timestamps(&mut self, time: Micros, timestamps: Timestamps) {
-        let inbound = time - timestamps.send_time;
+        let inbound = time + self.reference.offset - timestamps.send_time;
         self.last_arrival = Some((time, inbound));
         if let Some(outbound) = timestamps
             .last_transit
@@ -63,7 +68,10 @@ impl ClockEstimator {
             });
             self.samples.push_back(ClockSample {
                 time,
-                offset: (outbound - inbound) / 2,
+                clock: HubClock {
+                    offset: (outbound - inbound) / 2,
+                    error_bound: timestamps.error_bound + round_trip / 2 + DRIFT_ERROR,
+                },
                 round_trip,
             });
         }
@@ -89,9 +97,9 @@ mod tests {
             let peer_time = reply_time + get_offset(reply_time);
             peer.handle_timestamps(peer_time, local.build_timestamps(send_time));
             local.handle_timestamps(reply_time + 900, peer.build_timestamps(peer_time));
-            let sample = local.get_best_sample().unwrap();
-            assert!((sample.offset - get_offset(reply_time)).abs() <= sample.get_error_bound());
-            assert!(sample.get_error_bound() < 700);
+            let clock = local.get_best_sample().unwrap().clock;
+            assert!((clock.offset - get_offset(reply_time)).abs() <= clock.error_bound);
+            assert!(clock.error_bound < 700);
         }
     }
 }

@@ -24,10 +24,6 @@ impl History {
         self.messages.push_back(message);
     }
 
-    pub fn push_event(&mut self, event: UplinkEvent) {
-        self.push_message(HubMessage::Event(event));
-    }
-
     pub fn get_message(&self, index: usize) -> Option<&HubMessage> {
         self.messages.get(index - self.start_index)
     }

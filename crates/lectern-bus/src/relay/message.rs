@@ -48,7 +48,11 @@ impl Datagram {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum RelayMessage {
     /// All that happened on the uplinks of the relay's stations in this time.
-    Inputs(Range<Micros>, Vec<UplinkInput>),
+    Inputs {
+        stations: Range<StationIndex>,
+        times: Range<Micros>,
+        inputs: Vec<UplinkInput>,
+    },
     /// A fade, cut or loss rate of the downlink of one of the relay's stations, for the other relays' logs.
     DownlinkRecord(BusRecord),
     /// An opaque message for every relay.

@@ -11,8 +11,13 @@ mod history;
 mod hub;
 mod message;
 mod outage;
+mod repeater;
+mod server;
 mod stream;
+mod upstream;
 
 pub(crate) use client::HubClient;
-pub use client::{RelayConfig, RelayStatus, query_hub};
+pub use client::RelayStatus;
 pub use hub::{Hub, HubConfig};
+pub use repeater::Repeater;
+pub use upstream::{RelayConfig, query_hub};

@@ -1,7 +1,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use lectern_bus::{Delivery, Hub, HubConfig, RelayConfig};
+use lectern_bus::{Delivery, Hub, HubConfig, RelayConfig, Repeater};
 use lectern_trace::scenario::{ChannelSettings, Link, Profile};
 use lectern_trace::{Fate, ImpairmentKind};
 
@@ -44,10 +44,16 @@ fn start_relay(
     )
 }
 
-/// Returns two hosts, of which the second is behind the proxy.
-fn start_network(channel: ChannelSettings) -> (Hub, Proxy, [Host; 2]) {
+/// Returns two hosts, of which the second is behind a repeater and the proxy.
+fn start_network(channel: ChannelSettings) -> ((Hub, Repeater), Proxy, [Host; 2]) {
     let hub = start_hub(channel);
-    let proxy = Proxy::start(hub.get_address());
+    let config = RelayConfig {
+        hub: hub.get_address(),
+        first_station: 2,
+        timeout: TIMEOUT,
+    };
+    let repeater = Repeater::start(get_any_port(), config, 2).unwrap();
+    let proxy = Proxy::start(repeater.get_address());
     let hosts = [(hub.get_address(), 0), (proxy.address, 2)]
         .map(|(address, first)| start_relay(channel, address, first).unwrap());
     wait_until(|| {
@@ -55,7 +61,7 @@ fn start_network(channel: ChannelSettings) -> (Hub, Proxy, [Host; 2]) {
             .iter()
             .all(|host| host.bus.get_relay_status().unwrap().joined_station_count == 4)
     });
-    (hub, proxy, hosts)
+    ((hub, repeater), proxy, hosts)
 }
 
 /// Returns once every host has all that `sender` and the hub sent before the call.
@@ -156,7 +162,7 @@ fn invalid_relay_is_refused_with_the_cause() {
     let _host = start_relay(create_channel(), hub.get_address(), 0).unwrap();
     for (channel, first_station, expected) in [
         (create_channel(), 1, "already serves stations"),
-        (create_channel(), 3, "not among its 4 stations"),
+        (create_channel(), 3, "not within its stations 0..4"),
         (Profile::Rain.into(), 2, "different seed or channel"),
     ] {
         let message = start_relay(channel, hub.get_address(), first_station)
