@@ -1,9 +1,10 @@
-use std::net::SocketAddr;
+use std::net::{SocketAddr, UdpSocket};
 use std::time::Duration;
 
 use lectern_bus::{Delivery, Hub, HubConfig, RelayConfig, Repeater};
 use lectern_trace::scenario::{ChannelSettings, Link, Profile};
 use lectern_trace::{Fate, ImpairmentKind};
+use rand::{Rng, SeedableRng};
 
 use crate::proxy::Proxy;
 use crate::support::{Host, TIMEOUT, get_any_port, wait_until};
@@ -171,4 +172,20 @@ fn invalid_relay_is_refused_with_the_cause() {
             .to_string();
         assert!(message.contains(expected), "{message}");
     }
+}
+
+#[test]
+fn hub_survives_malformed_datagrams() {
+    let hub = start_hub(create_channel());
+    let host = start_relay(create_channel(), hub.get_address(), 0).unwrap();
+    let socket = UdpSocket::bind(get_any_port()).unwrap();
+    let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+    for _ in 0..2000 {
+        // Small values are mostly valid variant indices and lengths, so parsing gets far.
+        let max_byte = if rng.random() { 5 } else { u8::MAX };
+        let body = (0..rng.random_range(0..60)).map(|_| rng.random_range(0..=max_byte));
+        let datagram = Vec::from_iter(b"LCTR\x01".iter().copied().chain(body));
+        socket.send_to(&datagram, hub.get_address()).unwrap();
+    }
+    exchange_message(&[host], 0, b"still serving".to_vec());
 }
