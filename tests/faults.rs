@@ -1,0 +1,191 @@
+//! Fault scenarios on real processes. Each test also shows that its fault took effect.
+
+mod support;
+
+use lectern_trace::scenario::{ChannelSettings, Collision, Profile};
+use lectern_trace::{BusRecord, Fate, PacketRecord, RunnerEvent, StationEvent, StationLogReader};
+use lectern_types::MediaKind;
+use lectern_wire::{Header, PacketKind};
+use support::get_core_count;
+use support::run::{ScenarioRun, fit_to_host, load_scenario};
+
+const KEYFRAME_PACKET_COUNT: usize = 60;
+
+fn play_fault(name: &str) -> ScenarioRun {
+    ScenarioRun::assert_passes(&fit_to_host(load_scenario(&format!("faults/{name}"))))
+}
+
+fn play_contention(change_channel: impl FnOnce(&mut ChannelSettings)) -> ScenarioRun {
+    let mut scenario = fit_to_host(load_scenario("faults/contention"));
+    change_channel(&mut scenario.channel);
+    let run = ScenarioRun::assert_passes(&scenario);
+    assert!(
+        run.read_metric("grant_count") > 4.0,
+        "no rival won the released slot"
+    );
+    run
+}
+
+fn read_packets(run: &ScenarioRun) -> Vec<PacketRecord> {
+    let evidence = run.open_evidence();
+    let packets = evidence
+        .bus_log
+        .read_records()
+        .unwrap()
+        .filter_map(|record| match record.unwrap() {
+            BusRecord::Packet(packet) => Some(packet),
+            _ => None,
+        });
+    packets.collect()
+}
+
+/// Asserts that the first 60 screen packets after one of station 0's keyframes were all lost.
+fn assert_keyframe_lost(run: &ScenarioRun, is_lost: impl Fn(&PacketRecord) -> bool) {
+    let mut packets = read_packets(run);
+    packets.retain(|packet| Header::parse(&packet.bytes).unwrap().kind == PacketKind::Screen);
+    packets.sort_by_key(|packet| packet.send_time);
+    let (_, sender_log) = run.open_evidence().station_logs.pop_first().unwrap();
+    let keyframes = StationLogReader::new(sender_log.open().unwrap()).unwrap().map(Result::unwrap).filter(|record| {
+        matches!(record.event, StationEvent::Input(input) if input.kind == MediaKind::Screen && input.reference_distance == 0)
+    });
+    let loss_counts = keyframes.map(|keyframe| {
+        let later_packets = packets
+            .iter()
+            .skip_while(|packet| packet.send_time < keyframe.time);
+        later_packets.take_while(|packet| is_lost(packet)).count()
+    });
+    let loss_counts: Vec<_> = loss_counts.collect();
+    assert!(
+        loss_counts
+            .iter()
+            .any(|&count| count >= KEYFRAME_PACKET_COUNT),
+        "{loss_counts:?}"
+    );
+}
+
+#[test]
+fn every_action_is_executed_or_listed_as_refused() {
+    let run = play_fault("every-action");
+    let refusals = run
+        .read_runner_log()
+        .into_iter()
+        .filter_map(|record| match record.event {
+            RunnerEvent::Refusal {
+                station, action, ..
+            } => Some(format!("{station} {action}")),
+            _ => None,
+        });
+    let mut refusals: Vec<_> = refusals.collect();
+    refusals.sort();
+    assert_eq!(refusals, ["3 request_presenter", "4 move_pointer"]);
+    assert_eq!(run.read_metric("grant_count"), 3.0);
+    let report = run.read_report();
+    for (name, tally) in report["promises"].as_object().unwrap() {
+        assert_ne!(tally["checked"], 0, "{name}");
+    }
+    assert_ne!(
+        report["checks"]["observer_agreement"]["checked"]
+            .as_u64()
+            .unwrap(),
+        0
+    );
+}
+
+#[test]
+fn silence_of_4900_ms_keeps_every_grant() {
+    assert_eq!(play_fault("silence-4900ms").read_metric("grant_count"), 4.0);
+}
+
+#[test]
+fn silence_of_5500_ms_never_gives_two_senders() {
+    assert!(play_fault("silence-5500ms").read_metric("grant_count") >= 4.0);
+}
+
+#[test]
+fn keyframe_survives_an_uplink_fade() {
+    assert_keyframe_lost(&play_fault("keyframe-fade-uplink"), |packet| {
+        packet.fate == Fate::UplinkFade
+    });
+}
+
+#[test]
+fn keyframe_survives_a_downlink_fade() {
+    assert_keyframe_lost(&play_fault("keyframe-fade-downlink"), |packet| {
+        packet.lost_by.contains(&1)
+    });
+}
+
+#[test]
+fn waiting_stations_replace_four_killed_holders() {
+    assert_eq!(
+        play_fault("all-holders-killed").read_metric("grant_count"),
+        8.0
+    );
+}
+
+#[test]
+fn clones_with_equal_source_ids_hold_separate_grants() {
+    assert_eq!(play_fault("clones").read_metric("grant_count"), 5.0);
+}
+
+#[test]
+fn large_state_arrives_within_the_control_budget() {
+    assert_ne!(
+        play_fault("large-state").read_report()["promises"]["state_sync"]["checked"],
+        0
+    );
+}
+
+#[test]
+fn contention_resolves_when_collisions_are_captured() {
+    play_contention(|channel| channel.collision = Collision::Capture);
+}
+
+#[test]
+fn duplicated_reordered_and_corrupt_packets_are_harmless() {
+    play_contention(|channel| {
+        // Loss and corruption together stay within the 5% that excuses nothing.
+        channel.loss_percent = [1.0, 3.0].into();
+        channel.corrupt_percent = 2.0;
+        channel.duplicate_percent = 10.0;
+        channel.reorder_percent = 10.0;
+    });
+}
+
+#[test]
+fn promises_hold_in_a_storm() {
+    play_contention(|channel| *channel = Profile::Storm.into());
+}
+
+#[test]
+fn senders_fit_a_slot_of_3750_kbps() {
+    let run = play_contention(|channel| channel.slot_rate_kbps = 3750);
+    assert!(
+        read_packets(&run)
+            .iter()
+            .all(|packet| packet.fate != Fate::QueueOverflow)
+    );
+}
+
+#[test]
+fn promises_hold_with_a_delay_of_240_ms() {
+    play_contention(|channel| channel.delay_ms = 240.0);
+}
+
+#[test]
+fn promises_hold_with_a_delay_of_300_ms() {
+    play_contention(|channel| channel.delay_ms = 300.0);
+}
+
+#[test]
+fn promises_hold_for_1000_stations_under_faults() {
+    if get_core_count() < 32 {
+        return eprintln!(
+            "skipped: faults-1000 needs 32 cores and this host has {}",
+            get_core_count()
+        );
+    }
+    let run = ScenarioRun::assert_passes(&load_scenario("faults-1000"));
+    assert_eq!(run.read_metric("unplanned_drop_count"), 0.0);
+    assert!(run.read_metric("station_rss_mib") <= 24.0);
+}
