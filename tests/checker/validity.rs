@@ -282,3 +282,15 @@ fn rtp_output_may_repeat_only_the_current_screen_keyframe() {
         assert_eq!(records.build_report().passed, is_valid);
     }
 }
+
+#[test]
+fn stalled_station_is_a_host_overload() {
+    assert_limit("host_overload", [200_000, 200_001], |records, lateness| {
+        let heartbeat = records
+            .get_log(1)
+            .iter_mut()
+            .find(|record| record.time == 10 * SECOND)
+            .unwrap();
+        heartbeat.time += lateness;
+    });
+}

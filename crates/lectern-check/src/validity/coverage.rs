@@ -44,6 +44,19 @@ pub fn check_run(truth: &Truth, findings: &mut Findings) {
         })
     });
     let has_source = has_audio || has_video || has_screen;
+    // A grant becomes established only when another station names its holder.
+    let has_witness = truth.grants.iter().any(|grant| {
+        let holder = truth.get_holder(grant);
+        let held = truth
+            .find_scripted_faults(holder)
+            .complement_within(&grant.held)
+            .clip(&holder.lifetime);
+        let mut others = truth
+            .run
+            .iter_local_processes()
+            .filter(|process| process.id != holder.id);
+        others.any(|process| lasts(process, &held.clip(&process.lifetime), MIN_ACTIVE_DURATION))
+    });
     let promises = [
         (Check::SingleSender, has_source),
         (Check::Agreement, has_station),
@@ -52,7 +65,7 @@ pub fn check_run(truth: &Truth, findings: &mut Findings) {
         (Check::AudioPlayout, has_audio),
         (Check::LateJoin, has_source),
         (Check::SilentReceivers, true),
-        (Check::FloorStability, has_request || has_source),
+        (Check::FloorStability, has_witness),
         (Check::FloorProgress, has_request),
         (Check::StateSync, has_source),
         (Check::ControlBudget, has_request || has_source),

@@ -1,16 +1,17 @@
 //! The host added no loss or delay of its own to the scenario's.
 
-use lectern_trace::{MILLISECOND, Micros, SECOND};
+use lectern_trace::{HEARTBEAT_INTERVAL, MILLISECOND, Micros, SECOND};
 
 use crate::findings::{Check, Findings, format_span, to_milliseconds};
 use crate::metrics::Histogram;
 use crate::playback::Playback;
+use crate::terms::SHORT_OUTAGE;
 use crate::truth::Truth;
 
 /// The highest 99th percentile of bus lateness: two audio frames.
 const MAX_LATENESS_P99: Micros = 20 * MILLISECOND;
-/// The highest lateness of any delivery. A longer stall would act as a fade.
-const MAX_LATENESS: Micros = crate::terms::SHORT_OUTAGE;
+/// The highest lateness of any delivery or heartbeat. A longer stall would act as a fade.
+const MAX_LATENESS: Micros = SHORT_OUTAGE;
 
 /// Checks the runner's and the bus's records, and returns the bus's lateness.
 pub fn check_run(truth: &Truth, findings: &mut Findings) -> Histogram {
@@ -53,33 +54,28 @@ pub fn check_run(truth: &Truth, findings: &mut Findings) -> Histogram {
     lateness
 }
 
-/// Checks that the station's socket overflowed only because of a pause.
+/// Checks that the process stalled, and that its socket overflowed, only because of a pause.
 pub fn check_playback(playback: &Playback, findings: &mut Findings) {
     let process = playback.receiver.process;
-    for (&(start, previous_count), &(end, count)) in playback
-        .heartbeats
-        .iter()
-        .zip(playback.heartbeats.iter().skip(1))
-    {
+    let heartbeats = playback.heartbeats.iter().filter(|&&(time, _)| time >= 0);
+    for (&(start, previous_count), &(end, count)) in heartbeats.clone().zip(heartbeats.skip(1)) {
         // The kernel reports drops with the next datagram that it queues, which an outage postpones.
-        let outages = playback
+        let mut outages = playback
             .receiver
             .outages
             .find_overlapping(&(start - SECOND..end));
-        if count > previous_count
-            && outages
-                .into_iter()
-                .any(|outage| process.pauses.overlaps(&outage))
-        {
+        if outages.any(|outage| process.pauses.overlaps(&outage)) {
             findings.add_excused(Check::HostOverload, 1);
             continue;
         }
-        findings.judge_sample(Check::HostOverload, start, count <= previous_count, || {
-            let span = format_span(&(start..end));
+        let (lateness, drop_count) = (
+            end - start - HEARTBEAT_INTERVAL,
+            count.saturating_sub(previous_count),
+        );
+        findings.judge_sample(Check::HostOverload, start, drop_count == 0 && lateness <= MAX_LATENESS, || {
             format!(
-                "From {span}, the socket of {} dropped {} datagrams.",
-                process.id,
-                count - previous_count
+                "From {}, the socket of {} dropped {drop_count} datagrams and its heartbeat was {} ms late.",
+                format_span(&(start..end)), process.id, to_milliseconds(lateness.max(0))
             )
         });
     }
