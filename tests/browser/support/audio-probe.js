@@ -51,6 +51,8 @@
       const tap = connect.call(this, context.createMediaStreamDestination());
       window.readOutputLevels = recordLevels(tap.stream.getTracks()[0]);
       window.getOutputLatency = () => context.outputLatency * 1000;
+      // Automation counts as a user gesture, so a test has to restore the state that autoplay rules impose.
+      window.suspendAudio = () => context.suspend();
     }
     return connect.call(this, target);
   };

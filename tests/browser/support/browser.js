@@ -31,7 +31,7 @@ function writeToneFile(path) {
   writeFileSync(path, Buffer.concat(parts.map((part) => Buffer.from(part))));
 }
 
-export function launchBrowser(network, { autoplayPolicy = "no-user-gesture-required" } = {}) {
+export function launchBrowser(network) {
   const toneFile = join(network.directory, "tone.wav");
   writeToneFile(toneFile);
   return chromium.launch({
@@ -43,7 +43,7 @@ export function launchBrowser(network, { autoplayPolicy = "no-user-gesture-requi
       "--use-fake-device-for-media-stream=fps=30,device-count=3",
       "--use-fake-ui-for-media-stream",
       `--use-file-for-fake-audio-capture=${toneFile}`,
-      `--autoplay-policy=${autoplayPolicy}`,
+      "--autoplay-policy=no-user-gesture-required",
     ],
   });
 }
