@@ -128,6 +128,7 @@ describe("audio in rain", () => {
     }, grant);
     context.diagnostic(`video rate ${Math.round(rateKbps)} kbit/s`);
     assert.ok(rateKbps > 100 && rateKbps < 1575);
+    assert.equal(await speaker.locator("#messages").textContent(), "");
     assert.deepEqual([...speaker.errors, ...listener.errors], []);
   });
 });

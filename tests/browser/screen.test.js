@@ -79,6 +79,7 @@ describe("a shared screen in rain", () => {
   });
   afterEach(async () => {
     assert.deepEqual([...sender.errors.splice(0), ...viewer.errors.splice(0)], []);
+    assert.deepEqual(await viewer.evaluate(() => window.decoderErrors.splice(0)), []);
     assert.deepEqual(await viewer.evaluate(() => window.screenSamples.filter(({ isMixed }) => isMixed)), []);
   });
   after(async () => {

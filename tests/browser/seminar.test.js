@@ -63,6 +63,7 @@ describe("a seminar in rain", () => {
     await waitForText(student, ".speaker", "Namur");
     await waitForAudio(student, 0);
     await student.waitForFunction(() => window.videoSamples.length > 30);
+    await waitForText(lecturer, ".speaking", "Namur");
     assert.equal(await lecturer.evaluate(() => window.countAudibleMilliseconds(0)), 0);
   });
 
@@ -221,6 +222,7 @@ describe("a seminar in rain", () => {
   it("keeps the grant, the role and the microphone after the lecturer's reload", async () => {
     const { grant } = (await lecturerStation.getState()).own;
     await lecturer.reload();
+    await waitForText(lecturer, "#messages", "open your slides again");
     await waitForAudio(student, Date.now() + 8000);
     const { own } = await lecturerStation.getState();
     assert.deepEqual([own.grant, own.presenter], [grant, "presenting"]);

@@ -3,11 +3,11 @@
 import { AudioOutput } from "./audio/output.js";
 import { Sources } from "./capture/sources.js";
 import { DECODER_CONFIG } from "./media/picture-player.js";
+import { showUnhandledErrors } from "./notices.js";
 import { Session } from "./session.js";
 import { openDevicesDialog } from "./ui/devices-dialog.js";
 import { findElement, setText } from "./ui/dom.js";
 import { LinkPanel } from "./ui/link-panel.js";
-import { showUnhandledErrors } from "./ui/notices.js";
 import { Pointing } from "./ui/pointing.js";
 import { QuestionsPanel } from "./ui/questions-panel.js";
 import { SessionPanel } from "./ui/session-panel.js";

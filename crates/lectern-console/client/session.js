@@ -18,6 +18,7 @@ const SPEAKER_RETENTION_MS = 5000;
  * @property {boolean} isOwn Whether this station holds or held the grant.
  * @property {boolean} isPresenter
  * @property {boolean} isHeard Whether the slot is known to be held now.
+ * @property {number} joinTime When the grant first appeared.
  * @property {number} heardTime When the slot was last known to be held.
  */
 
@@ -73,7 +74,9 @@ export class Session {
     if (slot.grant === null) {
       const isRetained =
         slot.state === "unknown" && previous && this.updateTime - previous.heardTime < SPEAKER_RETENTION_MS;
-      return isRetained ? { ...previous, isHeard: false } : null;
+      return isRetained
+        ? { ...previous, isHeard: false, isPresenter: previous.isPresenter && this.state.presenter === null }
+        : null;
     }
     const known = previous?.grant === slot.grant ? previous : undefined;
     return {
@@ -86,6 +89,7 @@ export class Session {
       isOwn: slot.grant === this.state.own.grant || Boolean(known?.isOwn),
       isPresenter: slot.grant === this.state.presenter_grant,
       isHeard: true,
+      joinTime: known?.joinTime ?? this.updateTime,
       heardTime: this.updateTime,
     };
   }

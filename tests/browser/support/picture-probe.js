@@ -94,9 +94,10 @@
   };
 
   const decoders = [];
+  window.decoderErrors = [];
   window.VideoDecoder &&= class extends window.VideoDecoder {
     constructor(callbacks) {
-      super(callbacks);
+      super({ ...callbacks, error: (error) => window.decoderErrors.push(error.message) && callbacks.error(error) });
       decoders.push({ decoder: this, callbacks });
     }
   };

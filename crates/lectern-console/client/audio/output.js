@@ -8,7 +8,7 @@ import { SAMPLE_RATE } from "./timeline.js";
  */
 const RENDER_OFFSET_MS = 2;
 
-/** @typedef {{peakLevel: number, bufferMs: number, played: number, concealed: number, late: number}} AudioReport */
+/** @typedef {{peakLevel: number, bufferMs: number, played: number, concealed: number}} AudioReport */
 
 export class AudioOutput {
   /**
@@ -49,14 +49,15 @@ export class AudioOutput {
   }
 
   /**
-   * Plays every speaker except this station, whose echo would disturb its own room.
+   * Plays every speaker except this station, whose echo only drives its speaking indicator.
    * @param {import("../session.js").Session} session
    */
   update(session) {
     // A page that embeds several consoles silences all but one through the URL fragment.
     this.#volume.gain.value = this.isMuted || location.hash === "#muted" ? 0 : 1;
     this.#renderDelayMs = session.state.own.playout_delay_ms + RENDER_OFFSET_MS;
-    const grants = session.speakers.filter((speaker) => !speaker.isOwn).map((speaker) => speaker.grant);
-    this.#worker.postMessage({ grants, delayMs: this.#renderDelayMs });
+    const grants = session.speakers.map(({ grant }) => grant);
+    const ownGrants = session.speakers.filter(({ isOwn }) => isOwn).map(({ grant }) => grant);
+    this.#worker.postMessage({ grants, ownGrants, delayMs: this.#renderDelayMs });
   }
 }

@@ -15,9 +15,11 @@ const MIN_GAP = SAMPLES_PER_MS;
  */
 
 export class SourcePlayer {
+  /** Whether the samples go to the mixer, or are only measured. */
+  isAudible = false;
   /** The largest magnitude of a sample since this field was reset. */
   peakLevel = 0;
-  counts = { played: 0, concealed: 0, late: 0 };
+  counts = { played: 0, concealed: 0 };
   /** The time that the newest frame spent in the console before rendering. */
   bufferMs = 0;
   #slot;
@@ -62,10 +64,7 @@ export class SourcePlayer {
     const location = this.#mixer.locateFrame(captureTime);
     if (!location) return;
     const position = this.#timeline.findPosition(rtpTimestamp, location.targetPosition, location.renderPosition);
-    if (position === null) {
-      this.counts.late++;
-      return;
-    }
+    if (position === null) return;
     this.concealUntil(position - MIN_GAP);
     this.#timeline.addFrame(rtpTimestamp, position, getSampleCount(data));
     this.#concealmentPacket = createConcealmentPacket(data);
@@ -98,6 +97,7 @@ export class SourcePlayer {
     audio.close();
     samples[samples.length - 1] = samples[samples.length - 2];
     this.peakLevel = samples.reduce((peak, sample) => Math.max(peak, Math.abs(sample)), this.peakLevel);
-    this.#mixer.writeSamples(this.#slot, this.#pendingPositions.shift() ?? 0, samples);
+    const position = this.#pendingPositions.shift() ?? 0;
+    if (this.isAudible) this.#mixer.writeSamples(this.#slot, position, samples);
   }
 }

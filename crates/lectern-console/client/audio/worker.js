@@ -59,7 +59,9 @@ function sendReports() {
   postMessage(reports);
 }
 
-onmessage = (/** @type {MessageEvent<MessagePort | {grants: string[], delayMs: number}>} */ { data }) => {
+onmessage = (
+  /** @type {MessageEvent<MessagePort | {grants: string[], ownGrants: string[], delayMs: number}>} */ { data },
+) => {
   if (data instanceof MessagePort) {
     mixerPort = data;
     mixerPort.onmessage = (event) => handleRenderProgress(event.data);
@@ -72,6 +74,7 @@ onmessage = (/** @type {MessageEvent<MessagePort | {grants: string[], delayMs: n
     (grant) => new SourcePlayer(grant, mixer),
     (player) => setTimeout(() => player.close(), CLOSE_DELAY_MS),
   );
+  for (const [grant, player] of players) player.isAudible = !data.ownGrants.includes(grant);
 };
 
 setInterval(sendReports, REPORT_INTERVAL_MS);

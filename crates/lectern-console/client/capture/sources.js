@@ -1,6 +1,7 @@
 /** @file The sources that this station sends, and the floor request that carries them. */
 
 import { CLIENT_ID, RefusalError, sendCommand } from "../api.js";
+import { showNotice } from "../notices.js";
 import { Capture } from "./capture.js";
 import { getSelectedDevice, openTrack, SOURCE_NAMES, STATION_INPUT } from "./devices.js";
 
@@ -129,6 +130,8 @@ export class Sources {
     this.update();
     for (const kind of saved.captured) this.#stationInputs.delete(kind);
     await this.#sendFloorRequest();
+    if (saved.captured.includes("screen"))
+      showNotice("The reload stopped your screen. Share it or open your slides again.");
     await Promise.all(saved.captured.filter((kind) => kind !== "screen").map((kind) => this.enable(kind)));
   }
 
@@ -152,6 +155,7 @@ export class Sources {
   /** Updates the sources of the floor request. The station answers 409 if there is none. */
   async #announceMedia() {
     if (sessionStorage.getItem(STORAGE_KEY)) this.#saveFloorRequest();
+    else if (!this.#session.isFloorRequested) return;
     await sendCommand("PATCH", "floor", { media: this.#listMedia() }).catch((error) => {
       if (!(error instanceof RefusalError && error.status === HTTP_CONFLICT)) throw error;
     });
@@ -176,7 +180,7 @@ export class Sources {
       this.#captures.get(kind) ??
       new Capture(kind, this.#session.state.own.media_rates.video_kbps, {
         onOpen: () => this.#announceMedia(),
-        onError: (message) => reportError(new Error(`The ${SOURCE_NAMES[kind]} is not being sent: ${message}.`)),
+        onError: (message) => showNotice(`The ${SOURCE_NAMES[kind]} is not being sent: ${message}.`),
       });
     this.#captures.set(kind, capture);
     this.#stationInputs.delete(kind);

@@ -1,6 +1,7 @@
 /** @file Decodes one video or screen source onto a canvas. */
 
 import { openFrameSocket } from "./frame-socket.js";
+import { PictureQueue } from "./picture-queue.js";
 
 /** @import { Frame } from "./frame-socket.js" */
 
@@ -18,15 +19,10 @@ export const DECODER_CONFIG = {
 const MAX_DECODE_LAG_MS = 300;
 
 export class PicturePlayer {
-  /**
-   * The frame on the canvas.
-   * @type {Frame | null}
-   */
-  drawnFrame = null;
   #grant;
   #kind;
-  #context;
-  #options;
+  #queue;
+  #getDelay;
   /** @type {import("../socket.js").ReconnectingSocket | null} */
   #socket = null;
   /** @type {VideoDecoder | null} */
@@ -37,9 +33,7 @@ export class PicturePlayer {
    */
   #pendingFrames = new Map();
   #chunkCount = 0;
-  #outputCount = 0;
-  #drawnOutputIndex = -1;
-  /** The last time at which the canvas showed the station's newest frame. */
+  /** The last time at which the decoder had output the station's newest frame. */
   #upToDateTime = performance.now();
 
   /**
@@ -52,10 +46,14 @@ export class PicturePlayer {
   constructor(grant, kind, canvas, options) {
     this.#grant = grant;
     this.#kind = kind;
-    this.#context = /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d", { alpha: false }));
-    this.#options = options;
+    this.#queue = new PictureQueue(canvas, options.onDraw);
+    this.#getDelay = options.getDelay;
     document.addEventListener("visibilitychange", this.#restart);
     this.#restart();
+  }
+
+  get drawnFrame() {
+    return this.#queue.drawnFrame;
   }
 
   /** Returns the milliseconds by which the canvas may be behind the station's output. */
@@ -64,7 +62,7 @@ export class PicturePlayer {
     if (this.#socket?.isOpen && this.#decoder?.state === "configured") {
       this.#upToDateTime = this.#pendingFrames.values().next().value?.submitTime ?? now;
     }
-    return now - this.#upToDateTime;
+    return now - Math.min(this.#upToDateTime, this.#queue.oldestDueTime);
   }
 
   close() {
@@ -81,6 +79,7 @@ export class PicturePlayer {
   #stop() {
     this.#socket?.close();
     this.#socket = null;
+    this.#queue.clear();
     this.#closeDecoder();
   }
 
@@ -146,29 +145,7 @@ export class PicturePlayer {
       picture.close();
       return;
     }
-    const outputIndex = this.#outputCount++;
-    const drawIfNewest = () => {
-      if (this.#socket && outputIndex > this.#drawnOutputIndex) {
-        this.#drawnOutputIndex = outputIndex;
-        this.#drawPicture(picture, frame);
-      }
-      picture.close();
-    };
-    if (this.#options.getDelay)
-      setTimeout(drawIfNewest, frame.captureTime + this.#options.getDelay() - performance.now());
-    else drawIfNewest();
-  }
-
-  /**
-   * @param {VideoFrame} picture
-   * @param {Frame} frame
-   */
-  #drawPicture(picture, frame) {
-    const { canvas } = this.#context;
-    if (canvas.width !== picture.displayWidth) canvas.width = picture.displayWidth;
-    if (canvas.height !== picture.displayHeight) canvas.height = picture.displayHeight;
-    this.#context.drawImage(picture, 0, 0);
-    this.drawnFrame = frame;
-    this.#options.onDraw?.();
+    const dueTime = this.#getDelay ? frame.captureTime + this.#getDelay() : performance.now();
+    this.#queue.addPicture(picture, frame, dueTime);
   }
 }

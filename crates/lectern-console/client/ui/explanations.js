@@ -8,7 +8,7 @@ const SIGNAL_TIMEOUT_MS = 1000;
 const WAIT_REASONS = {
   listening: "Listening for a free slot…",
   claiming: "Claiming a slot…",
-  all_slots_held: "All four slots are held. You stay in line for one.",
+  all_slots_held: "All four slots are held. Your request stays open.",
   no_echo: "No echo is heard. Check the uplink and the downlink.",
 };
 
@@ -18,11 +18,16 @@ export function hasSignal({ state }) {
 }
 
 /** @param {Session} session */
-function explainOnAir({ state: { own, presenter } }) {
+function explainOnAir({ state: { own, presenter }, speakers }) {
   if (own.presenter === "waiting") {
     return presenter ? `Waiting for ${presenter} to hand over.` : "Taking the presenter role…";
   }
   if (!own.requested_media?.includes("audio")) return "Your microphone is off.";
+  const isOtherScreenShown = speakers.some(
+    ({ isPresenter, isOwn, sources }) => isPresenter && !isOwn && sources.includes("screen"),
+  );
+  if (isOtherScreenShown && own.requested_media.includes("screen"))
+    return `Your screen is shown once ${presenter} hands over.`;
   return own.presenter === "presenting" ? "You are the presenter." : "Every campus can hear you.";
 }
 
@@ -36,7 +41,8 @@ export function explainFloor(session) {
   if (!own.can_transmit) return { level: "idle", phase: "Receive-only", detail: "This station has no uplink." };
   if (!session.isFloorRequested) {
     const heldCount = slots.filter((slot) => slot.state === "held").length;
-    return { level: "idle", phase: "Not on air", detail: `${heldCount} of ${slots.length} slots in use.` };
+    const detail = heldCount > 0 ? `${heldCount} of ${slots.length} slots in use.` : "No station is heard.";
+    return { level: "idle", phase: "Not on air", detail };
   }
   if (own.floor === "on_air") return { level: "live", phase: "On air", detail: explainOnAir(session) };
   if (own.floor === "suspended") return { level: "warning", phase: "Suspended", detail: WAIT_REASONS.no_echo };
@@ -65,7 +71,7 @@ export function explainEmptyStage(session, speaker) {
   if (speaker)
     return [`Receiving the screen of ${speaker.name}…`, "It appears as soon as a whole picture has arrived."];
   const problem = problems.find(({ kind }) => kind !== "nothing_arriving");
-  if (problem) return ["The link has a problem", problem.message];
+  if (problem) return ["The station reports a problem", problem.message];
   const invitation =
     own.can_transmit && !session.isFloorRequested ? " To start one, request the floor or open your slides." : "";
   return [

@@ -29,6 +29,7 @@ export class SessionPanel {
     const placeholder = this.#savedText
       ? `To be announced when you are on air:\n${this.#savedText}`
       : "No description has been announced.";
+    findElement("#edit-description").hidden = !state.own.can_transmit;
     setText("#description", description || placeholder);
     const slotLabels = state.slots.map((slot) => [
       slot.state,

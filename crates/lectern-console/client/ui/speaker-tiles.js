@@ -10,6 +10,8 @@ import { findElement, formatDuration, setText } from "./dom.js";
 
 /** A fade and its repair stall video for less than this. */
 const FROZEN_VIDEO_LAG_MS = 1000;
+/** A station that only sends a question holds its slot for less than this, and gets no tile. */
+const QUESTION_GRANT_MS = 3000;
 const SPEAKING_PEAK_LEVEL = 0.04;
 
 class SpeakerTile {
@@ -114,7 +116,10 @@ export class SpeakerTiles {
   }
 
   render() {
-    const { speakers } = this.#app.session;
+    const speakers = this.#app.session.speakers.filter(
+      ({ grant, sources, joinTime }) =>
+        this.#tiles.has(grant) || sources.length > 0 || performance.now() - joinTime > QUESTION_GRANT_MS,
+    );
     const list = findElement("#speakers");
     const createTile = () => {
       const tile = new SpeakerTile(this.#app);

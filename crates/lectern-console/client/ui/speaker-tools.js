@@ -52,6 +52,8 @@ export class SpeakerTools {
     setPressed("#camera", sources.isEnabled("video"));
     setPressed("#present", state.own.presenter !== "idle");
     for (const mode of ["display", "station", "slides"]) setPressed(`#share-${mode}`, sources.screenMode === mode);
+    findElement("#share-station").hidden =
+      !state.own.configured_inputs.includes("screen") && sources.screenMode !== "station";
     findElement("#slide-tools").hidden = !sources.deck;
     if (sources.deck) setText("#slide-position", `Slide ${sources.deck.index + 1} of ${sources.deck.files.length}`);
   }

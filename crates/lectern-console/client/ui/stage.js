@@ -62,13 +62,17 @@ export class Stage {
   }
 
   #selectSpeaker() {
-    const { state, rankedSpeakers } = this.#session;
+    const { state, speakers } = this.#session;
     if (state.presenter_grant && state.presenter_grant !== this.#presenterGrant) {
       this.#presenterGrant = state.presenter_grant;
       this.pinnedGrant = null;
     }
-    const candidates = rankedSpeakers.filter(({ sources }) => sources.includes("screen"));
-    const speaker = candidates.find(({ grant }) => grant === this.pinnedGrant) ?? candidates.at(0);
+    const candidates = speakers.filter(({ sources }) => sources.includes("screen"));
+    const speaker =
+      candidates.find(({ grant }) => grant === this.pinnedGrant) ??
+      candidates.find(({ isPresenter }) => isPresenter) ??
+      candidates.find(({ grant }) => grant === this.speaker?.grant) ??
+      candidates.at(0);
     if (speaker?.grant !== this.speaker?.grant) {
       this.#player?.close();
       this.#player =

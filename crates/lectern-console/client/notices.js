@@ -1,11 +1,11 @@
 /** @file Shows errors to the user. */
 
-import { createElement, findElement } from "./dom.js";
+import { createElement, findElement } from "./ui/dom.js";
 
 const DISPLAY_DURATION_MS = 8000;
 
 /** @param {string} message */
-function showNotice(message) {
+export function showNotice(message) {
   const list = findElement("#messages");
   if ([...list.children].some((notice) => notice.textContent === message)) return;
   const notice = list.appendChild(createElement("p", { onclick: () => notice.remove() }, message));
