@@ -10,24 +10,32 @@ use lectern_wire::media::{AudioEntry, MAX_AUDIO_FRAME_BYTES};
 use crate::FrameError;
 
 const MAX_QUEUED_FRAME_COUNT: usize = 1024;
-/// Time from a frame's first copy to its last, if the deadline allows it.
-const REPEAT_SPAN: Duration = Duration::from_millis(100);
-/// Allowance for queueing, jitter and the receiver's hand-over.
-const ARRIVAL_MARGIN: Duration = Duration::from_millis(15);
-/// How far a repeat may move to share a packet with another frame.
-const REPEAT_TOLERANCE: Duration = Duration::from_millis(4);
+/// Time from a frame's last copy to its send deadline. It covers the packet ahead in the slot,
+/// jitter and the receiver's hand-over margin.
+const ARRIVAL_MARGIN: Duration = Duration::from_millis(8);
+/// The longest time from a frame's first copy to its last. It bounds the queue.
+const MAX_REPEAT_SPAN: Duration = Duration::from_secs(1);
+/// How long a frame is sent even if it is late here. Receivers may have a longer playout delay.
+const MIN_LIFETIME: Duration = Duration::from_millis(100);
+/// How early each copy may be sent in order to share a packet with another frame.
+const COPY_TOLERANCES: [Duration; 3] = [
+    Duration::ZERO,
+    Duration::from_millis(12),
+    Duration::from_millis(4),
+];
 
 #[derive(Debug)]
 struct QueuedFrame {
     index: FrameIndex,
     frame: InputFrame,
     /// The latest send time of each copy.
-    copy_times: [LocalTime; 3],
+    copy_times: [LocalTime; COPY_TOLERANCES.len()],
     sent_count: usize,
     send_deadline: LocalTime,
 }
 
-/// Sends each frame three times, with repeats inside the packets of newer frames where possible.
+/// Sends each frame at once, at the last useful instant, and halfway between. Repeats share the
+/// packets of newer frames where possible.
 #[derive(Debug, Default)]
 pub(super) struct AudioQueue {
     frames: VecDeque<QueuedFrame>,
@@ -46,15 +54,13 @@ impl AudioQueue {
         if self.frames.len() == MAX_QUEUED_FRAME_COUNT {
             return Err(FrameError::QueueFull);
         }
-        let span = (send_deadline - ARRIVAL_MARGIN - now).min(REPEAT_SPAN);
-        let repeat_time = now + REPEAT_TOLERANCE;
+        let span = (send_deadline - ARRIVAL_MARGIN - now).min(MAX_REPEAT_SPAN);
         self.frames.push_back(QueuedFrame {
             index,
             frame,
-            copy_times: [now, repeat_time + span / 2, repeat_time + span],
+            copy_times: [now, now + span / 2, now + span],
             sent_count: 0,
-            // A receiver may have a longer playout delay than this station.
-            send_deadline: send_deadline.max(now + REPEAT_SPAN),
+            send_deadline: send_deadline.max(now + MIN_LIFETIME),
         });
         Ok(())
     }
@@ -80,7 +86,8 @@ impl AudioQueue {
                 age: now - queued.frame.capture_time,
                 data: &queued.frame.data,
             };
-            let is_due = queued.copy_times[queued.sent_count] <= now + 2 * REPEAT_TOLERANCE;
+            let is_due =
+                queued.copy_times[queued.sent_count] <= now + COPY_TOLERANCES[queued.sent_count];
             if is_due && entry.get_encoded_length() <= free_bytes {
                 free_bytes -= entry.get_encoded_length();
                 entry.write(body);

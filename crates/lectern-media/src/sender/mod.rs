@@ -1,6 +1,8 @@
 //! The sending side of one grant.
 
+mod activity;
 mod audio;
+mod frame;
 mod repair;
 mod scheduler;
 mod stream;
@@ -11,10 +13,10 @@ use lectern_fec::STREAM_COUNT;
 use lectern_types::limits::LIP_SYNC_LIMIT;
 use lectern_types::{FrameIndex, InputFrame, LocalTime, MediaKind, SceneId};
 use lectern_wire::PacketKind;
-use lectern_wire::media::SYMBOL_STREAMS;
+use lectern_wire::media::{FrameHeader, SYMBOL_STREAMS};
 
+use self::activity::{ActivityTracker, ScreenActivity};
 use self::audio::AudioQueue;
-use self::repair::RepairWindow;
 use self::scheduler::{Scheduler, Selection};
 use self::stream::StreamQueue;
 use crate::config::DEFAULT_CHANNEL_DELAY;
@@ -34,6 +36,7 @@ pub struct MediaSender {
     scene: SceneId,
     audio: AudioQueue,
     streams: Streams,
+    activity: ActivityTracker,
     scheduler: Scheduler,
     repair_seed: u16,
 }
@@ -41,7 +44,7 @@ pub struct MediaSender {
 impl MediaSender {
     /// Creates a sender. The low 32 bits of `seed` are each stream's first frame index, and the
     /// high 32 bits its first symbol sequence number.
-    pub fn new(config: &MediaConfig, _now: LocalTime, seed: u64) -> Self {
+    pub fn new(config: &MediaConfig, now: LocalTime, seed: u64) -> Self {
         Self {
             playout_delay: config.playout_delay,
             channel_delay: DEFAULT_CHANNEL_DELAY,
@@ -49,7 +52,8 @@ impl MediaSender {
             scene: SceneId::default(),
             audio: AudioQueue::default(),
             streams: SYMBOL_STREAMS.map(|_| StreamQueue::new(seed >> 32)),
-            scheduler: Scheduler::default(),
+            activity: ActivityTracker::new(config.slot_rate_kbps, now),
+            scheduler: Scheduler::new(config.slot_rate_kbps),
             repair_seed: 0,
         }
     }
@@ -74,20 +78,40 @@ impl MediaSender {
         let index = self.next_indices[kind as usize];
         self.next_indices[kind as usize].0 = index.0.wrapping_add(1);
         frame.capture_time = frame.capture_time.min(now);
-        // The last send times at which the frame still arrives before its deadline.
-        let audio_deadline = frame.capture_time + self.playout_delay - self.channel_delay;
-        let deadline = audio_deadline + LIP_SYNC_LIMIT;
+        // The last send time at which audio arrives before its deadline.
+        let deadline = frame.capture_time + self.playout_delay - self.channel_delay;
         match kind {
-            MediaKind::Audio => self.audio.push_frame(now, index, frame, audio_deadline),
-            MediaKind::Video => {
-                self.streams[VIDEO].push_frame(now, index, SceneId::default(), &frame, deadline)
-            }
-            MediaKind::Screen => {
-                self.scene.0 = self.scene.0.wrapping_add(frame.is_scene_change.into());
-                self.streams[SCREEN].push_frame(now, index, self.scene, &frame, deadline)
-            }
+            MediaKind::Audio => self.audio.push_frame(now, index, frame, deadline),
+            MediaKind::Video => self.push_picture(now, VIDEO, index, &frame, deadline),
+            MediaKind::Screen => self.push_picture(now, SCREEN, index, &frame, deadline),
         }?;
         Ok(index)
+    }
+
+    fn push_picture(
+        &mut self,
+        now: LocalTime,
+        stream: usize,
+        index: FrameIndex,
+        frame: &InputFrame,
+        audio_deadline: LocalTime,
+    ) -> Result<(), FrameError> {
+        let mut header = FrameHeader {
+            index,
+            capture_time: frame.capture_time.into(),
+            rtp_timestamp: frame.rtp_timestamp,
+            reference_distance: frame.reference_distance,
+            scene: SceneId::default(),
+            is_discardable: frame.is_discardable,
+        };
+        let mut activity = ScreenActivity::default();
+        if stream == SCREEN {
+            self.scene.0 = self.scene.0.wrapping_add(frame.is_scene_change.into());
+            header.scene = self.scene;
+            activity = self.activity.record_frame(now, frame);
+        }
+        let deadline = audio_deadline + LIP_SYNC_LIMIT;
+        self.streams[stream].push_frame(now, header, &frame.data, activity, deadline)
     }
 
     /// Stops sending and repairing the source of `kind`. Video or screen resumes with a keyframe.
@@ -108,14 +132,16 @@ impl MediaSender {
         for stream in &mut self.streams {
             stream.remove_superseded_frames(now);
         }
-        let stream = match self.scheduler.select_packet(now, &mut self.streams)? {
+        let activity = self.activity.get_activity(now);
+        let stream = match self
+            .scheduler
+            .select_packet(now, activity, &mut self.streams)?
+        {
             Selection::Source { stream, position } => {
-                self.streams[stream].frames[position].write_next_source(body);
+                self.streams[stream].frames[position].write_next_source(now, body);
                 stream
             }
-            Selection::Repair { stream, position } => {
-                let mut window = RepairWindow::default();
-                window.add_chain(&self.streams, stream, position);
+            Selection::Repair { stream, window } => {
                 window.write_repair(&self.streams, self.repair_seed, body);
                 self.repair_seed = self.repair_seed.wrapping_add(1);
                 stream

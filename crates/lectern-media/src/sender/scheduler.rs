@@ -1,65 +1,218 @@
-//! Selects the next video or screen packet.
+//! Selects the next video or screen packet. `journal/repair-scheduling.md` has each rule's gain.
 
 use std::time::Duration;
 
 use lectern_types::LocalTime;
+use lectern_wire::PACKET_OVERHEAD_BYTES;
+use lectern_wire::media::SYMBOL_BYTES;
 
+use super::activity::ScreenActivity;
+use super::frame::QueuedFrame;
+use super::repair::RepairWindow;
 use super::{SCREEN, Streams, VIDEO};
 
-/// Time after a screen frame during which the screen takes most of the idle capacity.
-const SCREEN_PRIORITY_DURATION: Duration = Duration::from_millis(700);
+/// The typical length of a fade. A burst that one fade hits is repeated after that fade has ended.
+const FADE_DURATION: Duration = Duration::from_millis(200);
+/// The highest random loss rate that protection is sized for.
+const DESIGN_LOSS_RATE: f64 = 0.05;
+/// Protection of a moving screen's keyframe beyond its mean loss, in standard deviations.
+/// Receivers that a fade hit depend on that keyframe, and little idle capacity follows it.
+const KEYFRAME_DEVIATION_COUNT: f64 = 4.0;
+/// Protection of any other frame beyond its mean loss, in standard deviations.
+const DEVIATION_COUNT: f64 = 0.5;
+/// The slack that video keeps while it yields to an isolated screen change.
+const MIN_VIDEO_SLACK: Duration = Duration::from_millis(20);
+/// The slack that video keeps for its own repair while it yields to a moving screen.
+const MOVING_VIDEO_SLACK: Duration = Duration::from_millis(140);
+/// Time after a screen change during which part of the fill covers the screen alone.
+const SCREEN_FILL_DURATION: Duration = Duration::from_millis(700);
+/// During that time, one fill packet in this many also covers video.
+const JOINT_FILL_PERIOD: u64 = 3;
+/// Time after its last source symbol for which video protection covers a frame.
+const PROTECTION_DURATION: Duration = Duration::from_millis(80);
+/// Allowance for jitter and hand-over before a video frame's send deadline.
+const ARRIVAL_MARGIN: Duration = Duration::from_millis(8);
+/// Approximate rate of audio and control packets.
+const OTHER_TRAFFIC_KBPS: u32 = 380;
 
-/// A packet for the frame at `position` in the queue of `stream`.
 pub(super) enum Selection {
-    /// The frame's next source symbol.
+    /// The next source symbol of the frame at `position` in the queue of `stream`.
     Source { stream: usize, position: usize },
-    /// A repair symbol over the frame's reference chain.
-    Repair { stream: usize, position: usize },
+    /// A repair symbol, in a packet of `stream`.
+    Repair { stream: usize, window: RepairWindow },
 }
 
-/// Sends video, then the screen, each with 10% repair, and divides idle capacity between repair
-/// of their newest chains.
-#[derive(Debug, Default)]
+/// Sends each frame's source symbols and its *protection*, the repair against random loss, in
+/// order of urgency. All remaining capacity is *fill*, the repair against fades and for joiners.
+#[derive(Debug)]
 pub(super) struct Scheduler {
-    video_credit_percent: u32,
+    /// Mean time between symbol packets.
+    packet_interval: Duration,
+    fill_count: u64,
 }
 
 impl Scheduler {
-    pub fn select_packet(&mut self, now: LocalTime, streams: &mut Streams) -> Option<Selection> {
-        for stream in [VIDEO, SCREEN] {
-            let frames = &mut streams[stream].frames;
-            if let Some(position) = frames.iter().position(|frame| !frame.is_sent()) {
-                return Some(Selection::Source { stream, position });
-            }
-            if let Some(frame) = frames.back_mut()
-                && frame.repair_count < frame.get_symbol_count().div_ceil(10)
-            {
-                frame.repair_count += 1;
-                let position = frames.len() - 1;
-                return Some(Selection::Repair { stream, position });
+    pub fn new(slot_rate_kbps: u32) -> Self {
+        let rate_kbps = slot_rate_kbps.saturating_sub(OTHER_TRAFFIC_KBPS).max(1);
+        let bit_count = 8 * (SYMBOL_BYTES + PACKET_OVERHEAD_BYTES) as u64;
+        Self {
+            packet_interval: Duration::from_millis(bit_count) / rate_kbps,
+            fill_count: 0,
+        }
+    }
+
+    pub fn select_packet(
+        &mut self,
+        now: LocalTime,
+        activity: ScreenActivity,
+        streams: &mut Streams,
+    ) -> Option<Selection> {
+        let Some((stream, position)) = self.select_frame(now, activity, streams) else {
+            return self.select_fill(now, activity, streams);
+        };
+        let frame = &mut streams[stream].frames[position];
+        if !frame.is_sent() {
+            return Some(Selection::Source { stream, position });
+        }
+        frame.repair_count += 1;
+        let mut window = RepairWindow::default();
+        window.add_chain(streams, stream, position);
+        if stream == VIDEO {
+            for (earlier, frame) in streams[VIDEO].frames.range(..position).enumerate() {
+                if now - frame.sent_time < PROTECTION_DURATION && now < frame.send_deadline {
+                    window.add_chain(streams, VIDEO, earlier);
+                }
             }
         }
-        self.video_credit_percent += get_video_share_percent(now, streams);
-        let stream = if self.video_credit_percent >= 100 {
-            VIDEO
-        } else {
-            SCREEN
+        Some(Selection::Repair { stream, window })
+    }
+
+    /// Returns the stream and position of the most urgent frame that has packets pending.
+    /// The screen goes first for as long as video's deadlines allow.
+    fn select_frame(
+        &self,
+        now: LocalTime,
+        activity: ScreenActivity,
+        streams: &Streams,
+    ) -> Option<(usize, usize)> {
+        let mut video_frames = streams[VIDEO].frames.iter();
+        let video = video_frames.position(|frame| count_pending_video(now, frame) > 0);
+        let screen = find_pending_screen(now, streams);
+        let is_video_first = match activity {
+            ScreenActivity::Unchanged => true,
+            ScreenActivity::Isolated => self.get_video_slack(now, streams) < MIN_VIDEO_SLACK,
+            ScreenActivity::Moving { .. } => {
+                self.get_video_slack(now, streams) < MOVING_VIDEO_SLACK
+            }
         };
-        self.video_credit_percent %= 100;
-        let position = streams[stream].frames.len().checked_sub(1)?;
-        Some(Selection::Repair { stream, position })
+        match (video, screen) {
+            (Some(position), _) if is_video_first || screen.is_none() => Some((VIDEO, position)),
+            _ => Some((SCREEN, screen?)),
+        }
+    }
+
+    /// Returns how long the pending video packets can wait before a frame misses its deadline.
+    fn get_video_slack(&self, now: LocalTime, streams: &Streams) -> Duration {
+        let mut finish_time = now;
+        let mut slack = Duration::MAX;
+        for frame in &streams[VIDEO].frames {
+            let packet_count = count_pending_video(now, frame);
+            if packet_count > 0 {
+                finish_time += self.packet_interval * packet_count as u32;
+                slack = slack.min(frame.send_deadline - finish_time);
+            }
+        }
+        slack
+    }
+
+    /// Selects repair over both streams at once where possible, so that each receiver spends all
+    /// of the fill on whichever stream it lacks.
+    fn select_fill(
+        &mut self,
+        now: LocalTime,
+        activity: ScreenActivity,
+        streams: &Streams,
+    ) -> Option<Selection> {
+        self.fill_count += 1;
+        let mut video = find_expiring_video(now, streams);
+        let mut screen = streams[SCREEN].frames.len().checked_sub(1);
+        if let (Some(_), Some(position)) = (video, screen) {
+            let screen_age = now - streams[SCREEN].frames[position].queue_time;
+            match activity {
+                // The next keyframe comes before the fill could replace what a fade destroyed.
+                ScreenActivity::Moving {
+                    has_frequent_keyframes: true,
+                } => screen = None,
+                ScreenActivity::Unchanged => {}
+                _ if screen_age < SCREEN_FILL_DURATION
+                    && !self.fill_count.is_multiple_of(JOINT_FILL_PERIOD) =>
+                {
+                    video = None
+                }
+                _ => {}
+            }
+        }
+        let mut window = RepairWindow::default();
+        let mut packet_stream = None;
+        for (stream, position) in [(VIDEO, video), (SCREEN, screen)] {
+            if let Some(position) = position {
+                window.add_chain(streams, stream, position);
+                packet_stream.get_or_insert(stream);
+            }
+        }
+        packet_stream.map(|stream| Selection::Repair { stream, window })
     }
 }
 
-/// Returns video's share of the idle capacity.
-fn get_video_share_percent(now: LocalTime, streams: &Streams) -> u32 {
-    let screen_frames = streams[SCREEN].frames.iter().rev();
-    let recent_frames =
-        screen_frames.take_while(|frame| now - frame.queue_time < SCREEN_PRIORITY_DURATION);
-    match recent_frames.count() {
-        _ if streams[VIDEO].frames.is_empty() => 0,
-        _ if streams[SCREEN].frames.is_empty() => 100,
-        0 => 50,
-        _ => 10,
+/// Returns the number of repair symbols that follow the source symbols of `frame`.
+fn count_protection(frame: &QueuedFrame, deviation_count: f64) -> usize {
+    let mean_loss = frame.get_symbol_count() as f64 * DESIGN_LOSS_RATE;
+    (mean_loss + deviation_count * mean_loss.sqrt()).ceil() as usize
+}
+
+fn count_pending_video(now: LocalTime, frame: &QueuedFrame) -> usize {
+    let source_count = frame.get_symbol_count() - frame.sent_count;
+    if now < frame.send_deadline {
+        source_count + count_protection(frame, DEVIATION_COUNT).saturating_sub(frame.repair_count)
+    } else {
+        source_count
     }
+}
+
+fn count_screen_protection(frame: &QueuedFrame) -> usize {
+    match frame.activity {
+        ScreenActivity::Moving { .. } if frame.is_keyframe() => {
+            count_protection(frame, KEYFRAME_DEVIATION_COUNT)
+        }
+        _ => count_protection(frame, DEVIATION_COUNT),
+    }
+}
+
+/// Returns the position of the next screen frame with packets pending. An isolated change gets a
+/// second burst of the same size, one fade length after the first.
+fn find_pending_screen(now: LocalTime, streams: &Streams) -> Option<usize> {
+    let is_in_first_burst = |frame: &QueuedFrame| {
+        !frame.is_sent() || frame.repair_count < count_screen_protection(frame)
+    };
+    let is_in_second_burst = |frame: &QueuedFrame| {
+        frame.activity == ScreenActivity::Isolated
+            && now - frame.queue_time >= FADE_DURATION
+            && frame.repair_count < frame.get_symbol_count() + 2 * count_screen_protection(frame)
+    };
+    let frames = &streams[SCREEN].frames;
+    frames
+        .iter()
+        .position(is_in_first_burst)
+        .or_else(|| frames.iter().position(is_in_second_burst))
+}
+
+/// Returns the position of the oldest video frame that repair can still reach in time, or else of
+/// the newest. A window that ends there is the smallest that saves a frame.
+fn find_expiring_video(now: LocalTime, streams: &Streams) -> Option<usize> {
+    let frames = &streams[VIDEO].frames;
+    let is_reachable = |frame: &QueuedFrame| now + ARRIVAL_MARGIN < frame.send_deadline;
+    frames
+        .iter()
+        .position(is_reachable)
+        .or(frames.len().checked_sub(1))
 }

@@ -6,9 +6,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use lectern_fec::MAX_WINDOW_SPAN;
-use lectern_types::{FrameIndex, InputFrame, LocalTime, SceneId};
-use lectern_wire::media::{FrameHeader, SYMBOL_BYTES, SymbolBody};
+use lectern_types::LocalTime;
+use lectern_wire::media::FrameHeader;
 
+use super::activity::ScreenActivity;
+use super::frame::QueuedFrame;
 use crate::error::MAX_CHAIN_SPAN;
 use crate::{FrameError, MAX_FRAME_BYTES};
 
@@ -16,52 +18,6 @@ use crate::{FrameError, MAX_FRAME_BYTES};
 const KEYFRAME_REQUEST_SPAN: u64 = 300;
 /// Time that a source gets to answer a keyframe request before the next one.
 const KEYFRAME_REQUEST_INTERVAL: Duration = Duration::from_millis(300);
-
-#[derive(Debug)]
-pub(super) struct QueuedFrame {
-    pub header: FrameHeader,
-    /// When the frame was queued.
-    pub queue_time: LocalTime,
-    /// The last send time at which a packet arrives within the video deadline.
-    pub send_deadline: LocalTime,
-    /// Source symbols sent so far.
-    pub sent_count: usize,
-    /// Repair symbols sent on behalf of this frame.
-    pub repair_count: usize,
-    first_sequence: u64,
-    symbols: Vec<u8>,
-}
-
-impl QueuedFrame {
-    pub fn is_keyframe(&self) -> bool {
-        self.header.reference_distance == 0
-    }
-
-    pub fn get_symbol_count(&self) -> usize {
-        self.symbols.len().div_ceil(SYMBOL_BYTES)
-    }
-
-    pub fn is_sent(&self) -> bool {
-        self.sent_count == self.get_symbol_count()
-    }
-
-    pub fn get_sequences(&self) -> Range<u64> {
-        self.first_sequence..self.first_sequence + self.get_symbol_count() as u64
-    }
-
-    /// Iterates over the source symbols and their sequence numbers.
-    fn get_symbols(&self) -> impl Iterator<Item = (u64, &[u8])> {
-        self.get_sequences().zip(self.symbols.chunks(SYMBOL_BYTES))
-    }
-
-    pub fn write_next_source(&mut self, body: &mut Vec<u8>) {
-        if let Some((sequence, symbol)) = self.get_symbols().nth(self.sent_count) {
-            let sequence = sequence as u32;
-            SymbolBody::Source { sequence, symbol }.write(body);
-        }
-        self.sent_count += 1;
-    }
-}
 
 /// The frames of one stream, oldest first. Every frame's reference chain is in the queue.
 #[derive(Debug)]
@@ -89,29 +45,23 @@ impl StreamQueue {
     pub fn push_frame(
         &mut self,
         now: LocalTime,
-        index: FrameIndex,
-        scene: SceneId,
-        input: &InputFrame,
+        header: FrameHeader,
+        data: &[u8],
+        activity: ScreenActivity,
         send_deadline: LocalTime,
     ) -> Result<(), FrameError> {
-        FrameError::check_length(&input.data, MAX_FRAME_BYTES)?;
+        FrameError::check_length(data, MAX_FRAME_BYTES)?;
         self.remove_superseded_frames(now);
-        let header = FrameHeader {
-            index,
-            capture_time: input.capture_time.into(),
-            rtp_timestamp: input.rtp_timestamp,
-            reference_distance: input.reference_distance,
-            scene,
-            is_discardable: input.is_discardable,
-        };
         let frame = QueuedFrame {
             header,
+            activity,
             queue_time: now,
             send_deadline,
             sent_count: 0,
+            sent_time: now,
             repair_count: 0,
             first_sequence: self.next_sequence,
-            symbols: header.encode_symbols(&input.data),
+            symbols: header.encode_symbols(data),
         };
         self.check_chain(now, &frame)?;
         let end_sequence = frame.get_sequences().end;

@@ -1,0 +1,86 @@
+//! Classifies a screen frame by the frames before it, whichever encoder made them.
+
+use std::time::Duration;
+
+use lectern_types::{InputFrame, LocalTime};
+
+/// Time constant of the average screen rate.
+const RATE_TIME_CONSTANT: Duration = Duration::from_secs(1);
+/// Share of the slot rate above which the screen counts as moving.
+const MOVING_RATE_FRACTION: f64 = 0.06;
+/// The most that one frame adds to the average, so that large but rare frames are not motion.
+const MAX_COUNTED_FRAME_BYTES: usize = 12_000;
+/// Time without frames after which a keyframe that starts no scene only refreshes the picture.
+const IDLE_DURATION: Duration = Duration::from_millis(500);
+/// The longest keyframe interval at which waiting for a keyframe is faster than repair.
+const FREQUENT_KEYFRAME_INTERVAL: Duration = Duration::from_millis(650);
+
+/// How the screen is changing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum ScreenActivity {
+    /// Only joiners need the newest frame.
+    #[default]
+    Unchanged,
+    /// A change with few others before it, such as a new slide.
+    Isolated,
+    /// Frames take a substantial share of the slot.
+    Moving { has_frequent_keyframes: bool },
+}
+
+#[derive(Debug)]
+pub(super) struct ActivityTracker {
+    moving_rate_bps: f64,
+    /// The exponential average of the screen rate at `frame_time`.
+    rate_bps: f64,
+    frame_time: LocalTime,
+    /// The times of the two newest keyframes, oldest first.
+    keyframe_times: [LocalTime; 2],
+    activity: ScreenActivity,
+}
+
+impl ActivityTracker {
+    pub fn new(slot_rate_kbps: u32, now: LocalTime) -> Self {
+        Self {
+            moving_rate_bps: f64::from(slot_rate_kbps) * 1000.0 * MOVING_RATE_FRACTION,
+            rate_bps: 0.0,
+            frame_time: now,
+            keyframe_times: [now; 2],
+            activity: ScreenActivity::Unchanged,
+        }
+    }
+
+    /// Records a screen frame and returns its class.
+    pub fn record_frame(&mut self, now: LocalTime, frame: &InputFrame) -> ScreenActivity {
+        let idle_time = now - self.frame_time;
+        let is_keyframe = frame.reference_distance == 0;
+        if is_keyframe {
+            self.keyframe_times = [self.keyframe_times[1], now];
+        }
+        self.rate_bps *= (-idle_time.div_duration_f64(RATE_TIME_CONSTANT)).exp();
+        self.activity = if is_keyframe && !frame.is_scene_change && idle_time > IDLE_DURATION {
+            ScreenActivity::Unchanged
+        } else if self.rate_bps > self.moving_rate_bps {
+            let keyframe_interval = self.keyframe_times[1] - self.keyframe_times[0];
+            ScreenActivity::Moving {
+                has_frequent_keyframes: keyframe_interval < FREQUENT_KEYFRAME_INTERVAL,
+            }
+        } else {
+            ScreenActivity::Isolated
+        };
+        let counted_bytes = frame.data.len().min(MAX_COUNTED_FRAME_BYTES);
+        self.rate_bps += 8.0 * counted_bytes as f64 / RATE_TIME_CONSTANT.as_secs_f64();
+        self.frame_time = now;
+        self.activity
+    }
+
+    /// Returns the class of the newest frame. Keyframes stop being frequent once one is overdue.
+    pub fn get_activity(&self, now: LocalTime) -> ScreenActivity {
+        let is_keyframe_overdue = now - self.keyframe_times[1] >= FREQUENT_KEYFRAME_INTERVAL;
+        match self.activity {
+            ScreenActivity::Moving { .. } if is_keyframe_overdue => ScreenActivity::Moving {
+                has_frequent_keyframes: false,
+            },
+            activity => activity,
+        }
+    }
+}
