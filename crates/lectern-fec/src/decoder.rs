@@ -40,7 +40,7 @@ impl WindowDecoder {
             return;
         }
         self.limit_span(id.stream, id.sequence + 1);
-        self.store_symbol(id, symbol.into());
+        self.store_symbol(id, symbol);
         if self.system.substitute_symbol(id, symbol) {
             self.store_solutions();
         }
@@ -106,12 +106,12 @@ impl WindowDecoder {
 
     fn store_solutions(&mut self) {
         while let Some((id, symbol)) = self.system.pop_solution() {
-            self.store_symbol(id, symbol);
+            self.store_symbol(id, &symbol);
         }
     }
 
-    fn store_symbol(&mut self, id: SymbolId, symbol: Box<[u8]>) {
-        self.stores[id.stream].insert(id.sequence, symbol);
+    fn store_symbol(&mut self, id: SymbolId, symbol: &[u8]) {
+        self.stores[id.stream].insert(id.sequence, symbol, self.symbol_bytes);
         self.new_symbols.push_back(id);
     }
 }

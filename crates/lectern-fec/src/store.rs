@@ -9,7 +9,9 @@ pub(crate) struct SymbolStore {
     /// Symbols before this sequence number are released.
     start: u64,
     /// Symbols from `start` on.
-    symbols: VecDeque<Option<Box<[u8]>>>,
+    symbols: VecDeque<Option<Vec<u8>>>,
+    /// Buffers of released symbols. Reusing them avoids the allocator's accesses to cold memory.
+    spare_buffers: Vec<Vec<u8>>,
     /// Maximal runs of known symbols, in order. There is usually one, which makes
     /// `contains_range` cheap.
     known_ranges: Vec<Range<u64>>,
@@ -32,13 +34,17 @@ impl SymbolStore {
             .is_some_and(|known| range.end <= known.end)
     }
 
-    /// Stores a symbol that is neither known nor released.
-    pub fn insert(&mut self, sequence: u64, symbol: Box<[u8]>) {
+    /// Stores a symbol that is neither known nor released, in a buffer of `capacity` bytes.
+    pub fn insert(&mut self, sequence: u64, symbol: &[u8], capacity: usize) {
+        let spare_buffer = self.spare_buffers.pop();
+        let mut buffer = spare_buffer.unwrap_or_else(|| Vec::with_capacity(capacity));
+        buffer.clear();
+        buffer.extend_from_slice(symbol);
         let offset = (sequence - self.start) as usize;
         if self.symbols.len() <= offset {
             self.symbols.resize(offset + 1, None);
         }
-        self.symbols[offset] = Some(symbol);
+        self.symbols[offset] = Some(buffer);
 
         let ranges = &mut self.known_ranges;
         let index = ranges.partition_point(|known| known.start < sequence);
@@ -58,7 +64,8 @@ impl SymbolStore {
             return false;
         }
         let released_count = (sequence - self.start).min(self.symbols.len() as u64);
-        self.symbols.drain(..released_count as usize);
+        let released = self.symbols.drain(..released_count as usize);
+        self.spare_buffers.extend(released.flatten());
         self.start = sequence;
         self.known_ranges.retain_mut(|known| {
             known.start = known.start.max(sequence);

@@ -32,6 +32,8 @@ pub(super) struct AudioPlayout {
     frames: VecDeque<BufferedFrame>,
     /// The newest frame that was played or dropped.
     previous_index: Option<FrameIndex>,
+    /// The output time of the first frame.
+    pub due_time: Option<SenderTime>,
 }
 
 /// Returns the signed distance from `earlier` to `later`.
@@ -46,6 +48,7 @@ impl AudioPlayout {
             playout_delay,
             frames: VecDeque::new(),
             previous_index: None,
+            due_time: None,
         }
     }
 
@@ -53,6 +56,18 @@ impl AudioPlayout {
         let is_finished = |previous| get_distance(entry.index, previous) <= 0;
         if self.previous_index.is_some_and(is_finished)
             || self.frames.len() == MAX_BUFFERED_FRAME_COUNT
+        {
+            return;
+        }
+        // Without gaps, the distance from the first frame locates a repeat with no search.
+        let offset = self
+            .frames
+            .front()
+            .map_or(0, |first| get_distance(entry.index, first.index));
+        if self
+            .frames
+            .get(offset as usize)
+            .is_some_and(|frame| frame.index == entry.index)
         {
             return;
         }
@@ -65,10 +80,11 @@ impl AudioPlayout {
                 data: Bytes::copy_from_slice(entry.data),
             };
             self.frames.insert(position, frame);
+            self.due_time = self.compute_due_time();
         }
     }
 
-    pub fn get_due_time(&self, clock: &SenderClock) -> Option<LocalTime> {
+    fn compute_due_time(&self) -> Option<SenderTime> {
         let frame = self.frames.front()?;
         let is_consecutive = |previous| get_distance(frame.index, previous) == 1;
         let margin = if self.previous_index.is_none_or(is_consecutive) {
@@ -76,13 +92,18 @@ impl AudioPlayout {
         } else {
             REORDER_MARGIN
         };
-        Some(clock.convert_time(frame.capture_time) + self.playout_delay - margin)
+        Some(
+            frame
+                .capture_time
+                .add_duration(self.playout_delay.saturating_sub(margin)),
+        )
     }
 
     pub fn poll_frame(&mut self, now: LocalTime, clock: &SenderClock) -> Option<OutputFrame> {
-        while self.get_due_time(clock)? <= now {
+        while clock.convert_time(self.due_time?) <= now {
             let frame = self.frames.pop_front()?;
             self.previous_index = Some(frame.index);
+            self.due_time = self.compute_due_time();
             let capture_time = clock.convert_time(frame.capture_time);
             if now + HANDOVER_MARGIN + clock.uncertainty <= capture_time + self.playout_delay {
                 return Some(OutputFrame {

@@ -34,6 +34,11 @@ impl SenderTime {
         Self(self.0 - (age.as_micros() as u64 * 9).div_ceil(100) as i64)
     }
 
+    /// Returns the instant `duration` later.
+    pub fn add_duration(self, duration: Duration) -> Self {
+        Self(self.0 + duration.as_micros() as i64 * 9 / 100)
+    }
+
     fn as_nanos(self) -> i64 {
         self.0.wrapping_mul(100_000) / 9
     }

@@ -102,12 +102,16 @@ impl MediaReceiver {
 
     /// Returns when to call [`Self::poll_frame`] if no packet arrives first.
     pub fn poll_timeout(&self) -> Option<LocalTime> {
-        let pictures = self.pictures.iter();
-        let due_times = pictures.filter_map(|picture| picture.get_due_time(&self.clock));
-        let due_time = due_times
-            .chain(self.audio.get_due_time(&self.clock))
-            .min()?;
-        Some(due_time + TIMER_SLACK)
+        let [video, screen] = &self.pictures;
+        let due_times = [self.audio.due_time, video.due_time, screen.due_time];
+        let due_time = due_times.into_iter().flatten().min()?;
+        Some(self.clock.convert_time(due_time) + TIMER_SLACK)
+    }
+
+    /// Returns whether a screen frame newer than the last one output has begun to arrive.
+    pub fn is_screen_frame_incomplete(&self) -> bool {
+        let [_, screen] = &self.pictures;
+        screen.is_frame_incomplete()
     }
 
     /// Returns the time since the newest output screen frame was last known to be on the sender's

@@ -35,6 +35,8 @@ pub(super) struct PicturePlayout {
     frames: VecDeque<BufferedFrame>,
     /// Position of the first frame that is decodable and not stale.
     next_position: Option<usize>,
+    /// The output time of the frame at `next_position`.
+    pub due_time: Option<SenderTime>,
     has_stale_frames: bool,
     /// Index and end sequence number of the newest output frame.
     previous: Option<(FrameIndex, u64)>,
@@ -54,6 +56,7 @@ impl PicturePlayout {
             playout_delay,
             frames: VecDeque::new(),
             next_position: None,
+            due_time: None,
             has_stale_frames: false,
             previous: None,
             reference_indices: VecDeque::new(),
@@ -98,25 +101,29 @@ impl PicturePlayout {
         }
     }
 
+    /// Returns whether a packet has covered symbols beyond the newest output frame.
+    pub fn is_frame_incomplete(&self) -> bool {
+        self.previous.map_or(0, |(_, end)| end) < self.newest_packet.0
+    }
+
     /// Returns the output time of the next frame. The screen is due at once. Video is due with its
     /// audio, or near its own deadline while an earlier frame may still be repaired.
-    pub fn get_due_time(&self, clock: &SenderClock) -> Option<LocalTime> {
+    fn compute_due_time(&self) -> Option<SenderTime> {
         let position = self.next_position?;
         let buffered = &self.frames[position];
-        let capture_time = clock.convert_time(buffered.capture_time);
         let is_after_gap = self.previous.is_some_and(|(previous, _)| {
             buffered.frame.header.index.0.wrapping_sub(previous.0) as usize > position + 1
         });
-        let nominal_time = capture_time + self.playout_delay - PLAYOUT_MARGIN;
-        Some(match self.kind {
-            MediaKind::Screen => capture_time,
-            _ if is_after_gap => nominal_time + LIP_SYNC_LIMIT,
-            _ => nominal_time,
-        })
+        let nominal_delay = self.playout_delay.saturating_sub(PLAYOUT_MARGIN);
+        Some(buffered.capture_time.add_duration(match self.kind {
+            MediaKind::Screen => Duration::ZERO,
+            _ if is_after_gap => nominal_delay + LIP_SYNC_LIMIT,
+            _ => nominal_delay,
+        }))
     }
 
     pub fn poll_frame(&mut self, now: LocalTime, clock: &SenderClock) -> Option<OutputFrame> {
-        while self.get_due_time(clock)? <= now {
+        while clock.convert_time(self.due_time?) <= now {
             let position = self.next_position?;
             let buffered = &mut self.frames[position];
             let age = now - clock.convert_time(buffered.capture_time);
@@ -169,9 +176,8 @@ impl PicturePlayout {
     }
 
     fn update_current_time(&mut self) {
-        let (end_sequence, send_time) = self.newest_packet;
-        if self.previous.is_some_and(|(_, end)| end_sequence <= end) {
-            self.current_time = Some(send_time);
+        if self.previous.is_some() && !self.is_frame_incomplete() {
+            self.current_time = Some(self.newest_packet.1);
         }
     }
 
@@ -207,5 +213,6 @@ impl PicturePlayout {
                 self.next_position.get_or_insert(position);
             }
         }
+        self.due_time = self.compute_due_time();
     }
 }

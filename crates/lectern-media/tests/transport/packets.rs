@@ -123,6 +123,7 @@ fn screen_age_grows_only_without_confirmation() {
         let now = send_time + Duration::from_millis(270);
         receiver.handle_packet(now, now, &header, &body).unwrap();
         assert_eq!(receiver.poll_frame(now).is_some(), second == 0);
+        assert_eq!(receiver.is_screen_frame_incomplete(), second >= 3);
         receiver.get_screen_age(now).unwrap().as_millis()
     });
     assert_eq!(ages_ms, [270, 270, 270, 1270, 2270]);
