@@ -1,0 +1,201 @@
+//! Tests of whole stations on a lossless channel with 270 ms of delay.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use lectern_proto::{Station, StationConfig};
+use lectern_types::*;
+use lectern_wire::{Header, NetworkKey, PacketKind, Sealer};
+
+const KEY: NetworkKey = NetworkKey::from_bytes([1; 32]);
+const LECTURER: usize = 0;
+const LISTENER: usize = 1;
+
+#[derive(Default)]
+struct Outputs {
+    floor_views: Vec<FloorView>,
+    state: StateView,
+    frames: Vec<OutputFrame>,
+    packets: Vec<Vec<u8>>,
+}
+
+struct Network {
+    now: LocalTime,
+    stations: [Station; 2],
+    outputs: [Outputs; 2],
+    in_flight: VecDeque<(LocalTime, Vec<u8>)>,
+    is_listener_cut: bool,
+}
+
+impl Network {
+    /// Returns a network in which the lecturer presents a static screen.
+    fn start_lecture() -> Self {
+        let now = LocalTime::default();
+        let mut network = Self {
+            now,
+            stations: [0, 1]
+                .map(|seed| Station::new(StationConfig::new("Namur", KEY.into()), now, [seed; 32])),
+            outputs: Default::default(),
+            in_flight: VecDeque::new(),
+            is_listener_cut: false,
+        };
+        network.run_command(LECTURER, Command::RequestFloor(MediaSet::ALL));
+        network.run_command(LECTURER, Command::RequestPresenter);
+        network.advance_ms(9000);
+        let slide = InputFrame {
+            capture_time: network.now,
+            data: vec![7; 50_000].into(),
+            ..Default::default()
+        };
+        network.stations[LECTURER]
+            .handle_frame(network.now, MediaKind::Screen, slide)
+            .unwrap()
+            .unwrap();
+        network.advance_ms(1000);
+        network
+    }
+
+    fn run_command(&mut self, index: usize, command: Command) {
+        self.stations[index]
+            .handle_command(self.now, command)
+            .unwrap();
+    }
+
+    fn get_stats(&self, index: usize) -> LinkStats {
+        self.stations[index].get_stats(self.now)
+    }
+
+    fn deliver_packet(&mut self, index: usize, packet: &[u8]) {
+        self.stations[index].handle_datagram(self.now, self.now, &mut packet.to_vec());
+    }
+
+    fn advance_ms(&mut self, duration_ms: u32) {
+        for _ in 0..duration_ms {
+            self.now += Duration::from_millis(1);
+            while let Some((_, packet)) = self.in_flight.pop_front_if(|(time, _)| *time <= self.now)
+            {
+                self.deliver_packet(LECTURER, &packet);
+                if !self.is_listener_cut {
+                    self.deliver_packet(LISTENER, &packet);
+                }
+            }
+            self.poll_stations();
+        }
+    }
+
+    fn poll_stations(&mut self) {
+        for (station, outputs) in self.stations.iter_mut().zip(&mut self.outputs) {
+            station.handle_timeout(self.now);
+            while let Some(Transmit { datagram, .. }) = station.poll_transmit(self.now) {
+                self.in_flight
+                    .push_back((self.now + Duration::from_millis(270), datagram.clone()));
+                outputs.packets.push(datagram);
+            }
+            while let Some(event) = station.poll_event(self.now) {
+                match event {
+                    Event::Frame(frame) => outputs.frames.push(frame),
+                    Event::FloorChanged(view) => outputs.floor_views.push(*view),
+                    Event::StateChanged(view) => outputs.state = *view,
+                    Event::KeyframeRequired(_) => {}
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn question_takes_a_slot_briefly_without_going_on_air() {
+    let mut network = Network::start_lecture();
+    assert!(network.outputs[LISTENER].packets.is_empty());
+    network.run_command(LISTENER, Command::AskQuestion("Why?".into()));
+    network.advance_ms(3000);
+
+    let [lecturer, listener] = &network.outputs;
+    assert_eq!(lecturer.state.questions[0].text, "Why?");
+    assert_eq!(
+        listener.state.own_questions[0].status,
+        QuestionStatus::Queued
+    );
+    assert!(
+        listener
+            .floor_views
+            .iter()
+            .all(|view| view.floor_status == FloorStatus::Idle)
+    );
+    assert_eq!(lecturer.state.holders.iter().flatten().count(), 1);
+
+    network.advance_ms(5000);
+    network.outputs[LISTENER].packets.clear();
+    network.advance_ms(20_000);
+    assert!(network.outputs[LISTENER].packets.is_empty());
+}
+
+#[test]
+fn invalid_packets_are_counted_by_cause_and_change_nothing() {
+    let mut network = Network::start_lecture();
+    network.run_command(LECTURER, Command::ReleaseFloor);
+    network.advance_ms(6000);
+    let packet = network.outputs[LECTURER].packets.last().unwrap().clone();
+    let Header {
+        grant,
+        source_id,
+        send_time,
+        ..
+    } = Header::parse(&packet).unwrap();
+    let seal_audio =
+        |key| Sealer::new(key).seal_packet(PacketKind::Audio, grant, source_id, send_time, &[]);
+    let mut newer_packet = packet.clone();
+    newer_packet[12] |= 0x80;
+
+    let wrong_key_packet = seal_audio(NetworkKey::from_bytes([2; 32]));
+    for packet in [
+        &packet,
+        &seal_audio(KEY),
+        &packet[..30],
+        &[0x80; 2000],
+        &[0; 100],
+        &newer_packet,
+        &wrong_key_packet,
+    ] {
+        network.deliver_packet(LISTENER, packet);
+    }
+    let view_count = network.outputs[LISTENER].floor_views.len();
+    network.advance_ms(1);
+
+    let expected = RejectionCounts {
+        truncated: 1,
+        oversized: 1,
+        malformed: 1,
+        newer_version: 1,
+        unauthenticated: 1,
+        replayed: 2,
+    };
+    assert_eq!(network.get_stats(LISTENER).rejected, expected);
+    assert_eq!(network.outputs[LISTENER].floor_views.len(), view_count);
+    assert_eq!(network.outputs[LISTENER].frames.len(), 1);
+}
+
+#[test]
+fn stats_report_a_fade_its_lost_packets_and_the_echo() {
+    let mut network = Network::start_lecture();
+    network.is_listener_cut = true;
+    network.advance_ms(200);
+    network.is_listener_cut = false;
+    network.advance_ms(1000);
+
+    let (lecturer, listener) = (network.get_stats(LECTURER), network.get_stats(LISTENER));
+    let slot = listener
+        .slots
+        .iter()
+        .max_by_key(|slot| slot.received_packet_count)
+        .unwrap();
+    let received_count: u64 = listener
+        .slots
+        .iter()
+        .map(|slot| slot.received_packet_count)
+        .sum();
+    assert_eq!((lecturer.fade_count, listener.fade_count), (0, 1));
+    assert!((200..210).contains(&listener.last_fade_ms.unwrap()));
+    assert_eq!(received_count + slot.lost_packet_count, lecturer.echo_count);
+    assert_eq!(lecturer.echo_delay_ms, Some(270.0));
+}
