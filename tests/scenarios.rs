@@ -40,6 +40,10 @@ fn invalid_scenario_is_refused_before_anything_is_written() {
     for (line, expected_message) in [
         ("sead = 1", "line 3: `sead`: unknown key"),
         (
+            r#"event = [{ at_s = 0, stations = 0, action = "set_screen", screen = "./" }]"#,
+            "invalid `screen`",
+        ),
+        (
             r#"event = [{ at_s = 0, stations = 0, action = "set_screen", screen = "./absent" }]"#,
             "line 3: `screen`: cannot read directory",
         ),

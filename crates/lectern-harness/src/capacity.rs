@@ -83,10 +83,8 @@ impl HostRequirement {
 fn estimate_encoder_cores(scenario: &Scenario) -> Vec<f64> {
     let mut screen_cores = vec![SLIDE_CORES; scenario.station_count];
     for event in &scenario.events {
-        if let Action::RequestFloor { screen, .. } | Action::SetScreen { screen, .. } =
-            &event.action
-            && let Some(ScreenContent::Scroll | ScreenContent::Motion | ScreenContent::Noise) =
-                screen
+        if let Some(ScreenContent::Scroll | ScreenContent::Motion | ScreenContent::Noise) =
+            event.action.screen()
         {
             event
                 .stations

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use lectern_bus::{Bus, BusConfig, Delivery, Hub, HubConfig, RelayConfig};
+use lectern_codec::ScreenSettings;
 use lectern_trace::scenario::Scenario;
 use lectern_trace::{BUS_LOG_FILE_NAME, KEY_FILE_NAME, read_observer_clock};
 
@@ -58,6 +59,7 @@ pub fn run_share(config: &RunConfig, share: Option<&HostShare>) -> Result<()> {
         ..
     } = config;
     let stations = share.map_or(0..scenario.station_count, |share| share.stations.clone());
+    validate_events(scenario)?;
     HostRequirement::estimate(scenario, stations.clone()).check_host()?;
     raise_open_file_limit()?;
     let _lock = claim_output_directory(output_directory, &config.scenario_path, scenario)
@@ -98,6 +100,30 @@ pub fn run_share(config: &RunConfig, share: Option<&HostShare>) -> Result<()> {
         .and(log.flush())
         .and(bus.stop().context("the bus failed"))
         .and(observers.finish().context("an observer failed"))
+}
+
+/// Fails on an unusable image directory, in place of which a station would show generated slides.
+fn validate_events(scenario: &Scenario) -> Result<()> {
+    for event in &scenario.events {
+        if let Some(screen) = event.action.screen() {
+            let settings = ScreenSettings {
+                content: screen.to_string().parse()?,
+                ..ScreenSettings::default()
+            };
+            settings
+                .validate()
+                .with_context(|| format!("invalid `screen` at {:?}", event.time))?;
+        }
+    }
+    let late_count = scenario
+        .events
+        .iter()
+        .filter(|event| event.time >= scenario.duration)
+        .count();
+    if late_count > 0 {
+        tracing::warn!("{late_count} events will not run: their at_s is not below duration_s");
+    }
+    Ok(())
 }
 
 fn start_bus(

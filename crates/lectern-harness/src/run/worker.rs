@@ -273,7 +273,13 @@ impl Worker<'_, '_> {
     }
 
     fn record_refusal(&mut self, timed: &TimedStep, error: &anyhow::Error) {
-        if !matches!(timed.step, Step::SetPointer(_))
+        // A request without a response is no refusal, and must not let the run pass.
+        if error.is::<ureq::Error>() {
+            let reason = format!("station {} did not answer: {error:#}", self.station);
+            self.context
+                .log
+                .record_event(RunnerEvent::HostOverload(reason));
+        } else if !matches!(timed.step, Step::SetPointer(_))
             || self.refused_pointer_events.insert(timed.event_index)
         {
             self.context.log.record_event(RunnerEvent::Refusal {

@@ -147,6 +147,14 @@ pub enum Action {
 }
 
 impl Action {
+    /// Returns the value of the `screen` key.
+    pub fn screen(&self) -> Option<&ScreenContent> {
+        match self {
+            Self::RequestFloor { screen, .. } | Self::SetScreen { screen, .. } => screen.as_ref(),
+            _ => None,
+        }
+    }
+
     /// Returns whether the station's user performs the action, which requires a responsive process.
     pub fn is_user_action(&self) -> bool {
         !matches!(

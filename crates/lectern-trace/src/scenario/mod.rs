@@ -35,7 +35,6 @@ pub const MAX_STATION_COUNT: usize = 10_000;
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Scenario {
     /// Drives losses, fades, generated media and spreads.
-    #[serde(serialize_with = "serialize_seed")]
     pub seed: u64,
     /// Length of the run.
     #[serde(rename = "duration_s", with = "seconds")]
@@ -49,11 +48,6 @@ pub struct Scenario {
     /// The events, in file order.
     #[serde(rename = "event", skip_serializing_if = "Vec::is_empty")]
     pub events: Vec<ScenarioEvent>,
-}
-
-/// TOML integers are signed, so a seed above `i64::MAX` is written as its two's complement.
-fn serialize_seed<S: serde::Serializer>(seed: &u64, serializer: S) -> Result<S::Ok, S::Error> {
-    serializer.serialize_i64(*seed as i64)
 }
 
 /// Settings shared by all stations.

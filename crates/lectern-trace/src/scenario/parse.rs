@@ -86,10 +86,9 @@ pub fn parse_scenario(text: &str, base_directory: Option<&Path>) -> Result<Scena
 }
 
 fn parse_seed(field: &Field) -> Result<u64> {
-    match field.deserialize::<i64>() {
-        Ok(seed) => Ok(seed as u64),
-        Err(_) => Ok(field.to_integer(0..=u32::MAX as usize)? as u64),
-    }
+    field
+        .deserialize()
+        .or_else(|_| Ok(field.to_integer(0..=usize::MAX)? as u64))
 }
 
 fn parse_channel(field: &Field) -> Result<ChannelSettings> {

@@ -79,6 +79,7 @@ fn errors_name_the_line_and_the_key() {
     for (body, line_number, key) in [
         ("sead = 1".into(), 3, "sead"),
         ("seed = ".into(), 3, "seed"),
+        ("seed = -1".into(), 3, "seed"),
         (
             "[channel]\n\nloss_percent = [1, 101]".into(),
             5,
