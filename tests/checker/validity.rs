@@ -294,3 +294,20 @@ fn stalled_station_is_a_host_overload() {
         heartbeat.time += lateness;
     });
 }
+
+#[test]
+fn encoder_that_falls_behind_is_a_host_overload() {
+    // The sender encodes 580 video frames.
+    assert_limit("host_overload", [11, 12], |records, skipped_count| {
+        for capture_time in (1..=skipped_count).map(|count| count * SECOND + 1) {
+            records.add_station_event(
+                0,
+                capture_time,
+                StationEvent::SkippedCapture {
+                    kind: MediaKind::Video,
+                    capture_time,
+                },
+            );
+        }
+    });
+}

@@ -25,6 +25,8 @@ pub struct Sender {
     pub screen_changes: Vec<Micros>,
     /// The capture time of every frame, sent or not, by `MediaKind`.
     pub capture_times: [Vec<Micros>; MediaKind::ALL.len()],
+    /// The capture times of the frames that were not encoded, by `MediaKind`.
+    pub skipped_times: [Vec<Micros>; MediaKind::ALL.len()],
     /// The accepted frames, until [`super::Source`] takes them.
     pub frames: BTreeMap<(GrantId, MediaKind), Vec<Frame>>,
     last_grant: Option<GrantId>,
@@ -49,7 +51,8 @@ impl Sender {
         match event {
             StationEvent::Input(input) => self.add_input(time, input.capture_time - origin, &input),
             StationEvent::SkippedCapture { kind, capture_time } => {
-                self.capture_times[kind as usize].push(capture_time - origin)
+                self.capture_times[kind as usize].push(capture_time - origin);
+                self.skipped_times[kind as usize].push(capture_time - origin);
             }
             StationEvent::ScreenChange { capture_time, .. } => {
                 self.screen_changes.push(capture_time - origin)

@@ -1,22 +1,28 @@
 //! The host added no loss or delay of its own to the scenario's.
 
 use lectern_trace::{HEARTBEAT_INTERVAL, MILLISECOND, Micros, SECOND};
+use lectern_types::MediaKind;
 
 use crate::findings::{Check, Findings, format_span, to_milliseconds};
 use crate::metrics::Histogram;
 use crate::playback::Playback;
 use crate::terms::SHORT_OUTAGE;
-use crate::truth::Truth;
+use crate::truth::{Process, Sender, Truth};
 
 /// The highest 99th percentile of bus lateness: two audio frames.
 const MAX_LATENESS_P99: Micros = 20 * MILLISECOND;
 /// The highest lateness of any delivery or heartbeat. A longer stall would act as a fade.
 const MAX_LATENESS: Micros = SHORT_OUTAGE;
+/// The highest share of its captures that an encoder may skip.
+const MAX_SKIPPED_PERCENT: usize = 2;
 
-/// Checks the runner's and the bus's records, and returns the bus's lateness.
+/// Checks the runner's, the senders' and the bus's records, and returns the bus's lateness.
 pub fn check_run(truth: &Truth, findings: &mut Findings) -> Histogram {
     for (time, reason) in &truth.run.overloads {
         findings.judge_sample(Check::HostOverload, *time, false, || reason.clone());
+    }
+    for (process, sender) in truth.run.processes.iter().zip(&truth.senders) {
+        check_encoders(process, sender, findings);
     }
     let (mut lateness, mut previous_drop_count) = (Histogram::default(), 0);
     for health in &truth.channel.health {
@@ -52,6 +58,28 @@ pub fn check_run(truth: &Truth, findings: &mut Findings) -> Histogram {
         });
     }
     lateness
+}
+
+/// Checks that the sender encoded in real time, except around a pause.
+fn check_encoders(process: &Process, sender: &Sender, findings: &mut Findings) {
+    let running = process
+        .pauses
+        .offset_bounds(-SECOND, SECOND)
+        .complement_within(&process.lifetime);
+    for kind in MediaKind::ALL {
+        let mut skipped_times = sender.skipped_times[kind as usize].clone();
+        skipped_times.retain(|&time| running.contains(time));
+        let Some(&time) = skipped_times.first() else {
+            continue;
+        };
+        let (skipped_count, capture_count) = (
+            skipped_times.len(),
+            sender.capture_times[kind as usize].len(),
+        );
+        findings.judge_sample(Check::HostOverload, time, 100 * skipped_count <= MAX_SKIPPED_PERCENT * capture_count, || {
+            format!("The {} encoder of {} fell behind and skipped {skipped_count} of {capture_count} frames.", kind.as_str(), process.id)
+        });
+    }
 }
 
 /// Checks that the process stalled, and that its socket overflowed, only because of a pause.
