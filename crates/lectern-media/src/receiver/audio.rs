@@ -105,7 +105,8 @@ impl AudioPlayout {
             self.previous_index = Some(frame.index);
             self.due_time = self.compute_due_time();
             let capture_time = clock.convert_time(frame.capture_time);
-            if now + HANDOVER_MARGIN + clock.uncertainty <= capture_time + self.playout_delay {
+            if now + HANDOVER_MARGIN + clock.get_uncertainty() <= capture_time + self.playout_delay
+            {
                 return Some(OutputFrame {
                     grant: self.grant,
                     kind: MediaKind::Audio,

@@ -12,10 +12,12 @@ const DRIFT_DIVISOR: i64 = 2000;
 /// Excess transit time that is a step in the path or the clock if it lasts for `STEP_NANOS`.
 const STEP_THRESHOLD_NANOS: i64 = 10_000_000;
 const STEP_NANOS: i64 = 1_000_000_000;
-/// Error bound of a mapping from one packet, which jitter and reordering may have delayed.
-const INITIAL_UNCERTAINTY: Duration = Duration::from_millis(20);
-/// Decrease of the error bound with each further packet.
-const UNCERTAINTY_DECREMENT: Duration = Duration::from_micros(500);
+/// Error bound of a mapping from the first packets, which jitter and reordering may have delayed.
+const MAX_UNCERTAINTY: Duration = Duration::from_millis(20);
+/// The error bound is this divided by the square root of the packet count.
+const UNCERTAINTY_SCALE: Duration = Duration::from_millis(60);
+/// The part of the error bound that the playout margins already cover.
+const TOLERATED_UNCERTAINTY: Duration = Duration::from_micros(1500);
 /// A gap between packets after which the mapping is as uncertain as a new one.
 const MAX_GAP_NANOS: i64 = 1_000_000_000;
 
@@ -58,8 +60,8 @@ struct Transit {
 #[derive(Debug)]
 pub(super) struct SenderClock {
     pub channel_delay: Duration,
-    /// How much too late a converted time may be because few packets support the mapping.
-    pub uncertainty: Duration,
+    /// Packets since the start or the newest long gap.
+    sample_count: u32,
     /// The lowest transit time, as of the newest send time.
     lowest: Option<Transit>,
     /// The first of an unbroken series of late packets.
@@ -70,7 +72,7 @@ impl SenderClock {
     pub fn new() -> Self {
         Self {
             channel_delay: DEFAULT_CHANNEL_DELAY,
-            uncertainty: INITIAL_UNCERTAINTY,
+            sample_count: 0,
             lowest: None,
             step: None,
         }
@@ -86,11 +88,10 @@ impl SenderClock {
 
         let lowest = self.lowest.get_or_insert(sample);
         let gap_nanos = send_time.as_nanos() - lowest.send_time.as_nanos();
-        self.uncertainty = if gap_nanos > MAX_GAP_NANOS {
-            INITIAL_UNCERTAINTY
-        } else {
-            self.uncertainty.saturating_sub(UNCERTAINTY_DECREMENT)
-        };
+        if gap_nanos > MAX_GAP_NANOS {
+            self.sample_count = 0;
+        }
+        self.sample_count = self.sample_count.saturating_add(1);
         if gap_nanos > 0 {
             lowest.nanos += gap_nanos / DRIFT_DIVISOR;
             lowest.send_time = send_time;
@@ -109,6 +110,14 @@ impl SenderClock {
             self.step = None;
         }
         send_time
+    }
+
+    /// Returns how much too late a converted time may be because few packets support the mapping.
+    pub fn get_uncertainty(&self) -> Duration {
+        let error_bound = UNCERTAINTY_SCALE / self.sample_count.max(1).isqrt();
+        error_bound
+            .saturating_sub(TOLERATED_UNCERTAINTY)
+            .min(MAX_UNCERTAINTY)
     }
 
     /// Converts an instant to this station's clock.
