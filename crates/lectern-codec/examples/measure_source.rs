@@ -1,11 +1,13 @@
 //! Prints the rate, frame sizes, quality and processing times of one source.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
 use lectern_codec::{
-    CodecError, PictureSize, QualityMeter, ScreenSettings, ScreenSource, Source, VideoSource,
+    CodecError, PictureSize, QualityMeter, ScreenSettings, ScreenSource, Source, VideoReferences,
+    VideoSource,
 };
 use lectern_types::{LocalTime, MediaRates};
 
@@ -19,6 +21,9 @@ struct Arguments {
     seed: u64,
     #[arg(long, default_value_t)]
     size: PictureSize,
+    /// Predicts base-layer video frames from the keyframe.
+    #[arg(long)]
+    long_term_references: bool,
     /// Saves the last encoded source picture to this PNG file.
     #[arg(long)]
     png_file: Option<PathBuf>,
@@ -33,7 +38,17 @@ fn create_source(arguments: &Arguments) -> Result<Box<dyn Source>, CodecError> {
         },
     );
     if arguments.content == "video" {
-        return Ok(Box::new(VideoSource::new(start, arguments.seed, rates)?));
+        let references = if arguments.long_term_references {
+            VideoReferences::LongTerm
+        } else {
+            VideoReferences::TemporalLayers
+        };
+        return Ok(Box::new(VideoSource::with_references(
+            start,
+            arguments.seed,
+            rates,
+            references,
+        )?));
     }
     let settings = ScreenSettings {
         content: arguments.content.parse()?,
@@ -54,7 +69,7 @@ fn print_summary(name: &str, mut values: Vec<f64>) {
         let (count, median) = (values.len(), values[values.len() / 2]);
         let mean = values.iter().sum::<f64>() / count as f64;
         println!(
-            "{name:12} mean {mean:7.2}  min {minimum:7.2}  median {median:7.2}  max {maximum:7.2}  count {count}"
+            "{name:20} mean {mean:7.2}  min {minimum:7.2}  median {median:7.2}  max {maximum:7.2}  count {count}"
         );
     }
 }
@@ -63,13 +78,8 @@ fn main() -> Result<(), CodecError> {
     let arguments = Arguments::parse();
     let mut source = create_source(&arguments)?;
     let mut meter = QualityMeter::new()?;
-    let [
-        mut render_ms,
-        mut encode_ms,
-        mut keyframe_kb,
-        mut delta_kb,
-        mut psnr_db,
-    ] = [const { Vec::new() }; 5];
+    let mut series: BTreeMap<String, Vec<f64>> = BTreeMap::new();
+    let mut total_kb = 0.0;
     let mut last_picture = None;
     let end = LocalTime::default() + Duration::from_secs(arguments.duration_s);
     while source
@@ -83,25 +93,46 @@ fn main() -> Result<(), CodecError> {
         let Some((frame, picture)) = capture.frame.zip(capture.picture) else {
             continue;
         };
-        encode_ms.push(encode_start.elapsed().as_secs_f64() * 1000.0);
-        render_ms.push((encode_start - render_start).as_secs_f64() * 1000.0);
-        let sizes = if frame.reference_distance == 0 {
-            &mut keyframe_kb
+        let encode_ms = encode_start.elapsed().as_secs_f64() * 1000.0;
+        let size_kb = frame.data.len() as f64 / 1000.0;
+        // A refresh repeats a picture that stations already show, so it ends no delay.
+        let prefix = if arguments.content != "video" && capture.change.is_none() {
+            "refresh_"
         } else {
-            &mut delta_kb
+            ""
         };
-        sizes.push(frame.data.len() as f64 / 1000.0);
-        psnr_db.push(meter.measure(&frame.data, &picture)?);
+        for (name, value) in [
+            ("encode_ms", encode_ms),
+            (
+                "render_ms",
+                (encode_start - render_start).as_secs_f64() * 1000.0,
+            ),
+            (
+                if frame.reference_distance == 0 {
+                    "keyframe_kb"
+                } else {
+                    "delta_kb"
+                },
+                size_kb,
+            ),
+            ("psnr_db", meter.measure(&frame.data, &picture)?),
+        ] {
+            series
+                .entry(format!("{prefix}{name}"))
+                .or_default()
+                .push(value);
+        }
+        total_kb += size_kb;
         last_picture = Some(picture);
     }
-    let rate_kbps =
-        keyframe_kb.iter().chain(&delta_kb).sum::<f64>() * 8.0 / arguments.duration_s as f64;
-    println!("{}: {rate_kbps:.0} kbit/s", arguments.content);
-    print_summary("render_ms", render_ms);
-    print_summary("encode_ms", encode_ms);
-    print_summary("keyframe_kb", keyframe_kb);
-    print_summary("delta_kb", delta_kb);
-    print_summary("psnr_db", psnr_db);
+    println!(
+        "{}: {:.0} kbit/s",
+        arguments.content,
+        total_kb * 8.0 / arguments.duration_s as f64
+    );
+    for (name, values) in series {
+        print_summary(&name, values);
+    }
     last_picture
         .zip(arguments.png_file)
         .map_or(Ok(()), |(picture, path)| picture.save_png(path))

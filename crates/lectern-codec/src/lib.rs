@@ -10,11 +10,13 @@ mod h264;
 mod picture;
 mod quality;
 mod settings;
+mod slide_encoder;
 mod source;
 
-pub use content::ContentDescriptor;
+pub use content::{CameraScene, ContentDescriptor};
+pub use encoding::VideoReferences;
 pub use error::CodecError;
-pub use h264::{EncoderConfig, H264Encoder, VideoDecoder};
+pub use h264::{AccessUnit, EncoderConfig, H264Encoder, VideoDecoder};
 pub use picture::{Picture, PictureSize};
 pub use quality::{QualityMeter, compute_psnr};
 pub use settings::{ScreenContent, ScreenSettings};

@@ -117,6 +117,17 @@ impl Plane {
         &self.samples[row_index * width..][..width]
     }
 
+    /// Copies the square at `(x, y)`, repeating the last column and row where it extends past them.
+    #[inline]
+    pub fn copy_square<const SIDE: usize>(&self, x: usize, y: usize) -> [[u8; SIDE]; SIDE] {
+        std::array::from_fn(|row_index| {
+            let row = &self.get_row((y + row_index).min(self.size.height as usize - 1))[x..];
+            row.first_chunk()
+                .copied()
+                .unwrap_or_else(|| std::array::from_fn(|index| row[index.min(row.len() - 1)]))
+        })
+    }
+
     pub fn iter_rows_mut(&mut self) -> impl Iterator<Item = &mut [u8]> {
         self.samples.chunks_exact_mut(self.size.width as usize)
     }

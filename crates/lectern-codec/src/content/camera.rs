@@ -20,7 +20,7 @@ const BLINK_INTERVAL_S: f64 = 3.7;
 const BLINK_DURATION_S: f64 = 0.24;
 
 /// The pre-rendered parts of one camera scene.
-pub(crate) struct CameraScene {
+pub struct CameraScene {
     seed: u64,
     room: Picture,
     speaker: Speaker,
@@ -31,8 +31,10 @@ pub(crate) struct CameraScene {
 }
 
 impl CameraScene {
+    /// The size of every picture.
     pub const SIZE: PictureSize = PictureSize::new(1280, 720);
 
+    /// Draws the speaker and the room that `seed` selects.
     pub fn new(seed: u64) -> Self {
         let rng = &mut create_rng(seed, "camera", 0);
         let mut canvas = Canvas::new(Self::SIZE, 1.0);

@@ -179,9 +179,11 @@ impl Canvas {
         );
     }
 
-    /// Fills `path`, which is `None` for a degenerate shape.
+    /// Fills `path`, unless the shape is degenerate or has no area.
     fn fill_path(&mut self, path: Option<Path>, fill: Fill) {
-        if let Some(path) = path {
+        if let Some(path) =
+            path.filter(|path| path.bounds().width().min(path.bounds().height()) > 0.001)
+        {
             self.pixmap.fill_path(
                 &path,
                 &fill.to_paint(path.bounds()),

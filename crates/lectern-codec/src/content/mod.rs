@@ -19,7 +19,7 @@ mod texture;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-pub(crate) use camera::CameraScene;
+pub use camera::CameraScene;
 pub use descriptor::ContentDescriptor;
 pub(crate) use descriptor::{Generator, Origin};
 pub(crate) use directory::list_images;

@@ -2,7 +2,9 @@
 
 mod rate_control;
 mod screen;
+mod still;
 mod video;
 
-pub(crate) use screen::{Activity, PendingFrame, SCREEN_FRAME_RATE, ScreenEncoder};
+pub(crate) use screen::{Activity, SCREEN_FRAME_RATE, ScreenEncoder};
+pub use video::VideoReferences;
 pub(crate) use video::{VIDEO_FRAME_RATE, VideoEncoder};

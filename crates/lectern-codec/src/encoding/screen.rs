@@ -6,14 +6,15 @@ use std::time::Duration;
 use lectern_types::{InputFrame, LocalTime};
 
 use super::rate_control::{RateController, get_quantizer_step};
+use super::still::StillEncoder;
 use crate::h264::AccessUnit;
 use crate::{CodecError, EncoderConfig, H264Encoder, Picture, PictureSize};
 
 /// Screen captures per second.
 pub(crate) const SCREEN_FRAME_RATE: u32 = 10;
-const KEYFRAME_INTERVAL: Duration = Duration::from_secs(1);
+
 /// The target of moving content as a fraction of the screen rate. The accepted range is 0.95 to 1.
-const RATE_FRACTION: f64 = 0.98;
+const RATE_FRACTION: f64 = 0.965;
 /// The size limit of a still picture, in seconds at the screen rate. With the channel delay, a
 /// fade and repair, such a frame still arrives within 2 s.
 const MAX_STILL_FRAME_S: f64 = 0.8;
@@ -23,14 +24,13 @@ const MAX_MOVING_FRAME_S: f64 = 0.45;
 const MAX_CHAIN_S: f64 = 1.25;
 /// Captures are skipped while more than this much earlier output is waiting for the channel.
 const MAX_BACKLOG_S: f64 = 0.45;
-const TEXT_QUANTIZER: u8 = 30;
-const MIN_FILM_QUANTIZER: u8 = 18;
-const INITIAL_FILM_QUANTIZER: u8 = 33;
 /// Above this quantizer, halving the resolution gives the better picture.
 const MAX_QUANTIZER: u8 = 46;
 /// The size limit is never below this, which any picture meets at the smallest resolution.
 const MIN_FRAME_LIMIT_BYTES: f64 = 1000.0;
 const MAX_HALVING_COUNT: u8 = 8;
+/// Added to the quantizer at each position of a film's chain, which evens out the frame sizes.
+const FILM_QUANTIZER_OFFSETS: [u8; 5] = [4, 2, 1, 0, 0];
 
 /// How screen content changes over time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,28 +43,59 @@ pub(crate) enum Activity {
     Film,
 }
 
-/// What the next frame must be. A later variant includes the earlier ones.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum PendingFrame {
-    None,
-    Delta,
-    Keyframe,
-    SceneChange,
+impl Activity {
+    /// Returns the captures from the start of a chain to the keyframe that replaces it. A film leaves
+    /// little capacity for repair, so after a fade the next keyframe is the fastest recovery.
+    fn get_group_length(self) -> u32 {
+        if self == Self::Film {
+            FILM_QUANTIZER_OFFSETS.len() as u32
+        } else {
+            SCREEN_FRAME_RATE
+        }
+    }
+
+    /// Returns the finest quantizer. Text has about 42 dB at its value, and a film uses all of its rate.
+    fn get_min_quantizer(self) -> u8 {
+        match self {
+            Self::Still => 31,
+            Self::Scrolling => 30,
+            Self::Film => 18,
+        }
+    }
+
+    fn get_initial_quantizer(self) -> u8 {
+        if self == Self::Film {
+            33
+        } else {
+            self.get_min_quantizer()
+        }
+    }
+}
+
+/// The reasons for which a frame is due. By default there are none.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct PendingFrame {
+    pub is_change: bool,
+    pub is_scene_change: bool,
+    pub is_keyframe: bool,
 }
 
 /// The encoder of one screen stream.
 pub(crate) struct ScreenEncoder {
     bytes_per_second: f64,
     activity: Activity,
-    encoder: Option<H264Encoder>,
+    /// At most one of the two encoders has a reference picture: the one that made the last frame.
+    motion_encoder: Option<H264Encoder>,
+    still_encoder: StillEncoder,
     rate_controller: RateController,
     /// How many times the resolution is halved before encoding.
     halving_count: u8,
     /// When a channel at the screen rate has sent all frames so far.
     drain_time: LocalTime,
+    /// When a keyframe replaces the chain, if the chain has delta frames.
     keyframe_time: LocalTime,
     chain_bytes: usize,
-    has_delta_frames: bool,
+    delta_frame_count: usize,
     pending_frame: PendingFrame,
 }
 
@@ -74,14 +105,19 @@ impl ScreenEncoder {
         Self {
             bytes_per_second,
             activity,
-            encoder: None,
+            motion_encoder: None,
+            still_encoder: StillEncoder::default(),
             rate_controller: create_rate_controller(bytes_per_second, activity),
             halving_count: 0,
             drain_time: start,
             keyframe_time: start,
             chain_bytes: 0,
-            has_delta_frames: false,
-            pending_frame: PendingFrame::SceneChange,
+            delta_frame_count: 0,
+            pending_frame: PendingFrame {
+                is_change: true,
+                is_scene_change: true,
+                is_keyframe: true,
+            },
         }
     }
 
@@ -95,9 +131,19 @@ impl ScreenEncoder {
         self.activity
     }
 
-    /// Records that the next frame must be at least `frame`.
-    pub fn require_frame(&mut self, frame: PendingFrame) {
-        self.pending_frame = self.pending_frame.max(frame);
+    /// Records that the picture has changed since the last frame.
+    pub fn record_change(&mut self, is_scene_change: bool) {
+        self.pending_frame.is_change = true;
+        self.pending_frame.is_scene_change |= is_scene_change;
+    }
+
+    pub fn request_keyframe(&mut self) {
+        self.pending_frame.is_keyframe = true;
+    }
+
+    /// Does the work for the next frame that does not depend on its picture.
+    pub fn prepare_reference(&mut self) -> Result<(), CodecError> {
+        self.still_encoder.prepare_reference()
     }
 
     /// Returns when the backlog leaves room for the pending frame, if there is one.
@@ -107,14 +153,13 @@ impl ScreenEncoder {
         } else {
             MAX_BACKLOG_S
         };
-        (self.pending_frame != PendingFrame::None)
+        (self.pending_frame != PendingFrame::default())
             .then(|| self.drain_time - Duration::from_secs_f64(max_backlog_s))
     }
 
     /// Returns when a keyframe is due to replace the chain, if the chain has delta frames.
     pub fn get_keyframe_time(&self) -> Option<LocalTime> {
-        self.has_delta_frames
-            .then(|| self.keyframe_time + KEYFRAME_INTERVAL)
+        (self.delta_frame_count > 0).then_some(self.keyframe_time)
     }
 
     /// Encodes `picture` if a frame is due at `now`. The caller sets the frame's timestamps.
@@ -124,7 +169,7 @@ impl ScreenEncoder {
         picture: &Picture,
     ) -> Result<Option<InputFrame>, CodecError> {
         if self.get_keyframe_time().is_some_and(|time| time <= now) {
-            self.require_frame(PendingFrame::Keyframe);
+            self.request_keyframe();
         }
         if self.get_pending_time().is_none_or(|time| time > now) {
             return Ok(None);
@@ -134,20 +179,23 @@ impl ScreenEncoder {
         } else if self.is_resolution_too_high(picture.get_size()) {
             self.set_halving_count(self.halving_count + 1);
         }
-        let is_keyframe = self.pending_frame >= PendingFrame::Keyframe
-            || now - self.keyframe_time >= KEYFRAME_INTERVAL;
-        let unit = self.encode_within_limits(picture, is_keyframe, self.get_frame_limit(now))?;
+        let unit = self.encode_within_limits(picture, self.get_frame_limit(now))?;
+        // After a rest on a keyframe, the interval starts again at the first delta frame.
+        if unit.is_keyframe || now >= self.keyframe_time {
+            self.keyframe_time = now
+                + Duration::from_secs(self.activity.get_group_length().into()) / SCREEN_FRAME_RATE;
+        }
         if unit.is_keyframe {
-            self.keyframe_time = now;
             self.chain_bytes = 0;
+            self.delta_frame_count = 0;
         }
         self.chain_bytes += unit.data.len();
-        self.has_delta_frames = !unit.is_keyframe;
+        self.delta_frame_count += usize::from(!unit.is_keyframe);
         self.drain_time = self.drain_time.max(now)
             + Duration::from_secs_f64(unit.data.len() as f64 / self.bytes_per_second);
-        let pending_frame = std::mem::replace(&mut self.pending_frame, PendingFrame::None);
+
         Ok(Some(InputFrame {
-            is_scene_change: pending_frame == PendingFrame::SceneChange,
+            is_scene_change: std::mem::take(&mut self.pending_frame).is_scene_change,
             reference_distance: u16::from(!unit.is_keyframe),
             data: unit.data.into(),
             ..InputFrame::default()
@@ -183,12 +231,8 @@ impl ScreenEncoder {
     }
 
     fn get_quantizer(&self) -> u8 {
-        let minimum = if self.activity == Activity::Film {
-            MIN_FILM_QUANTIZER
-        } else {
-            TEXT_QUANTIZER
-        };
-        (self.rate_controller.get_quantizer().round() as u8).clamp(minimum, MAX_QUANTIZER)
+        (self.rate_controller.get_quantizer().round() as u8)
+            .clamp(self.activity.get_min_quantizer(), MAX_QUANTIZER)
     }
 
     /// Encodes `picture` repeatedly, more coarsely each time, until it fits `limit_bytes` and its
@@ -196,13 +240,13 @@ impl ScreenEncoder {
     fn encode_within_limits(
         &mut self,
         picture: &Picture,
-        mut is_keyframe: bool,
+
         limit_bytes: f64,
     ) -> Result<AccessUnit, CodecError> {
         let chain_room = MAX_CHAIN_S * self.bytes_per_second - self.chain_bytes as f64;
         let mut quantizer = self.get_quantizer();
         loop {
-            let excess_ratio = match self.encode_once(picture, quantizer, is_keyframe) {
+            let excess_ratio = match self.encode_once(picture, quantizer) {
                 Ok(unit) => {
                     let byte_count = unit.data.len() as f64;
                     if byte_count <= limit_bytes && (unit.is_keyframe || byte_count <= chain_room) {
@@ -219,55 +263,62 @@ impl ScreenEncoder {
                 Err(_) if self.halving_count < MAX_HALVING_COUNT => f64::INFINITY,
                 Err(error) => return Err(error),
             };
-            is_keyframe = true;
+            self.request_keyframe();
             // Keyframes of text shrink more slowly than the model predicts, hence the factor.
             quantizer =
                 quantizer.saturating_add((1.6 * get_quantizer_step(excess_ratio)).ceil() as u8);
             if quantizer > MAX_QUANTIZER {
                 self.set_halving_count(self.halving_count + 1);
-                quantizer = INITIAL_FILM_QUANTIZER;
+                quantizer = self.get_quantizer();
             }
         }
     }
 
-    fn encode_once(
-        &mut self,
-        picture: &Picture,
-        quantizer: u8,
-        is_keyframe: bool,
-    ) -> Result<AccessUnit, CodecError> {
+    fn encode_once(&mut self, picture: &Picture, quantizer: u8) -> Result<AccessUnit, CodecError> {
         let size = self.get_coded_size(picture.get_size());
         let picture = if size == picture.get_size() {
             Cow::Borrowed(picture)
         } else {
             Cow::Owned(picture.resize(size))
         };
+        if self.activity == Activity::Still {
+            self.motion_encoder = None;
+            return self
+                .still_encoder
+                .encode(&picture, quantizer, self.pending_frame);
+        }
+        self.still_encoder = StillEncoder::default();
         let config = EncoderConfig {
-            size,
-            frame_rate: SCREEN_FRAME_RATE,
-            is_screen_mode: self.activity != Activity::Film,
-            temporal_layer_count: 1,
+            is_screen_mode: self.activity == Activity::Scrolling,
+            has_cabac: true,
+            slice_count: (size.height / 256).clamp(1, 4) as u8,
+            ..EncoderConfig::new(size, SCREEN_FRAME_RATE)
         };
         let reusable_encoder = self
-            .encoder
+            .motion_encoder
             .take()
             .filter(|encoder| encoder.get_config() == config);
         let mut encoder = reusable_encoder.map_or_else(|| H264Encoder::new(config), Ok)?;
-        let unit = encoder.encode(&picture, quantizer, is_keyframe)?;
-        self.encoder = Some(encoder);
+        let is_keyframe = self.pending_frame.is_keyframe;
+        let position = if is_keyframe {
+            0
+        } else {
+            self.delta_frame_count + 1
+        };
+        let offset = FILM_QUANTIZER_OFFSETS
+            .get(position)
+            .filter(|_| self.activity == Activity::Film)
+            .unwrap_or(&0);
+        let unit = encoder.encode(&picture, quantizer + offset, is_keyframe)?;
+        self.motion_encoder = Some(encoder);
         Ok(unit)
     }
 }
 
 fn create_rate_controller(bytes_per_second: f64, activity: Activity) -> RateController {
-    let quantizer = if activity == Activity::Film {
-        INITIAL_FILM_QUANTIZER
-    } else {
-        TEXT_QUANTIZER
-    };
     RateController::new(
         bytes_per_second * RATE_FRACTION / f64::from(SCREEN_FRAME_RATE),
-        SCREEN_FRAME_RATE,
-        quantizer,
+        activity.get_group_length(),
+        activity.get_initial_quantizer(),
     )
 }

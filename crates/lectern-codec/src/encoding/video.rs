@@ -7,12 +7,27 @@ use crate::{CodecError, EncoderConfig, H264Encoder, Picture, PictureSize};
 
 /// Camera frames per second.
 pub(crate) const VIDEO_FRAME_RATE: u32 = 30;
-/// Frames from one keyframe to the next: the most whole layer cycles that fit in a second.
-const GROUP_LENGTH: u16 = 28;
+/// Frames from one keyframe to the next, in whole layer cycles. It bounds a late joiner's chain.
+const GROUP_LENGTH: u16 = 20;
+/// Makes keyframes a quarter smaller for 0.2 dB. The next base-layer frame restores the detail.
+const KEYFRAME_QUANTIZER_OFFSET: u8 = 3;
 const TEMPORAL_LAYER_COUNT: u8 = 3;
+const BASE_LAYER_DISTANCE: u16 = 1 << (TEMPORAL_LAYER_COUNT - 1);
 /// The target as a fraction of the nominal rate. The accepted range is 0.95 to 1.
-const RATE_FRACTION: f64 = 0.98;
+const RATE_FRACTION: f64 = 0.965;
 const INITIAL_QUANTIZER: u8 = 30;
+
+/// What the base-layer frames of camera video are predicted from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum VideoReferences {
+    /// The previous base-layer frame.
+    #[default]
+    TemporalLayers,
+    /// The keyframe, as a long-term reference, so that a lost frame affects at most three others.
+    /// It is off because it costs 0.6 dB at the same rate. Use it where freezes matter more than
+    /// sharpness. See `journal/video-references.md`.
+    LongTerm,
+}
 
 /// The encoder of one camera stream.
 pub(crate) struct VideoEncoder {
@@ -23,14 +38,18 @@ pub(crate) struct VideoEncoder {
 }
 
 impl VideoEncoder {
-    pub fn new(size: PictureSize, nominal_kbps: u32) -> Result<Self, CodecError> {
+    pub fn new(
+        size: PictureSize,
+        nominal_kbps: u32,
+        references: VideoReferences,
+    ) -> Result<Self, CodecError> {
         let frame_bytes =
             f64::from(nominal_kbps) * 125.0 * RATE_FRACTION / f64::from(VIDEO_FRAME_RATE);
         let config = EncoderConfig {
-            size,
-            frame_rate: VIDEO_FRAME_RATE,
-            is_screen_mode: false,
             temporal_layer_count: TEMPORAL_LAYER_COUNT,
+            has_cabac: true,
+            has_long_term_reference: references == VideoReferences::LongTerm,
+            ..EncoderConfig::new(size, VIDEO_FRAME_RATE)
         };
         Ok(Self {
             encoder: H264Encoder::new(config)?,
@@ -50,23 +69,34 @@ impl VideoEncoder {
     /// Encodes the next picture. The caller sets the frame's timestamps.
     pub fn encode(&mut self, picture: &Picture) -> Result<InputFrame, CodecError> {
         let position = self.group_position;
+        let layer_distance = 1 << (position | BASE_LAYER_DISTANCE).trailing_zeros();
+        let mut reference_distance = position.min(layer_distance);
+        if self.encoder.get_config().has_long_term_reference
+            && layer_distance == BASE_LAYER_DISTANCE
+            && position > BASE_LAYER_DISTANCE
+        {
+            self.encoder.predict_from_keyframe()?;
+            reference_distance = position;
+        }
         let quantizer = self
             .rate_controller
             .get_quantizer()
             .round()
-            .clamp(16.0, 51.0) as u8;
-        let unit = self.encoder.encode(picture, quantizer, position == 0)?;
+            .clamp(16.0, 45.0) as u8;
+        let offset = if position == 0 {
+            KEYFRAME_QUANTIZER_OFFSET
+        } else {
+            0
+        };
+        let unit = self
+            .encoder
+            .encode(picture, quantizer + offset, position == 0)?;
         self.rate_controller
             .record_frame(unit.data.len(), quantizer, unit.is_keyframe);
         self.group_position = (position + 1) % GROUP_LENGTH;
-        let layers_above = TEMPORAL_LAYER_COUNT - 1 - unit.temporal_layer;
         Ok(InputFrame {
-            reference_distance: if unit.is_keyframe {
-                0
-            } else {
-                1 << layers_above
-            },
-            is_discardable: layers_above == 0,
+            reference_distance,
+            is_discardable: layer_distance == 1,
             data: unit.data.into(),
             ..InputFrame::default()
         })

@@ -25,6 +25,27 @@ pub struct EncoderConfig {
     pub is_screen_mode: bool,
     /// The number of dyadic temporal layers: 1 to 4, and at most 2 in screen mode.
     pub temporal_layer_count: u8,
+    /// Uses CABAC in place of CAVLC.
+    pub has_cabac: bool,
+    /// The number of slices, each encoded on its own thread: 1 to 4.
+    pub slice_count: u8,
+    /// Keeps each keyframe as a long-term reference, for [`H264Encoder::predict_from_keyframe`].
+    pub has_long_term_reference: bool,
+}
+
+impl EncoderConfig {
+    /// Returns OpenH264's default settings: camera mode, CAVLC, one layer and one slice.
+    pub fn new(size: PictureSize, frame_rate: u32) -> Self {
+        Self {
+            size,
+            frame_rate,
+            is_screen_mode: false,
+            temporal_layer_count: 1,
+            has_cabac: false,
+            slice_count: 1,
+            has_long_term_reference: false,
+        }
+    }
 }
 
 /// One encoded picture.
@@ -34,8 +55,6 @@ pub struct AccessUnit {
     pub data: Vec<u8>,
     /// Whether this is an IDR picture.
     pub is_keyframe: bool,
-    /// The temporal layer, where 0 is the base layer.
-    pub temporal_layer: u8,
 }
 
 /// An OpenH264 encoder with rate control turned off.
@@ -43,6 +62,8 @@ pub struct H264Encoder {
     handle: *mut sys::ISVCEncoder,
     config: EncoderConfig,
     parameters: sys::SEncParamExt,
+    /// The wrapping count of keyframes, which OpenH264 uses as the `idr_pic_id`.
+    keyframe_id: u16,
 }
 
 // SAFETY: the encoder instance has no thread affinity, and every call to it requires `&mut self`.
@@ -70,6 +91,7 @@ impl H264Encoder {
             handle,
             config,
             parameters: sys::SEncParamExt::default(),
+            keyframe_id: 0,
         };
         let mut log_level = sys::WELS_LOG_QUIET;
         // SAFETY: `handle` is a live instance, and each pointer has the type that its call expects.
@@ -83,6 +105,13 @@ impl H264Encoder {
             call_encoder!(handle, GetDefaultParams, &mut encoder.parameters)?;
             apply_config(&mut encoder.parameters, config);
             call_encoder!(handle, InitializeExt, &encoder.parameters)?;
+            // Initialization adjusts some values. Passing the old ones with a quantizer would reset it.
+            call_encoder!(
+                handle,
+                GetOption,
+                sys::ENCODER_OPTION_SVC_ENCODE_PARAM_EXT,
+                (&raw mut encoder.parameters).cast()
+            )?;
         }
         Ok(encoder)
     }
@@ -121,7 +150,7 @@ impl H264Encoder {
         let mut output = sys::SFrameBSInfo::default();
         // SAFETY: `handle` is a live instance. It only reads the planes, whose sizes were checked
         // above, and `output` is copied before the next call invalidates its buffers.
-        unsafe {
+        let unit = unsafe {
             call_encoder!(
                 self.handle,
                 SetOption,
@@ -132,7 +161,54 @@ impl H264Encoder {
                 call_encoder!(self.handle, ForceIntraFrame, true)?;
             }
             call_encoder!(self.handle, EncodeFrame, &source, &mut output)?;
-            Ok(copy_access_unit(&output))
+            copy_access_unit(&output)
+        };
+        if unit.is_keyframe && self.config.has_long_term_reference {
+            self.confirm_keyframe()?;
+        }
+        Ok(unit)
+    }
+
+    /// Makes the next base-layer frame depend only on the last keyframe. At least one base-layer frame
+    /// must lie between them.
+    ///
+    /// OpenH264 offers this only as a reaction to receiver feedback, so it is told of a lost frame.
+    pub fn predict_from_keyframe(&mut self) -> Result<(), CodecError> {
+        let mut request = sys::SLTRRecoverRequest {
+            uiFeedbackType: sys::LTR_RECOVERY_REQUEST as _,
+            uiIDRPicId: self.keyframe_id.into(),
+            iLastCorrectFrameNum: 0,
+            iCurrentFrameNum: -1,
+            iLayerId: 0,
+        };
+        // SAFETY: `handle` is a live instance, and `request` has the type that the option expects.
+        unsafe {
+            call_encoder!(
+                self.handle,
+                SetOption,
+                sys::ENCODER_LTR_RECOVERY_REQUEST,
+                (&raw mut request).cast()
+            )
+        }
+    }
+
+    /// Reports the new keyframe as received, which makes it usable as a long-term reference.
+    fn confirm_keyframe(&mut self) -> Result<(), CodecError> {
+        self.keyframe_id = self.keyframe_id.wrapping_add(1);
+        let mut feedback = sys::SLTRMarkingFeedback {
+            uiFeedbackType: sys::LTR_MARKING_SUCCESS as _,
+            uiIDRPicId: self.keyframe_id.into(),
+            iLTRFrameNum: 0,
+            iLayerId: 0,
+        };
+        // SAFETY: `handle` is a live instance, and `feedback` has the type that the option expects.
+        unsafe {
+            call_encoder!(
+                self.handle,
+                SetOption,
+                sys::ENCODER_LTR_MARKING_FEEDBACK,
+                (&raw mut feedback).cast()
+            )
         }
     }
 }
@@ -165,7 +241,12 @@ fn apply_config(parameters: &mut sys::SEncParamExt, config: EncoderConfig) {
     parameters.iRCMode = sys::RC_OFF_MODE;
     parameters.iTemporalLayerNum = config.temporal_layer_count.into();
     parameters.eSpsPpsIdStrategy = sys::CONSTANT_ID;
-    parameters.iMultipleThreadIdc = 1;
+    parameters.iMultipleThreadIdc = config.slice_count.into();
+    // Load balancing moves slice boundaries by measured time, which makes the output nondeterministic.
+    parameters.bUseLoadBalancing = false;
+    parameters.bEnableLongTermReference = config.has_long_term_reference;
+    parameters.iLtrMarkPeriod = u16::MAX.into();
+    parameters.iEntropyCodingModeFlag = config.has_cabac.into();
     parameters.bEnableFrameSkip = false;
     parameters.bEnableAdaptiveQuant = false;
     parameters.bEnableBackgroundDetection = false;
@@ -175,6 +256,10 @@ fn apply_config(parameters: &mut sys::SEncParamExt, config: EncoderConfig) {
     layer.iVideoWidth = parameters.iPicWidth;
     layer.iVideoHeight = parameters.iPicHeight;
     layer.fFrameRate = parameters.fMaxFrameRate;
+    if config.slice_count > 1 {
+        layer.sSliceArgument.uiSliceMode = sys::SM_FIXEDSLCNUM_SLICE;
+        layer.sSliceArgument.uiSliceNum = config.slice_count.into();
+    }
     layer.bVideoSignalTypePresent = true;
     layer.bFullRange = false;
     layer.bColorDescriptionPresent = true;
@@ -202,6 +287,5 @@ unsafe fn copy_access_unit(output: &sys::SFrameBSInfo) -> AccessUnit {
     AccessUnit {
         data,
         is_keyframe: output.eFrameType == sys::videoFrameTypeIDR,
-        temporal_layer: layers.last().map_or(0, |layer| layer.uiTemporalId),
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use lectern_types::{LocalTime, MediaRates};
 
-use crate::encoding::{Activity, PendingFrame, ScreenEncoder};
+use crate::encoding::{Activity, ScreenEncoder};
 use crate::{Capture, CodecError, Picture, Source};
 
 /// A screen that has not changed for this long is encoded as a still picture.
@@ -54,11 +54,7 @@ impl LiveScreenSource {
         } else {
             Activity::Scrolling
         });
-        self.encoder.require_frame(if is_scene_change {
-            PendingFrame::SceneChange
-        } else {
-            PendingFrame::Delta
-        });
+        self.encoder.record_change(is_scene_change);
         self.picture = Some(Arc::new(picture));
         self.change_time = capture_time;
         self.confirm_picture(capture_time);
@@ -93,7 +89,7 @@ impl Source for LiveScreenSource {
     }
 
     fn render(&mut self) -> Result<(), CodecError> {
-        Ok(())
+        self.encoder.prepare_reference()
     }
 
     fn encode(&mut self) -> Result<Capture, CodecError> {
@@ -121,6 +117,6 @@ impl Source for LiveScreenSource {
     }
 
     fn request_keyframe(&mut self) {
-        self.encoder.require_frame(PendingFrame::Keyframe);
+        self.encoder.request_keyframe();
     }
 }

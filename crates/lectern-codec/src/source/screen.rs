@@ -6,7 +6,7 @@ use std::time::Duration;
 use lectern_types::{LocalTime, MediaRates};
 
 use super::timeline::Timeline;
-use crate::encoding::{Activity, PendingFrame, ScreenEncoder};
+use crate::encoding::{Activity, ScreenEncoder};
 use crate::{
     Capture, CodecError, ContentDescriptor, Picture, ScreenContent, ScreenSettings, Source,
 };
@@ -72,7 +72,7 @@ impl ScreenSource {
         self.timeline_start = now.max(earliest_time);
         self.encoder.reset_content(self.timeline.get_activity());
         self.reported_content = None;
-        self.encoder.require_frame(PendingFrame::SceneChange);
+        self.encoder.record_change(true);
         Ok(())
     }
 
@@ -101,6 +101,7 @@ impl Source for ScreenSource {
     }
 
     fn render(&mut self) -> Result<(), CodecError> {
+        self.encoder.prepare_reference()?;
         self.get_or_render_picture().map(drop)
     }
 
@@ -124,11 +125,7 @@ impl Source for ScreenSource {
         let descriptor = self.timeline.get_descriptor();
         if descriptor != self.reported_content {
             let is_still = self.timeline.get_activity() == Activity::Still;
-            self.encoder.require_frame(if is_still {
-                PendingFrame::SceneChange
-            } else {
-                PendingFrame::Delta
-            });
+            self.encoder.record_change(is_still);
             self.reported_content.clone_from(&descriptor);
             capture.change = descriptor;
         }
@@ -138,6 +135,6 @@ impl Source for ScreenSource {
     }
 
     fn request_keyframe(&mut self) {
-        self.encoder.require_frame(PendingFrame::Keyframe);
+        self.encoder.request_keyframe();
     }
 }

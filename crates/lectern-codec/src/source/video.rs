@@ -7,7 +7,7 @@ use lectern_types::{LocalTime, MediaRates};
 
 use crate::content::CameraScene;
 use crate::encoding::{VIDEO_FRAME_RATE, VideoEncoder};
-use crate::{Capture, CodecError, Picture, Source};
+use crate::{Capture, CodecError, Picture, Source, VideoReferences};
 
 /// A speaker in a room, at 1280x720 and 30 frames per second.
 pub struct VideoSource {
@@ -21,9 +21,19 @@ pub struct VideoSource {
 impl VideoSource {
     /// Creates a source whose first capture is at `start`. `seed` selects the speaker and the room.
     pub fn new(start: LocalTime, seed: u64, rates: MediaRates) -> Result<Self, CodecError> {
+        Self::with_references(start, seed, rates, VideoReferences::default())
+    }
+
+    /// Like [`Self::new`], with a choice of reference structure.
+    pub fn with_references(
+        start: LocalTime,
+        seed: u64,
+        rates: MediaRates,
+        references: VideoReferences,
+    ) -> Result<Self, CodecError> {
         Ok(Self {
             scene: CameraScene::new(seed),
-            encoder: VideoEncoder::new(CameraScene::SIZE, rates.video_kbps)?,
+            encoder: VideoEncoder::new(CameraScene::SIZE, rates.video_kbps, references)?,
             start,
             capture_index: 0,
             rendered_picture: None,

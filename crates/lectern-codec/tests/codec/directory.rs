@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use image::codecs::jpeg::JpegEncoder;
-use image::{GrayImage, ImageBuffer, ImageEncoder, Luma, Rgb, Rgba, RgbaImage};
+use image::{GrayImage, ImageBuffer, ImageEncoder, Luma, Rgb, RgbImage, Rgba, RgbaImage};
 use lectern_codec::{Picture, PictureSize, ScreenContent, ScreenSettings, Source, VideoDecoder};
 use rand::{Rng, SeedableRng};
 use tempfile::tempdir;
@@ -142,4 +142,78 @@ fn a_file_that_becomes_unreadable_is_reported_once_and_the_previous_slide_stays(
         .collect();
     assert_eq!(changes.len(), 2);
     assert!(changes.iter().all(|capture| capture.frame.is_some()));
+}
+
+/// Draws rectangles of flat color, gradients, stripes and noise, to exercise every prediction mode.
+fn draw_random_image(rng: &mut impl Rng, width: u32, height: u32) -> RgbImage {
+    let mut image = RgbImage::new(width, height);
+    for _ in 0..4 + width * height / 1000 {
+        let (color, style): ([u8; 3], u8) = (rng.random(), rng.random_range(0..4));
+        let rectangle =
+            RgbImage::from_fn(rng.random_range(1..60), rng.random_range(1..60), |x, y| {
+                Rgb(color.map(|channel| match style {
+                    0 => channel,
+                    1 => channel.wrapping_add((x + 2 * y) as u8),
+                    2 => 255 * u8::from((x + y * u32::from(channel % 5)) % 11 < 4),
+                    _ => channel.saturating_add(rng.random_range(0..60)),
+                }))
+            });
+        image::imageops::replace(
+            &mut image,
+            &rectangle,
+            rng.random_range(-20..width.into()),
+            rng.random_range(-20..height.into()),
+        );
+    }
+    image
+}
+
+#[test]
+fn random_decks_decode_identically_in_two_decoders_and_resemble_their_source() {
+    let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(2);
+    let mut delta_frame_count = 0;
+    for (width, height) in [
+        (16, 400),
+        (400, 16),
+        (34, 34),
+        (250, 190),
+        (640, 360),
+        (2400, 90),
+        (90, 1400),
+    ] {
+        let directory = tempdir().unwrap();
+        let mut image = draw_random_image(&mut rng, width, height);
+        for index in 0..8 {
+            let (shift_x, shift_y) = (rng.random_range(0..width), rng.random_range(0..height));
+            image = RgbImage::from_fn(width, height, |x, y| {
+                image[((x + shift_x + y / 24) % width, (y + shift_y) % height)]
+            });
+            image
+                .save(directory.path().join(format!("{index}.png")))
+                .unwrap();
+        }
+        let clip = record_screen(
+            ScreenSettings {
+                size: PictureSize::new(width, height),
+                slide_interval: Duration::from_millis(400),
+                ..create_settings(directory.path())
+            },
+            3,
+        );
+        let psnrs_db: Vec<f64> = clip.iter().filter_map(|entry| entry.psnr_db).collect();
+        assert!(
+            psnrs_db.iter().all(|&psnr_db| psnr_db > 32.0),
+            "{width}x{height}: {psnrs_db:?}"
+        );
+        let frames = get_frames(&clip);
+        assert!(
+            decode_with_ffmpeg(&frames) == decode_frames(&frames).concat(),
+            "{width}x{height}"
+        );
+        delta_frame_count += frames
+            .iter()
+            .filter(|frame| frame.reference_distance == 1)
+            .count();
+    }
+    assert!(delta_frame_count >= 15, "{delta_frame_count} delta frames");
 }

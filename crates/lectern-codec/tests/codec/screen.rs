@@ -28,10 +28,8 @@ fn assert_limits(frames: &[InputFrame]) {
 #[test]
 fn slides_differ_and_take_72_kb_as_plain_keyframes_at_quantizer_30() {
     let mut encoder = H264Encoder::new(EncoderConfig {
-        size: PictureSize::FULL_HD,
-        frame_rate: 10,
         is_screen_mode: true,
-        temporal_layer_count: 1,
+        ..EncoderConfig::new(PictureSize::FULL_HD, 10)
     })
     .unwrap();
     let mut sizes = Vec::new();
@@ -63,29 +61,76 @@ fn slides_differ_and_take_72_kb_as_plain_keyframes_at_quantizer_30() {
 }
 
 #[test]
-fn slides_are_legible_keyframes_that_match_their_descriptors() {
+fn new_slides_are_small_legible_frames_that_match_their_descriptors() {
     let clip = record_screen(ScreenContent::Slides, 60);
-    let mut psnr_sum = 0.0;
+    let mut decoder = VideoDecoder::new().unwrap();
+    let mut changes = Vec::new();
     for entry in &clip {
         let frame = entry.frame.as_ref().unwrap();
-        assert!(frame.is_scene_change && frame.reference_distance == 0);
-        let descriptor: ContentDescriptor =
-            entry.change.as_ref().unwrap().to_string().parse().unwrap();
-        let psnr_db = QualityMeter::new()
-            .unwrap()
-            .measure(&frame.data, &descriptor.render().unwrap())
-            .unwrap();
-        assert_eq!(Some(psnr_db), entry.psnr_db);
-        assert!(psnr_db >= 38.0, "{psnr_db} dB");
-        psnr_sum += psnr_db;
+        let picture = decoder.decode(&frame.data).unwrap();
+        assert_eq!(frame.is_scene_change, entry.change.is_some());
+        if let Some(change) = &entry.change {
+            let source = change
+                .to_string()
+                .parse::<ContentDescriptor>()
+                .unwrap()
+                .render()
+                .unwrap();
+            assert_eq!(Some(compute_psnr(&source, &picture)), entry.psnr_db);
+            changes.push(entry.clone());
+        }
     }
-    assert!(psnr_sum / clip.len() as f64 >= 40.0);
+    assert!(clip.iter().all(|entry| entry.psnr_db.unwrap() >= 38.0));
     assert!(
-        clip.windows(2)
+        changes[1..]
+            .iter()
+            .filter_map(|entry| entry.psnr_db)
+            .sum::<f64>()
+            >= 40.0 * (changes.len() - 1) as f64
+    );
+    assert!(count_bytes(&get_frames(&changes[1..])) < 18_000 * (changes.len() - 1));
+    assert!(
+        changes
+            .windows(2)
             .all(|pair| (4000..=6000).contains(&(pair[1].offset - pair[0].offset).as_millis()))
     );
     let frames = get_frames(&clip);
     assert!(decode_with_ffmpeg(&frames) == decode_frames(&frames).concat());
+}
+
+#[test]
+fn a_slide_settles_on_a_keyframe_after_one_second() {
+    let frames = get_frames(&record_screen(ScreenContent::Slides, 8));
+    assert_eq!(
+        frames
+            .iter()
+            .map(|frame| frame.reference_distance)
+            .collect::<Vec<_>>(),
+        [0, 1, 0]
+    );
+    assert_eq!(
+        frames[2].capture_time - frames[1].capture_time,
+        Duration::from_secs(1)
+    );
+}
+
+#[test]
+fn output_does_not_depend_on_thread_count_or_timing() {
+    let single_thread = rayon::ThreadPoolBuilder::new()
+        .num_threads(1)
+        .build()
+        .unwrap();
+    for settings in [
+        create_slide_settings(500),
+        ScreenContent::Scroll.into(),
+        ScreenContent::Motion.into(),
+    ] {
+        assert!(
+            record_screen(settings.clone(), 2)
+                == single_thread.install(|| record_screen(settings.clone(), 2)),
+            "{settings:?}"
+        );
+    }
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lectern_codec::{ClipEntry, Source, VideoSource, record_clip};
+use lectern_codec::{ClipEntry, Source, VideoReferences, VideoSource, record_clip};
 use lectern_types::{InputFrame, MediaRates};
 use rand::{Rng, SeedableRng};
 
@@ -51,8 +51,22 @@ fn select_decodable(
 }
 
 #[test]
-fn thinned_streams_decode_to_the_same_pictures() {
-    let frames = get_frames(&record_video(3, FULL_RATES, 3));
+fn thinned_temporal_layers_decode_to_the_same_pictures() {
+    assert_thinned_streams_decode(VideoReferences::TemporalLayers, 4);
+}
+
+#[test]
+fn thinned_long_term_streams_decode_to_the_same_pictures() {
+    assert_thinned_streams_decode(VideoReferences::LongTerm, 16);
+}
+
+fn assert_thinned_streams_decode(references: VideoReferences, max_distance: u16) {
+    let mut source = VideoSource::with_references(START, 3, FULL_RATES, references).unwrap();
+    let frames = get_frames(&record_clip(&mut source, Duration::from_secs(3)).unwrap());
+    assert_eq!(
+        frames.iter().map(|frame| frame.reference_distance).max(),
+        Some(max_distance)
+    );
     let pictures = decode_frames(&frames);
     let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
     let without_discardable = select_decodable(&frames, |frame| frame.is_discardable);

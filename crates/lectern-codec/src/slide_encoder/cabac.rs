@@ -1,0 +1,192 @@
+//! The binary arithmetic coder (H.264 clause 9.3.4), and an estimator of its output size.
+
+use std::sync::LazyLock;
+
+use super::bitstream::{BitWriter, PictureHeader, start_slice};
+use super::tables::*;
+
+/// The bits that the more and the less probable symbol take in each state.
+static STATE_BITS: LazyLock<[[f32; 2]; 64]> = LazyLock::new(|| {
+    std::array::from_fn(|state| {
+        let lps_probability = 0.5 * 0.0375_f64.powf(state as f64 / 63.0);
+        [1.0 - lps_probability, lps_probability].map(|probability| -probability.log2() as f32)
+    })
+});
+
+/// A consumer of binarized syntax elements.
+pub(super) trait BinSink {
+    /// Writes `bin` with the adaptive probability of `context`.
+    fn write_bin(&mut self, context: usize, bin: bool);
+
+    /// Writes the low `bit_count` bits of `value` with equal probabilities.
+    fn write_bypass(&mut self, bit_count: u32, value: u32);
+
+    /// Writes a zero with the terminating context.
+    fn write_continuation(&mut self);
+
+    /// Writes `value` as an Exp-Golomb code of `order` in bypass mode.
+    #[inline]
+    fn write_exp_golomb(&mut self, order: u32, value: u32) {
+        let biased_value = value + (1 << order);
+        let suffix_length = biased_value.ilog2();
+        self.write_bypass(suffix_length - order + 1, !1);
+        self.write_bypass(suffix_length, biased_value);
+    }
+}
+
+/// Sums the bits that bins would take at an encoder's current probabilities.
+pub(super) struct BitCounter<'a> {
+    bin_bits: &'a [[f32; 2]; CONTEXT_COUNT],
+    total_bits: f32,
+}
+
+impl BinSink for BitCounter<'_> {
+    #[inline]
+    fn write_bin(&mut self, context: usize, bin: bool) {
+        self.total_bits += self.bin_bits[context][usize::from(bin)];
+    }
+
+    #[inline]
+    fn write_bypass(&mut self, bit_count: u32, _value: u32) {
+        self.total_bits += bit_count as f32;
+    }
+
+    #[inline]
+    fn write_continuation(&mut self) {}
+}
+
+/// The arithmetic encoder of one slice.
+pub(super) struct CabacEncoder {
+    writer: BitWriter,
+    /// The probability state and the more probable symbol of each context.
+    contexts: [(u8, bool); CONTEXT_COUNT],
+    /// The bits that a 0 and a 1 take in each context.
+    bin_bits: [[f32; 2]; CONTEXT_COUNT],
+    low: u32,
+    range: u32,
+    outstanding_bit_count: u32,
+    is_first_bit: bool,
+}
+
+impl CabacEncoder {
+    /// Starts the slice that begins at macroblock `first_index`.
+    pub fn new(header: PictureHeader, first_index: usize) -> Self {
+        let mut encoder = Self {
+            writer: start_slice(header, first_index),
+            contexts: [(0, false); CONTEXT_COUNT],
+            bin_bits: [[0.0; 2]; CONTEXT_COUNT],
+            low: 0,
+            range: 510,
+            outstanding_bit_count: 0,
+            is_first_bit: true,
+        };
+        let [slopes, offsets] = if header.keyframe_id.is_some() {
+            &I_SLICE_CONTEXTS
+        } else {
+            &P_SLICE_CONTEXTS
+        };
+        for (context, (&slope, &offset)) in slopes.iter().zip(offsets).enumerate() {
+            let value = (((i32::from(slope) * i32::from(header.quantizer)) >> 4)
+                + i32::from(offset))
+            .clamp(1, 126) as u8;
+            encoder.set_context(
+                context,
+                if value < 64 { 63 - value } else { value - 64 },
+                value >= 64,
+            );
+        }
+        encoder
+    }
+
+    /// Returns the bits that the bins of `write_bins` would take, without writing them.
+    #[inline]
+    pub fn count_bits(&self, write_bins: impl FnOnce(&mut BitCounter)) -> f32 {
+        let mut counter = BitCounter {
+            bin_bits: &self.bin_bits,
+            total_bits: 0.0,
+        };
+        write_bins(&mut counter);
+        counter.total_bits
+    }
+
+    /// Writes the end of the slice and returns its NAL unit.
+    pub fn into_nal_unit(mut self) -> Vec<u8> {
+        self.low += self.range - 2;
+        self.range = 2;
+        self.renormalize_range();
+        self.resolve_bit(self.low & 512 != 0);
+        self.writer.write_bit(self.low & 256 != 0);
+        self.writer.into_nal_unit()
+    }
+
+    fn set_context(&mut self, context: usize, state: u8, probable_bin: bool) {
+        let bits = STATE_BITS[usize::from(state)];
+        self.contexts[context] = (state, probable_bin);
+        self.bin_bits[context] = [
+            bits[usize::from(probable_bin)],
+            bits[usize::from(!probable_bin)],
+        ];
+    }
+
+    fn resolve_bit(&mut self, bit: bool) {
+        if !std::mem::take(&mut self.is_first_bit) {
+            self.writer.write_bit(bit);
+        }
+        for _ in 0..std::mem::take(&mut self.outstanding_bit_count) {
+            self.writer.write_bit(!bit);
+        }
+    }
+
+    /// Emits the top bit of `low`, or defers it while a carry could still change it.
+    fn emit_top_bit(&mut self, quarter: u32) {
+        if self.low < quarter {
+            self.resolve_bit(false);
+        } else if self.low >= 2 * quarter {
+            self.low -= 2 * quarter;
+            self.resolve_bit(true);
+        } else {
+            self.low -= quarter;
+            self.outstanding_bit_count += 1;
+        }
+    }
+
+    fn renormalize_range(&mut self) {
+        while self.range < 256 {
+            self.emit_top_bit(256);
+            self.range <<= 1;
+            self.low <<= 1;
+        }
+    }
+}
+
+impl BinSink for CabacEncoder {
+    fn write_bin(&mut self, context: usize, bin: bool) {
+        let (state, probable_bin) = self.contexts[context];
+        let lps_range = u32::from(LPS_RANGES[(self.range >> 6 & 3) as usize][usize::from(state)]);
+        self.range -= lps_range;
+        if bin == probable_bin {
+            self.set_context(context, (state + 1).min(62), probable_bin);
+        } else {
+            self.low += self.range;
+            self.range = lps_range;
+            self.set_context(
+                context,
+                LPS_TRANSITIONS[usize::from(state)],
+                probable_bin ^ (state == 0),
+            );
+        }
+        self.renormalize_range();
+    }
+
+    fn write_bypass(&mut self, bit_count: u32, value: u32) {
+        for index in (0..bit_count).rev() {
+            self.low = 2 * self.low + (value >> index & 1) * self.range;
+            self.emit_top_bit(512);
+        }
+    }
+
+    fn write_continuation(&mut self) {
+        self.range -= 2;
+        self.renormalize_range();
+    }
+}
