@@ -12,7 +12,7 @@ use crate::clip::{Clip, is_keyframe};
 fn get_encoding_delay(kind: MediaKind) -> Duration {
     match kind {
         MediaKind::Audio => AUDIO_FRAME_DURATION + Duration::from_micros(300),
-        MediaKind::Video => Duration::from_millis(8),
+        MediaKind::Video => Duration::from_millis(10),
         MediaKind::Screen => Duration::from_millis(25),
     }
 }
