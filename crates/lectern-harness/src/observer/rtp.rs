@@ -147,12 +147,42 @@ impl Stream {
     /// Returns the new frames. Their `LocalTime` values are on the observer clock.
     fn read_frames(&mut self) -> Vec<RtpFrame> {
         let mut frames = Vec::new();
+        let drain_time = LocalTime::from_micros(read_observer_clock());
         self.receiver.drain_queue(|_, time, datagram| {
             let time = LocalTime::from_micros(time);
             // An invalid packet loses its frame, which the checker then reports as missing.
             let _ = self.depacketizer.handle_packet(time, datagram);
             frames.extend(std::iter::from_fn(|| self.depacketizer.poll_frame(time)));
         });
+        // The first packets of a stream are released by a timeout, even if no other follows.
+        frames.extend(std::iter::from_fn(|| {
+            self.depacketizer.poll_frame(drain_time)
+        }));
         frames
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::UdpSocket;
+
+    use lectern_rtp::Packetizer;
+
+    use super::*;
+    use crate::PortAllocator;
+
+    #[test]
+    fn only_frame_of_a_stream_is_observed() {
+        let address = PortAllocator::default().allocate_ports(1).unwrap();
+        let mut stream = Stream::bind(address, Slot::ALL[0], MediaKind::Audio).unwrap();
+        let socket = UdpSocket::bind((address.ip(), 0)).unwrap();
+        for packet in Packetizer::new(MediaKind::Audio, 1, 1).packetize_frame(0, b"frame") {
+            socket.send_to(&packet, address).unwrap();
+        }
+        let frame = (0..500).find_map(|_| {
+            std::thread::sleep(DRAIN_INTERVAL);
+            stream.read_frames().pop()
+        });
+        assert_eq!(frame.unwrap().data, &b"frame"[..]);
     }
 }
