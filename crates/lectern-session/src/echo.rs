@@ -10,7 +10,8 @@ use crate::timing::{DISTANT_PAST, SHORT_GAP};
 /// The fewest echoes in a run. Random loss is unlikely to hide as many packets of a rival.
 const MIN_ECHO_COUNT: u32 = 5;
 /// The delay filter forgets a sample after one to two of these periods.
-const DELAY_WINDOW: Duration = Duration::from_secs(10);
+/// A longer one would keep the idle slot's minimum, which receivers of the loaded slot never see.
+const DELAY_WINDOW: Duration = Duration::from_millis(500);
 
 /// A sequence of echoes with no [`SHORT_GAP`] in it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -68,9 +69,6 @@ impl DelayFilter {
 
     /// Adds a sample and returns it.
     pub fn add_echo(&mut self, send_time: WireTime, arrival_time: LocalTime) -> Duration {
-        if arrival_time - self.window_start_time >= 2 * DELAY_WINDOW {
-            *self = Self::EMPTY;
-        }
         if arrival_time - self.window_start_time >= DELAY_WINDOW {
             self.window_start_time = arrival_time;
             self.previous_minimum = std::mem::replace(&mut self.current_minimum, Duration::MAX);
