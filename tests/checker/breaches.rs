@@ -6,7 +6,7 @@
 use std::sync::LazyLock;
 
 use lectern_trace::*;
-use lectern_types::MediaKind;
+use lectern_types::{FloorView, GrantId, Holder, MediaKind, Slot, SlotState};
 use lectern_wire::Header;
 
 use crate::records::{Records, is_output, to_micros};
@@ -213,4 +213,56 @@ fn control_budget_catches_a_holder_that_repeats_its_announcements() {
         "control_budget",
         "the control traffic of station 0 was not under 178 kbit/s",
     );
+}
+
+#[test]
+fn agreement_catches_a_station_that_ignores_a_relayed_grant() {
+    // Station 2 starts while station 0 is silent, and only station 1 can describe that grant.
+    let mut records = Records::simulate_control(
+        r#"
+        duration_s = 20
+        station_count = 3
+        channel = { profile = "clear" }
+        event = [
+            { at_s = 0, stations = "0-1", action = "request_floor", media = ["audio"] },
+            { at_s = 12, stations = 0, action = "pause", duration_s = 4.8 },
+            { at_s = 12.5, stations = 2, action = "start" },
+        ]
+        "#,
+    );
+    for record in records.get_log(2) {
+        if let StationEvent::Floor(view) = &mut record.event {
+            let is_paused_holder = |slot: &&mut SlotState| matches!(slot, SlotState::Held(holder) if &*holder.name == "station-0");
+            view.slots
+                .iter_mut()
+                .filter(is_paused_holder)
+                .for_each(|slot| *slot = SlotState::Unknown);
+        }
+    }
+    records.add_runner_event(16.5, RunnerEvent::Kill(2));
+    records.assert_violation("agreement", "as unknown, but station 0");
+    records
+        .iter_packets()
+        .for_each(|packet| packet.lost_by.push(2));
+    records.assert_passes();
+}
+
+#[test]
+fn single_sender_catches_a_station_that_outputs_one_sender_and_names_another() {
+    let mut records = CONTROL.clone();
+    let slots = Slot::ALL.map(|slot| {
+        SlotState::Held(Holder {
+            grant: GrantId { slot, nonce: 0 },
+            name: "other".into(),
+        })
+    });
+    records.add_view(
+        4,
+        15.0,
+        FloorView {
+            slots,
+            ..Default::default()
+        },
+    );
+    records.assert_violation("single_sender", "while it followed \"other\"");
 }
