@@ -56,6 +56,12 @@ impl SlotReceiver {
         self.current.as_ref()?.1.get_screen_age(now)
     }
 
+    pub(crate) fn is_screen_frame_incomplete(&self) -> bool {
+        self.current
+            .as_ref()
+            .is_some_and(|(_, receiver)| receiver.is_screen_frame_incomplete())
+    }
+
     pub(crate) fn poll_timeout(&self) -> Option<LocalTime> {
         self.current.as_ref()?.1.poll_timeout()
     }

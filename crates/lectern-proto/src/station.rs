@@ -189,6 +189,13 @@ impl Station {
             })
     }
 
+    /// Returns whether a new screen frame is arriving, so that any delay in reading packets delays it.
+    pub fn is_screen_frame_incomplete(&self) -> bool {
+        self.receivers
+            .iter()
+            .any(SlotReceiver::is_screen_frame_incomplete)
+    }
+
     /// Returns the link counters.
     pub fn get_stats(&self, now: LocalTime) -> LinkStats {
         let is_followed = |grant| self.get_followed(grant).is_some();
