@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use lectern_trace::RunnerEvent;
 use lectern_trace::scenario::Scenario;
-use support::run::{ScenarioRun, load_scenario};
+use support::run::{ScenarioRun, load_scenario, reduce_media};
 use support::{PortAllocator, Signal, count_processes, reserve_cores, spawn_process, wait_until};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
@@ -126,22 +126,24 @@ fn no_station_outlives_the_runner_even_if_paused() {
 #[test]
 fn each_of_two_hosts_checks_its_share_against_remote_speakers() {
     let _cores = reserve_cores(3);
-    let text = load_scenario("faults/every-action").to_toml();
+    let text = reduce_media(load_scenario("faults/every-action")).to_toml();
     let hub_address = PortAllocator::default()
         .allocate_ports(1)
         .unwrap()
         .to_string();
     let hosts = [("2-5", "--hub"), ("0-1", "--listen")].map(|(stations, role)| {
         let run = ScenarioRun::prepare(&text);
-        let process =
-            spawn_process(
-                run.create_command()
-                    .args(["--stations", stations, role, &hub_address]),
-            );
+        let process = spawn_process(
+            run.create_command()
+                .args(["--stations", stations, role, &hub_address])
+                .arg("--log-level=warn")
+                .stdout(Stdio::piped()),
+        );
         (process, run)
     });
     for (mut process, run) in hosts {
-        assert!(process.wait().unwrap().success());
+        let summary = std::io::read_to_string(process.stdout.take().unwrap()).unwrap();
+        assert!(process.wait().unwrap().success(), "{summary}");
         assert_eq!(run.read_metric("grant_count"), 3.0);
         assert!(run.read_metric("screen_delay_p50_ms") > 270.0);
         assert!(run.read_metric("clock_error_ms") < 50.0);

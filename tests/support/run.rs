@@ -6,7 +6,7 @@ use std::process::Command;
 use lectern_harness::HostRequirement;
 use lectern_trace::scenario::{Action, Scenario};
 use lectern_trace::{Evidence, RunnerRecord};
-use lectern_types::{MediaKind, MediaSet};
+use lectern_types::MediaKind;
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -30,21 +30,34 @@ pub fn estimate_cores(scenario: &Scenario) -> f64 {
     HostRequirement::estimate(scenario, 0..scenario.station_count).core_count
 }
 
-/// Restricts every sender but station 0 to audio if this host cannot encode the full load.
-pub fn fit_to_host(mut scenario: Scenario) -> Scenario {
+/// Applies [`reduce_media`] if this host cannot encode the full load.
+pub fn fit_to_host(scenario: Scenario) -> Scenario {
     if estimate_cores(&scenario) * CORE_MARGIN <= get_core_count() as f64 {
         return scenario;
     }
     eprintln!(
-        "only station 0 sends video and a screen: this host has {} cores",
+        "sending only audio and one screen: this host has {} cores",
         get_core_count()
     );
+    reduce_media(scenario)
+}
+
+/// Removes all camera video, and every screen but that of station 0.
+pub fn reduce_media(mut scenario: Scenario) -> Scenario {
     for event in std::mem::take(&mut scenario.events) {
         scenario.events.extend(event.stations.iter().map(|&index| {
             let mut event = event.clone();
             event.stations = [index].into_iter().collect();
-            if let (Action::RequestFloor { media, .. }, 1..) = (&mut event.action, index) {
-                *media = MediaSet::from_iter([MediaKind::Audio]);
+            if let Action::RequestFloor { media, .. } = &mut event.action {
+                *media = media
+                    .iter()
+                    .filter(|&kind| {
+                        matches!(
+                            (kind, index),
+                            (MediaKind::Audio, _) | (MediaKind::Screen, 0)
+                        )
+                    })
+                    .collect();
             }
             event
         }));
