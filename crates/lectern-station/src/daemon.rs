@@ -17,7 +17,8 @@ use crate::{ProblemKind, StationHandle, StationOptions};
 
 /// A release has been announced once the uplink has been idle for this long.
 const RELEASE_IDLE_TIME: Duration = Duration::from_millis(300);
-const RELEASE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Time for which a release is repeated before the station exits. It outlasts a storm's longest fade.
+const RELEASE_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// A running station. Dropping it releases the floor and stops it.
 pub struct Daemon {

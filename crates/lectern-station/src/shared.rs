@@ -68,17 +68,19 @@ impl Shared {
             .map(|fd| PollFd::new(fd, PollFlags::POLLIN))
             .collect();
         loop {
-            let wake_time = {
+            let (timeout, is_batching) = {
                 let mut driver = self.lock_driver();
                 if driver.is_stopped {
                     return Ok(());
                 }
                 driver.run_step();
-                driver.wake_time = driver.poll_timeout();
-                driver.wake_time
+                let now = self.clock.read_time();
+                let batch_time = driver.get_next_batch_time(now);
+                driver.wake_time = batch_time.unwrap_or_else(|| driver.poll_timeout());
+                (driver.wake_time - now, batch_time.is_some())
             };
-            let timeout = wake_time - self.clock.read_time();
-            match ppoll(&mut poll_set, Some(timeout.into()), None) {
+            let poll_count = poll_set.len() - usize::from(is_batching);
+            match ppoll(&mut poll_set[..poll_count], Some(timeout.into()), None) {
                 Ok(_) if poll_set[0].any() == Some(true) => _ = self.waker.read()?,
                 Ok(_) | Err(Errno::EINTR) => {}
                 Err(error) => return Err(error.into()),

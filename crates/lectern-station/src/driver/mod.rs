@@ -1,5 +1,6 @@
 //! Connects the protocol state machine to the sockets, the clock, the inputs and the outputs.
 
+mod batching;
 mod setup;
 
 use std::io;
@@ -10,9 +11,10 @@ use std::time::Duration;
 use lectern_proto::Station;
 use lectern_record::Recorder;
 use lectern_trace::{HEARTBEAT_INTERVAL, StationLogWriter, read_observer_clock};
-use lectern_types::{Command, Event, FloorView, LocalTime};
+use lectern_types::{Command, Event, FloorStatus, FloorView, LocalTime};
 use lectern_wire::bundle::split_datagram;
 
+use batching::{Arrivals, BATCH_INTERVAL};
 pub(crate) use setup::build_driver;
 
 use crate::clock::Clock;
@@ -39,7 +41,7 @@ pub(crate) struct Driver {
     pub trace: Option<StationLogWriter<TraceFile>>,
     downlink: DatagramReceiver,
     uplink: Option<DatagramSender>,
-    last_arrival_time: LocalTime,
+    arrivals: Arrivals,
     next_health_check_time: LocalTime,
     /// The time until which the protocol thread waits.
     pub wake_time: LocalTime,
@@ -77,10 +79,10 @@ impl Driver {
         self.downlink
             .drain_queue(|read_time, arrival_time, datagram| {
                 let now = *last_read_time.insert(self.clock.to_local_time(read_time));
-                self.last_arrival_time = self.clock.to_local_time(arrival_time);
+                let arrival_time = self.clock.to_local_time(arrival_time);
+                self.arrivals.record_arrival(arrival_time);
                 for packet in split_datagram(datagram) {
-                    self.station
-                        .handle_datagram(now, self.last_arrival_time, packet);
+                    self.station.handle_datagram(now, arrival_time, packet);
                 }
             });
         last_read_time
@@ -181,9 +183,19 @@ impl Driver {
         .fold(self.next_health_check_time, LocalTime::min)
     }
 
+    /// Returns the time until which the downlink and the timers can wait, unless something is urgent.
+    pub fn get_next_batch_time(&self, now: LocalTime) -> Option<LocalTime> {
+        let can_wait = self.arrivals.is_steady(now)
+            && self.views.floor.floor_status == FloorStatus::Idle
+            && !self.station.is_screen_frame_incomplete();
+        can_wait.then(|| now + BATCH_INTERVAL)
+    }
+
+    /// Returns the sockets to wait for. The downlink is last.
     pub fn clone_receive_sockets(&self) -> io::Result<Vec<OwnedFd>> {
-        std::iter::once(&self.downlink)
-            .chain(self.inputs.get_sockets())
+        self.inputs
+            .get_sockets()
+            .chain([&self.downlink])
             .map(|socket| socket.as_fd().try_clone_to_owned())
             .collect()
     }
@@ -200,7 +212,7 @@ impl Driver {
         let sample = LinkSample {
             stats: self.station.get_stats(now),
             floor_status: self.views.floor.floor_status,
-            silence: now - self.last_arrival_time,
+            silence: now - self.arrivals.last_time,
 
             local_drop_count: self.downlink.get_drop_count(),
         };

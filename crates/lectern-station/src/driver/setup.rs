@@ -9,7 +9,7 @@ use lectern_proto::{Station, StationConfig, get_media_rates};
 use lectern_record::Recorder;
 use lectern_trace::{StationLogWriter, read_observer_clock};
 
-use super::Driver;
+use super::{Arrivals, Driver};
 use crate::clock::Clock;
 use crate::config::read_key_file;
 use crate::diagnosis::Diagnosis;
@@ -66,7 +66,7 @@ pub(crate) fn build_driver(options: &StationOptions) -> Result<(StationInfo, Dri
         trace: trace_file.transpose()?.map(StationLogWriter::new),
         downlink,
         uplink: uplink.transpose()?,
-        last_arrival_time: now,
+        arrivals: Arrivals::new(now),
         next_health_check_time: now,
         wake_time: now,
         last_send_time: None,

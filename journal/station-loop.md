@@ -1,0 +1,53 @@
+# The station's loop
+
+## One driver behind a lock
+
+All protocol state sits behind one mutex. The protocol thread waits in `ppoll`; encoder threads and HTTP
+handlers take the lock and run the driver themselves. A frame thus reaches the uplink with no thread
+switch, and a listener has one thread that ever wakes. Whoever takes the lock reads the socket first:
+otherwise, after SIGSTOP, a timer would take the unread queue for silence.
+
+Arrival times are the kernel's, which are on the wall clock. If that clock steps while datagrams are
+queued, each timestamp has two readings, and the later plausible one is used. Late is only jitter to the
+receiver's clock tracking; early would shift every deadline.
+
+## Receiver CPU: wake-ups, not packets
+
+The target is 1.5% of a core for four full senders. The first profile was flat: `finish_task_switch` had
+24%, no other function had more than 3.2%, and AES-GCM had about 4%. So each wake-up runs on cold caches,
+and their number is what matters.
+
+Variants ran side by side on one bus (four senders, rain, tracing on), five processes each, on a busy
+32-core virtual machine. Figures are the median process, over three 5 s windows.
+
+| Variant | Wake-ups/s | CPU, 3 ms bundles | CPU, one datagram per packet |
+|---|---|---|---|
+| Wake for each datagram | 330 (1,400 unbundled) | 2.6 to 3.4% | 5.9 to 7.5% |
+| Read every 5 ms, timers exact | 200 | 2.1 to 2.5% | 2.5 to 2.6% |
+| The same, all stations in phase | 215 to 265 | 2.3 to 2.7% | 2.4 to 2.8% |
+| Read every 10 ms, timers exact | 195 | 2.1 to 2.4% | 2.3 to 2.6% |
+| **Reads and timers every 10 ms** | 110 | 1.4 to 1.6% | |
+| The same, all stations in phase | 110 | 1.6 to 1.7% | |
+| The same, heap in huge pages | 105 | 1.4 to 1.6%, and 1.6 MiB more | |
+| Reads and timers every 20 ms | 60 | 0.9 to 1.0% | |
+
+A wake-up costs about 55 µs, and the packets themselves about 0.8% of a core. Wrong guesses: a shared phase
+(cheaper for idle processes, but not here) and huge pages. Deferring only the reads stalls at 200 wake-ups,
+because four audio streams keep the timer busy. 20 ms would leave audio too little margin for scheduling
+delay and send it in pairs, so the interval is one audio frame.
+
+Batching would add 5 ms on average to anything that is output on arrival. It therefore stops while a screen
+frame is about to complete, for 250 ms after a fade, and while the station requests or holds a slot.
+
+## The trace file
+
+Writing the trace from the protocol thread stalled it for 400 ms on a busy disk.
+
+| Option | Problem |
+|---|---|
+| A writer thread | SIGKILL loses the records of frames that are already on air, and the checker then sees receivers output frames that nobody sent. |
+| The same, waiting briefly for each write | Narrows that window and does not close it. |
+| A shared file mapping | Survives SIGKILL, but a page fault can wait for the disk too. |
+| A pipe to `cat` (chosen) | One more sleeping process per traced station, which is not counted in `station_cpu_percent`. It copies two blocks a second for a listener. |
+
+Only the last was built.
