@@ -13,9 +13,14 @@ const DRIFT_DIVISOR: i64 = 2000;
 const STEP_THRESHOLD_NANOS: i64 = 10_000_000;
 const STEP_NANOS: i64 = 1_000_000_000;
 /// Error bound of a mapping from the first packets, which jitter and reordering may have delayed.
-const MAX_UNCERTAINTY: Duration = Duration::from_millis(20);
-/// The error bound is this divided by the square root of the packet count.
+/// A larger one would drop audio at its nominal playout time.
+const MAX_UNCERTAINTY: Duration = Duration::from_millis(24);
+/// The error bound after `n` packets is this over `n`, plus the jitter term.
 const UNCERTAINTY_SCALE: Duration = Duration::from_millis(60);
+/// The jitter term is this many times the mean excess transit time, over the square root of `n`.
+const JITTER_FACTOR: u32 = 10;
+/// Packets over which the excess transit time is averaged.
+const JITTER_SAMPLE_COUNT: u32 = 32;
 /// The part of the error bound that the playout margins already cover.
 const TOLERATED_UNCERTAINTY: Duration = Duration::from_micros(1500);
 /// A gap between packets after which the mapping is as uncertain as a new one.
@@ -62,6 +67,8 @@ pub(super) struct SenderClock {
     pub channel_delay: Duration,
     /// Packets since the start or the newest long gap.
     sample_count: u32,
+    /// Moving average of the transit time in excess of the lowest.
+    jitter_nanos: i64,
     /// The lowest transit time, as of the newest send time.
     lowest: Option<Transit>,
     /// The first of an unbroken series of late packets.
@@ -73,6 +80,7 @@ impl SenderClock {
         Self {
             channel_delay: DEFAULT_CHANNEL_DELAY,
             sample_count: 0,
+            jitter_nanos: 0,
             lowest: None,
             step: None,
         }
@@ -97,7 +105,10 @@ impl SenderClock {
             lowest.send_time = send_time;
         }
         lowest.nanos = lowest.nanos.min(nanos);
-        if nanos - lowest.nanos < STEP_THRESHOLD_NANOS {
+        let excess_nanos = nanos - lowest.nanos;
+        let averaged_count = self.sample_count.min(JITTER_SAMPLE_COUNT);
+        self.jitter_nanos += (excess_nanos - self.jitter_nanos) / i64::from(averaged_count);
+        if excess_nanos < STEP_THRESHOLD_NANOS {
             self.step = None;
             return send_time;
         }
@@ -114,7 +125,10 @@ impl SenderClock {
 
     /// Returns how much too late a converted time may be because few packets support the mapping.
     pub fn get_uncertainty(&self) -> Duration {
-        let error_bound = UNCERTAINTY_SCALE / self.sample_count.max(1).isqrt();
+        let sample_count = self.sample_count.max(1);
+        let jitter = Duration::from_nanos(self.jitter_nanos.unsigned_abs());
+        let error_bound =
+            UNCERTAINTY_SCALE / sample_count + JITTER_FACTOR * jitter / sample_count.isqrt();
         error_bound
             .saturating_sub(TOLERATED_UNCERTAINTY)
             .min(MAX_UNCERTAINTY)

@@ -19,7 +19,7 @@ use self::picture::PicturePlayout;
 use crate::MediaConfig;
 
 /// Time by which a frame's nominal output precedes its deadline, to absorb host scheduling delay.
-const PLAYOUT_MARGIN: Duration = Duration::from_millis(25);
+const PLAYOUT_MARGIN: Duration = Duration::from_millis(35);
 /// Time by which a timeout follows a frame's output time. While packets arrive, one of them
 /// triggers the output first, so the timer costs no wake-up.
 const TIMER_SLACK: Duration = Duration::from_millis(4);
@@ -108,10 +108,11 @@ impl MediaReceiver {
         Some(self.clock.convert_time(due_time) + TIMER_SLACK)
     }
 
-    /// Returns whether a screen frame newer than the last one output has begun to arrive.
+    /// Returns whether a change of a screen that was still has begun to arrive, so that packets
+    /// are worth reading without delay.
     pub fn is_screen_frame_incomplete(&self) -> bool {
         let [_, screen] = &self.pictures;
-        screen.is_frame_incomplete()
+        screen.is_frame_incomplete() && screen.is_still()
     }
 
     /// Returns the time since the newest output screen frame was last known to be on the sender's

@@ -14,6 +14,8 @@ use super::clock::{SenderClock, SenderTime};
 
 /// Time after the arrival of a frame's newest packet at which a late frame counts as stale.
 const CONFIRMATION_LIFETIME: Duration = Duration::from_millis(500);
+/// Time from the newest output frame's capture after which a picture counts as still.
+const STILL_DURATION: Duration = Duration::from_millis(500);
 
 #[derive(Debug)]
 struct BufferedFrame {
@@ -40,6 +42,8 @@ pub(super) struct PicturePlayout {
     has_stale_frames: bool,
     /// Index and end sequence number of the newest output frame.
     previous: Option<(FrameIndex, u64)>,
+    /// Capture time of the newest output frame.
+    previous_capture_time: Option<SenderTime>,
     /// The reference frames that were output since the newest keyframe.
     reference_indices: VecDeque<FrameIndex>,
     /// The highest end sequence number of any packet, and the newest send time of such a packet.
@@ -59,6 +63,7 @@ impl PicturePlayout {
             due_time: None,
             has_stale_frames: false,
             previous: None,
+            previous_capture_time: None,
             reference_indices: VecDeque::new(),
             newest_packet: Default::default(),
             current_time: None,
@@ -104,6 +109,13 @@ impl PicturePlayout {
     /// Returns whether a packet has covered symbols beyond the newest output frame.
     pub fn is_frame_incomplete(&self) -> bool {
         self.previous.map_or(0, |(_, end)| end) < self.newest_packet.0
+    }
+
+    /// Returns whether no recently captured frame has been output.
+    pub fn is_still(&self) -> bool {
+        let threshold = self.newest_packet.1.subtract_age(STILL_DURATION);
+        self.previous_capture_time
+            .is_none_or(|time| time < threshold)
     }
 
     /// Returns the output time of the next frame. The screen is due at once. Video is due with its
@@ -153,6 +165,7 @@ impl PicturePlayout {
             data,
         } = buffered.frame;
         self.previous = Some((header.index, sequences.end));
+        self.previous_capture_time = Some(buffered.capture_time);
         self.current_time = Some(buffered.capture_time);
         self.update_current_time();
         if header.reference_distance == 0 {

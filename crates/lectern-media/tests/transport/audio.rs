@@ -69,7 +69,7 @@ fn playout_is_paced_under_jitter() {
     for &(position, time) in &outputs[100..] {
         let age = time - transmission.frames[position].capture_time;
         assert!(
-            (373 * MILLISECOND..383 * MILLISECOND).contains(&age),
+            (363 * MILLISECOND..373 * MILLISECOND).contains(&age),
             "age of {age} us"
         );
     }

@@ -27,7 +27,7 @@ fn two_hours_of_drift_keep_audio_on_time_and_in_lip_sync() {
         for (position, time) in outputs {
             let age = time - transmission.frames[position].capture_time;
             assert!(
-                (373 * MILLISECOND..382 * MILLISECOND).contains(&age),
+                (363 * MILLISECOND..372 * MILLISECOND).contains(&age),
                 "age of {age} us at {time} us"
             );
         }

@@ -99,7 +99,8 @@ fn audio_resumes_after_the_sender_clock_stood_still() {
         );
     }
     assert!((310..580).all(|index| audio_indices.contains(&index)));
-    assert!((190..200).all(|index| !audio_indices.contains(&index)));
+    // Frames 191 to 199 were still buffered when the suspension began.
+    assert!((191..200).all(|index| !audio_indices.contains(&index)));
 }
 
 #[test]
