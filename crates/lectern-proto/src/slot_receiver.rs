@@ -38,11 +38,10 @@ impl SlotReceiver {
 
     /// Ends the output of the current receiver unless it belongs to `holder_grant`.
     pub(crate) fn stop_other_grant(&mut self, holder_grant: GrantId) {
-        if self
-            .current
-            .as_ref()
-            .is_some_and(|(grant, _)| *grant != holder_grant)
+        if let Some((grant, receiver)) = &mut self.current
+            && *grant != holder_grant
         {
+            receiver.restart_chains();
             std::mem::swap(&mut self.current, &mut self.previous);
             self.current.take_if(|(grant, _)| *grant != holder_grant);
         }
@@ -64,5 +63,54 @@ impl SlotReceiver {
 
     pub(crate) fn poll_timeout(&self) -> Option<LocalTime> {
         self.current.as_ref()?.1.poll_timeout()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lectern_media::MediaSender;
+    use lectern_types::{InputFrame, MediaKind, Slot, SourceId};
+    use lectern_wire::Header;
+
+    use super::*;
+
+    #[test]
+    fn grant_that_is_followed_again_resumes_with_a_keyframe() {
+        let (config, now) = (MediaConfig::default(), LocalTime::default());
+        let mut senders = [0, 1].map(|seed| MediaSender::new(&config, now, seed));
+        let mut slot_receiver = SlotReceiver::default();
+        let frames = [(0, 0), (0, 1), (1, 0), (0, 1), (0, 0), (0, 1)];
+        let outputs = frames.map(|(nonce, reference_distance)| {
+            let sender = &mut senders[nonce as usize];
+            let frame = InputFrame {
+                reference_distance,
+                data: vec![1].into(),
+                ..InputFrame::default()
+            };
+            sender.handle_frame(now, MediaKind::Screen, frame).unwrap();
+            let grant = GrantId {
+                slot: Slot::ALL[0],
+                nonce,
+            };
+            let followed = FollowedGrant {
+                grant,
+                channel_delay: Duration::ZERO,
+            };
+            let receiver = slot_receiver.select_receiver(&config, followed);
+            for sequence in 0..5 {
+                let mut body = Vec::new();
+                let kind = sender.poll_packet(now, &mut body).unwrap();
+                let header = Header {
+                    kind,
+                    grant,
+                    source_id: SourceId(0),
+                    sequence,
+                    send_time: now.into(),
+                };
+                receiver.handle_packet(now, now, &header, &body).unwrap();
+            }
+            slot_receiver.poll_frame(now).is_some()
+        });
+        assert_eq!(outputs, [true, true, true, false, true, true]);
     }
 }

@@ -230,15 +230,18 @@ impl Station {
             return Ok(());
         };
         self.monitor.record_sequence(arrival_time, header);
-        if header.kind.is_control() {
-            return Ok(());
-        }
+        // Control packets are passed on too: they are the only clock samples of an idle slot.
         self.receivers[header.grant.slot.index()]
             .select_receiver(&self.media_config, followed)
             .handle_packet(now, arrival_time, header, body)
     }
 
+    /// Returns `grant` if it is followed and the reported view names no other holder.
     fn get_followed(&self, grant: GrantId) -> Option<FollowedGrant> {
+        let slot = &self.floor_view.slots[grant.slot.index()];
+        if matches!(slot, SlotState::Held(holder) if holder.grant != grant) {
+            return None;
+        }
         self.floor
             .get_followed_grant(grant.slot)
             .filter(|followed| followed.grant == grant)

@@ -22,7 +22,7 @@ const JITTER_FACTOR: u32 = 10;
 /// Packets over which the excess transit time is averaged.
 const JITTER_SAMPLE_COUNT: u32 = 32;
 /// The part of the error bound that the playout margins already cover.
-const TOLERATED_UNCERTAINTY: Duration = Duration::from_micros(1500);
+const TOLERATED_UNCERTAINTY: Duration = Duration::from_millis(2);
 /// A gap between packets after which the mapping is as uncertain as a new one.
 const MAX_GAP_NANOS: i64 = 1_000_000_000;
 
@@ -123,12 +123,14 @@ impl SenderClock {
         send_time
     }
 
-    /// Returns how much too late a converted time may be because few packets support the mapping.
+    /// Returns how much too late a converted time may be.
     pub fn get_uncertainty(&self) -> Duration {
         let sample_count = self.sample_count.max(1);
         let jitter = Duration::from_nanos(self.jitter_nanos.unsigned_abs());
-        let error_bound =
+        let sampling_error =
             UNCERTAINTY_SCALE / sample_count + JITTER_FACTOR * jitter / sample_count.isqrt();
+        // The sender's announced minimum may come from packets that this station lost.
+        let error_bound = sampling_error + jitter / 2;
         error_bound
             .saturating_sub(TOLERATED_UNCERTAINTY)
             .min(MAX_UNCERTAINTY)

@@ -52,6 +52,14 @@ impl MediaReceiver {
         self.clock.channel_delay = channel_delay;
     }
 
+    /// Makes video and the screen resume with a keyframe, still in capture order. Call it when the
+    /// decoders behind the output may have been given another grant's frames.
+    pub fn restart_chains(&mut self) {
+        self.pictures
+            .iter_mut()
+            .for_each(PicturePlayout::restart_chain);
+    }
+
     /// Handles an authenticated packet of the grant. A control packet only updates the clock.
     pub fn handle_packet(
         &mut self,

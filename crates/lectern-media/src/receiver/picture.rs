@@ -70,6 +70,12 @@ impl PicturePlayout {
         }
     }
 
+    /// Forgets the output frames as references.
+    pub fn restart_chain(&mut self) {
+        self.reference_indices.clear();
+        self.update_frames();
+    }
+
     /// Buffers a frame that the packet sent at `send_time` completed.
     pub fn add_frame(&mut self, frame: AssembledFrame, send_time: SenderTime) {
         let sequences = frame.sequences.clone();

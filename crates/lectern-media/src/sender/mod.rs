@@ -25,6 +25,9 @@ use crate::{FrameError, MediaConfig};
 const VIDEO: usize = 0;
 const SCREEN: usize = 1;
 
+/// Time without sending after which receivers may have output another grant's frames.
+const MAX_SUSPENSION: Duration = Duration::from_secs(3);
+
 type Streams = [StreamQueue; STREAM_COUNT];
 
 /// Turns the frames of one grant into packet bodies, and fills idle capacity with repair.
@@ -39,6 +42,8 @@ pub struct MediaSender {
     activity: ActivityTracker,
     scheduler: Scheduler,
     repair_seed: u16,
+    /// When the newest video or screen packet was sent.
+    symbol_time: Option<LocalTime>,
 }
 
 impl MediaSender {
@@ -55,6 +60,7 @@ impl MediaSender {
             activity: ActivityTracker::new(config.slot_rate_kbps, now),
             scheduler: Scheduler::new(config.slot_rate_kbps),
             repair_seed: 0,
+            symbol_time: None,
         }
     }
 
@@ -147,7 +153,19 @@ impl MediaSender {
                 stream
             }
         };
+        self.detect_suspension(now);
         Some(SYMBOL_STREAMS[stream].into())
+    }
+
+    /// Records a video or screen packet, and requests keyframes if it ends a long suspension.
+    fn detect_suspension(&mut self, now: LocalTime) {
+        let previous_time = self.symbol_time.replace(now);
+        if previous_time.is_some_and(|time| now - time > MAX_SUSPENSION) {
+            let streams = self.streams.iter_mut();
+            for stream in streams.filter(|stream| !stream.frames.is_empty()) {
+                stream.request_keyframe(now);
+            }
+        }
     }
 
     /// Returns when the next audio packet is due. The time may be in the past.

@@ -101,7 +101,7 @@ impl StreamQueue {
         Ok(())
     }
 
-    fn request_keyframe(&mut self, now: LocalTime) {
+    pub fn request_keyframe(&mut self, now: LocalTime) {
         let previous_time = self.keyframe_request_time;
         if previous_time.is_none_or(|time| now - time >= KEYFRAME_REQUEST_INTERVAL) {
             self.keyframe_request_time = Some(now);

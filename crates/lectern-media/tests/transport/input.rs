@@ -158,3 +158,16 @@ fn media_rates_shrink_with_the_slot() {
         .map(|rates| (rates.video_kbps, rates.screen_kbps));
     assert_eq!(rates, [(1500, 2000), (1500, 2000), (1031, 1375)]);
 }
+
+#[test]
+fn resuming_after_a_long_suspension_requests_keyframes_of_active_sources() {
+    let mut sender = create_sender();
+    sender
+        .handle_frame(START, Screen, create_frame(10, 0))
+        .unwrap();
+    let requests = [0, 2, 8, 9].map(|second| {
+        sender.poll_packet(START + Duration::from_secs(second), &mut Vec::new());
+        sender.poll_keyframe_request()
+    });
+    assert_eq!(requests, [None, None, Some(Screen), None]);
+}
