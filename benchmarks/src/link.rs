@@ -1,0 +1,168 @@
+//! Joins GStreamer senders and receivers through a pacer and Lectern's channel model.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::mpsc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use lectern_bus::model::{Broadcast, Channel};
+use lectern_trace::scenario::Scenario;
+use lectern_trace::{Micros, StationIndex};
+use lectern_types::{MediaKind, Slot};
+
+use crate::configuration::Configuration;
+use crate::receiver::StreamReceiver;
+use crate::score::Recording;
+use crate::sender::StreamSender;
+
+const POLL_INTERVAL: Duration = Duration::from_micros(200);
+/// A packet enters the uplink this long before the slot is free, so that the slot never idles.
+const PACER_LEAD_MICROS: Micros = 1000;
+const IP_UDP_HEADER_BYTES: usize = 28;
+/// The time that senders get to render their first pictures.
+const SETUP_TIME: Duration = Duration::from_secs(1);
+/// Senders continue for this long, so that the last scored frames can still be repaired or replaced.
+const DRAIN_TIME: Duration = Duration::from_secs(5);
+/// Every flow has SSRC 0, so on the channel that field carries the stream and flow indices.
+const SSRC_BYTES: Range<usize> = 8..12;
+
+/// An RTP packet from a sender pipeline.
+pub struct Packet {
+    /// The slot index times three, plus the media kind.
+    pub stream_index: u8,
+    pub flow: u8,
+    pub priority: u8,
+    pub data: Vec<u8>,
+}
+
+/// Sends one station's packets at the slot rate, by priority and then in order of arrival.
+#[derive(Default)]
+struct Pacer {
+    queue: BTreeMap<(u8, u64), Vec<u8>>,
+    arrival_count: u64,
+    idle_time: Micros,
+}
+
+impl Pacer {
+    fn push_packet(&mut self, mut packet: Packet) {
+        packet.data[SSRC_BYTES].copy_from_slice(&[packet.stream_index, packet.flow, 0, 0]);
+        self.arrival_count += 1;
+        self.queue
+            .insert((packet.priority, self.arrival_count), packet.data);
+    }
+
+    fn poll_packet(&mut self, now: Micros, slot_rate_kbps: u32) -> Option<Vec<u8>> {
+        if self.idle_time > now + PACER_LEAD_MICROS {
+            return None;
+        }
+        let (_, data) = self.queue.pop_first()?;
+        self.idle_time = self.idle_time.max(now)
+            + ((data.len() + IP_UDP_HEADER_BYTES) * 8000).div_ceil(slot_rate_kbps as usize)
+                as Micros;
+        Some(data)
+    }
+}
+
+/// Runs stations 0 to 3 as senders and every station as a receiver, and returns each stream's record.
+pub fn run_seminar(configuration: &Configuration, scenario: &Scenario) -> Result<Vec<Recording>> {
+    let (packet_sender, packets) = mpsc::channel();
+    let (mut senders, mut receivers) = (Vec::new(), Vec::new());
+    for slot in Slot::ALL {
+        let media_seed = scenario
+            .draw_station_setup(slot.index(), slot.index(), 0)
+            .media_seed;
+        for settings in configuration.streams {
+            senders.push(StreamSender::new(
+                settings,
+                media_seed,
+                senders.len() as u8,
+                &packet_sender,
+            )?);
+            receivers.push(
+                (0..scenario.station_count)
+                    .map(|_| StreamReceiver::new(settings))
+                    .collect::<Result<Vec<_>>>()?,
+            );
+        }
+    }
+    let (start, duration) = (Instant::now() + SETUP_TIME, scenario.duration + DRAIN_TIME);
+    let feeders: Vec<_> = senders
+        .into_iter()
+        .map(|sender| {
+            (
+                sender.settings,
+                sender.media_seed,
+                thread::spawn(move || sender.feed_captures(start, duration)),
+            )
+        })
+        .collect();
+    relay_packets(scenario, start, duration, &packets, &receivers)?;
+    let recordings = feeders.into_iter().zip(&receivers).map(
+        |((settings, media_seed, feeder), stream_receivers)| {
+            Ok(Recording {
+                settings,
+                media_seed,
+                start,
+                sent_frames: feeder.join().expect("the feeder thread does not panic")?,
+                received_frames: stream_receivers
+                    .iter()
+                    .map(StreamReceiver::take_frames)
+                    .collect::<Result<_>>()?,
+            })
+        },
+    );
+    recordings.collect()
+}
+
+/// Passes `packets` through the channel to `receivers`, which are indexed by stream and station.
+fn relay_packets(
+    scenario: &Scenario,
+    start: Instant,
+    duration: Duration,
+    packets: &mpsc::Receiver<Packet>,
+    receivers: &[Vec<StreamReceiver>],
+) -> Result<()> {
+    let read_time = || start.elapsed().as_micros() as Micros;
+    let mut channel = Channel::new(&scenario.channel, scenario.seed, scenario.station_count, 0);
+    let mut pacers = Slot::ALL.map(|_| Pacer::default());
+    let mut lateness_micros = Vec::new();
+    while start.elapsed() < duration {
+        thread::sleep(POLL_INTERVAL);
+        for packet in packets.try_iter() {
+            pacers[usize::from(packet.stream_index) / MediaKind::ALL.len()].push_packet(packet);
+        }
+        let now = read_time();
+        for (slot, pacer) in Slot::ALL.into_iter().zip(&mut pacers) {
+            while let Some(data) = pacer.poll_packet(now, scenario.channel.slot_rate_kbps) {
+                channel.send_packet(now, slot.index() as StationIndex, slot, data);
+            }
+        }
+        while let Some(broadcast) = channel.poll_broadcast(now) {
+            deliver_broadcast(&broadcast, receivers)?;
+            lateness_micros.push(read_time() - broadcast.time);
+        }
+        channel.drain_records().for_each(drop);
+    }
+    lateness_micros.sort_unstable();
+    if let Some(p99_micros) = lateness_micros.get(lateness_micros.len() * 99 / 100) {
+        eprintln!("Delivery lateness p99: {p99_micros} µs (above 5000 the host is overloaded)");
+    }
+    Ok(())
+}
+
+fn deliver_broadcast(broadcast: &Broadcast, receivers: &[Vec<StreamReceiver>]) -> Result<()> {
+    let mut deliveries = Vec::new();
+    for station_index in 0..receivers[0].len() {
+        broadcast.deliver_copies(station_index, |data| {
+            deliveries.push((station_index, data.to_vec()))
+        });
+    }
+    for (station_index, mut data) in deliveries {
+        let (stream_index, flow) = (data[SSRC_BYTES.start], data[SSRC_BYTES.start + 1]);
+        data[SSRC_BYTES].fill(0);
+        receivers[usize::from(stream_index)][station_index].push_packet(flow, data)?;
+    }
+    Ok(())
+}
