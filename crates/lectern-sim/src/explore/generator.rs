@@ -21,6 +21,10 @@ const FIRST_GRANT_S: f64 = 5.0;
 /// Time after the last event in which its consequences are checked.
 const SETTLING_S: f64 = 6.0;
 
+/// Just over the 3 s in which a new process must output every source.
+const RESTART_INTERVAL: Duration = Duration::from_millis(3200);
+const RESTARTING_RECEIVER_COUNT: u32 = 2;
+
 type DrawAction = fn(&mut Generator) -> Action;
 
 /// Every scenario action, with its relative frequency.
@@ -116,6 +120,7 @@ pub fn generate_scenario(seed: u64) -> Scenario {
     generator.scenario.stations = generator.draw_station_settings();
     generator.add_initial_events();
     generator.add_random_events();
+    generator.add_restarting_receivers();
     generator.scenario.events.sort_by_key(|event| event.time);
     generator.scenario
 }
@@ -223,6 +228,27 @@ impl Generator {
                 spread,
                 action,
             });
+        }
+    }
+
+    /// Adds receivers that restart in turn, so that `late_join` is checked throughout the scenario.
+    fn add_restarting_receivers(&mut self) {
+        let first_station = self.scenario.station_count;
+        self.scenario.station_count += RESTARTING_RECEIVER_COUNT as usize;
+        let duration = self.scenario.duration;
+        let times = (1..).map(|index| RESTART_INTERVAL * index / RESTARTING_RECEIVER_COUNT);
+        let stations = (first_station..self.scenario.station_count).cycle();
+        for (time, station) in times
+            .take_while(|&time| time + RESTART_INTERVAL < duration)
+            .zip(stations)
+        {
+            self.add_event(
+                time,
+                [station],
+                Action::Kill {
+                    restart_after: Some(Duration::ZERO),
+                },
+            );
         }
     }
 

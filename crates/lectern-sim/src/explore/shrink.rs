@@ -47,6 +47,13 @@ fn list_simplifications(scenario: &Scenario) -> Vec<Scenario> {
                 .saturating_sub(Duration::from_secs(seconds))
         });
     }
+    for station in (0..scenario.station_count).rev() {
+        add_candidate(&|candidate| {
+            candidate
+                .events
+                .retain(|event| *event.stations != [station])
+        });
+    }
     for index in (0..scenario.events.len()).rev() {
         add_candidate(&|candidate| drop(candidate.events.remove(index)));
     }
