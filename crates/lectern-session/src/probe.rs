@@ -13,14 +13,36 @@ use rand::seq::SliceRandom;
 use crate::channel::Channel;
 use crate::random::Random;
 
-/// The time between the starts of two probe windows.
-const PERIOD: Duration = Duration::from_millis(900);
+/// How often a station probes, and with how many packets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Schedule {
+    /// The time between the starts of two windows.
+    period: Duration,
+    /// The packets sent back to back in a window. They overlap no more media than one does.
+    copy_count: u32,
+    /// The backoff is the time since the first window divided by this.
+    backoff_divisor: u32,
+}
+
+/// The schedule of a station whose windows follow a holder's clock.
+const ALIGNED: Schedule = Schedule {
+    period: Duration::from_millis(900),
+    copy_count: 1,
+    backoff_divisor: 7,
+};
+/// The schedule of a station that never heard a holder. Each of its windows does separate damage.
+const UNALIGNED: Schedule = Schedule {
+    period: Duration::from_millis(1900),
+    copy_count: 2,
+    backoff_divisor: 3,
+};
+
 /// The length of a probe window.
 const WINDOW: Duration = Duration::from_millis(40);
-/// The number of probes in consecutive windows before the backoff begins.
-const INITIAL_PROBE_COUNT: u32 = 5;
-/// The backoff is the time since the first probe divided by this.
-const BACKOFF_DIVISOR: u32 = 7;
+/// Every window this soon after the first is used, since an echo in it still wins within 10 s.
+const INITIAL_DURATION: Duration = Duration::from_secs(4);
+/// The time without an echo after which the user is told so.
+const NO_ECHO_TIMEOUT: Duration = Duration::from_millis(2500);
 const MAX_BACKOFF: Duration = Duration::from_secs(10);
 
 /// The schedule of one series of probes.
@@ -28,7 +50,8 @@ const MAX_BACKOFF: Duration = Duration::from_secs(10);
 pub struct Prober {
     pub grant: GrantId,
     pub next_send_time: LocalTime,
-    pub sent_count: u32,
+    schedule: Schedule,
+    copy_index: u32,
     first_window_time: LocalTime,
 }
 
@@ -46,7 +69,7 @@ impl Prober {
             .clock_reference
             .map_or(now, |(arrival_time, send_time)| {
                 let clock_origin = arrival_time.as_micros() - send_time.micros_since(WireTime(0));
-                find_next_window(LocalTime::from_micros(clock_origin), now)
+                find_next_window(LocalTime::from_micros(clock_origin), ALIGNED.period, now)
             });
         Self {
             grant: GrantId {
@@ -54,27 +77,41 @@ impl Prober {
                 nonce: random.draw_nonce(),
             },
             next_send_time: first_window_time + random.draw_duration(WINDOW),
-            sent_count: 0,
+            schedule: channel.clock_reference.map_or(UNALIGNED, |_| ALIGNED),
+            copy_index: 0,
             first_window_time,
         }
     }
 
     /// Schedules the probe after the one that is sent at `now`.
     pub fn schedule_next_probe(&mut self, now: LocalTime, random: &mut Random) {
-        self.sent_count = self.sent_count.saturating_add(1);
-        let backoff = if self.sent_count < INITIAL_PROBE_COUNT {
+        let Schedule {
+            period,
+            copy_count,
+            backoff_divisor,
+        } = self.schedule;
+        self.copy_index = (self.copy_index + 1) % copy_count;
+        if self.copy_index > 0 {
+            return;
+        }
+        let elapsed = now - self.first_window_time;
+        let backoff = if elapsed + period < INITIAL_DURATION {
             WINDOW
         } else {
-            ((now - self.first_window_time) / BACKOFF_DIVISOR).clamp(PERIOD + WINDOW, MAX_BACKOFF)
+            (elapsed / backoff_divisor).clamp(period + WINDOW, MAX_BACKOFF)
         };
-        self.next_send_time =
-            find_next_window(self.first_window_time, now + backoff) + random.draw_duration(WINDOW);
+        self.next_send_time = find_next_window(self.first_window_time, period, now + backoff)
+            + random.draw_duration(WINDOW);
+    }
+
+    pub fn is_echo_overdue(&self, now: LocalTime) -> bool {
+        now - self.first_window_time >= NO_ECHO_TIMEOUT
     }
 }
 
 /// Returns the first time from `earliest_time` on that is a whole number of periods from `origin`.
-fn find_next_window(origin: LocalTime, earliest_time: LocalTime) -> LocalTime {
+fn find_next_window(origin: LocalTime, period: Duration, earliest_time: LocalTime) -> LocalTime {
     let offset_micros =
-        (origin.as_micros() - earliest_time.as_micros()).rem_euclid(PERIOD.as_micros() as i64);
+        (origin.as_micros() - earliest_time.as_micros()).rem_euclid(period.as_micros() as i64);
     LocalTime::from_micros(earliest_time.as_micros() + offset_micros)
 }

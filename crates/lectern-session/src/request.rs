@@ -78,7 +78,7 @@ impl Request {
 
     pub fn get_wait_reason(&self, now: LocalTime, channel: &Channel) -> WaitReason {
         match &self.phase {
-            Phase::Probing(prober) if prober.sent_count > 2 => WaitReason::NoEcho,
+            Phase::Probing(prober) if prober.is_echo_overdue(now) => WaitReason::NoEcho,
             _ if list_grants(now, channel).iter().all(Option::is_some) => WaitReason::AllSlotsHeld,
             Phase::Claiming(attempt) if attempt.run.has_lasted(SHORT_RUN) => WaitReason::Listening,
             _ if self.queue.is_link_failing() => WaitReason::NoEcho,

@@ -194,7 +194,9 @@ impl Floor {
             .channel
             .get_slot(slot)
             .get_live_grant(self.last_update_time)?;
-        Some(FollowedGrant {
+        // A holder names itself until it yields, so it must not output a rival's media before that.
+        let is_named = matches!(&self.view.slots[slot.index()], SlotState::Held(holder) if holder.grant == record.holder.grant);
+        is_named.then_some(FollowedGrant {
             grant: record.holder.grant,
             channel_delay: record.channel_delay,
         })
