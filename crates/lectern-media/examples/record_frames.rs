@@ -5,7 +5,7 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use lectern_codec::{ScreenContent, ScreenSource, Source, VideoSource};
+use lectern_codec::{ScreenContent, ScreenSource, Source, VideoReferences, VideoSource};
 use lectern_media::get_media_rates;
 use lectern_types::{LocalTime, MediaKind};
 
@@ -19,6 +19,9 @@ struct Arguments {
     /// The screen content to encode. Without it, the camera is encoded.
     #[arg(long)]
     screen: Option<ScreenContent>,
+    /// Predicts the camera's base layer from the keyframe.
+    #[arg(long)]
+    long_term_references: bool,
     #[arg(long, default_value_t = 60)]
     duration_s: u64,
     #[arg(long, default_value_t = 5000)]
@@ -30,11 +33,17 @@ struct Arguments {
 fn main() -> anyhow::Result<()> {
     let Arguments {
         screen,
+        long_term_references,
         duration_s,
         slot_rate_kbps,
         seed,
     } = Arguments::parse();
     let (start, rates) = (LocalTime::default(), get_media_rates(slot_rate_kbps));
+    let references = if long_term_references {
+        VideoReferences::LongTerm
+    } else {
+        VideoReferences::TemporalLayers
+    };
     let (kind, mut source): (_, Box<dyn Source>) = match screen {
         Some(content) => (
             MediaKind::Screen,
@@ -42,11 +51,14 @@ fn main() -> anyhow::Result<()> {
         ),
         None => (
             MediaKind::Video,
-            Box::new(VideoSource::new(start, seed, rates)?),
+            Box::new(VideoSource::with_references(
+                start, seed, rates, references,
+            )?),
         ),
     };
     let end = start + Duration::from_secs(duration_s);
     let mut writer = csv::Writer::from_writer(io::stdout());
+    let mut ready_time = start;
     while source
         .get_next_capture_time()
         .is_some_and(|time| time < end)
@@ -54,12 +66,14 @@ fn main() -> anyhow::Result<()> {
         source.render()?;
         let encode_start = Instant::now();
         let capture = source.encode()?;
+        // A slow frame must not be overtaken by the next one.
+        ready_time = ready_time.max(capture.time + encode_start.elapsed());
         if capture.frame.is_some() || capture.change.is_some() {
             let frame = capture.frame.unwrap_or_default();
             writer.serialize(SourceFrame {
                 kind,
                 capture_time: capture.time.as_micros(),
-                encode_delay: encode_start.elapsed().as_micros() as i64,
+                encode_delay: (ready_time - capture.time).as_micros() as i64,
                 byte_count: frame.data.len(),
                 reference_distance: frame.reference_distance,
                 is_discardable: frame.is_discardable,
