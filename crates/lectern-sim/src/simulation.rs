@@ -87,6 +87,7 @@ struct Simulation<'a> {
     /// The running process of each station.
     processes: Vec<Option<Box<Process>>>,
     start_counts: Vec<u32>,
+    last_step_times: Vec<Option<Micros>>,
     /// The event and station indices of the listed refusals, so that a movement is listed once.
     refusals: BTreeSet<(usize, usize)>,
     bus_log: BusLogWriter<LogOutput>,
@@ -107,6 +108,7 @@ impl<'a> Simulation<'a> {
             channel: Channel::new(&scenario.channel, scenario.seed, scenario.station_count, 0),
             processes: (0..scenario.station_count).map(|_| None).collect(),
             start_counts: vec![0; scenario.station_count],
+            last_step_times: vec![None; scenario.station_count],
             refusals: BTreeSet::new(),
             bus_log: BusLogWriter::new(create_log(BUS_LOG_FILE_NAME)?),
             runner_log: RunnerLogWriter::new(create_log(RUNNER_LOG_FILE_NAME)?),
@@ -172,6 +174,11 @@ impl<'a> Simulation<'a> {
             refusal,
             ..
         } = timed_step;
+        // A packet can be sent between two steps of a station, so the evidence must tell their times apart.
+        if self.last_step_times[station_index] == Some(self.time) {
+            self.run_window(self.time + 1)?;
+        }
+        self.last_step_times[station_index] = Some(self.time);
         let action = step.action_name();
         let refusal = match refusal {
             Some(refusal) => Some(refusal.to_string()),
