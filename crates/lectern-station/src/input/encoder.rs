@@ -20,9 +20,6 @@ use crate::shared::Shared;
 /// A capture that is later than this is skipped, so that a slow encoder builds no backlog.
 const MAX_CAPTURE_LATENESS: Duration = Duration::from_millis(100);
 
-/// Time that a source needs to create its encoder and to render its first picture.
-const PICTURE_SETUP_TIME: Duration = Duration::from_millis(200);
-
 pub(super) enum SourceSpec {
     Audio { seed: u64 },
     Video { seed: u64 },
@@ -55,6 +52,7 @@ impl EncoderThread {
                 producer,
                 controls,
                 meter,
+                start_delay: Duration::ZERO,
             };
             if let Err(error) = encoder.run_source(spec) {
                 encoder.report_error(error);
@@ -78,6 +76,8 @@ struct Encoder {
     producer: ProducerId,
     controls: Receiver<EncoderControl>,
     meter: Option<MeterThread>,
+    /// Time that the source took to start. Its clock runs this far behind the station's.
+    start_delay: Duration,
 }
 
 impl Encoder {
@@ -85,23 +85,40 @@ impl Encoder {
         let (start, rates) = (self.shared.clock.read_time(), self.shared.info.media_rates);
         match spec {
             SourceSpec::Audio { seed } => {
-                self.run_loop(AudioSource::new(start, seed)?, |_, _| Ok(()))
+                let source = self.prepare_source(start, AudioSource::new(start, seed)?);
+                self.run_loop(source, |_, _| Ok(()));
             }
-            SourceSpec::Video { seed } => self.run_loop(
-                VideoSource::new(start + PICTURE_SETUP_TIME, seed, rates)?,
-                |_, _| Ok(()),
-            ),
+            SourceSpec::Video { seed } => {
+                let source = self.prepare_source(start, VideoSource::new(start, seed, rates)?);
+                self.run_loop(source, |_, _| Ok(()));
+            }
             SourceSpec::Screen { seed, settings } => {
-                self.run_loop(
-                    ScreenSource::new(start + PICTURE_SETUP_TIME, seed, rates, settings)?,
-                    apply_screen_control,
-                );
+                let source =
+                    self.prepare_source(start, ScreenSource::new(start, seed, rates, settings)?);
+                let start_delay = self.start_delay;
+                self.run_loop(source, |source, control| match control {
+                    EncoderControl::SetSettings(time, settings) => {
+                        source.set_settings(time - start_delay, settings)
+                    }
+                    _ => Ok(()),
+                });
             }
             SourceSpec::LiveScreen => {
                 self.run_loop(LiveScreenSource::new(start, rates), apply_live_control)
             }
         }
         Ok(())
+    }
+
+    /// Renders the first capture and makes it due now, however long `source` took to start.
+    fn prepare_source<S: Source>(&mut self, start: LocalTime, mut source: S) -> S {
+        _ = source.render();
+        self.start_delay = self.shared.clock.read_time() - start;
+        source
+    }
+
+    fn read_source_time(&self) -> LocalTime {
+        self.shared.clock.read_time() - self.start_delay
     }
 
     /// Runs `source` until the control channel closes. `apply_control` handles its specific controls.
@@ -117,8 +134,7 @@ impl Encoder {
                 _ = source.render();
             }
             let capture_time = source.get_next_capture_time();
-            let timeout =
-                capture_time.map_or(Duration::MAX, |time| time - self.shared.clock.read_time());
+            let timeout = capture_time.map_or(Duration::MAX, |time| time - self.read_source_time());
             let result = match self.controls.recv_timeout(timeout) {
                 Ok(control) => {
                     if let EncoderControl::RequestKeyframe(_) = control {
@@ -136,7 +152,7 @@ impl Encoder {
     }
 
     fn is_behind(&self, source: &impl Source) -> bool {
-        let now = self.shared.clock.read_time();
+        let now = self.read_source_time();
         source
             .get_next_capture_time()
             .is_some_and(|time| now - time > MAX_CAPTURE_LATENESS)
@@ -147,11 +163,15 @@ impl Encoder {
         source: &mut impl Source,
         is_behind: bool,
     ) -> Result<(), CodecError> {
-        let capture = if is_behind {
+        let mut capture = if is_behind {
             source.skip()
         } else {
             source.encode()?
         };
+        capture.time += self.start_delay;
+        if let Some(frame) = &mut capture.frame {
+            frame.capture_time += self.start_delay;
+        }
         self.shared
             .access_driver(|driver| driver.submit_capture(self.producer, &capture));
         if let (Some(meter), Some(frame), Some(picture)) =
@@ -166,16 +186,6 @@ impl Encoder {
         self.shared
             .lock_driver()
             .report_input_incident(self.producer.kind, error);
-    }
-}
-
-fn apply_screen_control(
-    source: &mut ScreenSource,
-    control: EncoderControl,
-) -> Result<(), CodecError> {
-    match control {
-        EncoderControl::SetSettings(time, settings) => source.set_settings(time, settings),
-        _ => Ok(()),
     }
 }
 
