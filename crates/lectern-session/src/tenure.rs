@@ -22,6 +22,8 @@ const INTERVAL_JITTER: Duration = Duration::from_millis(4);
 const TABLE_INTERVAL: Duration = Duration::from_millis(190);
 /// The time without any packet, while transmitting, after which a holder is isolated.
 const ISOLATION_TIMEOUT: Duration = Duration::from_secs(1);
+/// Other stations' control packets without an echo among them that no rate of random loss explains.
+const UPLINK_CUT_PACKET_COUNT: u32 = 100;
 
 /// The state of a station from winning a slot until releasing or losing it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -40,6 +42,8 @@ pub struct Tenure {
     /// When any lease of another holder that was heard in the slot has expired.
     rival_lease_end_time: LocalTime,
     last_echo_time: LocalTime,
+    /// Other stations' claim and control packets since the last echo.
+    other_packet_count: u32,
     last_send_time: LocalTime,
     last_table_time: LocalTime,
     /// When transmission resumed after the last pause of this process.
@@ -59,6 +63,7 @@ impl Tenure {
             exclusive_end_time: arrival_time + SHORT_LEASE,
             rival_lease_end_time: DISTANT_PAST,
             last_echo_time: arrival_time,
+            other_packet_count: 0,
             last_send_time: arrival_time,
             last_table_time: DISTANT_PAST,
             resume_time: arrival_time,
@@ -82,6 +87,7 @@ impl Tenure {
     /// Handles the echo of a reservation that was sent before the slot was won.
     pub fn handle_reservation_echo(&mut self, arrival_time: LocalTime, channel: &Channel) {
         self.last_echo_time = arrival_time;
+        self.other_packet_count = 0;
         self.short_run.add_echo(arrival_time);
         self.holder_run = EchoRun::EMPTY;
         self.renew_lease(arrival_time, channel);
@@ -90,11 +96,17 @@ impl Tenure {
     /// Handles the echo of a packet that was sent in `phase`.
     pub fn handle_echo(&mut self, arrival_time: LocalTime, phase: HolderPhase, channel: &Channel) {
         self.last_echo_time = arrival_time;
+        self.other_packet_count = 0;
         if phase != HolderPhase::Isolated {
             self.short_run.add_echo(arrival_time);
             self.holder_run.add_echo(arrival_time);
             self.renew_lease(arrival_time, channel);
         }
+    }
+
+    /// Counts another station's claim or control packet, in any slot.
+    pub fn count_other_packet(&mut self) {
+        self.other_packet_count = self.other_packet_count.saturating_add(1);
     }
 
     /// Handles another station's reservation in this slot.
@@ -127,8 +139,9 @@ impl Tenure {
             });
         let reception_without_echo =
             channel.last_arrival_time - self.last_echo_time.max(channel.last_gap_end_time);
-        let is_uplink_cut =
-            now - self.last_echo_time >= GRANT_TIMEOUT && reception_without_echo >= SILENCE_TIMEOUT;
+        let is_uplink_cut = now - self.last_echo_time >= GRANT_TIMEOUT
+            && reception_without_echo >= SILENCE_TIMEOUT
+            && self.other_packet_count >= UPLINK_CUT_PACKET_COUNT;
         let was_paused = now - self.last_send_time >= GRANT_TIMEOUT;
         !self.has_lease(now) && (has_successor || is_uplink_cut || was_paused)
     }

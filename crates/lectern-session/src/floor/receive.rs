@@ -38,6 +38,13 @@ impl Floor {
         if self.channel.get_slot(grant.slot).is_released(grant.nonce) {
             return Ok(());
         }
+        let is_payload = matches!(body, Body::Payload);
+        if let Activity::Holding(tenure) = &mut self.activity
+            && !is_payload
+            && tenure.grant != grant
+        {
+            tenure.count_other_packet();
+        }
         let previous_sending_grant = self.get_sending_grant(now);
         match &body {
             Body::Claim(claim) if self.get_own_grant() == Some(grant) => {
@@ -50,7 +57,7 @@ impl Floor {
             }
             Body::Payload => self.handle_holder_packet(arrival_time, header, HolderPhase::OnAir),
         }
-        if !matches!(body, Body::Payload) || self.get_sending_grant(now) != previous_sending_grant {
+        if !is_payload || self.get_sending_grant(now) != previous_sending_grant {
             self.handle_timeout(now);
         }
         Ok(())

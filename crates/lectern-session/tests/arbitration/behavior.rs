@@ -162,6 +162,28 @@ fn holder_that_lost_its_slot_regains_slot_and_role_under_a_new_grant() {
     }
 }
 
+#[test]
+fn holder_that_hears_only_media_does_not_infer_a_cut_uplink() {
+    // At 99% loss, media keeps arriving while seconds pass without an announcement or an echo.
+    let mut network = Network::new(2, 1).with_holders(2);
+    let [own_grant, grant] = [0, 1].map(|index| network.stations[index].get_grant().unwrap());
+    let header = Header {
+        kind: PacketKind::Video,
+        grant,
+        source_id: SourceId(0),
+        sequence: 0,
+        send_time: WireTime(0),
+    };
+    network.start_fault(0, Fault::CutDownlink, 10_000);
+    for _ in 0..100 {
+        network
+            .run_command(0, |floor, now| floor.handle_packet(now, now, &header, &[]))
+            .unwrap();
+        network.run_for(100);
+    }
+    assert_eq!(network.stations[0].get_grant(), Some(own_grant));
+}
+
 /// Stations ask again at once after each 3 s turn, so only seniority prevents starvation.
 #[test]
 fn each_continuous_requester_gets_3_turns_when_the_mean_is_4() {
