@@ -3,13 +3,16 @@
 mod support;
 
 use lectern_trace::scenario::{ChannelSettings, Collision, Profile};
-use lectern_trace::{BusRecord, Fate, PacketRecord, RunnerEvent, StationEvent, StationLogReader};
+use lectern_trace::{
+    BusRecord, Fate, InputRecord, PacketRecord, RunnerEvent, StationEvent, StationLogReader,
+};
 use lectern_types::MediaKind;
 use lectern_wire::{Header, PacketKind};
 use support::get_core_count;
 use support::run::{ScenarioRun, fit_to_host, load_scenario};
 
 const KEYFRAME_PACKET_COUNT: usize = 60;
+const KEYFRAME_BYTES: u32 = 72_000;
 
 fn play_fault(name: &str) -> ScenarioRun {
     ScenarioRun::assert_passes(&fit_to_host(load_scenario(&format!("faults/{name}"))))
@@ -39,15 +42,29 @@ fn read_packets(run: &ScenarioRun) -> Vec<PacketRecord> {
     packets.collect()
 }
 
-/// Asserts that the first 60 screen packets after one of station 0's keyframes were all lost.
+fn is_large_keyframe(input: InputRecord) -> bool {
+    input.kind == MediaKind::Screen
+        && input.reference_distance == 0
+        && input.byte_count >= KEYFRAME_BYTES
+}
+
+/// Asserts that the first 60 picture packets after one of station 0's keyframes were all lost.
 fn assert_keyframe_lost(run: &ScenarioRun, is_lost: impl Fn(&PacketRecord) -> bool) {
     let mut packets = read_packets(run);
-    packets.retain(|packet| Header::parse(&packet.bytes).unwrap().kind == PacketKind::Screen);
+    packets.retain(|packet| {
+        matches!(
+            Header::parse(&packet.bytes).unwrap().kind,
+            PacketKind::Video | PacketKind::Screen
+        )
+    });
     packets.sort_by_key(|packet| packet.send_time);
     let (_, sender_log) = run.open_evidence().station_logs.pop_first().unwrap();
-    let keyframes = StationLogReader::new(sender_log.open().unwrap()).unwrap().map(Result::unwrap).filter(|record| {
-        matches!(record.event, StationEvent::Input(input) if input.kind == MediaKind::Screen && input.reference_distance == 0)
-    });
+    let keyframes = StationLogReader::new(sender_log.open().unwrap())
+        .unwrap()
+        .map(Result::unwrap)
+        .filter(
+            |record| matches!(record.event, StationEvent::Input(input) if is_large_keyframe(input)),
+        );
     let loss_counts = keyframes.map(|keyframe| {
         let later_packets = packets
             .iter()
