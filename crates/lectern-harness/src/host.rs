@@ -14,11 +14,11 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 #[derive(Clone, Copy, Debug)]
 pub enum Priority {
     /// The bus and the observers, whose lateness would distort every measurement.
-    Instrument = -15,
-    /// A station that sends, whose lateness would affect every receiver.
-    Sender = -10,
+    Instrument = -20,
+    /// A station that encodes or has an RTP output. It must outweigh the 30 receivers on its core.
+    Sender = -16,
     /// A station that only receives.
-    Receiver = -5,
+    Receiver = -2,
     /// Work without a deadline.
     Background = 10,
 }
@@ -27,10 +27,27 @@ impl Priority {
     /// Applies to the calling thread and to the threads and processes that it starts later.
     /// Without permission to raise the priority, the call has no effect.
     pub fn apply_to_thread(self) {
+        self.set_nice_value(0);
+    }
+
+    /// Applies to every thread of the child process `pid`.
+    pub fn apply_to_process(self, pid: u32) {
+        // The second pass covers threads that were started during the first.
+        for _ in 0..2 {
+            let entries = std::fs::read_dir(format!("/proc/{pid}/task"))
+                .into_iter()
+                .flatten();
+            let thread_ids =
+                entries.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
+            thread_ids.for_each(|thread_id| self.set_nice_value(thread_id));
+        }
+    }
+
+    fn set_nice_value(self, thread_id: libc::id_t) {
         // SAFETY: Both calls take only integers.
         unsafe {
             let main_nice = libc::getpriority(libc::PRIO_PROCESS, std::process::id());
-            libc::setpriority(libc::PRIO_PROCESS, 0, main_nice + self as i32);
+            libc::setpriority(libc::PRIO_PROCESS, thread_id, main_nice + self as i32);
         }
     }
 

@@ -8,7 +8,7 @@ use std::sync::{Mutex, PoisonError};
 
 use anyhow::{Context, Result};
 use lectern_bus::Bus;
-use lectern_trace::scenario::StationSet;
+
 use lectern_trace::{
     Micros, RUNNER_LOG_FILE_NAME, RunnerEvent, RunnerLogWriter, RunnerRecord, read_observer_clock,
 };
@@ -19,8 +19,7 @@ use crate::{ProcessGroup, StationLauncher, StationPorts};
 
 pub struct RunContext<'a> {
     pub config: &'a RunConfig,
-    /// The stations that ever request the floor.
-    pub speakers: StationSet,
+
     /// The stations of this host, by index.
     pub ports: BTreeMap<usize, StationPorts>,
     pub launcher: StationLauncher,

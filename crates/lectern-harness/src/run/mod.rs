@@ -88,7 +88,7 @@ pub fn run_share(config: &RunConfig, share: Option<&HostShare>) -> Result<()> {
         observers: Observers::start(config, &ports, &mut allocator)?,
         process_group: ProcessGroup::new()?,
         log: RunnerLog::create(output_directory)?,
-        speakers: scenario.find_speakers(),
+
         ports,
         bus: &bus,
     };

@@ -106,7 +106,8 @@ impl<'a> Scheduler<'a> {
                 .recv_timeout(wake_time.saturating_sub(start_time.elapsed()))
             {
                 Ok(Notice::Granted(index)) => {
-                    self.timeline.handle_grant(index, start_time.elapsed())
+                    self.timeline.handle_grant(index, start_time.elapsed());
+                    self.send_job(index, Job::RaisePriority);
                 }
                 Ok(Notice::Failed(error)) => return Err(error),
                 _ => {}
@@ -136,7 +137,7 @@ impl<'a> Scheduler<'a> {
             Step::Cut(link, duration) => bus.cut(index, link, duration),
             Step::Fade(link, duration) => bus.fade(index, link, duration),
             Step::SetLoss(percent, duration) => bus.set_loss(index, percent, duration),
-            Step::RequestFloor(_) if self.timeline.is_awaiting_grant(index) => {
+            Step::RequestFloor(_) => {
                 self.send_job(index, Job::Execute(timed_step));
                 self.send_job(index, Job::WatchGrant);
             }

@@ -27,6 +27,8 @@ pub enum Job {
     Execute(TimedStep),
     /// Answers with [`Notice::Granted`] once the station holds a slot.
     WatchGrant,
+    /// Gives the station a sender's priority until it releases its slot.
+    RaisePriority,
 }
 
 impl Job {
@@ -82,7 +84,7 @@ struct Worker<'scope, 'env> {
 
 impl Worker<'_, '_> {
     fn run_jobs(mut self, jobs: &Receiver<Job>) {
-        self.select_priority().apply_to_thread();
+        self.get_base_priority().apply_to_thread();
         self.set_delivery(false);
         let mut sample_time = Instant::now() + SAMPLE_INTERVAL;
         loop {
@@ -103,15 +105,28 @@ impl Worker<'_, '_> {
         }
         self.inspect_process();
         if let Some(mut process) = self.process.take() {
+            // A thousand processes that exit together stall the whole host for most of a second.
+            thread::sleep(Duration::from_millis(u64::from(self.station % 1000) * 2));
+            self.set_delivery(false);
             process.child.terminate(TERMINATION_TIMEOUT);
         }
     }
 
-    fn select_priority(&self) -> Priority {
-        if self.context.speakers.contains(&(self.station as usize)) {
-            Priority::Sender
-        } else {
-            Priority::Receiver
+    /// Returns the station's priority while it holds no slot.
+    fn get_base_priority(&self) -> Priority {
+        match self
+            .context
+            .observers
+            .get_rtp_address(self.station as usize)
+        {
+            Some(_) => Priority::Sender,
+            None => Priority::Receiver,
+        }
+    }
+
+    fn set_process_priority(&self, priority: Priority) {
+        if let Some(process) = &self.process {
+            priority.apply_to_process(process.child.id());
         }
     }
 
@@ -159,6 +174,7 @@ impl Worker<'_, '_> {
                     self.record_refusal(&timed, &error);
                 }
             }
+            Job::RaisePriority => self.set_process_priority(Priority::Sender),
             Job::WatchGrant => {
                 let (notices, notice) =
                     (self.notices.clone(), Notice::Granted(self.station as usize));
@@ -190,6 +206,11 @@ impl Worker<'_, '_> {
                 self.context
                     .log
                     .record_event_at(time, RunnerEvent::from_screen_settings(station, settings));
+                Ok(())
+            }
+            Step::ReleaseFloor => {
+                self.submit_command(&Command::ReleaseFloor)?;
+                self.set_process_priority(self.get_base_priority());
                 Ok(())
             }
             Step::HandOverPresenter(target_index) => {
