@@ -55,10 +55,10 @@ impl SlotReceiver {
         self.current.as_ref()?.1.get_screen_age(now)
     }
 
-    pub(crate) fn is_screen_frame_incomplete(&self) -> bool {
+    pub(crate) fn is_packet_urgent(&self) -> bool {
         self.current
             .as_ref()
-            .is_some_and(|(_, receiver)| receiver.is_screen_frame_incomplete())
+            .is_some_and(|(_, receiver)| receiver.is_packet_urgent())
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<LocalTime> {

@@ -189,11 +189,9 @@ impl Station {
             })
     }
 
-    /// Returns whether a new screen frame is arriving, so that any delay in reading packets delays it.
-    pub fn is_screen_frame_incomplete(&self) -> bool {
-        self.receivers
-            .iter()
-            .any(SlotReceiver::is_screen_frame_incomplete)
+    /// Returns whether a delay in reading packets would delay a slide or lose an audio frame.
+    pub fn is_packet_urgent(&self) -> bool {
+        self.receivers.iter().any(SlotReceiver::is_packet_urgent)
     }
 
     /// Returns the link counters.

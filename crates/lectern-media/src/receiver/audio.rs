@@ -84,13 +84,18 @@ impl AudioPlayout {
         }
     }
 
+    /// Returns whether the first buffered frame waits for a missing one.
+    pub fn is_after_gap(&self) -> bool {
+        let pair = self.frames.front().zip(self.previous_index);
+        pair.is_some_and(|(frame, previous)| get_distance(frame.index, previous) > 1)
+    }
+
     fn compute_due_time(&self) -> Option<SenderTime> {
         let frame = self.frames.front()?;
-        let is_consecutive = |previous| get_distance(frame.index, previous) == 1;
-        let margin = if self.previous_index.is_none_or(is_consecutive) {
-            PLAYOUT_MARGIN
-        } else {
+        let margin = if self.is_after_gap() {
             REORDER_MARGIN
+        } else {
+            PLAYOUT_MARGIN
         };
         Some(
             frame

@@ -116,11 +116,11 @@ impl MediaReceiver {
         Some(self.clock.convert_time(due_time) + TIMER_SLACK)
     }
 
-    /// Returns whether a change of a screen that was still has begun to arrive, so that packets
-    /// are worth reading without delay.
-    pub fn is_screen_frame_incomplete(&self) -> bool {
+    /// Returns whether packets are worth reading without delay: the next audio frame is missing, or
+    /// a change of a screen that was still has begun to arrive.
+    pub fn is_packet_urgent(&self) -> bool {
         let [_, screen] = &self.pictures;
-        screen.is_frame_incomplete() && screen.is_still()
+        self.audio.is_after_gap() || (screen.is_frame_incomplete() && screen.is_still())
     }
 
     /// Returns the time since the newest output screen frame was last known to be on the sender's

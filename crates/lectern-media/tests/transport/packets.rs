@@ -124,8 +124,28 @@ fn screen_age_grows_only_without_confirmation() {
         let now = send_time + Duration::from_millis(270);
         receiver.handle_packet(now, now, &header, &body).unwrap();
         assert_eq!(receiver.poll_frame(now).is_some(), second == 0);
-        assert_eq!(receiver.is_screen_frame_incomplete(), second >= 3);
+        assert_eq!(receiver.is_packet_urgent(), second >= 3);
         receiver.get_screen_age(now).unwrap().as_millis()
     });
     assert_eq!(ages_ms, [270, 270, 270, 1270, 2270]);
+}
+
+#[test]
+fn packets_are_urgent_while_the_next_audio_frame_is_missing() {
+    let mut receiver = MediaReceiver::new(&MediaConfig::default(), GRANT);
+    let mut urgent_times_ms = Vec::new();
+    for (now, header, body) in create_packets() {
+        let time_ms = now.as_micros() / 1000;
+        if header.kind == MediaKind::Audio.into() && !(2000..2200).contains(&time_ms) {
+            receiver.handle_packet(now, now, &header, &body).unwrap();
+            while receiver.poll_frame(now).is_some() {}
+            urgent_times_ms.extend(receiver.is_packet_urgent().then_some(time_ms));
+        }
+    }
+    assert!(!urgent_times_ms.is_empty());
+    assert!(
+        urgent_times_ms
+            .iter()
+            .all(|time_ms| (2200..2330).contains(time_ms))
+    );
 }

@@ -187,7 +187,7 @@ impl Driver {
     pub fn get_next_batch_time(&self, now: LocalTime) -> Option<LocalTime> {
         let can_wait = self.arrivals.is_steady(now)
             && self.views.floor.floor_status == FloorStatus::Idle
-            && !self.station.is_screen_frame_incomplete();
+            && !self.station.is_packet_urgent();
         can_wait.then(|| now + BATCH_INTERVAL)
     }
 
