@@ -13,23 +13,23 @@ use super::{SCREEN, Streams, VIDEO};
 
 /// The typical length of a fade. A burst that one fade hits is repeated after that fade has ended.
 const FADE_DURATION: Duration = Duration::from_millis(200);
+/// The most extra packets by which the second burst starts early, for fades that began before the first.
+const MAX_LEAD_PACKET_COUNT: usize = 16;
 /// The highest random loss rate that protection is sized for.
 const DESIGN_LOSS_RATE: f64 = 0.05;
 /// Protection of a moving screen's keyframe beyond its mean loss, in standard deviations.
 /// Receivers that a fade hit depend on that keyframe, and little idle capacity follows it.
 const KEYFRAME_DEVIATION_COUNT: f64 = 4.0;
-/// Protection of any other frame beyond its mean loss, in standard deviations.
-const DEVIATION_COUNT: f64 = 0.5;
 /// The slack that video keeps while it yields to an isolated screen change.
 const MIN_VIDEO_SLACK: Duration = Duration::from_millis(20);
 /// The slack that video keeps for its own repair while it yields to a moving screen.
-const MOVING_VIDEO_SLACK: Duration = Duration::from_millis(140);
+const MOVING_VIDEO_SLACK: Duration = Duration::from_millis(150);
 /// Time after a screen change during which part of the fill covers the screen alone.
 const SCREEN_FILL_DURATION: Duration = Duration::from_millis(700);
 /// During that time, one fill packet in this many also covers video.
 const JOINT_FILL_PERIOD: u64 = 3;
 /// Time after its last source symbol for which video protection covers a frame.
-const PROTECTION_DURATION: Duration = Duration::from_millis(80);
+const PROTECTION_DURATION: Duration = Duration::from_millis(50);
 /// Allowance for jitter and hand-over before a video frame's send deadline.
 const ARRIVAL_MARGIN: Duration = Duration::from_millis(8);
 /// Approximate rate of audio and control packets.
@@ -97,7 +97,7 @@ impl Scheduler {
     ) -> Option<(usize, usize)> {
         let mut video_frames = streams[VIDEO].frames.iter();
         let video = video_frames.position(|frame| count_pending_video(now, frame) > 0);
-        let screen = find_pending_screen(now, streams);
+        let screen = self.find_pending_screen(now, streams);
         let is_video_first = match activity {
             ScreenActivity::Unchanged => true,
             ScreenActivity::Isolated => self.get_video_slack(now, streams) < MIN_VIDEO_SLACK,
@@ -109,6 +109,23 @@ impl Scheduler {
             (Some(position), _) if is_video_first || screen.is_none() => Some((VIDEO, position)),
             _ => Some((SCREEN, screen?)),
         }
+    }
+
+    /// Returns the position of the next screen frame with packets pending. An isolated change gets
+    /// a second burst, which ends one fade length after the first.
+    fn find_pending_screen(&self, now: LocalTime, streams: &Streams) -> Option<usize> {
+        let is_in_first_burst = |frame: &QueuedFrame| frame.repair_count < count_protection(frame);
+        let is_in_second_burst = |frame: &QueuedFrame| {
+            let burst_count = frame.get_symbol_count() + count_protection(frame);
+            let lead_count = burst_count.min(MAX_LEAD_PACKET_COUNT);
+            let lead_time = self.packet_interval * lead_count as u32;
+            frame.activity == ScreenActivity::Isolated
+                && now + lead_time >= frame.queue_time + FADE_DURATION
+                && frame.repair_count < count_protection(frame) + lead_count + burst_count
+        };
+        let frames = &streams[SCREEN].frames;
+        let first_burst = frames.iter().position(is_in_first_burst);
+        first_burst.or_else(|| frames.iter().position(is_in_second_burst))
     }
 
     /// Returns how long the pending video packets can wait before a frame misses its deadline.
@@ -165,45 +182,21 @@ impl Scheduler {
 }
 
 /// Returns the number of repair symbols that follow the source symbols of `frame`.
-fn count_protection(frame: &QueuedFrame, deviation_count: f64) -> usize {
-    let mean_loss = frame.get_symbol_count() as f64 * DESIGN_LOSS_RATE;
-    (mean_loss + deviation_count * mean_loss.sqrt()).ceil() as usize
+fn count_protection(frame: &QueuedFrame) -> usize {
+    let mut loss_count = frame.get_symbol_count() as f64 * DESIGN_LOSS_RATE;
+    if frame.is_keyframe() && matches!(frame.activity, ScreenActivity::Moving { .. }) {
+        loss_count += KEYFRAME_DEVIATION_COUNT * loss_count.sqrt();
+    }
+    loss_count.ceil() as usize
 }
 
 fn count_pending_video(now: LocalTime, frame: &QueuedFrame) -> usize {
     let source_count = frame.get_symbol_count() - frame.sent_count;
     if now < frame.send_deadline {
-        source_count + count_protection(frame, DEVIATION_COUNT).saturating_sub(frame.repair_count)
+        source_count + count_protection(frame).saturating_sub(frame.repair_count)
     } else {
         source_count
     }
-}
-
-fn count_screen_protection(frame: &QueuedFrame) -> usize {
-    match frame.activity {
-        ScreenActivity::Moving { .. } if frame.is_keyframe() => {
-            count_protection(frame, KEYFRAME_DEVIATION_COUNT)
-        }
-        _ => count_protection(frame, DEVIATION_COUNT),
-    }
-}
-
-/// Returns the position of the next screen frame with packets pending. An isolated change gets a
-/// second burst of the same size, one fade length after the first.
-fn find_pending_screen(now: LocalTime, streams: &Streams) -> Option<usize> {
-    let is_in_first_burst = |frame: &QueuedFrame| {
-        !frame.is_sent() || frame.repair_count < count_screen_protection(frame)
-    };
-    let is_in_second_burst = |frame: &QueuedFrame| {
-        frame.activity == ScreenActivity::Isolated
-            && now - frame.queue_time >= FADE_DURATION
-            && frame.repair_count < frame.get_symbol_count() + 2 * count_screen_protection(frame)
-    };
-    let frames = &streams[SCREEN].frames;
-    frames
-        .iter()
-        .position(is_in_first_burst)
-        .or_else(|| frames.iter().position(is_in_second_burst))
 }
 
 /// Returns the position of the oldest video frame that repair can still reach in time, or else of
