@@ -16,6 +16,10 @@ use crate::{FrameError, MAX_FRAME_BYTES};
 
 /// Source symbols after a keyframe at which the next one is requested, to bound the join time.
 const KEYFRAME_REQUEST_SPAN: u64 = 300;
+/// The shortest time for which a frame is sent. Receivers may have a longer playout delay.
+const MIN_LIFETIME: Duration = Duration::from_millis(100);
+/// The longest time for which a superseded frame is repaired. Receivers free it soon after.
+const MAX_LIFETIME: Duration = Duration::from_millis(500);
 /// Time that a source gets to answer a keyframe request before the next one.
 const KEYFRAME_REQUEST_INTERVAL: Duration = Duration::from_millis(300);
 
@@ -56,7 +60,7 @@ impl StreamQueue {
             header,
             activity,
             queue_time: now,
-            send_deadline,
+            send_deadline: send_deadline.clamp(now + MIN_LIFETIME, now + MAX_LIFETIME),
             sent_count: 0,
             sent_time: now,
             repair_count: 0,

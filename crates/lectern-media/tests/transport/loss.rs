@@ -191,3 +191,26 @@ fn storm_costs_time_but_no_integrity() {
     assert!(get_loss_percent(&receptions, Video, 0..60 * SECOND) < 20.0);
     assert!(get_max_screen_delay(&receptions, 0..60 * SECOND) < 2 * SECOND);
 }
+
+#[test]
+fn joiner_gets_a_static_screen_at_any_playout_delay() {
+    for playout_delay_ms in [100, 670, 2000, 5000] {
+        let mut setup = create_setup(Profile::Lossy, 12 * SECOND);
+        setup.config.playout_delay = std::time::Duration::from_millis(playout_delay_ms);
+        let mut frames = create_video(12 * SECOND, CAMERA_BYTE_COUNTS);
+        frames.push(create_slide(0, 250_000));
+        let transmission = setup.transmit_frames(frames);
+        for start in (8 * SECOND..9 * SECOND).step_by(100_000) {
+            let lifetime = start..start + 2500 * MILLISECOND;
+            let reception = transmission.receive_frames(ReceiverSetup {
+                lifetime,
+                ..Default::default()
+            });
+            assert_eq!(
+                reception.outputs[Screen as usize].len(),
+                1,
+                "playout delay of {playout_delay_ms} ms"
+            );
+        }
+    }
+}

@@ -6,5 +6,6 @@ mod clocks;
 mod input;
 mod loss;
 mod packets;
+mod scheduling;
 #[path = "../simulation/mod.rs"]
 mod simulation;

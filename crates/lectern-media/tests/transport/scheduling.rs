@@ -1,0 +1,93 @@
+//! The delay and loss that each scheduling rule exists to achieve.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use lectern_trace::scenario::Profile;
+use lectern_trace::{MILLISECOND, Micros, SECOND};
+use lectern_types::MediaKind::{Audio, Video};
+
+use crate::clips::*;
+use crate::simulation::{ReceiverSetup, Reception, SourceFrame, Transmission, create_audio};
+
+/// Returns one reception for each 200 ms fade that starts in `starts`, about 10 ms apart.
+fn sweep_fade(transmission: &Transmission, starts: Range<Micros>) -> Vec<Reception<'_>> {
+    let cuts = starts
+        .step_by(10_300)
+        .map(|start| start..start + 200 * MILLISECOND);
+    cuts.map(|cut| {
+        transmission.receive_frames(ReceiverSetup {
+            cut,
+            ..Default::default()
+        })
+    })
+    .collect()
+}
+
+/// Sends 7 s of audio and video, and `screen_frames`, over a clear channel.
+fn transmit_with_camera(screen_frames: Vec<SourceFrame>) -> Transmission {
+    let frames = [
+        create_audio(7 * SECOND),
+        create_video(7 * SECOND, CAMERA_BYTE_COUNTS),
+        screen_frames,
+    ];
+    create_setup(Profile::Clear, 7 * SECOND).transmit_frames(frames.concat())
+}
+
+#[test]
+fn fade_delays_a_slide_by_little_more_than_its_own_length() {
+    let slide = SourceFrame {
+        reference_distance: 1,
+        ..create_slide(3200 * MILLISECOND, 20_000)
+    };
+    let transmission = transmit_with_camera(vec![create_slide(0, 60_000), slide]);
+    let period = 3 * SECOND..4 * SECOND;
+    // 270 ms of channel, 50 of encoding, 40 in the slot and 10 of queueing, jitter and bundling.
+    let unfaded = [transmission.receive_frames(ReceiverSetup::default())];
+    assert!(get_max_screen_delay(&unfaded, period.clone()) < 370 * MILLISECOND);
+    let faded = sweep_fade(&transmission, period.clone());
+    assert!(get_max_screen_delay(&faded, period) < 575 * MILLISECOND);
+}
+
+#[test]
+fn fade_costs_under_half_its_length_in_audio_and_video() {
+    let transmission = transmit_with_camera(vec![create_slide(0, 60_000)]);
+    let receptions = sweep_fade(&transmission, 3 * SECOND..4 * SECOND);
+    // The period is 4 s, so 1% of it is 40 ms. No scheme saves the first 90 ms of audio.
+    let [audio_ms, video_ms] = [Audio, Video]
+        .map(|kind| 40.0 * get_loss_percent(&receptions, kind, 2 * SECOND..6 * SECOND));
+    assert!(audio_ms < 94.0, "{audio_ms} ms of audio");
+    assert!(video_ms < 100.0, "{video_ms} ms of video");
+}
+
+#[test]
+fn moving_screen_recovers_at_its_next_keyframe_and_leaves_the_fill_to_video() {
+    let film = (0..70).map(|index| {
+        let is_keyframe = index % 5 == 0;
+        SourceFrame {
+            reference_distance: (!is_keyframe).into(),
+            is_scene_change: false,
+            ..create_slide(
+                index * 100 * MILLISECOND,
+                if is_keyframe { 58_000 } else { 15_500 },
+            )
+        }
+    });
+    let transmission = transmit_with_camera(film.collect());
+    let receptions = sweep_fade(&transmission, 3 * SECOND..4 * SECOND);
+    // At worst the fade hits a keyframe and the 300 ms before it. The next keyframe is captured 500 ms
+    // later and takes up to 650 ms.
+    let delay = get_max_screen_delay(&receptions, 2 * SECOND..6 * SECOND);
+    assert!(delay < 1450 * MILLISECOND, "delay of {delay} us");
+    let video_ms = 40.0 * get_loss_percent(&receptions, Video, 2 * SECOND..6 * SECOND);
+    assert!(video_ms < 350.0, "{video_ms} ms of video");
+}
+
+#[test]
+fn playout_delay_of_670_ms_hides_rain_from_audio() {
+    let mut setup = create_setup(Profile::Rain, 121 * SECOND);
+    setup.config.playout_delay = Duration::from_millis(670);
+    let transmission = setup.transmit_frames(create_audio(120 * SECOND));
+    let loss_percent = get_loss_percent(&receive_everywhere(&transmission), Audio, 0..120 * SECOND);
+    assert!(loss_percent < 0.1, "{loss_percent}%");
+}
