@@ -123,16 +123,17 @@ impl OutputStream {
     fn enqueue_frame(&mut self, now: LocalTime, position: Position, data: &[u8]) {
         let burst_start = now - PACKET_INTERVAL * (BURST_PACKET_COUNT - 1);
         self.next_send_time = self.next_send_time.max(Some(burst_start));
-        if self.next_report_time <= Some(now) {
-            self.next_report_time = Some(now + REPORT_INTERVAL);
-            self.queue
-                .extend(self.build_report(position).map(OutputPacket::Rtcp));
-        }
         let packets = self
             .packetizer
             .packetize_frame(position.rtp_timestamp, data);
         self.queue
             .extend(packets.into_iter().map(OutputPacket::Rtp));
+        // The report goes last, so that no system call separates audio from its deadline check.
+        if self.next_report_time <= Some(now) {
+            self.next_report_time = Some(now + REPORT_INTERVAL);
+            self.queue
+                .extend(self.build_report(position).map(OutputPacket::Rtcp));
+        }
     }
 
     /// Returns `None` if the canonical name is too long.

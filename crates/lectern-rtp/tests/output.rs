@@ -122,9 +122,9 @@ fn reports_follow_a_drifting_encoder_for_two_hours() {
 fn large_frame_is_paced_after_a_burst_that_fits_a_default_socket_buffer() {
     let mut fixture = Fixture::new(MediaKind::Video, 1398 * 200);
     fixture.output_frame(0, 0);
-    assert_eq!(fixture.packets.len(), 63);
+    assert_eq!(fixture.packets.len(), 64);
     fixture.poll_packets(DELAY_MS + 10);
-    assert_eq!(fixture.packets.len(), 83);
+    assert_eq!(fixture.packets.len(), 84);
     fixture.poll_packets(DELAY_MS + 70);
     assert_eq!(
         (fixture.packets.len(), fixture.stream.poll_timeout()),

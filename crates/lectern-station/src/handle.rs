@@ -5,7 +5,6 @@ use std::sync::Arc;
 use lectern_rtp::format_sdp;
 use lectern_types::{Command, FloorView, LocalTime, MediaKind, MediaSet, Slot, StateView};
 
-use crate::driver::Driver;
 use crate::metrics::render_metrics;
 use crate::shared::Shared;
 use crate::{CaptureInput, ScreenUpdate, StationError, StationInfo, StationStatus, Subscription};
@@ -38,17 +37,17 @@ impl StationHandle {
 
     /// Returns the slots, the presenter and the state of this station's requests.
     pub fn get_floor_view(&self) -> FloorView {
-        self.0.access_driver(|driver| driver.views.floor.clone())
+        self.0.lock_driver().views.floor.clone()
     }
 
     /// Returns the soft state.
     pub fn get_state_view(&self) -> StateView {
-        self.0.access_driver(|driver| driver.views.state.clone())
+        self.0.lock_driver().views.state.clone()
     }
 
     /// Returns the counters and the current faults.
     pub fn get_status(&self) -> StationStatus {
-        self.0.access_driver(Driver::get_status)
+        self.0.lock_driver().get_status()
     }
 
     /// Returns the counters and the current faults in the Prometheus text format.

@@ -6,12 +6,17 @@ use std::time::Duration;
 use lectern_rtp::{OutputConfig, OutputPacket, OutputStream, get_port_offset};
 use lectern_types::{GrantId, LocalTime, MediaKind, OutputFrame, Slot};
 
-use crate::clock::read_wall_clock;
+use crate::clock::{Clock, read_wall_clock};
 use crate::draw_random_bytes;
 use crate::net::DatagramSender;
 use crate::views::Views;
 
+/// Allowance for the system call and for the error of the estimated capture time.
+const SEND_MARGIN: Duration = Duration::from_millis(2);
+
 pub(crate) struct RtpOutput {
+    clock: Clock,
+    playout_delay: Duration,
     pub socket: DatagramSender,
     /// Streams by slot and media kind.
     ports: Vec<[OutputPort; MediaKind::ALL.len()]>,
@@ -27,13 +32,13 @@ struct OutputPort {
 impl RtpOutput {
     pub fn open(
         base_address: SocketAddr,
-        now: LocalTime,
+        clock: Clock,
         playout_delay: Duration,
     ) -> anyhow::Result<Self> {
         let base_ssrc = u32::from_ne_bytes(draw_random_bytes()?);
         let config = OutputConfig {
             canonical_name: format!("lectern-{base_ssrc:08x}"),
-            unix_offset_micros: read_wall_clock() - now.as_micros(),
+            unix_offset_micros: read_wall_clock() - clock.read_time().as_micros(),
             playout_delay,
         };
         let create_port = |slot, kind| {
@@ -50,6 +55,8 @@ impl RtpOutput {
             }
         };
         Ok(Self {
+            clock,
+            playout_delay,
             socket: DatagramSender::open(base_address, None, None)?,
             ports: Slot::ALL
                 .map(|slot| MediaKind::ALL.map(|kind| create_port(slot, kind)))
@@ -57,11 +64,23 @@ impl RtpOutput {
         })
     }
 
-    pub fn handle_frame(&mut self, now: LocalTime, frame: &OutputFrame) {
+    /// Returns `false` if `frame` is audio that missed its deadline since `now` and was dropped.
+    pub fn send_frame(&mut self, now: LocalTime, frame: &OutputFrame) -> bool {
         let port = &mut self.ports[frame.grant.slot.index()][frame.kind as usize];
         port.source = Some((frame.grant, frame.kind));
         port.stream.handle_frame(now, frame);
+        if frame.kind == MediaKind::Audio
+            && let Some(OutputPacket::Rtp(datagram)) = port.stream.poll_packet(now)
+        {
+            // The thread may be preempted at any point, so nothing separates this check from the send.
+            let deadline = frame.capture_time + self.playout_delay - SEND_MARGIN;
+            if self.clock.read_time() > deadline {
+                return false;
+            }
+            self.socket.send_datagram(port.port_offset, &datagram);
+        }
         port.send_due_packets(now, &mut self.socket);
+        true
     }
 
     /// Sends paced packets, and repeats the static screens that `views` still lists.

@@ -3,41 +3,40 @@
 //! A wake-up costs far more than the datagram that causes it, and audio and video wait for their
 //! playout times anyway. See `journal/station-loop.md`.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use lectern_types::LocalTime;
+use lectern_types::limits::SLOT_COUNT;
+use lectern_types::{LocalTime, Slot};
 
 /// One audio frame, so that each batch outputs one frame per source.
 pub(super) const BATCH_INTERVAL: Duration = Duration::from_millis(10);
-/// Silence that counts as a fade.
-const MIN_GAP: Duration = Duration::from_millis(50);
+/// Silences in a slot that count as a fade. After a longer one, its holder has stopped sending.
+const FADE_DURATIONS: Range<Duration> = Duration::from_millis(50)..Duration::from_secs(1);
 /// Time after a fade in which repair packets arrive just before their deadlines.
 const RECOVERY_TIME: Duration = Duration::from_millis(250);
 
-/// The recent arrivals on the downlink.
-pub(super) struct Arrivals {
-    pub last_time: LocalTime,
-    gap_end_time: LocalTime,
+/// The recent arrivals of media packets.
+#[derive(Default)]
+pub(super) struct MediaArrivals {
+    last_times: [Option<LocalTime>; SLOT_COUNT],
+    recovery_end_time: Option<LocalTime>,
 }
 
-impl Arrivals {
-    pub fn new(now: LocalTime) -> Self {
-        Self {
-            last_time: now,
-            gap_end_time: now,
+impl MediaArrivals {
+    pub fn record_arrival(&mut self, slot: Slot, time: LocalTime) {
+        let previous_time = self.last_times[slot.index()].replace(time);
+        if previous_time <= Some(time - FADE_DURATIONS.start) {
+            self.recovery_end_time = Some(time + RECOVERY_TIME);
         }
     }
 
-    pub fn record_arrival(&mut self, time: LocalTime) {
-        if time - self.last_time >= MIN_GAP {
-            self.gap_end_time = time;
-        }
-        self.last_time = time;
-    }
-
-    /// Returns whether datagrams are arriving and no fade is being repaired.
+    /// Returns whether media is arriving and no slot is in a fade or recovering from one.
     pub fn is_steady(&self, now: LocalTime) -> bool {
-        now - self.last_time < BATCH_INTERVAL && now - self.gap_end_time >= RECOVERY_TIME
+        let mut silences = self.last_times.iter().flatten().map(|&time| now - time);
+        self.recovery_end_time <= Some(now)
+            && silences.clone().any(|silence| silence < BATCH_INTERVAL)
+            && !silences.any(|silence| FADE_DURATIONS.contains(&silence))
     }
 }
 
@@ -45,16 +44,26 @@ impl Arrivals {
 mod tests {
     use super::*;
 
-    #[test]
-    fn batching_pauses_at_the_start_during_a_fade_and_after_it() {
-        let mut arrivals = Arrivals::new(LocalTime::default());
-        let is_steady = |&time_ms: &i64| {
+    /// Returns the steady milliseconds out of 2,000 in which one of two slots has a `gap_ms`.
+    fn list_steady_times(gap_ms: Range<i64>) -> impl Iterator<Item = i64> {
+        let mut arrivals = MediaArrivals::default();
+        (0..2000).filter(move |time_ms| {
             let now = LocalTime::from_micros(1000 * time_ms);
-            if !(501..700).contains(&time_ms) {
-                arrivals.record_arrival(now);
+            arrivals.record_arrival(Slot::ALL[0], now);
+            if !gap_ms.contains(time_ms) {
+                arrivals.record_arrival(Slot::ALL[1], now);
             }
             arrivals.is_steady(now)
-        };
-        assert!((0..1000).filter(is_steady).eq((250..510).chain(950..1000)));
+        })
+    }
+
+    #[test]
+    fn batching_pauses_at_the_start_and_around_a_fade_of_one_slot() {
+        assert!(list_steady_times(501..700).eq((250..550).chain(950..2000)));
+    }
+
+    #[test]
+    fn batching_resumes_after_a_holder_has_left() {
+        assert!(list_steady_times(501..2000).eq((250..550).chain(1500..2000)));
     }
 }

@@ -12,9 +12,10 @@ use lectern_proto::Station;
 use lectern_record::Recorder;
 use lectern_trace::{HEARTBEAT_INTERVAL, StationLogWriter, read_observer_clock};
 use lectern_types::{Command, Event, FloorStatus, FloorView, LocalTime};
+use lectern_wire::Header;
 use lectern_wire::bundle::split_datagram;
 
-use batching::{Arrivals, BATCH_INTERVAL};
+use batching::{BATCH_INTERVAL, MediaArrivals};
 pub(crate) use setup::build_driver;
 
 use crate::clock::Clock;
@@ -41,7 +42,8 @@ pub(crate) struct Driver {
     pub trace: Option<StationLogWriter<TraceFile>>,
     downlink: DatagramReceiver,
     uplink: Option<DatagramSender>,
-    arrivals: Arrivals,
+    last_arrival_time: LocalTime,
+    media_arrivals: MediaArrivals,
     next_health_check_time: LocalTime,
     /// The time until which the protocol thread waits.
     pub wake_time: LocalTime,
@@ -80,8 +82,14 @@ impl Driver {
             .drain_queue(|read_time, arrival_time, datagram| {
                 let now = *last_read_time.insert(self.clock.to_local_time(read_time));
                 let arrival_time = self.clock.to_local_time(arrival_time);
-                self.arrivals.record_arrival(arrival_time);
+                self.last_arrival_time = arrival_time;
                 for packet in split_datagram(datagram) {
+                    if let Ok(header) = Header::parse(packet)
+                        && !header.kind.is_control()
+                    {
+                        self.media_arrivals
+                            .record_arrival(header.grant.slot, arrival_time);
+                    }
                     self.station.handle_datagram(now, arrival_time, packet);
                 }
             });
@@ -118,8 +126,10 @@ impl Driver {
                 }
                 return;
             };
-            if let (Some(output), Event::Frame(frame)) = (&mut self.rtp_output, &event) {
-                output.handle_frame(now, frame);
+            if let (Some(output), Event::Frame(frame)) = (&mut self.rtp_output, &event)
+                && !output.send_frame(now, frame)
+            {
+                continue;
             }
             if let Some(trace) = &mut self.trace {
                 trace.record_event(host_time, &event);
@@ -185,7 +195,7 @@ impl Driver {
 
     /// Returns the time until which the downlink and the timers can wait, unless something is urgent.
     pub fn get_next_batch_time(&self, now: LocalTime) -> Option<LocalTime> {
-        let can_wait = self.arrivals.is_steady(now)
+        let can_wait = self.media_arrivals.is_steady(now)
             && self.views.floor.floor_status == FloorStatus::Idle
             && !self.station.is_packet_urgent();
         can_wait.then(|| now + BATCH_INTERVAL)
@@ -212,7 +222,7 @@ impl Driver {
         let sample = LinkSample {
             stats: self.station.get_stats(now),
             floor_status: self.views.floor.floor_status,
-            silence: now - self.arrivals.last_time,
+            silence: now - self.last_arrival_time,
 
             local_drop_count: self.downlink.get_drop_count(),
         };

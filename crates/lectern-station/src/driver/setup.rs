@@ -9,7 +9,7 @@ use lectern_proto::{Station, StationConfig, get_media_rates};
 use lectern_record::Recorder;
 use lectern_trace::{StationLogWriter, read_observer_clock};
 
-use super::{Arrivals, Driver};
+use super::{Driver, MediaArrivals};
 use crate::clock::Clock;
 use crate::config::read_key_file;
 use crate::diagnosis::Diagnosis;
@@ -47,7 +47,7 @@ pub(crate) fn build_driver(options: &StationOptions) -> Result<(StationInfo, Dri
         .uplink
         .map(|address| open_uplink(address, options.uplink_source, interface.as_ref()));
     let rtp_output = options.rtp_output.map(|address| {
-        RtpOutput::open(address, now, info.playout_delay)
+        RtpOutput::open(address, clock, info.playout_delay)
             .with_context(|| format!("cannot open --rtp-output {address}"))
     });
     let trace_file = options.trace_file.as_ref().map(|path| {
@@ -66,7 +66,8 @@ pub(crate) fn build_driver(options: &StationOptions) -> Result<(StationInfo, Dri
         trace: trace_file.transpose()?.map(StationLogWriter::new),
         downlink,
         uplink: uplink.transpose()?,
-        arrivals: Arrivals::new(now),
+        last_arrival_time: now,
+        media_arrivals: MediaArrivals::default(),
         next_health_check_time: now,
         wake_time: now,
         last_send_time: None,
