@@ -8,7 +8,6 @@ use std::sync::{Mutex, PoisonError};
 
 use anyhow::{Context, Result};
 use lectern_bus::Bus;
-
 use lectern_trace::{
     Micros, RUNNER_LOG_FILE_NAME, RunnerEvent, RunnerLogWriter, RunnerRecord, read_observer_clock,
 };
@@ -19,7 +18,6 @@ use crate::{ProcessGroup, StationLauncher, StationPorts};
 
 pub struct RunContext<'a> {
     pub config: &'a RunConfig,
-
     /// The stations of this host, by index.
     pub ports: BTreeMap<usize, StationPorts>,
     pub launcher: StationLauncher,

@@ -8,6 +8,7 @@ mod parse;
 mod screen;
 mod seconds;
 mod step;
+mod task;
 #[cfg(test)]
 mod tests;
 mod timeline;

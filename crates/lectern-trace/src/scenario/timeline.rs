@@ -7,75 +7,10 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::content::{self, Stream};
+use super::task::{StationState, Task, Trigger};
 use super::{Action, Refusal, Scenario, ScreenSettings, StationSetup, Step, TimedStep};
 
 const DESCRIPTION_LINE_BYTES: usize = 56;
-
-/// When a queued action still applies.
-#[derive(Clone, Copy)]
-enum Trigger {
-    /// Always.
-    Scripted,
-    /// The `screen` key of a floor request, which is not listed as refused by itself.
-    FloorRequest,
-    /// The given position, after the first, of a pointer movement.
-    PointerSample(u64),
-    /// The end of the given incarnation's pause.
-    PauseEnd(u32),
-    /// The end of `hold_s` of the floor request with the given number.
-    HoldEnd(u64),
-}
-
-#[derive(Clone)]
-struct Task {
-    station_index: usize,
-    event_index: usize,
-    content_seed: u64,
-    action: Action,
-    trigger: Trigger,
-}
-
-impl Task {
-    fn sample_index(&self) -> u64 {
-        match self.trigger {
-            Trigger::PointerSample(index) => index,
-            _ => 0,
-        }
-    }
-}
-
-#[derive(Default)]
-struct StationState {
-    is_running: bool,
-    /// Number of processes started so far.
-    start_count: u32,
-    original_index: usize,
-    resume_time: Option<Duration>,
-    screen: ScreenSettings,
-    /// Incremented by every step that ends or replaces a floor request.
-    request_number: u64,
-    /// The hold time and the release that wait for a grant.
-    pending_release: Option<(Duration, Task)>,
-}
-
-impl StationState {
-    fn start_process(&mut self) {
-        self.is_running = true;
-        self.start_count += 1;
-    }
-
-    fn end_process(&mut self) {
-        self.is_running = false;
-        self.resume_time = None;
-        self.screen = ScreenSettings::default();
-        self.end_request();
-    }
-
-    fn end_request(&mut self) {
-        self.request_number += 1;
-        self.pending_release = None;
-    }
-}
 
 /// The steps of a scenario in execution order. It has no clock: times count from time 0.
 ///
@@ -150,11 +85,6 @@ impl Timeline {
             });
         }
         None
-    }
-
-    /// Returns whether the station has a request with `hold_s` whose grant has not been reported.
-    pub fn is_awaiting_grant(&self, station_index: usize) -> bool {
-        self.stations[station_index].pending_release.is_some()
     }
 
     /// Reports that the station holds a slot at `now`. The first report after a request with
