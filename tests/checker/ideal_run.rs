@@ -201,3 +201,32 @@ fn add_stream(
         }
     }
 }
+
+/// Station 1 asks at 10 s and wins slot 0 at 21 s. The stations output it at 21.3, 21.4 and 21.9 s.
+pub fn add_successor(records: &mut Records, kind: MediaKind) {
+    let (grant, index) = (GrantId { nonce: 2, ..GRANT }, FrameIndex(0));
+    records.add_command(1, 10.0, CommandSummary::RequestFloor(MediaSet::ALL));
+    records.add_view(1, 21.0, build_view(false, FloorStatus::OnAir(grant)));
+    let input = InputRecord {
+        kind,
+        capture_time: 21 * SECOND,
+        rtp_timestamp: 0,
+        reference_distance: 0,
+        byte_count: 80,
+        hash: 0,
+        assignment: Some((grant, index)),
+    };
+    records.add_station_event(1, 21 * SECOND, StationEvent::Input(input));
+    for (station, time_s) in [(0, 21.3), (1, 21.4), (2, 21.9)] {
+        records.add_station_event(
+            station,
+            to_micros(time_s),
+            StationEvent::Output(OutputRecord {
+                grant,
+                kind,
+                index,
+                hash: 0,
+            }),
+        );
+    }
+}

@@ -4,7 +4,9 @@ use lectern_trace::*;
 use lectern_types::{FloorStatus, FloorView, MediaKind, MediaSet};
 use lectern_wire::PacketKind;
 
-use crate::ideal_run::{GRANT, add_description, build_ideal_run, build_packet, build_view};
+use crate::ideal_run::{
+    GRANT, add_description, add_successor, build_ideal_run, build_packet, build_view,
+};
 use crate::records::{Records, to_micros};
 
 /// Asserts that `check` holds when `alter` is applied with `valid`, and is violated with `invalid`.
@@ -260,4 +262,13 @@ fn channel_budget_has_a_5_s_window_for_claims_and_1_s_otherwise() {
             },
         );
     }
+}
+
+#[test]
+fn screen_is_stale_while_another_senders_frame_covers_it() {
+    assert_limit(
+        "screen_freshness",
+        [MediaKind::Video, MediaKind::Screen],
+        add_successor,
+    );
 }

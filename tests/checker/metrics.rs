@@ -4,10 +4,10 @@
 //! (4 to 29.6 s), 511 video frames (4 to 29.51 s) and 26 screen changes (4 to 29 s).
 
 use lectern_trace::*;
-use lectern_types::{FloorStatus, FrameIndex, GrantId, MediaKind, MediaSet};
+use lectern_types::{MediaKind, MediaSet};
 use lectern_wire::PacketKind;
 
-use crate::ideal_run::{GRANT, build_ideal_run, build_packet, build_view};
+use crate::ideal_run::{add_successor, build_ideal_run, build_packet};
 use crate::records::{Records, to_micros};
 
 #[track_caller]
@@ -190,7 +190,7 @@ fn resource_metrics_describe_receive_only_processes_and_the_bus() {
 fn floor_access_counts_from_the_release_to_the_median_station() {
     let mut records = build_ideal_run();
     records.add_command(0, 20.0, CommandSummary::ReleaseFloor);
-    add_successor(&mut records);
+    add_successor(&mut records, MediaKind::Audio);
     assert_metrics(
         &records,
         &[
@@ -207,41 +207,8 @@ fn takeover_counts_from_the_last_packet_of_a_silent_holder() {
         .iter_packets()
         .filter(|packet| packet.send_time >= 15 * SECOND)
         .for_each(|packet| packet.fate = Fate::UplinkCut);
-    add_successor(&mut records);
+    add_successor(&mut records, MediaKind::Audio);
     assert_metrics(&records, &[("floor_takeover_max_ms", 21_400.0 - 14_990.0)]);
-}
-
-/// Station 1 asks at 10 s and wins slot 0 at 21 s. The stations play it at 21.3, 21.4 and 21.9 s.
-fn add_successor(records: &mut Records) {
-    let (grant, kind, index) = (
-        GrantId { nonce: 2, ..GRANT },
-        MediaKind::Audio,
-        FrameIndex(0),
-    );
-    records.add_command(1, 10.0, CommandSummary::RequestFloor(MediaSet::ALL));
-    records.add_view(1, 21.0, build_view(false, FloorStatus::OnAir(grant)));
-    let input = InputRecord {
-        kind,
-        capture_time: 21 * SECOND,
-        rtp_timestamp: 0,
-        reference_distance: 0,
-        byte_count: 80,
-        hash: 0,
-        assignment: Some((grant, index)),
-    };
-    records.add_station_event(1, 21 * SECOND, StationEvent::Input(input));
-    for (station, time_s) in [(0, 21.3), (1, 21.4), (2, 21.9)] {
-        records.add_station_event(
-            station,
-            to_micros(time_s),
-            StationEvent::Output(OutputRecord {
-                grant,
-                kind,
-                index,
-                hash: 0,
-            }),
-        );
-    }
 }
 
 #[test]

@@ -311,3 +311,14 @@ fn encoder_that_falls_behind_is_a_host_overload() {
         }
     });
 }
+
+#[test]
+fn bus_is_not_judged_while_the_stations_exit() {
+    assert_limit("host_overload", [31.0, 30.4], |records, time_s| {
+        records.bus.push(BusRecord::Health(BusHealth {
+            time: to_micros(time_s),
+            unplanned_drop_count: 1,
+            ..Default::default()
+        }));
+    });
+}

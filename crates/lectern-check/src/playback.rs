@@ -11,7 +11,7 @@ use lectern_types::{FloorView, GrantId, MediaKind, Point};
 
 use crate::findings::{Check, Findings};
 use crate::terms::EXPIRY_LIMIT;
-use crate::time_set::{Span, TimeSet};
+use crate::time_set::{FOREVER, Span, TimeSet};
 use crate::timeline::Timeline;
 use crate::truth::{Frame, Grant, GrantIndex, Process, Source, Truth};
 
@@ -56,6 +56,8 @@ pub struct Stream<'a> {
     pub outputs: Vec<Output<'a>>,
     /// The indices in `outputs` of the frames that did not follow a frame of the same sender.
     pub switch_indices: Vec<usize>,
+    /// The times at which a frame of another sender followed one of these.
+    displacement_times: Vec<Micros>,
 }
 
 /// The output of one frame.
@@ -148,7 +150,10 @@ impl<'a> Playback<'a> {
                     .find_grant(output.grant)
                     .ok_or("no process held that grant")?;
                 let index = self.open_stream(grant_index, kind);
-                self.current_streams[slot_index][kind as usize] = Some((output.grant, index));
+                let current = &mut self.current_streams[slot_index][kind as usize];
+                if let Some((_, previous_index)) = current.replace((output.grant, index)) {
+                    self.streams[previous_index].displacement_times.push(time);
+                }
                 let stream = &mut self.streams[index];
                 stream.switch_indices.push(stream.outputs.len());
                 index
@@ -200,6 +205,7 @@ impl<'a> Playback<'a> {
                     outages: self.receiver.combine_outages(grant),
                     outputs: Vec::new(),
                     switch_indices: Vec::new(),
+                    displacement_times: Vec::new(),
                 });
                 self.streams.len() - 1
             })
@@ -222,6 +228,12 @@ impl Stream<'_> {
     pub fn split_outputs(&self, time: Micros) -> (&[Output<'_>], &[Output<'_>]) {
         self.outputs
             .split_at(self.outputs.partition_point(|output| output.time < time))
+    }
+
+    /// Returns when another sender's frame first replaced `output`, or a later frame, in its slot.
+    pub fn find_displacement_time(&self, output: &Output) -> Micros {
+        let mut times = self.displacement_times.iter().copied();
+        times.find(|&time| time >= output.time).unwrap_or(FOREVER)
     }
 
     /// Names the source, for a violation message.

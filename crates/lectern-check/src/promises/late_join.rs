@@ -95,9 +95,10 @@ fn find_output_time(stream: &Stream, trigger: &Trigger) -> Option<Micros> {
             .find(|output| output.frame.capture_time >= trigger.earliest_capture_time);
         return output.map(|output| output.time);
     }
-    let is_current = earlier
-        .last()
-        .is_some_and(|shown| stream.source.find_replacement_time(shown.frame) > trigger.time);
+    let is_current = earlier.last().is_some_and(|shown| {
+        stream.source.find_replacement_time(shown.frame) > trigger.time
+            && stream.find_displacement_time(shown) > trigger.time
+    });
     if is_current {
         Some(trigger.time)
     } else {

@@ -46,8 +46,11 @@ fn find_fresh_times(stream: &Stream) -> TimeSet {
         .iter()
         .zip(next_times)
         .map(|(output, next_time)| {
+            let expiry_time = stream.source.find_replacement_time(output.frame) + FRESHNESS_LIMIT;
             output.time
-                ..next_time.min(stream.source.find_replacement_time(output.frame) + FRESHNESS_LIMIT)
+                ..next_time
+                    .min(expiry_time)
+                    .min(stream.find_displacement_time(output))
         });
     spans.collect()
 }
@@ -56,6 +59,9 @@ fn describe_shown_frame(stream: &Stream, time: Micros) -> String {
     let Some(output) = stream.split_outputs(time + 1).0.last() else {
         return "nothing".to_owned();
     };
+    if stream.find_displacement_time(output) <= time {
+        return "another sender's screen".to_owned();
+    }
     format!(
         "frame {} (captured at {}, replaced at the sender at {}, output at {})",
         output.frame.index.0,

@@ -17,6 +17,8 @@ use crate::time_set::TimeSet;
 
 /// The longest gap inside one span of [`Traffic::send_times`].
 const SEND_TIME_RESOLUTION: Micros = 20 * MILLISECOND;
+/// The time after the end for which stations keep running. Their exit then loads the host.
+const DRAIN_DURATION: Micros = 500 * MILLISECOND;
 
 /// What the bus saw.
 #[derive(Debug, Default)]
@@ -101,6 +103,8 @@ impl Channel {
                     .or_default()
                     .loss_rates
                     .push((time, percent)),
+                BusRecord::Health(health)
+                    if health.time - run.origin > run.end + DRAIN_DURATION => {}
                 BusRecord::Health(health) => channel.health.push(BusHealth {
                     time: health.time - run.origin,
                     ..health
