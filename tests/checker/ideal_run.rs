@@ -205,7 +205,11 @@ fn add_stream(
 /// Station 1 asks at 10 s and wins slot 0 at 21 s. The stations output it at 21.3, 21.4 and 21.9 s.
 pub fn add_successor(records: &mut Records, kind: MediaKind) {
     let (grant, index) = (GrantId { nonce: 2, ..GRANT }, FrameIndex(0));
-    records.add_command(1, 10.0, CommandSummary::RequestFloor(MediaSet::ALL));
+    records.add_command(
+        1,
+        10.0,
+        CommandSummary::RequestFloor(MediaSet::from_iter([kind])),
+    );
     records.add_view(1, 21.0, build_view(false, FloorStatus::OnAir(grant)));
     let input = InputRecord {
         kind,

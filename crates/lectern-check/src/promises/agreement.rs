@@ -163,7 +163,7 @@ impl RoleJudge<'_> {
             .select_times(span, |view| self.role.is_unknown(view));
         let mut uninformed = &unknown & &silences.offset_bounds(0, CONVERGENCE_LIMIT);
         if uninformed.overlaps(&receiver.span) {
-            uninformed = &uninformed - &self.find_informed_times(lease.grant);
+            uninformed = &uninformed - &self.find_informed_times(lease);
         }
         &omissions - &TimeSet::from_iter([expired, unestablished, uninformed])
     }
@@ -177,15 +177,22 @@ impl RoleJudge<'_> {
         &statements & &lease.grant.activity.find_silences(0)
     }
 
-    /// Returns the instants from each delivered description of `grant` until the next long outage.
-    fn find_informed_times(&self, grant: &Grant) -> TimeSet {
+    /// Returns the instants from each delivered description of the holder in its role until the next long outage.
+    fn find_informed_times(&self, lease: &Lease) -> TimeSet {
         let receiver = self.receiver;
         let long_outages =
             &receiver.outages.select_longer_than(SHORT_OUTAGE) | &receiver.process.pauses;
-        let delivered = grant.activity.descriptions.iter().filter(|description| {
-            description.delivery_time >= receiver.ready_time
-                && !description.lost_by.contains(&receiver.process.id.station)
-        });
+        let earliest_time = receiver.ready_time.max(lease.tenure.holding.span.start);
+        let delivered = lease
+            .grant
+            .activity
+            .descriptions
+            .iter()
+            .filter(|description| {
+                description.delivery_time >= earliest_time
+                    && (description.is_presenting || self.role != Role::Presenter)
+                    && !description.lost_by.contains(&receiver.process.id.station)
+            });
         let spans = delivered.map(|description| {
             let next_outage = long_outages
                 .find_overlapping(&(description.delivery_time..FOREVER))

@@ -28,6 +28,8 @@ pub struct Activity {
 #[derive(Debug)]
 pub struct Description {
     pub delivery_time: Micros,
+    /// Whether it also describes the holder as the presenter.
+    pub is_presenting: bool,
     pub lost_by: Vec<StationIndex>,
 }
 
@@ -62,10 +64,11 @@ impl Activity {
     }
 
     /// Adds a broadcast packet of any station that describes this grant.
-    pub fn add_description(&mut self, packet: &PacketRecord) {
+    pub fn add_description(&mut self, packet: &PacketRecord, is_presenting: bool) {
         let delivery_time = packet.send_time + packet.delivery_delay;
         self.descriptions.push(Description {
             delivery_time,
+            is_presenting,
             lost_by: packet.lost_by.clone(),
         });
         if self.is_silent_at(packet.send_time) {

@@ -8,7 +8,7 @@ use lectern_trace::{
 };
 use lectern_types::GrantId;
 use lectern_types::limits::IP_UDP_HEADER_BYTES;
-use lectern_wire::control::list_described_grants;
+use lectern_wire::control::{Control, PresenterState};
 use lectern_wire::{Header, NetworkKey, Opener, PacketKind};
 
 use super::link::LinkRecords;
@@ -128,14 +128,31 @@ impl Channel {
             .entry(header.grant)
             .or_default()
             .add_packet(&packet, header.kind);
+        let mut bytes = std::mem::take(&mut packet.bytes);
         if packet.fate == Fate::Broadcast
             && header.kind == PacketKind::Control
-            && let Ok((_, body)) = opener.decrypt_packet(&mut packet.bytes)
+            && let Ok((_, body)) = opener.decrypt_packet(&mut bytes)
+            && let Ok(Control::Announcement(announcement)) = Control::parse(body)
         {
-            for grant in list_described_grants(header, body).unwrap_or_default() {
+            let relayed = announcement.table.iter().filter_map(|entry| {
+                entry.grant.map(|grant| {
+                    (
+                        GrantId {
+                            slot: entry.slot,
+                            nonce: grant.nonce,
+                        },
+                        grant.description,
+                    )
+                })
+            });
+            for (grant, description) in relayed.chain([(header.grant, announcement.description)]) {
+                let is_presenting = matches!(
+                    description.presenter_state,
+                    PresenterState::Presenting { .. }
+                );
                 self.activities
                     .entry(grant)
-                    .and_modify(|activity| activity.add_description(&packet));
+                    .and_modify(|activity| activity.add_description(&packet, is_presenting));
             }
         }
     }
