@@ -33,9 +33,15 @@ impl Daemon {
         let (info, driver) = build_driver(options)?;
         let shared = Shared::new(info, driver)?;
         let thread_shared = shared.clone();
+        let has_rtp_output = options.rtp_output.is_some();
         let protocol_thread = thread::Builder::new()
             .name("protocol".into())
-            .spawn(move || thread_shared.run_protocol_loop())?;
+            .spawn(move || {
+                if has_rtp_output {
+                    request_real_time_priority();
+                }
+                thread_shared.run_protocol_loop()
+            })?;
         Ok(Self {
             shared,
             key_file: options.key_file.clone().unwrap_or_default(),
@@ -124,6 +130,17 @@ impl Daemon {
     fn is_uplink_active(&self) -> bool {
         let last_send_time = self.shared.lock_driver().last_send_time;
         last_send_time.is_some_and(|time| self.shared.clock.read_time() - time < RELEASE_IDLE_TIME)
+    }
+}
+
+/// Keeps ordinary threads from preempting the calling one while it sends audio near its deadline.
+fn request_real_time_priority() {
+    let parameters = libc::sched_param { sched_priority: 1 };
+    // Encoder threads that this thread starts keep the normal policy.
+    let policy = libc::SCHED_FIFO | libc::SCHED_RESET_ON_FORK;
+    // SAFETY: `parameters` is a valid `sched_param`, and process ID 0 selects the calling thread.
+    if unsafe { libc::sched_setscheduler(0, policy, &parameters) } != 0 {
+        tracing::debug!("no real-time priority: {}", std::io::Error::last_os_error());
     }
 }
 
