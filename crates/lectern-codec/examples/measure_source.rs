@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use lectern_codec::{
-    CodecError, PictureSize, QualityMeter, ScreenSettings, ScreenSource, Source, VideoReferences,
-    VideoSource,
+    CodecError, PictureSize, ScreenSettings, ScreenSource, Source, VideoDecoder, VideoReferences,
+    VideoSource, compute_psnr,
 };
 use lectern_types::{LocalTime, MediaRates};
 
@@ -24,7 +24,7 @@ struct Arguments {
     /// Predicts base-layer video frames from the keyframe.
     #[arg(long)]
     long_term_references: bool,
-    /// Saves the last encoded source picture to this PNG file.
+    /// Saves the last decoded picture that was not a refresh to this PNG file.
     #[arg(long)]
     png_file: Option<PathBuf>,
 }
@@ -77,7 +77,7 @@ fn print_summary(name: &str, mut values: Vec<f64>) {
 fn main() -> Result<(), CodecError> {
     let arguments = Arguments::parse();
     let mut source = create_source(&arguments)?;
-    let mut meter = QualityMeter::new()?;
+    let mut decoder = VideoDecoder::new()?;
     let mut series: BTreeMap<String, Vec<f64>> = BTreeMap::new();
     let mut total_kb = 0.0;
     let mut last_picture = None;
@@ -94,6 +94,7 @@ fn main() -> Result<(), CodecError> {
             continue;
         };
         let encode_ms = encode_start.elapsed().as_secs_f64() * 1000.0;
+        let decoded = decoder.decode(&frame.data)?;
         let size_kb = frame.data.len() as f64 / 1000.0;
         // A refresh repeats a picture that stations already show, so it ends no delay.
         let prefix = if arguments.content != "video" && capture.change.is_none() {
@@ -115,7 +116,7 @@ fn main() -> Result<(), CodecError> {
                 },
                 size_kb,
             ),
-            ("psnr_db", meter.measure(&frame.data, &picture)?),
+            ("psnr_db", compute_psnr(&picture, &decoded)),
         ] {
             series
                 .entry(format!("{prefix}{name}"))
@@ -123,7 +124,9 @@ fn main() -> Result<(), CodecError> {
                 .push(value);
         }
         total_kb += size_kb;
-        last_picture = Some(picture);
+        if prefix.is_empty() {
+            last_picture = Some(decoded);
+        }
     }
     println!(
         "{}: {:.0} kbit/s",

@@ -120,12 +120,17 @@ impl Plane {
     /// Copies the square at `(x, y)`, repeating the last column and row where it extends past them.
     #[inline]
     pub fn copy_square<const SIDE: usize>(&self, x: usize, y: usize) -> [[u8; SIDE]; SIDE] {
-        std::array::from_fn(|row_index| {
+        let mut square = [[0; SIDE]; SIDE];
+        for (row_index, target) in square.iter_mut().enumerate() {
             let row = &self.get_row((y + row_index).min(self.size.height as usize - 1))[x..];
-            row.first_chunk()
-                .copied()
-                .unwrap_or_else(|| std::array::from_fn(|index| row[index.min(row.len() - 1)]))
-        })
+            if let Some(samples) = row.first_chunk() {
+                *target = *samples;
+            } else {
+                target.fill(row[row.len() - 1]);
+                target[..row.len()].copy_from_slice(row);
+            }
+        }
+        square
     }
 
     pub fn iter_rows_mut(&mut self) -> impl Iterator<Item = &mut [u8]> {

@@ -1,17 +1,29 @@
 //! Chooses the frame type and quantizer that send a new slide soonest at the target quality.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use super::screen::PendingFrame;
 use crate::h264::AccessUnit;
-use crate::slide_encoder::{Analysis, FramePlan, SlideEncoder};
+use crate::slide_encoder::{Analysis, FramePlan, SlideEncoder, SlideFrame};
 use crate::{CodecError, Picture};
 
-/// Leaves room for estimation error above the required mean of 40 dB.
-const TARGET_PSNR_DB: f64 = 40.4;
+/// The mean luma PSNR that slides must have.
+const REQUIRED_PSNR_DB: f64 = 40.0;
+const MAX_SURPLUS_DB: f64 = 1.0;
+/// Leaves room for estimation error.
+const TARGET_PSNR_DB: f64 = REQUIRED_PSNR_DB + 0.4;
 /// A frame below this is encoded again. The required minimum is 38 dB.
 const MIN_PSNR_DB: f64 = 38.5;
 /// The quantizer of the trial encoding, and the coarsest used. Text stays clean at this value, even
 /// on an almost empty slide whose PSNR would allow more.
 const TRIAL_QUANTIZER: u8 = 36;
+/// Suits a text slide that resembles its predecessor, which is the common case.
+const SPECULATIVE_PLAN: FramePlan = FramePlan {
+    is_keyframe: false,
+    quantizer: 35,
+};
+/// The error, in quantizer steps, of a plan chosen from a sample.
+const PLAN_TOLERANCE: u8 = 3;
 /// The PSNR gained per quantizer step. A delta frame inherits part of its reference's error.
 const KEYFRAME_DB_PER_STEP: f64 = 0.9;
 const DELTA_DB_PER_STEP: f64 = 0.45;
@@ -26,6 +38,8 @@ const REFRESH_SLICE_COUNT: usize = 4;
 #[derive(Default)]
 pub(super) struct StillEncoder {
     encoder: SlideEncoder,
+    /// By how much recent slides exceeded the required PSNR in sum, which a slide may fall short by.
+    surplus_db: f64,
 }
 
 impl StillEncoder {
@@ -45,52 +59,114 @@ impl StillEncoder {
         pending: PendingFrame,
     ) -> Result<AccessUnit, CodecError> {
         let analysis = Analysis::new(picture);
-        let mut plan = FramePlan {
-            is_keyframe: true,
-            quantizer: min_quantizer,
-        };
-        if !pending.is_keyframe {
-            self.prepare_reference()?;
-            plan = self.choose_plan(&analysis, self.encoder.has_reference(picture.get_size()));
-            plan.quantizer = plan.quantizer.max(min_quantizer);
-        }
-        let slice_count = if pending.is_change {
-            URGENT_SLICE_COUNT
+        let frame = if pending.is_keyframe {
+            let slice_count = if pending.is_change {
+                URGENT_SLICE_COUNT
+            } else {
+                REFRESH_SLICE_COUNT
+            };
+            self.encoder.encode_frame(
+                &analysis,
+                FramePlan {
+                    is_keyframe: true,
+                    quantizer: min_quantizer,
+                },
+                slice_count,
+            )
         } else {
-            REFRESH_SLICE_COUNT
+            self.prepare_reference()?;
+            let frame = self.encode_change(
+                &analysis,
+                min_quantizer,
+                self.encoder.has_reference(picture.get_size()),
+            );
+            self.surplus_db = (self.surplus_db + frame.get_psnr_db() - REQUIRED_PSNR_DB)
+                .clamp(0.0, MAX_SURPLUS_DB);
+            frame
         };
-        let mut frame = self.encoder.encode_frame(&analysis, plan, slice_count);
-        if frame.get_psnr_db() < MIN_PSNR_DB && plan.quantizer > min_quantizer {
-            plan.quantizer = min_quantizer;
-            frame = self.encoder.encode_frame(&analysis, plan, slice_count);
-        }
         Ok(self.encoder.commit_frame(frame))
+    }
+
+    /// Encodes with [`SPECULATIVE_PLAN`] while a sample decides whether another plan is better.
+    fn encode_change(
+        &self,
+        analysis: &Analysis,
+        min_quantizer: u8,
+        has_reference: bool,
+    ) -> SlideFrame {
+        let is_cancelled = AtomicBool::new(false);
+        let (mut plan, speculative_frame) = rayon::join(
+            || {
+                let plan = self.choose_plan(analysis, has_reference);
+                let is_different = plan.is_keyframe
+                    || plan.quantizer + PLAN_TOLERANCE < SPECULATIVE_PLAN.quantizer;
+                is_cancelled.store(is_different, Ordering::Relaxed);
+                plan
+            },
+            || {
+                has_reference
+                    .then(|| {
+                        self.encoder.try_encode_frame(
+                            analysis,
+                            SPECULATIVE_PLAN,
+                            URGENT_SLICE_COUNT,
+                            &is_cancelled,
+                        )
+                    })
+                    .flatten()
+            },
+        );
+        // A frame that finished before its cancellation is dropped too, so timing has no effect.
+        if let Some(frame) = speculative_frame.filter(|_| !is_cancelled.into_inner()) {
+            if frame.get_psnr_db() + self.surplus_db >= REQUIRED_PSNR_DB {
+                return frame;
+            }
+            plan = correct_plan(SPECULATIVE_PLAN, frame.get_psnr_db());
+        }
+        let encode_at = |quantizer| {
+            self.encoder.encode_frame(
+                analysis,
+                FramePlan { quantizer, ..plan },
+                URGENT_SLICE_COUNT,
+            )
+        };
+        let frame = encode_at(plan.quantizer.max(min_quantizer));
+        if frame.get_psnr_db() < MIN_PSNR_DB && plan.quantizer > min_quantizer {
+            return encode_at(min_quantizer);
+        }
+        frame
     }
 
     fn choose_plan(&self, analysis: &Analysis, has_reference: bool) -> FramePlan {
         let estimate_frame = |is_keyframe| {
-            self.encoder.estimate_frame(
-                analysis,
-                FramePlan {
-                    is_keyframe,
-                    quantizer: TRIAL_QUANTIZER,
-                },
-            )
+            let plan = FramePlan {
+                is_keyframe,
+                quantizer: TRIAL_QUANTIZER,
+            };
+            let estimate = self.encoder.estimate_frame(analysis, plan);
+            (correct_plan(plan, estimate.psnr_db), estimate.byte_count)
         };
-        let (keyframe, delta) = rayon::join(
+        let ((keyframe_plan, keyframe_bytes), delta) = rayon::join(
             || estimate_frame(true),
             || has_reference.then(|| estimate_frame(false)),
         );
-        let (is_keyframe, psnr_db, db_per_step) = match delta {
-            Some(delta) if delta.byte_count < MAX_DELTA_FRACTION * keyframe.byte_count => {
-                (false, delta.psnr_db, DELTA_DB_PER_STEP)
-            }
-            _ => (true, keyframe.psnr_db, KEYFRAME_DB_PER_STEP),
-        };
-        let step_count = ((TARGET_PSNR_DB - psnr_db) / db_per_step).round() as u8;
-        FramePlan {
-            is_keyframe,
-            quantizer: TRIAL_QUANTIZER.saturating_sub(step_count),
+        match delta {
+            Some((plan, byte_count)) if byte_count < MAX_DELTA_FRACTION * keyframe_bytes => plan,
+            _ => keyframe_plan,
         }
+    }
+}
+
+/// Lowers the quantizer of a `plan` that gave `psnr_db` until it is expected to reach the target.
+fn correct_plan(plan: FramePlan, psnr_db: f64) -> FramePlan {
+    let db_per_step = if plan.is_keyframe {
+        KEYFRAME_DB_PER_STEP
+    } else {
+        DELTA_DB_PER_STEP
+    };
+    let step_count = ((TARGET_PSNR_DB - psnr_db) / db_per_step).round() as u8;
+    FramePlan {
+        quantizer: plan.quantizer.saturating_sub(step_count),
+        ..plan
     }
 }

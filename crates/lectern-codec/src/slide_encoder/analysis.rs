@@ -2,18 +2,16 @@
 
 use std::ops::Range;
 
-use rayon::prelude::*;
-
 use super::macroblock::Square;
-use super::transform::{compute_squared_error, get_block};
+
 use crate::Picture;
 
 /// The energy above which a block needs a residual or a motion search.
-const DETAIL_ENERGY: f32 = 400.0;
+const DETAIL_ENERGY: u32 = 400;
 /// Blocks of photographs and gradients, which deblocking improves.
-const SMOOTH_ENERGIES: Range<f32> = 16.0..DETAIL_ENERGY;
+const SMOOTH_ENERGIES: Range<u32> = 16..DETAIL_ENERGY;
 /// The energy above which a block holds a sharp edge, which deblocking damages.
-const EDGE_ENERGY: f32 = 10_000.0;
+const EDGE_ENERGY: u32 = 10_000;
 /// Less work than this does not repay the 75 bytes that a further slice costs.
 const MIN_SLICE_WORK: usize = 500;
 /// One run of macroblocks in each period is sampled. A prime avoids sampling only some columns.
@@ -29,6 +27,29 @@ struct BlockCounts {
 }
 
 impl BlockCounts {
+    fn from_luma(luma: &Square<16>) -> Self {
+        let mut counts = Self::default();
+        for rows in luma.as_chunks::<4>().0 {
+            if rows.iter().all(|row| *row == [rows[0][0]; 16]) {
+                continue;
+            }
+            let (mut sums, mut square_sums) = ([0_u32; 16], [0_u32; 16]);
+            for row in rows {
+                for (column, &sample) in row.iter().enumerate() {
+                    sums[column] += u32::from(sample);
+                    square_sums[column] += u32::from(sample).pow(2);
+                }
+            }
+            for (sums, square_sums) in sums.chunks_exact(4).zip(square_sums.chunks_exact(4)) {
+                let energy = square_sums.iter().sum::<u32>() - sums.iter().sum::<u32>().pow(2) / 16;
+                counts.smooth += usize::from(SMOOTH_ENERGIES.contains(&energy));
+                counts.detailed += usize::from(energy >= DETAIL_ENERGY);
+                counts.edge += usize::from(energy >= EDGE_ENERGY);
+            }
+        }
+        counts
+    }
+
     /// Returns the encoding time, relative to that of a flat macroblock.
     fn estimate_work(&self) -> usize {
         if self.detailed > 0 {
@@ -46,41 +67,20 @@ pub(crate) struct Analysis<'a> {
 }
 
 impl<'a> Analysis<'a> {
-    /// Analyzes `picture`.
+    /// Analyzes `picture` on this thread, which takes less time than waking others.
     pub fn new(picture: &'a Picture) -> Self {
         let size = picture.get_size();
         let column_count = size.width.div_ceil(16) as usize;
         let measure_macroblock = |index: usize| {
-            let luma: Square<16> = picture.planes[0]
-                .copy_square(16 * (index % column_count), 16 * (index / column_count));
-            if luma == [[luma[0][0]; 16]; 16] {
-                return BlockCounts::default();
-            }
-            let energies: [f32; 16] = std::array::from_fn(|block| {
-                let samples = get_block(&luma, block);
-                let mean = (samples.into_iter().map(u16::from).sum::<u16>() + 8) / 16;
-                compute_squared_error(&samples, &[mean as u8; 16])
-            });
-            let count_blocks = |range: Range<f32>| {
-                energies
-                    .iter()
-                    .filter(|energy| range.contains(energy))
-                    .count()
-            };
-            BlockCounts {
-                smooth: count_blocks(SMOOTH_ENERGIES),
-                detailed: count_blocks(DETAIL_ENERGY..f32::MAX),
-                edge: count_blocks(EDGE_ENERGY..f32::MAX),
-            }
+            BlockCounts::from_luma(
+                &picture.planes[0]
+                    .copy_square(16 * (index % column_count), 16 * (index / column_count)),
+            )
         };
         let indices = 0..column_count * size.height.div_ceil(16) as usize;
         Self {
             picture,
-            macroblocks: indices
-                .into_par_iter()
-                .with_min_len(500)
-                .map(measure_macroblock)
-                .collect(),
+            macroblocks: indices.map(measure_macroblock).collect(),
         }
     }
 
