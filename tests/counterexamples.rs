@@ -1,0 +1,163 @@
+//! Arbitration scenarios on whole stations in the simulator, judged by the checker.
+//!
+//! `crates/lectern-session/tests` scripts all 18 counterexamples, including cases 4 and 8, whose
+//! faults must start at the instant of a win.
+
+use std::path::{Path, PathBuf};
+
+use lectern_check::Report;
+use lectern_sim::explore::simulate_and_check;
+use lectern_trace::scenario::{Action, Scenario};
+
+fn get_scenario_path(relative_path: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join("scenarios")
+        .join(relative_path)
+}
+
+fn load_scenario(name: &str) -> Scenario {
+    Scenario::load(&get_scenario_path(&format!("{name}.toml"))).unwrap()
+}
+
+/// Simulates `scenario` and asserts that every action was accepted and every promise held.
+#[track_caller]
+fn simulate_scenario(scenario: &Scenario) -> Report {
+    let report = simulate_and_check(scenario).unwrap();
+    assert!(report.passed, "{:#?}", report.violations);
+    assert!(
+        report.refused_actions.is_empty(),
+        "{:#?}",
+        report.refused_actions
+    );
+    report
+}
+
+#[track_caller]
+fn assert_metric_at_most(report: &Report, name: &str, limit: f64) {
+    let value = report.get_metric(name).unwrap();
+    assert!(value <= limit, "{name} is {value}, above {limit}");
+}
+
+/// Defines one test for each scenario file, with its expected `grant_count`.
+macro_rules! define_counterexamples {
+    ($($test_name:ident: $file_name:literal => $grant_count:literal,)*) => {$(
+        #[test]
+        fn $test_name() {
+            let report = simulate_scenario(&load_scenario(concat!("counterexamples/", $file_name)));
+            assert_eq!(report.get_metric("grant_count"), Some(f64::from($grant_count)));
+        }
+    )*};
+}
+
+define_counterexamples! {
+    case_01_holder_downlink_cut: "01-holder-downlink-cut" => 4,
+    case_02_pause_and_fade: "02-pause-and-fade" => 4,
+    case_03_receiver_fade: "03-receiver-fade" => 1,
+    case_05_queued_release: "05-queued-release" => 5,
+    case_06_release_in_fade: "06-release-in-fade" => 1,
+    case_07_probes_and_claim: "07-probes-and-claim" => 4,
+    case_09_silent_channel: "09-silent-channel" => 2,
+    case_10_holder_restart: "10-holder-restart" => 4,
+    case_11_hand_over_to_crashed: "11-hand-over-to-crashed" => 2,
+    case_12_two_claimants: "12-two-claimants" => 4,
+    case_13_two_new_presenters: "13-two-new-presenters" => 2,
+    case_14_superseded_holder: "14-superseded-holder" => 5,
+    case_15_stale_table: "15-stale-table" => 5,
+    case_16_cold_rush: "16-cold-rush" => 4,
+    case_17_all_holders_crash: "17-all-holders-crash" => 5,
+    case_18_nearly_equal_waits: "18-nearly-equal-waits" => 5,
+}
+
+#[test]
+fn question_rush_meets_its_access_and_control_targets() {
+    let report = simulate_scenario(&load_scenario("question-rush"));
+    assert_metric_at_most(&report, "floor_access_p50_ms", 1500.0);
+    assert_metric_at_most(&report, "floor_access_p99_ms", 3000.0);
+    assert_metric_at_most(&report, "control_percent_mean", 1.5);
+    assert!(report.get_metric("grant_count") >= Some(33.0));
+}
+
+#[test]
+fn long_queue_serves_every_station() {
+    let report = simulate_scenario(&load_scenario("arbitration/long-queue"));
+    assert_eq!(
+        report.get_metric("grant_count"),
+        Some(report.station_count.into())
+    );
+}
+
+#[test]
+fn first_speaker_on_a_silent_channel_is_heard_within_8_s() {
+    let mut scenario = load_scenario("arbitration/cold-start");
+    for seed in 1..=30 {
+        scenario.seed = seed;
+        assert_metric_at_most(
+            &simulate_scenario(&scenario),
+            "floor_access_cold_max_ms",
+            8000.0,
+        );
+    }
+}
+
+#[test]
+fn takeover_takes_under_7500_ms_and_leaves_other_slots_unchanged() {
+    let mut scenario = load_scenario("arbitration/takeover");
+    let report = simulate_scenario(&scenario);
+    assert_metric_at_most(&report, "floor_takeover_max_ms", 7500.0);
+    assert_metric_at_most(&report, "control_percent_mean", 1.5);
+
+    scenario
+        .events
+        .retain(|event| !matches!(event.action, Action::Kill { .. }));
+    let reference = simulate_scenario(&scenario);
+    let surviving_slots: Vec<_> = reference
+        .tenures
+        .iter()
+        .filter(|tenure| tenure.station != report.faults[0].station)
+        .filter_map(|tenure| tenure.slot)
+        .collect();
+    assert_eq!(surviving_slots.len(), 3);
+    for slot in surviving_slots {
+        for (name, tolerance) in [
+            ("audio_loss_percent", 0.5),
+            ("video_loss_percent", 2.0),
+            ("screen_delay_p50_ms", 30.0),
+        ] {
+            let [actual, expected] = [&report, &reference]
+                .map(|report| report.slot_metrics[slot.index()][name].unwrap());
+            assert!(
+                actual <= expected + tolerance,
+                "{name} of slot {slot} rose from {expected} to {actual}"
+            );
+        }
+    }
+}
+
+#[test]
+fn requesters_with_cut_downlinks_break_no_promise() {
+    simulate_scenario(&load_scenario("arbitration/cut-requesters"));
+}
+
+/// These stations cannot align their probes. `docs/protocol-arbitration.md` lists the effect on
+/// the full-motion screens of stations 2 and 3 as a known limit.
+#[test]
+fn requesters_that_never_received_a_packet_harm_only_full_motion_screens() {
+    let report =
+        simulate_and_check(&load_scenario("arbitration/cut-requesters-from-start")).unwrap();
+    let failed_checks = report.get_failed_checks();
+    assert!(
+        matches!(failed_checks[..], [] | ["screen_freshness"]),
+        "{failed_checks:?}"
+    );
+    let slide_slots: Vec<_> = report
+        .tenures
+        .iter()
+        .filter(|tenure| tenure.station < 2)
+        .filter_map(|tenure| tenure.slot)
+        .collect();
+    assert_eq!(slide_slots.len(), 2);
+    for slot in slide_slots {
+        let delay_ms = report.slot_metrics[slot.index()]["screen_delay_max_ms"].unwrap();
+        assert!(delay_ms < 2000.0, "slot {slot}: {delay_ms} ms");
+    }
+}
