@@ -1,7 +1,7 @@
 //! Each numeric limit of the promises, from both sides, on the idealized run.
 
 use lectern_trace::*;
-use lectern_types::{FloorStatus, FloorView, MediaKind, MediaSet};
+use lectern_types::{FloorStatus, FloorView, MediaKind, MediaSet, PresenterStatus};
 use lectern_wire::PacketKind;
 
 use crate::ideal_run::{
@@ -271,4 +271,35 @@ fn screen_is_stale_while_another_senders_frame_covers_it() {
         [MediaKind::Video, MediaKind::Screen],
         add_successor,
     );
+}
+
+#[test]
+fn cold_deadline_uses_the_largest_size_during_the_wait() {
+    // 8 kB of labels share the wait of a 4 kB description, or appear only after its deadline.
+    for (label_time_s, times_s) in [(10.5, [16.0, 16.001]), (14.5, [14.0, 14.001])] {
+        assert_limit("state_sync", times_s, |records, time_s| {
+            let [description, labels] =
+                [4000, 8000].map(|length| Digest::from_text(&"x".repeat(length)));
+            let view = build_view(true, FloorStatus::OnAir(GRANT));
+            records.add_command(0, 10.0, CommandSummary::SetDescription(description));
+            records.add_view(
+                0,
+                label_time_s,
+                FloorView {
+                    presenter_status: PresenterStatus::Presenting,
+                    ..view.clone()
+                },
+            );
+            records.add_command(
+                0,
+                label_time_s,
+                CommandSummary::SetFocus {
+                    rectangles: Digest::default(),
+                    labels,
+                },
+            );
+            records.add_view(0, label_time_s + 1.0, view);
+            (0..3).for_each(|station| add_description(records, station, time_s, description));
+        });
+    }
 }

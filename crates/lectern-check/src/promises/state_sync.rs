@@ -85,7 +85,7 @@ impl StateJudge<'_> {
         }
     }
 
-    /// Extends each timer by 1 s per 4 kB of the cold state that the grant announces at the time.
+    /// Extends each timer by 1 s per 4 kB of the most cold state that the grant announces while it runs.
     fn extend_for_cold_state(&self, timers: &TimeSet) -> TimeSet {
         let mut size_changes: Vec<(Micros, i64)> = Vec::new();
         let states = self.truth.tenures.iter().zip(&self.truth.expected_states);
@@ -108,12 +108,16 @@ impl StateJudge<'_> {
                 Some((time, *byte_count))
             },
         ));
-        let extended = sizes.iter_segments(&self.span).map(|(span, byte_count)| {
-            let extension = byte_count * SECOND / COLD_BYTES_PER_SECOND;
-            timers
-                .clip(&(span.start - extension..span.end))
-                .offset_bounds(0, extension)
-                .clip(&span)
+        let extended = timers.iter().map(|timer| {
+            let mut end = timer.end;
+            for (span, byte_count) in sizes.iter_segments(&(timer.start..self.span.end)) {
+                if span.start >= end {
+                    break;
+                }
+                let base_end = timer.end.min(span.end + CONVERGENCE_LIMIT);
+                end = end.max(base_end + byte_count * SECOND / COLD_BYTES_PER_SECOND);
+            }
+            timer.start..end
         });
         extended.collect()
     }

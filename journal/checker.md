@@ -1,0 +1,71 @@
+# The checker and its evidence
+
+## Problem
+
+One checker has to judge 10,000 short simulated runs and a two-hour run of 150 stations, which outputs
+about 600 million frames. The promises are about every instant, and their limits (200 ms, 400 ms, 5 s)
+sit right next to normal behaviour, so an approximate judge would be wrong in both directions.
+
+## Judging
+
+| Option | Result |
+|---|---|
+| Sample each station's state every 100 ms | Not built. The first 100 random scenarios had a screen that was stale for 3 ms, which a sampler would have missed 97 times in 100. |
+| Replay all logs in one merged time order | Not built. It is serial, and "established" depends on all stations while media depends on one. |
+| Sets of time spans: scope, minus excuses, intersected with the wrong state | Chosen. It is exact to the microsecond, and each promise is a few lines. |
+
+The runner's, the bus's and the senders' logs are indexed once. Each process is then judged alone, in
+parallel, and only its floor views are kept for the checks across stations. Results merge in process
+order, so the report does not depend on the thread count.
+
+Keeping every packet's loss list would take gigabytes. The promises need them for two things only: who
+received nothing between two silences (an intersection, which is empty after a few packets), and who was
+told of a silent holder (the packets during a silence, and the last 16 before it).
+
+## Log format
+
+| Option | Bytes per output frame | Result |
+|---|---|---|
+| JSON Lines | about 150 | 90 GB for two hours. Kept as a view, `lectern check --dump`. |
+| One running hash per block | about 3 (estimate) | Not built: a mismatch would not name the frame. |
+| postcard, deltas, 16-bit audio and 32-bit picture hashes | 6.9 with a 60 Hz pointer | Chosen. |
+
+## Measurements
+
+Other jobs loaded the host, so wall times are pessimistic.
+
+| Evidence | Size | Check |
+|---|---|---|
+| 12 stations, 60 s, four film senders | | 95 to 144 ms of CPU on one thread |
+| standard-slides, 150 stations, 180 s | 125 MB | 0.8 s, 1.9 s of CPU, 80 MiB |
+| 150 stations, two hours, four film senders: 584 million frames, 17 million packets | 6.3 GB | 33 s on 8 threads, 140 s of CPU, 1.2 GiB |
+
+The last row is a two-hour simulation of five stations, with the receiver's log and losses copied to 145
+more. The copies shared one cached file, so it leaves out reading 4 GB from disk.
+
+## Wrong guesses
+
+- **A write to the log is cheap enough for the protocol thread.** Input frames must reach the log before
+  their packets leave, or SIGKILL leaves frames in flight with no evidence. On a busy disk one write
+  blocked for 400 ms and made audio late. The daemon now writes into a pipe.
+- **The bus's lateness shows an overloaded host.** A starved run skipped 45% of its video while the bus
+  was 10 ms late at p99, and `host_overload` stayed at 0. It now covers encoders and station heartbeats.
+  In a healthy 150-station run, the heartbeats of 40 sampled stations were at most 15 ms late.
+- **A sender's captures can be taken at its word.** A hung screen source would have passed as a static
+  slide. Captures are now compared with the pace that the scenario set.
+- **A source's last frame is what the station shows.** A slot can go from A to B and back to A under A's
+  old grant. `frame_integrity` modelled the shared decoder and found a real bug there (1 scenario in 300),
+  but `screen_freshness` would have accepted B's picture as A's.
+- **A screen that is off stays in the source list.** Stations drop it, which is what a viewer needs. The
+  checker's error failed about a fifth of the random scenarios.
+- **Any description of a grant also names the presenter.** A table relayed just before the role was won
+  does not (1 false violation in 3,000 scenarios).
+- **The size of cold state at an instant sets the deadline at that instant.** Replacing a 64 kB item by a
+  small one then moved another item's deadline into the past, and a later large item excused a wait that
+  had already expired. The deadline now uses the largest size during the wait.
+
+## Testing the checker
+
+A misbehaving station behind a switch would put faulty code in the product. The tests provoke the real
+code with a fault or a command instead, assert that the run passes, and delete the cause from the
+evidence. Each numeric limit is also tested from both sides on a synthetic run.
