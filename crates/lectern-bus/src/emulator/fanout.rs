@@ -19,8 +19,8 @@ use super::{Delivery, StationAddress, lock_mutex};
 use crate::model::Broadcast;
 
 const MAX_BUNDLE_BYTES: usize = 60_000;
-/// Datagrams per second that keep one thread less than half busy.
-const SEND_RATE_PER_THREAD: f64 = 25_000.0;
+/// Datagrams per second for one thread. More threads cost more CPU time for little less lateness.
+const SEND_RATE_PER_THREAD: f64 = 50_000.0;
 /// The packet rate of a full channel.
 const CHANNEL_PACKET_RATE: f64 = 2500.0;
 const HEALTH_REPORT_INTERVAL: Micros = 100 * MILLISECOND;
