@@ -7,7 +7,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use lectern_bus::model::{Broadcast, Channel};
+use lectern_bus::model::Channel;
 use lectern_trace::scenario::Scenario;
 use lectern_trace::{Micros, StationIndex};
 use lectern_types::{MediaKind, Slot};
@@ -35,6 +35,13 @@ pub struct Packet {
     pub flow: u8,
     pub priority: u8,
     pub data: Vec<u8>,
+}
+
+/// A packet that is due at one station.
+struct Delivery {
+    time: Micros,
+    station_index: usize,
+    data: Vec<u8>,
 }
 
 /// Sends one station's packets at the slot rate, by priority and then in order of arrival.
@@ -98,7 +105,34 @@ pub fn run_seminar(configuration: &Configuration, scenario: &Scenario) -> Result
             )
         })
         .collect();
-    relay_packets(scenario, start, duration, &packets, &receivers)?;
+    let mut lateness_micros = thread::scope(|scope| {
+        let spawn_deliverer = |stream_receivers| {
+            let (queue, deliveries) = mpsc::channel();
+            (
+                queue,
+                scope.spawn(move || deliver_packets(start, deliveries, stream_receivers)),
+            )
+        };
+        let (queues, deliverers): (Vec<_>, Vec<_>) = receivers
+            .iter_mut()
+            .map(Vec::as_mut_slice)
+            .map(spawn_deliverer)
+            .unzip();
+        relay_packets(scenario, start, duration, &packets, queues);
+        deliverers
+            .into_iter()
+            .map(|deliverer| {
+                deliverer
+                    .join()
+                    .expect("the delivery thread does not panic")
+            })
+            .collect::<Result<Vec<_>>>()
+    })?
+    .concat();
+    lateness_micros.sort_unstable();
+    if let Some(p99_micros) = lateness_micros.get(lateness_micros.len() * 99 / 100) {
+        eprintln!("Delivery lateness p99: {p99_micros} µs (above 5000 the host is overloaded)");
+    }
     let recordings = feeders.into_iter().zip(&receivers).map(
         |((settings, media_seed, feeder), stream_receivers)| {
             Ok(Recording {
@@ -116,53 +150,61 @@ pub fn run_seminar(configuration: &Configuration, scenario: &Scenario) -> Result
     recordings.collect()
 }
 
-/// Passes `packets` through the channel to `receivers`, which are indexed by stream and station.
+/// Passes `packets` through the channel to the delivery queue of each stream.
 fn relay_packets(
     scenario: &Scenario,
     start: Instant,
     duration: Duration,
     packets: &mpsc::Receiver<Packet>,
-    receivers: &[Vec<StreamReceiver>],
-) -> Result<()> {
-    let read_time = || start.elapsed().as_micros() as Micros;
+    queues: Vec<mpsc::Sender<Delivery>>,
+) {
     let mut channel = Channel::new(&scenario.channel, scenario.seed, scenario.station_count, 0);
     let mut pacers = Slot::ALL.map(|_| Pacer::default());
-    let mut lateness_micros = Vec::new();
+
     while start.elapsed() < duration {
         thread::sleep(POLL_INTERVAL);
         for packet in packets.try_iter() {
             pacers[usize::from(packet.stream_index) / MediaKind::ALL.len()].push_packet(packet);
         }
-        let now = read_time();
+        let now = start.elapsed().as_micros() as Micros;
         for (slot, pacer) in Slot::ALL.into_iter().zip(&mut pacers) {
             while let Some(data) = pacer.poll_packet(now, scenario.channel.slot_rate_kbps) {
                 channel.send_packet(now, slot.index() as StationIndex, slot, data);
             }
         }
         while let Some(broadcast) = channel.poll_broadcast(now) {
-            deliver_broadcast(&broadcast, receivers)?;
-            lateness_micros.push(read_time() - broadcast.time);
+            for station_index in 0..scenario.station_count {
+                broadcast.deliver_copies(station_index, |data| {
+                    // A send fails only if that delivery thread has failed, which ends the run with its error.
+                    let _ = queues[usize::from(data[SSRC_BYTES.start])].send(Delivery {
+                        time: broadcast.time,
+                        station_index,
+                        data: data.to_vec(),
+                    });
+                });
+            }
         }
         channel.drain_records().for_each(drop);
     }
-    lateness_micros.sort_unstable();
-    if let Some(p99_micros) = lateness_micros.get(lateness_micros.len() * 99 / 100) {
-        eprintln!("Delivery lateness p99: {p99_micros} µs (above 5000 the host is overloaded)");
-    }
-    Ok(())
 }
 
-fn deliver_broadcast(broadcast: &Broadcast, receivers: &[Vec<StreamReceiver>]) -> Result<()> {
-    let mut deliveries = Vec::new();
-    for station_index in 0..receivers[0].len() {
-        broadcast.deliver_copies(station_index, |data| {
-            deliveries.push((station_index, data.to_vec()))
-        });
-    }
-    for (station_index, mut data) in deliveries {
-        let (stream_index, flow) = (data[SSRC_BYTES.start], data[SSRC_BYTES.start + 1]);
+/// Pushes one stream's packets to its `receivers`, and returns how late each one was.
+fn deliver_packets(
+    start: Instant,
+    deliveries: mpsc::Receiver<Delivery>,
+    receivers: &mut [StreamReceiver],
+) -> Result<Vec<Micros>> {
+    let mut lateness_micros = Vec::new();
+    for Delivery {
+        time,
+        station_index,
+        mut data,
+    } in deliveries
+    {
+        let flow = data[SSRC_BYTES.start + 1];
         data[SSRC_BYTES].fill(0);
-        receivers[usize::from(stream_index)][station_index].push_packet(flow, data)?;
+        receivers[station_index].push_packet(flow, data)?;
+        lateness_micros.push(start.elapsed().as_micros() as Micros - time);
     }
-    Ok(())
+    Ok(lateness_micros)
 }
