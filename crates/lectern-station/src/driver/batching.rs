@@ -13,28 +13,46 @@ use lectern_types::{LocalTime, Slot};
 pub(super) const BATCH_INTERVAL: Duration = Duration::from_millis(10);
 /// Silences in a slot that count as a fade. After a longer one, its holder has stopped sending.
 const FADE_DURATIONS: Range<Duration> = Duration::from_millis(50)..Duration::from_secs(1);
-/// Time after a fade in which repair packets arrive just before their deadlines.
-const RECOVERY_TIME: Duration = Duration::from_millis(250);
+/// Time after a fade in which audio copies arrive just before their deadlines.
+const AUDIO_RECOVERY_TIME: Duration = Duration::from_millis(100);
+/// Time after a fade, and after a missed deadline, in which stalled video may still be repaired.
+const VIDEO_RECOVERY_TIME: Duration = Duration::from_secs(1);
 
 /// The recent arrivals of media packets.
 #[derive(Default)]
 pub(super) struct MediaArrivals {
     last_times: [Option<LocalTime>; SLOT_COUNT],
-    recovery_end_time: Option<LocalTime>,
+    fade_end_time: Option<LocalTime>,
+    /// The deadline of each slot's newest output video frame.
+    video_deadlines: [Option<LocalTime>; SLOT_COUNT],
 }
 
 impl MediaArrivals {
     pub fn record_arrival(&mut self, slot: Slot, time: LocalTime) {
         let previous_time = self.last_times[slot.index()].replace(time);
         if previous_time <= Some(time - FADE_DURATIONS.start) {
-            self.recovery_end_time = Some(time + RECOVERY_TIME);
+            self.fade_end_time = Some(time);
+        }
+    }
+
+    pub fn record_video_output(&mut self, slot: Slot, deadline: LocalTime) {
+        self.video_deadlines[slot.index()] = Some(deadline);
+    }
+
+    fn get_recovery_time(&self, now: LocalTime) -> Duration {
+        let stall_times = now - VIDEO_RECOVERY_TIME..now;
+        let mut deadlines = self.video_deadlines.iter().flatten();
+        if deadlines.any(|deadline| stall_times.contains(deadline)) {
+            VIDEO_RECOVERY_TIME
+        } else {
+            AUDIO_RECOVERY_TIME
         }
     }
 
     /// Returns whether media is arriving and no slot is in a fade or recovering from one.
     pub fn is_steady(&self, now: LocalTime) -> bool {
         let mut silences = self.last_times.iter().flatten().map(|&time| now - time);
-        self.recovery_end_time <= Some(now)
+        self.fade_end_time <= Some(now - self.get_recovery_time(now))
             && silences.clone().any(|silence| silence < BATCH_INTERVAL)
             && !silences.any(|silence| FADE_DURATIONS.contains(&silence))
     }
@@ -59,11 +77,24 @@ mod tests {
 
     #[test]
     fn batching_pauses_at_the_start_and_around_a_fade_of_one_slot() {
-        assert!(list_steady_times(501..700).eq((250..550).chain(950..2000)));
+        assert!(list_steady_times(501..700).eq((100..550).chain(800..2000)));
+    }
+
+    #[test]
+    fn stalled_video_prolongs_the_pause() {
+        let (mut arrivals, slot) = (MediaArrivals::default(), Slot::ALL[0]);
+        let now = LocalTime::from_micros(300_000);
+        for time_ms in 0..=300 {
+            arrivals.record_arrival(slot, LocalTime::from_micros(1000 * time_ms));
+        }
+        arrivals.record_video_output(slot, now - BATCH_INTERVAL);
+        assert!(!arrivals.is_steady(now));
+        arrivals.record_video_output(slot, now + BATCH_INTERVAL);
+        assert!(arrivals.is_steady(now));
     }
 
     #[test]
     fn batching_resumes_after_a_holder_has_left() {
-        assert!(list_steady_times(501..2000).eq((250..550).chain(1500..2000)));
+        assert!(list_steady_times(501..2000).eq((100..550).chain(1500..2000)));
     }
 }

@@ -11,7 +11,8 @@ use std::time::Duration;
 use lectern_proto::Station;
 use lectern_record::Recorder;
 use lectern_trace::{HEARTBEAT_INTERVAL, StationLogWriter, read_observer_clock};
-use lectern_types::{Command, Event, FloorStatus, FloorView, LocalTime};
+use lectern_types::limits::LIP_SYNC_LIMIT;
+use lectern_types::{Command, Event, FloorStatus, FloorView, LocalTime, MediaKind, OutputFrame};
 use lectern_wire::Header;
 use lectern_wire::bundle::split_datagram;
 
@@ -44,6 +45,7 @@ pub(crate) struct Driver {
     uplink: Option<DatagramSender>,
     last_arrival_time: LocalTime,
     media_arrivals: MediaArrivals,
+    playout_delay: Duration,
     next_health_check_time: LocalTime,
     /// The time until which the protocol thread waits.
     pub wake_time: LocalTime,
@@ -142,19 +144,26 @@ impl Driver {
         match &event {
             Event::KeyframeRequired(kind) => self.request_keyframe(*kind),
             Event::FloorChanged(floor) => log_floor_change(&self.views.floor, floor),
-            Event::Frame(frame) => {
-                if let Some(recorder) = &self.recorder
-                    && let Some(holder) = self.views.find_holder(frame.grant)
-                {
-                    recorder.record_frame(now, &holder.name, frame);
-                }
-            }
+            Event::Frame(frame) => self.record_frame(now, frame),
             Event::StateChanged(_) => {}
         }
         let is_floor_change = matches!(event, Event::FloorChanged(_));
         self.views.handle_event(event);
         if is_floor_change {
             self.reconcile_inputs();
+        }
+    }
+
+    fn record_frame(&mut self, now: LocalTime, frame: &OutputFrame) {
+        if frame.kind == MediaKind::Video {
+            let deadline = frame.capture_time + self.playout_delay + LIP_SYNC_LIMIT;
+            self.media_arrivals
+                .record_video_output(frame.grant.slot, deadline);
+        }
+        if let Some(recorder) = &self.recorder
+            && let Some(holder) = self.views.find_holder(frame.grant)
+        {
+            recorder.record_frame(now, &holder.name, frame);
         }
     }
 

@@ -68,6 +68,7 @@ pub(crate) fn build_driver(options: &StationOptions) -> Result<(StationInfo, Dri
         uplink: uplink.transpose()?,
         last_arrival_time: now,
         media_arrivals: MediaArrivals::default(),
+        playout_delay: info.playout_delay,
         next_health_check_time: now,
         wake_time: now,
         last_send_time: None,
