@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
+use anyhow::Result;
 use clap::Parser;
 use lectern_codec::{
-    CodecError, PictureSize, ScreenSettings, ScreenSource, Source, VideoDecoder, VideoReferences,
-    VideoSource, compute_psnr,
+    PictureSize, ScreenSettings, ScreenSource, Source, VideoDecoder, VideoReferences, VideoSource,
+    compute_psnr,
 };
 use lectern_types::{LocalTime, MediaRates};
 
@@ -29,7 +30,7 @@ struct Arguments {
     png_file: Option<PathBuf>,
 }
 
-fn create_source(arguments: &Arguments) -> Result<Box<dyn Source>, CodecError> {
+fn create_source(arguments: &Arguments) -> Result<Box<dyn Source>> {
     let (start, rates) = (
         LocalTime::default(),
         MediaRates {
@@ -74,7 +75,7 @@ fn print_summary(name: &str, mut values: Vec<f64>) {
     }
 }
 
-fn main() -> Result<(), CodecError> {
+fn main() -> Result<()> {
     let arguments = Arguments::parse();
     let mut source = create_source(&arguments)?;
     let mut decoder = VideoDecoder::new()?;
@@ -138,5 +139,5 @@ fn main() -> Result<(), CodecError> {
     }
     last_picture
         .zip(arguments.png_file)
-        .map_or(Ok(()), |(picture, path)| picture.save_png(path))
+        .map_or(Ok(()), |(picture, path)| Ok(picture.save_png(path)?))
 }

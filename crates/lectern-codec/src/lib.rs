@@ -17,9 +17,10 @@ pub use content::{CameraScene, ContentDescriptor};
 pub use encoding::VideoReferences;
 pub use error::CodecError;
 pub use h264::{AccessUnit, EncoderConfig, H264Encoder, VideoDecoder};
+pub use lectern_types::ScreenContent;
 pub use picture::{Picture, PictureSize};
 pub use quality::{QualityMeter, compute_psnr};
-pub use settings::{ScreenContent, ScreenSettings};
+pub use settings::ScreenSettings;
 pub use source::{
     AUDIO_FRAME_DURATION, AudioSource, Capture, ClipEntry, LiveScreenSource, ScreenSource, Source,
     VideoSource, record_clip,
