@@ -1,0 +1,33 @@
+# Runs on real machines
+
+## Problem
+
+Loopback has one clock, no MTU and no partitions, so it cannot show that the relays work. These runs
+used 8-core AMD EPYC virtual machines with other tenants, joined by tunnels with an MTU of 1,500.
+
+## Attempts
+
+| Commit | Scenario | Layout | Result |
+|---|---|---|---|
+| `fcb9c5a` | standard-slides, cut to 60 s | 3 hosts | All passed. Clock error at most 1.3 ms. |
+| `d268b8e` | faults-1000, one host cut off for 20 s, one losing power | 6 hosts: hub, all senders and 60 stations on one, 188 stations on each other | Failed. Most hosts were 82% to 92% busy. Encoders skipped 3% to 4% of the video, and 37 audio frames left the RTP output up to 39 ms late. |
+| `7c79213` | The same | Hub alone, senders on 2 hosts, 140 stations on each of 7 | No promise violated on the 8 surviving hosts. 6 passed, including the one cut off. 2 failed as `host_overload`: 117 and 4 packets reached their relay too late. |
+| `7c79213` | scale-10000 | Hub, 9 repeaters, senders on 2 hosts, 139 stations on each of 72 | No promise violated. 50 of 74 hosts passed. |
+
+## Findings
+
+- The late audio was a bug in the station, not only an overload. Every late frame was on time in the
+  station's own log, and only the observers saw it. The station checked the deadline, sent an RTCP
+  report that woke the observer, and was preempted before it sent the audio. It now checks
+  immediately before the send (`1c53664`). The third run changed the layout too, so it does not
+  isolate that fix.
+- At 10,000 stations, 16 hosts failed together behind two repeaters, which got 4 and 20 packets late.
+  The hub sends 21 Mbit/s to each of nine children through a tunnel, and its machine lost 25% of its
+  time to the hypervisor. Its shortest round trip grew from about 2 ms with five children to about 10
+  with nine, which is also why the clock error grew from 1.4 to 6.8 ms. The bottleneck is the hub's
+  fan-out. Another tier of repeaters should remove it; that was not run.
+- 8 more hosts had stations stall for over 200 ms. The stalls that were inspected all came at the
+  instant that media began, on machines started a minute earlier. First use of the virtual machine's
+  memory is the likely cause, and was not confirmed.
+- Nothing in the protocol depends on the number of listeners: screen delay p99 was 487 to 551 ms on
+  the 74 hosts.
