@@ -10,8 +10,10 @@ use lectern_trace::scenario::{
     Action, ChannelSettings, Collision, Link, Profile, Scenario, ScenarioEvent, ScreenContent,
     ScreenSize, StationSet, StationSettings,
 };
-use lectern_types::MediaSet;
-use lectern_types::limits::{MAX_DESCRIPTION_BYTES, MAX_FOCUS_AREA_COUNT, MAX_LABEL_BYTES};
+use lectern_types::limits::{
+    MAX_DESCRIPTION_BYTES, MAX_FOCUS_AREA_COUNT, MAX_LABEL_BYTES, SLOT_COUNT,
+};
+use lectern_types::{MediaKind, MediaSet};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -24,6 +26,8 @@ const SETTLING_S: f64 = 6.0;
 /// Just over the 3 s in which a new process must output every source.
 const RESTART_INTERVAL: Duration = Duration::from_millis(3200);
 const RESTARTING_RECEIVER_COUNT: u32 = 2;
+/// A storm can excuse every sample of a few short grants, so one more speaker follows for this long.
+const STORM_EXTENSION: Duration = Duration::from_secs(20);
 
 type DrawAction = fn(&mut Generator) -> Action;
 
@@ -120,7 +124,16 @@ pub fn generate_scenario(seed: u64) -> Scenario {
     generator.scenario.stations = generator.draw_station_settings();
     generator.add_initial_events();
     generator.add_random_events();
+    let needs_extension = generator.scenario.channel.fade_gap_s
+        == ChannelSettings::from(Profile::Storm).fade_gap_s
+        && generator.speaker_count <= SLOT_COUNT;
+    if needs_extension {
+        generator.scenario.duration += STORM_EXTENSION;
+    }
     generator.add_restarting_receivers();
+    if needs_extension {
+        generator.add_speaker(duration);
+    }
     generator.scenario.events.sort_by_key(|event| event.time);
     generator.scenario
 }
@@ -250,6 +263,23 @@ impl Generator {
                 },
             );
         }
+    }
+
+    /// Adds a station that starts at `time` and requests the floor for audio.
+    fn add_speaker(&mut self, time: Duration) {
+        let station = self.scenario.station_count;
+        self.scenario.station_count += 1;
+        let media = MediaSet::from_iter([MediaKind::Audio]);
+        self.add_event(time, [station], Action::Start { clone_of: None });
+        self.add_event(
+            time,
+            [station],
+            Action::RequestFloor {
+                media,
+                screen: None,
+                hold: None,
+            },
+        );
     }
 
     fn add_optional_request(&mut self, time: Duration, stations: &[usize]) {
