@@ -7,7 +7,6 @@ mod table;
 mod tests;
 
 use bytes::BufMut;
-use lectern_types::GrantId;
 
 pub use announcement::{Announcement, GrantDescription, HolderPhase, PresenterState};
 pub use claim::{Claim, ClaimPriority, ClaimStage};
@@ -57,23 +56,6 @@ impl<'a> Control<'a> {
 /// Returns whether the packet is a [`Control::Release`].
 pub fn is_release(header: &Header, body: &[u8]) -> bool {
     header.kind == PacketKind::Control && body == [RELEASE_TYPE]
-}
-
-/// Returns the grants whose holder a receiver can name from this packet alone.
-pub fn list_described_grants(header: &Header, body: &[u8]) -> Result<Vec<GrantId>, ParseError> {
-    if header.kind != PacketKind::Control {
-        return Ok(Vec::new());
-    }
-    let Control::Announcement(announcement) = Control::parse(body)? else {
-        return Ok(Vec::new());
-    };
-    let relayed_grants = announcement.table.iter().filter_map(|entry| {
-        Some(GrantId {
-            slot: entry.slot,
-            nonce: entry.grant?.nonce,
-        })
-    });
-    Ok([header.grant].into_iter().chain(relayed_grants).collect())
 }
 
 /// Reads a one-byte index into `variants`. `field_name` names the field in the error.

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use lectern_types::limits::MAX_NAME_BYTES;
-use lectern_types::{Slot, SourceId};
+use lectern_types::{GrantId, Slot, SourceId};
 use proptest::prelude::*;
 use proptest::sample::Index;
 use proptest::test_runner::RngSeed;
@@ -57,7 +57,7 @@ fn name_above_the_limit_is_rejected() {
 }
 
 #[test]
-fn described_grants_exclude_released_ones() {
+fn only_a_control_packet_with_the_release_body_is_a_release() {
     let header = Header {
         kind: PacketKind::Control,
         grant: GrantId {
@@ -68,16 +68,14 @@ fn described_grants_exclude_released_ones() {
         sequence: 0,
         send_time: WireTime(0),
     };
-    let grants = list_described_grants(&header, &build_full_announcement("a").to_bytes()).unwrap();
-    let pairs: Vec<_> = grants
-        .iter()
-        .map(|grant| (grant.slot.index(), grant.nonce))
-        .collect();
-    assert_eq!(pairs, [(0, 10), (1, 11), (2, 12), (3, 13)]);
-
     let release = Control::Release.to_bytes();
     assert!(is_release(&header, &release));
-    assert_eq!(list_described_grants(&header, &release), Ok(vec![]));
+    assert!(!is_release(
+        &header,
+        &build_full_announcement("a").to_bytes()
+    ));
+    let kind = PacketKind::Audio;
+    assert!(!is_release(&Header { kind, ..header }, &release));
 }
 
 proptest! {
