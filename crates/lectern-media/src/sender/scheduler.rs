@@ -153,17 +153,18 @@ impl Scheduler {
         self.fill_count += 1;
         let mut video = find_expiring_video(now, streams);
         let mut screen = streams[SCREEN].frames.len().checked_sub(1);
-        if let (Some(_), Some(position)) = (video, screen) {
-            let screen_age = now - streams[SCREEN].frames[position].queue_time;
+        if video.is_some() && screen.is_some() {
+            // Encoders with a fixed frame rate send one-packet frames of an unchanged screen.
+            let has_recent_change = streams[SCREEN].frames.iter().any(|frame| {
+                now - frame.queue_time < SCREEN_FILL_DURATION && frame.get_symbol_count() > 1
+            });
             match activity {
                 // The next keyframe comes before the fill could replace what a fade destroyed.
                 ScreenActivity::Moving {
                     has_frequent_keyframes: true,
                 } => screen = None,
                 ScreenActivity::Unchanged => {}
-                _ if screen_age < SCREEN_FILL_DURATION
-                    && !self.fill_count.is_multiple_of(JOINT_FILL_PERIOD) =>
-                {
+                _ if has_recent_change && !self.fill_count.is_multiple_of(JOINT_FILL_PERIOD) => {
                     video = None
                 }
                 _ => {}
