@@ -56,6 +56,10 @@ impl ActivityTracker {
         if is_keyframe {
             self.keyframe_times = [self.keyframe_times[1], now];
         }
+        if frame.is_scene_change {
+            // New content may have a longer keyframe interval.
+            self.keyframe_times[0] = self.keyframe_times[1] - FREQUENT_KEYFRAME_INTERVAL;
+        }
         self.rate_bps *= (-idle_time.div_duration_f64(RATE_TIME_CONSTANT)).exp();
         self.activity = if is_keyframe && !frame.is_scene_change && idle_time > IDLE_DURATION {
             ScreenActivity::Unchanged
@@ -82,5 +86,45 @@ impl ActivityTracker {
             },
             activity => activity,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::ScreenActivity::{Isolated, Moving, Unchanged};
+    use super::*;
+
+    #[test]
+    fn frames_are_classified_by_their_predecessors() {
+        let [scrolling, film] = [false, true].map(|has_frequent_keyframes| Moving {
+            has_frequent_keyframes,
+        });
+        let start = LocalTime::default();
+        let mut tracker = ActivityTracker::new(5000, start);
+        for (time_ms, reference_distance, is_scene_change, expected) in [
+            (1000, 1, true, Isolated),
+            (2000, 0, false, Unchanged),
+            (9000, 0, true, Isolated),
+            (9100, 1, false, Isolated),
+            (9200, 1, false, Isolated),
+            (9300, 1, false, Isolated),
+            (9400, 1, false, scrolling),
+            (9500, 0, false, film),
+            (9600, 0, true, scrolling),
+            (9700, 0, false, film),
+        ] {
+            let frame = InputFrame {
+                reference_distance,
+                is_scene_change,
+                data: vec![0; 20_000].into(),
+                ..InputFrame::default()
+            };
+            let activity = tracker.record_frame(start + Duration::from_millis(time_ms), &frame);
+            assert_eq!(activity, expected, "frame at {time_ms} ms");
+        }
+        assert_eq!(
+            tracker.get_activity(start + Duration::from_secs(11)),
+            scrolling
+        );
     }
 }
