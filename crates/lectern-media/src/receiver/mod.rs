@@ -2,7 +2,6 @@
 
 mod assembly;
 mod audio;
-mod block;
 mod clock;
 mod picture;
 
@@ -31,7 +30,6 @@ pub struct MediaReceiver {
     clock: SenderClock,
     audio: AudioPlayout,
     decoder: WindowDecoder,
-    blocks: [block::BlockRepair; STREAM_COUNT],
     assemblers: [FrameAssembler; STREAM_COUNT],
     pictures: [PicturePlayout; STREAM_COUNT],
 }
@@ -44,7 +42,6 @@ impl MediaReceiver {
             clock: SenderClock::new(),
             audio: AudioPlayout::new(grant, playout_delay),
             decoder: WindowDecoder::new(SYMBOL_BYTES),
-            blocks: Default::default(),
             assemblers: std::array::from_fn(FrameAssembler::new),
             pictures: SYMBOL_STREAMS.map(|kind| PicturePlayout::new(grant, kind, playout_delay)),
         }
@@ -143,9 +140,7 @@ impl MediaReceiver {
         let ranges = window.iter();
         let ranges =
             ranges.map(|range| self.assemblers[usize::from(range.stream)].unwrap_range(range));
-        for range in ranges {
-            self.blocks[range.stream].add_repair(&mut self.decoder, range, seed, symbol);
-        }
+        self.decoder.add_repair(seed.into(), ranges, symbol);
     }
 
     /// Records that a packet sent at `send_time` covered `stream` up to `end_sequence`.

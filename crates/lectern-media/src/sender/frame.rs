@@ -22,8 +22,6 @@ pub(super) struct QueuedFrame {
     pub sent_time: LocalTime,
     /// Repair symbols sent on behalf of this frame, not counting fill.
     pub repair_count: usize,
-    pub encoder: Option<raptorq::SourceBlockEncoder>,
-    pub next_repair_id: u16,
     pub first_sequence: u64,
     /// The source symbols, concatenated.
     pub symbols: Vec<u8>,

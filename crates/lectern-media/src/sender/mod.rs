@@ -148,7 +148,7 @@ impl MediaSender {
                 stream
             }
             Selection::Repair { stream, window } => {
-                window.write_repair(&mut self.streams, self.repair_seed, body);
+                window.write_repair(&self.streams, self.repair_seed, body);
                 self.repair_seed = self.repair_seed.wrapping_add(1);
                 stream
             }

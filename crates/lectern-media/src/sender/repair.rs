@@ -1,70 +1,73 @@
-//! Builds RaptorQ repair packets. Each frame is one source block.
+//! Builds repair packets over sets of frames.
 
-use std::sync::LazyLock;
-
-use lectern_wire::media::{SYMBOL_BYTES, SymbolBody, WindowRange};
-use raptorq::{ObjectTransmissionInformation, SourceBlockEncoder};
+use lectern_fec::{SymbolId, SymbolRange, encode_repair};
+use lectern_wire::media::{MAX_RANGE_COUNT, SYMBOL_BYTES, SymbolBody, WindowRange};
 
 use super::Streams;
 
-/// Share of the fill that goes to the most urgent frame. The rest is a carousel of the chains.
-static URGENT_PERCENT: LazyLock<u32> =
-    LazyLock::new(|| read_parameter("URGENT_PERCENT", 30.0) as u32);
-
-/// Reads a tuning parameter of this experiment from the environment.
-pub(super) fn read_parameter(name: &str, default: f64) -> f64 {
-    std::env::var(name).map_or(default, |value| value.parse().expect(name))
-}
-
-/// The frames from which one repair packet's block is selected, most urgent first.
+/// The source symbols that one repair packet combines.
 #[derive(Debug, Default)]
 pub(super) struct RepairWindow {
-    frames: Vec<(usize, usize)>,
+    ranges: Vec<SymbolRange>,
 }
 
 impl RepairWindow {
-    pub fn add_frame(&mut self, stream: usize, position: usize) {
-        self.frames.push((stream, position));
-    }
-
-    /// Adds the frame at `position` of `stream` and its reference chain, once per symbol.
+    /// Adds the frame at `position` of `stream` and its reference chain.
     pub fn add_chain(&mut self, streams: &Streams, stream: usize, position: usize) {
-        let frames = &streams[stream].frames;
-        for frame in streams[stream].get_chain(position) {
-            let position =
-                frames.partition_point(|other| other.first_sequence < frame.first_sequence);
-            self.frames
-                .extend(frame.get_sequences().map(|_| (stream, position)));
-        }
+        let chain = streams[stream].get_chain(position);
+        self.ranges.extend(chain.map(|frame| SymbolRange {
+            stream,
+            sequences: frame.get_sequences(),
+        }));
     }
 
-    /// Appends the body of the next repair packet of the block that `seed` selects.
-    pub fn write_repair(self, streams: &mut Streams, seed: u16, body: &mut Vec<u8>) {
-        // Two low-discrepancy sequences spread the carousel evenly over a changing set of frames.
-        let is_urgent = (u32::from(seed.wrapping_mul(27_145)) * 100) >> 16 < *URGENT_PERCENT;
-        let carousel_index = (usize::from(seed.wrapping_mul(40_503)) * self.frames.len()) >> 16;
-        let (stream, position) = self.frames[if is_urgent { 0 } else { carousel_index }];
-        let frame = &mut streams[stream].frames[position];
-        let symbol_count = frame.get_symbol_count();
-        let encoder = frame.encoder.get_or_insert_with(|| {
-            let mut block = frame.symbols.clone();
-            block.resize(symbol_count * SYMBOL_BYTES, 0);
-            let config = ObjectTransmissionInformation::new(0, SYMBOL_BYTES as u16, 0, 1, 1);
-            SourceBlockEncoder::new(0, &config, &block)
+    /// Appends the body of the repair packet for `seed`.
+    pub fn write_repair(mut self, streams: &Streams, seed: u16, body: &mut Vec<u8>) {
+        self.merge_ranges();
+        let mut symbol = [0; SYMBOL_BYTES];
+        for &SymbolRange {
+            stream,
+            ref sequences,
+        } in &self.ranges
+        {
+            let sources = streams[stream].get_symbols(sequences.clone());
+            let sources = sources.map(|(sequence, source)| (SymbolId { stream, sequence }, source));
+            encode_repair(seed.into(), sources, &mut symbol);
+        }
+        let ranges = self.ranges.iter().map(|range| WindowRange {
+            stream: range.stream as u8,
+            start: range.sequences.start as u32,
+            length: (range.sequences.end - range.sequences.start) as u16,
         });
-        let range = WindowRange {
-            stream: stream as u8,
-            start: frame.first_sequence as u32,
-            length: symbol_count as u16,
-        };
-        let seed = frame.next_repair_id;
-        frame.next_repair_id = seed.wrapping_add(1);
-        let packets = encoder.repair_packets(seed.into(), 1);
+        let (window, symbol) = (ranges.collect(), &symbol);
         SymbolBody::Repair {
             seed,
-            window: [range].into_iter().collect(),
-            symbol: packets[0].data(),
+            window,
+            symbol,
         }
         .write(body);
+    }
+
+    /// Sorts and joins the ranges, then covers the smallest gaps until they fit a packet header.
+    fn merge_ranges(&mut self) {
+        let ranges = &mut self.ranges;
+        ranges.sort_unstable_by_key(|range| (range.stream, range.sequences.start));
+        ranges.dedup_by(|next, range| {
+            let is_joined =
+                next.stream == range.stream && next.sequences.start <= range.sequences.end;
+            if is_joined {
+                range.sequences.end = range.sequences.end.max(next.sequences.end);
+            }
+            is_joined
+        });
+        while ranges.len() > MAX_RANGE_COUNT
+            && let Some(index) = (1..ranges.len())
+                .filter(|&index| ranges[index - 1].stream == ranges[index].stream)
+                .min_by_key(|&index| {
+                    ranges[index].sequences.start - ranges[index - 1].sequences.end
+                })
+        {
+            ranges[index - 1].sequences.end = ranges.remove(index).sequences.end;
+        }
     }
 }

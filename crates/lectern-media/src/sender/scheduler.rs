@@ -28,6 +28,8 @@ const MOVING_VIDEO_SLACK: Duration = Duration::from_millis(150);
 const SCREEN_FILL_DURATION: Duration = Duration::from_millis(700);
 /// During that time, one fill packet in this many also covers video.
 const JOINT_FILL_PERIOD: u64 = 3;
+/// Time after its last source symbol for which video protection covers a frame.
+const PROTECTION_DURATION: Duration = Duration::from_millis(50);
 /// Allowance for jitter and hand-over before a video frame's send deadline.
 const ARRIVAL_MARGIN: Duration = Duration::from_millis(8);
 /// Approximate rate of audio and control packets.
@@ -74,7 +76,14 @@ impl Scheduler {
         }
         frame.repair_count += 1;
         let mut window = RepairWindow::default();
-        window.add_frame(stream, position);
+        window.add_chain(streams, stream, position);
+        if stream == VIDEO {
+            for (earlier, frame) in streams[VIDEO].frames.range(..position).enumerate() {
+                if now - frame.sent_time < PROTECTION_DURATION && now < frame.send_deadline {
+                    window.add_chain(streams, VIDEO, earlier);
+                }
+            }
+        }
         Some(Selection::Repair { stream, window })
     }
 
@@ -178,10 +187,6 @@ fn count_protection(frame: &QueuedFrame) -> usize {
     let mut loss_count = frame.get_symbol_count() as f64 * DESIGN_LOSS_RATE;
     if frame.is_keyframe() && matches!(frame.activity, ScreenActivity::Moving { .. }) {
         loss_count += KEYFRAME_DEVIATION_COUNT * loss_count.sqrt();
-    } else {
-        static MINIMUM: std::sync::LazyLock<f64> =
-            std::sync::LazyLock::new(|| super::repair::read_parameter("DEVIATION_COUNT", 2.0));
-        loss_count += *MINIMUM * loss_count.sqrt();
     }
     loss_count.ceil() as usize
 }

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::iter;
+use std::ops::Range;
 use std::time::Duration;
 
 use lectern_fec::MAX_WINDOW_SPAN;
@@ -63,8 +64,6 @@ impl StreamQueue {
             sent_count: 0,
             sent_time: now,
             repair_count: 0,
-            encoder: None,
-            next_repair_id: 0,
             first_sequence: self.next_sequence,
             symbols: header.encode_symbols(data),
         };
@@ -141,5 +140,13 @@ impl StreamQueue {
             self.find_reference(&self.frames[position].header, position)
         })
         .map(|position| &self.frames[position])
+    }
+
+    /// Iterates over the source symbols in `sequences`, which starts at the start of a frame.
+    pub fn get_symbols(&self, sequences: Range<u64>) -> impl Iterator<Item = (u64, &[u8])> {
+        let frames = &self.frames;
+        let position = frames.partition_point(|frame| frame.first_sequence < sequences.start);
+        let symbols = frames.range(position..).flat_map(QueuedFrame::get_symbols);
+        symbols.take_while(move |&(sequence, _)| sequence < sequences.end)
     }
 }
