@@ -14,7 +14,7 @@ use crate::{CodecError, EncoderConfig, H264Encoder, Picture, PictureSize};
 pub(crate) const SCREEN_FRAME_RATE: u32 = 10;
 
 /// The target of moving content as a fraction of the screen rate. The accepted range is 0.95 to 1.
-const RATE_FRACTION: f64 = 0.965;
+const RATE_FRACTION: f64 = 0.96;
 /// The size limit of a still picture, in seconds at the screen rate. With the channel delay, a
 /// fade and repair, such a frame still arrives within 2 s.
 const MAX_STILL_FRAME_S: f64 = 0.8;

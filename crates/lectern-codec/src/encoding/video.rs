@@ -9,12 +9,14 @@ use crate::{CodecError, EncoderConfig, H264Encoder, Picture, PictureSize};
 pub(crate) const VIDEO_FRAME_RATE: u32 = 30;
 /// Frames from one keyframe to the next, in whole layer cycles. It bounds a late joiner's chain.
 const GROUP_LENGTH: u16 = 20;
-/// Makes keyframes a quarter smaller for 0.2 dB. The next base-layer frame restores the detail.
-const KEYFRAME_QUANTIZER_OFFSET: u8 = 3;
+/// OpenH264 quantizes the base layer 4 steps finer than the top layer. These offsets undo part of
+/// that, which shrinks the frames that a receiver must recover after a fade.
+const KEYFRAME_QUANTIZER_OFFSET: u8 = 4;
+const BASE_LAYER_QUANTIZER_OFFSET: u8 = 2;
 const TEMPORAL_LAYER_COUNT: u8 = 3;
 const BASE_LAYER_DISTANCE: u16 = 1 << (TEMPORAL_LAYER_COUNT - 1);
 /// The target as a fraction of the nominal rate. The accepted range is 0.95 to 1.
-const RATE_FRACTION: f64 = 0.965;
+const RATE_FRACTION: f64 = 0.958;
 const INITIAL_QUANTIZER: u8 = 30;
 
 /// What the base-layer frames of camera video are predicted from.
@@ -23,9 +25,9 @@ pub enum VideoReferences {
     /// The previous base-layer frame.
     #[default]
     TemporalLayers,
-    /// The keyframe, as a long-term reference, so that a lost frame affects at most three others.
-    /// It is off because it costs 0.6 dB at the same rate. Use it where freezes matter more than
-    /// sharpness. See `journal/video-references.md`.
+    /// The keyframe, as a long-term reference. Beside a film in rain it lowers video loss by 0.7
+    /// points, and beside slides it gains nothing. It is off because it costs 0.6 dB. Use it where
+    /// the slot is always full. See `journal/video-references.md`.
     LongTerm,
 }
 
@@ -83,10 +85,10 @@ impl VideoEncoder {
             .get_quantizer()
             .round()
             .clamp(16.0, 45.0) as u8;
-        let offset = if position == 0 {
-            KEYFRAME_QUANTIZER_OFFSET
-        } else {
-            0
+        let offset = match (position, layer_distance) {
+            (0, _) => KEYFRAME_QUANTIZER_OFFSET,
+            (_, BASE_LAYER_DISTANCE) => BASE_LAYER_QUANTIZER_OFFSET,
+            _ => 0,
         };
         let unit = self
             .encoder
