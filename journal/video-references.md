@@ -1,0 +1,64 @@
+# Reference structure and rate control of video and film
+
+## Problem
+
+After a fade or a late join, a receiver needs a frame's whole chain. At `baseline` video had a 55 kB
+keyframe every 28 frames, and a film one of 96 kB every 10. Beside a film the slot has about 90 spare
+packets a second, so repair could not catch up before the next keyframe, and the screen broke its 2 s
+promise. Video PSNR could fall by at most 0.5 dB.
+
+## Video
+
+Twenty seconds of seed 1, with three temporal layers. Offsets add to the quantizer. Each row differs
+from the row that it names in one way.
+
+| | Change | kbit/s | Keyframe kB | PSNR |
+|---|---|--:|--:|--:|
+| a | `baseline` | 1,484 | 54.6 | 42.40 |
+| b | a, lower rate | 1,461 | 53.9 | 42.36 |
+| c | b, CABAC | 1,462 | 52.8 | 42.49 |
+| | c, slower mode decision (not kept) | 1,461 | 51.8 | 42.53 |
+| | c, keyframe every 24 frames | 1,449 | 50.4 | 42.43 |
+| d | c, every 20 | 1,449 | 48.5 | 42.31 |
+| | c, every 16 | 1,457 | 45.3 | 42.15 |
+| e | d, keyframe offset 3 | 1,450 | 34.8 | 42.13 |
+| | **e, keyframe offset 4, base-layer offset 2 and a lower rate (chosen)** | 1,438 | 34.4 | 42.00 |
+
+The last row's offsets lower video loss beside a film by 0.2 points. It is 0.39 to 0.41 dB under
+`baseline` on three seeds.
+
+## Temporal layers against long-term references
+
+Both use row e and the real encoder. With long-term references every fourth frame depends only on the
+keyframe. The switch is `VideoReferences::LongTerm`, or `--long-term-references` in the `measure_source`
+and `record_frames` examples. Loss figures are from the `evaluate` example of `lectern-media`, in rain.
+
+| | PSNR | Slides: loss | Freeze p99 | Join p99 | Film: loss | Freeze p99 | Join p99 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| **Temporal layers** | 42.13 | 1.79% | 466 | 735 | 4.77% | 833 | 1,093 |
+| Long-term references | 41.50 | 1.82% | 400 | 712 | 4.10% | 800 | 1,065 |
+
+Long-term references help only when the slot is full, and end 0.9 dB under `baseline`, so layers are the default.
+
+OpenH264 uses a long-term reference only in reply to receiver feedback, which we synthesize. It applies
+the confirmation of a keyframe only after the next base-layer frame, and fails if asked to use it earlier.
+
+## Film
+
+| Change, each on top of the last | Keyframe kB | Largest delta kB | PSNR |
+|---|--:|--:|--:|
+| `baseline` | 95.9 | 31 | 40.69 |
+| CABAC | 94.3 | 28 | 41.22 |
+| Keyframe every 5 frames | 84.9 | 23 | 40.19 |
+| Four slices on four threads | 84.6 | 24 | 40.16 |
+| Keyframe offset 4 (not kept) | 59.6 | 39 | 39.75 |
+| **Offsets 4, 2, 1, 0, 0 along the chain** | 57.7 | 31 | 39.52 |
+
+A coarser keyframe alone moves its bytes into the next frame, which restores the detail. The film pays
+1.2 dB for its short chains. Encoding fell from 40 to 21 ms a frame, and for scrolling text from 52 to 41 ms.
+
+## Rate control
+
+OpenH264's rate control doesn't cap a frame's size, so it is off. Ours picks one quantizer at which a
+keyframe and its delta frames fit their budget. Its first version let the quantizer fall freely, and a
+delta frame after a coarse keyframe took 110 kB. It now falls by at most one step a frame.
