@@ -133,6 +133,16 @@ fn keyframe_survives_a_downlink_fade() {
 }
 
 #[test]
+fn slide_change_survives_an_uplink_fade() {
+    assert!(play_fault("slide-fade-uplink").read_metric("screen_delay_max_ms") > 800.0);
+}
+
+#[test]
+fn slide_change_survives_a_downlink_fade() {
+    assert!(play_fault("slide-fade-downlink").read_metric("screen_delay_max_ms") > 800.0);
+}
+
+#[test]
 fn waiting_stations_replace_four_killed_holders() {
     assert_eq!(
         play_fault("all-holders-killed").read_metric("grant_count"),

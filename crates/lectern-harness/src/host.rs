@@ -115,3 +115,32 @@ pub fn parse_kib_field(text: &str, name: &str) -> Option<u64> {
         .find_map(|line| line.strip_prefix(name)?.strip_prefix(':'))?;
     value.split_whitespace().next()?.parse().ok()
 }
+
+/// Measures the CPU time that a hypervisor withholds from this machine.
+#[derive(Default)]
+pub struct StealMeter {
+    /// The stolen and the total ticks of all cores at the previous sample.
+    previous_ticks: Option<(u64, u64)>,
+    /// The largest stolen share between two samples.
+    pub max_percent: u64,
+}
+
+impl StealMeter {
+    pub fn take_sample(&mut self) {
+        let text = std::fs::read_to_string("/proc/stat").unwrap_or_default();
+        let ticks: Vec<u64> = text
+            .split_whitespace()
+            .skip(1)
+            .take(8)
+            .flat_map(str::parse)
+            .collect();
+        let (stolen, total) = (ticks.last().copied().unwrap_or(0), ticks.iter().sum());
+        if let Some((previous_stolen, previous_total)) =
+            self.previous_ticks.replace((stolen, total))
+        {
+            let percent = 100 * stolen.saturating_sub(previous_stolen)
+                / total.saturating_sub(previous_total).max(1);
+            self.max_percent = self.max_percent.max(percent);
+        }
+    }
+}

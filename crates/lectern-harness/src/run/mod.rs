@@ -19,7 +19,7 @@ use lectern_trace::scenario::Scenario;
 use lectern_trace::{BUS_LOG_FILE_NAME, KEY_FILE_NAME, read_observer_clock};
 
 use crate::cluster::{Cluster, JOIN_TIMEOUT};
-use crate::host::raise_open_file_limit;
+use crate::host::{StealMeter, raise_open_file_limit};
 use crate::observer::Observers;
 use crate::stop::StopSignal;
 use crate::{
@@ -31,6 +31,7 @@ pub use context::RunnerLog;
 use scheduler::Scheduler;
 use worker::Notice;
 
+const STEAL_WARNING_PERCENT: u64 = 5;
 const FLUSH_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The parameters of [`run_scenario`].
@@ -195,8 +196,24 @@ fn play_timeline(context: &RunContext, mut cluster: Option<&mut Cluster>) -> Res
             save_evidence(&context.log, cluster, &stop)
                 .map_err(|error| notice_sender.send(Notice::Failed(error)))
         });
+        let (_stop_sender, stop) = StopSignal::new();
+        scope.spawn(move || report_steal(&stop));
         Priority::Instrument.run_function(|| scheduler.run_to_end(start_time))
     })
+}
+
+/// Names a cause of overload that no process on this machine shows.
+fn report_steal(stop: &StopSignal) {
+    let mut meter = StealMeter::default();
+    while stop.wait_interval(Duration::from_secs(1)) {
+        meter.take_sample();
+    }
+    if meter.max_percent >= STEAL_WARNING_PERCENT {
+        tracing::warn!(
+            "the hypervisor withheld up to {}% of this machine's CPU time",
+            meter.max_percent
+        );
+    }
 }
 
 fn save_evidence(

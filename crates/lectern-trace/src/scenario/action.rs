@@ -102,6 +102,11 @@ pub enum Action {
         /// Length of the text.
         bytes: usize,
     },
+    /// Asks a generated question.
+    AskQuestion {
+        /// Length of the text. 0 raises a hand.
+        bytes: usize,
+    },
     /// Sends SIGKILL.
     Kill {
         /// Time until the station starts again.

@@ -119,12 +119,14 @@ impl Scenario {
             .map_err(|error| LoadError::Invalid(path.into(), error))
     }
 
-    /// Returns the stations that ever request the floor.
+    /// Returns the stations that ever request the floor or ask a question.
     pub fn find_speakers(&self) -> StationSet {
-        let requests = self
-            .events
-            .iter()
-            .filter(|event| matches!(event.action, Action::RequestFloor { .. }));
+        let requests = self.events.iter().filter(|event| {
+            matches!(
+                event.action,
+                Action::RequestFloor { .. } | Action::AskQuestion { .. }
+            )
+        });
         requests
             .flat_map(|event| event.stations.iter().copied())
             .collect()

@@ -3,7 +3,9 @@
 use std::path::Path;
 use std::time::Duration;
 
-use lectern_types::limits::{MAX_DESCRIPTION_BYTES, MAX_FOCUS_AREA_COUNT, MAX_LABEL_BYTES};
+use lectern_types::limits::{
+    MAX_DESCRIPTION_BYTES, MAX_FOCUS_AREA_COUNT, MAX_LABEL_BYTES, MAX_QUESTION_BYTES,
+};
 use lectern_types::{MediaKind, MediaSet};
 
 use super::fields::{Field, MAX_SECONDS, Result, Table};
@@ -41,7 +43,7 @@ const STATION_KEYS: &[&str] = &[
     "playout_delay_ms",
 ];
 const EVENT_KEYS: &[&str] = &["at_s", "stations", "spread_s", "action"];
-const ACTION_KEYS: [(&str, &[&str]); 14] = [
+const ACTION_KEYS: [(&str, &[&str]); 15] = [
     ("request_floor", &["media", "screen", "hold_s"]),
     ("release_floor", &[]),
     ("request_presenter", &[]),
@@ -50,6 +52,7 @@ const ACTION_KEYS: [(&str, &[&str]); 14] = [
     ("move_pointer", &["rate_hz", "duration_s"]),
     ("set_focus", &["count", "label_bytes"]),
     ("set_description", &["bytes"]),
+    ("ask_question", &["bytes"]),
     ("kill", &["restart_after_s"]),
     ("start", &["clone_of"]),
     ("pause", &["duration_s"]),
@@ -210,6 +213,10 @@ impl EventParser<'_> {
             "set_description" => Action::SetDescription {
                 bytes: table
                     .read_required("bytes", |field| field.to_integer(0..=MAX_DESCRIPTION_BYTES))?,
+            },
+            "ask_question" => Action::AskQuestion {
+                bytes: table
+                    .read_required("bytes", |field| field.to_integer(0..=MAX_QUESTION_BYTES))?,
             },
             "kill" => Action::Kill {
                 restart_after: table.read_optional("restart_after_s", Field::to_duration)?,

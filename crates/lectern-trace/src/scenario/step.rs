@@ -37,6 +37,8 @@ pub enum Step {
     SetFocus(Vec<FocusArea>),
     /// Replaces the session description.
     SetDescription(String),
+    /// Asks a question.
+    AskQuestion(String),
     /// Cuts the link for the given time.
     Cut(Link, Duration),
     /// Fades the link for the given time.
@@ -60,6 +62,7 @@ impl Step {
             Self::SetPointer(_) => "move_pointer",
             Self::SetFocus(_) => "set_focus",
             Self::SetDescription(_) => "set_description",
+            Self::AskQuestion(_) => "ask_question",
             Self::Cut(..) => "cut",
             Self::Fade(..) => "fade",
             Self::SetLoss(..) => "set_loss",
@@ -82,6 +85,7 @@ impl Step {
                 scene: None,
             },
             Self::SetDescription(text) => Command::SetDescription(text.clone()),
+            Self::AskQuestion(text) => Command::AskQuestion(text.clone()),
             _ => return None,
         })
     }

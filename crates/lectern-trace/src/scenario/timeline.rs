@@ -230,6 +230,9 @@ impl Timeline {
             Action::SetDescription { bytes } => {
                 Step::SetDescription(content::generate_text(rng, bytes, DESCRIPTION_LINE_BYTES))
             }
+            Action::AskQuestion { bytes } => {
+                Step::AskQuestion(content::generate_text(rng, bytes, usize::MAX))
+            }
             Action::Kill { .. } => Step::Kill,
             Action::Start { clone_of } => {
                 let original_index =

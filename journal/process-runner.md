@@ -1,0 +1,55 @@
+# Running a scenario on real processes
+
+**Problem.** One host runs the bus, up to 1,000 stations, four encoders and the observers. Whatever delays
+the bus or an encoder looks like weather or like a protocol fault, so the runner must not disturb what it
+measures, and must notice when the host does.
+
+## Structure
+
+- A scheduler thread only hands out steps. Each station has its own worker thread and queue, so file
+  order holds per station and a slow station delays no other. Pauses go through the same queue, so no
+  request is in flight to a stopped process.
+- `hold_s` needs the instant of a grant. Polling 999 waiting stations at 10 Hz would be 10,000 requests a
+  second, so the API has a long poll. Polling was not built.
+- Stations die with the runner through a process group whose leader waits on a pipe. `PR_SET_PDEATHSIG`
+  was rejected without measuring: it forces `fork` in the process that holds the bus.
+
+## Scheduling priority
+
+All runs were on 32 cores shared with other work, one run per row.
+
+| Set-up | Scenario | Video loss | Bus lateness p99 | Encoders |
+|---|---|---|---|---|
+| Nice -15 (bus), -10 (senders), -5 (receivers); other sessions at load 75 | standard-slides | 49.4% | 6.8 ms | 946 kbit/s of video |
+| The same, in a session with its own high autogroup weight | standard-slides | 4.3% | 2.5 ms | 1,471 kbit/s |
+| -15, -10, -5; autogroups off | faults-1000 | 14.5% | 5.6 ms | up to 10% of frames skipped |
+| -20, -16, -2 | its first 50 s | 4.5% | 3.9 ms | kept up |
+| -20, -16, -2, where every requester is a sender | question-rush | 16.0% | 7.1 ms | 12% skipped |
+QR_ROW
+
+- Wrong guess: that nice values would protect a run from builds in other sessions. With
+  `sched_autogroup_enabled`, they count only within one session.
+- The encoders skipped frames while 26% of the host was idle. Five nice levels give an encoder the weight
+  of three receivers, and about 30 share each core. Fourteen levels give it the weight of 23.
+- A static list of senders is useless when 999 stations ask. The priority now follows the grant.
+- 1,000 stations that exited together stalled the bus for 794 ms, so exits are spread over 2 s.
+
+## Observers
+
+- Kernel timestamps let one thread drain 96 sockets every 20 ms without losing precision. The observed time
+  trails the station's own log by 0.2 to 0.5 ms at p99.
+- A decoding result is cached under the hash of its whole chain, so eight stations that output the same
+  frames cost one decode. The busiest slot's decoder took 24% of a core with a 2 Mbit/s screen.
+- Comparing with the source needs the sender's log, so it happens after the run, on up to 150 frames per
+  slot. That bounds the time after a run (5 to 10 s) and the memory, whatever its length.
+- The observers found what the stations' own logs hid: audio that passed the deadline check at 397.6 ms
+  reached the socket at 401 ms, and at up to 424 ms with 1,000 stations. The station sent an RTCP report
+  between the check and the audio packet, and could be preempted there.
+- Our own bug: frames were polled only when a packet arrived, so a stream's first and only slide stayed in
+  the reorder buffer. It failed 4 of the first 30 random scenarios as `observer_agreement`.
+
+## Several hosts
+
+The first plan put all speakers on the hub's host and fetched their logs after the run. The hub's reliable
+broadcast made it simpler to mirror them live from any host. Times are converted with the line through
+each host's first and last clock sample, which removes constant drift and cannot reorder a log.
