@@ -22,8 +22,9 @@ const DESIGN_LOSS_RATE: f64 = 0.05;
 const KEYFRAME_DEVIATION_COUNT: f64 = 4.0;
 /// The slack that video keeps while it yields to an isolated screen change.
 const MIN_VIDEO_SLACK: Duration = Duration::from_millis(20);
-/// The slack that video keeps for its own repair while it yields to a moving screen.
-const MOVING_VIDEO_SLACK: Duration = Duration::from_millis(150);
+/// The slack that video keeps for its own repair while it yields to a moving screen. A screen with
+/// frequent keyframes has time to spare before it is stale, so video then keeps a fade length.
+const MOVING_VIDEO_SLACK: Duration = Duration::from_millis(80);
 /// Time after a screen change during which part of the fill covers the screen alone.
 const SCREEN_FILL_DURATION: Duration = Duration::from_millis(700);
 /// During that time, one fill packet in this many also covers video.
@@ -98,13 +99,15 @@ impl Scheduler {
         let mut video_frames = streams[VIDEO].frames.iter();
         let video = video_frames.position(|frame| count_pending_video(now, frame) > 0);
         let screen = self.find_pending_screen(now, streams);
-        let is_video_first = match activity {
-            ScreenActivity::Unchanged => true,
-            ScreenActivity::Isolated => self.get_video_slack(now, streams) < MIN_VIDEO_SLACK,
-            ScreenActivity::Moving { .. } => {
-                self.get_video_slack(now, streams) < MOVING_VIDEO_SLACK
-            }
+        let required_slack = match activity {
+            ScreenActivity::Unchanged => Duration::MAX,
+            ScreenActivity::Isolated => MIN_VIDEO_SLACK,
+            ScreenActivity::Moving {
+                has_frequent_keyframes: true,
+            } => FADE_DURATION,
+            ScreenActivity::Moving { .. } => MOVING_VIDEO_SLACK,
         };
+        let is_video_first = self.get_video_slack(now, streams) < required_slack;
         match (video, screen) {
             (Some(position), _) if is_video_first || screen.is_none() => Some((VIDEO, position)),
             _ => Some((SCREEN, screen?)),
