@@ -36,8 +36,42 @@ A wake-up costs about 55 µs, and the packets themselves about 0.8% of a core. W
 because four audio streams keep the timer busy. 20 ms would leave audio too little margin for scheduling
 delay and send it in pairs, so the interval is one audio frame.
 
-Batching would add 5 ms on average to anything that is output on arrival. It therefore stops while a screen
-frame is about to complete, for 250 ms after a fade, and while the station requests or holds a slot.
+Link-time optimization was not measured: its build was abandoned after 215 s on the busy host.
+
+## What batching costs, and when it stops
+
+The first version paused batching while a screen frame was incomplete, for 250 ms after a gap in the whole
+downlink, and while the station requested or held a slot. That looked sufficient and was not. With 20
+stations in rain for 35 s, on seeds 1, 12 and 13:
+
+| | Audio loss over its floor | Video loss | CPU (1 ms bundles) |
+|---|---|---|---|
+| No batching | 1.08, 1.07, 1.04 | 2.62, 2.39, 1.27% | 4.5 to 5.6% |
+| First version | 1.21, 1.19, 1.28 | 2.70, 2.47, 1.33% | 2.1 to 2.5% |
+
+The sender schedules its last copies for the last instant, so any wait loses them. Three cases were
+missing: an uplink fade silences only one slot; random loss alone makes about 0.1% of audio frames depend on
+their last copy; and video repair can outlast a fixed pause. Batching now also pauses for each of these.
+
+Whole runs were too noisy to confirm that, so one relay fed identical packets (3% loss, a 200 ms fade every
+2.4 s) to a batching and a non-batching station, three times for 70 s:
+
+| | Batching | No batching |
+|---|---|---|
+| Audio frames lost of 7,000 | 281, 278, 277 | 283, 279, 278 |
+| Video frames late | 57, 56, 49 | 57, 56, 49 |
+| Screen frames more than 1 ms later | 12 of 190, by at most 10.4 ms | |
+
+## Audio sent after its deadline
+
+On hosts at 85 to 90% CPU, observers saw 37 audio frames leave at 400 to 439 ms: the thread was preempted
+between the deadline check and the send. A sender report went out in between, and woke the observer. Now the
+report follows the packet, and the clock is read again after packetization. Preemption inside the system
+call remains possible, so a station with an RTP output asks for `SCHED_FIFO`.
+
+A two-core reproduction (140,000 observed frames a run) showed no late frame even before the change, so it
+says nothing about the cure. It did show the effect of the priority by itself: audio loss of 1.33% against
+1.38%, on a floor of 1.26%, in both of two runs.
 
 ## The trace file
 
