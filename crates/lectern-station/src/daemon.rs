@@ -12,6 +12,7 @@ use signal_hook::iterator::Signals;
 
 use crate::config::read_key_file;
 use crate::driver::build_driver;
+use crate::priority::request_real_time_priority;
 use crate::shared::Shared;
 use crate::{ProblemKind, StationHandle, StationOptions};
 
@@ -130,17 +131,6 @@ impl Daemon {
     fn is_uplink_active(&self) -> bool {
         let last_send_time = self.shared.lock_driver().last_send_time;
         last_send_time.is_some_and(|time| self.shared.clock.read_time() - time < RELEASE_IDLE_TIME)
-    }
-}
-
-/// Keeps ordinary threads from preempting the calling one while it sends audio near its deadline.
-fn request_real_time_priority() {
-    let parameters = libc::sched_param { sched_priority: 1 };
-    // Encoder threads that this thread starts keep the normal policy.
-    let policy = libc::SCHED_FIFO | libc::SCHED_RESET_ON_FORK;
-    // SAFETY: `parameters` is a valid `sched_param`, and process ID 0 selects the calling thread.
-    if unsafe { libc::sched_setscheduler(0, policy, &parameters) } != 0 {
-        tracing::debug!("no real-time priority: {}", std::io::Error::last_os_error());
     }
 }
 

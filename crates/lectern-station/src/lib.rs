@@ -15,6 +15,7 @@ mod handle;
 mod input;
 mod metrics;
 mod net;
+mod priority;
 mod rtp_output;
 mod shared;
 mod status;

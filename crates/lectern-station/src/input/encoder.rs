@@ -15,6 +15,7 @@ use lectern_types::{LocalTime, MediaKind};
 use super::ProducerId;
 use super::meter::MeterThread;
 use crate::driver::Driver;
+use crate::priority::drop_real_time_priority;
 use crate::shared::Shared;
 
 /// A capture that is later than this is skipped, so that a slow encoder builds no backlog.
@@ -44,6 +45,7 @@ impl EncoderThread {
     pub fn spawn(shared: Arc<Shared>, producer: ProducerId, spec: SourceSpec) -> Self {
         let (sender, controls) = mpsc::channel();
         let run_thread = move || {
+            drop_real_time_priority();
             let is_metered =
                 producer.kind != MediaKind::Audio && shared.lock_driver().trace.is_some();
             let meter = is_metered.then(|| MeterThread::spawn(shared.clone(), producer.kind));
