@@ -25,13 +25,17 @@ All runs were on 32 cores shared with other work, one run per row.
 | -15, -10, -5; autogroups off | faults-1000 | 14.5% | 5.6 ms | up to 10% of frames skipped |
 | -20, -16, -2 | its first 50 s | 4.5% | 3.9 ms | kept up |
 | -20, -16, -2, where every requester is a sender | question-rush | 16.0% | 7.1 ms | 12% skipped |
-QR_ROW
+| -20, -16, -2, where only a holder is a sender | question-rush | 2.3% | 4.1 ms | kept up |
 
 - Wrong guess: that nice values would protect a run from builds in other sessions. With
   `sched_autogroup_enabled`, they count only within one session.
 - The encoders skipped frames while 26% of the host was idle. Five nice levels give an encoder the weight
   of three receivers, and about 30 share each core. Fourteen levels give it the weight of 23.
 - A static list of senders is useless when 999 stations ask. The priority now follows the grant.
+- Giving the protocol thread `SCHED_FIFO` with `SCHED_RESET_ON_FORK` also reset the nice value of the encoder
+  threads that it started. One sender then skipped 17% of its frames in faults-1000.
+- The hypervisor withheld 10% to 12% of the CPU just after a run whose bus lateness had climbed from 6 to
+  91 ms at constant load. No process shows that cause, so the runner now warns of it.
 - 1,000 stations that exited together stalled the bus for 794 ms, so exits are spread over 2 s.
 
 ## Observers
