@@ -33,8 +33,12 @@ Variants ran side by side on one bus (four senders, rain, tracing on), five proc
 
 A wake-up costs about 55 µs, and the packets themselves about 0.8% of a core. Wrong guesses: a shared phase
 (cheaper for idle processes, but not here) and huge pages. Deferring only the reads stalls at 200 wake-ups,
-because four audio streams keep the timer busy. 20 ms would leave audio too little margin for scheduling
-delay and send it in pairs, so the interval is one audio frame.
+because four audio streams keep the timer busy.
+
+20 ms outputs audio in pairs, so a station that feeds an RTP output or a browser uses 10 ms, and only the
+others use 20 ms. **The median station of a large run is one of the others.** With 10 ms everywhere,
+`faults-1000` gave 1.71%. The longer interval leaves 12 ms instead of 22 for scheduling delay; with 60
+stations and audio only, 10, 15 and 20 ms all lost 1.34% of audio, at 1.08, 0.89 and 0.79% of a core.
 
 Link-time optimization was not measured: its build was abandoned after 215 s on the busy host.
 
@@ -71,7 +75,8 @@ call remains possible, so a station with an RTP output asks for `SCHED_FIFO`.
 
 A two-core reproduction (140,000 observed frames a run) showed no late frame even before the change, so it
 says nothing about the cure. It did show the effect of the priority by itself: audio loss of 1.33% against
-1.38%, on a floor of 1.26%, in both of two runs.
+1.38%, on a floor of 1.26%, in both of two runs. The first version added `SCHED_RESET_ON_FORK`, which
+also reset the encoder threads' nice value and made a sender skip frames in a 1,000-station run.
 
 ## The trace file
 

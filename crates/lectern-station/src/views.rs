@@ -72,6 +72,10 @@ impl Views {
                 .is_none_or(|holder| holder.grant != grant || holder.sources.contains(kind))
     }
 
+    pub fn has_subscribers(&self) -> bool {
+        self.sender.is_some()
+    }
+
     pub fn subscribe(&mut self) -> Subscription {
         let sender = self
             .sender

@@ -16,7 +16,7 @@ use lectern_types::{Command, Event, FloorStatus, FloorView, LocalTime, MediaKind
 use lectern_wire::Header;
 use lectern_wire::bundle::split_datagram;
 
-use batching::{BATCH_INTERVAL, MediaArrivals};
+use batching::{BATCH_INTERVAL, MediaArrivals, UNATTENDED_BATCH_INTERVAL};
 pub(crate) use setup::build_driver;
 
 use crate::clock::Clock;
@@ -207,7 +207,13 @@ impl Driver {
         let can_wait = self.media_arrivals.is_steady(now)
             && self.views.floor.floor_status == FloorStatus::Idle
             && !self.station.is_packet_urgent();
-        can_wait.then(|| now + BATCH_INTERVAL)
+        let is_attended = self.rtp_output.is_some() || self.views.has_subscribers();
+        let interval = if is_attended {
+            BATCH_INTERVAL
+        } else {
+            UNATTENDED_BATCH_INTERVAL
+        };
+        can_wait.then(|| now + interval)
     }
 
     /// Returns the sockets to wait for. The downlink is last.
