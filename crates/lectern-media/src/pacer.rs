@@ -9,12 +9,22 @@ use lectern_types::limits::IP_UDP_HEADER_BYTES;
 const UTILIZATION_PER_MILLE: u64 = 998;
 /// How late a packet may be without loss of capacity. Catching up queues as much in the modem.
 const MAX_CATCH_UP: Duration = Duration::from_micros(1500);
+/// A rise of the channel delay that is taken for a queue in front of the slot, not for jitter.
+const QUEUE_THRESHOLD: Duration = Duration::from_millis(4);
+/// The longest queue that is drained.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(200);
+/// While a queue drains, each packet is followed by a pause of its duration divided by this.
+const DRAIN_DIVISOR: u32 = 10;
 
 /// Tracks when the packets sent so far have left the slot.
 #[derive(Clone, Debug)]
 pub struct Pacer {
     rate_bps: u64,
     ready_time: LocalTime,
+    /// The lowest channel delay since the newest rise.
+    base_delay: Duration,
+    /// The estimated queue that is left to drain.
+    queue_delay: Duration,
 }
 
 impl Pacer {
@@ -23,6 +33,8 @@ impl Pacer {
         Self {
             rate_bps: u64::from(slot_rate_kbps.max(1)) * UTILIZATION_PER_MILLE,
             ready_time: now,
+            base_delay: Duration::MAX,
+            queue_delay: Duration::ZERO,
         }
     }
 
@@ -31,11 +43,24 @@ impl Pacer {
         self.ready_time
     }
 
+    /// Sets the channel delay measured from echoes. A stall on the way to the modem leaves a queue
+    /// that a full slot would keep, so a rise makes the pacer leave the slot idle for as long, once.
+    pub fn set_channel_delay(&mut self, channel_delay: Duration) {
+        self.base_delay = self.base_delay.min(channel_delay);
+        let rise = channel_delay - self.base_delay;
+        if rise > QUEUE_THRESHOLD {
+            self.queue_delay = MAX_QUEUE_DELAY.min(self.queue_delay + rise);
+            self.base_delay = channel_delay;
+        }
+    }
+
     /// Accounts for a packet of any kind, with a UDP payload of `datagram_bytes`, sent at `now`.
     pub fn record_packet(&mut self, now: LocalTime, datagram_bytes: usize) {
         let bit_count = 8 * (datagram_bytes + IP_UDP_HEADER_BYTES) as u64;
         let duration = Duration::from_micros((bit_count * 1_000_000).div_ceil(self.rate_bps));
-        self.ready_time = self.ready_time.max(now - MAX_CATCH_UP) + duration;
+        let pause = self.queue_delay.min(duration / DRAIN_DIVISOR);
+        self.queue_delay -= pause;
+        self.ready_time = self.ready_time.max(now - MAX_CATCH_UP) + duration + pause;
     }
 }
 
@@ -64,6 +89,23 @@ mod tests {
             let rate_kbps = measure_rate_kbps(lateness);
             assert!((4980..5000).contains(&rate_kbps), "{rate_kbps} kbit/s");
         }
+    }
+
+    #[test]
+    fn rise_of_the_channel_delay_is_drained_once() {
+        let [steady, jittery, queued] =
+            [[270; 4], [270, 273, 270, 273], [270, 320, 320, 270]].map(|delays_ms| {
+                let mut pacer = Pacer::new(5000, LocalTime::default());
+                for delay_ms in delays_ms {
+                    for _ in 0..400 {
+                        pacer.set_channel_delay(Duration::from_millis(delay_ms));
+                        pacer.record_packet(pacer.get_ready_time(), 1400);
+                    }
+                }
+                pacer.get_ready_time()
+            });
+        assert_eq!(jittery, steady);
+        assert_eq!(queued - steady, Duration::from_millis(50));
     }
 
     #[test]

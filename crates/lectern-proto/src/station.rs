@@ -355,6 +355,7 @@ impl Station {
         }
         if let Some(followed) = self.floor.get_followed_grant(grant.slot) {
             sender.set_channel_delay(followed.channel_delay);
+            self.uplink.set_channel_delay(followed.channel_delay);
         }
         self.body_buffer.clear();
         let kind = sender.poll_packet(now, &mut self.body_buffer);

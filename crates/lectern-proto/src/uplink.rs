@@ -1,5 +1,7 @@
 //! Turns packet bodies into datagrams and charges them to the slot.
 
+use std::time::Duration;
+
 use lectern_media::Pacer;
 use lectern_types::{GrantId, LocalTime, SourceId, Transmit};
 use lectern_wire::{NetworkKey, PacketKind, Sealer};
@@ -29,6 +31,10 @@ impl Uplink {
 
     pub(crate) fn set_key(&mut self, key: NetworkKey) {
         self.sealer.set_key(key);
+    }
+
+    pub(crate) fn set_channel_delay(&mut self, channel_delay: Duration) {
+        self.pacer.set_channel_delay(channel_delay);
     }
 
     /// Returns when the slot has room for another media or state packet.

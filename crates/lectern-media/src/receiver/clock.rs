@@ -11,7 +11,9 @@ use crate::config::DEFAULT_CHANNEL_DELAY;
 const DRIFT_DIVISOR: i64 = 2000;
 /// Excess transit time that is a step in the path or the clock if it lasts for `STEP_NANOS`.
 const STEP_THRESHOLD_NANOS: i64 = 10_000_000;
-const STEP_NANOS: i64 = 1_000_000_000;
+/// It exceeds the time in which a sender measures and announces a longer channel delay. Adopting
+/// a step before that would play audio late.
+const STEP_NANOS: i64 = 3_000_000_000;
 /// Error bound of a mapping from the first packets, which jitter and reordering may have delayed.
 /// A larger one would drop audio at its nominal playout time.
 const MAX_UNCERTAINTY: Duration = Duration::from_millis(24);

@@ -98,7 +98,8 @@ fn audio_resumes_after_the_sender_clock_stood_still() {
                 .map(|frame| frame.index.0),
         );
     }
-    assert!((310..580).all(|index| audio_indices.contains(&index)));
+    // The step is adopted after 3 s of the sender's clock.
+    assert!((510..580).all(|index| audio_indices.contains(&index)));
     // Frames 191 to 199 were still buffered when the suspension began.
     assert!((191..200).all(|index| !audio_indices.contains(&index)));
 }
@@ -148,4 +149,30 @@ fn packets_are_urgent_while_the_next_audio_frame_is_missing() {
             .iter()
             .all(|time_ms| (2200..2330).contains(time_ms))
     );
+}
+
+#[test]
+fn rise_of_the_channel_delay_causes_no_late_audio_before_it_is_announced() {
+    let mut receiver = MediaReceiver::new(&MediaConfig::default(), GRANT);
+    let mut frame_count = 0;
+    let get_delay = |time: LocalTime| {
+        Duration::from_millis(if time.as_micros() < 1_000_000 {
+            270
+        } else {
+            315
+        })
+    };
+    for (send_time, header, body) in create_packets() {
+        let now = send_time + get_delay(send_time);
+        receiver.set_channel_delay(get_delay(send_time - Duration::from_secs(2)));
+        receiver.handle_packet(now, now, &header, &body).unwrap();
+        for frame in iter::from_fn(|| receiver.poll_frame(now))
+            .filter(|frame| frame.kind == MediaKind::Audio)
+        {
+            let age = now - LocalTime::from_micros(i64::from(frame.index.0) * 10_000);
+            assert!(age <= Duration::from_millis(400), "age of {age:?}");
+            frame_count += 1;
+        }
+    }
+    assert!(frame_count > 580, "{frame_count} frames");
 }
