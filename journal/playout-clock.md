@@ -1,0 +1,28 @@
+# Audio deadlines without a shared clock
+
+## Problem
+
+Audio must play within 400 ms of capture at a station that never transmits. The receiver takes the lowest
+transit time that it has seen to equal the channel delay that the sender announces. The last copy of a frame
+arrives only a few milliseconds before its deadline, so an error of 3 ms in one direction breaks the promise,
+and 10 ms of caution in the other raises audio loss from 1.05 to 1.15 times its floor.
+
+## What went wrong, in order
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| Up to 1.9 ms late in 3.5% of random scenarios | A joiner's estimate rested on one to three jittered or reordered packets. | An uncertainty that shrinks with the packet count. |
+| Up to 2.2 ms late in 4%, all with 10 ms of jitter | The announced minimum came from the idle slot. Jitter that preserves order lifts the minimum of a full slot by 3 to 5 ms. Forty packets of caution were too few. | The sender's minimum spans 0.5 to 1 s instead of 10 to 20. Receivers also sample control packets, and scale the uncertainty with measured jitter. |
+| A source's first frames were dropped | The larger uncertainty reached the nominal playout time. The change was pushed with failing tests and fixed minutes later. | The uncertainty is capped below the playout margin. |
+| 250 ms of audio at 409 to 424 ms, at every station of a real run | A 49 ms stall left a queue that a full slot drained at only 2 ms per second. Receivers adopted it as a clock step after 1 s, before the sender announced it. | A step is adopted after 3 s. The pacer drains a queue when the echo delay rises. |
+
+## Choices
+
+- **A minimum that rises by 500 ppm, not a windowed minimum.** A backlog read after a pause can fill a whole
+  window with late packets, which would then play as if on time.
+- **The cost of the 3 s:** if a sender's clock stands still, as in a host suspend, its audio returns after
+  3 s instead of 1 s. The test of that case changed with the constant.
+- **Nominal playout 35 ms before the deadline.** It was 25 ms until listeners began to read their socket
+  every 10 ms. Only frames after a loss wait longer.
+- **Three copies of each frame.** By calculation, two lose 1.16 times the floor in rain, because every frame
+  near a fade then rests on one packet.
