@@ -119,6 +119,12 @@ impl StreamSender {
     /// Feeds the captures from `start` for `duration`, each rendered before its capture time.
     pub fn feed_captures(self, start: Instant, duration: Duration) -> Result<Vec<SentFrame>> {
         let input: AppSrc = self.pipeline.get_element("input")?;
+        // Repair packets are scheduled from the base time, which must therefore be that of capture 0.
+        let base_time =
+            gst::SystemClock::obtain().time() + gst::ClockTime::try_from(start - Instant::now())?;
+        self.pipeline
+            .get_element::<gst::Element>("repair")?
+            .set_base_time(base_time);
         let frame_rate = self.settings.get_frame_rate();
         let capture_length = if self.settings.kind == MediaKind::Audio {
             AUDIO_FRAME_DURATION
