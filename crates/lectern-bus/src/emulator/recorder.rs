@@ -10,7 +10,7 @@ use lectern_trace::{BusHealth, BusLogWriter, BusRecord, Fate, Micros, SECOND};
 use super::health::{Health, LatenessHistogram};
 use super::{BusStats, lock_mutex};
 
-const HEALTH_SAMPLE_INTERVAL: Micros = SECOND;
+const HEALTH_SAMPLE_INTERVAL: Micros = SECOND / 4;
 /// Log blocks of 64 KiB that may wait for a slow disk before the engine blocks.
 const WRITE_QUEUE_CAPACITY: usize = 1024;
 
