@@ -6,7 +6,9 @@ use std::time::Duration;
 use lectern_types::{GrantId, Holder, LocalTime};
 use lectern_wire::control::{GrantDescription, PresenterState, RelayedGrant};
 
-use crate::timing::{DISTANT_PAST, GRANT_TIMEOUT, SILENCE_TIMEOUT};
+use crate::timing::{
+    DISTANT_PAST, GRANT_TIMEOUT, MEDIUM_GAP, MEDIUM_RUN, SHORT_GAP, SILENCE_TIMEOUT,
+};
 
 /// What a station knows about a grant that was described to it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -17,6 +19,8 @@ pub struct GrantRecord {
     pub verified_time: LocalTime,
     pub presenter_version: u16,
     pub presenter_state: PresenterState,
+    /// No announcement of `presenter_version` was broadcast before this time.
+    pub earliest_version_time: LocalTime,
     /// Of two presenters, the one with the later time is valid. `None` unless presenting.
     pub presenter_verified_time: Option<LocalTime>,
     /// When the last packet arrived, here or at a relaying holder.
@@ -41,6 +45,7 @@ impl GrantRecord {
             verified_time: DISTANT_PAST,
             presenter_version: 0,
             presenter_state: PresenterState::Idle,
+            earliest_version_time: DISTANT_PAST,
             presenter_verified_time: None,
             last_packet_time: DISTANT_PAST,
             silence_start_time: DISTANT_PAST,
@@ -74,6 +79,16 @@ impl GrantRecord {
     /// Returns when the slot and the presenter role may be taken from the holder.
     pub fn get_takeover_time(&self) -> LocalTime {
         self.silence_start_time + SILENCE_TIMEOUT
+    }
+
+    /// Returns `presenter_state`, without a request that fell silent too early to have won.
+    pub fn get_effective_presenter_state(&self, now: LocalTime) -> PresenterState {
+        let is_abandoned = now - self.silence_start_time >= MEDIUM_GAP
+            && self.silence_start_time - self.earliest_version_time < MEDIUM_RUN - SHORT_GAP;
+        match self.presenter_state {
+            PresenterState::Requesting { .. } if is_abandoned => PresenterState::Idle,
+            state => state,
+        }
     }
 
     pub fn to_relayed_grant(&self, now: LocalTime) -> RelayedGrant<'_> {

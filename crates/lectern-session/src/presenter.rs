@@ -170,7 +170,7 @@ impl Presenter {
     ) -> Option<u32> {
         let mut best_rival = None;
         for other in list_other_holders(now, own_slot, channel) {
-            match other.presenter_state {
+            match other.get_effective_presenter_state(now) {
                 PresenterState::Idle => {}
                 PresenterState::Requesting { priority } => {
                     best_rival = best_rival.max(Some((priority, other.holder.grant.slot)));
@@ -224,7 +224,7 @@ fn are_other_holders_idle(now: LocalTime, own_slot: Slot, channel: &Channel) -> 
         .list_other_slots(Some(own_slot))
         .all(|record| record.is_certain(now))
         && list_other_holders(now, own_slot, channel).all(|other| {
-            other.presenter_state == PresenterState::Idle
+            other.get_effective_presenter_state(now) == PresenterState::Idle
                 && other.last_announcement_time >= channel.last_gap_end_time
         })
 }

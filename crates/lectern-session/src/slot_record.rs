@@ -150,12 +150,22 @@ impl SlotRecord {
     ) {
         let description = &announcement.description;
         let send_time = arrival_time - description.channel_delay;
+        let earliest_missed_time = if self.is_certain(arrival_time) {
+            arrival_time - MEDIUM_GAP
+        } else {
+            DISTANT_PAST
+        };
         let Some(grant) = self.select_grant(arrival_time, send_time, nonce, description) else {
             return;
         };
         let is_reordered = is_newer_version(grant.presenter_version, description.presenter_version)
             && arrival_time - grant.last_announcement_time < SHORT_GAP;
         if !is_reordered {
+            let is_new_grant = grant.last_packet_time == DISTANT_PAST;
+            if is_new_grant || grant.presenter_version != description.presenter_version {
+                grant.earliest_version_time =
+                    grant.last_announcement_time.max(earliest_missed_time);
+            }
             grant.set_description(description, send_time);
             grant.last_announcement_time = arrival_time;
         }

@@ -184,6 +184,18 @@ fn holder_that_hears_only_media_does_not_infer_a_cut_uplink() {
     assert_eq!(network.stations[0].get_grant(), Some(own_grant));
 }
 
+#[test]
+fn presenter_request_that_falls_silent_at_once_does_not_block_the_role() {
+    let mut network = Network::new(2, 1).with_holders(2);
+    network.run_command(1, Floor::request_presenter);
+    network.run_for(100);
+    network.start_fault(1, Fault::Pause, 4000);
+    network.run_command(0, Floor::request_presenter);
+    network.wait_until(1500, |network| network.is_presenting(0));
+    network.run_for(5000);
+    assert!(network.is_presenting(0) && network.has_agreement());
+}
+
 /// Stations ask again at once after each 3 s turn, so only seniority prevents starvation.
 #[test]
 fn each_continuous_requester_gets_3_turns_when_the_mean_is_4() {
