@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lectern_types::limits::SLOT_COUNT;
 use lectern_types::{GrantId, LocalTime, Slot, SlotState};
-use lectern_wire::control::{Announcement, TableEntry};
+use lectern_wire::control::{Announcement, HolderPhase, TableEntry};
 use lectern_wire::{Header, WireTime};
 
 use crate::grant_record::GrantRecord;
@@ -83,8 +83,14 @@ impl Channel {
         announcement: &Announcement<'_>,
     ) {
         let GrantId { slot, nonce } = header.grant;
-        self.get_slot_mut(slot)
-            .handle_announcement(arrival_time, nonce, announcement);
+        // The first packet after a gap may be a superseded holder's, so its successor gets time to be heard.
+        let may_be_superseded = announcement.phase != HolderPhase::OnAir
+            && arrival_time - self.last_gap_end_time < SHORT_GAP
+            && self.get_slot(slot).get_live_grant(arrival_time).is_none();
+        if !may_be_superseded {
+            self.get_slot_mut(slot)
+                .handle_announcement(arrival_time, nonce, announcement);
+        }
         self.delay = announcement.description.channel_delay;
         if !self.slots[..slot.index()]
             .iter()
