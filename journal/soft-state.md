@@ -32,3 +32,6 @@ themselves until the queue has arrived.
 A hand-over can reach a station whose copy of the queue is old, or empty after a restart. Merging
 copies would need every listener to transmit. Instead an asker resubmits whenever the queue lists its
 question neither as open nor as dismissed, which is the rule that it follows anyway.
+
+The independent check showed the limit of that: after the presenter restarts, a question whose asker
+has also restarted is lost, and the rest return in a new order. Only listeners still have a copy.

@@ -31,6 +31,8 @@ const MIN_FRAME_LIMIT_BYTES: f64 = 1000.0;
 const MAX_HALVING_COUNT: u8 = 8;
 /// Added to the quantizer at each position of a film's chain, which evens out the frame sizes.
 const FILM_QUANTIZER_OFFSETS: [u8; 5] = [4, 2, 1, 0, 0];
+/// Gives a receiver two keyframes, instead of one, between a fade and the 2 s freshness limit.
+const SCROLLING_GROUP_LENGTH: u32 = 7;
 
 /// How screen content changes over time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,10 +49,10 @@ impl Activity {
     /// Returns the captures from the start of a chain to the keyframe that replaces it. A film leaves
     /// little capacity for repair, so after a fade the next keyframe is the fastest recovery.
     fn get_group_length(self) -> u32 {
-        if self == Self::Film {
-            FILM_QUANTIZER_OFFSETS.len() as u32
-        } else {
-            SCREEN_FRAME_RATE
+        match self {
+            Self::Still => SCREEN_FRAME_RATE,
+            Self::Scrolling => SCROLLING_GROUP_LENGTH,
+            Self::Film => FILM_QUANTIZER_OFFSETS.len() as u32,
         }
     }
 
