@@ -1,13 +1,16 @@
 /** @file A shared window whose pixels carry their drawing time, checked at another browser's canvas in rain. */
 
 import assert from "node:assert/strict";
+import { availableParallelism } from "node:os";
 import { after, afterEach, before, describe, it } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import {
   clickButton,
+  dragMouse,
   getMedian,
   launchBrowser,
+  moveMouse,
   openConsole,
   readScreenSamples,
   waitForScreenSample,
@@ -17,6 +20,8 @@ import { Network } from "./support/network.js";
 
 const MAX_AGE_MS = 2000;
 const MAX_RECOVERY_MS = 3000;
+/** This host runs both browsers, both stations and the bus, which in service have a computer each. */
+const WINDOW_SIZE = availableParallelism() >= 8 ? { width: 1280, height: 720 } : { width: 640, height: 360 };
 
 describe("a shared screen in rain", () => {
   let network, senderStation, viewerStation, senderBrowser, viewerBrowser, sender, viewer;
@@ -72,8 +77,9 @@ describe("a shared screen in rain", () => {
     senderStation = await network.startStation("Namur");
     viewerStation = await network.startStation("Mons");
     [senderBrowser, viewerBrowser] = await Promise.all([launchBrowser(network), launchBrowser(network)]);
-    sender = await openConsole(senderBrowser, senderStation.url);
-    viewer = await openConsole(viewerBrowser, viewerStation.url);
+    sender = await openConsole(senderBrowser, senderStation.url, WINDOW_SIZE);
+    viewer = await openConsole(viewerBrowser, viewerStation.url, WINDOW_SIZE);
+    await changeWindow(WINDOW_SIZE);
     await clickButton(sender, "Share");
     await waitForScreenSample(viewer, 0, ({ age }) => age < MAX_AGE_MS);
   });
@@ -94,6 +100,23 @@ describe("a shared screen in rain", () => {
     await assertFreshness(context, 8000).finally(() => changeWindow({ isNoise: false }));
   });
 
+  it("shows the pointer over moving content", async (context) => {
+    await moveMouse(sender, 0.5, 0.3);
+    const { time } = await waitForScreenSample(viewer, Date.now() + 1500, ({ hasPointer }) => hasPointer);
+    await sleep(2000);
+    await sender.mouse.move(0, 0);
+    const samples = await readScreenSamples(viewer, time);
+    const pointerCount = samples.filter(({ hasPointer }) => hasPointer).length;
+    context.diagnostic(`the pointer was drawn in ${pointerCount} of ${samples.length} samples`);
+    assert.ok(pointerCount > samples.length / 2);
+  });
+
+  it("refuses a focus area over moving content", async () => {
+    await dragMouse(sender, [0.2, 0.2], [0.4, 0.4]);
+    await waitForText(sender, "#messages", "needs a still picture");
+    assert.deepEqual((await senderStation.getState()).focus.areas, []);
+  });
+
   it("stays whole and in proportion from 1920x1080 to 801x1003 and back, once in a fade", async () => {
     const startTime = Date.now();
     const hasProportion = (sample, width, height) => Math.abs(sample.aspectRatio / (width / height) - 1) < 0.005;
@@ -112,7 +135,7 @@ describe("a shared screen in rain", () => {
         `the aspect ratio of ${width}x${height} is ${sample.aspectRatio}`,
       );
     }
-    await changeWindow({ width: 1280, height: 720 });
+    await changeWindow(WINDOW_SIZE);
     const samples = await readScreenSamples(viewer, startTime);
     assert.deepEqual(
       samples.filter((sample) => !hasProportion(sample, 16, 9) && !hasProportion(sample, 801, 1003)),

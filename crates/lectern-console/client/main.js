@@ -42,7 +42,7 @@ function startViews(session) {
   const views = [
     app.stage,
     tiles,
-    new Pointing(session, app.stage),
+    new Pointing(app),
     new SpeakerTools(app),
     new ViewTools(app),
     new QuestionsPanel(session),

@@ -2,10 +2,10 @@
 
 /**
  * Destroys the entries whose key is not in `keys`, and creates the missing ones.
- * @template Value
- * @param {Map<string, Value>} entries
- * @param {string[]} keys
- * @param {(key: string) => Value} create
+ * @template Key, Value
+ * @param {Map<Key, Value>} entries
+ * @param {Key[]} keys
+ * @param {(key: Key) => Value} create
  * @param {(value: Value) => void} destroy
  */
 export function reconcileMap(entries, keys, create, destroy) {

@@ -7,6 +7,8 @@ export class Capture {
   isOpen = false;
   /** @type {MediaStreamTrack | null} */
   track = null;
+  /** When a shared screen last showed motion. */
+  motionTime = -Infinity;
   #worker = new Worker(new URL("worker.js", import.meta.url), { type: "module" });
 
   /**
@@ -16,9 +18,12 @@ export class Capture {
    */
   constructor(kind, videoKbps, { onOpen, onError }) {
     this.#worker.onmessage = ({ data }) => {
-      if (data.type === "error") return onError(data.message);
-      this.isOpen = true;
-      onOpen();
+      if (data.type === "error") onError(data.message);
+      if (data.type === "motion") this.motionTime = performance.now();
+      if (data.type === "opened") {
+        this.isOpen = true;
+        onOpen();
+      }
     };
     this.#worker.onerror = (event) => {
       event.preventDefault();

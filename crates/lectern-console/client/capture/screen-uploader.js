@@ -6,6 +6,8 @@ export const SCREEN_FORMAT = { width: 1920, height: 1080, frameRate: 10 };
 const HEADER_BYTES = 8;
 /** A mouse cursor or a clock changes a smaller share of the pixels; a new line of text, a larger one. */
 const SCENE_CHANGE_RATIO = 0.001;
+/** Changes that follow each other this closely are motion, such as a film or scrolling. */
+const MOTION_INTERVAL_MS = 500;
 
 /**
  * Returns whether the sizes differ, or more than `maxRatio` of the pixels do.
@@ -36,10 +38,11 @@ export class ScreenUploader {
   /** @type {ImageData | null} */
   #sentImage = null;
   /**
-   * The first image of the current scene.
+   * The image after the last change that exceeded `SCENE_CHANGE_RATIO`.
    * @type {ImageData | null}
    */
-  #sceneImage = null;
+  #changedImage = null;
+  #changeTime = -Infinity;
 
   /** @param {import("./upload-socket.js").UploadSocket} socket */
   constructor(socket) {
@@ -70,8 +73,7 @@ export class ScreenUploader {
     this.#isNewestSent = true;
     const image = this.#readPixels(this.#newest.picture);
     if (!isDifferent(image, this.#sentImage, 0)) return;
-    const isSceneChange = this.#newest.isSlide || isDifferent(image, this.#sceneImage, SCENE_CHANGE_RATIO);
-    if (isSceneChange) this.#sceneImage = image;
+    const isSceneChange = this.#detectSceneChange(image, this.#newest.isSlide);
     this.#sentImage = image;
 
     const message = new Uint8Array(HEADER_BYTES + image.data.length);
@@ -81,6 +83,20 @@ export class ScreenUploader {
     header.setUint8(4, Number(isSceneChange));
     message.set(image.data, HEADER_BYTES);
     this.#socket.sendMessage(message);
+  }
+
+  /**
+   * Motion stays in one scene, or no pointer could arrive in time for the scene that it names.
+   * @param {ImageData} image
+   * @param {boolean} isSlide
+   */
+  #detectSceneChange(image, isSlide) {
+    if (!isSlide && !isDifferent(image, this.#changedImage, SCENE_CHANGE_RATIO)) return false;
+    const isMotion = !isSlide && performance.now() - this.#changeTime < MOTION_INTERVAL_MS;
+    this.#changedImage = image;
+    this.#changeTime = performance.now();
+    if (isMotion) postMessage({ type: "motion" });
+    return !isMotion;
   }
 
   /** @param {VideoFrame} picture Transparent parts become white. */

@@ -1,9 +1,16 @@
 /** @file A set of slide images that the user selected. */
 
+import { reconcileMap } from "../reconcile.js";
+
 const NATURAL_ORDER = new Intl.Collator("en", { numeric: true });
 
 export class SlideDeck {
   index = 0;
+  /**
+   * The current slide and its neighbors, decoded ahead, by index. Null marks an invalid image.
+   * @type {Map<number, Promise<ImageBitmap | null>>}
+   */
+  #bitmaps = new Map();
 
   /** @param {File[]} files */
   constructor(files) {
@@ -25,12 +32,15 @@ export class SlideDeck {
   }
 
   async decodeSlide() {
-    const file = this.files[this.index];
-    const bitmap = await createImageBitmap(file).catch((cause) => {
-      throw new Error(`Cannot decode the image "${file.name}". The previous picture stays on the screen.`, { cause });
-    });
-    const picture = new VideoFrame(bitmap, { timestamp: 0 });
-    bitmap.close();
-    return picture;
+    const { files, index } = this;
+    reconcileMap(
+      this.#bitmaps,
+      [index, index + 1, index - 1].filter((neighbor) => neighbor in files),
+      (neighbor) => createImageBitmap(files[neighbor]).catch(() => null),
+      async (bitmap) => (await bitmap)?.close(),
+    );
+    const bitmap = await this.#bitmaps.get(index);
+    if (!bitmap) throw new Error(`Cannot decode the image "${files[index].name}". The screen is unchanged.`);
+    return new VideoFrame(bitmap, { timestamp: 0 });
   }
 }

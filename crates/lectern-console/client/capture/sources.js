@@ -8,6 +8,8 @@ import { getSelectedDevice, openTrack, SOURCE_NAMES, STATION_INPUT } from "./dev
 /** Holds the sources of a floor request that this tab made, so that a reload can resume it. */
 const STORAGE_KEY = "floor.media";
 const HTTP_CONFLICT = 409;
+/** The presenter may still see motion this long after it has ended. */
+const MOTION_ECHO_MS = 1000;
 
 export class Sources {
   /** @type {import("./slide-deck.js").SlideDeck | null} */
@@ -47,6 +49,10 @@ export class Sources {
   get screenMode() {
     if (this.#captures.has("screen")) return this.deck ? "slides" : "display";
     return this.#stationInputs.has("screen") ? "station" : null;
+  }
+
+  get isScreenMoving() {
+    return performance.now() - (this.#captures.get("screen")?.motionTime ?? -Infinity) < MOTION_ECHO_MS;
   }
 
   get cameraTrack() {
@@ -99,11 +105,11 @@ export class Sources {
   /** @param {import("./slide-deck.js").SlideDeck} deck Its current slide becomes the screen. */
   showSlide(deck) {
     const { index } = deck;
-    this.deck = deck;
     return this.#changeSource("screen", async () => {
       if (deck.index !== index) return;
       const picture = await deck.decodeSlide();
       this.#openCapture("screen").sendSlide(picture);
+      this.deck = deck;
     });
   }
 

@@ -1,6 +1,7 @@
 /** @file The presenter's pointer and focus input, by mouse, touch or keyboard. */
 
 import { sendCommand } from "../api.js";
+import { showNotice } from "../notices.js";
 import { findElement } from "./dom.js";
 import { getVisibleAreas, positionElement } from "./overlay.js";
 
@@ -16,6 +17,7 @@ const clampFraction = (value) => Math.min(1, Math.max(0, value));
 export class Pointing {
   #session;
   #stage;
+  #sources;
   #screen = findElement("#screen");
   #draft = findElement("#focus-draft");
   #labelInput = findElement("#focus-label", HTMLInputElement);
@@ -31,11 +33,9 @@ export class Pointing {
    */
   #sentFocus = null;
 
-  /**
-   * @param {import("../session.js").Session} session
-   * @param {import("./stage.js").Stage} stage
-   */
-  constructor(session, stage) {
+  /** @param {import("../main.js").App} app */
+  constructor({ session, stage, sources }) {
+    this.#sources = sources;
     this.#session = session;
     this.#stage = stage;
     const screen = this.#screen;
@@ -158,7 +158,10 @@ export class Pointing {
     this.render();
     const area = this.#dragStart && this.#getDraggedArea(this.#dragStart);
     this.#dragStart = null;
-    if (area && Math.min(area.width, area.height) >= MIN_AREA_SIDE) this.#sendAreas([...this.#getAreas(), area]);
+    if (!area || Math.min(area.width, area.height) < MIN_AREA_SIDE) return;
+    // The picture on which motion ends has the same scene, so the area would stay over it.
+    if (this.#sources.isScreenMoving) showNotice("A focus area needs a still picture. Pause the shared content first.");
+    else this.#sendAreas([...this.#getAreas(), area]);
   }
 
   async #labelNewestArea() {
