@@ -23,12 +23,14 @@ The last row breaks the promise: the processes lack CPU time. The test uses 640x
 
 - **The frozen banner came too late.** With a threshold of 1,800 ms, pixels up to 2,241 ms old were unmarked. A receiver knows
   when a frame was last the newest one *sent*, but a newer picture may already have been in the sender's encoder. The threshold
-  is now 1,200 ms. A sender whose own pipeline takes over 700 ms, as on the 2 shared cores above, can still defeat it.
+  is now 1,200 ms. That still failed twice on 2 shared cores, so 600 ms without a packet also shows the banner. A sender
+  whose own pipeline takes over a second can still defeat it.
 - **The pointer was invisible on moving content.** Any change of more than 0.1% of the pixels starts a scene, so a film has one
   scene per frame, and the scene that the presenter sees through the echo is long over. The pointer was drawn in 0% of samples.
   The first fix named the newest scene sent, every 30 ms, and kept the last pointer of 32 scenes at the receiver. It gave 71% at
   3 frames a second and under 50% at 10, because small frames overtook their pointers. Now changes less than 500 ms apart stay
-  in one scene. A focus area could then survive a cut from a film to a slide, so the console refuses one during motion.
+  in one scene, and the pointer was drawn in 74 of 74 samples.
+  A focus area could then survive a cut from a film to a slide, so the console refuses one during motion.
 - **Video starved on an overloaded host.** Each decoded picture was drawn from its own timer. At a load average near 190,
   tiles were up to 8 s old. Pictures are now drawn once per animation frame, and overdue ones are skipped. The gain was not
   measured by itself, because that load could not be reproduced.

@@ -3,7 +3,7 @@
 /** @import { Session, Speaker } from "../session.js" */
 
 /** Holders announce themselves four times a second, so a longer silence is an outage. */
-const SIGNAL_TIMEOUT_MS = 700;
+const SIGNAL_TIMEOUT_MS = 500;
 
 const WAIT_REASONS = {
   listening: "Listening for a free slot…",

@@ -10,6 +10,8 @@ import { renderOverlay } from "./overlay.js";
  * time that the next picture spends in the sender's capture and encoder.
  */
 const FROZEN_SCREEN_AGE_MS = 1200;
+/** A speaker that is unheard for longer than a fade is marked without waiting for that age. */
+const FROZEN_SILENCE_MS = 600;
 
 export class Stage {
   /**
@@ -82,9 +84,17 @@ export class Stage {
     this.speaker = speaker;
   }
 
+  /** Returns the milliseconds since the speaker's last media packet that this page knows of. */
+  #getSilence() {
+    const { state, updateTime } = this.#session;
+    const silences = this.speaker ? state.link.slots[this.speaker.slot].source_silence_ms : [];
+    return Math.min(...silences.map((silence) => silence ?? Infinity)) + performance.now() - updateTime;
+  }
+
   #renderPicture() {
     const age = this.getAge();
-    const isFrozen = age !== null && age > FROZEN_SCREEN_AGE_MS;
+    const isFrozen =
+      age !== null && (age > FROZEN_SCREEN_AGE_MS || Math.min(age, this.#getSilence()) > FROZEN_SILENCE_MS);
     this.#screen.hidden = age === null;
     this.#screen.classList.toggle("frozen", isFrozen);
     this.#screen.style.setProperty("--aspect-ratio", String(this.#canvas.width / this.#canvas.height));
