@@ -53,7 +53,8 @@ On `cut-requesters-from-start`, seeds 1 to 4:
 | One every 0.9 s | 8, 14, 9, 10 | 3,250 to 4,011 ms |
 | A pair every 1.9 s (chosen) | 1, 0, 0, 0 | 1,895 to 2,134 ms |
 
-Seed 1 still breaks the promise on a full-motion screen, and its test asserts only the other promises and the slide screens. This is a miss. A longer
+Seed 1 broke the promise on a full-motion screen, and its test was wrongly narrowed to the other promises. With the later repair schedule and film
+keyframes, seeds 1 to 6 pass, and the test asserts every promise again. A longer
 period would put every cold start whose first probe meets a fade (about 3%) past 8 s.
 
 ## Can the model check fail?

@@ -138,26 +138,8 @@ fn requesters_with_cut_downlinks_break_no_promise() {
     simulate_scenario(&load_scenario("arbitration/cut-requesters"));
 }
 
-/// These stations cannot align their probes. `docs/protocol-arbitration.md` lists the effect on
-/// the full-motion screens of stations 2 and 3 as a known limit.
+/// These stations have heard no holder's clock, so they cannot align their probes.
 #[test]
-fn requesters_that_never_received_a_packet_harm_only_full_motion_screens() {
-    let report =
-        simulate_and_check(&load_scenario("arbitration/cut-requesters-from-start")).unwrap();
-    let failed_checks = report.get_failed_checks();
-    assert!(
-        matches!(failed_checks[..], [] | ["screen_freshness"]),
-        "{failed_checks:?}"
-    );
-    let slide_slots: Vec<_> = report
-        .tenures
-        .iter()
-        .filter(|tenure| tenure.station < 2)
-        .filter_map(|tenure| tenure.slot)
-        .collect();
-    assert_eq!(slide_slots.len(), 2);
-    for slot in slide_slots {
-        let delay_ms = report.slot_metrics[slot.index()]["screen_delay_max_ms"].unwrap();
-        assert!(delay_ms < 2000.0, "slot {slot}: {delay_ms} ms");
-    }
+fn requesters_that_never_received_a_packet_break_no_promise() {
+    simulate_scenario(&load_scenario("arbitration/cut-requesters-from-start"));
 }
