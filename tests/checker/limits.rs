@@ -22,7 +22,7 @@ pub fn assert_limit<T>(check: &str, [valid, invalid]: [T; 2], alter: impl Fn(&mu
 }
 
 /// Sets the fate of the holder's packets sent after `start_s` and before `end_s`.
-fn set_fate(records: &mut Records, start_s: f64, end_s: f64, fate: Fate) {
+pub fn set_fate(records: &mut Records, start_s: f64, end_s: f64, fate: Fate) {
     let span = to_micros(start_s) + 1..to_micros(end_s);
     records
         .iter_packets()
@@ -36,7 +36,7 @@ fn remove_views(records: &mut Records, station: StationIndex) {
         .retain(|record| !matches!(record.event, StationEvent::Floor(_)));
 }
 
-fn delay_naming(records: &mut Records, time_s: f64) {
+pub fn delay_naming(records: &mut Records, time_s: f64) {
     remove_views(records, 1);
     records.add_view(1, time_s, build_view(true, FloorStatus::Idle));
 }
@@ -88,8 +88,7 @@ fn uninformed_station_says_unknown_and_never_free() {
         [FloorView::default(), build_view(false, FloorStatus::Idle)],
         |records, view| {
             set_fate(records, 10.0, 14.9, Fate::UplinkCut);
-            let is_spawn = |record: &&mut RunnerRecord| matches!(record.event, RunnerEvent::Spawn { process, .. } if process.station == 1);
-            records.runner.iter_mut().find(is_spawn).unwrap().time = to_micros(11.0);
+            records.set_spawn_time(1, 11.0);
             delay_naming(records, 15.2);
             records.add_view(1, 11.5, view);
             records.add_view(1, 12.0, FloorView::default());

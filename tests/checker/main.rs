@@ -2,9 +2,11 @@
 
 mod breaches;
 mod command;
+mod excuses;
 mod ideal_run;
 mod limits;
 mod metrics;
+mod questions;
 mod records;
 #[path = "../support/mod.rs"]
 mod support;

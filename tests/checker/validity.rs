@@ -1,7 +1,7 @@
 //! Evidence that cannot be trusted fails a run, under the name of its defect.
 
 use lectern_trace::*;
-use lectern_types::MediaKind;
+use lectern_types::{FloorView, GrantId, Holder, MediaKind, SlotState};
 use lectern_wire::PacketKind;
 
 use crate::ideal_run::{GRANT, build_ideal_run, build_packet};
@@ -280,6 +280,31 @@ fn rtp_output_may_repeat_only_the_current_screen_keyframe() {
         });
         log.sort_by_key(|record| record.time);
         assert_eq!(records.build_report().passed, is_valid);
+    }
+}
+
+#[test]
+fn rtp_output_stops_repeating_a_keyframe_when_the_slot_has_another_holder() {
+    for (nonce, is_violated) in [(GRANT.nonce, false), (2, true)] {
+        let mut records = build_observed_run();
+        let mut view = FloorView::default();
+        view.slots[0] = SlotState::Held(Holder {
+            grant: GrantId { nonce, ..GRANT },
+            name: "station-0".into(),
+        });
+        records.add_view(1, 29.55, view);
+        let event = ObserverEvent::Frame {
+            slot: GRANT.slot,
+            kind: MediaKind::Screen,
+            hash: 28,
+        };
+        let log = records.observers.get_mut(&1).unwrap();
+        log.push(ObserverRecord {
+            time: to_micros(29.9),
+            event,
+        });
+        log.sort_by_key(|record| record.time);
+        assert_eq!(records.is_violated("observer_agreement"), is_violated);
     }
 }
 

@@ -14,7 +14,7 @@ use crate::playback::{Playback, Receiver};
 use crate::promises::single_sender::FollowedTimes;
 use crate::promises::{
     agreement, audio_playout, control_budget, floor_progress, floor_stability, frame_integrity,
-    late_join, screen_freshness, silent_receivers, single_sender, state_sync,
+    late_join, questions, screen_freshness, silent_receivers, single_sender, state_sync,
 };
 use crate::truth::{Process, Truth};
 use crate::validity::observer_agreement::{self, Observations};
@@ -76,9 +76,10 @@ fn judge_process<'a>(
     let playback =
         Playback::read(truth, process, log, findings).map_err(CheckError::in_log(process.id))?;
     let receiver = &playback.receiver;
+    let mut playout_judge = audio_playout::PlayoutJudge::default();
     for stream in &playback.streams {
         match stream.source.kind {
-            MediaKind::Audio => audio_playout::check_stream(truth, receiver, stream, findings),
+            MediaKind::Audio => playout_judge.check_stream(truth, receiver, stream, findings),
             MediaKind::Video => frame_integrity::check_stream(truth, receiver, stream, findings),
             MediaKind::Screen => {
                 frame_integrity::check_stream(truth, receiver, stream, findings);
@@ -88,6 +89,7 @@ fn judge_process<'a>(
         judgement.reception[stream.grant.id.slot.index()].add_stream(truth, receiver, stream);
     }
     state_sync::check_playback(truth, &playback, findings);
+    questions::check_playback(truth, &playback, findings);
     reporting::check_playback(&playback, findings);
     host_overload::check_playback(&playback, findings);
     judgement
@@ -150,6 +152,7 @@ impl Judgement {
     fn check_channel(&mut self, truth: &Truth) {
         let findings = &mut self.findings;
         silent_receivers::check_run(truth, findings);
+        questions::check_run(truth, findings);
         reporting::check_run(truth, findings);
         self.observations.check_station_count(truth, findings);
         let control_share = control_budget::check_run(truth, findings);

@@ -16,6 +16,13 @@ pub const FRESHNESS_LIMIT: Micros = 2 * SECOND;
 pub const LEASE_DURATION: Micros = 5 * SECOND;
 /// The silence after which a grant must have ended.
 pub const EXPIRY_LIMIT: Micros = 8 * SECOND;
+/// The amount of cold state that extends its deadline by one second.
+const COLD_BYTES_PER_SECOND: i64 = 4000;
+
+/// Returns the time that `byte_count` bytes of descriptions, labels and questions add to their deadline.
+pub fn get_cold_extension(byte_count: i64) -> Micros {
+    byte_count * SECOND / COLD_BYTES_PER_SECOND
+}
 
 /// Lists the instants whose last `window` held an outage, other than a single short one.
 /// Each span ends `window` after the outage that restarted the timer.

@@ -67,7 +67,7 @@ impl RoleJudge<'_> {
             .collect();
         let breaches = [
             &disagreements & &judged,
-            &(&denials & &disagreements) - &running_timers,
+            &(&denials & &disagreements) - &self.find_denial_excuses(&timers),
             expired_names,
         ];
         findings.add_breaches(Check::Agreement, &TimeSet::from_iter(breaches), |time| {
@@ -82,6 +82,16 @@ impl RoleJudge<'_> {
             (disagreement.end - restart_time).max(0)
         });
         times.max().or((judged.get_duration() > 0).then_some(0))
+    }
+
+    /// A view that predates a change or an outage may be stale. A process spawned later has no such view.
+    fn find_denial_excuses(&self, timers: &[Span]) -> TimeSet {
+        let spawn_time = self.receiver.span.start;
+        timers
+            .iter()
+            .filter(|timer| timer.start >= spawn_time)
+            .cloned()
+            .collect()
     }
 
     /// Lists one span for each change and outage. It ends 3 s after the timer restarts.

@@ -1,27 +1,34 @@
 //! Audio frames play in order, at most once, and within the playout delay of their capture.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use lectern_trace::Micros;
 
 use crate::findings::{Check, Findings, to_milliseconds};
 use crate::playback::{Output, Receiver, Stream};
-use crate::truth::Truth;
+use crate::truth::{GrantIndex, Truth};
 
-/// Judges the frames of one source at one station, as the station or an observer timed them.
-#[derive(Clone, Copy, Debug, Default)]
+/// Judges the frames of all sources at one station, as the station or an observer timed them.
+#[derive(Debug, Default)]
 pub struct PlayoutJudge {
-    last_index: Option<u32>,
-    /// The start of the last pause that excused a frame.
-    excused_pause_start: Option<Micros>,
-}
-
-pub fn check_stream(truth: &Truth, receiver: &Receiver, stream: &Stream, findings: &mut Findings) {
-    let mut judge = PlayoutJudge::default();
-    for output in &stream.outputs {
-        judge.check_output(truth, receiver, stream, output, "its own log", findings);
-    }
+    last_indices: BTreeMap<GrantIndex, u32>,
+    /// The start of each pause that has excused a frame.
+    excused_pause_starts: BTreeSet<Micros>,
 }
 
 impl PlayoutJudge {
+    pub fn check_stream(
+        &mut self,
+        truth: &Truth,
+        receiver: &Receiver,
+        stream: &Stream,
+        findings: &mut Findings,
+    ) {
+        for output in &stream.outputs {
+            self.check_output(truth, receiver, stream, output, "its own log", findings);
+        }
+    }
+
     /// `witness` names the record from which `output` comes.
     #[inline]
     pub fn check_output(
@@ -39,8 +46,8 @@ impl PlayoutJudge {
             format!("{id} played frame {index} of {source} {defect}, according to {witness}.")
         };
         if let Some(last_index) = self
-            .last_index
-            .replace(index)
+            .last_indices
+            .insert(stream.grant_index, index)
             .filter(|&last| index.wrapping_sub(last) as i32 <= 0)
         {
             findings.add_violation(Check::AudioPlayout, output.time, || {
@@ -49,7 +56,7 @@ impl PlayoutJudge {
         }
         let limit = truth.run.info.playout_delay;
         let age = output.time - output.frame.capture_time;
-        if age > limit && self.claim_pause_excuse(receiver, output, limit) {
+        if age > limit && self.claim_pause_excuse(truth, receiver, output) {
             return findings.add_excused(Check::AudioPlayout, 1);
         }
         findings.judge_sample(Check::AudioPlayout, output.time, age <= limit, || {
@@ -61,15 +68,15 @@ impl PlayoutJudge {
         });
     }
 
-    /// Returns whether `output` is the first late frame that was still on time when a pause began.
-    fn claim_pause_excuse(&mut self, receiver: &Receiver, output: &Output, limit: Micros) -> bool {
-        let on_time = output.frame.capture_time..output.frame.capture_time + limit;
+    /// Returns whether `output` is the first late frame that could have arrived, and was still on time, when a pause began.
+    fn claim_pause_excuse(&mut self, truth: &Truth, receiver: &Receiver, output: &Output) -> bool {
+        let (info, capture_time) = (&truth.run.info, output.frame.capture_time);
+        let on_time = capture_time + info.channel_delay..capture_time + info.playout_delay;
         let pause = receiver
             .process
             .pauses
             .find_overlapping(&on_time)
             .find(|pause| on_time.contains(&pause.start));
-        pause
-            .is_some_and(|pause| self.excused_pause_start.replace(pause.start) != Some(pause.start))
+        pause.is_some_and(|pause| self.excused_pause_starts.insert(pause.start))
     }
 }

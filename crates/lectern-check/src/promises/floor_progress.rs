@@ -6,14 +6,14 @@ use crate::findings::{Check, Findings, format_span};
 use crate::terms::SHORT_OUTAGE;
 use crate::time_set::{TimeSet, get_length};
 use crate::timeline::Timeline;
-use crate::truth::{Process, ProcessIndex, Role, Truth};
+use crate::truth::{Process, ProcessIndex, Role, Tenure, Truth};
 
 const PROGRESS_LIMIT: Micros = 10 * SECOND;
 const MAX_BACKOFF: Micros = 60 * SECOND;
 
 pub fn check_run(truth: &Truth, findings: &mut Findings) {
     let roles =
-        Vec::from_iter(Role::iter_all().map(|role| (role, truth.find_occupied_times(role))));
+        Vec::from_iter(Role::iter_all().map(|role| (role, find_granted_times(truth, role))));
     for (index, process) in truth
         .run
         .processes
@@ -22,7 +22,11 @@ pub fn check_run(truth: &Truth, findings: &mut Findings) {
         .filter(|(_, process)| process.is_sender())
     {
         let excused = find_excuses(truth, process);
-        let slot_requests = &process.find_floor_request_times() - &truth.find_holding_times(index);
+        let holdings: TimeSet = iter_effective_tenures(truth)
+            .filter(|tenure| truth.grants[tenure.grant].holder == index)
+            .map(|tenure| tenure.holding.span.clone())
+            .collect();
+        let slot_requests = &process.find_floor_request_times() - &holdings;
         let presenter_requests = find_presenter_requests(truth, index);
         for (role, occupied) in &roles {
             let requests = if *role == Role::Presenter {
@@ -49,6 +53,24 @@ pub fn check_run(truth: &Truth, findings: &mut Findings) {
             }
         }
     }
+}
+
+fn find_granted_times(truth: &Truth, role: Role) -> TimeSet {
+    iter_effective_tenures(truth)
+        .filter(|tenure| tenure.role == role)
+        .flat_map(|tenure| tenure.occupied.iter())
+        .collect()
+}
+
+/// Omits each role that its holder reported, never used, and dropped without a release or an outage.
+fn iter_effective_tenures(truth: &Truth) -> impl Iterator<Item = &Tenure> {
+    truth.tenures.iter().filter(|tenure| {
+        let holding = &tenure.holding;
+        tenure.leases.overlaps(&holding.span)
+            || holding.release_time.is_some()
+            || holding.span.end >= truth.run.end
+            || truth.grants[tenure.grant].outages.overlaps(&holding.span)
+    })
 }
 
 /// Returns the requester's outages other than short fades, and its backoff after a cut on a silent channel.

@@ -42,6 +42,12 @@ fn find_defect(output: &Output, previous: Option<&Output>, chain: &[Output]) -> 
             previous.frame.index.0
         ));
     }
+    // A decoder applies a repeated predicted frame to the wrong picture.
+    if frame.reference_distance > 0
+        && previous.is_some_and(|previous| previous.frame.index == frame.index)
+    {
+        return Some("twice".to_owned());
+    }
     let reference = frame.index.0.wrapping_sub(frame.reference_distance.into());
     let is_decodable = frame.reference_distance == 0
         || chain

@@ -2,9 +2,10 @@
 
 use lectern_trace::{CommandSummary, Micros, SECOND};
 
+use super::questions::list_asked_questions;
 use crate::findings::{Check, Findings, format_time};
 use crate::time_set::{FOREVER, TimeSet};
-use crate::truth::{Process, Sender, Truth};
+use crate::truth::{ProcessIndex, Truth};
 
 const RELEASE_LIMIT: Micros = 5 * SECOND;
 
@@ -21,8 +22,7 @@ pub fn check_run(truth: &Truth, findings: &mut Findings) {
             continue;
         };
         let process = &truth.run.processes[index];
-        let requests = &process.find_floor_request_times()
-            | &find_question_times(process, &truth.senders[index]);
+        let requests = &process.find_floor_request_times() | &find_question_times(truth, index);
         findings.add_breaches(
             Check::SilentReceivers,
             &(&send_times - &requests.offset_bounds(0, RELEASE_LIMIT)),
@@ -41,22 +41,26 @@ pub fn check_run(truth: &Truth, findings: &mut Findings) {
     }
 }
 
-/// A question is a floor request that lasts until the queue lists it.
-fn find_question_times(process: &Process, sender: &Sender) -> TimeSet {
-    let spans = process.commands.iter().filter_map(|entry| {
-        let CommandSummary::AskQuestion(text) = entry.command else {
-            return None;
-        };
-        let earlier_queue = sender.questions.get_value(entry.submit_time - 1);
-        let mut segments = sender
-            .questions
-            .iter_segments(&(entry.submit_time..FOREVER));
-        let listing = segments.find(|(_, queue)| {
-            queue
-                .iter()
-                .any(|question| question.1 == text && !earlier_queue.contains(question))
+/// A question is a floor request while the queue lacks it, and its withdrawal while the queue lists it.
+fn find_question_times(truth: &Truth, index: ProcessIndex) -> TimeSet {
+    let queues = &truth.senders[index].questions;
+    let submissions = list_asked_questions(truth, index)
+        .into_iter()
+        .map(|question| {
+            queues.select_times(&(question.ask_time..question.dismissal_time), |queue| {
+                queue.iter().all(|listed| Some(listed.0) != question.id)
+            })
         });
-        Some(entry.submit_time..listing.map_or(FOREVER, |(span, _)| span.start))
-    });
-    spans.collect()
+    let withdrawals = truth.run.processes[index]
+        .commands
+        .iter()
+        .filter_map(|entry| {
+            let CommandSummary::DismissQuestion(id) = entry.command else {
+                return None;
+            };
+            Some(queues.select_times(&(entry.submit_time..FOREVER), |queue| {
+                queue.iter().any(|listed| listed.0 == id)
+            }))
+        });
+    submissions.chain(withdrawals).collect()
 }

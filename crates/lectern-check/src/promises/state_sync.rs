@@ -1,16 +1,15 @@
 //! A station shows the current pointer, focus areas, source lists, descriptions and questions.
 
-use lectern_trace::{Digest, Micros, SECOND};
+use lectern_trace::{Digest, Micros};
 
 use crate::findings::{Check, Findings, describe_outages, format_time};
 use crate::playback::Playback;
-use crate::terms::{CONVERGENCE_LIMIT, find_agreement_excuses, find_freshness_excuses};
+use crate::terms::{
+    CONVERGENCE_LIMIT, find_agreement_excuses, find_freshness_excuses, get_cold_extension,
+};
 use crate::time_set::{ALL_TIME, Span, TimeSet, intersect_spans};
 use crate::timeline::Timeline;
 use crate::truth::{ExpectedState, Grant, Role, StateItem, Tenure, Truth};
-
-/// The amount of cold state that extends its deadline by one second.
-const COLD_BYTES_PER_SECOND: i64 = 4000;
 
 pub fn check_playback(truth: &Truth, playback: &Playback, findings: &mut Findings) {
     let receiver = &playback.receiver;
@@ -35,6 +34,7 @@ pub fn check_playback(truth: &Truth, playback: &Playback, findings: &mut Finding
             };
             for (item, values) in &expected.items {
                 judge.check_item(*item, values, findings);
+                judge.check_integrity(*item, findings);
             }
             if tenure.role == Role::Presenter {
                 judge.check_pointer(expected, findings);
@@ -85,6 +85,37 @@ impl StateJudge<'_> {
         }
     }
 
+    /// Checks that even while a timer runs, a shown value is empty or one that the user had entered.
+    fn check_integrity(&self, item: StateItem, findings: &mut Findings) {
+        let (state, grant) = (&self.playback.state, self.grant.id);
+        let shown_values = state.map_values(&self.span, |state| match item {
+            StateItem::Description => item.get_shown_value(state, grant),
+            StateItem::Rectangles | StateItem::Labels if state.presenter == Some(grant) => {
+                item.get_shown_value(state, grant)
+            }
+            _ => Digest::default(),
+        });
+        let commands = &self.truth.get_holder(self.grant).commands;
+        for (span, &shown) in shown_values
+            .iter_segments(&self.span)
+            .filter(|(_, shown)| shown.byte_count > 0)
+        {
+            let mut earlier_commands = commands
+                .iter()
+                .take_while(|entry| entry.submit_time <= span.start);
+            let is_entered =
+                earlier_commands.any(|entry| item.get_entered_value(entry.command) == Some(shown));
+            findings.judge_sample(Check::StateSync, span.start, is_entered, || {
+                format!(
+                    "{} showed the {item} of {} as {}, which its user had not entered.",
+                    self.playback.receiver.process.id,
+                    self.truth.describe_grant(self.grant),
+                    item.describe_value(shown)
+                )
+            });
+        }
+    }
+
     /// Extends each timer by 1 s per 4 kB of the most cold state that the grant announces while it runs.
     fn extend_for_cold_state(&self, timers: &TimeSet) -> TimeSet {
         let mut size_changes: Vec<(Micros, i64)> = Vec::new();
@@ -115,7 +146,7 @@ impl StateJudge<'_> {
                     break;
                 }
                 let base_end = timer.end.min(span.end + CONVERGENCE_LIMIT);
-                end = end.max(base_end + byte_count * SECOND / COLD_BYTES_PER_SECOND);
+                end = end.max(base_end + get_cold_extension(*byte_count));
             }
             timer.start..end
         });

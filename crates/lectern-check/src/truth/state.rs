@@ -41,6 +41,16 @@ impl StateItem {
         }
     }
 
+    /// Returns the value that `command` gives the item, if it sets one as a whole.
+    pub fn get_entered_value(self, command: CommandSummary) -> Option<Digest> {
+        match (self, command) {
+            (Self::Description, CommandSummary::SetDescription(text)) => Some(text),
+            (Self::Rectangles, CommandSummary::SetFocus { rectangles, .. }) => Some(rectangles),
+            (Self::Labels, CommandSummary::SetFocus { labels, .. }) => Some(labels),
+            _ => None,
+        }
+    }
+
     /// Returns the value that `state` shows for the holder of `grant`.
     pub fn get_shown_value(self, state: &StateSummary, grant: GrantId) -> Digest {
         let holder = state.holders[grant.slot.index()].filter(|holder| holder.grant == grant);

@@ -9,7 +9,7 @@ use super::Observations;
 use crate::findings::{Check, Findings, to_milliseconds};
 use crate::playback::{Output, Playback, Stream};
 use crate::promises::audio_playout::PlayoutJudge;
-use crate::truth::Truth;
+use crate::truth::{Role, Truth};
 
 /// The largest difference between a station's time for an event and an observer's.
 const TIME_TOLERANCE: Micros = 200 * MILLISECOND;
@@ -28,8 +28,7 @@ pub struct Comparison<'a> {
     playback: &'a Playback<'a>,
     findings: &'a mut Findings,
     ports: BTreeMap<(Slot, MediaKind), Port>,
-    /// One judge per stream of `playback`.
-    playout_judges: Vec<PlayoutJudge>,
+    playout_judge: PlayoutJudge,
     screen_frame_count: usize,
     observations: Observations,
 }
@@ -57,13 +56,12 @@ impl<'a> Comparison<'a> {
             port.entries
                 .sort_by_key(|&entry| get_entry(playback, entry).1.time);
         }
-        let playout_judges = vec![PlayoutJudge::default(); playback.streams.len()];
         Self {
             truth,
             playback,
             findings,
             ports,
-            playout_judges,
+            playout_judge: PlayoutJudge::default(),
             screen_frame_count: 0,
             observations: Observations::default(),
         }
@@ -129,7 +127,9 @@ impl<'a> Comparison<'a> {
             // The RTP output repeats the keyframe of a static screen, for players that start late.
             let previous = port.entries[..port.next_index]
                 .last()
-                .map(|&entry| get_entry(playback, entry).1.frame);
+                .map(|&entry| get_entry(playback, entry))
+                .filter(|(stream, _)| !is_superseded(playback, stream, time))
+                .map(|(_, output)| output.frame);
             let is_repetition = kind == MediaKind::Screen
                 && previous
                     .is_some_and(|frame| frame.hash == hash && frame.reference_distance == 0);
@@ -154,8 +154,7 @@ impl<'a> Comparison<'a> {
         });
         if kind == MediaKind::Audio {
             let observed = Output { time, ..*output };
-            let judge = &mut self.playout_judges[entry.0 as usize];
-            judge.check_output(
+            self.playout_judge.check_output(
                 self.truth,
                 &playback.receiver,
                 stream,
@@ -276,6 +275,20 @@ impl<'a> Comparison<'a> {
         );
         self.observations
     }
+}
+
+/// Returns whether the process has named another holder of the stream's slot since before `time`.
+fn is_superseded(playback: &Playback, stream: &Stream, time: Micros) -> bool {
+    let grant = stream.grant.id;
+    let mut views = playback
+        .receiver
+        .floor
+        .iter_segments(&(time - TIME_TOLERANCE..time));
+    views.all(|(_, view)| {
+        Role::Slot(grant.slot)
+            .get_holder(view)
+            .is_some_and(|holder| holder.grant != grant)
+    })
 }
 
 fn is_same_state(view: &FloorView, slots: &[ObservedSlot], presenter: Option<&str>) -> bool {

@@ -1,0 +1,164 @@
+//! The part of `state_sync` between an asker and the presenter. The log identifies a question by its text.
+
+use lectern_trace::{CommandSummary, Digest, Micros};
+use lectern_types::QuestionId;
+use lectern_types::limits::MAX_QUESTION_COUNT;
+
+use crate::findings::{Check, Findings, format_time};
+use crate::playback::Playback;
+use crate::terms::{CONVERGENCE_LIMIT, get_cold_extension, list_recovery_spans};
+use crate::time_set::FOREVER;
+use crate::truth::{ProcessIndex, Role, Tenure, Truth};
+
+/// A question that a user asked.
+#[derive(Debug)]
+pub struct AskedQuestion {
+    pub ask_time: Micros,
+    text: Digest,
+    /// The ID under which the asker's queue first listed it.
+    pub id: Option<QuestionId>,
+    /// When its asker withdrew it or a presenter removed it, or [`FOREVER`].
+    pub dismissal_time: Micros,
+}
+
+/// Lists the questions of the process `index`.
+pub fn list_asked_questions(truth: &Truth, index: ProcessIndex) -> Vec<AskedQuestion> {
+    let queues = &truth.senders[index].questions;
+    let mut questions = Vec::<AskedQuestion>::new();
+    for entry in &truth.run.processes[index].commands {
+        let (time, queue) = (entry.submit_time, queues.get_value(entry.submit_time - 1));
+        match entry.command {
+            CommandSummary::AskQuestion(text) => {
+                let id = queues
+                    .iter_segments(&(time..FOREVER))
+                    .flat_map(|(_, later_queue)| later_queue)
+                    .filter(|listed| listed.1 == text && !queue.contains(listed))
+                    .map(|listed| listed.0)
+                    .find(|&id| questions.iter().all(|other| other.id != Some(id)));
+                questions.push(AskedQuestion {
+                    ask_time: time,
+                    text,
+                    id,
+                    dismissal_time: id.map_or(FOREVER, |id| find_dismissal_time(truth, id)),
+                });
+            }
+            // The log has no ID for a question that was never listed, so the oldest one is withdrawn.
+            CommandSummary::DismissQuestion(id)
+                if queue.iter().all(|listed| listed.0 != id)
+                    && questions.iter().all(|question| question.id != Some(id)) =>
+            {
+                let mut unlisted = questions
+                    .iter_mut()
+                    .filter(|question| question.id.is_none());
+                if let Some(question) = unlisted.find(|question| question.dismissal_time > time) {
+                    question.dismissal_time = time;
+                }
+            }
+            _ => {}
+        }
+    }
+    questions
+}
+
+fn find_dismissal_time(truth: &Truth, id: QuestionId) -> Micros {
+    find_command_time(truth, CommandSummary::DismissQuestion(id))
+}
+
+/// Returns when any user first submitted `command`, or [`FOREVER`].
+fn find_command_time(truth: &Truth, command: CommandSummary) -> Micros {
+    let entries = truth
+        .run
+        .processes
+        .iter()
+        .flat_map(|process| &process.commands);
+    entries
+        .filter(|entry| entry.command == command)
+        .map(|entry| entry.submit_time)
+        .fold(FOREVER, Micros::min)
+}
+
+/// Checks that each question in the receiver's queue is the whole text of one that a user had asked.
+pub fn check_playback(truth: &Truth, playback: &Playback, findings: &mut Findings) {
+    let mut previous_queue: &[_] = &[];
+    for (span, state) in playback.state.iter_segments(&playback.receiver.span) {
+        for &(_, text) in state
+            .questions
+            .iter()
+            .filter(|listed| !previous_queue.contains(*listed))
+        {
+            let ask_time = find_command_time(truth, CommandSummary::AskQuestion(text));
+            findings.judge_sample(Check::StateSync, span.start, ask_time <= span.start, || {
+                format!(
+                    "{} showed a question of {} bytes that no user had asked.",
+                    playback.receiver.process.id, text.byte_count
+                )
+            });
+        }
+        previous_queue = &state.questions;
+    }
+}
+
+/// Checks that each question reaches the presenter's queue in time while its asker holds a slot.
+pub fn check_run(truth: &Truth, findings: &mut Findings) {
+    for asker in truth
+        .tenures
+        .iter()
+        .filter(|tenure| tenure.role != Role::Presenter)
+    {
+        for question in list_asked_questions(truth, truth.grants[asker.grant].holder) {
+            for presenter in truth.iter_tenures(Role::Presenter) {
+                check_submission(truth, &question, asker, presenter, findings);
+            }
+        }
+    }
+}
+
+fn check_submission(
+    truth: &Truth,
+    question: &AskedQuestion,
+    asker: &Tenure,
+    presenter: &Tenure,
+    findings: &mut Findings,
+) {
+    let (asker_grant, presenter_grant) =
+        (&truth.grants[asker.grant], &truth.grants[presenter.grant]);
+    let link = truth.get_link(truth.get_holder(presenter_grant).id.station);
+    let outages = &(&asker_grant.outages | &presenter_grant.outages) | &link.downlink_outages;
+    let limit = CONVERGENCE_LIMIT + get_cold_extension(count_cold_bytes(truth, asker));
+    let open = question.ask_time..question.dismissal_time.min(truth.run.end);
+    let judged = findings.count_time(
+        Check::StateSync,
+        &(&asker.leases & &presenter.leases)
+            .clip(&open)
+            .offset_bounds(limit, 0),
+        &list_recovery_spans(&outages, limit).collect(),
+    );
+    let omissions = truth.senders[presenter_grant.holder]
+        .questions
+        .select_times(&open, |queue| {
+            queue.len() < MAX_QUESTION_COUNT && queue.iter().all(|listed| listed.1 != question.text)
+        });
+    findings.add_breaches(Check::StateSync, &(&judged & &omissions), |_| {
+        format!(
+            "the queue of the presenter {} lacked the question that {} asked at {}.",
+            truth.describe_grant(presenter_grant),
+            truth.describe_grant(asker_grant),
+            format_time(question.ask_time)
+        )
+    });
+}
+
+/// Returns the size of the holder's questions and of its largest description.
+fn count_cold_bytes(truth: &Truth, tenure: &Tenure) -> i64 {
+    let (mut question_bytes, mut description_bytes) = (0, 0);
+    for entry in &truth.get_holder(&truth.grants[tenure.grant]).commands {
+        match entry.command {
+            CommandSummary::AskQuestion(text) => question_bytes += text.byte_count,
+            CommandSummary::SetDescription(text) => {
+                description_bytes = text.byte_count.max(description_bytes)
+            }
+            _ => {}
+        }
+    }
+    (question_bytes + description_bytes).into()
+}

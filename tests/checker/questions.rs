@@ -1,0 +1,125 @@
+//! Questions, on the idealized run with station 0 as the presenter.
+
+use lectern_trace::*;
+use lectern_types::{MediaSet, PresenterStatus, QuestionId};
+use lectern_wire::PacketKind;
+
+use crate::ideal_run::{GRANT, build_packet};
+use crate::limits::assert_limit;
+use crate::records::{Records, to_micros};
+
+const ID: QuestionId = QuestionId(7);
+/// A text of 400 bytes, which add 0.1 s to a deadline.
+const TEXT: Digest = Digest {
+    byte_count: 400,
+    hash: 1,
+};
+
+/// Makes station 0 the presenter, and `station` ask at 10 s.
+fn ask_question(records: &mut Records, station: StationIndex) {
+    for record in records.get_log(0) {
+        if let StationEvent::Floor(view) = &mut record.event {
+            view.presenter_status = PresenterStatus::Presenting;
+        }
+    }
+    records.add_command(station, 10.0, CommandSummary::AskQuestion(TEXT));
+}
+
+fn show_queue(records: &mut Records, stations: &[StationIndex], time_s: f64, text: Option<Digest>) {
+    let mut state = StateSummary {
+        questions: Vec::from_iter(text.map(|text| (ID, text))),
+        ..Default::default()
+    };
+    state.holders[0] = Some(HolderSummary {
+        grant: GRANT,
+        sources: MediaSet::ALL,
+        description: Digest::default(),
+    });
+    for &station in stations {
+        records.add_station_event(
+            station,
+            to_micros(time_s),
+            StationEvent::State(Box::new(state.clone())),
+        );
+    }
+}
+
+fn add_claim(records: &mut Records, time_s: f64) {
+    records
+        .bus
+        .push(build_packet(1, PacketKind::Claim, to_micros(time_s), 80));
+}
+
+#[test]
+fn question_of_a_holder_reaches_the_presenter_in_time() {
+    assert_limit("state_sync", [13.1, 13.101], |records, time_s| {
+        ask_question(records, 0);
+        show_queue(records, &[0, 1, 2], time_s, Some(TEXT));
+    });
+}
+
+#[test]
+fn queue_of_the_presenter_reaches_each_station_in_time() {
+    assert_limit("state_sync", [15.1, 15.101], |records, time_s| {
+        ask_question(records, 1);
+        show_queue(records, &[0, 1], 12.0, Some(TEXT));
+        show_queue(records, &[2], time_s, Some(TEXT));
+    });
+}
+
+#[test]
+fn queue_holds_only_whole_questions() {
+    assert_limit("state_sync", [400, 399], |records, byte_count| {
+        ask_question(records, 1);
+        show_queue(
+            records,
+            &[0, 1, 2],
+            12.0,
+            Some(Digest { byte_count, ..TEXT }),
+        );
+    });
+}
+
+#[test]
+fn asker_is_silent_5_s_after_the_queue_lists_its_question() {
+    assert_limit("silent_receivers", [16.999, 17.001], |records, time_s| {
+        ask_question(records, 1);
+        show_queue(records, &[1], 12.0, Some(TEXT));
+        add_claim(records, time_s);
+    });
+}
+
+#[test]
+fn asker_is_silent_5_s_after_withdrawing_an_unlisted_question() {
+    assert_limit("silent_receivers", [15.999, 16.001], |records, time_s| {
+        ask_question(records, 1);
+        records.add_command(1, 11.0, CommandSummary::DismissQuestion(ID));
+        add_claim(records, time_s);
+    });
+}
+
+#[test]
+fn asker_may_transmit_a_withdrawal_until_the_queue_drops_the_question() {
+    assert_limit("silent_receivers", [26.999, 27.001], |records, time_s| {
+        ask_question(records, 1);
+        show_queue(records, &[1], 12.0, Some(TEXT));
+        records.add_command(1, 20.0, CommandSummary::DismissQuestion(ID));
+        show_queue(records, &[1], 22.0, None);
+        add_claim(records, time_s);
+    });
+}
+
+#[test]
+fn asker_may_resubmit_a_lost_question_but_not_a_dismissed_one() {
+    assert_limit(
+        "silent_receivers",
+        [QuestionId(8), ID],
+        |records, dismissed_id| {
+            ask_question(records, 1);
+            show_queue(records, &[1], 12.0, Some(TEXT));
+            records.add_command(0, 20.0, CommandSummary::DismissQuestion(dismissed_id));
+            show_queue(records, &[1], 21.0, None);
+            add_claim(records, 22.0);
+        },
+    );
+}
