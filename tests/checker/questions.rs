@@ -123,3 +123,23 @@ fn asker_may_resubmit_a_lost_question_but_not_a_dismissed_one() {
         },
     );
 }
+
+#[test]
+fn slot_of_an_asker_is_attributed_by_its_packets() {
+    let mut records = Records::simulate_control(
+        r#"
+        duration_s = 24
+        station_count = 3
+        channel = { profile = "clear" }
+        event = [
+            { at_s = 0, stations = 0, action = "request_floor", media = ["audio"] },
+            { at_s = 0, stations = 0, action = "request_presenter" },
+            { at_s = 12, stations = 1, action = "ask_question", bytes = 200 },
+        ]
+        "#,
+    );
+    records
+        .bus
+        .retain(|record| !matches!(record, BusRecord::Packet(packet) if packet.sender == Some(1)));
+    records.assert_violation("agreement", "no process of that name held that grant");
+}

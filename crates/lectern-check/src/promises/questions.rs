@@ -29,12 +29,19 @@ pub fn list_asked_questions(truth: &Truth, index: ProcessIndex) -> Vec<AskedQues
         let (time, queue) = (entry.submit_time, queues.get_value(entry.submit_time - 1));
         match entry.command {
             CommandSummary::AskQuestion(text) => {
-                let id = queues
+                // Equal texts, such as raised hands, are indistinguishable: assume the last listed.
+                let mut known_ids = Vec::from_iter(questions.iter().filter_map(|other| other.id));
+                let assigned_count = known_ids.len();
+                let listings = queues
                     .iter_segments(&(time..FOREVER))
                     .flat_map(|(_, later_queue)| later_queue)
-                    .filter(|listed| listed.1 == text && !queue.contains(listed))
-                    .map(|listed| listed.0)
-                    .find(|&id| questions.iter().all(|other| other.id != Some(id)));
+                    .filter(|listed| listed.1 == text && !queue.contains(listed));
+                for &(id, _) in listings {
+                    if !known_ids.contains(&id) {
+                        known_ids.push(id);
+                    }
+                }
+                let id = known_ids[assigned_count..].last().copied();
                 questions.push(AskedQuestion {
                     ask_time: time,
                     text,

@@ -1,10 +1,10 @@
 //! Indexes the bus log in one pass.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lectern_trace::{
-    BusHealth, BusRecord, Fate, LogError, LogSource, MILLISECOND, Micros, PacketRecord,
-    StationIndex,
+    BusHealth, BusRecord, CommandSummary, Fate, LogError, LogSource, MILLISECOND, Micros,
+    PacketRecord, StationIndex,
 };
 use lectern_types::GrantId;
 use lectern_types::limits::IP_UDP_HEADER_BYTES;
@@ -156,6 +156,32 @@ impl Channel {
             }
         }
     }
+}
+
+/// Returns, for each process whose user asked a question, the grants under which it transmitted.
+pub fn read_asker_grants(
+    log: &LogSource,
+    run: &Run,
+) -> Result<BTreeMap<ProcessIndex, BTreeSet<GrantId>>, LogError> {
+    let askers = run.processes.iter().enumerate().filter(|(_, process)| {
+        let mut entries = process.commands.iter();
+        entries.any(|entry| matches!(entry.command, CommandSummary::AskQuestion(_)))
+    });
+    let mut grants = BTreeMap::from_iter(askers.map(|(index, _)| (index, BTreeSet::new())));
+    if grants.is_empty() {
+        return Ok(grants);
+    }
+    for record in log.read_records()? {
+        if let BusRecord::Packet(packet) = record?
+            && let Some(station) = packet.sender
+            && let Some(index) = run.find_process(station, packet.send_time - run.origin)
+            && let Some(process_grants) = grants.get_mut(&index)
+            && let Ok(header) = Header::parse(&packet.bytes)
+        {
+            process_grants.insert(header.grant);
+        }
+    }
+    Ok(grants)
 }
 
 impl Traffic {

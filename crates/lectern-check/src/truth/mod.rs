@@ -48,15 +48,22 @@ pub struct Truth {
 impl Truth {
     pub fn read(evidence: &Evidence) -> Result<Self, CheckError> {
         let run = Run::read(&evidence.runner_log)?;
-        let read_sender = |process: &Process| match evidence.station_logs.get(&process.id) {
+        let asker_grants = channel::read_asker_grants(&evidence.bus_log, &run)
+            .map_err(CheckError::in_log("the bus"))?;
+        let read_sender = |(index, process): (ProcessIndex, &Process)| match evidence
+            .station_logs
+            .get(&process.id)
+        {
             Some(log) if process.is_sender() => {
-                Sender::read(log, run.origin).map_err(CheckError::in_log(process.id))
+                let grants = asker_grants.get(&index).cloned().unwrap_or_default();
+                Sender::read(log, run.origin, grants).map_err(CheckError::in_log(process.id))
             }
             _ => Ok(Sender::default()),
         };
         let senders: Vec<_> = run
             .processes
             .par_iter()
+            .enumerate()
             .map(read_sender)
             .collect::<Result<_, _>>()?;
         let reported_grants = list_reported_grants(&senders);

@@ -1,11 +1,13 @@
 //! Indexes the log of a process that may transmit: its input frames and the roles it reported.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lectern_trace::{
     Digest, InputRecord, LogError, LogSource, Micros, StationEvent, StationLogReader,
 };
-use lectern_types::{FloorStatus, GrantId, MediaKind, PresenterStatus, QuestionId};
+use lectern_types::{
+    FloorStatus, FloorView, GrantId, MediaKind, PresenterStatus, QuestionId, SlotState,
+};
 
 use super::Frame;
 use crate::timeline::Timeline;
@@ -30,11 +32,20 @@ pub struct Sender {
     /// The accepted frames, until [`super::Source`] takes them.
     pub frames: BTreeMap<(GrantId, MediaKind), Vec<Frame>>,
     last_grant: Option<GrantId>,
+    asker_grants: BTreeSet<GrantId>,
 }
 
 impl Sender {
-    pub fn read(log: &LogSource, origin: Micros) -> Result<Self, LogError> {
-        let mut sender = Self::default();
+    /// `asker_grants` has the grants under which the process transmitted, if its user asked a question.
+    pub fn read(
+        log: &LogSource,
+        origin: Micros,
+        asker_grants: BTreeSet<GrantId>,
+    ) -> Result<Self, LogError> {
+        let mut sender = Self {
+            asker_grants,
+            ..Self::default()
+        };
         for record in StationLogReader::new(log.open()?)? {
             let record = record?;
             sender.apply_event(record.time - origin, record.event, origin);
@@ -68,12 +79,25 @@ impl Sender {
             }
             StationEvent::Floor(view) => {
                 let is_presenting = view.presenter_status == PresenterStatus::Presenting;
-                self.floor_status.set_value(time, view.floor_status);
+                self.floor_status
+                    .set_value(time, self.infer_floor_status(&view));
                 self.presenting_grant
                     .set_value(time, view.floor_status.grant().filter(|_| is_presenting));
             }
             StationEvent::State(state) => self.questions.set_value(time, state.questions),
             _ => {}
+        }
+    }
+
+    /// A process that holds a slot only to submit a question reports `Idle`, but names its own grant.
+    fn infer_floor_status(&self, view: &FloorView) -> FloorStatus {
+        let own_grant = view.slots.iter().find_map(|slot| match slot {
+            SlotState::Held(holder) => self.asker_grants.get(&holder.grant),
+            SlotState::Free | SlotState::Unknown => None,
+        });
+        match (view.floor_status, own_grant) {
+            (FloorStatus::Idle, Some(&grant)) => FloorStatus::OnAir(grant),
+            (status, _) => status,
         }
     }
 
