@@ -143,6 +143,19 @@ fn slide_change_survives_a_downlink_fade() {
 }
 
 #[test]
+fn questions_survive_a_hand_over_and_reach_a_late_joiner() {
+    let run = play_fault("questions");
+    let (_, joiner_log) = run.open_evidence().station_logs.pop_last().unwrap();
+    let queue_lengths = StationLogReader::new(joiner_log.open().unwrap())
+        .unwrap()
+        .filter_map(|record| match record.unwrap().event {
+            StationEvent::State(state) => Some(state.questions.len()),
+            _ => None,
+        });
+    assert_eq!(queue_lengths.last(), Some(5));
+}
+
+#[test]
 fn waiting_stations_replace_four_killed_holders() {
     assert_eq!(
         play_fault("all-holders-killed").read_metric("grant_count"),
