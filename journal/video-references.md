@@ -57,6 +57,13 @@ the confirmation of a keyframe only after the next base-layer frame, and fails i
 A coarser keyframe alone moves its bytes into the next frame, which restores the detail. The film pays
 1.2 dB for its short chains. Encoding fell from 40 to 21 ms a frame, and for scrolling text from 52 to 41 ms.
 
+## Scrolling text
+
+With a keyframe every 10 frames, a receiver had one chance to recover within 2 s of a fade. In a
+simulated 3,750 kbit/s slot with 5% loss and 5% corruption, 14 of 40 seeds broke `screen_freshness`.
+Every 7 frames gave 1 of 40, and every 5 gave 4. We chose 7, although it raises the simulated delay p99
+in rain from 967 to 1,103 ms.
+
 ## Rate control
 
 OpenH264's rate control doesn't cap a frame's size, so it is off. Ours picks one quantizer at which a

@@ -76,10 +76,15 @@ impl LiveScreenSource {
 impl Source for LiveScreenSource {
     fn get_next_capture_time(&self) -> Option<LocalTime> {
         self.picture.as_ref()?;
-        let keyframe_time = self
-            .encoder
-            .get_keyframe_time()
-            .map(|time| time.max(self.change_time + IDLE_TIMEOUT));
+        let idle_time = self.change_time + IDLE_TIMEOUT;
+        // Motion can end on a coarse or downscaled keyframe, so a still one always follows it.
+        let keyframe_time = match self.encoder.get_activity() {
+            Activity::Still => self
+                .encoder
+                .get_keyframe_time()
+                .map(|time| time.max(idle_time)),
+            _ => Some(idle_time),
+        };
         Some(
             self.encoder
                 .get_pending_time()
@@ -97,8 +102,11 @@ impl Source for LiveScreenSource {
         let Some(picture) = self.picture.clone() else {
             return Ok(capture);
         };
-        if capture.time - self.change_time >= IDLE_TIMEOUT {
+        if capture.time - self.change_time >= IDLE_TIMEOUT
+            && self.encoder.get_activity() != Activity::Still
+        {
             self.set_activity(Activity::Still);
+            self.encoder.request_keyframe();
         }
         Ok(match self.encoder.encode(capture.time, &picture)? {
             Some(frame) => {
