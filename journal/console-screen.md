@@ -24,7 +24,9 @@ The last row breaks the promise: the processes lack CPU time. The test uses 640x
 - **The frozen banner came too late.** With a threshold of 1,800 ms, pixels up to 2,241 ms old were unmarked. A receiver knows
   when a frame was last the newest one *sent*, but a newer picture may already have been in the sender's encoder. The threshold
   is now 1,200 ms. That still failed twice on 2 shared cores, so 600 ms without a packet also shows the banner. A sender
-  whose own pipeline takes over a second can still defeat it.
+  whose own pipeline takes over a second can still defeat it, and did in one more such run (2,559 ms). One run also had
+  an unmarked frame 5.5 s old at the end of a cut, probably because the state arrived before the frame. The banner now stays
+  until the next frame, or for 500 ms.
 - **The pointer was invisible on moving content.** Any change of more than 0.1% of the pixels starts a scene, so a film has one
   scene per frame, and the scene that the presenter sees through the echo is long over. The pointer was drawn in 0% of samples.
   The first fix named the newest scene sent, every 30 ms, and kept the last pointer of 32 scenes at the receiver. It gave 71% at

@@ -12,6 +12,8 @@ import { renderOverlay } from "./overlay.js";
 const FROZEN_SCREEN_AGE_MS = 1200;
 /** A speaker that is unheard for longer than a fade is marked without waiting for that age. */
 const FROZEN_SILENCE_MS = 600;
+/** The end of an outage can be reported before its first frame arrives on the other socket. */
+const BANNER_HOLD_MS = 500;
 
 export class Stage {
   /**
@@ -30,6 +32,8 @@ export class Stage {
   #presenterGrant = null;
   /** The last time at which the station's newest frame was known to be on the sender's screen. */
   #confirmedTime = -Infinity;
+  /** When a frame was last found frozen, and the capture time of that frame. */
+  #lastFreeze = { time: -Infinity, captureTime: NaN };
 
   /** @param {import("../session.js").Session} session */
   constructor(session) {
@@ -93,8 +97,12 @@ export class Stage {
 
   #renderPicture() {
     const age = this.getAge();
-    const isFrozen =
+    const isStale =
       age !== null && (age > FROZEN_SCREEN_AGE_MS || Math.min(age, this.#getSilence()) > FROZEN_SILENCE_MS);
+    const captureTime = this.#player?.drawnFrame?.captureTime ?? NaN;
+    if (isStale) this.#lastFreeze = { time: performance.now(), captureTime };
+    const isFrozen =
+      this.#lastFreeze.captureTime === captureTime && performance.now() - this.#lastFreeze.time < BANNER_HOLD_MS;
     this.#screen.hidden = age === null;
     this.#screen.classList.toggle("frozen", isFrozen);
     this.#screen.style.setProperty("--aspect-ratio", String(this.#canvas.width / this.#canvas.height));
