@@ -94,6 +94,7 @@ Each row removes one rule from "Both".
 | Playout delay 670 ms, slides | 834, 3.07, 1,061; audio 1.36% | 489, 1.11, 854; audio 0.032% |
 
 One figure is worse: the outside encoder's maximum screen delay, 1,174 against 1,000 ms.
+The scrolling row predates the shorter keyframe interval of [scrolling-keyframes.md](scrolling-keyframes.md).
 
 ## What failed
 
