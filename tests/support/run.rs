@@ -12,8 +12,10 @@ use tempfile::TempDir;
 
 use super::{create_command, get_core_count, reserve_cores};
 
-/// Reserved cores per busy core. Real-time threads must find an idle core when they wake.
+/// Required cores per busy core. Real-time threads must find an idle core when they wake.
 const CORE_MARGIN: f64 = 1.7;
+/// Reserved cores per busy core. Concurrent runs start all their encoders in the same instant.
+const RESERVED_CORE_MARGIN: f64 = 2.8;
 
 /// Returns the path of `scenarios/NAME.toml`.
 pub fn get_scenario_path(name: &str) -> PathBuf {
@@ -79,7 +81,8 @@ impl ScenarioRun {
     /// Plays `scenario` on reserved cores and asserts that it passes.
     pub fn assert_passes(scenario: &Scenario) -> Self {
         let run = Self::prepare(&scenario.to_toml());
-        let _cores = reserve_cores((estimate_cores(scenario) * CORE_MARGIN).ceil() as usize);
+        let _cores =
+            reserve_cores((estimate_cores(scenario) * RESERVED_CORE_MARGIN).ceil() as usize);
         let output = run.create_command().output().unwrap();
         let text = [output.stdout, output.stderr].concat();
         assert!(

@@ -91,7 +91,12 @@ impl Encoder {
                 self.run_loop(source, |_, _| Ok(()));
             }
             SourceSpec::Video { seed } => {
-                let source = self.prepare_source(start, VideoSource::new(start, seed, rates)?);
+                let mut source = VideoSource::new(start, seed, rates)?;
+                // The first frame allocates the encoder's buffers, which can take several frame
+                // intervals. It is discarded, so that the stream does not start behind.
+                source.encode()?;
+                source.request_keyframe();
+                let source = self.prepare_source(start, source);
                 self.run_loop(source, |_, _| Ok(()));
             }
             SourceSpec::Screen { seed, settings } => {
@@ -112,10 +117,11 @@ impl Encoder {
         Ok(())
     }
 
-    /// Renders the first capture and makes it due now, however long `source` took to start.
+    /// Renders the next capture and makes it due now, however long `source` took to start.
     fn prepare_source<S: Source>(&mut self, start: LocalTime, mut source: S) -> S {
         _ = source.render();
-        self.start_delay = self.shared.clock.read_time() - start;
+        self.start_delay =
+            self.shared.clock.read_time() - source.get_next_capture_time().unwrap_or(start);
         source
     }
 
