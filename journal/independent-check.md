@@ -66,3 +66,20 @@ attributes that grant.
 The first runs showed audio up to 25 ms late, stale screens and senders over the slot rate. The relay
 timed each packet when it read it, so its own stalls on a busy host became queues in a full slot. With
 kernel timestamps, those results disappeared except during relay stalls of over 1 s, which the tools now report.
+
+## Result on 2b3456c
+
+The plans with crashes and with cuts passed. The other two failed on the first two findings below and on nothing else.
+Over 2.0 million audio frames and 660,000 pictures, none was altered or out of order. The oldest audio frame was
+397.2 ms old, the slowest join took 1.65 s, and a holder's control traffic peaked at 151 kbit/s.
+
+85 of the 88 scenario files gave the expected exit status in the simulator, as did all 23 that were also played
+on real processes. One of the other three rightly fails `coverage`, because loss over 5% excuses every sample.
+
+| Open on that commit | Reproduction |
+|---|---|
+| **Questions are lost.** A restarted presenter announces an empty queue, and every station discards its copy. Running askers transmit their questions again; those of a restarted asker are gone. | Ask a question and restart the asker. Then restart the presenter and request the role there. 3 runs of 3. |
+| A holder names itself after 8 s of silence. The checker excuses this, because the holder cannot tell which link is cut. | Cut the only holder's uplink for 14 s. |
+| Audio is late at the start of a grant under heavy jitter, by 11 ms in one run. | Four `motion` senders, simulated. `jitter_ms` of 20, 30 and 50 fails 0, 4 and 9 seeds of 12. |
+| A contested cold start takes 10.4 s on a much slower channel. | Four requesters with `delay_ms = 800`. 540 passes. |
+| The error for `duration_s = 1e300` prints all its digits. | |
