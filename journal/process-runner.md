@@ -20,15 +20,15 @@ All runs were on 32 cores shared with other work, one run per row.
 
 | Set-up | Scenario | Video loss | Bus lateness p99 | Encoders |
 |---|---|---|---|---|
-| Nice -15 (bus), -10 (senders), -5 (receivers); other sessions at load 75 | standard-slides | 49.4% | 6.8 ms | 946 kbit/s of video |
-| The same, in a session with its own high autogroup weight | standard-slides | 4.3% | 2.5 ms | 1,471 kbit/s |
+| Nice -15 (bus), -10 (senders), -5 (receivers); other autogroups at load 75 | standard-slides | 49.4% | 6.8 ms | 946 kbit/s of video |
+| The same, in its own autogroup with a high weight | standard-slides | 4.3% | 2.5 ms | 1,471 kbit/s |
 | -15, -10, -5; autogroups off | faults-1000 | 14.5% | 5.6 ms | up to 10% of frames skipped |
 | -20, -16, -2 | its first 50 s | 4.5% | 3.9 ms | kept up |
 | -20, -16, -2, where every requester is a sender | question-rush | 16.0% | 7.1 ms | 12% skipped |
 | -20, -16, -2, where only a holder is a sender | question-rush | 2.3% | 4.1 ms | kept up |
 
-- Wrong guess: that nice values would protect a run from builds in other sessions. With
-  `sched_autogroup_enabled`, they count only within one session.
+- Wrong guess: that nice values would protect a run from unrelated builds. With
+  `sched_autogroup_enabled`, they count only within one autogroup.
 - The encoders skipped frames while 26% of the host was idle. Five nice levels give an encoder the weight
   of three receivers, and about 30 share each core. Fourteen levels give it the weight of 23.
 - A static list of senders is useless when 999 stations ask. The priority now follows the grant.
@@ -37,6 +37,12 @@ All runs were on 32 cores shared with other work, one run per row.
 - The hypervisor withheld 10% to 12% of the CPU just after a run whose bus lateness had climbed from 6 to
   91 ms at constant load. No process shows that cause, so the runner now warns of it.
 - 1,000 stations that exited together stalled the bus for 794 ms, so exits are spread over 2 s.
+- With 1,000 stations on an idle host, `faults-1000` passed in both of its runs. Its three earlier runs
+  shared the host with builds and failed as `host_overload`.
+- Fault tests that ran side by side started about 16 encoders at once. One took 219 ms for its first frame
+  and skipped five, so the station now encodes one frame before its first capture. In another test an audio
+  packet took 42 ms from its deadline check to the observer's socket, and arrived after the station had
+  sent the next two. We take that for a stall of a virtual CPU, which no check in the station can cover.
 
 ## Observers
 
