@@ -34,4 +34,15 @@ copies would need every listener to transmit. Instead an asker resubmits wheneve
 question neither as open nor as dismissed, which is the rule that it follows anyway.
 
 The independent check showed the limit of that: after the presenter restarts, a question whose asker
-has also restarted is lost, and the rest return in a new order. Only listeners still have a copy.
+has also restarted was lost, and the rest returned in a new order. Only listeners still had a copy.
+
+| Option | Result |
+|---|---|
+| The presenter saves the queue to disk | Not built. A restart may come with an empty disk, or on another machine. |
+| Listeners resubmit | Forbidden by `silent_receivers`. |
+| Holders relay the whole old queue at once | Not built. Up to 85 kB would delay the holder's own question by 20 s. |
+| **Holders relay 1,000 bytes at a time** | Chosen. Nothing is lost while one station that saw the question runs, and the order is kept. The question stays hidden until such a station speaks, which no protocol can avoid. |
+
+Reading that code again found a breach of `silent_receivers`: if a presenter with a stale copy listed a
+question that its predecessor had dismissed, the asker took a slot to withdraw it, unasked. Only a user's
+own withdrawal does that now.

@@ -2,7 +2,8 @@
 //!
 //! Every station keeps the last queue that a presenter announced, and announces it if it becomes
 //! the presenter. The queue is also the acknowledgement: an asker submits its question whenever
-//! the queue lists it neither as open nor as dismissed.
+//! the queue lists it neither as open nor as dismissed. Any other station that saw such a question
+//! in an earlier queue relays it the next time it holds a slot.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,6 +16,8 @@ use crate::validation::check_limit;
 
 /// Maximum number of one station's questions that are not dismissed.
 const MAX_OWN_QUESTION_COUNT: usize = 10;
+/// The text and names that a holder relays at once. More would delay its other cold state.
+const MAX_RELAYED_BYTES: usize = 1000;
 /// The longest time for which a station holds a slot only to submit questions.
 const SUBMISSION_TIMEOUT: Duration = Duration::from_secs(6);
 /// The time for which the slot is left to others after a submission timed out.
@@ -27,6 +30,10 @@ pub(crate) struct Questions {
     next_id: QuestionId,
     queue: QuestionList,
     own_questions: Vec<OwnQuestion>,
+    /// The own questions that the user dismissed, as opposed to the presenter.
+    withdrawn_ids: Vec<QuestionId>,
+    /// The questions that left the queue without a dismissal, oldest first.
+    orphaned_questions: Vec<Question>,
 }
 
 impl Questions {
@@ -36,6 +43,8 @@ impl Questions {
             next_id: first_id,
             queue: QuestionList::default(),
             own_questions: Vec::new(),
+            withdrawn_ids: Vec::new(),
+            orphaned_questions: Vec::new(),
         }
     }
 
@@ -90,6 +99,14 @@ impl Questions {
             .find(|own| own.question.id == id)
         {
             own.status = QuestionStatus::Dismissed;
+            self.withdrawn_ids.retain(|&other_id| {
+                other_id != id
+                    && self
+                        .own_questions
+                        .iter()
+                        .any(|own| own.question.id == other_id)
+            });
+            self.withdrawn_ids.push(id);
         } else if !is_listed(&self.queue, id) {
             return Err(CommandError::NoSuchQuestion);
         } else if is_presenter {
@@ -103,35 +120,61 @@ impl Questions {
         Ok(())
     }
 
-    /// Returns the own questions that the queue lacks and has room for, and the withdrawn ones it lists.
+    /// Returns the own submissions, preceded by the oldest orphaned questions that also fit the queue.
     pub(crate) fn get_submissions(&self) -> QuestionList {
-        let filter_by_status = |status| {
-            self.own_questions
-                .iter()
-                .filter(move |own| own.status == status)
-                .map(|own| &own.question)
-        };
+        let mut submissions = self.get_own_submissions();
+        let mut byte_count = 0;
+        let mut questions: Vec<_> = self
+            .orphaned_questions
+            .iter()
+            .filter(|question| !self.withdrawn_ids.contains(&question.id))
+            .take(MAX_QUESTION_COUNT - self.queue.questions.len() - submissions.questions.len())
+            .take_while(|question| {
+                byte_count += question.asker.len() + question.text.len();
+                byte_count <= MAX_RELAYED_BYTES
+            })
+            .cloned()
+            .collect();
+        for question in submissions.questions.iter() {
+            if !questions.contains(question) {
+                questions.push(question.clone());
+            }
+        }
+        submissions.questions = questions.into();
+        submissions
+    }
+
+    /// Merges everything that this station would submit into the queue. Only the presenter calls this.
+    pub(crate) fn apply_local_submissions(&mut self) {
+        while self.apply_submissions(&self.get_submissions()) {}
+    }
+
+    /// Returns the own questions that the queue lacks and has room for, and the withdrawn ones it lists.
+    pub(crate) fn get_own_submissions(&self) -> QuestionList {
         QuestionList {
-            questions: filter_by_status(QuestionStatus::Sending)
+            questions: self
+                .own_questions
+                .iter()
+                .filter(|own| own.status == QuestionStatus::Sending)
                 .take(MAX_QUESTION_COUNT - self.queue.questions.len())
-                .cloned()
+                .map(|own| own.question.clone())
                 .collect(),
-            dismissed_ids: filter_by_status(QuestionStatus::Dismissed)
-                .map(|question| question.id)
+            dismissed_ids: self
+                .withdrawn_ids
+                .iter()
+                .copied()
                 .filter(|&id| is_listed(&self.queue, id))
                 .collect(),
         }
     }
 
-    /// Merges a holder's submissions into the queue. Only the presenter calls this.
-    pub(crate) fn apply_submissions(&mut self, submissions: &QuestionList) {
+    /// Merges a holder's submissions and returns whether the queue changed. Only the presenter calls this.
+    pub(crate) fn apply_submissions(&mut self, submissions: &QuestionList) -> bool {
         let queue = &self.queue;
         let mut added_questions = submissions
             .questions
             .iter()
-            .filter(|question| {
-                !is_listed(queue, question.id) && !queue.dismissed_ids.contains(&question.id)
-            })
+            .filter(|question| !is_known(queue, question.id))
             .peekable();
         let mut removed_ids = submissions
             .dismissed_ids
@@ -139,7 +182,7 @@ impl Questions {
             .filter(|&&id| is_listed(queue, id))
             .peekable();
         if added_questions.peek().is_none() && removed_ids.peek().is_none() {
-            return;
+            return false;
         }
         let dismissed_ids: Vec<_> = queue
             .dismissed_ids
@@ -160,6 +203,7 @@ impl Questions {
             dismissed_ids: dismissed_ids[dismissed_ids.len().saturating_sub(MAX_DISMISSED_COUNT)..]
                 .into(),
         });
+        true
     }
 
     /// Replaces the queue and derives the status of the own questions from it.
@@ -177,12 +221,18 @@ impl Questions {
                 QuestionStatus::Sending
             };
         }
+        self.orphaned_questions
+            .extend_from_slice(&self.queue.questions);
+        self.orphaned_questions
+            .retain(|question| !is_known(&queue, question.id));
+        self.orphaned_questions.truncate(MAX_QUESTION_COUNT);
         self.queue = queue;
     }
 
     /// Discards the queue of a seminar that has ended. Questions that never arrived remain.
     pub(crate) fn expire_queue(&mut self) {
         self.queue = QuestionList::default();
+        self.orphaned_questions.clear();
         self.own_questions
             .retain(|own| own.status == QuestionStatus::Sending);
     }
@@ -190,6 +240,11 @@ impl Questions {
 
 fn is_listed(queue: &QuestionList, id: QuestionId) -> bool {
     queue.questions.iter().any(|question| question.id == id)
+}
+
+/// Returns whether `queue` lists the question as open or as dismissed.
+fn is_known(queue: &QuestionList, id: QuestionId) -> bool {
+    is_listed(queue, id) || queue.dismissed_ids.contains(&id)
 }
 
 /// Limits how long a station occupies a slot for submissions that the presenter does not acknowledge.

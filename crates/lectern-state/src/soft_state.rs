@@ -230,13 +230,15 @@ impl SoftState {
     fn update_derived_state(&mut self, now: LocalTime) {
         self.update_queue(now);
 
-        let submissions = Item::Submissions(self.questions.get_submissions());
-        let has_submissions = self.floor.presenter.is_some() && !submissions.is_empty();
+        // Only the user's own questions justify a request for a slot.
+        let has_submissions = self.floor.presenter.is_some()
+            && self.questions.get_own_submissions() != QuestionList::default();
         let holds_slot = self.floor.floor_status.grant().is_some();
         self.submission_phase = self
             .submission_phase
             .advance(now, has_submissions, holds_slot);
-        self.announcer.set_items(now, [submissions]);
+        self.announcer
+            .set_items(now, [Item::Submissions(self.questions.get_submissions())]);
 
         let view = self.build_view();
         self.is_view_changed |= view != self.view;
@@ -252,8 +254,7 @@ impl SoftState {
             self.questions.expire_queue();
         }
         if self.is_presenter() {
-            self.questions
-                .apply_submissions(&self.questions.get_submissions());
+            self.questions.apply_local_submissions();
             for slot in Slot::ALL {
                 if let Some(submissions) = self.get_submissions(slot) {
                     self.questions.apply_submissions(&submissions);

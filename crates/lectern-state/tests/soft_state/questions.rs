@@ -1,7 +1,7 @@
 //! Delivery, hand-over and removal of questions.
 
 use lectern_state::SoftState;
-use lectern_types::{CommandError, QuestionId, QuestionStatus};
+use lectern_types::{CommandError, Question, QuestionId, QuestionStatus};
 
 use crate::network::Network;
 
@@ -71,6 +71,51 @@ fn asker_resubmits_to_a_restarted_presenter() {
     assert_queue(&network, &["Why?"], QuestionStatus::Queued);
 }
 
+/// Queues 2.5 kB of questions, then restarts their asker and the presenter. Returns the queue.
+fn orphan_questions() -> (Network, Vec<Question>) {
+    let mut network = Network::new(8);
+    for index in 0..5 {
+        network.stations[ASKER]
+            .ask_question(network.now, index.to_string().repeat(500))
+            .unwrap();
+    }
+    network.set_floor(&[0, ASKER], Some(0));
+    network.advance_ms(4000);
+    let questions = network.views[5].questions.to_vec();
+    assert_eq!(questions.len(), 5);
+    for index in [0, ASKER] {
+        network.stations[index] = SoftState::new("restarted".into(), network.now, 1);
+    }
+
+    network.set_floor(&[0], Some(0));
+    network.advance_ms(2000);
+    assert!(network.views.iter().all(|view| view.questions.is_empty()));
+    assert!(network.stations.iter().all(|station| !station.needs_slot()));
+    (network, questions)
+}
+
+#[test]
+fn next_holder_or_presenter_restores_orphaned_questions_in_order() {
+    for presenter_index in [0, 1] {
+        let (mut network, expected) = orphan_questions();
+        network.set_floor(&[0, 1], Some(presenter_index));
+        network.advance_ms(10_000);
+        assert!(network.views.iter().all(|view| *view.questions == expected));
+
+        network.stations[presenter_index]
+            .dismiss_question(network.now, expected[0].id)
+            .unwrap();
+        network.set_floor(&[0, 1, 2], Some(presenter_index));
+        network.advance_ms(5000);
+        assert!(
+            network
+                .views
+                .iter()
+                .all(|view| *view.questions == expected[1..])
+        );
+    }
+}
+
 #[test]
 fn only_the_presenter_dismisses_another_stations_question() {
     let (mut network, id) = queue_question();
@@ -88,6 +133,22 @@ fn only_the_presenter_dismisses_another_stations_question() {
         network.stations[0].dismiss_question(network.now, id),
         Err(CommandError::NoSuchQuestion)
     );
+}
+
+#[test]
+fn asker_stays_silent_when_a_stale_presenter_lists_its_dismissed_question() {
+    let (mut network, id) = queue_question();
+    let idle_station = SoftState::new("idle".into(), network.now, 1);
+    let stale_station = std::mem::replace(&mut network.stations[1], idle_station);
+    network.stations[0]
+        .dismiss_question(network.now, id)
+        .unwrap();
+    network.advance_ms(2000);
+    network.stations[1] = stale_station;
+    network.set_floor(&[1], Some(1));
+    network.advance_ms(2000);
+    assert_queue(&network, &["Why?"], QuestionStatus::Dismissed);
+    assert!(!network.stations[ASKER].needs_slot());
 }
 
 #[test]
