@@ -23,11 +23,13 @@ fn ask_question(records: &mut Records, station: StationIndex) {
         }
     }
     records.add_command(station, 10.0, CommandSummary::AskQuestion(TEXT));
+    show_queue(records, &[station], 10.0, None);
 }
 
 fn show_queue(records: &mut Records, stations: &[StationIndex], time_s: f64, text: Option<Digest>) {
     let mut state = StateSummary {
         questions: Vec::from_iter(text.map(|text| (ID, text))),
+        own_questions: vec![(ID, TEXT)],
         ..Default::default()
     };
     state.holders[0] = Some(HolderSummary {
@@ -55,6 +57,21 @@ fn question_of_a_holder_reaches_the_presenter_in_time() {
     assert_limit("state_sync", [13.1, 13.101], |records, time_s| {
         ask_question(records, 0);
         show_queue(records, &[0, 1, 2], time_s, Some(TEXT));
+    });
+}
+
+#[test]
+fn equal_text_of_another_question_does_not_count() {
+    assert_limit("state_sync", [ID, QuestionId(8)], |records, listed_id| {
+        ask_question(records, 0);
+        show_queue(records, &[0, 1, 2], 12.0, Some(TEXT));
+        for station in 0..3 {
+            for record in records.get_log(station) {
+                if let StationEvent::State(state) = &mut record.event {
+                    state.questions.fill((listed_id, TEXT));
+                }
+            }
+        }
     });
 }
 

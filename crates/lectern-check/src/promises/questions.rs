@@ -1,4 +1,4 @@
-//! The part of `state_sync` between an asker and the presenter. The log identifies a question by its text.
+//! The part of `state_sync` between an asker and the presenter.
 
 use lectern_trace::{CommandSummary, Digest, Micros};
 use lectern_types::QuestionId;
@@ -15,7 +15,7 @@ use crate::truth::{ProcessIndex, Role, Tenure, Truth};
 pub struct AskedQuestion {
     pub ask_time: Micros,
     text: Digest,
-    /// The ID under which the asker's queue first listed it.
+    /// The ID that its station gave it, unless the station's log ends first.
     pub id: Option<QuestionId>,
     /// When its asker withdrew it or a presenter removed it, or [`FOREVER`].
     pub dismissal_time: Micros,
@@ -23,48 +23,25 @@ pub struct AskedQuestion {
 
 /// Lists the questions of the process `index`.
 pub fn list_asked_questions(truth: &Truth, index: ProcessIndex) -> Vec<AskedQuestion> {
-    let queues = &truth.senders[index].questions;
-    let mut questions = Vec::<AskedQuestion>::new();
-    for entry in &truth.run.processes[index].commands {
-        let (time, queue) = (entry.submit_time, queues.get_value(entry.submit_time - 1));
-        match entry.command {
-            CommandSummary::AskQuestion(text) => {
-                // Equal texts, such as raised hands, are indistinguishable: assume the last listed.
-                let mut known_ids = Vec::from_iter(questions.iter().filter_map(|other| other.id));
-                let assigned_count = known_ids.len();
-                let listings = queues
-                    .iter_segments(&(time..FOREVER))
-                    .flat_map(|(_, later_queue)| later_queue)
-                    .filter(|listed| listed.1 == text && !queue.contains(listed));
-                for &(id, _) in listings {
-                    if !known_ids.contains(&id) {
-                        known_ids.push(id);
-                    }
-                }
-                let id = known_ids[assigned_count..].last().copied();
-                questions.push(AskedQuestion {
-                    ask_time: time,
-                    text,
-                    id,
-                    dismissal_time: id.map_or(FOREVER, |id| find_dismissal_time(truth, id)),
-                });
-            }
-            // The log has no ID for a question that was never listed, so the oldest one is withdrawn.
-            CommandSummary::DismissQuestion(id)
-                if queue.iter().all(|listed| listed.0 != id)
-                    && questions.iter().all(|question| question.id != Some(id)) =>
-            {
-                let mut unlisted = questions
-                    .iter_mut()
-                    .filter(|question| question.id.is_none());
-                if let Some(question) = unlisted.find(|question| question.dismissal_time > time) {
-                    question.dismissal_time = time;
-                }
-            }
-            _ => {}
-        }
-    }
-    questions
+    let mut unmatched = truth.senders[index].own_questions.clone();
+    let entries = truth.run.processes[index].commands.iter();
+    entries
+        .filter_map(|entry| {
+            let CommandSummary::AskQuestion(text) = entry.command else {
+                return None;
+            };
+            let id = unmatched
+                .extract_if(.., |own| own.1 == text)
+                .next()
+                .map(|own| own.0);
+            Some(AskedQuestion {
+                ask_time: entry.submit_time,
+                text,
+                id,
+                dismissal_time: id.map_or(FOREVER, |id| find_dismissal_time(truth, id)),
+            })
+        })
+        .collect()
 }
 
 fn find_dismissal_time(truth: &Truth, id: QuestionId) -> Micros {
@@ -143,7 +120,10 @@ fn check_submission(
     let omissions = truth.senders[presenter_grant.holder]
         .questions
         .select_times(&open, |queue| {
-            queue.len() < MAX_QUESTION_COUNT && queue.iter().all(|listed| listed.1 != question.text)
+            queue.len() < MAX_QUESTION_COUNT
+                && !queue.iter().any(|&(id, text)| {
+                    text == question.text && question.id.is_none_or(|own_id| own_id == id)
+                })
         });
     findings.add_breaches(Check::StateSync, &(&judged & &omissions), |_| {
         format!(

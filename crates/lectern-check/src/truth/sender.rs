@@ -23,6 +23,8 @@ pub struct Sender {
     pub presenting_grant: Timeline<Option<GrantId>>,
     /// The question queue that the process shows.
     pub questions: Timeline<Vec<(QuestionId, Digest)>>,
+    /// The ID and the text of each question that the process accepted from its user, in order.
+    pub own_questions: Vec<(QuestionId, Digest)>,
     /// The capture times of new screen pictures.
     pub screen_changes: Vec<Micros>,
     /// The capture time of every frame, sent or not, by `MediaKind`.
@@ -84,7 +86,14 @@ impl Sender {
                 self.presenting_grant
                     .set_value(time, view.floor_status.grant().filter(|_| is_presenting));
             }
-            StationEvent::State(state) => self.questions.set_value(time, state.questions),
+            StationEvent::State(state) => {
+                self.questions.set_value(time, state.questions);
+                for question in state.own_questions {
+                    if !self.own_questions.contains(&question) {
+                        self.own_questions.push(question);
+                    }
+                }
+            }
             _ => {}
         }
     }

@@ -115,6 +115,8 @@ pub struct StateSummary {
     pub focus_scene: SceneId,
     /// The ID and the text of each queued question.
     pub questions: Vec<(QuestionId, Digest)>,
+    /// The ID and the text of this station's recent questions, queued or not.
+    pub own_questions: Vec<(QuestionId, Digest)>,
 }
 
 /// The shown state of one holder.

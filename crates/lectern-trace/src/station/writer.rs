@@ -4,7 +4,8 @@ use std::io::{self, Write};
 use std::sync::Arc;
 
 use lectern_types::{
-    Event, FrameIndex, GrantId, HolderState, InputFrame, MediaKind, OutputFrame, StateView,
+    Event, FrameIndex, GrantId, HolderState, InputFrame, MediaKind, OutputFrame, Question,
+    StateView,
 };
 
 use super::stored::{StoredEvent, StoredRecord, StreamPositions};
@@ -178,6 +179,7 @@ fn is_summary_unchanged(old: &StateView, new: &StateView) -> bool {
         && is_same_value(&old.focus.rectangles, &new.focus.rectangles)
         && is_same_value(&old.focus.labels, &new.focus.labels)
         && is_same_value(&old.questions, &new.questions)
+        && old.own_questions == new.own_questions
 }
 
 fn summarize_state(view: &StateView) -> StateSummary {
@@ -186,7 +188,7 @@ fn summarize_state(view: &StateView) -> StateSummary {
         sources: holder.sources,
         description: Digest::from_text(&holder.description),
     };
-    let questions = view.questions.iter();
+    let summarize_question = |question: &Question| (question.id, Digest::from_text(&question.text));
     StateSummary {
         holders: view
             .holders
@@ -196,8 +198,11 @@ fn summarize_state(view: &StateView) -> StateSummary {
         rectangles: Digest::from_rectangles(view.focus.rectangles.iter().copied()),
         labels: Digest::from_parts(view.focus.labels.iter()),
         focus_scene: view.focus.scene,
-        questions: questions
-            .map(|question| (question.id, Digest::from_text(&question.text)))
+        questions: view.questions.iter().map(summarize_question).collect(),
+        own_questions: view
+            .own_questions
+            .iter()
+            .map(|own| summarize_question(&own.question))
             .collect(),
     }
 }
