@@ -73,6 +73,28 @@ fn fixed_random_fault_scenarios_pass() {
 }
 
 #[test]
+fn questions_survive_restarts_and_releases() {
+    let _cores = reserve_cores(1);
+    let text = r#"
+        duration_s = 60
+        station_count = 16
+        event = [
+          { at_s = 0, stations = "0-1", action = "request_floor", media = ["audio"] },
+          { at_s = 0, stations = 0, action = "request_presenter" },
+          { at_s = 8, stations = "2-15", action = "ask_question", bytes = 0 },
+          { at_s = 22, stations = "0,2-9", action = "kill", restart_after_s = 1 },
+          { at_s = 24, stations = 0, action = "request_floor", media = ["audio"] },
+          { at_s = 24, stations = 0, action = "request_presenter" },
+          { at_s = 45, stations = 0, action = "pause", duration_s = 4.8 },
+          { at_s = 45.1, stations = 1, action = "ask_question", bytes = 500 },
+          { at_s = 45.2, stations = 1, action = "release_floor" },
+        ]"#;
+    let scenario = Scenario::parse(text).unwrap();
+    let report = simulate_and_check(&scenario).unwrap();
+    assert!(report.passed, "{:#?}", report.violations);
+}
+
+#[test]
 fn explore_plays_on_real_processes_and_removes_the_evidence_of_a_pass() {
     let (_cores, directory) = (reserve_cores(2), tempfile::tempdir().unwrap());
     let (path, output_directory) = (

@@ -91,7 +91,9 @@ impl Station {
         match command {
             Command::RequestFloor(sources) => self.set_requested_sources(now, Some(sources)),
             Command::ReleaseFloor => {
-                self.floor.release_presenter(now);
+                // The grant ends even if a question is pending, which then claims a slot of its own.
+                self.floor.release_floor(now);
+                self.is_slot_requested = false;
                 self.set_requested_sources(now, None);
             }
             Command::RequestPresenter => self.floor.request_presenter(now),

@@ -11,7 +11,7 @@ use lectern_trace::scenario::{
     ScreenSize, StationSet, StationSettings,
 };
 use lectern_types::limits::{
-    MAX_DESCRIPTION_BYTES, MAX_FOCUS_AREA_COUNT, MAX_LABEL_BYTES, SLOT_COUNT,
+    MAX_DESCRIPTION_BYTES, MAX_FOCUS_AREA_COUNT, MAX_LABEL_BYTES, MAX_QUESTION_BYTES, SLOT_COUNT,
 };
 use lectern_types::{MediaKind, MediaSet};
 use rand::seq::IndexedRandom;
@@ -31,7 +31,7 @@ const STORM_EXTENSION: Duration = Duration::from_secs(20);
 
 type DrawAction = fn(&mut Generator) -> Action;
 
-/// Every scenario action, with its relative frequency.
+/// Every scenario action but `ask_question`, with its relative frequency.
 const ACTIONS: [(DrawAction, u32); 14] = [
     (Generator::draw_floor_request, 5),
     (|_| Action::ReleaseFloor, 2),
@@ -134,6 +134,7 @@ pub fn generate_scenario(seed: u64) -> Scenario {
     if needs_extension {
         generator.add_speaker(duration);
     }
+    generator.add_questions();
     generator.scenario.events.sort_by_key(|event| event.time);
     generator.scenario
 }
@@ -241,6 +242,18 @@ impl Generator {
                 spread,
                 action,
             });
+        }
+    }
+
+    fn add_questions(&mut self) {
+        for _ in 0..self.choose_weighted(&[(0, 7), (1, 1), (4, 2)]) {
+            let (time, stations) = (self.draw_event_time(), self.draw_stations());
+            let bytes = self.draw_size(MAX_QUESTION_BYTES);
+            self.add_event(
+                time,
+                stations.iter().copied(),
+                Action::AskQuestion { bytes },
+            );
         }
     }
 

@@ -140,7 +140,8 @@ impl<'a> Field<'a> {
         })?;
         if !range.contains(&number) {
             let (min, max) = range.into_inner();
-            return Err(self.build_error(format!("{number} is outside the range {min} to {max}")));
+            let literal = &self.text[self.value.span()];
+            return Err(self.build_error(format!("{literal} is outside the range {min} to {max}")));
         }
         Ok(number)
     }
