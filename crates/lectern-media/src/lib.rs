@@ -6,12 +6,14 @@
 
 mod config;
 mod error;
+mod link;
 mod pacer;
 mod receiver;
 mod sender;
 
 pub use config::{MediaConfig, get_media_rates};
 pub use error::{FrameError, MAX_FRAME_BYTES};
+pub use link::LinkEstimate;
 pub use pacer::Pacer;
 pub use receiver::MediaReceiver;
 pub use sender::MediaSender;

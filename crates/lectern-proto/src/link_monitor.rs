@@ -1,7 +1,8 @@
-//! Counts losses, fades, echoes and rejected datagrams for the operator.
+//! Counts losses, fades, echoes and rejected datagrams for the operator and the media sender.
 
 use std::time::Duration;
 
+use lectern_media::LinkEstimate;
 use lectern_types::limits::SLOT_COUNT;
 use lectern_types::{GrantId, LinkStats, LocalTime, MediaKind};
 use lectern_wire::{Header, OpenError, PacketKind, ParseError, WireTime};
@@ -20,6 +21,7 @@ struct GrantStreams {
 #[derive(Debug, Default)]
 pub(crate) struct LinkMonitor {
     counters: LinkStats,
+    estimate: LinkEstimate,
     streams: [Option<GrantStreams>; SLOT_COUNT],
     own_grants: [Option<GrantId>; SLOT_COUNT],
     last_arrival_time: Option<LocalTime>,
@@ -28,7 +30,14 @@ pub(crate) struct LinkMonitor {
 }
 
 impl LinkMonitor {
-    pub(crate) fn record_rejection(&mut self, error: OpenError) {
+    /// Records a rejected `packet`. It is corrupt, not another network's, if it names a followed grant.
+    pub(crate) fn record_rejection(&mut self, error: OpenError, packet: &[u8]) {
+        if error != OpenError::Replayed
+            && let Ok(Header { grant, .. }) = Header::parse(packet)
+            && self.streams[grant.slot.index()].is_some_and(|streams| streams.grant == grant)
+        {
+            self.estimate.record_packet(true);
+        }
         let rejected = &mut self.counters.rejected;
         *match error {
             OpenError::Parse(ParseError::Truncated) => &mut rejected.truncated,
@@ -52,12 +61,15 @@ impl LinkMonitor {
         header: &Header,
         held_grant: Option<GrantId>,
     ) {
+        self.estimate.record_packet(false);
         let slot = header.grant.slot;
         self.counters.slots[slot.index()].received_packet_count += 1;
         if self.own_grants[slot.index()] == Some(header.grant) {
             self.counters.echo_count += 1;
             let delay_micros = WireTime::from(arrival_time).micros_since(header.send_time);
             self.counters.echo_delay_ms = Some(delay_micros as f64 / 1000.0);
+            self.estimate
+                .record_echo(Duration::from_micros(delay_micros.max(0) as u64));
         } else if held_grant.is_some_and(|grant| grant.slot == slot) {
             self.counters.collision_count += 1;
         }
@@ -99,6 +111,10 @@ impl LinkMonitor {
             _ => {}
         }
         *newest_packet = Some((header.sequence, arrival_time));
+    }
+
+    pub(crate) fn get_estimate(&self) -> LinkEstimate {
+        self.estimate
     }
 
     /// Returns the counters, with source ages for the grants that `is_followed` accepts.

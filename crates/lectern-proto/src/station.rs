@@ -82,7 +82,7 @@ impl Station {
             .open_packet(packet)
             .and_then(|(header, body)| Ok(self.handle_packet(now, arrival_time, &header, body)?));
         if let Err(error) = result {
-            self.monitor.record_rejection(error);
+            self.monitor.record_rejection(error, packet);
         }
     }
 
@@ -359,6 +359,7 @@ impl Station {
             sender.set_channel_delay(followed.channel_delay);
             self.uplink.set_channel_delay(followed.channel_delay);
         }
+        sender.set_link_estimate(self.monitor.get_estimate());
         self.body_buffer.clear();
         let kind = sender.poll_packet(now, &mut self.body_buffer);
         self.has_pending_media = kind.is_some();

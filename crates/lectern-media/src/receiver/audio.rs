@@ -14,6 +14,8 @@ use super::clock::{SenderClock, SenderTime};
 const HANDOVER_MARGIN: Duration = Duration::from_millis(3);
 /// A frame that is this close to its deadline no longer waits for a missing predecessor.
 const REORDER_MARGIN: Duration = Duration::from_millis(12);
+/// The clock uncertainty up to which a frame at its nominal output time is not dropped.
+const NOMINAL_UNCERTAINTY: Duration = Duration::from_millis(24);
 const MAX_BUFFERED_FRAME_COUNT: usize = 2048;
 
 #[derive(Debug)]
@@ -28,6 +30,8 @@ struct BufferedFrame {
 pub(super) struct AudioPlayout {
     grant: GrantId,
     playout_delay: Duration,
+    /// Time by which output precedes its nominal time.
+    advance: Duration,
     /// Frames in index order, all after `previous_index`.
     frames: VecDeque<BufferedFrame>,
     /// The newest frame that was played or dropped.
@@ -46,10 +50,17 @@ impl AudioPlayout {
         Self {
             grant,
             playout_delay,
+            advance: Duration::ZERO,
             frames: VecDeque::new(),
             previous_index: None,
             due_time: None,
         }
+    }
+
+    /// Advances the output so that a clock `uncertainty` does not drop frames that arrive early.
+    pub fn set_uncertainty(&mut self, uncertainty: Duration) {
+        self.advance = uncertainty.saturating_sub(NOMINAL_UNCERTAINTY);
+        self.due_time = self.compute_due_time();
     }
 
     pub fn add_entry(&mut self, send_time: SenderTime, entry: &AudioEntry<'_>) {
@@ -100,7 +111,7 @@ impl AudioPlayout {
         Some(
             frame
                 .capture_time
-                .add_duration(self.playout_delay.saturating_sub(margin)),
+                .add_duration(self.playout_delay.saturating_sub(margin + self.advance)),
         )
     }
 

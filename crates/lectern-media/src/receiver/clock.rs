@@ -14,9 +14,8 @@ const STEP_THRESHOLD_NANOS: i64 = 10_000_000;
 /// It exceeds the time in which a sender measures and announces a longer channel delay. Adopting
 /// a step before that would play audio late.
 const STEP_NANOS: i64 = 3_000_000_000;
-/// Error bound of a mapping from the first packets, which jitter and reordering may have delayed.
-/// A larger one would drop audio at its nominal playout time.
-const MAX_UNCERTAINTY: Duration = Duration::from_millis(24);
+/// The limit of the error bound that follows from transit times alone, which a backlog inflates.
+const MAX_SAMPLING_ERROR: Duration = Duration::from_millis(24);
 /// The error bound after `n` packets is this over `n`, plus the jitter term.
 const UNCERTAINTY_SCALE: Duration = Duration::from_millis(60);
 /// The jitter term is this many times the mean excess transit time, over the square root of `n`.
@@ -27,6 +26,8 @@ const JITTER_SAMPLE_COUNT: u32 = 32;
 const TOLERATED_UNCERTAINTY: Duration = Duration::from_millis(2);
 /// A gap between packets after which the mapping is as uncertain as a new one.
 const MAX_GAP_NANOS: i64 = 1_000_000_000;
+/// It exceeds the time for which an echo determines the announced channel delay.
+const SETTLING_DURATION: Duration = Duration::from_secs(2);
 
 /// An instant on the sender's clock, in unwrapped 90 kHz ticks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -67,6 +68,10 @@ struct Transit {
 #[derive(Debug)]
 pub(super) struct SenderClock {
     pub channel_delay: Duration,
+    /// The sender's upper bound of the channel delay with jitter.
+    pub max_delay: Duration,
+    /// The send time from which `channel_delay` comes from a period that this station received.
+    settled_time: SenderTime,
     /// Packets since the start or the newest long gap.
     sample_count: u32,
     /// Moving average of the transit time in excess of the lowest.
@@ -77,15 +82,31 @@ pub(super) struct SenderClock {
     step: Option<Transit>,
 }
 
+fn compute_settled_time(send_time: SenderTime, channel_delay: Duration) -> SenderTime {
+    send_time.add_duration(channel_delay + SETTLING_DURATION)
+}
+
 impl SenderClock {
     pub fn new() -> Self {
         Self {
             channel_delay: DEFAULT_CHANNEL_DELAY,
+            max_delay: Duration::ZERO,
+            settled_time: SenderTime::default(),
             sample_count: 0,
             jitter_nanos: 0,
             lowest: None,
             step: None,
         }
+    }
+
+    /// Sets the announced channel delay. A lower one may come from packets that were lost here.
+    pub fn set_channel_delay(&mut self, channel_delay: Duration) {
+        if channel_delay + TOLERATED_UNCERTAINTY < self.channel_delay
+            && let Some(lowest) = self.lowest
+        {
+            self.settled_time = compute_settled_time(lowest.send_time, channel_delay);
+        }
+        self.channel_delay = channel_delay;
     }
 
     /// Updates the mapping with one packet and returns its unwrapped send time.
@@ -100,6 +121,9 @@ impl SenderClock {
         let gap_nanos = send_time.as_nanos() - lowest.send_time.as_nanos();
         if gap_nanos > MAX_GAP_NANOS {
             self.sample_count = 0;
+        }
+        if self.sample_count == 0 {
+            self.settled_time = compute_settled_time(send_time, self.channel_delay);
         }
         self.sample_count = self.sample_count.saturating_add(1);
         if gap_nanos > 0 {
@@ -135,7 +159,21 @@ impl SenderClock {
         let error_bound = sampling_error + jitter / 2;
         error_bound
             .saturating_sub(TOLERATED_UNCERTAINTY)
-            .min(MAX_UNCERTAINTY)
+            .min(MAX_SAMPLING_ERROR)
+            .max(self.get_unsettled_error(jitter))
+    }
+
+    /// Returns how far the delay of the fastest received packet may exceed the announced channel
+    /// delay, while that may come from packets that this station did not receive. The mean delay
+    /// is at most `max_delay`, and the fastest packet took `jitter` less than the mean.
+    fn get_unsettled_error(&self, jitter: Duration) -> Duration {
+        if self
+            .lowest
+            .is_some_and(|lowest| lowest.send_time >= self.settled_time)
+        {
+            return Duration::ZERO;
+        }
+        self.max_delay.saturating_sub(self.channel_delay + jitter)
     }
 
     /// Converts an instant to this station's clock.

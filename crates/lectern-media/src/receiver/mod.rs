@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use lectern_fec::{STREAM_COUNT, SymbolId, SymbolRange, WindowDecoder};
 use lectern_types::{GrantId, LocalTime, OutputFrame};
-use lectern_wire::media::{AudioEntry, SYMBOL_BYTES, SYMBOL_STREAMS, SymbolBody, Window};
+use lectern_wire::media::{
+    AudioEntry, AudioHeader, SYMBOL_BYTES, SYMBOL_STREAMS, SymbolBody, Window,
+};
 use lectern_wire::{Header, ParseError, Reader};
 
 use self::assembly::FrameAssembler;
@@ -49,7 +51,7 @@ impl MediaReceiver {
 
     /// Sets the channel delay that the sender announced.
     pub fn set_channel_delay(&mut self, channel_delay: Duration) {
-        self.clock.channel_delay = channel_delay;
+        self.clock.set_channel_delay(channel_delay);
     }
 
     /// Makes video and the screen resume with a keyframe, still in capture order. Call it when the
@@ -76,6 +78,8 @@ impl MediaReceiver {
         };
         let Some(stream) = SYMBOL_STREAMS.iter().position(|&other| other == kind) else {
             let mut reader = Reader::new(body);
+            self.clock.max_delay = AudioHeader::read(&mut reader)?.max_delay;
+            self.audio.set_uncertainty(self.clock.get_uncertainty());
             while !reader.is_empty() {
                 self.audio
                     .add_entry(send_time, &AudioEntry::read(&mut reader)?);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use lectern_types::{FrameIndex, InputFrame, LocalTime};
 use lectern_wire::MAX_BODY_BYTES;
-use lectern_wire::media::{AudioEntry, MAX_AUDIO_FRAME_BYTES};
+use lectern_wire::media::{AudioEntry, AudioHeader, MAX_AUDIO_FRAME_BYTES};
 
 use crate::FrameError;
 
@@ -73,12 +73,19 @@ impl AudioQueue {
     }
 
     /// Appends an audio body if a copy is due, and returns whether it did.
-    pub fn write_packet(&mut self, now: LocalTime, body: &mut Vec<u8>) -> bool {
+    pub fn write_packet(
+        &mut self,
+        now: LocalTime,
+        header: AudioHeader,
+        body: &mut Vec<u8>,
+    ) -> bool {
         if self.get_due_time().is_none_or(|due_time| now < due_time) {
             return false;
         }
         self.remove_finished_frames(now);
-        let mut free_bytes = MAX_BODY_BYTES;
+        let body_start = body.len();
+        header.write(body);
+        let entries_start = body.len();
         for queued in &mut self.frames {
             let entry = AudioEntry {
                 index: queued.index,
@@ -88,14 +95,17 @@ impl AudioQueue {
             };
             let is_due =
                 queued.copy_times[queued.sent_count] <= now + COPY_TOLERANCES[queued.sent_count];
-            if is_due && entry.get_encoded_length() <= free_bytes {
-                free_bytes -= entry.get_encoded_length();
+            if is_due && body.len() + entry.get_encoded_length() <= body_start + MAX_BODY_BYTES {
                 entry.write(body);
                 queued.sent_count += 1;
             }
         }
         self.remove_finished_frames(now);
-        free_bytes < MAX_BODY_BYTES
+        let has_entries = body.len() > entries_start;
+        if !has_entries {
+            body.truncate(body_start);
+        }
+        has_entries
     }
 
     fn remove_finished_frames(&mut self, now: LocalTime) {

@@ -13,14 +13,14 @@ use lectern_fec::STREAM_COUNT;
 use lectern_types::limits::LIP_SYNC_LIMIT;
 use lectern_types::{FrameIndex, InputFrame, LocalTime, MediaKind, SceneId};
 use lectern_wire::PacketKind;
-use lectern_wire::media::{FrameHeader, SYMBOL_STREAMS};
+use lectern_wire::media::{AudioHeader, FrameHeader, SYMBOL_STREAMS};
 
 use self::activity::{ActivityTracker, ScreenActivity};
 use self::audio::AudioQueue;
 use self::scheduler::{Scheduler, Selection};
 use self::stream::StreamQueue;
 use crate::config::DEFAULT_CHANNEL_DELAY;
-use crate::{FrameError, MediaConfig};
+use crate::{FrameError, LinkEstimate, MediaConfig};
 
 const VIDEO: usize = 0;
 const SCREEN: usize = 1;
@@ -35,6 +35,7 @@ type Streams = [StreamQueue; STREAM_COUNT];
 pub struct MediaSender {
     playout_delay: Duration,
     channel_delay: Duration,
+    link: LinkEstimate,
     next_indices: [FrameIndex; MediaKind::ALL.len()],
     scene: SceneId,
     audio: AudioQueue,
@@ -53,6 +54,7 @@ impl MediaSender {
         Self {
             playout_delay: config.playout_delay,
             channel_delay: DEFAULT_CHANNEL_DELAY,
+            link: LinkEstimate::default(),
             next_indices: MediaKind::ALL.map(|_| FrameIndex(seed as u32)),
             scene: SceneId::default(),
             audio: AudioQueue::default(),
@@ -67,6 +69,11 @@ impl MediaSender {
     /// Sets the channel delay that the sender measured from its echo.
     pub fn set_channel_delay(&mut self, channel_delay: Duration) {
         self.channel_delay = channel_delay;
+    }
+
+    /// Sets what the station measured on its downlink.
+    pub fn set_link_estimate(&mut self, link: LinkEstimate) {
+        self.link = link;
     }
 
     /// Returns the scene of the newest screen frame.
@@ -132,7 +139,11 @@ impl MediaSender {
     /// Appends the most urgent packet body to `body`. Call it whenever the slot has room, and give
     /// the packet the send time `now`. It always yields a packet while video or a screen is active.
     pub fn poll_packet(&mut self, now: LocalTime, body: &mut Vec<u8>) -> Option<PacketKind> {
-        if self.audio.write_packet(now, body) {
+        let max_delay = self.link.get_max_delay();
+        if self
+            .audio
+            .write_packet(now, AudioHeader { max_delay }, body)
+        {
             return Some(PacketKind::Audio);
         }
         for stream in &mut self.streams {

@@ -1,4 +1,4 @@
-//! The body of an audio packet: a series of self-contained entries.
+//! The body of an audio packet: a header and a series of self-contained entries.
 
 use std::time::Duration;
 
@@ -7,11 +7,34 @@ use lectern_types::FrameIndex;
 
 use crate::{MAX_BODY_BYTES, ParseError, Reader};
 
+const AUDIO_HEADER_BYTES: usize = 2;
 const ENTRY_HEADER_BYTES: usize = 12;
 const AGE_UNIT: Duration = Duration::from_micros(100);
 
 /// Largest Opus packet that fits one audio packet.
-pub const MAX_AUDIO_FRAME_BYTES: usize = MAX_BODY_BYTES - ENTRY_HEADER_BYTES;
+pub const MAX_AUDIO_FRAME_BYTES: usize = MAX_BODY_BYTES - AUDIO_HEADER_BYTES - ENTRY_HEADER_BYTES;
+
+/// The start of an audio body.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AudioHeader {
+    /// An upper bound of the channel delay with jitter. It is written rounded up to 1 ms.
+    pub max_delay: Duration,
+}
+
+impl AudioHeader {
+    /// Reads the start of a body.
+    #[inline]
+    pub fn read(reader: &mut Reader<'_>) -> Result<Self, ParseError> {
+        let max_delay = Duration::from_millis(reader.read_u16()?.into());
+        Ok(Self { max_delay })
+    }
+
+    /// Appends the header to `body`.
+    pub fn write(&self, body: &mut Vec<u8>) {
+        let delay_ms = self.max_delay.as_micros().div_ceil(1000);
+        body.put_u16(delay_ms.try_into().unwrap_or(u16::MAX));
+    }
+}
 
 /// One copy of an audio frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -6,6 +6,6 @@ mod symbol;
 #[cfg(test)]
 mod tests;
 
-pub use audio::{AudioEntry, MAX_AUDIO_FRAME_BYTES};
+pub use audio::{AudioEntry, AudioHeader, MAX_AUDIO_FRAME_BYTES};
 pub use frame::{Fragment, FrameHeader};
 pub use symbol::{MAX_RANGE_COUNT, SYMBOL_BYTES, SYMBOL_STREAMS, SymbolBody, Window, WindowRange};
