@@ -28,6 +28,9 @@ struct Arguments {
     /// Saves the last decoded picture that was not a refresh to this PNG file.
     #[arg(long)]
     png_file: Option<PathBuf>,
+    /// Saves the encoded frames to this Annex B file.
+    #[arg(long)]
+    h264_file: Option<PathBuf>,
 }
 
 fn create_source(arguments: &Arguments) -> Result<Box<dyn Source>> {
@@ -80,7 +83,7 @@ fn main() -> Result<()> {
     let mut source = create_source(&arguments)?;
     let mut decoder = VideoDecoder::new()?;
     let mut series: BTreeMap<String, Vec<f64>> = BTreeMap::new();
-    let mut total_kb = 0.0;
+    let mut stream = Vec::new();
     let mut last_picture = None;
     let end = LocalTime::default() + Duration::from_secs(arguments.duration_s);
     while source
@@ -124,7 +127,7 @@ fn main() -> Result<()> {
                 .or_default()
                 .push(value);
         }
-        total_kb += size_kb;
+        stream.extend_from_slice(&frame.data);
         if prefix.is_empty() {
             last_picture = Some(decoded);
         }
@@ -132,10 +135,13 @@ fn main() -> Result<()> {
     println!(
         "{}: {:.0} kbit/s",
         arguments.content,
-        total_kb * 8.0 / arguments.duration_s as f64
+        stream.len() as f64 / 125.0 / arguments.duration_s as f64
     );
     for (name, values) in series {
         print_summary(&name, values);
+    }
+    if let Some(path) = arguments.h264_file {
+        std::fs::write(path, stream)?;
     }
     last_picture
         .zip(arguments.png_file)

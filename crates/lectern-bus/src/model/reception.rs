@@ -47,6 +47,11 @@ impl Broadcast {
         }
     }
 
+    /// Returns whether the receiver at `receiver_index` gets a corrupt copy.
+    pub fn is_corrupt(&self, receiver_index: usize) -> bool {
+        self.receptions[receiver_index].is_corrupt
+    }
+
     /// Returns the packet truncated or with flipped bits.
     #[cold]
     fn corrupt_packet(&self, receiver_index: usize) -> Vec<u8> {

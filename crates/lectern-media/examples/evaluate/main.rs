@@ -30,6 +30,11 @@ struct Arguments {
     /// Overrides the profile's fade length.
     #[arg(long)]
     fade_ms: Option<f64>,
+    /// Overrides the profile's random loss.
+    #[arg(long)]
+    loss_percent: Option<f64>,
+    #[arg(long, default_value_t = 0.0)]
+    corrupt_percent: f64,
     #[arg(long, default_value_t = 270.0)]
     delay_ms: f64,
     #[arg(long, default_value_t = 5000)]
@@ -58,6 +63,10 @@ impl Arguments {
                 fade_ms: self
                     .fade_ms
                     .map_or(profile.fade_ms, |length| [length; 2].into()),
+                loss_percent: self
+                    .loss_percent
+                    .map_or(profile.loss_percent, |percent| [percent; 2].into()),
+                corrupt_percent: self.corrupt_percent,
                 ..profile
             },
             seed,

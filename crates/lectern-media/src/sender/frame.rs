@@ -20,6 +20,8 @@ pub(super) struct QueuedFrame {
     pub sent_count: usize,
     /// When the newest source symbol was sent.
     pub sent_time: LocalTime,
+    /// Repair symbols that follow the source symbols.
+    pub protection_count: usize,
     /// Repair symbols sent on behalf of this frame, not counting fill.
     pub repair_count: usize,
     pub first_sequence: u64,

@@ -3,6 +3,7 @@
 mod activity;
 mod audio;
 mod frame;
+mod protection;
 mod repair;
 mod scheduler;
 mod stream;
@@ -124,7 +125,14 @@ impl MediaSender {
             activity = self.activity.record_frame(now, frame);
         }
         let deadline = audio_deadline + LIP_SYNC_LIMIT;
-        self.streams[stream].push_frame(now, header, &frame.data, activity, deadline)
+        self.streams[stream].push_frame(
+            now,
+            header,
+            &frame.data,
+            activity,
+            deadline,
+            self.link.get_corruption_rate(),
+        )
     }
 
     /// Stops sending and repairing the source of `kind`. Video or screen resumes with a keyframe.

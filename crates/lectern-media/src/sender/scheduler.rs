@@ -15,16 +15,14 @@ use super::{SCREEN, Streams, VIDEO};
 const FADE_DURATION: Duration = Duration::from_millis(200);
 /// The most extra packets by which the second burst starts early, for fades that began before the first.
 const MAX_LEAD_PACKET_COUNT: usize = 16;
-/// The highest random loss rate that protection is sized for.
-const DESIGN_LOSS_RATE: f64 = 0.05;
-/// Protection of a moving screen's keyframe beyond its mean loss, in standard deviations.
-/// Receivers that a fade hit depend on that keyframe, and little idle capacity follows it.
-const KEYFRAME_DEVIATION_COUNT: f64 = 4.0;
 /// The slack that video keeps while it yields to an isolated screen change.
 const MIN_VIDEO_SLACK: Duration = Duration::from_millis(20);
 /// The slack that video keeps for its own repair while it yields to a moving screen. A screen with
 /// frequent keyframes has time to spare before it is stale, so video then keeps a fade length.
 const MOVING_VIDEO_SLACK: Duration = Duration::from_millis(80);
+/// The queueing time after which a screen with frequent keyframes no longer yields to video, so
+/// that two keyframes arrive between a fade and the freshness limit.
+const MAX_SCREEN_WAIT: Duration = Duration::from_millis(200);
 /// Time after a screen change during which part of the fill covers the screen alone.
 const SCREEN_FILL_DURATION: Duration = Duration::from_millis(700);
 /// During that time, one fill packet in this many also covers video.
@@ -107,7 +105,15 @@ impl Scheduler {
             } => FADE_DURATION,
             ScreenActivity::Moving { .. } => MOVING_VIDEO_SLACK,
         };
-        let is_video_first = self.get_video_slack(now, streams) < required_slack;
+        let is_overdue = matches!(
+            activity,
+            ScreenActivity::Moving {
+                has_frequent_keyframes: true
+            }
+        ) && screen.is_some_and(|position| {
+            now - streams[SCREEN].frames[position].queue_time > MAX_SCREEN_WAIT
+        });
+        let is_video_first = !is_overdue && self.get_video_slack(now, streams) < required_slack;
         match (video, screen) {
             (Some(position), _) if is_video_first || screen.is_none() => Some((VIDEO, position)),
             _ => Some((SCREEN, screen?)),
@@ -117,14 +123,14 @@ impl Scheduler {
     /// Returns the position of the next screen frame with packets pending. An isolated change gets
     /// a second burst, which ends one fade length after the first.
     fn find_pending_screen(&self, now: LocalTime, streams: &Streams) -> Option<usize> {
-        let is_in_first_burst = |frame: &QueuedFrame| frame.repair_count < count_protection(frame);
+        let is_in_first_burst = |frame: &QueuedFrame| frame.repair_count < frame.protection_count;
         let is_in_second_burst = |frame: &QueuedFrame| {
-            let burst_count = frame.get_symbol_count() + count_protection(frame);
+            let burst_count = frame.get_symbol_count() + frame.protection_count;
             let lead_count = burst_count.min(MAX_LEAD_PACKET_COUNT);
             let lead_time = self.packet_interval * lead_count as u32;
             frame.activity == ScreenActivity::Isolated
                 && now + lead_time >= frame.queue_time + FADE_DURATION
-                && frame.repair_count < count_protection(frame) + lead_count + burst_count
+                && frame.repair_count < frame.protection_count + lead_count + burst_count
         };
         let frames = &streams[SCREEN].frames;
         let first_burst = frames.iter().position(is_in_first_burst);
@@ -185,19 +191,10 @@ impl Scheduler {
     }
 }
 
-/// Returns the number of repair symbols that follow the source symbols of `frame`.
-fn count_protection(frame: &QueuedFrame) -> usize {
-    let mut loss_count = frame.get_symbol_count() as f64 * DESIGN_LOSS_RATE;
-    if frame.is_keyframe() && matches!(frame.activity, ScreenActivity::Moving { .. }) {
-        loss_count += KEYFRAME_DEVIATION_COUNT * loss_count.sqrt();
-    }
-    loss_count.ceil() as usize
-}
-
 fn count_pending_video(now: LocalTime, frame: &QueuedFrame) -> usize {
     let source_count = frame.get_symbol_count() - frame.sent_count;
     if now < frame.send_deadline {
-        source_count + count_protection(frame).saturating_sub(frame.repair_count)
+        source_count + frame.protection_count.saturating_sub(frame.repair_count)
     } else {
         source_count
     }

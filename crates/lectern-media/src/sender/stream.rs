@@ -11,6 +11,7 @@ use lectern_wire::media::FrameHeader;
 
 use super::activity::ScreenActivity;
 use super::frame::QueuedFrame;
+use super::protection::count_protection;
 use crate::error::MAX_CHAIN_SPAN;
 use crate::{FrameError, MAX_FRAME_BYTES};
 
@@ -53,20 +54,23 @@ impl StreamQueue {
         data: &[u8],
         activity: ScreenActivity,
         send_deadline: LocalTime,
+        corruption_rate: f64,
     ) -> Result<(), FrameError> {
         FrameError::check_length(data, MAX_FRAME_BYTES)?;
         self.remove_superseded_frames(now);
-        let frame = QueuedFrame {
+        let mut frame = QueuedFrame {
             header,
             activity,
             queue_time: now,
             send_deadline: send_deadline.clamp(now + MIN_LIFETIME, now + MAX_LIFETIME),
             sent_count: 0,
             sent_time: now,
+            protection_count: 0,
             repair_count: 0,
             first_sequence: self.next_sequence,
             symbols: header.encode_symbols(data),
         };
+        frame.protection_count = count_protection(&frame, corruption_rate);
         self.check_chain(now, &frame)?;
         let end_sequence = frame.get_sequences().end;
         let oldest = self.frames.front().unwrap_or(&frame);

@@ -68,7 +68,8 @@ impl Transmission {
             let time =
                 reception.skip_pause((broadcast.time / BUNDLE_INTERVAL + 1) * BUNDLE_INTERVAL);
             reception.fire_timers(time);
-            if setup.cut.contains(&broadcast.time) {
+            // Authentication rejects a corrupt packet.
+            if setup.cut.contains(&broadcast.time) || broadcast.is_corrupt(setup.station) {
                 continue;
             }
             broadcast.deliver_copies(setup.station, |packet| {

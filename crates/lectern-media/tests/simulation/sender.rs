@@ -1,11 +1,10 @@
 //! Runs the sender and records what the channel delivers.
 
-use std::iter;
 use std::time::Duration;
 
 use bytes::Bytes;
 use lectern_bus::model::{Broadcast, Channel};
-use lectern_media::{MediaConfig, MediaSender, Pacer};
+use lectern_media::{LinkEstimate, MediaConfig, MediaSender, Pacer};
 use lectern_trace::scenario::ChannelSettings;
 use lectern_trace::{BusRecord, Impairment, MILLISECOND, Micros, StationIndex};
 use lectern_types::{FrameIndex, GrantId, InputFrame, LocalTime, Slot, SourceId};
@@ -96,6 +95,7 @@ impl SenderRun {
     fn run_to_end(&mut self) {
         let setup = self.result.setup.clone();
         self.sender.set_channel_delay(setup.get_channel_delay());
+        let mut link = LinkEstimate::default();
         let mut now = 0;
         while now < setup.duration {
             self.feed_frames(now);
@@ -109,8 +109,13 @@ impl SenderRun {
                 }
                 None => now + MILLISECOND / 4,
             };
-            let broadcasts = iter::from_fn(|| self.channel.poll_broadcast(now));
-            self.result.broadcasts.extend(broadcasts);
+            while let Some(broadcast) = self.channel.poll_broadcast(now) {
+                broadcast.deliver_copies(setup.receiver_count, |_| {
+                    link.record_packet(broadcast.is_corrupt(setup.receiver_count))
+                });
+                self.sender.set_link_estimate(link);
+                self.result.broadcasts.push(broadcast);
+            }
             for record in self.channel.drain_records() {
                 if let BusRecord::Impairment(fade) = record {
                     self.result.fades.push(fade);
