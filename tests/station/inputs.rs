@@ -169,6 +169,31 @@ fn static_screen_sent_before_the_grant_is_shown() {
     );
 }
 
+#[test]
+fn receivers_learn_within_two_seconds_that_a_screen_encoder_stopped() {
+    let mut network = TestNetwork::start(Profile::Lossy, 1);
+    let clip = encode_clip(&network, SMALL_PATTERN, CONFORMING_OPTIONS);
+    let (sender, input) = start_sender(&mut network, MediaKind::Screen);
+    let receiver = network.start_receiver(1);
+    let slot = sender.acquire_floor().slot;
+    let probe = network.start_probe(slot, MediaKind::Screen);
+    let is_stalled = || receiver.get_state().slots[slot.index()].screen_stalled;
+    for ssrc in [1, 2] {
+        let source = RtpSource::start(input, ssrc, clip.clone().into_iter().cycle());
+        probe.wait_for_frames(read_time(), 45);
+        assert!(!is_stalled());
+        drop(source);
+        wait_until("the stall is announced", Duration::from_secs(2), || {
+            is_stalled().then_some(())
+        });
+        assert!(
+            sender
+                .wait_for_problem(ProblemKind::ScreenInput)
+                .contains("no frames")
+        );
+    }
+}
+
 /// Returns how many frames of a clip of `source` are never output at 5% loss.
 fn count_lost_frames(source: &str, rate_options: &str) -> usize {
     let mut network = TestNetwork::start(Profile::Lossy, 1);

@@ -7,6 +7,7 @@ interface SlotState {
   holder: string | null;
   grant: string | null;
   sources: MediaKind[] | null;
+  screen_stalled: boolean;
   description: string | null;
 }
 

@@ -9,6 +9,11 @@ use crate::error::ApiError;
 /// Fits the largest description with every byte written as a six-character escape.
 pub(crate) const MAX_BODY_BYTES: usize = 512 * 1024;
 
+/// The body of a command without parameters.
+#[derive(serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct NoFields {}
+
 /// A JSON body of any content type. An absent body reads as `{}`.
 pub(crate) struct JsonBody<T>(pub T);
 

@@ -17,7 +17,7 @@ use crate::api::{
     Area, DescriptionRequest, FloorRequest, FocusRequest, Position, QuestionIdText,
     QuestionRequest, ReleasePresenterRequest, StateResponse,
 };
-use crate::body::{JsonBody, MAX_BODY_BYTES};
+use crate::body::{JsonBody, MAX_BODY_BYTES, NoFields};
 use crate::error::ApiError;
 use crate::lease::FloorLease;
 use crate::live::build_live_router;
@@ -183,12 +183,15 @@ async fn change_sources(
     execute_command(&station, Command::RequestFloor(media))
 }
 
-async fn release_floor(State(Context { station, lease }): State<Context>) -> CommandResult {
+async fn release_floor(
+    State(Context { station, lease }): State<Context>,
+    _: JsonBody<NoFields>,
+) -> CommandResult {
     lease.clear();
     execute_command(&station, Command::ReleaseFloor)
 }
 
-async fn request_presenter(station: Station) -> CommandResult {
+async fn request_presenter(station: Station, _: JsonBody<NoFields>) -> CommandResult {
     execute_command(&station, Command::RequestPresenter)
 }
 
@@ -238,7 +241,7 @@ async fn set_pointer(station: Station, JsonBody(request): JsonBody<Position>) ->
     )
 }
 
-async fn hide_pointer(station: Station) -> CommandResult {
+async fn hide_pointer(station: Station, _: JsonBody<NoFields>) -> CommandResult {
     execute_command(
         &station,
         Command::SetPointer {
@@ -278,7 +281,11 @@ async fn ask_question(
     execute_command(&station, Command::AskQuestion(request.text))
 }
 
-async fn dismiss_question(station: Station, Path(id): Path<String>) -> CommandResult {
+async fn dismiss_question(
+    station: Station,
+    Path(id): Path<String>,
+    _: JsonBody<NoFields>,
+) -> CommandResult {
     let QuestionIdText(id) = id.try_into().map_err(ApiError::bad_request)?;
     execute_command(&station, Command::DismissQuestion(id))
 }

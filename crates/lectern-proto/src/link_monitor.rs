@@ -10,6 +10,9 @@ use lectern_wire::{Header, OpenError, PacketKind, ParseError, WireTime};
 /// The shortest gap in reception that counts as a fade.
 const MIN_FADE_DURATION: Duration = Duration::from_millis(80);
 
+/// The time after a grant in which its predecessor's release and its rivals' claims are expected.
+const HAND_OVER_DURATION: Duration = Duration::from_secs(5);
+
 /// The highest sequence number and its arrival time for each packet kind of one grant.
 #[derive(Clone, Copy, Debug)]
 struct GrantStreams {
@@ -25,6 +28,8 @@ pub(crate) struct LinkMonitor {
     streams: [Option<GrantStreams>; SLOT_COUNT],
     own_grants: [Option<GrantId>; SLOT_COUNT],
     last_arrival_time: Option<LocalTime>,
+    /// The arrival of the last packet before this station won its grant.
+    grant_start_time: LocalTime,
     /// The end and length of a gap in reception, until a sequence number shows whether it hid packets.
     unclassified_gap: Option<(LocalTime, Duration)>,
 }
@@ -54,6 +59,16 @@ impl LinkMonitor {
         self.own_grants[grant.slot.index()] = Some(grant);
     }
 
+    /// Returns whether this station sent the packet within twice the last echo delay.
+    pub(crate) fn is_timely_echo(&self, arrival_time: LocalTime, header: &Header) -> bool {
+        let delay_ms = WireTime::from(arrival_time).micros_since(header.send_time) as f64 / 1000.0;
+        self.own_grants[header.grant.slot.index()] == Some(header.grant)
+            && self
+                .counters
+                .echo_delay_ms
+                .is_some_and(|echo_delay_ms| delay_ms < 2.0 * echo_delay_ms)
+    }
+
     /// Records an accepted packet. `held_grant` is the grant that this station holds.
     pub(crate) fn record_packet(
         &mut self,
@@ -63,6 +78,11 @@ impl LinkMonitor {
     ) {
         self.estimate.record_packet(false);
         let slot = header.grant.slot;
+        if held_grant.is_none() {
+            self.grant_start_time = arrival_time;
+        }
+        let is_hand_over = matches!(header.kind, PacketKind::Claim | PacketKind::Control)
+            && arrival_time - self.grant_start_time < HAND_OVER_DURATION;
         self.counters.slots[slot.index()].received_packet_count += 1;
         if self.own_grants[slot.index()] == Some(header.grant) {
             self.counters.echo_count += 1;
@@ -70,7 +90,7 @@ impl LinkMonitor {
             self.counters.echo_delay_ms = Some(delay_micros as f64 / 1000.0);
             self.estimate
                 .record_echo(Duration::from_micros(delay_micros.max(0) as u64));
-        } else if held_grant.is_some_and(|grant| grant.slot == slot) {
+        } else if held_grant.is_some_and(|grant| grant.slot == slot) && !is_hand_over {
             self.counters.collision_count += 1;
         }
         if let Some(previous_time) = self.last_arrival_time.replace(arrival_time)

@@ -10,7 +10,7 @@ use lectern_types::{
     Command, CommandError, Event, FloorStatus, FloorView, FrameIndex, GrantId, InputFrame,
     LinkStats, LocalTime, MediaKind, MediaSet, Pointer, SceneId, SlotState, Transmit,
 };
-use lectern_wire::{Header, KeyRing, Opener, PacketKind, ParseError};
+use lectern_wire::{Header, KeyRing, OpenError, Opener, PacketKind, ParseError};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
@@ -81,9 +81,19 @@ impl Station {
             .opener
             .open_packet(packet)
             .and_then(|(header, body)| Ok(self.handle_packet(now, arrival_time, &header, body)?));
-        if let Err(error) = result {
-            self.monitor.record_rejection(error, packet);
+        match result {
+            Ok(()) => {}
+            Err(OpenError::Replayed) if self.is_echo_of_released_grant(arrival_time, packet) => {}
+            Err(error) => self.monitor.record_rejection(error, packet),
         }
+    }
+
+    /// The packets that were in flight at the own release are dropped, and are no replays.
+    fn is_echo_of_released_grant(&self, arrival_time: LocalTime, packet: &[u8]) -> bool {
+        Header::parse(packet).is_ok_and(|header| {
+            self.floor_view.floor_status.grant() != Some(header.grant)
+                && self.monitor.is_timely_echo(arrival_time, &header)
+        })
     }
 
     /// Carries out a user's action.
@@ -114,6 +124,12 @@ impl Station {
         }
         self.propagate_changes(now);
         Ok(())
+    }
+
+    /// Tells receivers whether the screen's encoder has stopped. Its last picture is still repeated.
+    pub fn set_screen_stalled(&mut self, now: LocalTime, is_stalled: bool) {
+        self.state.set_screen_stalled(now, is_stalled);
+        self.propagate_changes(now);
     }
 
     /// Queues an encoded frame and returns its identity. The driver passes every frame, in order.

@@ -171,6 +171,10 @@ fn invalid_packets_are_counted_by_cause_and_change_nothing() {
         replayed: 2,
     };
     assert_eq!(network.get_stats(LISTENER).rejected, expected);
+    assert_eq!(
+        network.get_stats(LECTURER).rejected,
+        RejectionCounts::default()
+    );
     assert_eq!(network.outputs[LISTENER].floor_views.len(), view_count);
     assert_eq!(network.outputs[LISTENER].frames.len(), 1);
 }
@@ -198,4 +202,30 @@ fn stats_report_a_fade_its_lost_packets_and_the_echo() {
     assert!((200..210).contains(&listener.last_fade_ms.unwrap()));
     assert_eq!(received_count + slot.lost_packet_count, lecturer.echo_count);
     assert_eq!(lecturer.echo_delay_ms, Some(270.0));
+}
+
+#[test]
+fn hand_over_is_no_collision_but_foreign_media_is() {
+    let mut network = Network::start_lecture();
+    network.run_command(LECTURER, Command::ReleaseFloor);
+    network.advance_ms(400);
+    network.run_command(LISTENER, Command::RequestFloor(MediaSet::ALL));
+    network.advance_ms(3000);
+    let view = network.outputs[LISTENER].floor_views.last().unwrap();
+    let mut grant = view.floor_status.grant().unwrap();
+    let release = network.outputs[LECTURER].packets.last().unwrap();
+    let header = Header::parse(release).unwrap();
+    assert_eq!(grant.slot, header.grant.slot);
+    assert_eq!(network.get_stats(LISTENER).collision_count, 0);
+
+    grant.nonce ^= 1;
+    let packet = Sealer::new(KEY).seal_packet(
+        PacketKind::Audio,
+        grant,
+        header.source_id,
+        header.send_time,
+        &[],
+    );
+    network.deliver_packet(LISTENER, &packet);
+    assert_eq!(network.get_stats(LISTENER).collision_count, 1);
 }

@@ -105,6 +105,13 @@ impl SoftState {
         self.update_derived_state(now);
     }
 
+    /// Announces whether the own screen encoder has stopped sending.
+    pub fn set_screen_stalled(&mut self, now: LocalTime, is_stalled: bool) {
+        self.announcer
+            .update_summary(|summary| summary.is_screen_stalled = is_stalled);
+        self.update_derived_state(now);
+    }
+
     /// Moves or hides the pointer.
     pub fn set_pointer(
         &mut self,
@@ -303,6 +310,7 @@ impl SoftState {
         Some(HolderState {
             grant,
             sources: announcement.summary.sources,
+            is_screen_stalled: announcement.summary.is_screen_stalled,
             description,
         })
     }

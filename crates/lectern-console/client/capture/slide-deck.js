@@ -14,7 +14,7 @@ export class SlideDeck {
 
   /** @param {File[]} files */
   constructor(files) {
-    this.files = files.filter((file) => file.type.startsWith("image/"));
+    this.files = files.filter((file) => file.type.startsWith("image/") && !file.name.startsWith("."));
     this.files.sort((first, second) => NATURAL_ORDER.compare(first.name, second.name));
     if (this.files.length === 0) {
       throw new Error("None of these files is an image. Export the slides as PNG or JPEG files and select them all.");

@@ -36,13 +36,18 @@ function explainOnAir({ state: { own, presenter }, speakers }) {
  * @returns {{level: string, phase: string, detail: string}}
  */
 export function explainFloor(session) {
-  const { own, slots } = session.state;
+  const { own, slots, problems } = session.state;
   if (!session.isConnected) return { level: "bad", phase: "Disconnected", detail: "The station is not responding." };
   if (!own.can_transmit) return { level: "idle", phase: "Receive-only", detail: "This station has no uplink." };
   if (!session.isFloorRequested) {
     const heldCount = slots.filter((slot) => slot.state === "held").length;
     const detail = heldCount > 0 ? `${heldCount} of ${slots.length} slots in use.` : "No station is heard.";
     return { level: "idle", phase: "Not on air", detail };
+  }
+  const inputProblem = problems.find(({ kind }) => own.requested_media?.some((medium) => kind === `${medium}_input`));
+  if (own.floor === "on_air" && inputProblem) {
+    const detail = `Check the ${inputProblem.kind.replace("_", " ")}: ${inputProblem.message}`;
+    return { level: "warning", phase: "On air", detail };
   }
   if (own.floor === "on_air") return { level: "live", phase: "On air", detail: explainOnAir(session) };
   if (own.floor === "suspended") return { level: "warning", phase: "Suspended", detail: WAIT_REASONS.no_echo };
@@ -56,6 +61,7 @@ export function explainFloor(session) {
 export function explainFreeze(session, speaker) {
   if (!session.isConnected) return "the station is not responding";
   if (!hasSignal(session)) return "no signal is arriving from the satellite";
+  if (session.state.slots[speaker.slot].screen_stalled) return `the screen encoder of ${speaker.name} has stopped`;
   return speaker.isHeard ? "waiting for a complete picture" : `no signal from ${speaker.name}`;
 }
 

@@ -30,7 +30,7 @@ export class Stage {
   #player;
   /** @type {string | null} */
   #presenterGrant = null;
-  /** The last time at which the station's newest frame was known to be on the sender's screen. */
+  /** The last time at which the drawn picture was known to be on the sender's screen. */
   #confirmedTime = -Infinity;
   /** When a frame was last found frozen, and the capture time of that frame. */
   #lastFreeze = { time: -Infinity, captureTime: NaN };
@@ -49,9 +49,7 @@ export class Stage {
   /** Returns the milliseconds since the drawn picture was last known to be on the sender's screen. */
   getAge() {
     if (!this.#player?.drawnFrame) return null;
-    return (
-      performance.now() - Math.max(this.#player.drawnFrame.captureTime, this.#confirmedTime - this.#player.getLag())
-    );
+    return performance.now() - Math.max(this.#player.drawnFrame.captureTime, this.#confirmedTime);
   }
 
   render() {
@@ -59,7 +57,11 @@ export class Stage {
     this.#selectSpeaker();
     const { speaker } = this;
     const reportedAge = speaker && session.state.link.slots[speaker.slot].screen_age_ms;
-    if (typeof reportedAge === "number" && speaker?.isHeard) this.#confirmedTime = session.updateTime - reportedAge;
+    if (speaker && session.state.slots[speaker.slot].screen_stalled) {
+      this.#confirmedTime = -Infinity;
+    } else if (typeof reportedAge === "number" && speaker?.isHeard && this.#player) {
+      this.#confirmedTime = Math.min(session.updateTime, performance.now() - this.#player.getLag()) - reportedAge;
+    }
     findElement("#main").dataset.layout = speaker ? "screen" : session.speakers.length > 0 ? "speakers" : "empty";
     const [title, text] = explainEmptyStage(session, speaker);
     setText("#placeholder-title", title);

@@ -62,6 +62,8 @@ pub struct SlotResponse {
     pub grant: Option<GrantText>,
     /// The holder's source list, once it has arrived.
     pub sources: Option<MediaSet>,
+    /// Whether the holder's RTP screen input has stopped, so its last picture may be stale.
+    pub screen_stalled: bool,
     /// The holder's session description, whose first line is the title.
     pub description: Option<Arc<str>>,
 }
@@ -198,6 +200,7 @@ impl SlotResponse {
             holder: holder.map(|holder| holder.name.clone()),
             grant: grant.map(GrantText),
             sources: announced.map(|announced| announced.sources),
+            screen_stalled: announced.is_some_and(|announced| announced.is_screen_stalled),
             description: announced.map(|announced| announced.description.clone()),
         }
     }

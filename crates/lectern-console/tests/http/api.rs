@@ -61,6 +61,7 @@ fn refusals_name_their_cause() {
         ("POST /api/floor", "{", 400, "invalid JSON"),
         ("POST /api/floor", r#"{"medium": []}"#, 400, "medium"),
         ("POST /api/floor", r#"{"media": ["text"]}"#, 400, "text"),
+        ("DELETE /api/floor", r#"{"to_slot": 2}"#, 400, "to_slot"),
         ("PATCH /api/floor", "", 409, "not requested"),
         ("GET /api/floor?wait=1", "", 400, "grant"),
         ("PUT /api/floor", "", 405, "method"),

@@ -59,6 +59,8 @@ pub(crate) struct Inputs {
     pub requested_media: Option<MediaSet>,
     /// The requested media that have a working producer, as last given to the protocol.
     announced_media: Option<MediaSet>,
+    /// Whether the protocol announces that the screen encoder has stopped.
+    is_stall_announced: bool,
     pub screen_settings: ScreenSettings,
     media_seed: u64,
 }
@@ -69,6 +71,7 @@ impl Inputs {
             by_kind: Default::default(),
             requested_media: None,
             announced_media: None,
+            is_stall_announced: false,
             screen_settings: ScreenSettings::default(),
             media_seed: options
                 .media_seed

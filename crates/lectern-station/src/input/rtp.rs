@@ -14,6 +14,10 @@ use crate::driver::Driver;
 use crate::net::{DEFAULT_RECEIVE_BUFFER_BYTES, DatagramReceiver};
 
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a screen frame may be overdue before receivers are told that the picture is not live.
+const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// Limits the expected time to the next frame, so that one pause does not hide the next.
+const MAX_FRAME_INTERVAL: Duration = Duration::from_millis(1500);
 const AAC_FRAME_TICKS: u32 = 1024;
 /// Every Opus frame duration is a multiple of this.
 const MIN_OPUS_FRAME_TICKS: u32 = 120;
@@ -28,6 +32,8 @@ pub(super) struct RtpInput {
     ssrc: Option<u32>,
     last_rtp_timestamp: u32,
     last_capture_time: Option<LocalTime>,
+    /// When the encoder counts as stopped unless another frame arrives.
+    stall_time: Option<LocalTime>,
     /// The newest fault in a datagram or a frame since the last health check.
     last_error: Option<String>,
     /// A screen's frames since its newest keyframe. A static screen may never send another.
@@ -50,6 +56,7 @@ impl RtpInput {
             ssrc: None,
             last_rtp_timestamp: 0,
             last_capture_time: None,
+            stall_time: None,
             last_error: None,
             screen_chain: Vec::new(),
             grant: None,
@@ -109,6 +116,12 @@ impl RtpInput {
             self.last_error = Some(anomaly.into());
         }
         self.last_rtp_timestamp = rtp_frame.rtp_timestamp;
+        let arrival_time = rtp_frame.first_arrival_time;
+        let frame_interval = self
+            .last_capture_time
+            .map_or(MAX_FRAME_INTERVAL, |time| arrival_time - time);
+        self.stall_time =
+            Some(arrival_time + frame_interval.min(MAX_FRAME_INTERVAL) + STALL_TIMEOUT);
         // Reordered packets must not make capture times go backwards.
         self.last_capture_time = self
             .last_capture_time
@@ -181,10 +194,17 @@ impl RtpInput {
         )
     }
 
+    /// A stopped encoder looks like one that sends only changes, so its last picture stays on air.
+    fn is_screen_stalled(&self, now: LocalTime) -> bool {
+        self.kind == MediaKind::Screen
+            && self.grant.is_some()
+            && self.stall_time.is_some_and(|time| time <= now)
+    }
+
     /// Describes a refusal, or the absence of media that is on air.
     fn describe_problem(&self, now: LocalTime) -> Option<String> {
-        let is_silent = self.screen_chain.is_empty()
-            && self.last_capture_time.max(Some(self.grant_start_time))
+        let is_silent = self.is_screen_stalled(now)
+            || self.last_capture_time.max(Some(self.grant_start_time))
                 < Some(now - SILENCE_TIMEOUT);
         let silence =
             || (self.grant.is_some() && is_silent).then(|| "no frames are arriving".to_owned());
@@ -223,6 +243,18 @@ impl Driver {
                     .refuse_stream(self.clock.read_time(), error.to_string());
                 self.reconcile_inputs();
             }
+        }
+        self.announce_screen_stall();
+    }
+
+    fn announce_screen_stall(&mut self) {
+        let Some(input) = self.inputs.get_rtp_input(MediaKind::Screen) else {
+            return;
+        };
+        let now = self.clock.read_time();
+        let is_stalled = input.is_screen_stalled(now);
+        if std::mem::replace(&mut self.inputs.is_stall_announced, is_stalled) != is_stalled {
+            self.station.set_screen_stalled(now, is_stalled);
         }
     }
 

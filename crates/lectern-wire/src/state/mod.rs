@@ -14,6 +14,7 @@ pub const SYMBOL_HEADER_BYTES: usize = 12;
 
 const SUMMARY_FLAG: u8 = 0x80;
 const PRESENTER_FLAG: u8 = 0x40;
+const SCREEN_STALLED_FLAG: u8 = 0x20;
 
 /// The small, frequently repeated part of a holder's state.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -22,6 +23,8 @@ pub struct Summary {
     pub sources: MediaSet,
     /// Whether the holder announces the presenter's items.
     pub is_presenter: bool,
+    /// Whether the holder's external screen encoder has stopped sending.
+    pub is_screen_stalled: bool,
     /// Whether each [`ItemKind`] is announced. An item that is not announced is empty.
     pub has_item: [bool; ItemKind::ALL.len()],
     /// The pointer, unless it is hidden.
@@ -69,12 +72,9 @@ impl<'a> StateBody<'a> {
         let mut body = Vec::new();
         match self {
             Self::Summary(summary) => {
-                let presenter_flag = if summary.is_presenter {
-                    PRESENTER_FLAG
-                } else {
-                    0
-                };
-                body.put_u8(SUMMARY_FLAG | presenter_flag | summary.sources.to_bits());
+                let flags = (u8::from(summary.is_presenter) * PRESENTER_FLAG)
+                    | (u8::from(summary.is_screen_stalled) * SCREEN_STALLED_FLAG);
+                body.put_u8(SUMMARY_FLAG | flags | summary.sources.to_bits());
                 body.put_u8(
                     summary
                         .has_item
@@ -112,6 +112,7 @@ fn parse_summary(flags: u8, mut reader: Reader<'_>) -> Result<Summary, ParseErro
     Ok(Summary {
         sources: MediaSet::from_bits(flags),
         is_presenter: flags & PRESENTER_FLAG != 0,
+        is_screen_stalled: flags & SCREEN_STALLED_FLAG != 0,
         has_item: std::array::from_fn(|index| item_bits >> index & 1 != 0),
         pointer,
     })
