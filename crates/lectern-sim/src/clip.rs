@@ -1,6 +1,7 @@
 //! Media that the real encoders produce once per process, for every simulated sender to replay.
 
 use std::sync::{Arc, Mutex, OnceLock};
+use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
@@ -15,6 +16,7 @@ const CLIP_DURATION: Duration = Duration::from_secs(7);
 const SLIDES_PER_CLIP: f64 = 20.0;
 /// Slides differ widely in size, so senders with the default screen are spread over this many decks.
 const DECK_COUNT: u64 = 4;
+const MAX_ENCODER_THREAD_COUNT: usize = 4;
 
 /// Everything that determines a clip.
 #[derive(Clone, Debug, PartialEq)]
@@ -110,11 +112,21 @@ pub(crate) fn load_clip(key: &ClipKey) -> Result<Arc<Clip>> {
         }
     };
     drop(cache);
-    let result = entry.get_or_init(|| record_clip(key).map(Arc::new));
+    let result = entry.get_or_init(|| record_on_own_pool(key).map(Arc::new));
     result
         .as_ref()
         .cloned()
         .map_err(|error| anyhow!("cannot encode media: {error:#}"))
+}
+
+/// A Rayon worker that waits for the encoder's subtasks runs other jobs of its pool, and one that
+/// loads the same clip would deadlock. The caller therefore blocks while a separate pool records.
+fn record_on_own_pool(key: &ClipKey) -> Result<Clip> {
+    let pool = rayon::ThreadPoolBuilder::new()
+        .num_threads(rayon::current_num_threads().min(MAX_ENCODER_THREAD_COUNT))
+        .build()?;
+    thread::scope(|scope| scope.spawn(|| pool.install(|| record_clip(key))).join())
+        .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
 fn record_clip(key: &ClipKey) -> Result<Clip> {
