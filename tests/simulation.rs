@@ -95,6 +95,19 @@ fn questions_survive_restarts_and_releases() {
 }
 
 #[test]
+fn grant_during_a_backoff_is_a_checked_sample_of_floor_progress() {
+    let text = r#"
+        duration_s = 26
+        station_count = 1
+        event = [
+          { at_s = 1, stations = 0, action = "cut", duration_s = 9 },
+          { at_s = 9, stations = 0, action = "request_floor", media = [] },
+        ]"#;
+    let report = simulate_and_check(&Scenario::parse(text).unwrap()).unwrap();
+    assert!(report.passed, "{:#?}", report.violations);
+}
+
+#[test]
 fn explore_plays_on_real_processes_and_removes_the_evidence_of_a_pass() {
     let (_cores, directory) = (reserve_cores(2), tempfile::tempdir().unwrap());
     let (path, output_directory) = (
@@ -228,7 +241,7 @@ fn generated_scenarios_are_valid_files_and_use_every_action() {
                 .map(|step| step.step.action_name()),
         );
     }
-    assert_eq!(action_names.len(), 14, "{action_names:?}");
+    assert_eq!(action_names.len(), 15, "{action_names:?}");
 }
 
 #[test]

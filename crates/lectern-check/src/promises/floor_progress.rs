@@ -21,7 +21,8 @@ pub fn check_run(truth: &Truth, findings: &mut Findings) {
         .enumerate()
         .filter(|(_, process)| process.is_sender())
     {
-        let excused = find_excuses(truth, process);
+        let (outages, backoffs) = (find_outages(truth, process), find_backoffs(truth, process));
+        let excused = &outages | &backoffs;
         let holdings: TimeSet = iter_effective_tenures(truth)
             .filter(|tenure| truth.grants[tenure.grant].holder == index)
             .map(|tenure| tenure.holding.span.clone())
@@ -39,6 +40,12 @@ pub fn check_run(truth: &Truth, findings: &mut Findings) {
                 Check::FloorProgress,
                 (&waits & &excused).iter().count() as u64,
             );
+            // A backoff only extends the deadline, so a grant during it is a sample that met it.
+            let early_grant_count = (&waits - &outages)
+                .iter()
+                .filter(|wait| backoffs.contains(wait.end - 1) && occupied.contains(wait.end))
+                .count();
+            findings.add_checked(Check::FloorProgress, early_grant_count as u64);
             for wait in (&waits - &excused).iter() {
                 let deadline = wait.start + PROGRESS_LIMIT;
                 findings.judge_sample(Check::FloorProgress, deadline, wait.end <= deadline, || {
@@ -73,19 +80,24 @@ fn iter_effective_tenures(truth: &Truth) -> impl Iterator<Item = &Tenure> {
     })
 }
 
-/// Returns the requester's outages other than short fades, and its backoff after a cut on a silent channel.
-fn find_excuses(truth: &Truth, process: &Process) -> TimeSet {
+/// Returns the requester's backoffs after cuts on a silent channel.
+fn find_backoffs(truth: &Truth, process: &Process) -> TimeSet {
     let link = truth.get_link(process.id.station);
     let backoffs: TimeSet = link
         .cuts
         .iter()
         .map(|cut| cut.end..cut.end + get_length(&cut).min(MAX_BACKOFF))
         .collect();
+    &backoffs - &truth.channel_activity
+}
+
+/// Returns the requester's outages other than short fades.
+fn find_outages(truth: &Truth, process: &Process) -> TimeSet {
+    let link = truth.get_link(process.id.station);
     TimeSet::from_iter([
         link.downlink_outages.select_longer_than(SHORT_OUTAGE),
         link.uplink_outages.select_longer_than(SHORT_OUTAGE),
         &link.cuts | &process.pauses,
-        &backoffs - &truth.channel_activity,
     ])
 }
 
