@@ -1,6 +1,7 @@
 //! Connects arbitration, soft state and media.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use lectern_media::{FrameError, MediaConfig, MediaSender};
 use lectern_session::{Floor, FollowedGrant};
@@ -8,7 +9,7 @@ use lectern_state::SoftState;
 use lectern_types::limits::SLOT_COUNT;
 use lectern_types::{
     Command, CommandError, Event, FloorStatus, FloorView, FrameIndex, GrantId, InputFrame,
-    LinkStats, LocalTime, MediaKind, MediaSet, Pointer, SceneId, SlotState, Transmit,
+    LinkStats, LocalTime, MediaKind, MediaSet, Pointer, SceneId, Slot, SlotState, Transmit,
 };
 use lectern_wire::{Header, KeyRing, OpenError, Opener, PacketKind, ParseError};
 use rand::{Rng, SeedableRng};
@@ -210,6 +211,14 @@ impl Station {
     /// Returns whether a delay in reading packets would delay a slide or lose an audio frame.
     pub fn is_packet_urgent(&self) -> bool {
         self.receivers.iter().any(SlotReceiver::is_packet_urgent)
+    }
+
+    /// Returns the longest channel delay that a followed holder announces.
+    pub fn get_channel_delay(&self) -> Option<Duration> {
+        Slot::ALL
+            .into_iter()
+            .filter_map(|slot| Some(self.floor.get_followed_grant(slot)?.channel_delay))
+            .max()
     }
 
     /// Returns the link counters.

@@ -229,3 +229,64 @@ fn hand_over_is_no_collision_but_foreign_media_is() {
     network.deliver_packet(LISTENER, &packet);
     assert_eq!(network.get_stats(LISTENER).collision_count, 1);
 }
+
+#[test]
+fn lone_word_and_pointer_move_survive_the_loss_of_their_first_packets() {
+    let mut network = Network::start_lecture();
+    network.advance_ms(3000);
+    let word = InputFrame {
+        capture_time: network.now - Duration::from_millis(10),
+        data: vec![1; 80].into(),
+        ..Default::default()
+    };
+    network.stations[LECTURER]
+        .handle_frame(network.now, MediaKind::Audio, word)
+        .unwrap();
+    let position = Some(Point::default());
+    network.run_command(
+        LECTURER,
+        Command::SetPointer {
+            position,
+            scene: None,
+        },
+    );
+    network.advance_ms(269);
+    network.is_listener_cut = true;
+    network.advance_ms(40);
+    network.is_listener_cut = false;
+    assert_eq!(network.outputs[LISTENER].state.pointer, None);
+
+    for duration_ms in [81, 5000] {
+        network.advance_ms(duration_ms);
+        let listener = &network.outputs[LISTENER];
+        assert_eq!(
+            listener.state.pointer.map(|pointer| pointer.position),
+            position
+        );
+        let kinds = Vec::from_iter(listener.frames.iter().map(|frame| frame.kind));
+        assert_eq!(kinds, [MediaKind::Screen, MediaKind::Audio]);
+    }
+}
+
+#[test]
+fn memory_stays_flat_across_cuts() {
+    let mut network = Network::start_lecture();
+    let mut measure_growth = |cut_ms| {
+        let allocations = allocation_counter::measure(|| {
+            for (is_cut, duration_ms) in [(true, cut_ms), (false, 3000)] {
+                network.is_listener_cut = is_cut;
+                for _ in 0..duration_ms / 200 {
+                    network.advance_ms(200);
+                    network.outputs = Default::default();
+                }
+            }
+        });
+        assert!(network.get_stats(LISTENER).slots[0].screen_age_ms.unwrap() < 500);
+        allocations.bytes_current
+    };
+    measure_growth(0);
+    for cut_ms in [200, 2000, 30_000, 600_000] {
+        let byte_count = measure_growth(cut_ms);
+        assert!(byte_count < 20_000, "{byte_count} bytes after {cut_ms} ms");
+    }
+}

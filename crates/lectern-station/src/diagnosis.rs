@@ -16,6 +16,11 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 /// as one holder of four with the wrong key does.
 const REJECTION_DIVISOR: u64 = 10;
 
+/// What the playout delay needs beyond the channel delay: a 20 ms frame, and its hand-over.
+const MIN_PLAYOUT_MARGIN: Duration = Duration::from_millis(30);
+/// The margin of the default playout delay on a 270 ms channel.
+const RECOMMENDED_PLAYOUT_MARGIN: Duration = Duration::from_millis(130);
+
 /// The state of the link at one health check.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct LinkSample {
@@ -96,6 +101,24 @@ impl Diagnosis {
         }
     }
 
+    pub fn check_playout_delay(
+        &mut self,
+        now: LocalTime,
+        playout_delay: Duration,
+        channel_delay: Duration,
+    ) {
+        if playout_delay < channel_delay + MIN_PLAYOUT_MARGIN {
+            // Rounding keeps the message, which is logged when it changes, constant under jitter.
+            let recommended_ms =
+                ((channel_delay + RECOMMENDED_PLAYOUT_MARGIN).as_millis() + 25) / 50 * 50;
+            let message = format!(
+                "audio arrives too late to play; raise --playout-delay-ms from {} to {recommended_ms}",
+                playout_delay.as_millis()
+            );
+            self.report_incident(now, ProblemKind::PlayoutDelay, message);
+        }
+    }
+
     pub fn check_link(&mut self, now: LocalTime, sample: LinkSample) {
         let previous = std::mem::replace(&mut self.previous_sample, sample);
         if sample.silence >= SILENCE_TIMEOUT {
@@ -172,6 +195,21 @@ mod tests {
         diagnosis.check_link(now, sample);
         diagnosis.expire_problems(now);
         diagnosis.problems.keys().copied().collect()
+    }
+
+    #[test]
+    fn slow_channel_names_the_playout_delay_to_use() {
+        let mut diagnosis = Diagnosis::new(String::new(), 0);
+        let mut get_problems = |channel_delay_ms| {
+            diagnosis.check_playout_delay(
+                LocalTime::default(),
+                Duration::from_millis(400),
+                Duration::from_millis(channel_delay_ms),
+            );
+            diagnosis.get_problems()
+        };
+        assert!(get_problems(302).is_empty());
+        assert!(get_problems(421)[0].message.ends_with("from 400 to 550"));
     }
 
     #[test]

@@ -72,6 +72,8 @@ pub enum ProblemKind {
     Collisions,
     /// The downlink's receive buffer overflows.
     LocalDrops,
+    /// The playout delay is too short for the channel, so audio is dropped.
+    PlayoutDelay,
     /// Sending on the uplink fails.
     Uplink,
     /// Sending to the RTP output fails.

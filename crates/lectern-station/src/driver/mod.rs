@@ -272,6 +272,10 @@ impl Driver {
         }
         self.check_inputs(now);
         self.diagnosis.check_link(now, sample);
+        if let Some(channel_delay) = self.station.get_channel_delay() {
+            self.diagnosis
+                .check_playout_delay(now, self.playout_delay, channel_delay);
+        }
         self.diagnosis.expire_problems(now);
     }
 }

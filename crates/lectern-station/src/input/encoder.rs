@@ -119,10 +119,16 @@ impl Encoder {
 
     /// Renders the next capture and makes it due now, however long `source` took to start.
     fn prepare_source<S: Source>(&mut self, start: LocalTime, mut source: S) -> S {
-        _ = source.render();
+        self.render_capture(&mut source);
         self.start_delay =
             self.shared.clock.read_time() - source.get_next_capture_time().unwrap_or(start);
         source
+    }
+
+    fn render_capture(&self, source: &mut impl Source) {
+        if let Err(error) = source.render() {
+            self.report_error(error);
+        }
     }
 
     fn read_source_time(&self) -> LocalTime {
@@ -138,8 +144,7 @@ impl Encoder {
         loop {
             let is_behind = self.is_behind(&source);
             if !is_behind {
-                // A failure recurs in `encode`, which reports it and advances.
-                _ = source.render();
+                self.render_capture(&mut source);
             }
             let capture_time = source.get_next_capture_time();
             let timeout = capture_time.map_or(Duration::MAX, |time| time - self.read_source_time());
