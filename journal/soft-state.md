@@ -45,4 +45,5 @@ has also restarted was lost, and the rest returned in a new order. Only listener
 
 Reading that code again found a breach of `silent_receivers`: if a presenter with a stale copy listed a
 question that its predecessor had dismissed, the asker took a slot to withdraw it, unasked. Only a user's
-own withdrawal does that now.
+own withdrawal does that now. That fix left removed questions in a stale presenter's queue for good, which
+the next check found. Holders now relay dismissals as they relay questions.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use lectern_rtp::split_nal_units;
 use lectern_station::ProblemKind;
 use lectern_trace::scenario::Profile;
-use lectern_types::{MediaKind, MediaSet};
+use lectern_types::{MediaKind, MediaSet, Slot};
 
 use crate::media::{RtpSource, encode_clip, join_nal_units, read_time};
 use crate::network::{JOIN_LIMIT, TIMEOUT, TestNetwork, TestStation};
@@ -166,6 +166,34 @@ fn static_screen_sent_before_the_grant_is_shown() {
             .iter()
             .map(|frame| &frame.data)
             .eq(&clip)
+    );
+}
+
+#[test]
+fn live_screen_sends_no_picture_from_before_the_grant() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let clip = encode_clip(
+        &network,
+        "testsrc2=s=160x120:r=30:d=30",
+        "-g 59 -sc_threshold 0 -bf 0",
+    );
+    let (sender, input) = start_sender(&mut network, MediaKind::Screen);
+    let _receiver = network.start_receiver(1);
+    let probes = Slot::ALL.map(|slot| network.start_probe(slot, MediaKind::Screen));
+    let start_time = read_time();
+    let _source = RtpSource::start(input, 1, clip.clone().into_iter());
+    let slot = sender.acquire_floor().slot;
+    let grant_offset = read_time() - start_time;
+
+    let frames = probes[slot.index()].wait_for_frames(start_time, 1);
+    let index = clip
+        .iter()
+        .position(|frame| *frame == frames[0].data)
+        .unwrap();
+    let offset = Duration::from_secs(index as u64) / 30;
+    assert!(
+        offset + Duration::from_millis(500) > grant_offset,
+        "{offset:?} precedes {grant_offset:?}"
     );
 }
 

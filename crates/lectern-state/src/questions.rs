@@ -3,7 +3,7 @@
 //! Every station keeps the last queue that a presenter announced, and announces it if it becomes
 //! the presenter. The queue is also the acknowledgement: an asker submits its question whenever
 //! the queue lists it neither as open nor as dismissed. Any other station that saw such a question
-//! in an earlier queue relays it the next time it holds a slot.
+//! in an earlier queue relays it the next time it holds a slot, and likewise a lost dismissal.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -34,6 +34,8 @@ pub(crate) struct Questions {
     withdrawn_ids: Vec<QuestionId>,
     /// The questions that left the queue without a dismissal, oldest first.
     orphaned_questions: Vec<Question>,
+    /// The dismissals that any queue has listed, oldest first. A later presenter may lack them.
+    seen_dismissed_ids: Vec<QuestionId>,
 }
 
 impl Questions {
@@ -45,6 +47,7 @@ impl Questions {
             own_questions: Vec::new(),
             withdrawn_ids: Vec::new(),
             orphaned_questions: Vec::new(),
+            seen_dismissed_ids: Vec::new(),
         }
     }
 
@@ -120,14 +123,14 @@ impl Questions {
         Ok(())
     }
 
-    /// Returns the own submissions, preceded by the oldest orphaned questions that also fit the queue.
+    /// Returns the own submissions, the oldest orphaned questions and the dismissals that the queue lacks.
     pub(crate) fn get_submissions(&self) -> QuestionList {
         let mut submissions = self.get_own_submissions();
         let mut byte_count = 0;
         let mut questions: Vec<_> = self
             .orphaned_questions
             .iter()
-            .filter(|question| !self.withdrawn_ids.contains(&question.id))
+            .filter(|question| !self.is_removed(question.id))
             .take(MAX_QUESTION_COUNT - self.queue.questions.len() - submissions.questions.len())
             .take_while(|question| {
                 byte_count += question.asker.len() + question.text.len();
@@ -141,7 +144,13 @@ impl Questions {
             }
         }
         submissions.questions = questions.into();
+        let open_ids = self.queue.questions.iter().map(|question| question.id);
+        submissions.dismissed_ids = open_ids.filter(|&id| self.is_removed(id)).collect();
         submissions
+    }
+
+    fn is_removed(&self, id: QuestionId) -> bool {
+        self.withdrawn_ids.contains(&id) || self.seen_dismissed_ids.contains(&id)
     }
 
     /// Merges everything that this station would submit into the queue. Only the presenter calls this.
@@ -226,6 +235,16 @@ impl Questions {
         self.orphaned_questions
             .retain(|question| !is_known(&queue, question.id));
         self.orphaned_questions.truncate(MAX_QUESTION_COUNT);
+        self.seen_dismissed_ids
+            .retain(|id| !queue.dismissed_ids.contains(id));
+        self.seen_dismissed_ids.drain(
+            ..self
+                .seen_dismissed_ids
+                .len()
+                .saturating_sub(MAX_DISMISSED_COUNT),
+        );
+        self.seen_dismissed_ids
+            .extend_from_slice(&queue.dismissed_ids);
         self.queue = queue;
     }
 

@@ -136,7 +136,7 @@ fn only_the_presenter_dismisses_another_stations_question() {
 }
 
 #[test]
-fn asker_stays_silent_when_a_stale_presenter_lists_its_dismissed_question() {
+fn holder_but_not_the_asker_relays_a_dismissal_to_a_stale_presenter() {
     let (mut network, id) = queue_question();
     let idle_station = SoftState::new("idle".into(), network.now, 1);
     let stale_station = std::mem::replace(&mut network.stations[1], idle_station);
@@ -149,6 +149,9 @@ fn asker_stays_silent_when_a_stale_presenter_lists_its_dismissed_question() {
     network.advance_ms(2000);
     assert_queue(&network, &["Why?"], QuestionStatus::Dismissed);
     assert!(!network.stations[ASKER].needs_slot());
+    network.set_floor(&[1, 2], Some(1));
+    network.advance_ms(2000);
+    assert_queue(&network, &[], QuestionStatus::Dismissed);
 }
 
 #[test]

@@ -18,6 +18,8 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// Limits the expected time to the next frame, so that one pause does not hide the next.
 const MAX_FRAME_INTERVAL: Duration = Duration::from_millis(1500);
+/// How long a new grant waits for a screen keyframe before it sends the stored chain.
+const KEYFRAME_TIMEOUT: Duration = Duration::from_secs(2);
 const AAC_FRAME_TICKS: u32 = 1024;
 /// Every Opus frame duration is a multiple of this.
 const MIN_OPUS_FRAME_TICKS: u32 = 120;
@@ -41,6 +43,8 @@ pub(super) struct RtpInput {
     /// The grant that the frames were last offered to.
     grant: Option<GrantId>,
     grant_start_time: LocalTime,
+    /// Whether that grant has had no screen keyframe yet.
+    needs_keyframe: bool,
 }
 
 impl RtpInput {
@@ -61,6 +65,7 @@ impl RtpInput {
             screen_chain: Vec::new(),
             grant: None,
             grant_start_time: LocalTime::default(),
+            needs_keyframe: false,
         })
     }
 
@@ -86,17 +91,20 @@ impl RtpInput {
             }));
         });
         rtp_frames.extend(std::iter::from_fn(|| self.depacketizer.poll_frame(now)));
-        let frames = rtp_frames
+        let frames: Vec<_> = rtp_frames
             .into_iter()
             .filter_map(|frame| self.admit_frame(frame))
             .collect();
         let is_new_grant = std::mem::replace(&mut self.grant, grant) != grant;
         if is_new_grant {
             self.grant_start_time = now;
+            self.needs_keyframe = self.kind == MediaKind::Screen;
         }
+        self.needs_keyframe &= frames.iter().all(|frame| frame.reference_distance != 0);
         match grant {
             None => Vec::new(),
-            Some(_) if is_new_grant && self.kind == MediaKind::Screen => {
+            Some(_) if self.is_stored_chain_due(now) => {
+                self.needs_keyframe = false;
                 let frames = self.screen_chain.iter().cloned();
                 frames
                     .map(|frame| InputFrame {
@@ -107,6 +115,14 @@ impl RtpInput {
             }
             Some(_) => frames,
         }
+    }
+
+    /// The chain can hold pictures from before the grant, so it is sent only if no keyframe follows.
+    fn is_stored_chain_due(&self, now: LocalTime) -> bool {
+        self.needs_keyframe
+            && (self.screen_chain.len() == 1
+                || self.is_screen_stalled(now)
+                || now - self.grant_start_time >= KEYFRAME_TIMEOUT)
     }
 
     fn admit_frame(&mut self, rtp_frame: RtpFrame) -> Option<InputFrame> {
