@@ -69,6 +69,10 @@ impl LinkMonitor {
                 .is_some_and(|echo_delay_ms| delay_ms < 2.0 * echo_delay_ms)
     }
 
+    pub(crate) fn record_echo(&mut self) {
+        self.counters.echo_count += 1;
+    }
+
     /// Records an accepted packet. `held_grant` is the grant that this station holds.
     pub(crate) fn record_packet(
         &mut self,
@@ -85,7 +89,7 @@ impl LinkMonitor {
             && arrival_time - self.grant_start_time < HAND_OVER_DURATION;
         self.counters.slots[slot.index()].received_packet_count += 1;
         if self.own_grants[slot.index()] == Some(header.grant) {
-            self.counters.echo_count += 1;
+            self.record_echo();
             let delay_micros = WireTime::from(arrival_time).micros_since(header.send_time);
             self.counters.echo_delay_ms = Some(delay_micros as f64 / 1000.0);
             self.estimate

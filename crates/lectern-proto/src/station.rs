@@ -84,7 +84,9 @@ impl Station {
             .and_then(|(header, body)| Ok(self.handle_packet(now, arrival_time, &header, body)?));
         match result {
             Ok(()) => {}
-            Err(OpenError::Replayed) if self.is_echo_of_released_grant(arrival_time, packet) => {}
+            Err(OpenError::Replayed) if self.is_echo_of_released_grant(arrival_time, packet) => {
+                self.monitor.record_echo()
+            }
             Err(error) => self.monitor.record_rejection(error, packet),
         }
     }

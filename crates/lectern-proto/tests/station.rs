@@ -171,10 +171,9 @@ fn invalid_packets_are_counted_by_cause_and_change_nothing() {
         replayed: 2,
     };
     assert_eq!(network.get_stats(LISTENER).rejected, expected);
-    assert_eq!(
-        network.get_stats(LECTURER).rejected,
-        RejectionCounts::default()
-    );
+    let stats = network.get_stats(LECTURER);
+    assert_eq!(stats.rejected, RejectionCounts::default());
+    assert_eq!(stats.echo_count, stats.sent_packet_count);
     assert_eq!(network.outputs[LISTENER].floor_views.len(), view_count);
     assert_eq!(network.outputs[LISTENER].frames.len(), 1);
 }
