@@ -1,6 +1,7 @@
-//! `--record` through an outage, SIGKILL and a full disk.
+//! `--record` through an outage, SIGKILL, a full or slow disk and a deleted file.
 
 use std::fs;
+use std::path::PathBuf;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -8,21 +9,39 @@ use lectern_station::ProblemKind;
 use lectern_trace::scenario::{Link, Profile};
 use lectern_types::MediaKind;
 
-use crate::media::{RtpSource, encode_clip, read_time};
-use crate::network::{TIMEOUT, TestNetwork, run_to_success};
-use crate::support::Signal;
+use crate::media::{RtpProbe, RtpSource, encode_clip, read_time};
+use crate::network::{TIMEOUT, TestNetwork, TestStation, run_to_success};
+use crate::support::{Signal, wait_until};
+
+fn list_recordings(network: &TestNetwork) -> Vec<PathBuf> {
+    let entries = fs::read_dir(network.get_path("recordings")).unwrap();
+    entries.map(|entry| entry.unwrap().path()).collect()
+}
+
+fn wait_for_recording(network: &TestNetwork) -> PathBuf {
+    wait_until("a recording exists", TIMEOUT, || {
+        list_recordings(network).pop()
+    })
+}
+
+fn assert_continuous_audio(probe: &RtpProbe, frame_count: usize) {
+    probe.wait_for_frames(read_time(), 50);
+    let frames = probe.wait_for_frames(read_time(), frame_count);
+    assert!(
+        frames
+            .windows(2)
+            .all(|pair| pair[1].rtp_timestamp.wrapping_sub(pair[0].rtp_timestamp) == 480)
+    );
+}
 
 /// Returns the presentation times in seconds of the decoded frames of the only recording.
 fn decode_recording(network: &TestNetwork, stream: &str) -> Vec<f64> {
-    let entries: Vec<_> = fs::read_dir(network.get_path("recordings"))
-        .unwrap()
-        .flatten()
-        .collect();
-    assert_eq!(entries.len(), 1, "{entries:?}");
+    let paths = list_recordings(network);
+    assert_eq!(paths.len(), 1, "{paths:?}");
     let mut command = network.create_command(&format!(
         "ffprobe -v error -select_streams {stream} -show_entries frame=pts_time -of default=nw=1:nk=1"
     ));
-    let output = command.arg(entries[0].path()).output().unwrap();
+    let output = command.arg(&paths[0]).output().unwrap();
     assert_eq!(String::from_utf8_lossy(&output.stderr), "");
     String::from_utf8(output.stdout)
         .unwrap()
@@ -93,18 +112,62 @@ fn full_disk_is_reported_and_does_not_disturb_the_live_output() {
         recorder.process.id()
     )));
     let probe = network.start_probe(sender.acquire_floor().slot, MediaKind::Audio);
-    probe.wait_for_frames(read_time(), 50);
-
-    let frames = probe.wait_for_frames(read_time(), 500);
-    assert!(
-        frames
-            .windows(2)
-            .all(|pair| pair[1].rtp_timestamp.wrapping_sub(pair[0].rtp_timestamp) == 480)
-    );
+    assert_continuous_audio(&probe, 500);
     assert!(
         recorder
             .wait_for_problem(ProblemKind::Recording)
             .contains("recordings")
     );
     assert!(recorder.process.terminate(TIMEOUT).unwrap().success());
+}
+
+#[test]
+fn slow_disk_loses_no_frame_and_does_not_disturb_the_live_output() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    fs::write(network.get_path("shim.c"), include_str!("slow_disk_shim.c")).unwrap();
+    run_to_success(&mut network.create_command("cc -shared -fPIC -o shim.so shim.c"));
+    let sender = network.start_station(0, "--audio-input generated");
+    let options = format!("--record recordings --rtp-output {}", network.rtp_output);
+    let (mut command, console) = network.create_station_command(1, &options);
+    command.env("LD_PRELOAD", network.get_path("shim.so"));
+    let mut recorder = TestStation::start(command, console, &network.get_path("1.log"));
+    let start_time = read_time();
+    let probe = network.start_probe(sender.acquire_floor().slot, MediaKind::Audio);
+
+    // The first synchronization blocks the writer, which otherwise appends every 0.5 s.
+    let path = wait_for_recording(&network);
+    let get_length = || path.metadata().unwrap().len();
+    let first_length = wait_until("the first write", TIMEOUT, || {
+        Some(get_length()).filter(|&length| length > 0)
+    });
+    sleep(Duration::from_secs(2));
+    assert!(get_length() < 2 * first_length);
+
+    assert_continuous_audio(&probe, 500);
+    let live_frame_count = probe.get_frames_since(start_time).len();
+    assert!(recorder.process.terminate(TIMEOUT).unwrap().success());
+    let times = decode_recording(&network, "a");
+    assert!(times.len() >= live_frame_count);
+    assert!(times.windows(2).all(|pair| pair[1] - pair[0] < 0.1));
+}
+
+#[test]
+fn deleted_recording_is_reported_and_continues_in_a_new_file() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let sender = network.start_station(0, "--audio-input generated --screen-input generated");
+    let mut recorder = network.start_station(1, "--record recordings");
+    sender.acquire_floor();
+    wait_for_recording(&network);
+    sleep(Duration::from_secs(2));
+    for path in list_recordings(&network) {
+        fs::remove_file(path).unwrap();
+    }
+
+    let problem = recorder.wait_for_problem(ProblemKind::Recording);
+    assert!(problem.contains("was deleted"), "{problem}");
+    wait_for_recording(&network);
+    assert!(recorder.process.terminate(TIMEOUT).unwrap().success());
+    for stream in ["a", "v"] {
+        assert!(!decode_recording(&network, stream).is_empty());
+    }
 }

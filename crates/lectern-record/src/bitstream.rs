@@ -27,26 +27,31 @@ pub(crate) struct PictureFormat {
     pub decoder_configuration: Vec<u8>,
 }
 
+fn find_units(access_unit: &[u8], unit_type: UnitType) -> Vec<&[u8]> {
+    split_nal_units(access_unit)
+        .filter(|unit| {
+            NalHeader::new(unit[0]).is_ok_and(|header| header.nal_unit_type() == unit_type)
+        })
+        .collect()
+}
+
+/// Returns the first SPS of `keyframe`, or `None` if it is missing or invalid.
+pub(crate) fn read_sps(keyframe: &[u8]) -> Option<SeqParameterSet> {
+    let unit = *find_units(keyframe, UnitType::SeqParameterSet).first()?;
+    SeqParameterSet::from_bits(RefNal::new(unit, &[], true).rbsp_bits()).ok()
+}
+
 /// Returns the format that `keyframe` declares, or `None` if it has no valid SPS.
 pub(crate) fn read_picture_format(keyframe: &[u8]) -> Option<PictureFormat> {
-    let find_units = |unit_type| -> Vec<&[u8]> {
-        split_nal_units(keyframe)
-            .filter(|unit| {
-                NalHeader::new(unit[0]).is_ok_and(|header| header.nal_unit_type() == unit_type)
-            })
-            .collect()
-    };
-    let sps_units = find_units(UnitType::SeqParameterSet);
-    let sps_unit = sps_units.first()?;
-    let sps = SeqParameterSet::from_bits(RefNal::new(sps_unit, &[], true).rbsp_bits()).ok()?;
-    let (width, height) = sps.pixel_dimensions().ok()?;
+    let (width, height) = read_sps(keyframe)?.pixel_dimensions().ok()?;
+    let sps_units = find_units(keyframe, UnitType::SeqParameterSet);
 
     let mut record = vec![1]; // Version
-    record.put_slice(sps_unit.get(1..4)?); // Profile, constraint flags and level
+    record.put_slice(sps_units[0].get(1..4)?); // Profile, constraint flags and level
     record.put_u8(0xff); // Four-byte NAL unit lengths
     for (reserved_bits, units) in [
         (0xe0, &sps_units),
-        (0, &find_units(UnitType::PicParameterSet)),
+        (0, &find_units(keyframe, UnitType::PicParameterSet)),
     ] {
         record.put_u8(reserved_bits | units.len() as u8);
         for unit in units {

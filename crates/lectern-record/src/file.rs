@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
@@ -26,14 +26,12 @@ impl RecordingFile {
         start_time: SystemTime,
         muxer: Muxer,
     ) -> io::Result<Self> {
+        // XID_Continue comprises the letters, combining marks and digits of every script, and `_`.
         let stem = format!(
             "{}_{speaker_name}",
             humantime::format_rfc3339_seconds(start_time)
         )
-        .replace(
-            |character: char| !character.is_alphanumeric() && character != '_',
-            "-",
-        );
+        .replace(|character| !unicode_ident::is_xid_continue(character), "-");
         let mut path = directory.join(format!("{stem}.mkv"));
         let mut suffix = 1;
         let file = loop {
@@ -77,7 +75,13 @@ impl RecordingFile {
         let (duration_offset, duration_bytes) = self.muxer.get_duration_field();
         self.file.write_all_at(bytes, self.length)?;
         self.file.write_all_at(&duration_bytes, duration_offset)?;
-        self.file.sync_data()
+        self.file.sync_data()?;
+        // Writes to a deleted file succeed, and its disk space stays allocated until it is closed.
+        if self.file.metadata()?.nlink() == 0 {
+            let message = format!("the open file {:?} was deleted", self.path);
+            return Err(io::Error::new(io::ErrorKind::NotFound, message));
+        }
+        Ok(())
     }
 
     fn discard_partial_write(&self) -> io::Result<()> {

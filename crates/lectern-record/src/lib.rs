@@ -7,5 +7,7 @@ mod file;
 mod matroska;
 mod recorder;
 mod recording;
+mod repeater;
+mod skip_frame;
 
 pub use recorder::{RecordError, Recorder, RecordingStatus};

@@ -55,17 +55,19 @@ impl Muxer {
         ])))?;
         let duration_offset = (writer.get_ref().len() - size_of::<f64>()) as u64;
 
-        // Players show the first video track, so the screen precedes the camera.
+        // Some players show the first video track, and others the one with the default flag.
+        let has_screen = frames.iter().any(|frame| frame.kind == MediaKind::Screen);
         let (kinds, entries): (Vec<_>, Vec<_>) =
             [MediaKind::Screen, MediaKind::Video, MediaKind::Audio]
                 .into_iter()
                 .filter_map(|kind| {
+                    let is_default = kind != MediaKind::Video || !has_screen;
                     Some((
                         kind,
                         frames
                             .iter()
                             .filter(|frame| frame.kind == kind)
-                            .find_map(build_track_entry)?,
+                            .find_map(|frame| build_track_entry(frame, is_default))?,
                     ))
                 })
                 .unzip();
@@ -138,10 +140,11 @@ fn get_track_number(kind: MediaKind) -> u64 {
     kind as u64 + 1
 }
 
-fn build_track_entry(frame: &OutputFrame) -> Option<Element> {
+fn build_track_entry(frame: &OutputFrame, is_default: bool) -> Option<Element> {
     let mut children = vec![
         Element::TrackNumber(get_track_number(frame.kind)),
         Element::TrackUID(get_track_number(frame.kind)),
+        Element::FlagDefault(is_default.into()),
         Element::Name(frame.kind.as_str().into()),
         Element::Language("und".into()),
     ];

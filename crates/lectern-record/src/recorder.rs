@@ -32,7 +32,7 @@ pub struct RecordingStatus {
     pub written_bytes: u64,
     /// Frames that were not recorded because the disk was too slow or failed.
     pub dropped_frame_count: u64,
-    /// The error of the last write, if it failed.
+    /// The write error that caused the latest drop, or `None` if the disk was too slow.
     pub error: Option<String>,
 }
 
@@ -42,6 +42,12 @@ struct SharedStatus(Arc<Mutex<RecordingStatus>>);
 impl SharedStatus {
     fn lock(&self) -> MutexGuard<'_, RecordingStatus> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn record_drop(&self, frame_count: usize, error: Option<String>) {
+        let mut status = self.lock();
+        status.dropped_frame_count += frame_count as u64;
+        status.error = error;
     }
 }
 
@@ -95,7 +101,7 @@ impl Recorder {
             .as_ref()
             .is_some_and(|(sender, _)| sender.try_send(queued_frame).is_err())
         {
-            self.status.lock().dropped_frame_count += 1;
+            self.status.record_drop(1, None);
         }
     }
 
@@ -172,19 +178,13 @@ impl Writer {
     fn write_recording(&self, recording: &mut Recording) {
         let frame_count = recording.get_pending_frame_count();
         match recording.write_pending_frames(&self.directory) {
-            Ok(0) => {}
-            Ok(byte_count) => {
-                let mut status = self.status.lock();
-                status.written_bytes += byte_count;
-                status.error = None;
-            }
+            Ok(byte_count) => self.status.lock().written_bytes += byte_count,
             Err(error) => {
                 let message = format!("cannot write a recording in {:?}: {error}", self.directory);
-                self.status.lock().dropped_frame_count += frame_count as u64;
-                let previous_message = self.status.lock().error.replace(message.clone());
-                if previous_message.is_none() {
+                if self.status.lock().error.as_ref() != Some(&message) {
                     tracing::error!("{message}");
                 }
+                self.status.record_drop(frame_count, Some(message));
             }
         }
     }

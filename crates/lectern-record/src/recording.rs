@@ -11,9 +11,13 @@ use lectern_types::{GrantId, LocalTime, MediaKind, OutputFrame};
 use crate::bitstream::read_picture_format;
 use crate::file::RecordingFile;
 use crate::matroska::Muxer;
+use crate::repeater::ScreenRepeater;
 
 /// A slide that a late joiner receives may be minutes old. It is recorded as no older than this.
 const MAX_FRAME_AGE: Duration = Duration::from_secs(2);
+/// A static screen is repeated up to this long before the present. A new slide that takes longer
+/// to arrive is recorded late by the excess.
+const REPETITION_DELAY: Duration = Duration::from_secs(1);
 /// The longest reference chain that is retained for the start of a following file.
 const MAX_CHAIN_FRAME_COUNT: usize = 1024;
 
@@ -25,6 +29,7 @@ pub(crate) struct Recording {
     /// The frames of each stream from its last keyframe up to `pending_frames`.
     chains: [Vec<OutputFrame>; MediaKind::ALL.len()],
     pending_frames: Vec<OutputFrame>,
+    screen_repeater: ScreenRepeater,
     file: Option<RecordingFile>,
 }
 
@@ -36,6 +41,7 @@ impl Recording {
             timelines: MediaKind::ALL.map(Timeline::new),
             chains: Default::default(),
             pending_frames: Vec::new(),
+            screen_repeater: ScreenRepeater::default(),
             file: None,
         }
     }
@@ -52,7 +58,14 @@ impl Recording {
         frame.capture_time = timeline
             .append_frame(frame.grant, frame.rtp_timestamp, capture_time)
             .time;
-        self.pending_frames.push(frame);
+        if frame.kind == MediaKind::Screen {
+            self.screen_repeater
+                .append_frame(frame, &mut self.pending_frames);
+        } else {
+            self.screen_repeater
+                .repeat_until(output_time - REPETITION_DELAY, &mut self.pending_frames);
+            self.pending_frames.push(frame);
+        }
         // A joiner may output a grant's first frames before it has learned the holder's name.
         self.speaker_name = speaker_name;
     }

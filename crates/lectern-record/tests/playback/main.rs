@@ -1,5 +1,8 @@
 //! Records encoded media and decodes the files with ffprobe.
 
+mod repetition;
+mod vlc;
+
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
@@ -60,6 +63,23 @@ fn encode_until(
 
 /// Returns audio from 0 s and a screen from `screen_start_s`.
 fn encode_talk(screen_start_s: u64, end_s: u64) -> Vec<OutputFrame> {
+    encode_with_audio(create_screen(screen_start_s, "320x180"), end_s)
+}
+
+/// Returns audio and slides that change about every `slide_s`.
+fn encode_slides(slide_s: u64, end_s: u64) -> Vec<OutputFrame> {
+    let settings = ScreenSettings {
+        content: ScreenContent::Slides,
+        slide_interval: Duration::from_secs(slide_s),
+        ..build_settings("640x368")
+    };
+    encode_with_audio(
+        ScreenSource::new(convert_to_time(0), 1, RATES, settings).unwrap(),
+        end_s,
+    )
+}
+
+fn encode_with_audio(mut screen: ScreenSource, end_s: u64) -> Vec<OutputFrame> {
     let mut frames = Vec::new();
     encode_until(
         &mut AudioSource::new(convert_to_time(0), 1).unwrap(),
@@ -67,12 +87,7 @@ fn encode_talk(screen_start_s: u64, end_s: u64) -> Vec<OutputFrame> {
         end_s,
         &mut frames,
     );
-    encode_until(
-        &mut create_screen(screen_start_s, "320x180"),
-        MediaKind::Screen,
-        end_s,
-        &mut frames,
-    );
+    encode_until(&mut screen, MediaKind::Screen, end_s, &mut frames);
     frames.sort_by_key(|frame| frame.capture_time);
     frames
 }
@@ -81,6 +96,12 @@ fn record_frames(recorder: &Recorder, speaker_name: &str, frames: &[OutputFrame]
     for frame in frames {
         recorder.record_frame(frame.capture_time, &speaker_name.into(), frame);
     }
+}
+
+fn record_to_directory(frames: &[OutputFrame]) -> tempfile::TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    record_frames(&Recorder::start(directory.path()).unwrap(), "Namur", frames);
+    directory
 }
 
 fn list_files(directory: &Path) -> Vec<PathBuf> {
@@ -165,12 +186,7 @@ fn resized_screen_keeps_every_frame_and_its_size() {
             .unwrap();
         encode_until(&mut screen, MediaKind::Screen, start_s + 1, &mut frames);
     }
-    let directory = tempfile::tempdir().unwrap();
-    record_frames(
-        &Recorder::start(directory.path()).unwrap(),
-        "Namur",
-        &frames,
-    );
+    let directory = record_to_directory(&frames);
 
     let decoded_frames = decode_frames(&list_files(directory.path())[0], "v");
     assert_eq!(decoded_frames.len(), frames.len());
@@ -213,6 +229,22 @@ fn each_speaker_gets_a_new_file_inside_the_directory() {
 }
 
 #[test]
+fn file_name_keeps_combining_marks_but_no_direction_override() {
+    let directory = tempfile::tempdir().unwrap();
+    let name = "दिल्ली\u{202e}Lie\u{300}ge";
+    record_frames(
+        &Recorder::start(directory.path()).unwrap(),
+        name,
+        &encode_talk(1, 1),
+    );
+    let path = &list_files(directory.path())[0];
+    assert!(
+        path.to_str().unwrap().ends_with("Z_दिल्ली-Lie\u{300}ge.mkv"),
+        "{path:?}"
+    );
+}
+
+#[test]
 fn new_source_starts_a_new_file() {
     let directory = tempfile::tempdir().unwrap();
     let recorder = Recorder::start(directory.path()).unwrap();
@@ -239,7 +271,7 @@ fn recording_resumes_with_the_whole_chain_after_a_write_error() {
     wait_until(|| recorder.get_status().error.is_some());
     std::fs::create_dir(directory.path()).unwrap();
     record_frames(&recorder, "Namur", &frames[5..]);
-    wait_until(|| recorder.get_status().error.is_none());
+    wait_until(|| recorder.get_status().written_bytes > 0);
 
     assert_eq!(recorder.get_status().dropped_frame_count, 5);
     let screen_frame_count = frames
