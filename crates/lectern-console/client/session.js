@@ -29,11 +29,15 @@ export class Session {
   updateTime = -Infinity;
   /** @type {Speaker[]} */
   speakers = [];
+  /** The number of states received on the current connection. */
+  #stateCount = 0;
 
   /** @param {() => void} onChange */
   connect(onChange) {
     new ReconnectingSocket(`events?client_id=${CLIENT_ID}`, {
+      onOpen: () => (this.#stateCount = 0),
       onMessage: (changedFields) => {
+        this.#stateCount++;
         this.state = { ...this.state, ...JSON.parse(changedFields) };
         this.updateTime = performance.now();
         this.speakers = this.state.slots.flatMap((slot, index) => this.#deriveSpeaker(slot, index) ?? []);
@@ -44,6 +48,11 @@ export class Session {
 
   get isConnected() {
     return performance.now() - this.updateTime < CONNECTION_TIMEOUT_MS;
+  }
+
+  /** Whether `state` is the first of a new connection, so that it may come from a restarted station. */
+  get isFirstState() {
+    return this.#stateCount === 1;
   }
 
   get isFloorRequested() {

@@ -14,6 +14,8 @@ const MOTION_ECHO_MS = 1000;
 export class Sources {
   /** @type {import("./slide-deck.js").SlideDeck | null} */
   deck = null;
+  /** Whether the floor request ended although the user did not release it. */
+  isFloorLost = false;
   #session;
   /** @type {Map<MediaKind, Capture>} */
   #captures = new Map();
@@ -24,7 +26,7 @@ export class Sources {
   #stationInputs;
   /** Whether the user switched the microphone off. Otherwise a floor request switches it on. */
   #isMuted = false;
-  #previousMediaJson = "";
+  #previousMediaJson = "null";
   /**
    * The newest change of each source. A source's changes run one at a time.
    * @type {Map<MediaKind, Promise<void>>}
@@ -59,11 +61,18 @@ export class Sources {
     return this.#captures.get("video")?.track ?? null;
   }
 
-  /** Follows the changes that other clients of the station make to the floor request. */
+  /** Follows the changes that other clients or a restart of the station make to the floor request. */
   update() {
     const { requested_media: media } = this.#session.state.own;
     if (media && JSON.stringify(media) !== this.#previousMediaJson && this.#pendingChanges.size === 0) {
       this.#stationInputs = new Set(media.filter((kind) => !this.#captures.has(kind)));
+    }
+    if (media && this.isFloorLost) {
+      // Another client has requested the floor.
+      this.isFloorLost = false;
+      sessionStorage.removeItem(STORAGE_KEY);
+    } else if (!media && this.#previousMediaJson !== "null") {
+      this.isFloorLost = sessionStorage.getItem(STORAGE_KEY) !== null || this.#session.isFirstState;
     }
     this.#previousMediaJson = JSON.stringify(media);
   }
@@ -120,6 +129,7 @@ export class Sources {
   }
 
   async releaseFloor() {
+    this.isFloorLost = false;
     sessionStorage.removeItem(STORAGE_KEY);
     await Promise.all([
       sendCommand("DELETE", "floor"),
@@ -142,6 +152,7 @@ export class Sources {
   }
 
   #sendFloorRequest() {
+    this.isFloorLost = false;
     this.#saveFloorRequest();
     return sendCommand("POST", `floor?client_id=${CLIENT_ID}`, { media: this.#listMedia() });
   }

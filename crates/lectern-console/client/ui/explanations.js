@@ -62,7 +62,9 @@ export function explainFreeze(session, speaker) {
   if (!session.isConnected) return "the station is not responding";
   if (!hasSignal(session)) return "no signal is arriving from the satellite";
   if (session.state.slots[speaker.slot].screen_stalled) return `the screen encoder of ${speaker.name} has stopped`;
-  return speaker.isHeard ? "waiting for a complete picture" : `no signal from ${speaker.name}`;
+  const silences = session.state.link.slots[speaker.slot].source_silence_ms;
+  const isSending = silences.some((silence) => silence !== null && silence < SIGNAL_TIMEOUT_MS);
+  return speaker.isHeard && isSending ? "waiting for a complete picture" : `no signal from ${speaker.name}`;
 }
 
 /**
@@ -78,8 +80,9 @@ export function explainEmptyStage(session, speaker) {
     return [`Receiving the screen of ${speaker.name}…`, "It appears as soon as a whole picture has arrived."];
   const problem = problems.find(({ kind }) => kind !== "nothing_arriving");
   if (problem) return ["The station reports a problem", problem.message];
-  const invitation =
-    own.can_transmit && !session.isFloorRequested ? " To start one, request the floor or open your slides." : "";
+  if (session.isFloorRequested)
+    return ["Going on air…", "Winning a slot takes several seconds when nobody else is on air."];
+  const invitation = own.can_transmit ? " To start one, request the floor or open your slides." : "";
   return [
     "No seminar is being received",
     `Nobody is on air, or the signal is lost. A seminar appears here by itself.${invitation}`,

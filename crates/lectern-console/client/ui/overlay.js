@@ -4,6 +4,20 @@ import { createElement, findElement, renderList } from "./dom.js";
 
 /** @typedef {{grant: string, scene: number}} DrawnScene The scene of the frame on the canvas. */
 
+/** The fractions of the screen's height that a label of one line and one of several lines need. */
+const MIN_LABEL_HEIGHT = 0.06;
+const MAX_LABEL_HEIGHT = 0.2;
+
+/**
+ * A label is inside its area only if the area has almost the height of the screen.
+ * @param {FocusArea} area
+ */
+function chooseLabelPosition({ y, height }) {
+  const spaceBelow = 1 - y - height;
+  if (Math.max(y, spaceBelow) < MIN_LABEL_HEIGHT) return "inside";
+  return y >= Math.min(spaceBelow, MAX_LABEL_HEIGHT) ? "above" : "below";
+}
+
 /**
  * @param {HTMLElement} element
  * @param {ScreenPosition & {width?: number, height?: number}} bounds Fractions of the screen.
@@ -36,7 +50,7 @@ export function renderOverlay(state, drawn) {
   renderList("#focus-areas", getVisibleAreas(state, drawn), (area) => {
     const element = createElement("div", { className: "focus-area" });
     // Labels point away from the nearest edges, so that they stay on the screen.
-    element.classList.toggle("near-top", area.y < 0.08);
+    element.dataset.labelPosition = chooseLabelPosition(area);
     element.classList.toggle("near-right", area.x > 0.6);
     if (area.label) element.append(createElement("bdi", {}, area.label));
     positionElement(element, area);

@@ -9,6 +9,8 @@ import { explainFloor } from "./explanations.js";
 export class SpeakerTools {
   #session;
   #sources;
+  /** Whether the last floor request included the presenter role. */
+  #wasPresenter = false;
 
   /** @param {import("../main.js").App} app */
   constructor({ session, sources }) {
@@ -16,6 +18,9 @@ export class SpeakerTools {
     this.#sources = sources;
     const fileInput = findElement("#slide-files", HTMLInputElement);
     findElement("#floor").onclick = () => (session.isFloorRequested ? sources.releaseFloor() : sources.requestFloor());
+    findElement("#resume-floor").onclick = () =>
+      this.#wasPresenter ? this.#requestPresenter() : sources.requestFloor();
+    findElement("#leave-floor").onclick = () => sources.releaseFloor();
     findElement("#microphone").onclick = () => sources.toggle("audio");
     findElement("#camera").onclick = () => sources.toggle("video");
     findElement("#present").onclick = () =>
@@ -42,6 +47,9 @@ export class SpeakerTools {
     const { isFloorRequested, state } = this.#session;
     const sources = this.#sources;
     const { level, phase, detail } = explainFloor(this.#session);
+    if (isFloorRequested) this.#wasPresenter = state.own.presenter !== "idle";
+    findElement("#floor-lost").hidden = !sources.isFloorLost;
+    findElement("#resume-floor").hidden = !this.#session.isConnected;
     findElement("#floor-phase").dataset.level = level;
     setText("#floor-phase", phase);
     setText("#floor-detail", detail);

@@ -1,0 +1,114 @@
+/** @file What the console shows before a presenter is on air, and when a fault interrupts the presenter. */
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { after, afterEach, before, describe, it } from "node:test";
+
+import {
+  clickButton,
+  launchBrowser,
+  openConsole,
+  openSlides,
+  waitForScreenSample,
+  waitForText,
+} from "./support/browser.js";
+import { Network } from "./support/network.js";
+
+describe("an interrupted presenter", () => {
+  let network, presenterStation, viewerStation, browser, presenter, viewer;
+
+  async function restartStation(station) {
+    station.process.kill("SIGKILL");
+    await once(station.process, "exit");
+    await station.start();
+  }
+
+  before(async () => {
+    network = await Network.start("clear");
+    presenterStation = await network.startStation("Namur");
+    viewerStation = await network.startStation("Mons", { "audio-input": "generated" });
+    browser = await launchBrowser(network);
+    viewer = await openConsole(browser, viewerStation.url);
+    presenter = await openConsole(browser, presenterStation.url);
+  });
+  afterEach(() => assert.deepEqual([...presenter.errors.splice(0), ...viewer.errors.splice(0)], []));
+  after(async () => {
+    network.stop();
+    await browser?.close();
+  });
+
+  it("is told that the station is going on air on a silent channel", async () => {
+    await openSlides(presenter, [7]);
+    await waitForText(presenter, "#placeholder-title", "Going on air");
+    await waitForScreenSample(viewer, 0, ({ code }) => code === 7);
+    await waitForText(viewer, "#subtitle", "Presented by Namur");
+  });
+
+  it("has labels that stay on the screen and outside their focus areas", async () => {
+    const areas = [
+      { x: 0.05, y: 0.02, width: 0.4, height: 0.12, label: "Title" },
+      { x: 0.65, y: 0.09, width: 0.3, height: 0.1, label: "A long label ".repeat(12) },
+      { x: 0.05, y: 0.8, width: 0.4, height: 0.19, label: "Footnote" },
+    ];
+    await presenterStation.sendRequest("PUT", "focus", { areas });
+    await waitForText(viewer, "#focus-areas bdi", "Footnote");
+    const screen = await viewer.locator("#screen").boundingBox();
+    for (const element of await viewer.locator("#focus-areas > div").all()) {
+      const [area, label] = [await element.boundingBox(), await element.locator("bdi").boundingBox()];
+      assert.ok(label.y >= screen.y && label.y + label.height <= screen.y + screen.height);
+      assert.ok(label.y >= area.y + area.height || label.y + label.height <= area.y);
+    }
+  });
+
+  it("is named as the cause of a frozen picture while another speaker is heard", async () => {
+    await viewerStation.sendRequest("POST", "floor");
+    await waitForText(viewer, "#floor-phase", /^On air/);
+    network.injectFault("cut", presenterStation, 3, "up");
+    await waitForText(viewer, "#frozen-banner:visible", "no signal from Namur");
+    const getColor = (selector) =>
+      viewer
+        .locator(selector)
+        .first()
+        .evaluate((element) => window.getComputedStyle(element).backgroundColor);
+    assert.notEqual(await getColor("#frozen-banner"), await getColor("#focus-areas bdi"));
+    await viewer.locator("#frozen-banner").waitFor({ state: "hidden" });
+  });
+
+  it("sees no off-air notice when a client releases the floor that it requested", async () => {
+    await viewerStation.sendRequest("DELETE", "floor");
+    await waitForText(viewer, "#floor-phase", "Not on air");
+    assert.ok(await viewer.locator("#floor-lost").isHidden());
+    await clickButton(viewer, "Request floor");
+    await clickButton(viewer, "Release floor");
+    await waitForText(viewer, "#floor-phase", "Not on air");
+    assert.ok(await viewer.locator("#floor-lost").isHidden());
+  });
+
+  it("keeps an off-air notice in full screen after a restart, and requests nothing", async () => {
+    await presenter.keyboard.press("f");
+    await presenter.waitForFunction(() => document.fullscreenElement);
+    await restartStation(presenterStation);
+    await waitForText(presenter, "#floor-lost", "You are off air");
+    await presenter.waitForFunction(() => window.getComputedStyle(document.querySelector("footer")).opacity === "0");
+    assert.ok(
+      await presenter.locator("#floor-lost").evaluate((notice) => notice.checkVisibility({ opacityProperty: true })),
+    );
+    assert.equal((await presenterStation.getState()).own.requested_media, null);
+  });
+
+  it("returns with the role, the slide and the microphone after one click", async () => {
+    await clickButton(presenter, "Go on air again");
+    await waitForText(presenter, "#floor-detail", "You are the presenter");
+    await waitForScreenSample(viewer, Date.now(), ({ code, isMarkedFrozen }) => code === 7 && !isMarkedFrozen);
+    await waitForText(viewer, ".speaking", "Namur");
+    assert.ok(await presenter.locator("#floor-lost").isHidden());
+  });
+
+  it("can stay off air, which switches the sources off", async () => {
+    await presenterStation.sendRequest("DELETE", "floor");
+    await clickButton(presenter, "Stay off air");
+    await presenter.locator("#floor-lost").waitFor({ state: "hidden" });
+    await presenter.locator('#microphone[aria-pressed="false"]').waitFor();
+    await presenter.locator('#share-slides[aria-pressed="false"]').waitFor();
+  });
+});
