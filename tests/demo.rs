@@ -94,7 +94,8 @@ fn wait_for_value(client: &HttpClient, path: &str, pointer: &str, expected: Valu
 fn guest_joins_and_the_seminar_recovers_from_a_crash() {
     let _cores = reserve_cores(2);
     let demo = Demo::start();
-    demo.wait_for_status("/stations/1/presenter", json!("Namur"));
+    let state: Value = demo.create_client("Liège").get_json("/api/state").unwrap();
+    assert_eq!(state["presenter"], "Namur");
 
     let join_command = format!("exec {}", demo.find_line("--key-file"));
     let guest = spawn_process(

@@ -8,7 +8,7 @@ use std::net::{SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::process::Command;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use lectern_bus::{Bus, BusConfig, Delivery};
@@ -19,10 +19,12 @@ use lectern_trace::scenario::Profile;
 
 use script::CAMPUSES;
 use server::Site;
-use supervisor::{Network, Supervisor};
+use supervisor::{Network, StationControl, Supervisor};
 
 /// Wakes each station rarely enough for two cores.
 const BUNDLE_TICK: Duration = Duration::from_millis(3);
+const START_TIMEOUT: Duration = Duration::from_secs(60);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Runs the demo until SIGINT or SIGTERM. `program` is the `lectern` binary. The page and the
 /// stations use the free ports from `first_address` upwards.
@@ -69,6 +71,11 @@ pub fn run_demo(program: PathBuf, first_address: SocketAddr) -> Result<()> {
             scope.spawn(|| supervisor.supervise_station());
             stations.push(control);
         }
+        eprintln!("Starting the seminar. Winning a slot on a silent channel takes about 6 s.");
+        wait_for_presenter(&stations, &interrupt)?;
+        if interrupt.is_requested() {
+            return Ok(());
+        }
         print_instructions(&network, &join_command, guest_ports);
         // Dropping the controls ends the supervisors, which stop their stations.
         server::serve_site(
@@ -80,6 +87,20 @@ pub fn run_demo(program: PathBuf, first_address: SocketAddr) -> Result<()> {
             &interrupt,
         )
     })
+}
+
+/// Waits until every station names a presenter, or until `interrupt` is requested.
+fn wait_for_presenter(stations: &[StationControl], interrupt: &Interrupt) -> Result<()> {
+    let start_time = Instant::now();
+    let has_presenter = |station: &StationControl| station.status.borrow().presenter.is_some();
+    while !stations.iter().all(has_presenter) && !interrupt.is_requested() {
+        ensure!(
+            start_time.elapsed() < START_TIMEOUT,
+            "the lecturer was not on air within {START_TIMEOUT:?}; this host may be overloaded"
+        );
+        thread::sleep(POLL_INTERVAL);
+    }
+    Ok(())
 }
 
 fn start_bus(ports: &[StationPorts]) -> Result<Bus> {

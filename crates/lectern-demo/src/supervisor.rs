@@ -59,7 +59,7 @@ pub struct StationStatus {
     /// `None` while the station does not answer.
     floor: Option<FloorPhase>,
     slots: Vec<SlotResponse>,
-    presenter: Option<Arc<str>>,
+    pub presenter: Option<Arc<str>>,
 }
 
 /// The server's side of a supervisor.
