@@ -17,6 +17,7 @@ const ROW_HEIGHT: f64 = 34.0;
 const BAR_HEIGHT: f64 = 26.0;
 const FAULT_STRIP_HEIGHT: f64 = 7.0;
 const CHARACTER_WIDTH: f64 = 7.5;
+const AXIS_LABEL_GAP: f64 = 8.0;
 const PLOT_WIDTH: f64 = 520.0;
 const PLOT_HEIGHT: f64 = 180.0;
 /// The percentile axis is logarithmic in the tail. The maximum is drawn at this many nines.
@@ -173,15 +174,16 @@ pub fn render_distribution(distribution: &Distribution) -> Markup {
         .percentiles_ms
         .last()
         .map_or(0.0, |&(_, value)| value);
-    let x_axis = Axis {
-        max_value: MAX_NINES,
-        start: 64.0,
-        end: PLOT_WIDTH - 20.0,
-    };
     let y_axis = Axis {
         max_value: (1.1 * max_ms).max(1.0),
         start: PLOT_HEIGHT,
         end: 12.0,
+    };
+    let max_label_length = format!("{:.0} ms", y_axis.max_value).len();
+    let x_axis = Axis {
+        max_value: MAX_NINES,
+        start: (max_label_length + 1) as f64 * CHARACTER_WIDTH + AXIS_LABEL_GAP,
+        end: PLOT_WIDTH - 20.0,
     };
     let project_percent = |percent: f64| x_axis.project(-(1.0 - percent / 100.0).log10());
     let points = distribution.percentiles_ms.iter();
@@ -192,7 +194,7 @@ pub fn render_distribution(distribution: &Distribution) -> Markup {
         svg viewBox={ "0 0 " (PLOT_WIDTH) " " (PLOT_HEIGHT + 22.0) } role="img" aria-label="Percentiles" {
             @for (value, y) in y_axis.iter_ticks(6) {
                 line.grid x1=(x_axis.start) x2=(x_axis.end) y1=(y) y2=(y) {}
-                text x=(x_axis.start - 8.0) y=(y + 4.0) text-anchor="end" { (value) " ms" }
+                text x=(x_axis.start - AXIS_LABEL_GAP) y=(y + 4.0) text-anchor="end" { (value) " ms" }
             }
             polygon.area points={ (path) (x_axis.end) "," (PLOT_HEIGHT) " " (x_axis.start) "," (PLOT_HEIGHT) } {}
             polyline.curve points=(path) {}
@@ -202,6 +204,28 @@ pub fn render_distribution(distribution: &Distribution) -> Markup {
                 text.value x=(x) y=(y - 8.0) text-anchor="middle" { (value.round()) }
                 text x=(x) y=(PLOT_HEIGHT + 17.0) text-anchor="middle" { @if percent < 100.0 { "p" (percent) } @else { "max" } }
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn y_axis_labels_fit_left_of_the_plot() {
+        for max_ms in [5.0, 950.0, 10_000.0, 1_000_000.0] {
+            let distribution = Distribution {
+                sample_count: 1,
+                percentiles_ms: vec![(100.0, max_ms)],
+            };
+            let svg = render_distribution(&distribution).into_string();
+            let (prefix, _) = svg.rsplit_once(" ms</text>").unwrap();
+            let (_, element) = prefix.rsplit_once("<text x=\"").unwrap();
+            let right_edge: f64 = element.split_once('"').unwrap().0.parse().unwrap();
+            let label_length = element.split_once('>').unwrap().1.len() + " ms".len();
+            // A digit of DejaVu Sans, a wide system font, takes 7.7 units at this size.
+            assert!(right_edge >= label_length as f64 * 7.7, "{element}");
         }
     }
 }
