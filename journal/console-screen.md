@@ -38,3 +38,6 @@ The last row breaks the promise: the processes lack CPU time. The test uses 640x
   measured by itself, because that load could not be reproduced.
 - **B-frames.** RTP input may have them, and the first player would have dropped every picture that left the decoder out of
   order. This was found by reading, and has a test with x264.
+- **A restart took a speaker off air without notice.** The page reconnected with its sources still lit, and in full screen
+  the toolbar then disappeared. Repeating the request would break `silent_receivers`, so the page shows a notice until the
+  user chooses. A release of another client's request shows none, or a scripted room would keep it on its projector.
