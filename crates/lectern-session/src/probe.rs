@@ -13,45 +13,28 @@ use rand::seq::SliceRandom;
 use crate::channel::Channel;
 use crate::random::Random;
 
-/// How often a station probes, and with how many packets.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-struct Schedule {
-    /// The time between the starts of two windows.
-    period: Duration,
-    /// The packets sent back to back in a window. They overlap no more media than one does.
-    copy_count: u32,
-    /// The backoff is the time since the first window divided by this.
-    backoff_divisor: u32,
-}
-
-/// The schedule of a station whose windows follow a holder's clock.
-const ALIGNED: Schedule = Schedule {
-    period: Duration::from_millis(900),
-    copy_count: 1,
-    backoff_divisor: 7,
-};
-/// The schedule of a station that never heard a holder. Each of its windows does separate damage.
-const UNALIGNED: Schedule = Schedule {
-    period: Duration::from_millis(1900),
-    copy_count: 2,
-    backoff_divisor: 3,
-};
-
-/// The length of a probe window.
-const WINDOW: Duration = Duration::from_millis(40);
+/// The time between two windows that follow a holder's clock.
+const ALIGNED_PERIOD: Duration = Duration::from_millis(900);
+/// The same for a station that never heard a holder, each of whose windows does separate damage.
+/// It is the longest period with which a first speaker that loses one window is heard within 8 s.
+const UNALIGNED_PERIOD: Duration = Duration::from_millis(1700);
 /// Every window this soon after the first is used, since an echo in it still wins within 10 s.
 const INITIAL_DURATION: Duration = Duration::from_secs(4);
+/// The length of a probe window.
+const WINDOW: Duration = Duration::from_millis(40);
 /// The time without an echo after which the user is told so.
 const NO_ECHO_TIMEOUT: Duration = Duration::from_millis(2500);
-const MAX_BACKOFF: Duration = Duration::from_secs(10);
+const MAX_BACKOFF: Duration = Duration::from_millis(7200);
 
 /// The schedule of one series of probes.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Prober {
     pub grant: GrantId,
     pub next_send_time: LocalTime,
-    schedule: Schedule,
-    copy_index: u32,
+    /// When the clock of the last holder heard read zero.
+    clock_origin: Option<LocalTime>,
+    /// Whether the next probe directly repeats the previous one. A pair overlaps no more media than one probe.
+    is_copy_due: bool,
     first_window_time: LocalTime,
 }
 
@@ -65,48 +48,59 @@ impl Prober {
                 .get_live_grant(channel.last_arrival_time)
                 .is_some()
         });
-        let first_window_time = channel
-            .clock_reference
-            .map_or(now, |(arrival_time, send_time)| {
-                let clock_origin = arrival_time.as_micros() - send_time.micros_since(WireTime(0));
-                find_next_window(LocalTime::from_micros(clock_origin), ALIGNED.period, now)
-            });
+        let clock_origin = channel.clock_reference.map(|(arrival_time, send_time)| {
+            LocalTime::from_micros(arrival_time.as_micros() - send_time.micros_since(WireTime(0)))
+        });
+        let first_window_time =
+            clock_origin.map_or(now, |origin| find_next_window(origin, ALIGNED_PERIOD, now));
         Self {
             grant: GrantId {
                 slot: slots[0],
                 nonce: random.draw_nonce(),
             },
             next_send_time: first_window_time + random.draw_duration(WINDOW),
-            schedule: channel.clock_reference.map_or(UNALIGNED, |_| ALIGNED),
-            copy_index: 0,
+            clock_origin,
+            is_copy_due: false,
             first_window_time,
         }
     }
 
     /// Schedules the probe after the one that is sent at `now`.
     pub fn schedule_next_probe(&mut self, now: LocalTime, random: &mut Random) {
-        let Schedule {
-            period,
-            copy_count,
-            backoff_divisor,
-        } = self.schedule;
-        self.copy_index = (self.copy_index + 1) % copy_count;
-        if self.copy_index > 0 {
-            return;
-        }
+        self.is_copy_due = self.clock_origin.is_none() && !self.is_copy_due;
         let elapsed = now - self.first_window_time;
-        let backoff = if elapsed + period < INITIAL_DURATION {
-            WINDOW
-        } else {
-            (elapsed / backoff_divisor).clamp(period + WINDOW, MAX_BACKOFF)
+        self.next_send_time = match self.clock_origin {
+            Some(origin) => {
+                find_next_window(origin, get_aligned_interval(elapsed), now + WINDOW)
+                    + random.draw_duration(WINDOW)
+            }
+            None if self.is_copy_due => now,
+            None if elapsed + UNALIGNED_PERIOD < INITIAL_DURATION => {
+                now + UNALIGNED_PERIOD - WINDOW / 2 + random.draw_duration(WINDOW)
+            }
+            None => {
+                // The random half spreads out stations that asked at the same time.
+                let backoff = (elapsed / 4).clamp(INITIAL_DURATION / 2, MAX_BACKOFF);
+                now + backoff + random.draw_duration(backoff)
+            }
         };
-        self.next_send_time = find_next_window(self.first_window_time, period, now + backoff)
-            + random.draw_duration(WINDOW);
     }
 
     pub fn is_echo_overdue(&self, now: LocalTime) -> bool {
         now - self.first_window_time >= NO_ECHO_TIMEOUT
     }
+}
+
+/// Returns the time between the aligned windows that a station uses `elapsed` after its first.
+///
+/// It is a power of two times [`ALIGNED_PERIOD`], so that stations with unequal intervals share windows.
+fn get_aligned_interval(elapsed: Duration) -> Duration {
+    if elapsed + ALIGNED_PERIOD < INITIAL_DURATION {
+        return ALIGNED_PERIOD;
+    }
+    let backoff = (elapsed / 7).clamp(2 * ALIGNED_PERIOD, MAX_BACKOFF);
+    let period_count = backoff.as_micros().div_ceil(ALIGNED_PERIOD.as_micros()) as u32;
+    ALIGNED_PERIOD * period_count.next_power_of_two()
 }
 
 /// Returns the first time from `earliest_time` on that is a whole number of periods from `origin`.
