@@ -36,6 +36,8 @@ pub struct QueuePosition {
     /// The number of higher bids in the current round.
     higher_bid_count: u16,
     last_bid_time: LocalTime,
+    /// The priority of the last bid heard, which identifies its copy.
+    last_bid_priority: Option<ClaimPriority>,
     /// Consecutive attempts that timed out for lack of echoes.
     failure_count: u8,
 }
@@ -50,6 +52,7 @@ impl QueuePosition {
             position: None,
             higher_bid_count: 0,
             last_bid_time: DISTANT_PAST,
+            last_bid_priority: None,
             failure_count: 0,
         }
     }
@@ -72,6 +75,11 @@ impl QueuePosition {
         }
     }
 
+    /// Returns whether to send the bid twice. If the highest bidder misses its echo, nobody wins the round.
+    pub fn needs_bid_copy(&self) -> bool {
+        self.last_bid_priority.is_some() && !self.is_link_failing()
+    }
+
     pub fn handle_failure(&mut self) {
         self.failure_count = self.failure_count.saturating_add(1);
     }
@@ -85,8 +93,11 @@ impl QueuePosition {
     pub fn handle_bid(&mut self, arrival_time: LocalTime, priority: ClaimPriority) {
         if arrival_time - self.last_bid_time >= ROUND_TIMEOUT {
             self.higher_bid_count = 0;
+        } else if self.last_bid_priority == Some(priority) {
+            return;
         }
         self.last_bid_time = arrival_time;
+        self.last_bid_priority = Some(priority);
         if priority > self.priority {
             self.higher_bid_count = self.higher_bid_count.saturating_add(1);
             self.position = self.position.max(Some(self.higher_bid_count));

@@ -30,8 +30,12 @@ const COLD_CLAIMABLE_SILENCE: Duration = Duration::from_secs(1);
 struct Attempt {
     grant: GrantId,
     priority: ClaimPriority,
-    /// When the next reservation is due. `None` until the bid has echoed.
+    /// [`ClaimStage::Bid`] until the bid has echoed.
+    stage: ClaimStage,
+    /// When the next reservation, or the copy of the bid, is due.
     next_send_time: Option<LocalTime>,
+    /// Whether the reservation has completed a run. Bids no longer displace it.
+    is_confirmed: bool,
     deadline: LocalTime,
     run: EchoRun,
 }
@@ -102,7 +106,8 @@ impl Request {
         let Phase::Claiming(attempt) = &mut self.phase else {
             return false;
         };
-        if attempt.next_send_time.is_none() {
+        if attempt.stage == ClaimStage::Bid {
+            attempt.stage = ClaimStage::Reservation;
             attempt.next_send_time = Some(arrival_time);
             attempt.deadline = arrival_time + channel.get_echo_timeout() + RESERVATION_TIMEOUT;
         }
@@ -113,6 +118,7 @@ impl Request {
         if !attempt.run.has_lasted(SHORT_RUN) {
             return false;
         }
+        attempt.is_confirmed = true;
         attempt.deadline = arrival_time + RESERVATION_TIMEOUT;
         arrival_time >= channel.get_slot(attempt.grant.slot).get_available_time()
     }
@@ -126,6 +132,7 @@ impl Request {
         }
         if let Phase::Claiming(attempt) = &mut self.phase
             && attempt.grant.slot == grant.slot
+            && !(attempt.is_confirmed && claim.stage == ClaimStage::Bid)
         {
             if (claim.priority, grant.nonce) > (attempt.priority, attempt.grant.nonce) {
                 self.phase = Phase::Blocked;
@@ -192,6 +199,10 @@ impl Request {
                 (ClaimStage::Probe, self.queue.start_attempt())
             }
             Phase::Backoff { .. } => (ClaimStage::Bid, self.start_attempt(now, channel, random)?),
+            Phase::Claiming(attempt) if attempt.stage == ClaimStage::Bid => {
+                attempt.next_send_time = None;
+                (ClaimStage::Bid, attempt.priority)
+            }
             Phase::Claiming(attempt) => {
                 attempt.next_send_time =
                     Some(now + RESERVATION_INTERVAL + random.draw_duration(RESERVATION_JITTER));
@@ -220,7 +231,9 @@ impl Request {
                 nonce: random.draw_nonce(),
             },
             priority,
-            next_send_time: None,
+            stage: ClaimStage::Bid,
+            next_send_time: self.queue.needs_bid_copy().then_some(now),
+            is_confirmed: false,
             deadline: now + channel.get_echo_timeout() + self.queue.get_timeout_extension(),
             run: EchoRun::EMPTY,
         });
