@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lectern_types::limits::SLOT_COUNT;
 use lectern_types::{GrantId, LocalTime, Slot, SlotState};
-use lectern_wire::control::{Announcement, HolderPhase, TableEntry};
+use lectern_wire::control::{Announcement, TableEntry};
 use lectern_wire::{Header, WireTime};
 
 use crate::grant_record::GrantRecord;
@@ -17,6 +17,8 @@ const DEFAULT_CHANNEL_DELAY: Duration = Duration::from_millis(350);
 const MAX_CHANNEL_DELAY: Duration = Duration::from_secs(2);
 /// The allowance for jitter and scheduling in [`Channel::get_echo_timeout`].
 const ECHO_MARGIN: Duration = Duration::from_millis(100);
+/// The 1 s of outage that `floor_stability` tolerates, and the packet interval before it.
+const MAX_TOLERATED_GAP: Duration = Duration::from_millis(1100);
 /// The bound on releases that the caller has not polled.
 const MAX_PENDING_RELEASE_COUNT: usize = 16;
 
@@ -37,9 +39,9 @@ pub struct Channel {
 }
 
 impl Channel {
-    pub fn new() -> Self {
+    pub fn new(process_start_time: LocalTime) -> Self {
         Self {
-            slots: Slot::ALL.map(SlotRecord::new),
+            slots: Slot::ALL.map(|slot| SlotRecord::new(slot, process_start_time)),
             last_arrival_time: DISTANT_PAST,
             last_gap_end_time: DISTANT_PAST,
             delay: DEFAULT_CHANNEL_DELAY,
@@ -83,14 +85,8 @@ impl Channel {
         announcement: &Announcement<'_>,
     ) {
         let GrantId { slot, nonce } = header.grant;
-        // The first packet after a gap may be a superseded holder's, so its successor gets time to be heard.
-        let may_be_superseded = announcement.phase != HolderPhase::OnAir
-            && arrival_time - self.last_gap_end_time < SHORT_GAP
-            && self.get_slot(slot).get_live_grant(arrival_time).is_none();
-        if !may_be_superseded {
-            self.get_slot_mut(slot)
-                .handle_announcement(arrival_time, nonce, announcement);
-        }
+        self.get_slot_mut(slot)
+            .handle_announcement(arrival_time, nonce, announcement);
         self.delay = announcement.description.channel_delay;
         if !self.slots[..slot.index()]
             .iter()
@@ -137,6 +133,11 @@ impl Channel {
     pub fn get_slot_state(&self, now: LocalTime, slot: Slot) -> SlotState {
         let record = self.get_slot(slot);
         match record.get_live_grant(now) {
+            Some(grant)
+                if now < record.naming_delay.holder_time || self.expires_in_gap(now, grant) =>
+            {
+                SlotState::Unknown
+            }
             Some(grant) => SlotState::Held(grant.holder.clone()),
             None if record.is_certain(now) && now - self.last_arrival_time < MEDIUM_GAP => {
                 SlotState::Free
@@ -150,6 +151,25 @@ impl Channel {
         self.list_other_slots(own_slot)
             .filter_map(|record| record.get_live_grant(now))
             .filter(|grant| grant.presenter_verified_time.is_some())
-            .max_by_key(|grant| grant.presenter_verified_time)
+            .max_by_key(|grant| (grant.has_precedence(now), grant.presenter_verified_time))
+    }
+
+    /// Returns [`Self::find_presenter`] if the view may name it.
+    pub fn find_named_presenter(
+        &self,
+        now: LocalTime,
+        own_slot: Option<Slot>,
+    ) -> Option<&GrantRecord> {
+        self.find_presenter(now, own_slot).filter(|grant| {
+            let naming_delay = self.get_slot(grant.holder.grant.slot).naming_delay;
+            now >= naming_delay.presenter_time && !self.expires_in_gap(now, grant)
+        })
+    }
+
+    /// Returns whether `grant` would time out early in the current gap. The view drops it at once:
+    /// its holder may return unheard, and `floor_stability` protects it again 500 ms after that.
+    fn expires_in_gap(&self, now: LocalTime, grant: &GrantRecord) -> bool {
+        now - self.last_arrival_time >= MEDIUM_GAP
+            && !grant.is_live(self.last_arrival_time + MAX_TOLERATED_GAP)
     }
 }

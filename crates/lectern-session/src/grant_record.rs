@@ -76,6 +76,11 @@ impl GrantRecord {
         now - self.last_packet_time < GRANT_TIMEOUT
     }
 
+    /// Returns whether the grant still outranks one that was verified earlier and is transmitting.
+    pub fn has_precedence(&self, now: LocalTime) -> bool {
+        now - self.last_packet_time < SILENCE_TIMEOUT
+    }
+
     /// Returns when the slot and the presenter role may be taken from the holder.
     pub fn get_takeover_time(&self) -> LocalTime {
         self.silence_start_time + SILENCE_TIMEOUT

@@ -11,10 +11,13 @@ use lectern_wire::control::PresenterState;
 use crate::channel::Channel;
 use crate::echo::EchoRun;
 use crate::grant_record::GrantRecord;
+use crate::tenure::Tenure;
 use crate::timing::{DISTANT_PAST, GRANT_TIMEOUT, MEDIUM_RUN};
 
 /// How long a presenter offers the role before keeping it.
 const OFFER_DURATION: Duration = Duration::from_secs(2);
+/// The time after which a request whose echoes keep getting lost stops blocking the others.
+const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The priority of a request that answers an offer.
 const ACCEPTANCE_PRIORITY: u32 = u32::MAX;
 
@@ -43,9 +46,15 @@ pub struct Presenter {
     verified_time: LocalTime,
     /// When the user asked for the role. The request outlives the loss of a slot.
     request_time: Option<LocalTime>,
+    /// Whether the user asked for the role after the last offer. That request outlives the hand-over.
+    is_requested_after_offer: bool,
     /// The milliseconds from the request until another presenter was last seen. It must not grow
     /// during an election, or two holders would outrank each other in turn.
     priority: u32,
+    /// Since when the request has lacked a complete run without being outranked.
+    stall_start_time: Option<LocalTime>,
+    /// Whether that lasted [`STALL_TIMEOUT`] in this election. The request then ranks last.
+    is_stalled: bool,
     /// Until when this station pursues the role because it was offered.
     acceptance_deadline: LocalTime,
 }
@@ -57,12 +66,16 @@ impl Presenter {
         run: EchoRun::EMPTY,
         verified_time: DISTANT_PAST,
         request_time: None,
+        is_requested_after_offer: false,
         priority: 0,
+        stall_start_time: None,
+        is_stalled: false,
         acceptance_deadline: DISTANT_PAST,
     };
 
     pub fn request_role(&mut self, now: LocalTime) {
         self.request_time.get_or_insert(now);
+        self.is_requested_after_offer = true;
     }
 
     /// Gives up the role and the request for it.
@@ -75,11 +88,14 @@ impl Presenter {
     /// Gives up the role but not the user's request.
     pub fn yield_role(&mut self) {
         self.acceptance_deadline = DISTANT_PAST;
+        self.stall_start_time = None;
+        self.is_stalled = false;
         self.set_role(Role::Idle);
     }
 
     /// Offers the role, which this station must have, to `target`.
     pub fn offer_role(&mut self, now: LocalTime, target: GrantId) {
+        self.is_requested_after_offer = false;
         let offer = Some(Offer {
             target,
             deadline: now + OFFER_DURATION,
@@ -130,22 +146,23 @@ impl Presenter {
     }
 
     /// Applies timeouts and the other holders' states. Only a holder with a lease may request.
-    pub fn update_role(
-        &mut self,
-        now: LocalTime,
-        own_slot: Slot,
-        has_lease: bool,
-        channel: &Channel,
-    ) {
+    pub fn update_role(&mut self, now: LocalTime, tenure: &Tenure, channel: &Channel) {
+        let own_slot = tenure.grant.slot;
         let Role::Presenting { offer } = self.role else {
-            let priority = self
-                .select_priority(now, own_slot, channel)
-                .filter(|_| has_lease);
+            let priority = self.select_priority(now, own_slot, channel);
+            if priority.is_none() || self.run.has_lasted(MEDIUM_RUN) {
+                self.stall_start_time = None;
+            } else {
+                self.is_stalled |= now - *self.stall_start_time.get_or_insert(now) >= STALL_TIMEOUT;
+            }
+            let priority = priority.filter(|_| tenure.has_lease(now));
             self.set_role(priority.map_or(Role::Idle, |priority| Role::Requesting { priority }));
             return;
         };
         let rival = channel.find_presenter(now, Some(own_slot));
-        if rival.is_some_and(|rival| rival.presenter_verified_time > Some(self.verified_time)) {
+        if rival.is_some_and(|rival| {
+            rival.presenter_verified_time > Some(self.verified_time) || tenure.is_unheard(now)
+        }) {
             self.yield_role();
         } else if let Some(offer) = offer {
             let acceptance = PresenterState::Requesting {
@@ -155,6 +172,7 @@ impl Presenter {
                 other.holder.grant == offer.target && other.presenter_state == acceptance
             }) {
                 self.release_role();
+                self.request_time = self.is_requested_after_offer.then_some(now);
             } else if now >= offer.deadline {
                 self.set_role(Role::Presenting { offer: None });
             }
@@ -185,6 +203,7 @@ impl Presenter {
                     self.priority =
                         wait.as_millis().min(u128::from(ACCEPTANCE_PRIORITY - 1)) as u32;
                     self.acceptance_deadline = DISTANT_PAST;
+                    self.is_stalled = false;
                     return None;
                 }
             }
@@ -192,7 +211,12 @@ impl Presenter {
         let priority = if now < self.acceptance_deadline {
             ACCEPTANCE_PRIORITY
         } else {
-            self.request_time.and(Some(self.priority))?
+            self.request_time?;
+            if self.is_stalled {
+                0
+            } else {
+                self.priority.max(1)
+            }
         };
         (Some((priority, own_slot)) > best_rival).then_some(priority)
     }

@@ -44,7 +44,7 @@ impl Releases {
         self.0.iter().map(|release| release.next_send_time).min()
     }
 
-    /// Returns a release that is due, unless it would collide with a successor's media.
+    /// Returns a release that is due. Only the first few may collide with another holder's media.
     pub fn poll_transmit(&mut self, now: LocalTime, channel: &Channel) -> Option<ControlPacket> {
         self.0
             .retain(|release| now - release.start_time < REPEAT_DURATION);
@@ -60,7 +60,7 @@ impl Releases {
                 } else {
                     REPEAT_INTERVAL
                 };
-            if !channel.get_slot(release.grant.slot).is_on_air(now) {
+            if is_new || !channel.get_slot(release.grant.slot).is_on_air(now) {
                 return Some(ControlPacket {
                     grant: release.grant,
                     kind: PacketKind::Control,

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use lectern_types::{GrantId, LocalTime, Slot};
 use lectern_wire::control::{
-    Announcement, ClaimStage, GrantDescription, HolderPhase, RelayedGrant, TableEntry,
+    Announcement, Claim, ClaimStage, GrantDescription, HolderPhase, RelayedGrant, TableEntry,
 };
 
 use crate::grant_record::GrantRecord;
+use crate::naming::NamingDelay;
 use crate::timing::*;
 
 /// The number of released grants that no table or reordered packet can restore.
@@ -26,6 +27,7 @@ pub struct SlotRecord {
     slot: Slot,
     /// The newest unreleased grant. It stays after it has timed out.
     grant: Option<GrantRecord>,
+    pub naming_delay: NamingDelay,
     /// Released grants, newest first.
     released_nonces: VecDeque<u64>,
     last_release_time: LocalTime,
@@ -35,25 +37,32 @@ pub struct SlotRecord {
     uncertainty_end_time: LocalTime,
     /// The end of a gap in which a claimant may have won, unless reservations followed the gap.
     hidden_win_time: LocalTime,
+    /// The tie breaker of that claimant, if known. Any later claim with it excludes the win.
+    hidden_claimant: Option<u16>,
+    /// The tie breaker of another station's last bid or reservation, if that was a reservation.
+    last_reserver: Option<u16>,
     /// The last packet of any unreleased grant.
     pub last_holder_packet_time: LocalTime,
     /// The last announcement in which `grant` had a lease.
-    last_on_air_time: LocalTime,
+    pub last_on_air_time: LocalTime,
     /// Another station's last bid or reservation.
     pub last_claim_time: LocalTime,
     last_reservation_time: LocalTime,
 }
 
 impl SlotRecord {
-    pub fn new(slot: Slot) -> Self {
+    pub fn new(slot: Slot, process_start_time: LocalTime) -> Self {
         Self {
             slot,
             grant: None,
+            naming_delay: NamingDelay::new(process_start_time),
             released_nonces: VecDeque::new(),
             last_release_time: DISTANT_PAST,
             uncertainty_start_time: DISTANT_PAST,
             uncertainty_end_time: DISTANT_PAST,
             hidden_win_time: DISTANT_PAST,
+            hidden_claimant: None,
+            last_reserver: None,
             last_holder_packet_time: DISTANT_PAST,
             last_on_air_time: DISTANT_PAST,
             last_claim_time: DISTANT_PAST,
@@ -105,6 +114,11 @@ impl SlotRecord {
         if (gap >= MEDIUM_GAP && start_time - self.last_claim_time < BID_TIMEOUT)
             || start_time - self.last_reservation_time < SHORT_GAP
         {
+            // A claim after this gap does not exclude another claimant's win during an earlier one.
+            if self.hidden_claimant != self.last_reserver {
+                self.uncertainty_end_time = self.get_certain_time();
+            }
+            self.hidden_claimant = self.last_reserver;
             self.hidden_win_time = end_time;
             self.uncertainty_start_time = end_time;
         }
@@ -115,12 +129,19 @@ impl SlotRecord {
         }
     }
 
-    /// Records another station's claim.
-    pub fn handle_claim(&mut self, arrival_time: LocalTime, stage: ClaimStage) {
-        if stage != ClaimStage::Probe {
-            self.last_claim_time = arrival_time;
+    /// Records another station's claim on `slot`, which may be another slot.
+    pub fn handle_claim(&mut self, arrival_time: LocalTime, slot: Slot, claim: Claim) {
+        let claimant = Some(claim.priority.tie_breaker);
+        if claimant == self.hidden_claimant {
+            self.hidden_win_time = DISTANT_PAST;
         }
-        if stage == ClaimStage::Reservation {
+        if slot != self.slot || claim.stage == ClaimStage::Probe {
+            return;
+        }
+        self.last_claim_time = arrival_time;
+        self.last_reserver = None;
+        if claim.stage == ClaimStage::Reservation {
+            self.last_reserver = claimant;
             self.last_reservation_time = arrival_time;
             if arrival_time - self.hidden_win_time < ACTIVITY_TIMEOUT {
                 self.hidden_win_time = DISTANT_PAST;
@@ -155,7 +176,10 @@ impl SlotRecord {
         } else {
             DISTANT_PAST
         };
-        let Some(grant) = self.select_grant(arrival_time, send_time, nonce, description) else {
+        let phase = announcement.phase;
+        let Some(grant) =
+            self.select_grant(arrival_time, send_time, nonce, description, Some(phase))
+        else {
             return;
         };
         let is_reordered = is_newer_version(grant.presenter_version, description.presenter_version)
@@ -169,7 +193,8 @@ impl SlotRecord {
             grant.set_description(description, send_time);
             grant.last_announcement_time = arrival_time;
         }
-        if announcement.phase == HolderPhase::OnAir {
+        self.naming_delay.handle_announcement(arrival_time, phase);
+        if phase == HolderPhase::OnAir {
             self.last_on_air_time = arrival_time;
             if description.verified_age < FULL_LEASE {
                 self.clear_uncertainty();
@@ -212,6 +237,9 @@ impl SlotRecord {
             .filter(|relayed| !self.is_released(relayed.nonce))
         {
             self.merge_relayed_grant(arrival_time, send_time - RELAY_PENALTY, &relayed);
+            if entry.is_certain {
+                self.naming_delay.limit_delay(DISTANT_PAST);
+            }
         }
     }
 
@@ -240,11 +268,16 @@ impl SlotRecord {
         relayed: &RelayedGrant<'_>,
     ) {
         let last_packet_time = send_time - relayed.last_packet_age;
-        if arrival_time - last_packet_time >= GRANT_TIMEOUT {
+        let timeout = match self.get_live_grant(arrival_time) {
+            Some(grant) if !grant.has_nonce(relayed.nonce) => SILENCE_TIMEOUT,
+            _ => GRANT_TIMEOUT,
+        };
+        if arrival_time - last_packet_time >= timeout {
             return;
         }
         let description = &relayed.description;
-        let Some(grant) = self.select_grant(arrival_time, send_time, relayed.nonce, description)
+        let Some(grant) =
+            self.select_grant(arrival_time, send_time, relayed.nonce, description, None)
         else {
             return;
         };
@@ -269,28 +302,28 @@ impl SlotRecord {
         send_time: LocalTime,
         nonce: u64,
         description: &GrantDescription<'_>,
+        phase: Option<HolderPhase>,
     ) -> Option<&mut GrantRecord> {
-        if self
-            .grant
-            .as_ref()
-            .is_some_and(|grant| grant.has_nonce(nonce))
-        {
-            return self.grant.as_mut();
+        match self.get_live_grant(arrival_time) {
+            Some(grant) if grant.has_nonce(nonce) => {}
+            Some(grant)
+                if self.is_on_air(arrival_time)
+                    || (grant.has_precedence(arrival_time)
+                        && grant.verified_time >= send_time - description.verified_age) =>
+            {
+                return None;
+            }
+            None if !self.is_certain(arrival_time) => {
+                self.naming_delay
+                    .handle_adoption(arrival_time, description, phase);
+            }
+            _ => self.naming_delay.limit_delay(DISTANT_PAST),
         }
-        if let Some(grant) = self.get_live_grant(arrival_time)
-            && (self.is_on_air(arrival_time)
-                || grant.verified_time >= send_time - description.verified_age)
-        {
-            return None;
-        }
-        let grant = GrantId {
-            slot: self.slot,
-            nonce,
-        };
-        Some(
-            self.grant
-                .insert(GrantRecord::new(grant, description, send_time)),
-        )
+        let slot = self.slot;
+        self.grant.take_if(|grant| !grant.has_nonce(nonce));
+        Some(self.grant.get_or_insert_with(|| {
+            GrantRecord::new(GrantId { slot, nonce }, description, send_time)
+        }))
     }
 
     fn remove_grant_if(&mut self, predicate: impl FnOnce(&mut GrantRecord) -> bool) {

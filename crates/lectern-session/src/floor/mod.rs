@@ -42,6 +42,8 @@ pub struct Floor {
     random: Random,
     channel: Channel,
     delay_filter: DelayFilter,
+    /// The identity of the last claim sent. Its echo measures the delay even after a withdrawal.
+    last_claim_grant: Option<GrantId>,
     activity: Activity,
     presenter: Presenter,
     releases: Releases,
@@ -65,8 +67,9 @@ impl Floor {
         Self {
             name,
             random: Random::new(seed),
-            channel: Channel::new(),
+            channel: Channel::new(now),
             delay_filter: DelayFilter::EMPTY,
+            last_claim_grant: None,
             activity: Activity::Idle,
             presenter: Presenter::IDLE,
             releases: Releases::default(),
@@ -135,12 +138,7 @@ impl Floor {
                 request.update_phase(now, &self.channel, &mut self.random)
             }
             Activity::Holding(tenure) => {
-                self.presenter.update_role(
-                    now,
-                    tenure.grant.slot,
-                    tenure.has_lease(now),
-                    &self.channel,
-                );
+                self.presenter.update_role(now, tenure, &self.channel);
             }
         }
         let view = self.build_view(now);
@@ -164,9 +162,9 @@ impl Floor {
         }
         self.handle_timeout(now);
         let packet = match &mut self.activity {
-            Activity::Requesting(request) => {
-                request.poll_transmit(now, &self.channel, &mut self.random)
-            }
+            Activity::Requesting(request) => request
+                .poll_transmit(now, &self.channel, &mut self.random)
+                .inspect(|claim| self.last_claim_grant = Some(claim.grant)),
             _ => self.poll_announcement(now),
         };
         packet.or_else(|| self.releases.poll_transmit(now, &self.channel))
@@ -275,7 +273,7 @@ impl Floor {
         let own_grant = floor_status.grant();
         let other_presenter = self
             .channel
-            .find_presenter(now, own_grant.map(|grant| grant.slot));
+            .find_named_presenter(now, own_grant.map(|grant| grant.slot));
         let mut view = FloorView {
             slots: Slot::ALL.map(|slot| self.channel.get_slot_state(now, slot)),
             presenter: other_presenter.map(|record| record.holder.clone()),

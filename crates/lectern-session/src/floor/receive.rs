@@ -1,6 +1,6 @@
 //! Dispatches received packets to the slot records and to this station's own activity.
 
-use lectern_types::{GrantId, LocalTime};
+use lectern_types::{GrantId, LocalTime, Slot};
 use lectern_wire::control::{Announcement, Claim, ClaimStage, Control, HolderPhase};
 use lectern_wire::{Header, PacketKind, ParseError};
 
@@ -37,6 +37,9 @@ impl Floor {
         let grant = header.grant;
         if self.channel.get_slot(grant.slot).is_released(grant.nonce) {
             return Ok(());
+        }
+        if matches!(body, Body::Claim(_)) && self.last_claim_grant == Some(grant) {
+            self.channel.delay = self.delay_filter.add_echo(header.send_time, arrival_time);
         }
         let is_payload = matches!(body, Body::Payload);
         if let Activity::Holding(tenure) = &mut self.activity
@@ -78,7 +81,6 @@ impl Floor {
         header: &Header,
         stage: ClaimStage,
     ) {
-        self.channel.delay = self.delay_filter.add_echo(header.send_time, arrival_time);
         match &mut self.activity {
             Activity::Requesting(request) => {
                 let has_won =
@@ -95,9 +97,11 @@ impl Floor {
     }
 
     fn handle_rival_claim(&mut self, arrival_time: LocalTime, grant: GrantId, claim: Claim) {
-        self.channel
-            .get_slot_mut(grant.slot)
-            .handle_claim(arrival_time, claim.stage);
+        for slot in Slot::ALL {
+            self.channel
+                .get_slot_mut(slot)
+                .handle_claim(arrival_time, grant.slot, claim);
+        }
         match &mut self.activity {
             Activity::Requesting(request) => request.handle_claim(arrival_time, grant, claim),
             Activity::Holding(tenure)

@@ -6,4 +6,5 @@ mod model_check;
 mod monitor;
 mod network;
 mod random_faults;
+mod recovery;
 mod station;

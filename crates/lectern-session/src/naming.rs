@@ -1,0 +1,78 @@
+//! How long the view omits a newly heard holder that may have a silent successor.
+//!
+//! A holder that was cut off in both directions returns with its old grant and role. A station
+//! that missed the successor cannot refute them, so it uses the 3 s that `agreement` allows.
+
+use std::time::Duration;
+
+use lectern_types::LocalTime;
+use lectern_wire::control::{GrantDescription, HolderPhase};
+
+use crate::timing::{DISTANT_PAST, EXCLUSIVE_PERIOD, LONG_GAP, SHORT_GAP};
+
+/// The 3 s of `agreement`, less a margin for process start-up and the view's update interval.
+const MAX_NAMING_DELAY: Duration = Duration::from_millis(2500);
+
+/// The times from which the view names the recorded grant of one slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct NamingDelay {
+    process_start_time: LocalTime,
+    adoption_time: LocalTime,
+    pub holder_time: LocalTime,
+    pub presenter_time: LocalTime,
+}
+
+impl NamingDelay {
+    pub fn new(process_start_time: LocalTime) -> Self {
+        Self {
+            process_start_time,
+            adoption_time: DISTANT_PAST,
+            holder_time: DISTANT_PAST,
+            presenter_time: DISTANT_PAST,
+        }
+    }
+
+    /// Starts the delay of a grant that fills an uncertain slot. `phase` is `None` for a relayed grant.
+    pub fn handle_adoption(
+        &mut self,
+        arrival_time: LocalTime,
+        description: &GrantDescription<'_>,
+        phase: Option<HolderPhase>,
+    ) {
+        let end_time = match phase {
+            // This station heard none of the earlier announcements, so they may not have been broadcast.
+            Some(HolderPhase::Isolated) => arrival_time + MAX_NAMING_DELAY,
+            _ if description.verified_age >= EXCLUSIVE_PERIOD => {
+                self.process_start_time + MAX_NAMING_DELAY
+            }
+            _ => DISTANT_PAST,
+        };
+        // A successor that is transmitting is heard within `SHORT_GAP`.
+        let end_time = match phase {
+            Some(HolderPhase::OnAir) | None => end_time,
+            Some(_) => end_time.max(arrival_time + SHORT_GAP),
+        };
+        self.adoption_time = arrival_time;
+        self.holder_time = end_time;
+        self.presenter_time = end_time;
+    }
+
+    /// Shortens the delay after an announcement of the recorded grant in `phase`.
+    pub fn handle_announcement(&mut self, arrival_time: LocalTime, phase: HolderPhase) {
+        match phase {
+            // `late_join` requires the holder's media.
+            HolderPhase::OnAir => self.holder_time = DISTANT_PAST,
+            // The holder missed echoes that this station received, so only its downlink is cut.
+            HolderPhase::Isolated if arrival_time - self.adoption_time >= LONG_GAP => {
+                self.limit_delay(self.process_start_time + MAX_NAMING_DELAY);
+            }
+            HolderPhase::Isolated | HolderPhase::Confirming => {}
+        }
+    }
+
+    /// Ends the delay of both roles no later than `end_time`.
+    pub fn limit_delay(&mut self, end_time: LocalTime) {
+        self.holder_time = self.holder_time.min(end_time);
+        self.presenter_time = self.presenter_time.min(end_time);
+    }
+}

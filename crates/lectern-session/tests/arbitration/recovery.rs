@@ -1,0 +1,201 @@
+//! A second fault or command during the recovery from a first one.
+
+use lectern_session::Floor;
+use lectern_types::SlotState;
+
+use crate::counterexamples::build_networks;
+use crate::network::Network;
+use crate::station::Fault::{Crash, CutBoth, CutDownlink, CutUplink, Pause};
+
+/// Returns networks in which station 0 presents, station 1 waits for the role and station 2 receives.
+fn build_presenter_networks() -> impl Iterator<Item = Network> {
+    build_networks(3, 2).map(|mut network| {
+        for index in 0..2 {
+            network.run_command(index, Floor::request_presenter);
+            network.run_for(2000);
+        }
+        network
+    })
+}
+
+#[test]
+fn new_station_names_a_suspended_holder_after_a_single_announcement() {
+    let mut network = Network::new(2, 1).with_holders(1);
+    network.start_fault(0, CutDownlink, 3000);
+    network.run_for(2000);
+    network.start_fault(0, Pause, 4000);
+    network.start_fault(1, Crash, 245);
+    network.wait_until(500, Network::has_agreement);
+}
+
+#[test]
+fn presenter_that_paused_for_6_s_does_not_resume_the_role_of_a_silent_successor() {
+    for mut network in build_presenter_networks() {
+        network.start_fault(0, Pause, 6600);
+        network.run_for(6500);
+        assert!(network.is_presenting(1));
+        network.start_fault(0, CutDownlink, 300);
+        network.start_fault(1, Pause, 4900);
+        network.start_fault(2, Crash, 300);
+        assert!(!network.run_until(4900, |network| network.stations[2].view.presenter.is_some()));
+    }
+}
+
+#[test]
+fn new_station_delays_naming_a_presenter_that_returns_from_a_two_way_cut() {
+    for mut network in build_presenter_networks() {
+        network.start_fault(0, CutBoth, 11_000);
+        network.run_for(8500);
+        network.start_fault(1, Pause, 9000);
+        network.start_fault(2, Crash, 300);
+        assert!(!network.run_until(5000, |network| network.stations[2].view.presenter.is_some()));
+    }
+}
+
+#[test]
+fn new_station_names_a_presenter_with_a_cut_downlink_within_2700_ms() {
+    for mut network in build_presenter_networks() {
+        network.run_command(1, Floor::release_floor);
+        network.start_fault(0, CutDownlink, 20_000);
+        network.run_for(8000);
+        network.start_fault(2, Crash, 1000);
+        network.wait_until(2700, |network| network.stations[2].view.presenter.is_some());
+    }
+}
+
+#[test]
+fn returning_presenter_replaces_a_silent_successor_within_3_s_of_its_first_media() {
+    for mut network in build_presenter_networks() {
+        network.start_fault(0, CutBoth, 9000);
+        network.run_for(8600);
+        network.start_fault(1, CutUplink, 15_000);
+        network.wait_until(4000, |network| network.is_on_air(0));
+        let grant = network.stations[0].get_grant();
+        network.wait_until(3000, |network| {
+            network
+                .stations
+                .iter()
+                .all(|station| station.get_presenter_grant() == grant)
+        });
+    }
+}
+
+#[test]
+fn request_during_a_hand_over_outlives_it() {
+    for mut network in build_presenter_networks() {
+        assert!(network.hand_over_presenter(0, 1));
+        network.run_for(100);
+        network.run_command(0, Floor::request_presenter);
+        network.wait_until(2000, |network| network.is_presenting(1));
+        network.run_command(1, Floor::release_presenter);
+        network.wait_until(2000, |network| network.is_presenting(0));
+    }
+}
+
+#[test]
+fn winner_yields_to_a_predecessor_whose_win_was_hidden_by_an_uplink_fade() {
+    let mut second_winner_count = 0;
+    for mut network in build_networks(5, 3) {
+        // A first fade hides the reservation for long enough that station 4 bids.
+        network.request_floors(3..4);
+        network.wait_until(1000, |network| network.stations[3].sent_packet_count == 1);
+        network.start_fault(3, CutUplink, 600);
+        network.run_for(750);
+        network.request_floors(4..5);
+        network.wait_until(3000, |network| network.count_senders() == 4);
+        let Some(grant) = network.stations[3].get_grant() else {
+            continue;
+        };
+        network.start_fault(3, CutUplink, 200);
+        if network.run_until(500, |network| network.is_on_air(4)) {
+            second_winner_count += 1;
+            network.start_fault(3, CutDownlink, 600);
+            network.run_for(5000);
+            assert_eq!(network.stations[3].get_grant(), Some(grant));
+            assert!(network.has_agreement());
+        }
+    }
+    assert!(second_winner_count > 0);
+}
+
+#[test]
+fn reservation_after_a_second_gap_does_not_exclude_a_win_during_the_first() {
+    let mut network = Network::new(3, 1);
+    network.request_floors(0..1);
+    network.wait_until(6000, |network| network.is_on_air(0));
+    network.run_for(240);
+    network.start_fault(1, CutDownlink, 450);
+    network.run_for(160);
+    network.start_fault(0, Pause, 4900);
+    network.start_fault(2, Crash, 0);
+    network.start_fault(2, CutDownlink, 290);
+    network.run_for(100);
+    network.request_floors(2..3);
+    network.run_for(1500);
+    network.start_fault(1, CutDownlink, 120);
+    assert!(
+        !network.run_until(3000, |network| network.stations[1].view.slots[0]
+            == SlotState::Free)
+    );
+}
+
+#[test]
+fn grant_that_would_time_out_early_in_a_gap_is_dropped_at_its_start() {
+    let mut network = Network::new(3, 1).with_holders(2);
+    network.start_fault(0, CutUplink, 6000);
+    network.run_for(6150);
+    network.start_fault(2, CutDownlink, 3000);
+    network.wait_until(400, |network| {
+        network.stations[2].view.slots[0] == SlotState::Unknown
+    });
+}
+
+#[test]
+fn four_requesters_fill_a_silent_channel_with_800_ms_of_delay_within_10_s() {
+    for seed in 0..32 {
+        let mut network = Network::new(4, seed);
+        network.delay_ms = 800;
+        network.request_floors(0..4);
+        network.wait_until(10_000, |network| network.count_senders() == 4);
+    }
+}
+
+#[test]
+fn presenter_request_at_80_percent_loss_does_not_block_a_lower_one() {
+    for mut network in build_networks(2, 2) {
+        network.stations[1].loss_percent = 80;
+        (0..2).for_each(|index| network.run_command(index, Floor::request_presenter));
+        network.wait_until(6000, |network| {
+            (0..2).any(|index| network.is_presenting(index))
+        });
+    }
+}
+
+#[test]
+fn suspended_successor_yields_to_a_predecessor_that_stays_on_air() {
+    for mut network in build_networks(2, 1) {
+        network.start_fault(0, CutBoth, 10_000);
+        network.start_fault(1, Crash, 500);
+        network.run_for(1000);
+        network.request_floors(1..2);
+        network.run_for(8500);
+        network.start_fault(1, CutUplink, 4500);
+        network.run_for(4500);
+        assert!(network.is_on_air(0) && !network.has_agreement());
+        network.wait_until(2000, Network::has_agreement);
+    }
+}
+
+#[test]
+fn reservation_outlasts_an_uplink_fade_just_before_its_win() {
+    for mut network in build_networks(8, 0) {
+        network.request_floors(0..1);
+        network.run_for(100);
+        network.request_floors(1..8);
+        network.run_for(5100);
+        let reserving_indices =
+            Vec::from_iter((0..8).filter(|&index| network.stations[index].sent_packet_count > 200));
+        network.start_fault(reserving_indices[0], CutUplink, 550);
+        network.wait_until(1500, |network| network.count_senders() == 4);
+    }
+}
