@@ -139,6 +139,7 @@ impl Channel {
                 SlotState::Unknown
             }
             Some(grant) => SlotState::Held(grant.holder.clone()),
+            None if record.may_have_silent_winner(now) => SlotState::Unknown,
             None if record.is_certain(now) && now - self.last_arrival_time < MEDIUM_GAP => {
                 SlotState::Free
             }

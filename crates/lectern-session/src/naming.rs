@@ -6,12 +6,14 @@
 use std::time::Duration;
 
 use lectern_types::LocalTime;
-use lectern_wire::control::{GrantDescription, HolderPhase};
+use lectern_wire::control::{Announcement, GrantDescription, HolderPhase};
 
-use crate::timing::{DISTANT_PAST, EXCLUSIVE_PERIOD, LONG_GAP, SHORT_GAP};
+use crate::timing::{DISTANT_PAST, EXCLUSIVE_PERIOD, SHORT_GAP};
 
 /// The 3 s of `agreement`, less a margin for process start-up and the view's update interval.
 const MAX_NAMING_DELAY: Duration = Duration::from_millis(2500);
+/// The largest difference between the arrival times of one packet at two stations.
+const MAX_ARRIVAL_SKEW: Duration = Duration::from_millis(20);
 
 /// The times from which the view names the recorded grant of one slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -39,31 +41,34 @@ impl NamingDelay {
         description: &GrantDescription<'_>,
         phase: Option<HolderPhase>,
     ) {
-        let end_time = match phase {
+        self.adoption_time = arrival_time;
+        self.holder_time = DISTANT_PAST;
+        if description.verified_age >= EXCLUSIVE_PERIOD {
+            self.holder_time = self.process_start_time + MAX_NAMING_DELAY;
+        }
+        if phase.is_some_and(|phase| phase != HolderPhase::OnAir) {
+            // A successor that is transmitting is heard within `SHORT_GAP`.
+            self.holder_time = self.holder_time.max(arrival_time + SHORT_GAP);
+        }
+        self.presenter_time = match phase {
             // This station heard none of the earlier announcements, so they may not have been broadcast.
             Some(HolderPhase::Isolated) => arrival_time + MAX_NAMING_DELAY,
-            _ if description.verified_age >= EXCLUSIVE_PERIOD => {
-                self.process_start_time + MAX_NAMING_DELAY
-            }
-            _ => DISTANT_PAST,
+            _ => self.holder_time,
         };
-        // A successor that is transmitting is heard within `SHORT_GAP`.
-        let end_time = match phase {
-            Some(HolderPhase::OnAir) | None => end_time,
-            Some(_) => end_time.max(arrival_time + SHORT_GAP),
-        };
-        self.adoption_time = arrival_time;
-        self.holder_time = end_time;
-        self.presenter_time = end_time;
     }
 
-    /// Shortens the delay after an announcement of the recorded grant in `phase`.
-    pub fn handle_announcement(&mut self, arrival_time: LocalTime, phase: HolderPhase) {
-        match phase {
+    /// Shortens the delay after an announcement of the recorded grant.
+    pub fn handle_announcement(
+        &mut self,
+        arrival_time: LocalTime,
+        announcement: &Announcement<'_>,
+    ) {
+        let send_time = arrival_time - announcement.description.channel_delay;
+        match announcement.phase {
             // `late_join` requires the holder's media.
             HolderPhase::OnAir => self.holder_time = DISTANT_PAST,
             // The holder missed echoes that this station received, so only its downlink is cut.
-            HolderPhase::Isolated if arrival_time - self.adoption_time >= LONG_GAP => {
+            HolderPhase::Isolated if send_time - self.adoption_time >= MAX_ARRIVAL_SKEW => {
                 self.limit_delay(self.process_start_time + MAX_NAMING_DELAY);
             }
             HolderPhase::Isolated | HolderPhase::Confirming => {}

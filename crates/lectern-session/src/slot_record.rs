@@ -84,6 +84,13 @@ impl SlotRecord {
         now >= self.get_certain_time()
     }
 
+    /// Returns whether a reservation or an unrecorded grant fell silent recently, without a release.
+    /// Random loss may have hidden the only announcement of that grant.
+    pub fn may_have_silent_winner(&self, now: LocalTime) -> bool {
+        let last_packet_time = self.last_reservation_time.max(self.last_holder_packet_time);
+        last_packet_time > self.last_release_time && now - last_packet_time < SILENCE_TIMEOUT
+    }
+
     /// Returns whether the recorded holder is sending media.
     pub fn is_on_air(&self, now: LocalTime) -> bool {
         now - self.last_on_air_time < ACTIVITY_TIMEOUT
@@ -193,7 +200,8 @@ impl SlotRecord {
             grant.set_description(description, send_time);
             grant.last_announcement_time = arrival_time;
         }
-        self.naming_delay.handle_announcement(arrival_time, phase);
+        self.naming_delay
+            .handle_announcement(arrival_time, announcement);
         if phase == HolderPhase::OnAir {
             self.last_on_air_time = arrival_time;
             if description.verified_age < FULL_LEASE {

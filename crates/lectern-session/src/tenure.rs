@@ -153,6 +153,11 @@ impl Tenure {
         }
     }
 
+    /// Returns whether the other stations have timed the grant out, unless only the downlink is cut.
+    pub fn may_have_expired(&self, now: LocalTime) -> bool {
+        now - self.last_echo_time >= GRANT_TIMEOUT
+    }
+
     /// Returns whether the downlink works, yet has carried no echo for [`SILENCE_TIMEOUT`].
     pub fn is_unheard(&self, now: LocalTime) -> bool {
         now - self.last_echo_time >= SILENCE_TIMEOUT
@@ -170,7 +175,7 @@ impl Tenure {
             });
         let reception_without_echo =
             channel.last_arrival_time - self.last_echo_time.max(channel.last_gap_end_time);
-        let is_uplink_cut = now - self.last_echo_time >= GRANT_TIMEOUT
+        let is_uplink_cut = self.may_have_expired(now)
             && reception_without_echo >= SILENCE_TIMEOUT
             && self.is_unheard(now);
         // A successor may have started and fallen silent, and its packets may have overflowed the socket.

@@ -280,15 +280,16 @@ impl Floor {
             floor_status,
             presenter_status: self.presenter.get_status(),
         };
-        if let Some(grant) = own_grant {
-            let holder = Holder {
-                grant,
+        if let Some(tenure) = self.get_tenure() {
+            let holder = (!tenure.may_have_expired(now)).then(|| Holder {
+                grant: tenure.grant,
                 name: self.name.clone(),
-            };
+            });
             if view.presenter_status == PresenterStatus::Presenting {
-                view.presenter = Some(holder.clone());
+                view.presenter.clone_from(&holder);
             }
-            view.slots[grant.slot.index()] = SlotState::Held(holder);
+            view.slots[tenure.grant.slot.index()] =
+                holder.map_or(SlotState::Unknown, SlotState::Held);
         }
         view
     }

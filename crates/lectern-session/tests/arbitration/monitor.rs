@@ -148,7 +148,9 @@ fn check_exclusion(now: Micros, stations: &[Station], pair: [&Tenure; 2]) -> Opt
 
 impl Tenure {
     fn is_presenting(&self, stations: &[Station]) -> bool {
-        stations[self.holder_index].get_presenter_grant() == Some(self.grant)
+        let holder = &stations[self.holder_index];
+        holder.get_grant() == Some(self.grant)
+            && holder.view.presenter_status == PresenterStatus::Presenting
     }
 
     fn check_stability(

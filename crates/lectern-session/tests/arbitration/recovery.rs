@@ -44,6 +44,8 @@ fn presenter_that_paused_for_6_s_does_not_resume_the_role_of_a_silent_successor(
 #[test]
 fn new_station_delays_naming_a_presenter_that_returns_from_a_two_way_cut() {
     for mut network in build_presenter_networks() {
+        // A holder that loses its first echo looks like one whose downlink is still cut.
+        network.stations[0].loss_percent = 0;
         network.start_fault(0, CutBoth, 11_000);
         network.run_for(8500);
         network.start_fault(1, Pause, 9000);
@@ -198,4 +200,38 @@ fn reservation_outlasts_an_uplink_fade_just_before_its_win() {
         network.start_fault(reserving_indices[0], CutUplink, 550);
         network.wait_until(1500, |network| network.count_senders() == 4);
     }
+}
+
+#[test]
+fn holder_without_echoes_stops_naming_itself_within_8_s_and_keeps_its_grant() {
+    for fault in [CutUplink, CutDownlink] {
+        let mut network = Network::new(2, 1).with_holders(1);
+        network.run_command(0, Floor::request_presenter);
+        network.run_for(2000);
+        let grant = network.stations[0].get_grant();
+        network.start_fault(0, fault, 12_000);
+        network.run_for(7500);
+        assert_eq!(network.stations[0].view.slots[0], SlotState::Unknown);
+        assert_eq!(network.stations[0].view.presenter, None);
+        network.run_for(8000);
+        assert_eq!(network.stations[0].get_presenter_grant(), grant);
+        assert!(network.has_agreement());
+    }
+}
+
+#[test]
+fn slot_is_not_free_after_the_loss_of_a_silent_winners_only_packets() {
+    let mut network = Network::new(3, 1).with_holders(1);
+    network.request_floors(1..2);
+    network.wait_until(2000, |network| network.is_on_air(1));
+    network.run_for(10);
+    network.start_fault(1, Pause, 4900);
+    network.run_for(255);
+    [0, 2]
+        .into_iter()
+        .for_each(|index| network.start_fault(index, CutDownlink, 20));
+    assert!(
+        !network.run_until(4500, |network| network.stations[2].view.slots[1]
+            == SlotState::Free)
+    );
 }
