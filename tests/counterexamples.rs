@@ -3,11 +3,14 @@
 //! `crates/lectern-session/tests` scripts all 18 counterexamples, including cases 4 and 8, whose
 //! faults must start at the instant of a win.
 
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use lectern_check::Report;
+use lectern_sim::SimulationConfig;
 use lectern_sim::explore::simulate_and_check;
 use lectern_trace::scenario::{Action, Scenario};
+use lectern_trace::{BusRecord, Fate, MILLISECOND, Micros, StationIndex};
 
 fn get_scenario_path(relative_path: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR"))
@@ -142,4 +145,81 @@ fn requesters_with_cut_downlinks_break_no_promise() {
 #[test]
 fn requesters_that_never_received_a_packet_break_no_promise() {
     simulate_scenario(&load_scenario("arbitration/cut-requesters-from-start"));
+}
+
+#[test]
+fn interrupted_reservations_fill_every_slot_within_10_s() {
+    let mut scenario = load_scenario("arbitration/interrupted-reservations");
+    for seed in 1..=200 {
+        scenario.seed = seed;
+        simulate_scenario(&scenario);
+    }
+}
+
+/// Simulates the scenarios `NAME-a` and `NAME-b`, and returns the failed checks of each.
+///
+/// Asserts that `station` receives the same bytes at the same times in both during `window_ms`,
+/// which is the premise of a proof in `journal/arbitration.md`.
+fn simulate_indistinguishable_pair(
+    name: &str,
+    station: StationIndex,
+    window_ms: Range<i64>,
+) -> [Vec<String>; 2] {
+    let [first, second] = ["a", "b"].map(|suffix| {
+        let scenario = load_scenario(&format!("arbitration/indistinguishable/{name}-{suffix}"));
+        let evidence =
+            lectern_sim::simulate_scenario(&scenario, SimulationConfig::default(), drop).unwrap();
+        let mut packets: Vec<(Micros, Vec<u8>)> = Vec::new();
+        for record in evidence.bus_log.read_records().unwrap() {
+            if let BusRecord::Packet(packet) = record.unwrap()
+                && packet.fate == Fate::Broadcast
+                && !packet.lost_by.contains(&station)
+            {
+                packets.push((packet.send_time + packet.delivery_delay, packet.bytes));
+            }
+        }
+        packets.retain(|(time, _)| window_ms.contains(&(time / MILLISECOND)));
+        packets.sort();
+        let report = lectern_check::check_evidence(&evidence).unwrap();
+        (
+            packets,
+            Vec::from_iter(report.get_failed_checks().into_iter().map(String::from)),
+        )
+    });
+    assert!(!first.0.is_empty(), "station {station} received no packet");
+    assert!(
+        first.0 == second.0,
+        "station {station} received different packets"
+    );
+    [first.1, second.1]
+}
+
+#[test]
+fn new_station_cannot_distinguish_a_superseded_presenter_from_one_with_a_cut_downlink() {
+    assert_eq!(
+        simulate_indistinguishable_pair("presenter", 2, 28_300..34_000),
+        [vec![], vec!["agreement"]]
+    );
+}
+
+#[test]
+fn receiver_cannot_distinguish_a_hidden_hand_over_from_a_silent_holder() {
+    assert_eq!(
+        simulate_indistinguishable_pair("hidden-change", 2, 0..16_000),
+        [vec![], vec!["agreement"]]
+    );
+}
+
+#[test]
+fn receiver_cannot_time_a_silence_that_starts_during_its_outage() {
+    let [failed_checks, _] = simulate_indistinguishable_pair("silence-start", 1, 0..20_000);
+    assert!(failed_checks.is_empty(), "{failed_checks:?}");
+}
+
+#[test]
+fn holder_cannot_distinguish_a_paused_presenter_request_from_an_unheard_win() {
+    assert_eq!(
+        simulate_indistinguishable_pair("silent-request", 0, 0..23_500),
+        [vec![], vec!["floor_progress"]]
+    );
 }
