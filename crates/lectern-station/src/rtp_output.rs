@@ -88,7 +88,7 @@ impl RtpOutput {
         for port in self.ports.iter_mut().flatten() {
             let is_active = port
                 .source
-                .is_some_and(|(grant, kind)| views.is_source_active(grant, kind));
+                .is_some_and(|(grant, kind)| views.has_current_picture(grant, kind));
             port.stream.set_source_active(is_active);
             port.send_due_packets(now, &mut self.socket);
         }

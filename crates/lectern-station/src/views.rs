@@ -42,9 +42,27 @@ impl Views {
         match event {
             Event::Frame(frame) if frame.kind != MediaKind::Audio => self.store_frame(frame),
             Event::FloorChanged(floor) => self.floor = *floor,
-            Event::StateChanged(state) => self.state = *state,
+            Event::StateChanged(state) => self.set_state(*state),
             Event::Frame(_) | Event::KeyframeRequired(_) => {}
         }
+    }
+
+    /// Discards the picture of each source that was switched off, so that it cannot reappear.
+    fn set_state(&mut self, state: StateView) {
+        for (old, new) in self.state.holders.iter().zip(&state.holders) {
+            if let (Some(old), Some(new)) = (old, new)
+                && old.grant == new.grant
+            {
+                for kind in old
+                    .sources
+                    .iter()
+                    .filter(|&kind| !new.sources.contains(kind))
+                {
+                    self.chains[new.grant.slot.index()][kind as usize].clear();
+                }
+            }
+        }
+        self.state = state;
     }
 
     fn store_frame(&mut self, frame: OutputFrame) {
@@ -64,9 +82,10 @@ impl Views {
         }
     }
 
-    /// Returns whether `grant` holds its slot and has not withdrawn `kind` from its source list.
-    pub fn is_source_active(&self, grant: GrantId, kind: MediaKind) -> bool {
+    /// Returns whether `grant` holds its slot and has not withdrawn `kind` since its last keyframe.
+    pub fn has_current_picture(&self, grant: GrantId, kind: MediaKind) -> bool {
         self.find_holder(grant).is_some()
+            && !self.chains[grant.slot.index()][kind as usize].is_empty()
             && self.state.holders[grant.slot.index()]
                 .as_ref()
                 .is_none_or(|holder| holder.grant != grant || holder.sources.contains(kind))
@@ -89,9 +108,56 @@ impl Views {
                 .iter()
                 .flatten()
                 .flatten()
-                .filter(|frame| self.is_source_active(frame.grant, frame.kind))
+                .filter(|frame| self.has_current_picture(frame.grant, frame.kind))
                 .cloned()
                 .collect(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lectern_types::{HolderState, MediaSet, Slot};
+
+    use super::*;
+
+    #[test]
+    fn picture_of_a_withdrawn_screen_does_not_return_with_the_source() {
+        let grant = GrantId {
+            slot: Slot::ALL[0],
+            nonce: 1,
+        };
+        let build_state_event = |sources| {
+            let mut state = StateView::default();
+            state.holders[0] = Some(HolderState {
+                grant,
+                sources,
+                is_screen_stalled: false,
+                description: "".into(),
+            });
+            Event::StateChanged(state.into())
+        };
+        let mut views = Views::default();
+        views.floor.slots[0] = SlotState::Held(Holder {
+            grant,
+            name: "Namur".into(),
+        });
+        views.handle_event(build_state_event(MediaSet::ALL));
+        views.handle_event(Event::Frame(OutputFrame {
+            grant,
+            kind: MediaKind::Screen,
+            index: Default::default(),
+            capture_time: Default::default(),
+            rtp_timestamp: 0,
+            reference_distance: 0,
+            scene: Default::default(),
+            data: Default::default(),
+        }));
+        assert_eq!(views.subscribe().frames.len(), 1);
+
+        views.handle_event(build_state_event(MediaSet::default()));
+        views.handle_event(build_state_event(MediaSet::ALL));
+        assert!(views.subscribe().frames.is_empty());
+        assert!(!views.has_current_picture(grant, MediaKind::Screen));
     }
 }
