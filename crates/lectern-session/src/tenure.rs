@@ -153,9 +153,11 @@ impl Tenure {
         }
     }
 
-    /// Returns whether the other stations have timed the grant out, unless only the downlink is cut.
-    pub fn may_have_expired(&self, now: LocalTime) -> bool {
+    /// Returns whether neither an echo nor a table shows that the other stations still name the grant.
+    pub fn may_have_expired(&self, now: LocalTime, channel: &Channel) -> bool {
+        let record = channel.get_slot(self.grant.slot).get_live_grant(now);
         now - self.last_echo_time >= GRANT_TIMEOUT
+            && record.is_none_or(|record| record.holder.grant != self.grant)
     }
 
     /// Returns whether the downlink works, yet has carried no echo for [`SILENCE_TIMEOUT`].
@@ -175,7 +177,7 @@ impl Tenure {
             });
         let reception_without_echo =
             channel.last_arrival_time - self.last_echo_time.max(channel.last_gap_end_time);
-        let is_uplink_cut = self.may_have_expired(now)
+        let is_uplink_cut = now - self.last_echo_time >= GRANT_TIMEOUT
             && reception_without_echo >= SILENCE_TIMEOUT
             && self.is_unheard(now);
         // A successor may have started and fallen silent, and its packets may have overflowed the socket.

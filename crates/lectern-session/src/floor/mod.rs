@@ -281,7 +281,7 @@ impl Floor {
             presenter_status: self.presenter.get_status(),
         };
         if let Some(tenure) = self.get_tenure() {
-            let holder = (!tenure.may_have_expired(now)).then(|| Holder {
+            let holder = (!tenure.may_have_expired(now, &self.channel)).then(|| Holder {
                 grant: tenure.grant,
                 name: self.name.clone(),
             });

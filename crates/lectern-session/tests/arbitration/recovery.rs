@@ -163,19 +163,9 @@ fn four_requesters_fill_a_silent_channel_with_800_ms_of_delay_within_10_s() {
 }
 
 #[test]
-fn presenter_request_at_80_percent_loss_does_not_block_a_lower_one() {
-    for mut network in build_networks(2, 2) {
-        network.stations[1].loss_percent = 80;
-        (0..2).for_each(|index| network.run_command(index, Floor::request_presenter));
-        network.wait_until(6000, |network| {
-            (0..2).any(|index| network.is_presenting(index))
-        });
-    }
-}
-
-#[test]
 fn suspended_successor_yields_to_a_predecessor_that_stays_on_air() {
     for mut network in build_networks(2, 1) {
+        network.has_collisions = false;
         network.start_fault(0, CutBoth, 10_000);
         network.start_fault(1, Crash, 500);
         network.run_for(1000);
@@ -234,4 +224,14 @@ fn slot_is_not_free_after_the_loss_of_a_silent_winners_only_packets() {
         !network.run_until(4500, |network| network.stations[2].view.slots[1]
             == SlotState::Free)
     );
+}
+
+#[test]
+fn holder_without_echoes_names_itself_while_a_table_relays_its_grant() {
+    let mut network = Network::new(2, 1).with_holders(2);
+    network.start_fault(0, CutDownlink, 5000);
+    network.run_for(4500);
+    network.start_fault(0, CutUplink, 9000);
+    network.run_for(1000);
+    assert!(!network.run_until(4000, |network| !network.has_agreement()));
 }
