@@ -147,13 +147,22 @@ fn requesters_that_never_received_a_packet_break_no_promise() {
     simulate_scenario(&load_scenario("arbitration/cut-requesters-from-start"));
 }
 
-#[test]
-fn interrupted_reservations_fill_every_slot_within_10_s() {
-    let mut scenario = load_scenario("arbitration/interrupted-reservations");
-    for seed in 1..=200 {
+fn simulate_seeds(name: &str, seed_count: u64) {
+    let mut scenario = load_scenario(name);
+    for seed in 1..=seed_count {
         scenario.seed = seed;
         simulate_scenario(&scenario);
     }
+}
+
+#[test]
+fn interrupted_reservations_fill_every_slot_within_10_s() {
+    simulate_seeds("arbitration/interrupted-reservations", 200);
+}
+
+#[test]
+fn presenter_request_that_loses_its_echoes_does_not_block_the_role() {
+    simulate_seeds("arbitration/lossy-presenter-request", 50);
 }
 
 /// Simulates the scenarios `NAME-a` and `NAME-b`, and returns the failed checks of each.
