@@ -165,6 +165,11 @@ fn presenter_request_that_loses_its_echoes_does_not_block_the_role() {
     simulate_seeds("arbitration/lossy-presenter-request", 50);
 }
 
+#[test]
+fn presenter_request_outlives_the_slot_of_a_question() {
+    simulate_seeds("arbitration/presenter-request-after-question", 1);
+}
+
 /// Simulates the scenarios `NAME-a` and `NAME-b`, and returns the failed checks of each.
 ///
 /// Asserts that `station` receives the same bytes at the same times in both during `window_ms`,

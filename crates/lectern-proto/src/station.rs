@@ -309,7 +309,7 @@ impl Station {
             if needs_slot {
                 self.floor.request_floor(now);
             } else {
-                self.floor.release_floor(now);
+                self.floor.release_slot(now);
             }
             self.apply_floor_view(now);
         }

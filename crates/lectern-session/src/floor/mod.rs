@@ -93,6 +93,12 @@ impl Floor {
         self.release_presenter(now);
     }
 
+    /// Like [`Self::release_floor`], but a request for the presenter role waits for the next slot.
+    pub fn release_slot(&mut self, now: LocalTime) {
+        self.stop_activity(now);
+        self.handle_timeout(now);
+    }
+
     /// Asks for the presenter role. The request waits for a slot and for the role to be free.
     pub fn request_presenter(&mut self, now: LocalTime) {
         self.presenter.request_role(now);
