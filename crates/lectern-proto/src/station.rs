@@ -27,6 +27,7 @@ use crate::uplink::Uplink;
 /// `now` never decreases.
 pub struct Station {
     media_config: MediaConfig,
+    audio_lookahead: Duration,
     opener: Opener,
     floor: Floor,
     state: SoftState,
@@ -57,6 +58,7 @@ impl Station {
             uplink: Uplink::new(&config, now, rng.random()),
             opener: Opener::new(config.keys),
             media_config: config.media,
+            audio_lookahead: Duration::ZERO,
             receivers: Default::default(),
             sender: None,
             has_pending_media: false,
@@ -73,6 +75,11 @@ impl Station {
     pub fn set_keys(&mut self, keys: KeyRing) {
         self.uplink.set_key(keys.send_key.clone());
         self.opener.set_keys(keys);
+    }
+
+    /// Outputs audio up to `lookahead` early, for a driver that polls at that interval.
+    pub fn set_audio_lookahead(&mut self, lookahead: Duration) {
+        self.audio_lookahead = lookahead;
     }
 
     /// Handles one packet that reached the host at `arrival_time`, decrypting it in place.
@@ -258,9 +265,10 @@ impl Station {
         };
         self.monitor.record_sequence(arrival_time, header);
         // Control packets are passed on too: they are the only clock samples of an idle slot.
-        self.receivers[header.grant.slot.index()]
-            .select_receiver(&self.media_config, followed)
-            .handle_packet(now, arrival_time, header, body)
+        let receiver =
+            self.receivers[header.grant.slot.index()].select_receiver(&self.media_config, followed);
+        receiver.set_audio_lookahead(self.audio_lookahead);
+        receiver.handle_packet(now, arrival_time, header, body)
     }
 
     /// Returns `grant` if it is followed and the reported view names no other holder.

@@ -30,8 +30,10 @@ struct BufferedFrame {
 pub(super) struct AudioPlayout {
     grant: GrantId,
     playout_delay: Duration,
-    /// Time by which output precedes its nominal time.
+    /// Time by which the clock uncertainty advances the output.
     advance: Duration,
+    /// Time by which a frame without a missing predecessor is output earlier still.
+    pub lookahead: Duration,
     /// Frames in index order, all after `previous_index`.
     frames: VecDeque<BufferedFrame>,
     /// The newest frame that was played or dropped.
@@ -51,6 +53,7 @@ impl AudioPlayout {
             grant,
             playout_delay,
             advance: Duration::ZERO,
+            lookahead: Duration::ZERO,
             frames: VecDeque::new(),
             previous_index: None,
             due_time: None,
@@ -106,7 +109,7 @@ impl AudioPlayout {
         let margin = if self.is_after_gap() {
             REORDER_MARGIN
         } else {
-            PLAYOUT_MARGIN
+            PLAYOUT_MARGIN + self.lookahead
         };
         Some(
             frame

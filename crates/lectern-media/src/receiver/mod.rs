@@ -54,6 +54,11 @@ impl MediaReceiver {
         self.clock.set_channel_delay(channel_delay);
     }
 
+    /// Outputs audio that is in order up to `lookahead` before its nominal time.
+    pub fn set_audio_lookahead(&mut self, lookahead: Duration) {
+        self.audio.lookahead = lookahead;
+    }
+
     /// Makes video and the screen resume with a keyframe, still in capture order. Call it when the
     /// decoders behind the output may have been given another grant's frames.
     pub fn restart_chains(&mut self) {

@@ -152,6 +152,25 @@ fn packets_are_urgent_while_the_next_audio_frame_is_missing() {
 }
 
 #[test]
+fn lookahead_keeps_audio_on_time_through_a_longer_stall() {
+    let frame_counts = [0, 20].map(|lookahead_ms| {
+        let mut receiver = MediaReceiver::new(&MediaConfig::default(), GRANT);
+        receiver.set_audio_lookahead(Duration::from_millis(lookahead_ms));
+        let mut frame_count = 0;
+        for (now, header, body) in create_packets() {
+            receiver.handle_packet(now, now, &header, &body).unwrap();
+            if !(3_000_000..3_046_000).contains(&now.as_micros()) {
+                frame_count += iter::from_fn(|| receiver.poll_frame(now))
+                    .filter(|frame| frame.kind == MediaKind::Audio && frame.index.0 < 500)
+                    .count();
+            }
+        }
+        frame_count
+    });
+    assert!(matches!(frame_counts, [..500, 500]), "{frame_counts:?}");
+}
+
+#[test]
 fn rise_of_the_channel_delay_causes_no_late_audio_before_it_is_announced() {
     let mut receiver = MediaReceiver::new(&MediaConfig::default(), GRANT);
     let mut frame_count = 0;

@@ -58,6 +58,12 @@ pub(crate) struct Driver {
 impl Driver {
     /// Reads the sockets, expires the timers and sends whatever is due.
     pub fn run_step(&mut self) {
+        // Without pacing, a batch includes the audio that would otherwise wait for the next one.
+        self.station.set_audio_lookahead(if self.is_attended() {
+            Duration::ZERO
+        } else {
+            UNATTENDED_BATCH_INTERVAL
+        });
         // Timers expire as of a time up to which all packets have been read, even if the process
         // is paused in between. Otherwise a pause would look like silence on the channel.
         let start_time = self.clock.read_time();
@@ -207,13 +213,17 @@ impl Driver {
         let can_wait = self.media_arrivals.is_steady(now)
             && self.views.floor.floor_status == FloorStatus::Idle
             && !self.station.is_packet_urgent();
-        let is_attended = self.rtp_output.is_some() || self.views.has_subscribers();
-        let interval = if is_attended {
+        let interval = if self.is_attended() {
             BATCH_INTERVAL
         } else {
             UNATTENDED_BATCH_INTERVAL
         };
         can_wait.then(|| now + interval)
+    }
+
+    /// Returns whether an RTP output or a browser depends on the pacing of the output.
+    fn is_attended(&self) -> bool {
+        self.rtp_output.is_some() || self.views.has_subscribers()
     }
 
     /// Returns the sockets to wait for. The downlink is last.
