@@ -2,13 +2,31 @@
 
 use std::time::Duration;
 
-/// Packets over which the corruption rate is averaged.
-const CORRUPTION_SAMPLE_COUNT: u32 = 2048;
+/// The highest random downlink loss rate that is not an outage.
+pub(crate) const DESIGN_LOSS_RATE: f64 = 0.05;
+/// Packets over which a rate is averaged.
+const RATE_SAMPLE_COUNT: u32 = 1024;
+/// The most consecutive missing packets that count as random loss, not as a fade.
+const MAX_RANDOM_GAP_COUNT: u64 = 3;
 /// The delay range forgets an echo after one to two times this many newer ones.
 const ECHO_WINDOW_COUNT: u32 = 64;
 /// The highest of `n` echo delays is raised by this many times their range over `n`, which covers
 /// the delays that so few echoes did not sample.
 const UNSAMPLED_DELAY_FACTOR: u32 = 8;
+
+/// The moving average of an event per packet.
+#[derive(Clone, Copy, Debug, Default)]
+struct EventRate {
+    rate: f64,
+    sample_count: u32,
+}
+
+impl EventRate {
+    fn add_sample(&mut self, has_event: bool) {
+        self.sample_count = RATE_SAMPLE_COUNT.min(self.sample_count + 1);
+        self.rate += (f64::from(has_event) - self.rate) / f64::from(self.sample_count);
+    }
+}
 
 /// The lowest and the highest of `echo_count` delays.
 #[derive(Clone, Copy, Debug)]
@@ -38,11 +56,11 @@ impl DelayRange {
     }
 }
 
-/// Estimates the channel's corruption rate and its highest delay.
+/// Estimates the channel's random loss and its highest delay.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct LinkEstimate {
-    corruption_rate: f64,
-    packet_count: u32,
+    corruption: EventRate,
+    loss: EventRate,
     previous_delays: DelayRange,
     current_delays: DelayRange,
 }
@@ -50,9 +68,14 @@ pub struct LinkEstimate {
 impl LinkEstimate {
     /// Records a packet of any sender.
     pub fn record_packet(&mut self, is_corrupt: bool) {
-        self.packet_count = CORRUPTION_SAMPLE_COUNT.min(self.packet_count + 1);
-        self.corruption_rate +=
-            (f64::from(is_corrupt) - self.corruption_rate) / f64::from(self.packet_count);
+        self.corruption.add_sample(is_corrupt);
+    }
+
+    /// Records a packet whose sequence number follows `missing_count` missing ones.
+    pub fn record_sequence_gap(&mut self, missing_count: u64) {
+        if missing_count <= MAX_RANDOM_GAP_COUNT {
+            (0..=missing_count).for_each(|index| self.loss.add_sample(index < missing_count));
+        }
     }
 
     /// Records the `delay` from sending a packet to receiving its echo.
@@ -67,9 +90,9 @@ impl LinkEstimate {
         });
     }
 
-    /// Returns the fraction of recent packets that arrived corrupt.
-    pub fn get_corruption_rate(&self) -> f64 {
-        self.corruption_rate
+    /// Returns the loss rate that corruption or collisions add to the design loss rate.
+    pub fn get_excess_loss_rate(&self) -> f64 {
+        self.corruption.rate.max(self.loss.rate - DESIGN_LOSS_RATE)
     }
 
     /// Returns an upper bound of the channel delay with jitter, or zero before the first echo.
@@ -99,8 +122,19 @@ mod tests {
     fn corruption_rate_follows_recent_packets() {
         let mut link = LinkEstimate::default();
         (0..400).for_each(|index| link.record_packet(index % 20 == 0));
-        assert!((link.get_corruption_rate() - 0.05).abs() < 0.001);
+        assert!((link.get_excess_loss_rate() - 0.05).abs() < 0.001);
         (0..10_000).for_each(|_| link.record_packet(false));
-        assert!(link.get_corruption_rate() < 0.001);
+        assert!(link.get_excess_loss_rate() < 0.001);
+    }
+
+    #[test]
+    fn only_random_loss_above_the_design_rate_is_excess() {
+        for (gap_period, missing_count, expected) in [(30, 1, 0.0), (9, 1, 0.05), (100, 60, 0.0)] {
+            let mut link = LinkEstimate::default();
+            for index in 0..900 {
+                link.record_sequence_gap(missing_count * u64::from(index % gap_period == 0));
+            }
+            assert!((link.get_excess_loss_rate() - expected).abs() < 0.001);
+        }
     }
 }

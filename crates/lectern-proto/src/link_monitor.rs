@@ -134,6 +134,10 @@ impl LinkMonitor {
             }
             _ => {}
         }
+        if let Some((sequence, _)) = *newest_packet {
+            self.estimate
+                .record_sequence_gap((header.sequence - sequence).saturating_sub(1));
+        }
         *newest_packet = Some((header.sequence, arrival_time));
     }
 

@@ -14,6 +14,16 @@ const MAX_COUNTED_FRAME_BYTES: usize = 12_000;
 const IDLE_DURATION: Duration = Duration::from_millis(500);
 /// The longest keyframe interval at which waiting for a keyframe is faster than repair.
 const FREQUENT_KEYFRAME_INTERVAL: Duration = Duration::from_millis(650);
+/// The shortest keyframe interval at which a fade leaves too little time to wait for a keyframe.
+const RARE_KEYFRAME_INTERVAL: Duration = Duration::from_millis(900);
+
+/// How often a moving screen has a keyframe.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum KeyframeRate {
+    Frequent,
+    Moderate,
+    Rare,
+}
 
 /// How the screen is changing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -24,7 +34,7 @@ pub(super) enum ScreenActivity {
     /// A change with few others before it, such as a new slide.
     Isolated,
     /// Frames take a substantial share of the slot.
-    Moving { has_frequent_keyframes: bool },
+    Moving(KeyframeRate),
 }
 
 #[derive(Debug)]
@@ -36,6 +46,8 @@ pub(super) struct ActivityTracker {
     /// The times of the two newest keyframes, oldest first.
     keyframe_times: [LocalTime; 2],
     activity: ScreenActivity,
+    /// Whether the source marks scene changes. RTP input does not.
+    has_scene_marks: bool,
 }
 
 impl ActivityTracker {
@@ -45,6 +57,7 @@ impl ActivityTracker {
             rate_bps: 0.0,
             frame_time: now,
             keyframe_times: [now; 2],
+            has_scene_marks: false,
             activity: ScreenActivity::Unchanged,
         }
     }
@@ -56,18 +69,22 @@ impl ActivityTracker {
         if is_keyframe {
             self.keyframe_times = [self.keyframe_times[1], now];
         }
-        if frame.is_scene_change {
+        self.has_scene_marks |= frame.is_scene_change;
+        let was_idle = idle_time > IDLE_DURATION;
+        if was_idle {
+            // Idle time is not part of a keyframe interval.
+            self.keyframe_times[1] = now;
+        }
+        if frame.is_scene_change || was_idle {
             // New content may have a longer keyframe interval.
             self.keyframe_times[0] = self.keyframe_times[1] - FREQUENT_KEYFRAME_INTERVAL;
         }
         self.rate_bps *= (-idle_time.div_duration_f64(RATE_TIME_CONSTANT)).exp();
-        self.activity = if is_keyframe && !frame.is_scene_change && idle_time > IDLE_DURATION {
+        let is_refresh = is_keyframe && self.has_scene_marks && !frame.is_scene_change;
+        self.activity = if is_refresh && was_idle {
             ScreenActivity::Unchanged
         } else if self.rate_bps > self.moving_rate_bps {
-            let keyframe_interval = self.keyframe_times[1] - self.keyframe_times[0];
-            ScreenActivity::Moving {
-                has_frequent_keyframes: keyframe_interval < FREQUENT_KEYFRAME_INTERVAL,
-            }
+            ScreenActivity::Moving(self.get_keyframe_rate(now))
         } else {
             ScreenActivity::Isolated
         };
@@ -77,14 +94,21 @@ impl ActivityTracker {
         self.activity
     }
 
-    /// Returns the class of the newest frame. Keyframes stop being frequent once one is overdue.
+    /// Returns the class of the newest frame, with the keyframe rate at `now`.
     pub fn get_activity(&self, now: LocalTime) -> ScreenActivity {
-        let is_keyframe_overdue = now - self.keyframe_times[1] >= FREQUENT_KEYFRAME_INTERVAL;
         match self.activity {
-            ScreenActivity::Moving { .. } if is_keyframe_overdue => ScreenActivity::Moving {
-                has_frequent_keyframes: false,
-            },
+            ScreenActivity::Moving(_) => ScreenActivity::Moving(self.get_keyframe_rate(now)),
             activity => activity,
+        }
+    }
+
+    /// Classifies the longer of the previous keyframe interval and the current one.
+    fn get_keyframe_rate(&self, now: LocalTime) -> KeyframeRate {
+        let [previous_time, newest_time] = self.keyframe_times;
+        match (newest_time - previous_time).max(now - newest_time) {
+            interval if interval < FREQUENT_KEYFRAME_INTERVAL => KeyframeRate::Frequent,
+            interval if interval < RARE_KEYFRAME_INTERVAL => KeyframeRate::Moderate,
+            _ => KeyframeRate::Rare,
         }
     }
 }
@@ -96,12 +120,11 @@ mod tests {
 
     #[test]
     fn frames_are_classified_by_their_predecessors() {
-        let [scrolling, film] = [false, true].map(|has_frequent_keyframes| Moving {
-            has_frequent_keyframes,
-        });
+        let [scrolling, film] = [KeyframeRate::Moderate, KeyframeRate::Frequent].map(Moving);
         let start = LocalTime::default();
         let mut tracker = ActivityTracker::new(5000, start);
         for (time_ms, reference_distance, is_scene_change, expected) in [
+            (600, 0, false, Isolated),
             (1000, 1, true, Isolated),
             (2000, 0, false, Unchanged),
             (9000, 0, true, Isolated),
@@ -124,7 +147,7 @@ mod tests {
         }
         assert_eq!(
             tracker.get_activity(start + Duration::from_secs(11)),
-            scrolling
+            Moving(KeyframeRate::Rare)
         );
     }
 }

@@ -131,7 +131,7 @@ impl MediaSender {
             &frame.data,
             activity,
             deadline,
-            self.link.get_corruption_rate(),
+            self.link.get_excess_loss_rate(),
         )
     }
 

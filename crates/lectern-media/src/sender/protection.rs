@@ -1,12 +1,11 @@
 //! Sizes the repair against random loss. `journal/screen-freshness.md` has the measurements.
 
-use super::activity::ScreenActivity;
+use super::activity::{KeyframeRate, ScreenActivity};
 use super::frame::QueuedFrame;
+use crate::link::DESIGN_LOSS_RATE;
 
-/// The highest random loss rate that is not an outage. Corrupt packets are lost in addition.
-const DESIGN_LOSS_RATE: f64 = 0.05;
-/// The highest corruption rate whose protection fits a slot beside a film.
-const MAX_CORRUPTION_RATE: f64 = 0.05;
+/// The highest excess loss rate whose protection fits a slot beside a film.
+const MAX_EXCESS_LOSS_RATE: f64 = 0.05;
 /// Protection of a moving screen's keyframe beyond its mean loss, in standard deviations.
 /// Receivers that a fade hit depend on that keyframe, and little idle capacity follows it.
 const KEYFRAME_DEVIATION_COUNT: f64 = 4.0;
@@ -14,23 +13,20 @@ const KEYFRAME_DEVIATION_COUNT: f64 = 4.0;
 const DELTA_DEVIATION_COUNT: f64 = 2.0;
 
 /// Returns the number of repair symbols that follow the source symbols of `frame`.
-pub(super) fn count_protection(frame: &QueuedFrame, corruption_rate: f64) -> usize {
+pub(super) fn count_protection(frame: &QueuedFrame, excess_loss_rate: f64) -> usize {
     let symbol_count = frame.get_symbol_count() as f64;
-    let ScreenActivity::Moving {
-        has_frequent_keyframes,
-    } = frame.activity
-    else {
+    let ScreenActivity::Moving(keyframe_rate) = frame.activity else {
         return (symbol_count * DESIGN_LOSS_RATE).ceil() as usize;
     };
-    let corruption_rate = corruption_rate.min(MAX_CORRUPTION_RATE);
+    let excess_loss_rate = excess_loss_rate.min(MAX_EXCESS_LOSS_RATE);
     let deviation_count = if frame.is_keyframe() {
         KEYFRAME_DEVIATION_COUNT
-    } else if has_frequent_keyframes {
-        // Without corruption, the second keyframe after a fade is margin enough.
-        DELTA_DEVIATION_COUNT * corruption_rate / MAX_CORRUPTION_RATE
+    } else if keyframe_rate == KeyframeRate::Frequent {
+        // Without excess loss, the second keyframe after a fade is margin enough.
+        DELTA_DEVIATION_COUNT * excess_loss_rate / MAX_EXCESS_LOSS_RATE
     } else {
         DELTA_DEVIATION_COUNT
     };
-    let loss_count = symbol_count * (DESIGN_LOSS_RATE + corruption_rate);
+    let loss_count = symbol_count * (DESIGN_LOSS_RATE + excess_loss_rate);
     (loss_count + deviation_count * loss_count.sqrt()).ceil() as usize
 }

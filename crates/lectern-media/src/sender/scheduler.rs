@@ -6,7 +6,7 @@ use lectern_types::LocalTime;
 use lectern_wire::PACKET_OVERHEAD_BYTES;
 use lectern_wire::media::SYMBOL_BYTES;
 
-use super::activity::ScreenActivity;
+use super::activity::{KeyframeRate, ScreenActivity};
 use super::frame::QueuedFrame;
 use super::repair::RepairWindow;
 use super::{SCREEN, Streams, VIDEO};
@@ -20,13 +20,15 @@ const MIN_VIDEO_SLACK: Duration = Duration::from_millis(20);
 /// The slack that video keeps for its own repair while it yields to a moving screen. A screen with
 /// frequent keyframes has time to spare before it is stale, so video then keeps a fade length.
 const MOVING_VIDEO_SLACK: Duration = Duration::from_millis(80);
+/// The same beside rare keyframes, whose repair leaves video little fill.
+const RARE_KEYFRAME_VIDEO_SLACK: Duration = Duration::from_millis(170);
 /// The queueing time after which a screen with frequent keyframes no longer yields to video, so
 /// that two keyframes arrive between a fade and the freshness limit.
 const MAX_SCREEN_WAIT: Duration = Duration::from_millis(200);
 /// Time after a screen change during which part of the fill covers the screen alone.
 const SCREEN_FILL_DURATION: Duration = Duration::from_millis(700);
-/// During that time, one fill packet in this many also covers video.
-const JOINT_FILL_PERIOD: u64 = 3;
+/// Time after a rare keyframe during which all of the fill covers the screen alone.
+const KEYFRAME_FILL_DURATION: Duration = Duration::from_millis(850);
 /// Time after its last source symbol for which video protection covers a frame.
 const PROTECTION_DURATION: Duration = Duration::from_millis(50);
 /// Allowance for jitter and hand-over before a video frame's send deadline.
@@ -82,6 +84,8 @@ impl Scheduler {
                     window.add_chain(streams, VIDEO, earlier);
                 }
             }
+        } else {
+            add_first_video_frame(&mut window, streams);
         }
         Some(Selection::Repair { stream, window })
     }
@@ -100,19 +104,14 @@ impl Scheduler {
         let required_slack = match activity {
             ScreenActivity::Unchanged => Duration::MAX,
             ScreenActivity::Isolated => MIN_VIDEO_SLACK,
-            ScreenActivity::Moving {
-                has_frequent_keyframes: true,
-            } => FADE_DURATION,
-            ScreenActivity::Moving { .. } => MOVING_VIDEO_SLACK,
+            ScreenActivity::Moving(KeyframeRate::Frequent) => FADE_DURATION,
+            ScreenActivity::Moving(KeyframeRate::Moderate) => MOVING_VIDEO_SLACK,
+            ScreenActivity::Moving(KeyframeRate::Rare) => RARE_KEYFRAME_VIDEO_SLACK,
         };
-        let is_overdue = matches!(
-            activity,
-            ScreenActivity::Moving {
-                has_frequent_keyframes: true
-            }
-        ) && screen.is_some_and(|position| {
-            now - streams[SCREEN].frames[position].queue_time > MAX_SCREEN_WAIT
-        });
+        let is_overdue = activity == ScreenActivity::Moving(KeyframeRate::Frequent)
+            && screen.is_some_and(|position| {
+                now - streams[SCREEN].frames[position].queue_time > MAX_SCREEN_WAIT
+            });
         let is_video_first = !is_overdue && self.get_video_slack(now, streams) < required_slack;
         match (video, screen) {
             (Some(position), _) if is_video_first || screen.is_none() => Some((VIDEO, position)),
@@ -163,23 +162,15 @@ impl Scheduler {
         let mut video = find_expiring_video(now, streams);
         let mut screen = streams[SCREEN].frames.len().checked_sub(1);
         if video.is_some() && screen.is_some() {
-            // Encoders with a fixed frame rate send one-packet frames of an unchanged screen.
-            let has_recent_change = streams[SCREEN].frames.iter().any(|frame| {
-                now - frame.queue_time < SCREEN_FILL_DURATION && frame.get_symbol_count() > 1
-            });
-            match activity {
+            if activity == ScreenActivity::Moving(KeyframeRate::Frequent) {
                 // The next keyframe comes before the fill could replace what a fade destroyed.
-                ScreenActivity::Moving {
-                    has_frequent_keyframes: true,
-                } => screen = None,
-                ScreenActivity::Unchanged => {}
-                _ if has_recent_change && !self.fill_count.is_multiple_of(JOINT_FILL_PERIOD) => {
-                    video = None
-                }
-                _ => {}
+                screen = None;
+            } else if self.is_screen_only_fill(now, activity, streams) {
+                video = None;
             }
         }
         let mut window = RepairWindow::default();
+        add_first_video_frame(&mut window, streams);
         let mut packet_stream = None;
         for (stream, position) in [(VIDEO, video), (SCREEN, screen)] {
             if let Some(position) = position {
@@ -188,6 +179,41 @@ impl Scheduler {
             }
         }
         packet_stream.map(|stream| Selection::Repair { stream, window })
+    }
+
+    /// Returns whether this fill packet omits video, so that it repairs the screen of a receiver
+    /// that also lacks video.
+    fn is_screen_only_fill(
+        &self,
+        now: LocalTime,
+        activity: ScreenActivity,
+        streams: &Streams,
+    ) -> bool {
+        let get_recent_frames = |duration| {
+            let frames = streams[SCREEN].frames.iter().rev();
+            frames.take_while(move |frame| now - frame.queue_time < duration)
+        };
+        // Encoders with a fixed frame rate send one-packet frames of an unchanged screen.
+        let max_symbol_count = get_recent_frames(SCREEN_FILL_DURATION)
+            .map(QueuedFrame::get_symbol_count)
+            .max();
+        match (activity, max_symbol_count) {
+            (ScreenActivity::Unchanged, _) | (_, None) => false,
+            (_, Some(1)) => self.fill_count.is_multiple_of(3),
+            (ScreenActivity::Moving(KeyframeRate::Rare), _) => {
+                get_recent_frames(KEYFRAME_FILL_DURATION).any(QueuedFrame::is_keyframe)
+                    || self.fill_count.is_multiple_of(2)
+            }
+            _ => !self.fill_count.is_multiple_of(3),
+        }
+    }
+}
+
+/// Adds the first keyframe of a new video source while it is retained. A receiver that lost the
+/// first screen frame has usually lost that too, and shows no video at all without it.
+fn add_first_video_frame(window: &mut RepairWindow, streams: &Streams) {
+    if streams[VIDEO].has_sent_first_frame() {
+        window.add_chain(streams, VIDEO, 0);
     }
 }
 

@@ -28,6 +28,8 @@ const KEYFRAME_REQUEST_INTERVAL: Duration = Duration::from_millis(300);
 #[derive(Debug)]
 pub(super) struct StreamQueue {
     pub frames: VecDeque<QueuedFrame>,
+    /// The sequence number at which the source started.
+    start_sequence: u64,
     next_sequence: u64,
     has_keyframe_request: bool,
     keyframe_request_time: Option<LocalTime>,
@@ -37,6 +39,7 @@ impl StreamQueue {
     pub fn new(first_sequence: u64) -> Self {
         Self {
             frames: VecDeque::new(),
+            start_sequence: first_sequence,
             next_sequence: first_sequence,
             has_keyframe_request: false,
             keyframe_request_time: None,
@@ -47,6 +50,12 @@ impl StreamQueue {
         *self = Self::new(self.next_sequence);
     }
 
+    /// Returns whether the oldest retained frame is the source's first, and has been sent.
+    pub fn has_sent_first_frame(&self) -> bool {
+        let oldest = self.frames.front();
+        oldest.is_some_and(|frame| frame.first_sequence == self.start_sequence && frame.is_sent())
+    }
+
     pub fn push_frame(
         &mut self,
         now: LocalTime,
@@ -54,7 +63,7 @@ impl StreamQueue {
         data: &[u8],
         activity: ScreenActivity,
         send_deadline: LocalTime,
-        corruption_rate: f64,
+        excess_loss_rate: f64,
     ) -> Result<(), FrameError> {
         FrameError::check_length(data, MAX_FRAME_BYTES)?;
         self.remove_superseded_frames(now);
@@ -70,7 +79,7 @@ impl StreamQueue {
             first_sequence: self.next_sequence,
             symbols: header.encode_symbols(data),
         };
-        frame.protection_count = count_protection(&frame, corruption_rate);
+        frame.protection_count = count_protection(&frame, excess_loss_rate);
         self.check_chain(now, &frame)?;
         let end_sequence = frame.get_sequences().end;
         let oldest = self.frames.front().unwrap_or(&frame);

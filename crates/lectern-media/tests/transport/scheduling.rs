@@ -84,6 +84,34 @@ fn moving_screen_recovers_at_its_next_keyframe_and_leaves_the_fill_to_video() {
 }
 
 #[test]
+fn fade_at_the_start_of_a_grant_delays_the_join_by_little_more_than_its_length() {
+    let transmission = transmit_with_camera(vec![create_slide(0, 60_000)]);
+    let receptions = sweep_fade(&transmission, 100 * MILLISECOND..SECOND);
+    let join_times = receptions
+        .iter()
+        .map(|reception| reception.get_join_time(0));
+    let join_time = join_times.max().unwrap();
+    assert!(join_time < 800 * MILLISECOND, "join after {join_time} us");
+}
+
+#[test]
+fn keyframe_of_an_external_encoder_is_repaired_before_the_next() {
+    // The frame sizes of x264 for slides at 10 frames/s with `-crf 28 -g 10`.
+    let byte_counts = [53, 1, 5, 9, 6, 5, 6, 2, 2, 1].map(|size_kb| 1000 * size_kb);
+    let frames = (0..70).map(|index| SourceFrame {
+        reference_distance: (index % 10 != 0).into(),
+        is_scene_change: false,
+        is_change: index % 10 == 0,
+        encode_delay: 0,
+        ..create_slide(index * 100 * MILLISECOND, byte_counts[index as usize % 10])
+    });
+    let transmission = transmit_with_camera(frames.collect());
+    let receptions = sweep_fade(&transmission, 3 * SECOND..5 * SECOND);
+    let delay = get_max_screen_delay(&receptions, 2 * SECOND..6 * SECOND);
+    assert!(delay < 720 * MILLISECOND, "delay of {delay} us");
+}
+
+#[test]
 fn playout_delay_of_670_ms_hides_rain_from_audio() {
     let mut setup = create_setup(Profile::Rain, 121 * SECOND);
     setup.config.playout_delay = Duration::from_millis(670);
