@@ -29,6 +29,8 @@ pub struct GrantRecord {
     pub silence_start_time: LocalTime,
     /// When the holder's own last announcement arrived.
     pub last_announcement_time: LocalTime,
+    /// When the last table that relayed the grant arrived.
+    pub last_relay_time: LocalTime,
     /// Whether a long reception gap followed the last news of the grant. It is then not relayed.
     pub is_stale: bool,
 }
@@ -50,6 +52,7 @@ impl GrantRecord {
             last_packet_time: DISTANT_PAST,
             silence_start_time: DISTANT_PAST,
             last_announcement_time: DISTANT_PAST,
+            last_relay_time: DISTANT_PAST,
             is_stale: false,
         };
         record.set_description(description, send_time);

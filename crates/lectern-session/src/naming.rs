@@ -34,7 +34,7 @@ impl NamingDelay {
         }
     }
 
-    /// Starts the delay of a grant that fills an uncertain slot. `phase` is `None` for a relayed grant.
+    /// Starts the delay of a grant that fills an empty slot. `phase` is `None` for a relayed grant.
     pub fn handle_adoption(
         &mut self,
         arrival_time: LocalTime,
@@ -43,7 +43,7 @@ impl NamingDelay {
     ) {
         self.adoption_time = arrival_time;
         self.holder_time = DISTANT_PAST;
-        if description.verified_age >= EXCLUSIVE_PERIOD {
+        if phase.is_none() || description.verified_age >= EXCLUSIVE_PERIOD {
             self.holder_time = self.process_start_time + MAX_NAMING_DELAY;
         }
         if phase.is_some_and(|phase| phase != HolderPhase::OnAir) {

@@ -234,7 +234,7 @@ impl SlotRecord {
             self.clear_uncertainty();
             let start_time = self.uncertainty_start_time;
             self.remove_grant_if(|grant| {
-                grant.last_packet_time < start_time
+                grant.last_packet_time.max(grant.last_relay_time) < start_time
                     && entry
                         .grant
                         .is_none_or(|relayed| !grant.has_nonce(relayed.nonce))
@@ -245,7 +245,8 @@ impl SlotRecord {
             .filter(|relayed| !self.is_released(relayed.nonce))
         {
             self.merge_relayed_grant(arrival_time, send_time - RELAY_PENALTY, &relayed);
-            if entry.is_certain {
+            let grant = self.get_live_grant(arrival_time);
+            if entry.is_certain && grant.is_some_and(|grant| grant.has_precedence(arrival_time)) {
                 self.naming_delay.limit_delay(DISTANT_PAST);
             }
         }
@@ -296,6 +297,7 @@ impl SlotRecord {
             grant.set_description(description, send_time);
         }
         grant.is_stale = false;
+        grant.last_relay_time = arrival_time;
         grant.last_packet_time = grant.last_packet_time.max(last_packet_time);
         grant.silence_start_time = grant
             .silence_start_time
@@ -321,7 +323,7 @@ impl SlotRecord {
             {
                 return None;
             }
-            None if !self.is_certain(arrival_time) => {
+            None if phase.is_none() || !self.is_certain(arrival_time) => {
                 self.naming_delay
                     .handle_adoption(arrival_time, description, phase);
             }

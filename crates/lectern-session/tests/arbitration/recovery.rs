@@ -235,3 +235,50 @@ fn holder_without_echoes_names_itself_while_a_table_relays_its_grant() {
     network.run_for(1000);
     assert!(!network.run_until(4000, |network| !network.has_agreement()));
 }
+
+#[test]
+fn new_station_does_not_name_a_released_grant_from_an_uncertain_table() {
+    let mut network = Network::new(3, 1).with_holders(2);
+    network.start_fault(0, CutDownlink, 500);
+    network.run_command(1, Floor::release_floor);
+    network.run_for(100);
+    network.start_fault(1, Crash, 0);
+    network.start_fault(2, Crash, 800);
+    assert!(
+        !network.run_until(2000, |network| network.stations[2].view.slots[1]
+            != SlotState::Unknown)
+    );
+}
+
+#[test]
+fn new_station_does_not_name_a_relayed_grant_that_may_have_been_taken_over() {
+    let mut network = Network::new(3, 1).with_holders(2);
+    let grant = network.stations[1].get_grant().unwrap();
+    network.start_fault(1, Crash, 0);
+    network.run_for(5600);
+    network.start_fault(2, Crash, 0);
+    assert!(!network.run_until(8000, |network| network.stations[2].names_holder(grant)));
+}
+
+#[test]
+fn table_that_missed_a_silent_winner_does_not_remove_its_relayed_grant() {
+    let mut network = Network::new(4, 1).with_holders(2);
+    network.request_floors(2..3);
+    network.wait_until(2000, |network| network.is_on_air(2));
+    let grant = network.stations[2].get_grant().unwrap();
+    network.run_for(10);
+    network.start_fault(2, Pause, 4900);
+    network.run_for(255);
+    network.start_fault(0, CutDownlink, 20);
+    network.start_fault(1, CutUplink, 1000);
+    network.start_fault(3, CutDownlink, 800);
+    network.run_for(800);
+    // Station 1 relays the grant without certainty, just before a certain table of station 0 arrives.
+    network.start_fault(1, CutDownlink, 690);
+    for cut_ms in (0..600).step_by(20) {
+        let mut network = network.clone();
+        network.start_fault(3, CutDownlink, cut_ms);
+        network.wait_until(2000, |network| network.stations[3].names_holder(grant));
+        assert!(!network.run_until(1000, |network| !network.stations[3].names_holder(grant)));
+    }
+}
