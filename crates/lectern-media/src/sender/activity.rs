@@ -33,6 +33,8 @@ pub(super) enum ScreenActivity {
     Unchanged,
     /// A change with few others before it, such as a new slide.
     Isolated,
+    /// The same from a source that marks no scene changes, where most frames only refresh.
+    Unmarked,
     /// Frames take a substantial share of the slot.
     Moving(KeyframeRate),
 }
@@ -85,8 +87,10 @@ impl ActivityTracker {
             ScreenActivity::Unchanged
         } else if self.rate_bps > self.moving_rate_bps {
             ScreenActivity::Moving(self.get_keyframe_rate(now))
-        } else {
+        } else if self.has_scene_marks {
             ScreenActivity::Isolated
+        } else {
+            ScreenActivity::Unmarked
         };
         let counted_bytes = frame.data.len().min(MAX_COUNTED_FRAME_BYTES);
         self.rate_bps += 8.0 * counted_bytes as f64 / RATE_TIME_CONSTANT.as_secs_f64();
@@ -115,7 +119,7 @@ impl ActivityTracker {
 
 #[cfg(test)]
 mod tests {
-    use super::ScreenActivity::{Isolated, Moving, Unchanged};
+    use super::ScreenActivity::{Isolated, Moving, Unchanged, Unmarked};
     use super::*;
 
     #[test]
@@ -124,7 +128,7 @@ mod tests {
         let start = LocalTime::default();
         let mut tracker = ActivityTracker::new(5000, start);
         for (time_ms, reference_distance, is_scene_change, expected) in [
-            (600, 0, false, Isolated),
+            (600, 0, false, Unmarked),
             (1000, 1, true, Isolated),
             (2000, 0, false, Unchanged),
             (9000, 0, true, Isolated),

@@ -20,7 +20,7 @@ const MIN_VIDEO_SLACK: Duration = Duration::from_millis(20);
 /// The slack that video keeps for its own repair while it yields to a moving screen. A screen with
 /// frequent keyframes has time to spare before it is stale, so video then keeps a fade length.
 const MOVING_VIDEO_SLACK: Duration = Duration::from_millis(80);
-/// The same beside rare keyframes, whose repair leaves video little fill.
+/// The same beside rare or unmarked keyframes, whose repair leaves video little fill.
 const RARE_KEYFRAME_VIDEO_SLACK: Duration = Duration::from_millis(170);
 /// The queueing time after which a screen with frequent keyframes no longer yields to video, so
 /// that two keyframes arrive between a fade and the freshness limit.
@@ -106,7 +106,9 @@ impl Scheduler {
             ScreenActivity::Isolated => MIN_VIDEO_SLACK,
             ScreenActivity::Moving(KeyframeRate::Frequent) => FADE_DURATION,
             ScreenActivity::Moving(KeyframeRate::Moderate) => MOVING_VIDEO_SLACK,
-            ScreenActivity::Moving(KeyframeRate::Rare) => RARE_KEYFRAME_VIDEO_SLACK,
+            ScreenActivity::Unmarked | ScreenActivity::Moving(KeyframeRate::Rare) => {
+                RARE_KEYFRAME_VIDEO_SLACK
+            }
         };
         let is_overdue = activity == ScreenActivity::Moving(KeyframeRate::Frequent)
             && screen.is_some_and(|position| {
@@ -127,8 +129,10 @@ impl Scheduler {
             let burst_count = frame.get_symbol_count() + frame.protection_count;
             let lead_count = burst_count.min(MAX_LEAD_PACKET_COUNT);
             let lead_time = self.packet_interval * lead_count as u32;
-            frame.activity == ScreenActivity::Isolated
-                && now + lead_time >= frame.queue_time + FADE_DURATION
+            matches!(
+                frame.activity,
+                ScreenActivity::Isolated | ScreenActivity::Unmarked
+            ) && now + lead_time >= frame.queue_time + FADE_DURATION
                 && frame.repair_count < frame.protection_count + lead_count + burst_count
         };
         let frames = &streams[SCREEN].frames;
