@@ -80,6 +80,14 @@ impl Request {
         }
     }
 
+    /// Returns the identity of a reservation that has completed a run.
+    pub fn get_confirmed_grant(&self) -> Option<GrantId> {
+        match &self.phase {
+            Phase::Claiming(attempt) if attempt.is_confirmed => Some(attempt.grant),
+            _ => None,
+        }
+    }
+
     pub fn get_wait_reason(&self, now: LocalTime, channel: &Channel) -> WaitReason {
         match &self.phase {
             Phase::Probing(prober) if prober.is_echo_overdue(now) => WaitReason::NoEcho,

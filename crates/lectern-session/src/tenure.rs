@@ -37,7 +37,7 @@ pub struct Tenure {
     pub verified_time: LocalTime,
     pub next_send_time: LocalTime,
     win_time: LocalTime,
-    /// Whether a holder that started earlier was heard on air directly after the win.
+    /// Whether an earlier holder may have had a lease directly after the win.
     has_predecessor: bool,
     /// The current run of all echoes, which continues the reservation's.
     short_run: EchoRun,
@@ -139,8 +139,6 @@ impl Tenure {
     pub fn handle_rival_holder(&mut self, arrival_time: LocalTime, phase: HolderPhase) {
         if phase == HolderPhase::OnAir {
             self.last_rival_on_air_time = arrival_time;
-            // The predecessor's grant may be established before it hears this one, which is not yet.
-            self.has_predecessor |= arrival_time - self.win_time < MEDIUM_GAP;
         }
         let may_have_lease = match phase {
             HolderPhase::OnAir => true,
@@ -148,6 +146,8 @@ impl Tenure {
             HolderPhase::Isolated => false,
         };
         if may_have_lease {
+            // The predecessor's grant may be established before it hears this one, which is not yet.
+            self.has_predecessor |= arrival_time - self.win_time < MEDIUM_RUN;
             self.rival_lease_end_time = arrival_time + LEASE_TIMEOUT;
             self.reset_runs();
         }

@@ -231,9 +231,15 @@ impl Floor {
 
     /// Ends the request or the tenure, and with it the presenter role.
     fn stop_activity(&mut self, now: LocalTime) {
-        if let Activity::Holding(tenure) = std::mem::replace(&mut self.activity, Activity::Idle) {
-            self.channel.handle_release(now, tenure.grant);
-            self.releases.add_grant(now, tenure.grant);
+        let grant = match std::mem::replace(&mut self.activity, Activity::Idle) {
+            Activity::Idle => None,
+            // A reservation that just stopped would look like a win hidden by a gap.
+            Activity::Requesting(request) => request.get_confirmed_grant(),
+            Activity::Holding(tenure) => Some(tenure.grant),
+        };
+        if let Some(grant) = grant {
+            self.channel.handle_release(now, grant);
+            self.releases.add_grant(now, grant);
             self.presenter.yield_role();
         }
     }

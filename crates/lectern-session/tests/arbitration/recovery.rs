@@ -282,3 +282,28 @@ fn table_that_missed_a_silent_winner_does_not_remove_its_relayed_grant() {
         assert!(!network.run_until(1000, |network| !network.stations[3].names_holder(grant)));
     }
 }
+
+#[test]
+fn cancelled_reservations_do_not_restart_the_wait_of_the_next_requester() {
+    for mut network in build_networks(5, 0) {
+        network.request_floors(0..4);
+        network.run_for(4000);
+        network.request_floors(4..5);
+        network.run_for(1200);
+        (0..4).for_each(|index| network.run_command(index, Floor::release_floor));
+        network.wait_until(3000, |network| network.is_on_air(4));
+    }
+}
+
+#[test]
+fn winner_in_an_uplink_fade_yields_to_a_returning_predecessor() {
+    let mut network = Network::new(5, 1).with_holders(4);
+    network.request_floors(4..5);
+    network.start_fault(0, CutBoth, 5450);
+    network.wait_until(6000, |network| network.is_on_air(4));
+    network.start_fault(4, CutUplink, 300);
+    network.wait_until(400, |network| network.stations[4].get_grant().is_none());
+    network.wait_until(3000, |network| {
+        network.is_on_air(0) && network.has_agreement()
+    });
+}
