@@ -131,15 +131,8 @@ impl RoleJudge<'_> {
                 .iter_tenures(self.role)
                 .filter(|tenure| self.truth.grants[tenure.grant].id == grant.id);
             let nameable: TimeSet = tenures.flat_map(|tenure| tenure.nameable.iter()).collect();
-            let false_times = nameable.complement_within(&span);
-            if self.truth.get_holder(grant).id == receiver.process.id {
-                // Without echoes, a holder cannot tell a cut uplink from a cut downlink, which must not end its grant.
-                false_names
-                    .push(&false_times - &find_agreement_excuses(&grant.outages).clip(&grant.held));
-            } else {
-                false_names.push(false_times);
-                expired_names.push(grant.activity.find_silences(EXPIRY_LIMIT).clip(&span));
-            }
+            false_names.push(nameable.complement_within(&span));
+            expired_names.push(grant.activity.find_silences(EXPIRY_LIMIT).clip(&span));
         }
         let stopped = receiver
             .process
