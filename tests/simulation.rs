@@ -53,6 +53,11 @@ fn run_lectern(
     )
 }
 
+fn assert_scenario_passes(text: &str) {
+    let report = simulate_and_check(&Scenario::parse(text).unwrap()).unwrap();
+    assert!(report.passed, "{:#?}", report.violations);
+}
+
 #[test]
 fn fixed_random_fault_scenarios_pass() {
     let (_cores, directory) = (
@@ -89,9 +94,23 @@ fn questions_survive_restarts_and_releases() {
           { at_s = 45.1, stations = 1, action = "ask_question", bytes = 500 },
           { at_s = 45.2, stations = 1, action = "release_floor" },
         ]"#;
-    let scenario = Scenario::parse(text).unwrap();
-    let report = simulate_and_check(&scenario).unwrap();
-    assert!(report.passed, "{:#?}", report.violations);
+    assert_scenario_passes(text);
+}
+
+#[test]
+fn asker_without_an_echo_is_suspended_like_any_holder() {
+    let text = r#"
+        duration_s = 22
+        station_count = 2
+        channel = { profile = "clear" }
+        event = [
+          { at_s = 0, stations = 0, action = "request_floor", media = [] },
+          { at_s = 0, stations = 0, action = "request_presenter" },
+          { at_s = 10, stations = 1, action = "ask_question", bytes = 90 },
+          { at_s = 11, stations = 1, action = "cut", link = "down", duration_s = 4 },
+          { at_s = 11.4, stations = 1, action = "ask_question", bytes = 0 },
+        ]"#;
+    assert_scenario_passes(text);
 }
 
 #[test]
@@ -103,8 +122,7 @@ fn grant_during_a_backoff_is_a_checked_sample_of_floor_progress() {
           { at_s = 1, stations = 0, action = "cut", duration_s = 9 },
           { at_s = 9, stations = 0, action = "request_floor", media = [] },
         ]"#;
-    let report = simulate_and_check(&Scenario::parse(text).unwrap()).unwrap();
-    assert!(report.passed, "{:#?}", report.violations);
+    assert_scenario_passes(text);
 }
 
 #[test]

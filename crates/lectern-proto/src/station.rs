@@ -357,7 +357,8 @@ impl Station {
     fn queue_floor_event(&mut self) {
         let mut view = Box::new(self.floor_view.clone());
         if self.requested_sources.is_none() {
-            view.floor_status = FloorStatus::Idle;
+            view.question_slot_status =
+                std::mem::replace(&mut view.floor_status, FloorStatus::Idle);
         }
         self.view_events.push_back(Event::FloorChanged(view));
     }

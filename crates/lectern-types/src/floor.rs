@@ -88,6 +88,8 @@ pub struct FloorView {
     pub presenter: Option<Holder>,
     /// This station's own floor request.
     pub floor_status: FloorStatus,
+    /// The status of a slot that is needed only for a question, while `floor_status` is `Idle`.
+    pub question_slot_status: FloorStatus,
     /// This station's own presenter request.
     pub presenter_status: PresenterStatus,
 }

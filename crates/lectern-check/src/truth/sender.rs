@@ -98,15 +98,11 @@ impl Sender {
         }
     }
 
-    /// A process that holds a slot only to submit a question reports `Idle`, but names its own grant.
+    /// A slot that is held only for a question counts if the bus attributes its grant to the process.
     fn infer_floor_status(&self, view: &FloorView) -> FloorStatus {
-        let own_grant = view.slots.iter().find_map(|slot| match slot {
-            SlotState::Held(holder) => self.asker_grants.get(&holder.grant),
-            SlotState::Free | SlotState::Unknown => None,
-        });
-        match (view.floor_status, own_grant) {
-            (FloorStatus::Idle, Some(&grant)) => FloorStatus::OnAir(grant),
-            (status, _) => status,
+        match view.question_slot_status.grant() {
+            Some(grant) if self.asker_grants.contains(&grant) => view.question_slot_status,
+            _ => view.floor_status,
         }
     }
 

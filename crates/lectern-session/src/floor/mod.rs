@@ -287,6 +287,7 @@ impl Floor {
             .channel
             .find_named_presenter(now, own_grant.map(|grant| grant.slot));
         let mut view = FloorView {
+            question_slot_status: FloorStatus::Idle,
             slots: Slot::ALL.map(|slot| self.channel.get_slot_state(now, slot)),
             presenter: other_presenter.map(|record| record.holder.clone()),
             floor_status,
