@@ -5,9 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use lectern_trace::{
     Digest, InputRecord, LogError, LogSource, Micros, StationEvent, StationLogReader,
 };
-use lectern_types::{
-    FloorStatus, FloorView, GrantId, MediaKind, PresenterStatus, QuestionId, SlotState,
-};
+use lectern_types::{FloorStatus, FloorView, GrantId, MediaKind, PresenterStatus, QuestionId};
 
 use super::Frame;
 use crate::timeline::Timeline;
