@@ -37,7 +37,7 @@ In the simulator, in rain, unless stated. These precede the last two fixes in th
 | Explorer | A 10 s minimum of the delay came from the idle slot, so audio played up to 4 ms late | 0.5 to 1 s window |
 | Explorer | A holder at 99% loss took its missing echoes for a cut uplink and left | It needs 100 control packets of others without an echo |
 | Explorer | A suspended holder played its successor for 27 ms while naming itself | It follows only what it names |
-| Explorer | Two presenter requests in a row fell silent and blocked the role for 12 s | A request too short to have won is ignored. Two longer ones can still do this. |
+| Explorer | Two presenter requests in a row fell silent and blocked the role for 12 s | A request too short to have won is ignored. Two longer ones can still do this: see proof 4. |
 | Random mixes | After a cut, a station named a superseded holder from its first packet | It waits 80 ms for the successor |
 
 Wrong guess: that seniority gives equal turns. Of 150 continuous requesters, each got 3 to 8 turns around a mean of 4, probably because a
@@ -68,17 +68,107 @@ It visits 371,000 states. Each of these edits to the real code was caught:
 | Reception gaps ignored | One sender per slot, one presenter |
 | A presenter doesn't wait for the others to be idle | One presenter |
 
+## Second search
+
+Three of 10,000 random scenarios broke `agreement`, and we had called such cases impossible. All three were fixable. So was a holder that named
+itself after 8 s of a cut uplink: it must keep its *grant* in case its downlink is cut, but that outage excuses it from *naming* anybody.
+
+We then played new seeds with media reduced to audio. Each fix below has a test in `recovery.rs` or `tests/counterexamples.rs`.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 9093, 104142, 105784 | The 80 ms wait for a successor discarded a suspended holder's only announcement | Record it, and delay only the naming |
+| 6528 | A presenter resumed after a 6.8 s pause in which its socket overflowed | A holder that sent nothing for 5.2 s asks again. Alone on the channel, it then waits as for a cold start. |
+| 9774 | A new station named a presenter that returned from a two-way cut | Naming delay |
+| 9774, once that was fixed | The silent successor outranked the returned holder for 6.8 s | Precedence ends after 5.25 s, and an unheard holder yields |
+| 101546, 209986 | An uplink fade hid one win from the next winner, and both grants became established | The newer one yields in its first 400 ms |
+| 124558 | A suspended successor and an on-air predecessor both kept the slot for good | The suspended one yields after 40 echoes |
+| 103590, 145918 | A hand-over, or the end of a question's slot, cancelled a presenter request | The request stays |
+| 120847 | A requester at 80% loss never completed a run and outranked the rest | It ranks last after 2 s |
+| 105417 | A grant timed out 0.93 s into a cut, after its holder had returned | Drop it 280 ms into the gap |
+| 109769 | A reservation after a second gap cleared the doubt from the first | Track the claimant |
+| 134387, 169516, 174474 | A new station believed the first table, which was out of date | Delay naming a relayed grant; one table doesn't remove what another relays |
+| 206661 | Four reservations were cancelled at 5.3 s, and the silence restarted the fifth requester's wait | Release a cancelled reservation |
+
+| Scenario in `scenarios/arbitration/` | Before | After |
+|---|---|---|
+| `superseded-presenter-cut`, 200 seeds | 198 fail | 4 fail |
+| `lossy-presenter-request`, 200 seeds | 63 fail | 0 |
+| `interrupted-reservations`, 200 seeds | 9 fail | 0 |
+| Four requesters with `delay_ms = 800`, 200 seeds | 79 fail | 0; 1 with only the delay learnt from withdrawn claims |
+| `contested-cold-start`, 4,000 seeds: last speaker heard after 8 s | 614 | 420 |
+| The same: p99 and p99.9 | 9,514 and 10,461 ms | 9,118 and 10,874 ms |
+| `../question-rush`, seeds 1 to 10: worst access p99 | 3,299 ms | 2,871 ms |
+
+### The slot that stayed free for 10.15 s
+
+Six requesters in `storm` reproduced it once in 20,000 seeds. An uplink fade let a bid displace a reservation just before its win. In each of
+the next rounds the highest bid made everybody withdraw and then failed itself, at 1 s per round. A confirmed reservation now ignores bids,
+and contested bids are sent twice. We measured these two changes only together.
+
+A scripted fade showed a second cause. When every reservation was interrupted at once, each slot stayed uncertain for 5.25 s unless its claimant
+returned within 250 ms. Any later claim of that station now ends the doubt.
+
+### First probes
+
+`cold-start` over 10,000 seeds, against `cut-requesters-from-start` over seeds 1 to 10. The last two rows also have a later repair schedule.
+
+| Windows of a station that never heard a holder | p99 | Over 8 s | Runs with a stale screen |
+|---|---|---|---|
+| 0, 1.9 and 3.8 s | 7,822 ms | 12 | 4 |
+| 0, 0.75 and 1.5 s | 6,674 ms | 0 | 8 |
+| 0, 1.5 and 3.75 s, then multiples of 3.75 s | Not run | Not run | 4 |
+| 0, 1.7 and 3.4 s, then at random (chosen) | 7,623 ms | 4 | 3 |
+
+The two kinds of station receive the same, nothing, so one schedule serves both. A fade takes a window with probability 2.7%, and only two windows
+fit before 8 s without the damage of the second row. One of the 10,000 lost three and broke `floor_progress`, with the first schedule and the last.
+
+### Wrong guesses
+
+| Tried | Result |
+|---|---|
+| A holder that returns to a silent channel sends no media for 5.25 s | No `agreement` failure in 10,000, but a lone lecturer is mute 3.7 s longer, and 4 runs had no checked sample of a promise. It waits 2.3 s. |
+| The naming delay after an "isolated" announcement also hides the slot | It passed seed 101661 and broke 130089 and 132166, whose holders were silent for under 5 s. It now hides only the role. |
+| A holder stops naming itself 6.8 s after its last echo, whatever tables say | 5 failures in about 6,000: a cut downlink, then a cut uplink |
+| After 6.5 s without a presenter, ignore any silent request | The pauses of `silent-request-b`, in rain, failed 9 of 200 seeds, down from 190. The model check found two presenters. |
+
+### Still failing
+
+The final rules failed 1 of seeds 300,000 to 319,999 with audio only. The earlier ones failed 7 of seeds 100,000 to 109,999.
+These are all the unfixed failures from about 110,000 such scenarios:
+
+| Seeds | Failure | Status |
+|---|---|---|
+| 101661, 124558, 133709 | A new station names a slot's returned predecessor | Proof 3, for a slot |
+| 167625 | A release inside a 3.75 s outage, then a crash: named 50 ms too long | Proof 2. A shorter grant timeout would pass this instance. |
+| 222519 | Two presenter requests fall silent in turn | Proof 4 |
+| 175048 | In `storm`, fades take three probe windows | Open: see the first probes |
+| 227458 | All four claimants or winners of a cold start are cut off within 1.1 s, and the silence restarts the fifth's wait | Open |
+| 315299 | The only other holder, at 80% loss, misses a 10 ms tenure and relays the slot as free | Open |
+
 ## Cases that no protocol passes
 
-1. **A silence that starts inside an outage.** Station R is cut from time 0 to 4 s, and no other holder transmits. In one run the holder falls silent
-   at 0 s and must be gone at 8 s. In another it falls silent at 3.9 s and must be named from 7 s to 8.9 s. R receives the same packets in both.
-   The checker accepts `unknown` here unless a description reached R after the outage, so we have no rate for it.
-2. **A change hidden by an outage, then silence.** R is cut from 0 to 2 s; A releases, B wins, is established and falls silent, as does everyone else.
-   From 5 s R must not name A. With a fade of 1 s instead, and A silent from 1 s, R receives the same and must name A until 6 s.
-3. **A superseded holder that receives nothing.** With its downlink alone cut, it must keep its grant. With both links cut and a successor that is now
-   silent, it must not name itself. It receives nothing in both, and a new station that hears only its announcements is in the same position.
+A station's view depends only on its user's commands, its own randomness and the packets that it received, with their times. If those are equal in two
+runs and the promises demand different views, every protocol fails one of them. A randomized one fails one with probability 1/2 or more.
 
-Failures of the second kind occurred once in the 20,000 audio scenarios (for 0.17 s; a shorter grant timeout would have passed that instance). The
-third occurred once there (0.19 s) and once in about 2,500 with full media (0.77 s).
+Each pair is in `scenarios/arbitration/indistinguishable/`. `tests/counterexamples.rs` asserts that the station receives the same bytes at the
+same times in both, and asserts the checker's verdicts.
 
-Open: in 1 of the 20,000, the fourth slot of a contested cold start stayed free for 10.15 s. We did not establish the cause.
+1. **A silence that starts inside an outage** (`silence-start`). A is the only holder, and R is cut from 10 to 14 s. A dies at 10 s in run a, and at 13.7 s
+   in run b. R receives nothing after 10 s in either. At 18.3 s, run a forbids naming A, which has been silent for 8 s. Run b requires it: A has been
+   silent for 4.6 s and the outage is 4.3 s old. We fail b. The checker accepts `unknown` there; without that clause, 1 of 1,000 audio scenarios fails.
+2. **A change hidden by an outage, then silence** (`hidden-change`). In run a, R is cut from 10 to 10.9 s and A dies at 10.6 s, so `floor_stability`
+   requires R to name A until 15.6 s. In run b, R is cut from 10 to 12.2 s, during which A's release and B's whole tenure are broadcast and both die.
+   `agreement` forbids naming A from 15.2 s. R receives nothing after 10 s in either. This holds for any protocol that hands a slot over within
+   about 2 s. We fail b, and the checker reports it.
+3. **A superseded holder that receives nothing** (`presenter`). A presents and loses its downlink at 10 s. In run b its uplink is also cut until 28 s,
+   so `floor_progress` makes B the presenter by 25 s. B falls silent at 27.5 s in both, and N starts at 28.3 s. A receives the same in both runs, so it
+   sends the same, and that is all that N receives. At 32 s, run a requires N to name A, and run b forbids it until 32.5 s. We fail b, which needs
+   one more fault, and the checker reports it.
+4. **Two presenter requests that fall silent** (`silent-request`). This assumes what the model check asserts: nobody presents until the previous
+   presenter has been silent for 5 s. Three holders ask. Stop the first winner just before its win, or just after it and before it announces it. The
+   others receive the same in both runs, so they wait 5 s in both. Do the same to the second winner. In the run where neither won, the third
+   presents after two such waits and the elections between them, which is over 10 s. The checker reports it.
+
+The checker also restarts timers on a holder's own outage, since a release that is never broadcast equals a silence. Without that, 12 of 1,000
+audio scenarios fail. Without the 3 s that it allows a view from before a change or an outage while the holder is silent, 30 fail.
