@@ -22,6 +22,9 @@ pub fn draw_loopback_address() -> IpAddr {
 /// Hands out ascending ports of one IP address that are free for both UDP and TCP.
 pub struct PortAllocator {
     ip: IpAddr,
+    /// Where ports are tested. A child process that is being spawned inherits the test socket for
+    /// a moment, so a private `ip`, where only wildcard sockets can conflict, is not used for it.
+    probe_ip: IpAddr,
     ports: std::ops::Range<u16>,
 }
 
@@ -30,6 +33,7 @@ impl Default for PortAllocator {
     fn default() -> Self {
         Self {
             ip: draw_loopback_address(),
+            probe_ip: draw_loopback_address(),
             ports: FIRST_PRIVATE_PORT..FIRST_EPHEMERAL_PORT,
         }
     }
@@ -40,19 +44,20 @@ impl PortAllocator {
     pub fn new(first_address: SocketAddr) -> Self {
         Self {
             ip: first_address.ip(),
+            probe_ip: first_address.ip(),
             ports: first_address.port()..u16::MAX,
         }
     }
 
     /// Returns the first of `port_count` consecutive free ports. It is even if there are several.
     pub fn allocate_ports(&mut self, port_count: u16) -> Result<SocketAddr> {
-        let ip = self.ip;
+        let Self { ip, probe_ip, .. } = *self;
         UdpSocket::bind((ip, 0)).with_context(|| format!("cannot bind to {ip}"))?;
         let mut free_count = 0;
         for port in &mut self.ports {
             let is_aligned = free_count > 0 || port_count == 1 || port % 2 == 0;
-            let is_free =
-                UdpSocket::bind((ip, port)).is_ok() && TcpListener::bind((ip, port)).is_ok();
+            let is_free = UdpSocket::bind((probe_ip, port)).is_ok()
+                && TcpListener::bind((probe_ip, port)).is_ok();
             free_count = if is_aligned && is_free {
                 free_count + 1
             } else {
@@ -75,7 +80,8 @@ mod tests {
 
     #[test]
     fn port_range_skips_a_bound_port_and_starts_even() {
-        let mut allocator = PortAllocator::default();
+        let mut allocator =
+            PortAllocator::new((draw_loopback_address(), FIRST_PRIVATE_PORT).into());
         let _socket = UdpSocket::bind((allocator.ip, FIRST_PRIVATE_PORT + 2)).unwrap();
         assert_eq!(
             allocator.allocate_ports(4).unwrap().port(),
