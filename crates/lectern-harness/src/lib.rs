@@ -11,6 +11,7 @@ mod http;
 mod launcher;
 mod observer;
 mod output_directory;
+mod prefault;
 mod process;
 mod progress;
 mod run;

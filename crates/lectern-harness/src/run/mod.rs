@@ -21,6 +21,7 @@ use lectern_trace::{BUS_LOG_FILE_NAME, KEY_FILE_NAME, read_observer_clock};
 use crate::cluster::{Cluster, JOIN_TIMEOUT};
 use crate::host::{StealMeter, raise_open_file_limit};
 use crate::observer::Observers;
+use crate::prefault::PrefaultedMemory;
 use crate::stop::StopSignal;
 use crate::{
     HostRequirement, HostShare, Interrupt, PortAllocator, Priority, ProcessGroup, StationLauncher,
@@ -61,12 +62,14 @@ pub fn run_share(config: &RunConfig, share: Option<&HostShare>) -> Result<()> {
     } = config;
     let stations = share.map_or(0..scenario.station_count, |share| share.stations.clone());
     validate_events(scenario)?;
-    HostRequirement::estimate(scenario, stations.clone()).check_host()?;
+    let requirement = HostRequirement::estimate(scenario, stations.clone());
+    requirement.check_host()?;
     raise_open_file_limit()?;
     let _lock = claim_output_directory(output_directory, &config.scenario_path, scenario)
         .with_context(|| format!("cannot use output directory {}", output_directory.display()))?;
     let key_file = output_directory.join(KEY_FILE_NAME);
     lectern_station::generate_key_file(&key_file)?;
+    let _memory = PrefaultedMemory::new(requirement.memory_mib);
 
     let mut allocator = PortAllocator::default();
     let uplink = allocator.allocate_ports(lectern_types::limits::SLOT_COUNT as u16)?;
