@@ -1,5 +1,6 @@
 //! RTP inputs from encoders that behave unusually.
 
+use std::iter::once;
 use std::net::SocketAddr;
 use std::thread::sleep;
 use std::time::Duration;
@@ -8,6 +9,7 @@ use lectern_rtp::split_nal_units;
 use lectern_station::ProblemKind;
 use lectern_trace::scenario::Profile;
 use lectern_types::{MediaKind, MediaSet, Slot};
+use serde_json::json;
 
 use crate::media::{RtpSource, encode_clip, join_nal_units, read_time};
 use crate::network::{JOIN_LIMIT, TIMEOUT, TestNetwork, TestStation};
@@ -258,4 +260,38 @@ fn tiny_frames_are_lost_no_more_often_than_large_ones() {
         tiny_count <= large_count,
         "{tiny_count} tiny and {large_count} large frames were lost"
     );
+}
+
+/// Switches an RTP screen off while its slide is shown, and then while its slide is in flight.
+fn assert_withdrawn_slide_does_not_return(output_station_index: usize) {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let slides = encode_clip(&network, SMALL_PATTERN, "-g 1 -frames:v 4");
+    let input = network.allocate_address();
+    let mut options = [format!("--screen-input rtp://{input}"), String::new()];
+    options[output_station_index] += &format!(" --rtp-output {}", network.rtp_output);
+    let [sender, _receiver] = [0, 1].map(|index| network.start_station(index, &options[index]));
+    let probe = network.start_probe(sender.acquire_floor().slot, MediaKind::Screen);
+    let send_slide = |index: usize, duration_ms| {
+        let _source = RtpSource::start(input, index as u32, once(slides[index].clone()));
+        sleep(Duration::from_millis(duration_ms));
+    };
+    for (index, shown_ms) in [(0, 2000), (2, 100)] {
+        send_slide(index, shown_ms);
+        sender.send_command("PATCH", "/api/floor", json!({ "media": [] }));
+        send_slide(index + 1, 3000);
+        let start_time = read_time();
+        sender.send_command("PATCH", "/api/floor", json!({ "media": ["screen"] }));
+        let frames = probe.wait_for_frames(start_time, 3);
+        assert!(frames.iter().all(|frame| frame.data == slides[index + 1]));
+    }
+}
+
+#[test]
+fn withdrawn_slide_does_not_return_at_its_sender() {
+    assert_withdrawn_slide_does_not_return(0);
+}
+
+#[test]
+fn withdrawn_slide_does_not_return_at_a_receiver() {
+    assert_withdrawn_slide_does_not_return(1);
 }

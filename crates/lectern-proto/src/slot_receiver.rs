@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lectern_media::{MediaConfig, MediaReceiver};
 use lectern_session::FollowedGrant;
-use lectern_types::{GrantId, LocalTime, OutputFrame};
+use lectern_types::{GrantId, LocalTime, MediaKind, MediaSet, OutputFrame};
 
 /// The media receivers of one slot.
 #[derive(Default)]
@@ -51,6 +51,26 @@ impl SlotReceiver {
         self.current.as_mut()?.1.poll_frame(now)
     }
 
+    /// Applies this station's own source list without waiting for its echo.
+    pub(crate) fn record_own_sources(
+        &mut self,
+        now: LocalTime,
+        own_grant: GrantId,
+        sources: MediaSet,
+    ) {
+        if let Some((grant, receiver)) = &mut self.current
+            && *grant == own_grant
+        {
+            receiver.record_sources(now.into(), sources);
+        }
+    }
+
+    pub(crate) fn is_picture_withdrawn(&self, kind: MediaKind) -> bool {
+        self.current
+            .as_ref()
+            .is_some_and(|(_, receiver)| receiver.is_picture_withdrawn(kind))
+    }
+
     pub(crate) fn get_screen_age(&self, now: LocalTime) -> Option<Duration> {
         self.current.as_ref()?.1.get_screen_age(now)
     }
@@ -69,7 +89,7 @@ impl SlotReceiver {
 #[cfg(test)]
 mod tests {
     use lectern_media::MediaSender;
-    use lectern_types::{InputFrame, MediaKind, Slot, SourceId};
+    use lectern_types::{InputFrame, Slot, SourceId};
     use lectern_wire::Header;
 
     use super::*;

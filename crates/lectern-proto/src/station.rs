@@ -217,6 +217,12 @@ impl Station {
             })
     }
 
+    /// Returns whether the newest output frame of `kind` in `slot` must no longer be shown, because
+    /// its source was switched off after it was sent.
+    pub fn is_picture_withdrawn(&self, slot: Slot, kind: MediaKind) -> bool {
+        self.receivers[slot.index()].is_picture_withdrawn(kind)
+    }
+
     /// Returns whether a delay in reading packets would delay a slide or lose an audio frame.
     pub fn is_packet_urgent(&self) -> bool {
         self.receivers.iter().any(SlotReceiver::is_packet_urgent)
@@ -291,7 +297,8 @@ impl Station {
 
     fn set_requested_sources(&mut self, now: LocalTime, requested_sources: Option<MediaSet>) {
         let sources = requested_sources.unwrap_or_default();
-        if let Some((_, sender)) = &mut self.sender {
+        if let Some((grant, sender)) = &mut self.sender {
+            self.receivers[grant.slot.index()].record_own_sources(now, *grant, sources);
             for kind in self
                 .requested_sources
                 .unwrap_or_default()

@@ -42,17 +42,36 @@ impl Network {
         network.run_command(LECTURER, Command::RequestFloor(MediaSet::ALL));
         network.run_command(LECTURER, Command::RequestPresenter);
         network.advance_ms(9000);
+        network.send_slide();
+        network.advance_ms(1000);
+        network
+    }
+
+    /// Returns the lecturer's slot.
+    fn send_slide(&mut self) -> Slot {
         let slide = InputFrame {
-            capture_time: network.now,
+            capture_time: self.now,
             data: vec![7; 50_000].into(),
             ..Default::default()
         };
-        network.stations[LECTURER]
-            .handle_frame(network.now, MediaKind::Screen, slide)
-            .unwrap()
-            .unwrap();
-        network.advance_ms(1000);
-        network
+        let result = self.stations[LECTURER].handle_frame(self.now, MediaKind::Screen, slide);
+        result.unwrap().unwrap().0.slot
+    }
+
+    /// Returns each station's number of output frames, and whether the newest is withdrawn.
+    fn get_screen_states(&self, slot: Slot) -> [(usize, bool); 2] {
+        [LECTURER, LISTENER].map(|index| {
+            let is_withdrawn = self.stations[index].is_picture_withdrawn(slot, MediaKind::Screen);
+            (self.outputs[index].frames.len(), is_withdrawn)
+        })
+    }
+
+    /// Removes the packets of `kind` from the channel and returns them.
+    fn take_packets(&mut self, kind: PacketKind) -> Vec<Vec<u8>> {
+        let (taken, remaining) = (self.in_flight.drain(..))
+            .partition(|(_, packet)| Header::parse(packet).unwrap().kind == kind);
+        self.in_flight = remaining;
+        taken.into_iter().map(|(_, packet)| packet).collect()
     }
 
     fn run_command(&mut self, index: usize, command: Command) {
@@ -287,5 +306,47 @@ fn memory_stays_flat_across_cuts() {
     for cut_ms in [200, 2000, 30_000, 600_000] {
         let byte_count = measure_growth(cut_ms);
         assert!(byte_count < 20_000, "{byte_count} bytes after {cut_ms} ms");
+    }
+}
+
+#[test]
+fn slide_that_completes_after_its_source_was_switched_off_is_withdrawn() {
+    let mut network = Network::start_lecture();
+    let slot = network.send_slide();
+    network.advance_ms(200);
+    let slide_packets = network.take_packets(PacketKind::Screen);
+    network.run_command(LECTURER, Command::RequestFloor(MediaSet::default()));
+    assert_eq!(network.get_screen_states(slot), [(1, true), (1, false)]);
+    network.advance_ms(100);
+    network.run_command(LECTURER, Command::RequestFloor(MediaSet::ALL));
+    network.advance_ms(300);
+    assert_eq!(network.get_screen_states(slot), [(1, true); 2]);
+
+    let delayed_packets = slide_packets
+        .into_iter()
+        .map(|packet| (network.now, packet));
+    network.in_flight = delayed_packets.chain(network.in_flight).collect();
+    network.advance_ms(1);
+    assert_eq!(network.get_screen_states(slot), [(2, true); 2]);
+}
+
+#[test]
+fn slide_that_precedes_its_source_list_is_not_withdrawn() {
+    let mut network = Network::start_lecture();
+    network.run_command(LECTURER, Command::RequestFloor(MediaSet::default()));
+    network.advance_ms(250);
+    let earlier_summaries = network.take_packets(PacketKind::State);
+    network.run_command(LECTURER, Command::RequestFloor(MediaSet::ALL));
+    let slot = network.send_slide();
+    network.advance_ms(250);
+    network.take_packets(PacketKind::State);
+    network.advance_ms(250);
+    for packet in earlier_summaries {
+        network.deliver_packet(LECTURER, &packet);
+        network.deliver_packet(LISTENER, &packet);
+    }
+    for duration_ms in [1, 1000] {
+        network.advance_ms(duration_ms);
+        assert_eq!(network.get_screen_states(slot), [(2, false); 2]);
     }
 }

@@ -2,7 +2,7 @@
 
 use lectern_types::limits::SLOT_COUNT;
 use lectern_types::{
-    Event, FloorView, GrantId, Holder, MediaKind, OutputFrame, SlotState, StateView,
+    Event, FloorView, GrantId, Holder, MediaKind, OutputFrame, Slot, SlotState, StateView,
 };
 use tokio::sync::broadcast;
 
@@ -42,27 +42,20 @@ impl Views {
         match event {
             Event::Frame(frame) if frame.kind != MediaKind::Audio => self.store_frame(frame),
             Event::FloorChanged(floor) => self.floor = *floor,
-            Event::StateChanged(state) => self.set_state(*state),
+            Event::StateChanged(state) => self.state = *state,
             Event::Frame(_) | Event::KeyframeRequired(_) => {}
         }
     }
 
-    /// Discards the picture of each source that was switched off, so that it cannot reappear.
-    fn set_state(&mut self, state: StateView) {
-        for (old, new) in self.state.holders.iter().zip(&state.holders) {
-            if let (Some(old), Some(new)) = (old, new)
-                && old.grant == new.grant
-            {
-                for kind in old
-                    .sources
-                    .iter()
-                    .filter(|&kind| !new.sources.contains(kind))
-                {
-                    self.chains[new.grant.slot.index()][kind as usize].clear();
+    /// Discards each picture that `is_withdrawn`, so that it cannot reappear with its source.
+    pub fn discard_pictures(&mut self, is_withdrawn: impl Fn(Slot, MediaKind) -> bool) {
+        for (slot, chains) in Slot::ALL.into_iter().zip(&mut self.chains) {
+            for (kind, chain) in MediaKind::ALL.into_iter().zip(chains) {
+                if !chain.is_empty() && is_withdrawn(slot, kind) {
+                    chain.clear();
                 }
             }
         }
-        self.state = state;
     }
 
     fn store_frame(&mut self, frame: OutputFrame) {
@@ -112,52 +105,5 @@ impl Views {
                 .cloned()
                 .collect(),
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use lectern_types::{HolderState, MediaSet, Slot};
-
-    use super::*;
-
-    #[test]
-    fn picture_of_a_withdrawn_screen_does_not_return_with_the_source() {
-        let grant = GrantId {
-            slot: Slot::ALL[0],
-            nonce: 1,
-        };
-        let build_state_event = |sources| {
-            let mut state = StateView::default();
-            state.holders[0] = Some(HolderState {
-                grant,
-                sources,
-                is_screen_stalled: false,
-                description: "".into(),
-            });
-            Event::StateChanged(state.into())
-        };
-        let mut views = Views::default();
-        views.floor.slots[0] = SlotState::Held(Holder {
-            grant,
-            name: "Namur".into(),
-        });
-        views.handle_event(build_state_event(MediaSet::ALL));
-        views.handle_event(Event::Frame(OutputFrame {
-            grant,
-            kind: MediaKind::Screen,
-            index: Default::default(),
-            capture_time: Default::default(),
-            rtp_timestamp: 0,
-            reference_distance: 0,
-            scene: Default::default(),
-            data: Default::default(),
-        }));
-        assert_eq!(views.subscribe().frames.len(), 1);
-
-        views.handle_event(build_state_event(MediaSet::default()));
-        views.handle_event(build_state_event(MediaSet::ALL));
-        assert!(views.subscribe().frames.is_empty());
-        assert!(!views.has_current_picture(grant, MediaKind::Screen));
     }
 }

@@ -109,11 +109,16 @@ impl SenderClock {
         self.channel_delay = channel_delay;
     }
 
-    /// Updates the mapping with one packet and returns its unwrapped send time.
-    pub fn add_sample(&mut self, wire_time: WireTime, arrival_time: LocalTime) -> SenderTime {
+    /// Returns the instant with the value `wire_time` that is nearest to the newest send time.
+    pub fn unwrap_time(&self, wire_time: WireTime) -> SenderTime {
         let newest = self.lowest.map_or(0, |lowest| lowest.send_time.0);
         let ticks = wire_time.0.wrapping_sub(newest as u32) as i32;
-        let send_time = SenderTime(newest + i64::from(ticks));
+        SenderTime(newest + i64::from(ticks))
+    }
+
+    /// Updates the mapping with one packet and returns its unwrapped send time.
+    pub fn add_sample(&mut self, wire_time: WireTime, arrival_time: LocalTime) -> SenderTime {
+        let send_time = self.unwrap_time(wire_time);
         let nanos = arrival_time.as_micros() * 1000 - send_time.as_nanos();
         let sample = Transit { send_time, nanos };
 

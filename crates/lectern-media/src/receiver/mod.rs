@@ -8,11 +8,12 @@ mod picture;
 use std::time::Duration;
 
 use lectern_fec::{STREAM_COUNT, SymbolId, SymbolRange, WindowDecoder};
-use lectern_types::{GrantId, LocalTime, OutputFrame};
+use lectern_types::{GrantId, LocalTime, MediaKind, MediaSet, OutputFrame};
 use lectern_wire::media::{
     AudioEntry, AudioHeader, SYMBOL_BYTES, SYMBOL_STREAMS, SymbolBody, Window,
 };
-use lectern_wire::{Header, ParseError, Reader};
+use lectern_wire::state::StateBody;
+use lectern_wire::{Header, PacketKind, ParseError, Reader, WireTime};
 
 use self::assembly::FrameAssembler;
 use self::audio::AudioPlayout;
@@ -67,7 +68,24 @@ impl MediaReceiver {
             .for_each(PicturePlayout::restart_chain);
     }
 
-    /// Handles an authenticated packet of the grant. A control packet only updates the clock.
+    /// Records that the sender offered only `sources` at `time` on its clock.
+    pub fn record_sources(&mut self, time: WireTime, sources: MediaSet) {
+        for picture in &mut self.pictures {
+            if !sources.contains(picture.kind) {
+                picture.withdraw_source(self.clock.unwrap_time(time));
+            }
+        }
+    }
+
+    /// Returns whether `kind` was switched off after its newest output frame was sent.
+    ///
+    /// Send times decide, because a frame and a source list can be received in either order.
+    pub fn is_picture_withdrawn(&self, kind: MediaKind) -> bool {
+        let mut pictures = self.pictures.iter();
+        pictures.any(|picture| picture.kind == kind && picture.is_withdrawn())
+    }
+
+    /// Handles an authenticated packet of the grant. Packets of every kind update the clock.
     pub fn handle_packet(
         &mut self,
         now: LocalTime,
@@ -78,6 +96,11 @@ impl MediaReceiver {
         let send_time = self
             .clock
             .add_sample(header.send_time, arrival_time.min(now));
+        if header.kind == PacketKind::State
+            && let Ok(StateBody::Summary(summary)) = StateBody::parse(body)
+        {
+            self.record_sources(header.send_time, summary.sources);
+        }
         let Some(kind) = header.kind.media_kind() else {
             return Ok(());
         };

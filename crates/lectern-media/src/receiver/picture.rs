@@ -31,7 +31,7 @@ struct BufferedFrame {
 #[derive(Debug)]
 pub(super) struct PicturePlayout {
     grant: GrantId,
-    kind: MediaKind,
+    pub kind: MediaKind,
     playout_delay: Duration,
     /// Complete frames after the newest output frame, in sequence order.
     frames: VecDeque<BufferedFrame>,
@@ -50,6 +50,10 @@ pub(super) struct PicturePlayout {
     newest_packet: (u64, SenderTime),
     /// When the newest output frame was last known to be the sender's newest frame.
     pub current_time: Option<SenderTime>,
+    /// The newest time at which the source is known to have been off.
+    withdrawal_time: Option<SenderTime>,
+    /// The highest end sequence number of a packet that was sent before `withdrawal_time`.
+    withdrawn_end_sequence: u64,
 }
 
 impl PicturePlayout {
@@ -67,6 +71,8 @@ impl PicturePlayout {
             reference_indices: VecDeque::new(),
             newest_packet: Default::default(),
             current_time: None,
+            withdrawal_time: None,
+            withdrawn_end_sequence: 0,
         }
     }
 
@@ -98,6 +104,7 @@ impl PicturePlayout {
     /// Confirms the frames that are at least as new as a packet that ends at `end_sequence`.
     pub fn confirm_frames(&mut self, end_sequence: u64, send_time: SenderTime) {
         self.newest_packet = self.newest_packet.max((end_sequence, send_time));
+        self.update_withdrawn_frames();
         self.update_current_time();
         let is_confirmed = |buffered: &BufferedFrame| end_sequence <= buffered.frame.sequences.end;
         if self.has_stale_frames && self.frames.back().is_some_and(is_confirmed) {
@@ -110,6 +117,18 @@ impl PicturePlayout {
             }
             self.update_frames();
         }
+    }
+
+    /// Records that the source was off at `time`.
+    pub fn withdraw_source(&mut self, time: SenderTime) {
+        self.withdrawal_time = self.withdrawal_time.max(Some(time));
+        self.update_withdrawn_frames();
+    }
+
+    /// Returns whether the source was switched off after the newest output frame was sent.
+    pub fn is_withdrawn(&self) -> bool {
+        self.previous
+            .is_some_and(|(_, end)| end <= self.withdrawn_end_sequence)
     }
 
     /// Returns whether a packet has covered symbols beyond the newest output frame.
@@ -197,6 +216,13 @@ impl PicturePlayout {
     fn update_current_time(&mut self) {
         if self.previous.is_some() && !self.is_frame_incomplete() {
             self.current_time = Some(self.newest_packet.1);
+        }
+    }
+
+    fn update_withdrawn_frames(&mut self) {
+        let (end_sequence, send_time) = self.newest_packet;
+        if Some(send_time) < self.withdrawal_time {
+            self.withdrawn_end_sequence = end_sequence;
         }
     }
 

@@ -129,6 +129,8 @@ impl Driver {
             let host_time = read_observer_clock();
             let now = self.clock.to_local_time(host_time);
             let Some(event) = self.station.poll_event(now) else {
+                self.views
+                    .discard_pictures(|slot, kind| self.station.is_picture_withdrawn(slot, kind));
                 if let Some(output) = &mut self.rtp_output {
                     output.handle_timeout(now, &self.views);
                 }
@@ -150,7 +152,15 @@ impl Driver {
         match &event {
             Event::KeyframeRequired(kind) => self.request_keyframe(*kind),
             Event::FloorChanged(floor) => log_floor_change(&self.views.floor, floor),
-            Event::Frame(frame) => self.record_frame(now, frame),
+            Event::Frame(frame) => {
+                self.record_frame(now, frame);
+                if self
+                    .station
+                    .is_picture_withdrawn(frame.grant.slot, frame.kind)
+                {
+                    return;
+                }
+            }
             Event::StateChanged(_) => {}
         }
         let is_floor_change = matches!(event, Event::FloorChanged(_));
