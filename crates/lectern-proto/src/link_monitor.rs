@@ -1,10 +1,11 @@
 //! Counts losses, fades, echoes and rejected datagrams for the operator and the media sender.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use lectern_media::LinkEstimate;
 use lectern_types::limits::SLOT_COUNT;
-use lectern_types::{GrantId, LinkStats, LocalTime, MediaKind};
+use lectern_types::{GrantId, LinkStats, LocalTime, MediaKind, SourceId};
 use lectern_wire::{Header, OpenError, PacketKind, ParseError, WireTime};
 
 /// The shortest gap in reception that counts as a fade.
@@ -13,11 +14,15 @@ const MIN_FADE_DURATION: Duration = Duration::from_millis(80);
 /// The time after a grant in which its predecessor's release and its rivals' claims are expected.
 const HAND_OVER_DURATION: Duration = Duration::from_secs(5);
 
+/// Own grants whose echoes are recognized. A release is repeated while later grants are in use.
+const OWN_GRANT_CAPACITY: usize = 32;
+
 /// The highest sequence number and its arrival time for each packet kind of one grant.
 #[derive(Clone, Copy, Debug)]
 struct GrantStreams {
     grant: GrantId,
     newest_packets: [Option<(u64, LocalTime)>; PacketKind::ALL.len()],
+    control_source_id: Option<SourceId>,
 }
 
 /// The source of [`LinkStats`].
@@ -26,7 +31,8 @@ pub(crate) struct LinkMonitor {
     counters: LinkStats,
     estimate: LinkEstimate,
     streams: [Option<GrantStreams>; SLOT_COUNT],
-    own_grants: [Option<GrantId>; SLOT_COUNT],
+    /// The grants that this station sent under, newest first.
+    own_grants: VecDeque<GrantId>,
     last_arrival_time: Option<LocalTime>,
     /// The arrival of the last packet before this station won its grant.
     grant_start_time: LocalTime,
@@ -56,13 +62,16 @@ impl LinkMonitor {
 
     pub(crate) fn record_transmission(&mut self, grant: GrantId) {
         self.counters.sent_packet_count += 1;
-        self.own_grants[grant.slot.index()] = Some(grant);
+        if !self.own_grants.contains(&grant) {
+            self.own_grants.push_front(grant);
+            self.own_grants.truncate(OWN_GRANT_CAPACITY);
+        }
     }
 
     /// Returns whether this station sent the packet within twice the last echo delay.
     pub(crate) fn is_timely_echo(&self, arrival_time: LocalTime, header: &Header) -> bool {
         let delay_ms = WireTime::from(arrival_time).micros_since(header.send_time) as f64 / 1000.0;
-        self.own_grants[header.grant.slot.index()] == Some(header.grant)
+        self.own_grants.contains(&header.grant)
             && self
                 .counters
                 .echo_delay_ms
@@ -88,7 +97,7 @@ impl LinkMonitor {
         let is_hand_over = matches!(header.kind, PacketKind::Claim | PacketKind::Control)
             && arrival_time - self.grant_start_time < HAND_OVER_DURATION;
         self.counters.slots[slot.index()].received_packet_count += 1;
-        if self.own_grants[slot.index()] == Some(header.grant) {
+        if self.own_grants.contains(&header.grant) {
             self.record_echo();
             let delay_micros = WireTime::from(arrival_time).micros_since(header.send_time);
             self.counters.echo_delay_ms = Some(delay_micros as f64 / 1000.0);
@@ -112,7 +121,11 @@ impl LinkMonitor {
         let streams = streams.get_or_insert_with(|| GrantStreams {
             grant,
             newest_packets: Default::default(),
+            control_source_id: None,
         });
+        if header.kind == PacketKind::Control {
+            streams.control_source_id = Some(header.source_id);
+        }
         let newest_packet = &mut streams.newest_packets[header.kind as usize];
         let lost_count = &mut self.counters.slots[grant.slot.index()].lost_packet_count;
 
@@ -139,6 +152,20 @@ impl LinkMonitor {
                 .record_sequence_gap((header.sequence - sequence).saturating_sub(1));
         }
         *newest_packet = Some((header.sequence, arrival_time));
+    }
+
+    /// Records the sequence number of a packet of a grant that is not followed. If it repeats the
+    /// release of a holder's previous grant, it leaves no gap in that holder's control stream.
+    pub(crate) fn skip_sequence(&mut self, header: &Header) {
+        for streams in self.streams.iter_mut().flatten() {
+            if streams.control_source_id == Some(header.source_id)
+                && header.kind == PacketKind::Control
+                && let Some((sequence, _)) = &mut streams.newest_packets[header.kind as usize]
+                && header.sequence == *sequence + 1
+            {
+                *sequence = header.sequence;
+            }
+        }
     }
 
     pub(crate) fn get_estimate(&self) -> LinkEstimate {

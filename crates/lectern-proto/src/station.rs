@@ -267,6 +267,7 @@ impl Station {
         self.propagate_changes(now);
 
         let Some(followed) = self.get_followed(header.grant) else {
+            self.monitor.skip_sequence(header);
             return Ok(());
         };
         self.monitor.record_sequence(arrival_time, header);

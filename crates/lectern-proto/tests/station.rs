@@ -350,3 +350,24 @@ fn slide_that_precedes_its_source_list_is_not_withdrawn() {
         assert_eq!(network.get_screen_states(slot), [(2, false); 2]);
     }
 }
+
+#[test]
+fn repeated_release_of_the_previous_grant_is_no_collision_replay_or_loss() {
+    let mut network = Network::start_lecture();
+    for gap_ms in [0, 200, 1000, 4000] {
+        network.run_command(LISTENER, Command::RequestFloor(MediaSet::ALL));
+        network.advance_ms(2500);
+        network.run_command(LISTENER, Command::ReleaseFloor);
+        network.advance_ms(gap_ms);
+    }
+    network.advance_ms(2000);
+    for index in [LECTURER, LISTENER] {
+        let stats = network.get_stats(index);
+        let lost_counts = stats.slots.map(|slot| slot.lost_packet_count);
+        assert_eq!(
+            (stats.collision_count, stats.rejected.replayed, lost_counts),
+            (0, 0, [0; 4]),
+            "station {index}"
+        );
+    }
+}
