@@ -128,6 +128,15 @@ describe("the console's controls", () => {
     await tokenPage.close();
   });
 
+  it("shows no presentation tools in a browser that cannot play the seminar", async () => {
+    const unsupportedPage = await browser.newPage();
+    await unsupportedPage.addInitScript(() => delete window.VideoDecoder);
+    await unsupportedPage.goto(station.url);
+    await waitForText(unsupportedPage, "#placeholder-title", "cannot play the seminar");
+    assert.equal(await unsupportedPage.locator("#stage-tools :visible").count(), 0);
+    await unsupportedPage.close();
+  });
+
   it("says that all four slots are held, then that no echo is heard, and then goes on air", async () => {
     await clickButton(page, "Request floor");
     await waitForText(page, "#floor-detail", "All four slots are held");
