@@ -12,6 +12,8 @@ use crate::{Problem, ProblemKind};
 /// Time for which a single occurrence stays listed.
 const INCIDENT_LIFETIME: Duration = Duration::from_secs(10);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Consecutive health checks without an echo that are a fault, and no longer a fade.
+const NO_ECHO_CHECK_COUNT: u32 = 3;
 /// Corruption rejects a few of the packets that arrive. A fault rejects at least one in this many,
 /// as one holder of four with the wrong key does.
 const REJECTION_DIVISOR: u64 = 10;
@@ -35,6 +37,7 @@ pub(crate) struct Diagnosis {
     downlink_description: String,
     receive_buffer_bytes: usize,
     previous_sample: LinkSample,
+    no_echo_check_count: u32,
     unrecorded_frame_count: u64,
     /// The message and the expiry time of each current problem.
     problems: BTreeMap<ProblemKind, (String, LocalTime)>,
@@ -46,6 +49,7 @@ impl Diagnosis {
             downlink_description,
             receive_buffer_bytes,
             previous_sample: LinkSample::default(),
+            no_echo_check_count: 0,
             unrecorded_frame_count: 0,
             problems: BTreeMap::new(),
         }
@@ -79,7 +83,9 @@ impl Diagnosis {
     }
 
     pub fn clear_problem(&mut self, kind: ProblemKind) {
-        self.problems.remove(&kind);
+        if self.problems.remove(&kind).is_some() {
+            log_resolution(kind);
+        }
     }
 
     pub fn expire_problems(&mut self, now: LocalTime) {
@@ -87,7 +93,7 @@ impl Diagnosis {
             .problems
             .extract_if(.., |_, (_, expiry_time)| *expiry_time < now)
         {
-            tracing::info!("{kind}: resolved");
+            log_resolution(kind);
         }
     }
 
@@ -128,20 +134,24 @@ impl Diagnosis {
             );
             self.report_problem(now, ProblemKind::NothingArriving, message);
         }
-        if let FloorStatus::Waiting(WaitReason::NoEcho) | FloorStatus::Suspended(_) =
-            sample.floor_status
-        {
+        self.no_echo_check_count = match sample.floor_status {
+            FloorStatus::Waiting(WaitReason::NoEcho) | FloorStatus::Suspended(_) => {
+                self.no_echo_check_count + 1
+            }
+            _ => 0,
+        };
+        if self.no_echo_check_count >= NO_ECHO_CHECK_COUNT {
             let message =
                 "no echo of this station's packets is heard; check --uplink and the transmitter";
             self.report_problem(now, ProblemKind::NoEcho, message.into());
         }
         if sample.stats.collision_count > previous.stats.collision_count {
-            let message = "collisions: another station is sending in this station's slot";
+            let message = "another station is sending in this station's slot";
             self.report_incident(now, ProblemKind::Collisions, message.into());
         }
         if sample.local_drop_count > previous.local_drop_count {
             let message = format!(
-                "local drops: the receive buffer of {} bytes overflowed; raise net.core.rmem_max \
+                "the receive buffer of {} bytes overflowed; raise net.core.rmem_max \
                  or reduce this host's load",
                 self.receive_buffer_bytes
             );
@@ -161,7 +171,7 @@ impl Diagnosis {
         });
         let is_frequent = |get_count| get_increase(get_count) * REJECTION_DIVISOR > accepted_count;
         if is_frequent(|stats| stats.rejected.unauthenticated) {
-            let message = "wrong key: packets fail authentication with every key in --key-file";
+            let message = "packets fail authentication with every key in --key-file";
             self.report_incident(now, ProblemKind::WrongKey, message.into());
         }
         if is_frequent(|stats| stats.rejected.newer_version) {
@@ -182,8 +192,14 @@ impl Diagnosis {
     }
 }
 
+fn log_resolution(kind: ProblemKind) {
+    tracing::info!("{kind}: resolved");
+}
+
 #[cfg(test)]
 mod tests {
+    use lectern_types::{GrantId, Slot};
+
     use super::*;
 
     fn diagnose_sample(
@@ -210,6 +226,41 @@ mod tests {
         };
         assert!(get_problems(302).is_empty());
         assert!(get_problems(421)[0].message.ends_with("from 400 to 550"));
+    }
+
+    #[test]
+    fn missing_echo_is_reported_at_the_third_consecutive_check() {
+        let mut diagnosis = Diagnosis::new(String::new(), 0);
+        let grant = GrantId {
+            slot: Slot::ALL[0],
+            nonce: 1,
+        };
+        let (on_air, suspended) = (FloorStatus::OnAir(grant), FloorStatus::Suspended(grant));
+        let waiting = FloorStatus::Waiting(WaitReason::NoEcho);
+        let statuses = [
+            waiting, suspended, on_air, waiting, suspended, suspended, on_air,
+        ];
+        let report_times = (0..).zip(statuses).filter(|&(time_s, floor_status)| {
+            let sample = LinkSample {
+                floor_status,
+                ..LinkSample::default()
+            };
+            diagnose_sample(&mut diagnosis, time_s, sample) == [ProblemKind::NoEcho]
+        });
+        assert_eq!(Vec::from_iter(report_times), [(5, suspended)]);
+    }
+
+    #[test]
+    fn message_does_not_repeat_its_kind() {
+        let mut diagnosis = Diagnosis::new(String::new(), 0);
+        let mut sample = LinkSample::default();
+        sample.stats.collision_count = 1;
+        sample.stats.rejected.unauthenticated = 1;
+        sample.local_drop_count = 1;
+        assert_eq!(diagnose_sample(&mut diagnosis, 0, sample).len(), 3);
+        for Problem { kind, message } in diagnosis.get_problems() {
+            assert!(!message.starts_with(&kind.to_string().replace('_', " ")));
+        }
     }
 
     #[test]

@@ -9,7 +9,7 @@ const WAIT_REASONS = {
   listening: "Listening for a free slot…",
   claiming: "Claiming a slot…",
   all_slots_held: "All four slots are held. Your request stays open.",
-  no_echo: "No echo is heard. Check the uplink and the downlink.",
+  no_echo: "Waiting for this station's echo…",
 };
 
 /** @param {Session} session */
@@ -50,8 +50,11 @@ export function explainFloor(session) {
     return { level: "warning", phase: "On air", detail };
   }
   if (own.floor === "on_air") return { level: "live", phase: "On air", detail: explainOnAir(session) };
-  if (own.floor === "suspended") return { level: "warning", phase: "Suspended", detail: WAIT_REASONS.no_echo };
-  return { level: "warning", phase: "Waiting", detail: WAIT_REASONS[own.wait_reason ?? "listening"] };
+  const isSuspended = own.floor === "suspended";
+  const detail = problems.some(({ kind }) => kind === "no_echo")
+    ? "No echo is heard. Check the uplink and the downlink."
+    : WAIT_REASONS[isSuspended ? "no_echo" : (own.wait_reason ?? "listening")];
+  return { level: "warning", phase: isSuspended ? "Suspended" : "Waiting", detail };
 }
 
 /**
