@@ -2,6 +2,7 @@
 
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::path::Path;
+use std::time::Duration;
 use std::{env, fs, thread};
 
 use lectern_bus::{Bus, BusConfig, Delivery, StationAddress};
@@ -17,6 +18,7 @@ use crate::support::{LECTERN_PATH, get_core_count, reserve_cores, wait_until};
 
 const NAMESPACE_VARIABLE: &str = "LECTERN_TEST_NAMESPACE";
 const GROUP: &str = "239.1.1.1:5000";
+const OTHER_GROUP: &str = "239.1.1.2:5000";
 
 /// Runs `test` in a child process with private network and mount namespaces, in an empty directory.
 fn run_in_namespace(core_count: usize, test: impl FnOnce()) {
@@ -86,12 +88,17 @@ impl Link {
 
     /// Starts a station in the namespace `host` with this link as its `--interface`.
     fn start_station(self, host: &str, station_index: u16, options: &str) -> TestStation {
+        let options = format!("--interface link{} {options}", self.index);
+        self.start_routed_station(host, station_index, &options)
+    }
+
+    /// Starts a station in the namespace `host` whose routing table selects the interface.
+    fn start_routed_station(self, host: &str, station_index: u16, options: &str) -> TestStation {
         let console = SocketAddr::from((self.host_ip, 8000 + station_index));
         let mut command = parse_command(&format!("nsenter --net=/run/netns/{host}"));
         let arguments = format!(
-            "station --name station-{station_index} --key-file network.key --interface link{} \
-             --console {console} --console-token-file token {options}",
-            self.index
+            "station --name station-{station_index} --key-file network.key \
+             --console {console} --console-token-file token {options}"
         );
         command.arg(LECTERN_PATH).args(arguments.split_whitespace());
         TestStation::start(command, console, Path::new(&format!("{station_index}.log")))
@@ -196,7 +203,6 @@ fn stations_in_150_namespaces_play_one_group_that_tshark_reads_as_rtp() {
 #[test]
 fn only_the_chosen_interface_and_group_are_used() {
     run_in_namespace(1, || {
-        const OTHER_GROUP: &str = "239.1.1.2:5000";
         let [satellite, campus] = [0, 1].map(|index| Link::create(index, "host"));
         run_ip(&format!(
             "-n host route add default via {}",
@@ -244,6 +250,34 @@ fn only_the_chosen_interface_and_group_are_used() {
                 socket.drain_queue(|_, _, _| claim = Some(()));
             }
             claim
+        });
+    });
+}
+
+#[test]
+fn stations_resume_after_their_interface_is_replaced() {
+    run_in_namespace(1, || {
+        let create_link = || {
+            let link = Link::create(0, "host");
+            run_ip("-n host route add default dev link0");
+            link
+        };
+        let link = create_link();
+        let options = format!(
+            "--downlink {GROUP} --uplink {}:6000 --uplink-source {}:4000 --audio-input generated",
+            link.gateway_ip, link.host_ip
+        );
+        let sender = link.start_station("host", 0, &options);
+        let listener = link.start_routed_station("host", 1, &format!("--downlink {OTHER_GROUP}"));
+
+        run_ip("link delete gateway0");
+        thread::sleep(Duration::from_secs(1));
+        let _bus = start_multicast_bus(&[create_link()]);
+        sender.acquire_floor();
+        let socket = UdpSocket::bind((link.gateway_ip, 0)).unwrap();
+        wait_until("a datagram arrives", TIMEOUT, || {
+            socket.send_to(&[0x80], OTHER_GROUP).unwrap();
+            (listener.get_state().link.rejected.truncated > 0).then_some(())
         });
     });
 }

@@ -61,6 +61,14 @@ impl Shared {
 
     /// Runs the driver whenever a socket is readable or a timeout expires, until it is stopped.
     pub fn run_protocol_loop(&self) -> anyhow::Result<()> {
+        while !self.lock_driver().is_stopped {
+            self.poll_sockets()?;
+        }
+        Ok(())
+    }
+
+    /// Runs the driver until it is stopped or has replaced a socket.
+    fn poll_sockets(&self) -> anyhow::Result<()> {
         let sockets: Vec<OwnedFd> = self.lock_driver().clone_receive_sockets()?;
         let descriptors =
             std::iter::once(self.waker.as_fd()).chain(sockets.iter().map(AsFd::as_fd));
@@ -74,6 +82,9 @@ impl Shared {
                     return Ok(());
                 }
                 driver.run_step();
+                if std::mem::take(&mut driver.has_new_downlink) {
+                    return Ok(());
+                }
                 let now = self.clock.read_time();
                 let batch_time = driver.get_next_batch_time(now);
                 driver.wake_time = batch_time.unwrap_or_else(|| driver.poll_timeout());

@@ -74,6 +74,8 @@ pub enum ProblemKind {
     LocalDrops,
     /// The playout delay is too short for the channel, so audio is dropped.
     PlayoutDelay,
+    /// The sockets cannot be opened on an interface that was replaced.
+    Interface,
     /// Sending on the uplink fails.
     Uplink,
     /// Sending to the RTP output fails.

@@ -22,12 +22,12 @@ pub(crate) use setup::build_driver;
 use crate::clock::Clock;
 use crate::diagnosis::{Diagnosis, LinkSample};
 use crate::input::Inputs;
-use crate::net::{DatagramReceiver, DatagramSender};
+use crate::net::{DatagramReceiver, DatagramSender, Interface};
 use crate::rtp_output::RtpOutput;
 use crate::shared::Shared;
 use crate::trace_file::TraceFile;
 use crate::views::Views;
-use crate::{ProblemKind, StationError, StationStatus};
+use crate::{ProblemKind, StationError, StationOptions, StationStatus};
 
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_micros(HEARTBEAT_INTERVAL as u64);
 
@@ -41,8 +41,12 @@ pub(crate) struct Driver {
     pub rtp_output: Option<RtpOutput>,
     pub recorder: Option<Recorder>,
     pub trace: Option<StationLogWriter<TraceFile>>,
+    options: StationOptions,
+    interface: Option<Interface>,
     downlink: DatagramReceiver,
     uplink: Option<DatagramSender>,
+    /// Whether the result of [`Self::clone_receive_sockets`] is out of date.
+    pub has_new_downlink: bool,
     last_arrival_time: LocalTime,
     media_arrivals: MediaArrivals,
     playout_delay: Duration,
@@ -258,15 +262,19 @@ impl Driver {
             stats: self.station.get_stats(now),
             floor_status: self.views.floor.floor_status,
             silence: now - self.last_arrival_time,
-
             local_drop_count: self.downlink.get_drop_count(),
         };
+        let link_error = self.restore_link(sample.silence).err();
         let heartbeat = self
             .trace
             .as_mut()
             .map(|trace| trace.record_heartbeat(read_observer_clock(), sample.local_drop_count));
         let output_socket = self.rtp_output.as_mut().map(|output| &mut output.socket);
         let failures = [
+            (
+                ProblemKind::Interface,
+                link_error.map(|error| format!("{error:#}")),
+            ),
             (
                 ProblemKind::Uplink,
                 self.uplink.as_mut().and_then(DatagramSender::take_failure),

@@ -1,4 +1,5 @@
 //! Builds a driver from the options: reads the keys, opens the files and binds the sockets.
+//! Binds them again when their interface is replaced.
 
 use std::net::SocketAddr;
 use std::sync::Weak;
@@ -9,7 +10,7 @@ use lectern_proto::{Station, StationConfig, get_media_rates};
 use lectern_record::Recorder;
 use lectern_trace::{StationLogWriter, read_observer_clock};
 
-use super::{Driver, MediaArrivals};
+use super::{Driver, HEALTH_CHECK_INTERVAL, MediaArrivals};
 use crate::clock::Clock;
 use crate::config::read_key_file;
 use crate::diagnosis::Diagnosis;
@@ -64,8 +65,11 @@ pub(crate) fn build_driver(options: &StationOptions) -> Result<(StationInfo, Dri
         rtp_output: rtp_output.transpose()?,
         recorder: options.record.as_deref().map(Recorder::start).transpose()?,
         trace: trace_file.transpose()?.map(StationLogWriter::new),
+        options: options.clone(),
+        interface,
         downlink,
         uplink: uplink.transpose()?,
+        has_new_downlink: false,
         last_arrival_time: now,
         media_arrivals: MediaArrivals::default(),
         playout_delay: info.playout_delay,
@@ -76,6 +80,44 @@ pub(crate) fn build_driver(options: &StationOptions) -> Result<(StationInfo, Dri
         is_stopped: false,
     };
     Ok((info, driver))
+}
+
+impl Driver {
+    /// Restores the link if its interface was removed and created again, which ends a socket's
+    /// device binding and group membership. `silence` is the time since the last datagram.
+    pub(super) fn restore_link(&mut self, silence: Duration) -> Result<()> {
+        let options = &self.options;
+        let downlink_ip = require_option(&options.downlink, "downlink")?.ip();
+        if self.interface.is_none() && downlink_ip.is_multicast() && silence > HEALTH_CHECK_INTERVAL
+        {
+            self.downlink.rejoin_group(downlink_ip);
+        }
+        let Some(interface) = self
+            .interface
+            .as_ref()
+            .and_then(Interface::find_replacement)
+        else {
+            return Ok(());
+        };
+        let uplink = options
+            .uplink
+            .filter(|address| interface.is_used_for(address.ip()))
+            .map(|address| open_uplink(address, options.uplink_source, Some(&interface)))
+            .transpose()?;
+        if interface.is_used_for(downlink_ip) {
+            let (mut downlink, _) = open_downlink(options, Some(&interface))?;
+            downlink.previous_drop_count = self.downlink.get_drop_count();
+            self.downlink = downlink;
+            self.has_new_downlink = true;
+        }
+        self.uplink = uplink.or(self.uplink.take());
+        tracing::info!(
+            "reopened the sockets on interface {}",
+            interface.description
+        );
+        self.interface = Some(interface);
+        Ok(())
+    }
 }
 
 fn require_option<'a, T>(value: &'a Option<T>, key: &str) -> Result<&'a T> {

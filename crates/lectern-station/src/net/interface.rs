@@ -17,6 +17,7 @@ pub struct Interface {
     pub(crate) index: u32,
     /// The name, and the address if the user selected the interface by it.
     pub(crate) description: String,
+    name_or_address: String,
     /// The directly connected subnets of this host, and whether each is on this interface.
     subnets: Vec<(IpNet, bool)>,
 }
@@ -48,21 +49,40 @@ impl Interface {
         Ok(Self {
             name: name.to_owned(),
             index: if_nametoindex(name)?,
+            name_or_address: name_or_address.to_owned(),
             subnets: subnets.collect(),
             description: expected_ip.map_or(name.to_owned(), |ip| format!("{name} ({ip})")),
         })
     }
 
-    /// Restricts `socket` to this interface, unless `ip` is directly connected only to another one.
-    pub(super) fn restrict_socket(&self, socket: &Socket, ip: IpAddr) -> io::Result<()> {
+    /// Returns the device that has replaced this one, as after a USB modem is reconnected.
+    pub(crate) fn find_replacement(&self) -> Option<Self> {
+        if if_nametoindex(self.name.as_str()) == Ok(self.index) {
+            return None;
+        }
+        let replacement = Self::find(&self.name_or_address).ok()?;
+        // The new device may have no address yet.
+        (replacement.index != self.index).then(|| Self {
+            subnets: self.subnets.clone(),
+            ..replacement
+        })
+    }
+
+    /// Returns whether `ip` uses this interface: unless it is directly connected only to another one.
+    pub(crate) fn is_used_for(&self, ip: IpAddr) -> bool {
         let matches = self
             .subnets
             .iter()
             .filter(|(subnet, _)| subnet.contains(&ip));
-        match matches.map(|&(_, is_own)| is_own).max() {
-            Some(false) => Ok(()),
-            Some(true) | None => socket.bind_device(Some(self.name.as_bytes())),
+        matches.map(|&(_, is_own)| is_own).max() != Some(false)
+    }
+
+    /// Restricts `socket` to this interface if `ip` uses it.
+    pub(super) fn restrict_socket(&self, socket: &Socket, ip: IpAddr) -> io::Result<()> {
+        if self.is_used_for(ip) {
+            socket.bind_device(Some(self.name.as_bytes()))?;
         }
+        Ok(())
     }
 }
 

@@ -32,6 +32,8 @@ pub struct DatagramReceiver {
     buffers: Vec<u8>,
     /// The clocks when the queue was last empty.
     drained_at: ClockReading,
+    /// The drops of the sockets that this one replaced.
+    pub(crate) previous_drop_count: u64,
 }
 
 impl DatagramReceiver {
@@ -66,7 +68,14 @@ impl DatagramReceiver {
             socket,
             buffers: vec![0; BATCH_LENGTH * BUFFER_BYTES],
             drained_at: ClockReading::read(),
+            previous_drop_count: 0,
         })
+    }
+
+    /// Joins the multicast group `ip` on the interface that the routing table selects now.
+    pub(crate) fn rejoin_group(&self, ip: IpAddr) {
+        // This fails if the socket is already a member there, or if there is no route.
+        _ = join_group(&self.socket, ip, 0);
     }
 
     /// Calls `handle_datagram(read_time, arrival_time, datagram)`, in host time, until the queue is empty.
@@ -145,7 +154,7 @@ impl DatagramReceiver {
                 &mut length,
             );
         }
-        values[libc::SK_MEMINFO_DROPS as usize].into()
+        self.previous_drop_count + u64::from(values[libc::SK_MEMINFO_DROPS as usize])
     }
 
     /// Returns the size of the receive buffer that the kernel granted.
