@@ -15,6 +15,8 @@ and 10 ms of caution in the other raises audio loss from 1.05 to 1.15 times its 
 | Up to 2.2 ms late in 4%, all with 10 ms of jitter | The announced minimum came from the idle slot. Jitter that preserves order lifts the minimum of a full slot by 3 to 5 ms. Forty packets of caution were too few. | The sender's minimum spans 0.5 to 1 s instead of 10 to 20. Receivers also sample control packets, and scale the uncertainty with measured jitter. |
 | A source's first frames were dropped | The larger uncertainty reached the nominal playout time. The change was pushed with failing tests and fixed minutes later. | The uncertainty is capped below the playout margin. |
 | 250 ms of audio at 409 to 424 ms, at every station of a real run | A 49 ms stall left a queue that a full slot drained at only 2 ms per second. Receivers adopted it as a clock step after 1 s, before the sender announced it. | A step is adopted after 3 s. The pacer drains a queue when the echo delay rises. |
+| Up to 11 ms late at the start of a grant, with 30 ms of jitter or more | The delay measured in the idle slot was lower than any that receivers saw. | Audio packets carry an upper bound of the delay, which receivers use for their first 2 s. |
+| Audio loss of 1.13 times the floor on a busy host | A 20 ms read batch left 12 ms for scheduling delay, so frames that had arrived in time were dropped. | A station with no RTP output and no browser outputs audio one batch early. |
 
 ## Choices
 

@@ -44,6 +44,24 @@ All runs were on 32 cores shared with other work, one run per row.
   packet took 42 ms from its deadline check to the observer's socket, and arrived after the station had
   sent the next two. We take that for a stall of a virtual CPU, which no check in the station can cover.
 
+## The first use of memory
+
+On a newly started virtual machine, `faults-1000` failed as `host_overload`: 22 stations stalled for up to
+about 300 ms when media began. They fault in 4 GiB within 2.5 s there. Touching a GiB took 0.4 s where the
+hypervisor had mapped it before and 3.7 s where it had not, so a second run on the same machine hid the cause.
+
+To reproduce it, another process held all mapped memory while 800 stations played the scenario's first 11 s.
+The two versions ran alternately on an idle host.
+
+| | Overload violations | Bus lateness p99 | Slowest join |
+|---|---|---|---|
+| Before | 69, 197, 56 | 86, 22, 11 ms | 1,493, 2,119, 1,135 ms |
+| The runner touches the memory first | 0, 0, 0 | 4.5, 6.7, 4.6 ms | 814, 852, 817 ms |
+
+That adds about 3 s to the start. The runner keeps one page in 128, because the guest returns free 2 MiB blocks
+to the hypervisor. Touching the memory in each station was not built: it would move the same stall to the
+moment when 800 of them start.
+
 ## Observers
 
 - Kernel timestamps let one thread drain 96 sockets every 20 ms without losing precision. The observed time

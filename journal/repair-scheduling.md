@@ -81,7 +81,7 @@ Each row removes one rule from "Both".
 
 ## Generality
 
-| Case | `baseline` | Final |
+| Case | `baseline` | `3e6f240` |
 |---|---|---|
 | Scrolling | 1,204, 7.84, 1,677 | 907, 4.87, 1,167 |
 | Storm, slides | 1,388, 17.9, 1,636 | 848, 13.0, 1,354 |
@@ -93,8 +93,40 @@ Each row removes one rule from "Both".
 | Synthetic sizes of an outside encoder: no layers, a 72 kB screen keyframe each second | 744, 7.34, 1,477 | 662, 6.01, 1,040 |
 | Playout delay 670 ms, slides | 834, 3.07, 1,061; audio 1.36% | 489, 1.11, 854; audio 0.032% |
 
-One figure is worse: the outside encoder's maximum screen delay, 1,174 against 1,000 ms.
+One figure was worse: the outside encoder's maximum screen delay, 1,174 against 1,000 ms.
 The scrolling row predates the shorter keyframe interval of [scrolling-keyframes.md](scrolling-keyframes.md).
+
+## RTP input from a real encoder
+
+The synthetic sizes above hid a regression. These use the frame sizes of x264 (`veryfast`, `zerolatency`, a
+keyframe each second): 1,456 kbit/s of video, beside text slides at 1,109 kbit/s or a fractal zoom at 1,895.
+Cells are screen delay p50 and p99 in ms and video loss in percent, for seeds 1 to 128 with 3 receivers each.
+Each row adds to the one above.
+
+| | Slides | Zoom |
+|---|---|---|
+| `baseline` | 478, 935, 7.21 | 355, 1,176, 7.81 |
+| `8c3915b` | 459, 1,130, 6.39 | 361, 1,120, 7.94 |
+| The keyframe rate from three intervals | 446, 938, 6.91 | 361, 1,120, 7.94 |
+| No screen-only fill later than 850 ms after a keyframe | 446, 945, 6.02 | 361, 1,134, 7.86 |
+| 80 ms of video slack instead of 170 | 387, 952, 6.03 | 325, 1,090, 7.78 |
+| Protection of 2 and 0 deviations instead of 4 and 2 | 384, 937, 5.98 | 324, 1,080, 7.68 |
+| 900 ms instead of 850 (chosen) | 384, 921, 6.55 | 324, 1,073, 7.77 |
+
+x264 puts a keyframe at a slide change. That shortened one interval, the screen counted as having frequent
+keyframes, and fill left it out just when it mattered. Our first guesses were too little fill and too much video
+slack: 1,100 ms of screen-only fill gave 1,123 ms, and 100 ms of slack gave 1,121. The gains over `baseline`
+stay small, because both p99 values are a wait for the next keyframe, which an RTP encoder cannot be asked for.
+With 5% loss and 5% corruption, the lower protection moved the zoom's p99 from 1,218 to 1,265 ms, and video loss
+from 15.4% to 13.7%.
+
+## Protection against corruption
+
+Seeds 7231 and 7267 of the random scenarios broke `screen_freshness`. A receiver that had lost a delta frame
+before a fade had one keyframe left before the limit, and 5% corruption on top of 5% loss exceeded that
+keyframe's protection. Protection now follows the excess loss that the sender measures on its own downlink and
+covers delta frames, and a screen frame yields to video for at most 200 ms.
+`scenarios/media/corrupt-moving-screens.toml` provokes the case. The gain of each of these rules by itself was not recorded.
 
 ## What failed
 

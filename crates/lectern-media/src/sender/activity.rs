@@ -45,8 +45,9 @@ pub(super) struct ActivityTracker {
     /// The exponential average of the screen rate at `frame_time`.
     rate_bps: f64,
     frame_time: LocalTime,
-    /// The times of the two newest keyframes, oldest first.
-    keyframe_times: [LocalTime; 2],
+    keyframe_time: LocalTime,
+    /// The newest complete keyframe intervals, newest first.
+    keyframe_intervals: [Duration; 3],
     activity: ScreenActivity,
     /// Whether the source marks scene changes. RTP input does not.
     has_scene_marks: bool,
@@ -58,7 +59,8 @@ impl ActivityTracker {
             moving_rate_bps: f64::from(slot_rate_kbps) * 1000.0 * MOVING_RATE_FRACTION,
             rate_bps: 0.0,
             frame_time: now,
-            keyframe_times: [now; 2],
+            keyframe_time: now,
+            keyframe_intervals: Default::default(),
             has_scene_marks: false,
             activity: ScreenActivity::Unchanged,
         }
@@ -69,17 +71,19 @@ impl ActivityTracker {
         let idle_time = now - self.frame_time;
         let is_keyframe = frame.reference_distance == 0;
         if is_keyframe {
-            self.keyframe_times = [self.keyframe_times[1], now];
+            self.keyframe_intervals.rotate_right(1);
+            self.keyframe_intervals[0] = now - self.keyframe_time;
+            self.keyframe_time = now;
         }
         self.has_scene_marks |= frame.is_scene_change;
         let was_idle = idle_time > IDLE_DURATION;
         if was_idle {
             // Idle time is not part of a keyframe interval.
-            self.keyframe_times[1] = now;
+            self.keyframe_time = now;
         }
         if frame.is_scene_change || was_idle {
             // New content may have a longer keyframe interval.
-            self.keyframe_times[0] = self.keyframe_times[1] - FREQUENT_KEYFRAME_INTERVAL;
+            self.keyframe_intervals[0] = FREQUENT_KEYFRAME_INTERVAL;
         }
         self.rate_bps *= (-idle_time.div_duration_f64(RATE_TIME_CONSTANT)).exp();
         let is_refresh = is_keyframe && self.has_scene_marks && !frame.is_scene_change;
@@ -106,10 +110,12 @@ impl ActivityTracker {
         }
     }
 
-    /// Classifies the longer of the previous keyframe interval and the current one.
+    /// Classifies the longest of the current and the recent keyframe intervals. A keyframe at an
+    /// unmarked scene change shortens up to two intervals, so such a source is judged by three.
     fn get_keyframe_rate(&self, now: LocalTime) -> KeyframeRate {
-        let [previous_time, newest_time] = self.keyframe_times;
-        match (newest_time - previous_time).max(now - newest_time) {
+        let interval_count = if self.has_scene_marks { 1 } else { 3 };
+        let intervals = self.keyframe_intervals.into_iter().take(interval_count);
+        match intervals.fold(now - self.keyframe_time, Duration::max) {
             interval if interval < FREQUENT_KEYFRAME_INTERVAL => KeyframeRate::Frequent,
             interval if interval < RARE_KEYFRAME_INTERVAL => KeyframeRate::Moderate,
             _ => KeyframeRate::Rare,
@@ -153,5 +159,22 @@ mod tests {
             tracker.get_activity(start + Duration::from_secs(11)),
             Moving(KeyframeRate::Rare)
         );
+    }
+
+    #[test]
+    fn keyframe_at_an_unmarked_scene_change_keeps_the_keyframe_rate() {
+        let start = LocalTime::default();
+        let mut tracker = ActivityTracker::new(5000, start);
+        for time_ms in (0..3000).step_by(100) {
+            let frame = InputFrame {
+                reference_distance: u16::from(time_ms % 1000 != 0 && time_ms != 1400),
+                data: vec![0; 20_000].into(),
+                ..InputFrame::default()
+            };
+            let activity = tracker.record_frame(start + Duration::from_millis(time_ms), &frame);
+            if time_ms >= 1000 {
+                assert_eq!(activity, Moving(KeyframeRate::Rare), "at {time_ms} ms");
+            }
+        }
     }
 }

@@ -20,15 +20,15 @@ const MIN_VIDEO_SLACK: Duration = Duration::from_millis(20);
 /// The slack that video keeps for its own repair while it yields to a moving screen. A screen with
 /// frequent keyframes has time to spare before it is stale, so video then keeps a fade length.
 const MOVING_VIDEO_SLACK: Duration = Duration::from_millis(80);
-/// The same beside rare or unmarked keyframes, whose repair leaves video little fill.
-const RARE_KEYFRAME_VIDEO_SLACK: Duration = Duration::from_millis(170);
+/// The same beside unmarked keyframes, whose second bursts leave video little fill.
+const UNMARKED_VIDEO_SLACK: Duration = Duration::from_millis(170);
 /// The queueing time after which a screen with frequent keyframes no longer yields to video, so
 /// that two keyframes arrive between a fade and the freshness limit.
 const MAX_SCREEN_WAIT: Duration = Duration::from_millis(200);
 /// Time after a screen change during which part of the fill covers the screen alone.
 const SCREEN_FILL_DURATION: Duration = Duration::from_millis(700);
 /// Time after a rare keyframe during which all of the fill covers the screen alone.
-const KEYFRAME_FILL_DURATION: Duration = Duration::from_millis(850);
+const KEYFRAME_FILL_DURATION: Duration = Duration::from_millis(900);
 /// Time after its last source symbol for which video protection covers a frame.
 const PROTECTION_DURATION: Duration = Duration::from_millis(50);
 /// Allowance for jitter and hand-over before a video frame's send deadline.
@@ -105,10 +105,8 @@ impl Scheduler {
             ScreenActivity::Unchanged => Duration::MAX,
             ScreenActivity::Isolated => MIN_VIDEO_SLACK,
             ScreenActivity::Moving(KeyframeRate::Frequent) => FADE_DURATION,
-            ScreenActivity::Moving(KeyframeRate::Moderate) => MOVING_VIDEO_SLACK,
-            ScreenActivity::Unmarked | ScreenActivity::Moving(KeyframeRate::Rare) => {
-                RARE_KEYFRAME_VIDEO_SLACK
-            }
+            ScreenActivity::Moving(_) => MOVING_VIDEO_SLACK,
+            ScreenActivity::Unmarked => UNMARKED_VIDEO_SLACK,
         };
         let is_overdue = activity == ScreenActivity::Moving(KeyframeRate::Frequent)
             && screen.is_some_and(|position| {
@@ -206,7 +204,6 @@ impl Scheduler {
             (_, Some(1)) => self.fill_count.is_multiple_of(3),
             (ScreenActivity::Moving(KeyframeRate::Rare), _) => {
                 get_recent_frames(KEYFRAME_FILL_DURATION).any(QueuedFrame::is_keyframe)
-                    || self.fill_count.is_multiple_of(2)
             }
             _ => !self.fill_count.is_multiple_of(3),
         }
