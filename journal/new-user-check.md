@@ -1,22 +1,90 @@
 # New-user check
 
-A model that wrote none of the code followed the manual in a fresh clone, inside network namespaces,
-with 2 cores for each run and small scenarios in place of the large ones.
+The tests share their authors' idea of how Lectern is used. So the manual was checked three times as a
+new user would follow it, each time by a model that wrote none of the code.
 
-| Area | Result |
+## Third pass: `f195f3d`, repeated on `b944ce7`
+
+### Method
+
+Scripts that are kept out of the repository extract the manual's code blocks and run them, with small
+scenarios in place of the large ones. Each area has its own network namespace, real station processes and
+`lectern bus`. Headless Chromium with fake capture devices operates the console, and its screenshots at
+1366x768 and 1920x1080 were inspected. The manual's limits and timeouts were also compared with the code.
+
+Of 340 checks, 6 failed on `f195f3d` and none on `b944ce7`, which has the fixes. A run takes 6 minutes on
+8 cores. The 12 installation checks compile the project, and ran only on `b944ce7`.
+
+| Area | What passed |
 |---|---|
-| Station, key change, HTTP API, recording, bus, relay and repeater | The examples worked. The relays and the repeater were only joined, without traffic. |
-| ffmpeg and GStreamer, sending and playing | Both worked. Without a display, `gst-launch-1.0` crashed at start-up with the automatic sinks; it decoded both streams into `fakesink`. |
-| `run` (also as two hosts on loopback), `simulate`, `check`, `explore` | All passed. Two simulations with one seed wrote identical files. |
-| Demo on 2 cores | It recovered from a fade, a cut and a crash of the presenter. SIGINT left no process or key directory. |
-| 64 variants of a configuration file, a key file and a scenario | 48 gave the expected result, and 16 were rejected with status 2 and a message. None crashed. For key files, only acceptance was compared. |
+| Console, two browsers in rain | Slides in natural order, camera, screen share, pointer, focus areas by mouse and keyboard, questions, hand-over, reload, a fade, cuts of each link, and a station restart. A closed tab freed its slot in 7.7 s. |
+| Other views | Receive-only, the station's own inputs, a wrong key, plain HTTP from another address, and a tab frozen for 12 s. |
+| Demo, also on 2 cores | Fade, cut, crash, speaking and the join command. SIGINT left no process or file. |
+| Station on a multicast downlink | The three rounds of the key change ended no grant and lost no packet. A station with another group or key on the same port accepted nothing. SIGTERM and SIGINT freed the slot. |
+| Diagnosis | Twelve kinds of problem, among them `nothing_arriving`, `wrong_key`, `no_echo` and `collisions`, each in `lectern status`, `/api/state`, `/metrics` and the log. |
+| HTTP API | Every request, the size limits, the error statuses but 503, tokens, and foreign `Host` and `Origin` headers. |
+| RTP | ffmpeg and GStreamer each sent, and ffplay and GStreamer each played. Eight wrong inputs, such as x264's defaults, AAC and swapped ports, each got a message that names the cause. |
+| Recording | An outage, a size change, SIGKILL, a full disk, a deleted file and a name in use. After SIGKILL the audio and the camera lacked 0.4 s and the screen 1.2 s. ffmpeg decoded the files without an error, and VLC played those ended by SIGKILL and by the full disk. |
+| `run`, `simulate`, `check`, `explore`, `bus` | Also two hosts, `explore --real`, an interrupted run, and speakers behind two relays and a repeater. One seed gave identical files twice. |
+| 87 variants of a configuration, key, token and scenario file | None was misread or crashed. 68 gave the right result, and 19 were rejected with a message. |
+| 42 invalid options and files | Each exited with status 2 and a message that points at the fault. |
+| Installation from a fresh clone | The package built, installed and purged, and its service's command ran as the user `lectern`. The binary of `cargo install` ran the demo. |
 
-## Findings
+### Findings
+
+All are fixed.
+
+| Finding | Evidence | Fix |
+|---|---|---|
+| A station never recovered when its `--interface` was removed and created again, as a reconnected USB modem is. | It received nothing and did not exit, so systemd would not restart it. | `b944ce7` |
+| A healthy sender logged `no_echo` for 0.5 s. | See below. | `6a070d8` |
+| A station that took a slot again soon after its release reported `collisions` with itself. | A question withdrawn within 1 s added 2 collisions and 5 to 7 replays, while the bus counted no collision. | `e46482a` |
+| Listeners counted losses in the same case. | 281 missing packets in 110 s on a channel without loss. | `e46482a` |
+| The end of `key_file` was not logged, and three messages repeated their kind. | `wrong_key: wrong key: ...` | `6a070d8` |
+| The page for an unsupported browser showed the presenter's tools. | Plain HTTP from another address. | `e26f484` |
+| No `rust-version` was declared, and the packaged examples used the ports of `lectern bus`. | Found by reading. | `9e81c9d` |
+| The manual omitted the dependency on `adduser` and two groups of scenarios, and misnamed a rejection reason. It also implied that a late RTP player shows every stopped screen. | ffmpeg showed nothing after an RTP screen input had stopped. Only a keyframe is repeated. | The manual |
+
+The `no_echo` warning had been seen once before, near a release or the start of a grant. Releases were the
+wrong guess. A new grant has only the 90 ms lease, so one ordinary fade suspends it, and the diagnosis
+reported the first sample of that state. The warning now needs 1 s without an echo.
+
+| Grants that logged `no_echo` | `f195f3d` | `b944ce7` |
+|---|---|---|
+| Clear channel | 0 of 30 | 0 of 10 |
+| A 200 ms fade in the grant's first 0.5 s | 12 of 30 | 0 of 10 |
+| `rain`, with no injected fault | 5 of 60 | 0 of 60 |
+
+Two rejections still do not name their cause. A no-break space in a TOML file gets a parser message about
+quotes. A key file with a comment and CR-only line ends "holds no key".
+
+### Not run
+
+- The unit under systemd, so neither its sandbox nor `systemctl reload`.
+- A real modem, microphone, camera or display. GStreamer played into files, and ffplay and VLC into dummy outputs.
+- A power cut, a slow disk, and the problems `rtp_output`, `trace_file` and `interface`.
+- An SSH tunnel, an HTTPS proxy, other browsers, and the WebSockets from any client but the console.
+- More than 8 real stations in one check, and several physical hosts.
+
+## Second pass: around `9ff6cbb`
+
+It tried 71 file variants, of which none was misread, and made 15 findings. They were fixed in
+`2b3456c..5b46efd`. Among them:
+
+- The picture of a stalled screen encoder had no banner.
+- A playout delay that is too short for the channel, and an unreadable slide, were not reported.
+- Requests that have no fields accepted a body with fields.
+- Recorded slides played late in VLC, whose decoder holds back one frame per thread.
+- A speaker was not told that a restart had taken the station off air.
+
+## First pass
+
+It followed the manual in a fresh clone with 2 cores for each run, without the console's speaking and
+presenting controls. The examples worked. Of 64 file variants, 48 gave the expected result and 16 were
+rejected with a message.
 
 - The button that enables sound covered the cause in the banner of a stale screen, at 1366x768.
 - The RTP example sent its output to port 7000, the default uplink of `lectern bus`. It now uses 5100.
 - A relay prints a clock error of 0 until it delivers a packet. The manual now says so.
 - The manual omitted the token option of `lectern status` and three groups of scenarios.
-- A no-break space in a TOML file is rejected with a parser message about quotes, which does not name the cause.
-
-Not run: `explore --real`, a multicast downlink from the bus, and the console's speaking and presenting controls.
+- Without a display, `gst-launch-1.0` crashed at start-up with the automatic sinks. It decoded both streams into `fakesink`.
