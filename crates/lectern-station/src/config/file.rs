@@ -8,6 +8,7 @@ use std::path::Path;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::error::{ContextKind, ErrorKind};
 use clap::{ArgMatches, Args, Command, FromArgMatches, Parser};
+use lectern_trace::describe_toml_error;
 use toml::{Spanned, Value};
 
 use super::{InputSpec, StationOptions};
@@ -59,7 +60,10 @@ pub fn read_config_file(path: &Path) -> Result<StationOptions> {
 }
 
 fn parse_config(text: &str) -> Result<StationOptions> {
-    let entries: BTreeMap<Spanned<String>, Value> = toml::from_str(text)?;
+    let entries: BTreeMap<Spanned<String>, Value> = toml::from_str(text).map_err(|error| {
+        let message = describe_toml_error(text, &error);
+        anyhow!(error.to_string().replace(error.message(), &message))
+    })?;
     let mut options = StationOptions::default();
     for (key, value) in entries {
         let line_number = text[..key.span().start].split('\n').count();
@@ -142,6 +146,9 @@ mod tests {
             ("uplink = \"127.0.0.1:65535\"", "65532"),
             ("record = true", "boolean"),
             ("name = \"again\"", "duplicate"),
+            ("record\u{a0}= \"a\"", "U+00A0"),
+            ("record =\u{a0}\"a\"", "U+00A0"),
+            ("record = \u{201c}a\u{201d}", "U+201C"),
         ] {
             let error = parse_config(&format!("name = \"Namur\"\r\n\r\n{entry}\r\n")).unwrap_err();
             let message = format!("{error:#}");

@@ -40,6 +40,7 @@ fn parse_keys(text: &str) -> Result<KeyRing> {
     let lines = text
         .trim_start_matches('\u{feff}')
         .lines()
+        .flat_map(|line| line.split('\r'))
         .map(str::trim)
         .zip(1..);
     let mut keys = lines
@@ -70,6 +71,7 @@ mod tests {
             additional_keys: vec![second],
         };
         assert_eq!(parse_keys(&text).unwrap(), expected);
+        assert_eq!(parse_keys(&text.replace("\r\n", "\r")).unwrap(), expected);
     }
 
     #[test]
