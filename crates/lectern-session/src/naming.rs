@@ -12,8 +12,9 @@ use crate::timing::{DISTANT_PAST, EXCLUSIVE_PERIOD, SHORT_GAP};
 
 /// The 3 s of `agreement`, less a margin for process start-up and the view's update interval.
 const MAX_NAMING_DELAY: Duration = Duration::from_millis(2500);
-/// The largest difference between the arrival times of one packet at two stations.
-const MAX_ARRIVAL_SKEW: Duration = Duration::from_millis(20);
+/// The time in which three "isolated" announcements arrive, plus 20 ms of skew between stations.
+/// Random loss is unlikely to take all three echoes.
+const MISSED_ECHO_DURATION: Duration = Duration::from_millis(230);
 
 /// The times from which the view names the recorded grant of one slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -68,7 +69,7 @@ impl NamingDelay {
             // `late_join` requires the holder's media.
             HolderPhase::OnAir => self.holder_time = DISTANT_PAST,
             // The holder missed echoes that this station received, so only its downlink is cut.
-            HolderPhase::Isolated if send_time - self.adoption_time >= MAX_ARRIVAL_SKEW => {
+            HolderPhase::Isolated if send_time - self.adoption_time >= MISSED_ECHO_DURATION => {
                 self.limit_delay(self.process_start_time + MAX_NAMING_DELAY);
             }
             HolderPhase::Isolated | HolderPhase::Confirming => {}

@@ -44,8 +44,6 @@ fn presenter_that_paused_for_6_s_does_not_resume_the_role_of_a_silent_successor(
 #[test]
 fn new_station_delays_naming_a_presenter_that_returns_from_a_two_way_cut() {
     for mut network in build_presenter_networks() {
-        // A holder that loses its first echo looks like one whose downlink is still cut.
-        network.stations[0].loss_percent = 0;
         network.start_fault(0, CutBoth, 11_000);
         network.run_for(8500);
         network.start_fault(1, Pause, 9000);
@@ -163,9 +161,19 @@ fn four_requesters_fill_a_silent_channel_with_800_ms_of_delay_within_10_s() {
 }
 
 #[test]
+fn presenter_request_at_80_percent_loss_does_not_block_a_lower_one() {
+    for mut network in build_networks(2, 2) {
+        network.stations[1].loss_percent = 80;
+        (0..2).for_each(|index| network.run_command(index, Floor::request_presenter));
+        network.wait_until(6000, |network| {
+            (0..2).any(|index| network.is_presenting(index))
+        });
+    }
+}
+
+#[test]
 fn suspended_successor_yields_to_a_predecessor_that_stays_on_air() {
     for mut network in build_networks(2, 1) {
-        network.has_collisions = false;
         network.start_fault(0, CutBoth, 10_000);
         network.start_fault(1, Crash, 500);
         network.run_for(1000);
