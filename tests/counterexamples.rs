@@ -173,7 +173,7 @@ fn presenter_request_outlives_the_slot_of_a_question() {
 /// Simulates the scenarios `NAME-a` and `NAME-b`, and returns the failed checks of each.
 ///
 /// Asserts that `station` receives the same bytes at the same times in both during `window_ms`,
-/// which is the premise of a proof in `journal/arbitration.md`.
+/// which is the premise of an argument in `journal/arbitration.md`.
 fn simulate_indistinguishable_pair(
     name: &str,
     station: StationIndex,
@@ -226,10 +226,14 @@ fn receiver_cannot_distinguish_a_hidden_hand_over_from_a_silent_holder() {
 
 #[test]
 fn receiver_cannot_time_a_silence_that_starts_during_its_outage() {
-    let [failed_checks, _] = simulate_indistinguishable_pair("silence-start", 1, 0..20_000);
-    assert!(failed_checks.is_empty(), "{failed_checks:?}");
+    // Run b passes only because the checker accepts `unknown` after such an outage.
+    assert_eq!(
+        simulate_indistinguishable_pair("silence-start", 1, 0..20_000),
+        [Vec::<String>::new(), vec![]]
+    );
 }
 
+/// Run b is a known failure: the protocol lets nobody pre-empt a winner that it has not heard.
 #[test]
 fn holder_cannot_distinguish_a_paused_presenter_request_from_an_unheard_win() {
     assert_eq!(

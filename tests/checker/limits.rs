@@ -82,6 +82,39 @@ fn silent_holder_is_gone_within_8_s_even_at_a_cut_station() {
 }
 
 #[test]
+fn silent_holder_is_gone_within_8_s_in_its_own_view() {
+    assert_limit("agreement", [18.0, 18.01], |records, time_s| {
+        set_fate(records, 10.0, 30.0, Fate::UplinkCut);
+        records.add_impairment(0, ImpairmentKind::UplinkCut, 10.0, 30.0);
+        records.add_view(0, time_s, build_view(false, FloorStatus::Suspended(GRANT)));
+        drop_holder(records, 1, 16.0);
+        drop_holder(records, 2, 16.0);
+    });
+}
+
+#[test]
+fn silent_holder_may_be_unknown_only_if_an_outage_hid_over_2_s_of_its_packets() {
+    // The last packet arrives at 10.27 s.
+    assert_limit("agreement", [8.26, 8.28], |records, cut_start_s| {
+        set_fate(records, 10.0, 14.9, Fate::UplinkCut);
+        records.add_impairment(1, ImpairmentKind::DownlinkCut, cut_start_s, 10.5);
+        records.add_view(1, 14.0, FloorView::default());
+        records.add_view(1, 15.2, build_view(true, FloorStatus::Idle));
+    });
+}
+
+#[test]
+fn outage_of_an_unestablished_holder_does_not_restart_the_timer() {
+    assert_limit("agreement", [4.0, 4.001], |records, time_s| {
+        records.add_impairment(0, ImpairmentKind::UplinkFade, 2.0, 2.25);
+        set_fate(records, 2.0, 2.25, Fate::UplinkFade);
+        delay_naming(records, time_s);
+        remove_views(records, 2);
+        records.add_view(2, 4.0, build_view(true, FloorStatus::Idle));
+    });
+}
+
+#[test]
 fn uninformed_station_says_unknown_and_never_free() {
     assert_limit(
         "agreement",

@@ -61,6 +61,15 @@ fn question_of_a_holder_reaches_the_presenter_in_time() {
 }
 
 #[test]
+fn one_timer_covers_both_hops_of_a_holders_question() {
+    assert_limit("state_sync", [13.1, 13.101], |records, time_s| {
+        ask_question(records, 0);
+        show_queue(records, &[0, 1], 12.0, Some(TEXT));
+        show_queue(records, &[2], time_s, Some(TEXT));
+    });
+}
+
+#[test]
 fn equal_text_of_another_question_does_not_count() {
     assert_limit("state_sync", [ID, QuestionId(8)], |records, listed_id| {
         ask_question(records, 0);

@@ -11,6 +11,7 @@ use crate::lease::{Lease, list_leases};
 use crate::metrics::floor::{FirstAudioTimes, count_grants};
 use crate::metrics::{Histogram, Metric, Reception};
 use crate::playback::{Playback, Receiver};
+use crate::promises::questions::Delivery;
 use crate::promises::single_sender::FollowedTimes;
 use crate::promises::{
     agreement, audio_playout, control_budget, floor_progress, floor_stability, frame_integrity,
@@ -48,10 +49,11 @@ pub fn judge_run(truth: &Truth, evidence: &Evidence) -> Result<Judgement, CheckE
         .sum();
     let batch_size = (MAX_BUFFERED_FRAME_COUNT / frame_count.max(1)).clamp(1, MAX_BATCH_SIZE);
     let (mut judgement, mut receivers) = (Judgement::default(), Vec::new());
+    let deliveries = questions::check_submissions(truth, &mut judgement.findings);
     for batch in Vec::from_iter(truth.run.iter_local_processes()).chunks(batch_size) {
         let results: Vec<_> = batch
             .par_iter()
-            .map(|process| judge_process(truth, evidence, process))
+            .map(|process| judge_process(truth, evidence, &deliveries, process))
             .collect();
         for result in results {
             let (process_judgement, receiver) = result?;
@@ -68,6 +70,7 @@ pub fn judge_run(truth: &Truth, evidence: &Evidence) -> Result<Judgement, CheckE
 fn judge_process<'a>(
     truth: &'a Truth,
     evidence: &Evidence,
+    deliveries: &[Delivery],
     process: &'a Process,
 ) -> Result<(Judgement, Receiver<'a>), CheckError> {
     let mut judgement = Judgement::default();
@@ -90,6 +93,7 @@ fn judge_process<'a>(
     }
     state_sync::check_playback(truth, &playback, findings);
     questions::check_playback(truth, &playback, findings);
+    questions::check_deliveries(deliveries, &playback, findings);
     reporting::check_playback(&playback, findings);
     host_overload::check_playback(&playback, findings);
     judgement
@@ -152,7 +156,6 @@ impl Judgement {
     fn check_channel(&mut self, truth: &Truth) {
         let findings = &mut self.findings;
         silent_receivers::check_run(truth, findings);
-        questions::check_run(truth, findings);
         reporting::check_run(truth, findings);
         self.observations.check_station_count(truth, findings);
         let control_share = control_budget::check_run(truth, findings);

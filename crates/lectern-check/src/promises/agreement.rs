@@ -1,17 +1,17 @@
 //! Within 3 s of a change or an outage, a station names the true holders and the true presenter.
 
-use lectern_trace::Micros;
+use lectern_trace::{Micros, SECOND};
 use lectern_types::Holder;
 
 use crate::findings::{Check, Findings, describe_outages, format_time};
 use crate::lease::Lease;
 use crate::playback::Receiver;
-use crate::terms::{
-    ANNOUNCEMENT_INTERVAL, CONVERGENCE_LIMIT, EXPIRY_LIMIT, SHORT_OUTAGE, find_agreement_excuses,
-    list_recovery_spans,
-};
+use crate::terms::{ANNOUNCEMENT_INTERVAL, CONVERGENCE_LIMIT, EXPIRY_LIMIT, list_recovery_spans};
 use crate::time_set::{FOREVER, Span, TimeSet};
 use crate::truth::{Grant, Role, Truth};
+
+/// A station may say `unknown` for a silent holder if an outage hid more than this of its last packets.
+const MAX_HIDDEN_TRANSMISSION: Micros = 2 * SECOND;
 
 /// Returns the longest time that the receiver took to agree, or `None` if it was never judged.
 pub fn check_receiver(
@@ -158,9 +158,6 @@ impl RoleJudge<'_> {
             .clip(&receiver.span);
         let expired = lease.find_expiries(receiver.process.id.station, CONVERGENCE_LIMIT);
         let silences = lease.grant.activity.find_silences(0).clip(span);
-        let holder_outages = &silences | &lease.grant.outages.clip(span);
-        let unestablished =
-            find_agreement_excuses(&holder_outages).clip(&(span.start..lease.established.start));
         let unknown = receiver
             .floor
             .select_times(span, |view| self.role.is_unknown(view));
@@ -168,7 +165,7 @@ impl RoleJudge<'_> {
         if uninformed.overlaps(&receiver.span) {
             uninformed = &uninformed - &self.find_informed_times(lease);
         }
-        &omissions - &TimeSet::from_iter([expired, unestablished, uninformed])
+        &omissions - &(&expired | &uninformed)
     }
 
     /// Returns when the holder of `lease` is established and silent, and the receiver does not say `unknown`.
@@ -180,28 +177,37 @@ impl RoleJudge<'_> {
         &statements & &lease.grant.activity.find_silences(0)
     }
 
-    /// Returns the instants from each delivered description of the holder in its role until the next long outage.
+    /// Returns the instants from each proof that the receiver knew the holder in its role, until
+    /// an outage hides the start of a silence.
     fn find_informed_times(&self, lease: &Lease) -> TimeSet {
-        let receiver = self.receiver;
-        let long_outages =
-            &receiver.outages.select_longer_than(SHORT_OUTAGE) | &receiver.process.pauses;
-        let earliest_time = receiver.ready_time.max(lease.tenure.holding.span.start);
-        let delivered = lease
-            .grant
-            .activity
-            .descriptions
+        let (receiver, held) = (self.receiver, &lease.tenure.holding.span);
+        let channel_delay = self.truth.run.info.channel_delay;
+        let silences = lease.grant.activity.find_silences(0);
+        let hiding_outages: TimeSet = silences
             .iter()
+            .filter_map(|silence| {
+                let last_arrival_time = silence.start + channel_delay;
+                let outage = receiver.outages.find_span(last_arrival_time)?;
+                (last_arrival_time - outage.start > MAX_HIDDEN_TRANSMISSION).then_some(outage)
+            })
+            .collect();
+        let earliest_time = receiver.ready_time.max(held.start);
+        let descriptions = lease.grant.activity.descriptions.iter();
+        // The socket of a paused process may overflow.
+        let delivery_times = descriptions
             .filter(|description| {
                 description.delivery_time >= earliest_time
                     && (description.is_presenting || self.role != Role::Presenter)
                     && !description.lost_by.contains(&receiver.process.id.station)
-            });
-        let spans = delivered.map(|description| {
-            let next_outage = long_outages
-                .find_overlapping(&(description.delivery_time..FOREVER))
-                .next();
-            description.delivery_time + ANNOUNCEMENT_INTERVAL
-                ..next_outage.map_or(FOREVER, |outage| outage.start)
+                    && !receiver.process.pauses.contains(description.delivery_time)
+            })
+            .map(|description| description.delivery_time);
+        // Only the last descriptions before a silence are retained. The view proves the earlier ones.
+        let namings = &lease.find_naming_times(receiver, held) - &silences;
+        let naming_times = namings.iter().map(|naming| naming.start + channel_delay);
+        let spans = delivery_times.chain(naming_times).map(|time| {
+            let next_outage = hiding_outages.find_overlapping(&(time..FOREVER)).next();
+            time + ANNOUNCEMENT_INTERVAL..next_outage.map_or(FOREVER, |outage| outage.start)
         });
         spans.collect()
     }

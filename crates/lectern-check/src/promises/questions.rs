@@ -1,13 +1,13 @@
-//! The part of `state_sync` between an asker and the presenter.
+//! The part of `state_sync` that follows a question from its asker through the presenter's queue.
 
 use lectern_trace::{CommandSummary, Digest, Micros};
 use lectern_types::QuestionId;
 use lectern_types::limits::MAX_QUESTION_COUNT;
 
-use crate::findings::{Check, Findings, format_time};
+use crate::findings::{Check, Findings, describe_outages, format_time};
 use crate::playback::Playback;
 use crate::terms::{CONVERGENCE_LIMIT, get_cold_extension, list_recovery_spans};
-use crate::time_set::FOREVER;
+use crate::time_set::{FOREVER, Span, TimeSet};
 use crate::truth::{ProcessIndex, Role, Tenure, Truth};
 
 /// A question that a user asked.
@@ -19,6 +19,20 @@ pub struct AskedQuestion {
     pub id: Option<QuestionId>,
     /// When its asker withdrew it or a presenter removed it, or [`FOREVER`].
     pub dismissal_time: Micros,
+}
+
+/// The way of one question from its asker's slot through one presenter's queue.
+#[derive(Debug)]
+pub struct Delivery {
+    entry: (QuestionId, Digest),
+    /// From the first instant at which it could be submitted until the queue or the role ends.
+    span: Span,
+    /// When the presenter's queue first listed it.
+    queue_time: Micros,
+    /// The time allowed for both hops together.
+    limit: Micros,
+    /// The outages of the presenter, and those that delayed the submission.
+    outages: TimeSet,
 }
 
 /// Lists the questions of the process `index`.
@@ -82,8 +96,37 @@ pub fn check_playback(truth: &Truth, playback: &Playback, findings: &mut Finding
     }
 }
 
+/// Checks that the receiver lists each queued question within one timer from its asker's slot grant.
+pub fn check_deliveries(deliveries: &[Delivery], playback: &Playback, findings: &mut Findings) {
+    let receiver = &playback.receiver;
+    for delivery in deliveries {
+        let start = delivery.span.start.max(receiver.span.start) + delivery.limit;
+        let scope = start.max(delivery.queue_time)..delivery.span.end.min(receiver.span.end);
+        if scope.is_empty() {
+            continue;
+        }
+        let omissions = playback
+            .state
+            .select_times(&scope, |state| !state.questions.contains(&delivery.entry));
+        let outages = &receiver.outages | &delivery.outages;
+        let excused = list_recovery_spans(&outages, delivery.limit).collect();
+        let judged = findings.count_time(Check::StateSync, &scope.into(), &excused);
+        findings.add_breaches(Check::StateSync, &(&judged & &omissions), |time| {
+            format!(
+                "{} lacked a question that could be submitted from {} and was queued at {}. {}",
+                receiver.process.id,
+                format_time(delivery.span.start),
+                format_time(delivery.queue_time),
+                describe_outages(&outages, time)
+            )
+        });
+    }
+}
+
 /// Checks that each question reaches the presenter's queue in time while its asker holds a slot.
-pub fn check_run(truth: &Truth, findings: &mut Findings) {
+/// Returns the questions that reached it.
+pub fn check_submissions(truth: &Truth, findings: &mut Findings) -> Vec<Delivery> {
+    let mut deliveries = Vec::new();
     for asker in truth
         .tenures
         .iter()
@@ -92,9 +135,62 @@ pub fn check_run(truth: &Truth, findings: &mut Findings) {
         for question in list_asked_questions(truth, truth.grants[asker.grant].holder) {
             for presenter in truth.iter_tenures(Role::Presenter) {
                 check_submission(truth, &question, asker, presenter, findings);
+                deliveries.extend(find_delivery(truth, &question, asker, presenter));
             }
         }
     }
+    deliveries
+}
+
+/// Returns `None` unless the queue of `presenter` gained the question during a lease of `asker`.
+fn find_delivery(
+    truth: &Truth,
+    question: &AskedQuestion,
+    asker: &Tenure,
+    presenter: &Tenure,
+) -> Option<Delivery> {
+    let (entry, grant) = (
+        (question.id?, question.text),
+        &truth.grants[presenter.grant],
+    );
+    let queues = &truth.senders[grant.holder].questions;
+    let release_time = presenter.holding.release_time.unwrap_or(FOREVER);
+    let open = question.ask_time..question.dismissal_time.min(release_time);
+    let listings = &queues.select_times(&open, |queue| queue.contains(&entry)) & &presenter.leases;
+    let listing = listings
+        .iter()
+        .find(|listing| asker.leases.contains(listing.start))?;
+    let vacancies = queues.select_times(&(open.start..listing.end), |queue| {
+        queue.len() < MAX_QUESTION_COUNT || queue.contains(&entry)
+    });
+    let start = (&(&asker.leases & &presenter.leases) & &vacancies)
+        .find_span(listing.start)?
+        .start;
+    let link = truth.get_link(truth.get_holder(grant).id.station);
+    let submission_outages = &truth.grants[asker.grant].outages | &link.downlink_outages;
+    let byte_count = count_cold_bytes(truth, asker) + count_announced_bytes(truth, presenter)
+        - i64::from(question.text.byte_count);
+    Some(Delivery {
+        entry,
+        span: start..listing.end,
+        queue_time: listing.start,
+        limit: CONVERGENCE_LIMIT + get_cold_extension(byte_count),
+        outages: &submission_outages.clip(&(-FOREVER..listing.start)) | &grant.outages,
+    })
+}
+
+/// Returns the sum of the largest sizes of the cold items that the grant of `tenure` announces.
+fn count_announced_bytes(truth: &Truth, tenure: &Tenure) -> i64 {
+    let states = truth.tenures.iter().zip(&truth.expected_states);
+    states
+        .filter(|(other, _)| other.grant == tenure.grant)
+        .flat_map(|(_, state)| &state.items)
+        .filter(|(item, _)| item.is_cold())
+        .filter_map(|(_, values)| {
+            let segments = values.iter_segments(&tenure.holding.span);
+            segments.map(|(_, value)| i64::from(value.byte_count)).max()
+        })
+        .sum()
 }
 
 fn check_submission(
