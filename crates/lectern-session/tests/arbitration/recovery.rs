@@ -173,7 +173,11 @@ fn presenter_request_at_80_percent_loss_does_not_block_a_lower_one() {
 
 #[test]
 fn suspended_successor_yields_to_a_predecessor_that_stays_on_air() {
-    for mut network in build_networks(2, 1) {
+    let cases = [true, false].into_iter().flat_map(|has_collisions| {
+        build_networks(2, 1).map(move |network| (network, has_collisions))
+    });
+    for (mut network, has_collisions) in cases {
+        network.has_collisions = has_collisions;
         network.start_fault(0, CutBoth, 10_000);
         network.start_fault(1, Crash, 500);
         network.run_for(1000);
