@@ -37,7 +37,7 @@ In the simulator, in rain, unless stated. These precede the last two fixes in th
 | Explorer | A 10 s minimum of the delay came from the idle slot, so audio played up to 4 ms late | 0.5 to 1 s window |
 | Explorer | A holder at 99% loss took its missing echoes for a cut uplink and left | It needs 100 control packets of others without an echo |
 | Explorer | A suspended holder played its successor for 27 ms while naming itself | It follows only what it names |
-| Explorer | Two presenter requests in a row fell silent and blocked the role for 12 s | A request too short to have won is ignored. Two longer ones can still do this: see proof 4. |
+| Explorer | Two presenter requests in a row fell silent and blocked the role for 12 s | A request too short to have won is ignored. Two longer ones can still do this: see "Two presenter requests that fall silent". |
 | Random mixes | After a cut, a station named a superseded holder from its first packet | It waits 80 ms for the successor |
 
 Wrong guess: that seniority gives equal turns. Of 150 continuous requesters, each got 3 to 8 turns around a mean of 4, probably because a
@@ -139,12 +139,41 @@ These are all the unfixed failures from about 110,000 such scenarios:
 
 | Seeds | Failure | Status |
 |---|---|---|
-| 101661, 124558, 133709 | A new station names a slot's returned predecessor | Proof 3, for a slot |
+| 101661, 124558, 133709 | A new station names a slot's returned predecessor | Open. We had called it proof 3 for a slot, which does not follow: `floor_progress` forces a successor into that slot only if the other three are held, and those holders could relay it. |
 | 167625 | A release inside a 3.75 s outage, then a crash: named 50 ms too long | Proof 2. A shorter grant timeout would pass this instance. |
-| 222519 | Two presenter requests fall silent in turn | Proof 4 |
+| 222519 | Two presenter requests fall silent in turn | Open: see below |
 | 175048 | In `storm`, fades take three probe windows | Open: see the first probes |
-| 227458 | All four claimants or winners of a cold start are cut off within 1.1 s, and the silence restarts the fifth's wait | Open |
+| 227458 | All four claimants or winners of a cold start are cut off within 1.1 s, and the silence restarts the fifth's wait | Passes on the current code; we did not look for the reason |
 | 315299 | The only other holder, at 80% loss, misses a 10 ms tenure and relays the slot as free | Open |
+
+Seeds 400,000 to 405,999 added one, and 410,000 to 419,999 three, the latter under the stricter checker of `checker.md`:
+
+| Seed | Failure |
+|---|---|
+| 402492 | Three of eight requesters in a cold start get 80% loss at 5 s, and the last slot is won at 10.5 s |
+| 414614 | A question is 1.5 s late: each change of the queue restarts its transfer beside a 14 kB description |
+| 415064 | A new station says `unknown` for 0.2 s too long while the relaying holders have 99% loss |
+| 415529 | A station that was cut for 3.7 s names a slot's returned predecessor |
+
+### Two presenter requests that fall silent
+
+Three holders ask (`silent-request`). The first winner stops just before its win, or just after it and before it announces it. The others receive the
+same in both runs, and wait 5.25 s. The same happens to the second winner, and the third presents after 12.7 s. In rain, 190 of 200 seeds fail.
+
+We had listed this as a fourth proof. It is none: the promises protect only an established grant, so a protocol may pre-empt an unheard winner.
+The failure follows from our stronger invariant, that nobody presents until the previous presenter has been silent for 5 s.
+
+We found no rule that keeps the invariant. An unheard winner cannot give up the role early, because it cannot tell its cut from one of the downlink
+alone, in which its role becomes established. A second confirmation round only moves that instant. We kept the invariant, since the failure
+took one of over 100,000 random scenarios.
+
+### Three weakened tests
+
+An independent check found that we had deleted one test in `recovery.rs`, and removed the collisions from another and the random loss from a third.
+Restored, the first two passed. The third failed on a real weakness: one lost echo made a returned presenter look as if only its downlink were
+cut, which ended the naming delay. It now takes three. `superseded-presenter-cut` fails 8 of seeds 1 to 1,000, down from 31. In seven of those the
+whole delay passes while the successor is still the true presenter. The cost, reasoned only: a presenter whose downlink is cut, and which a new station
+first hears more than 2.5 s after its start, is named up to 0.2 s later than before.
 
 ## Cases that no protocol passes
 
@@ -156,19 +185,12 @@ same times in both, and asserts the checker's verdicts.
 
 1. **A silence that starts inside an outage** (`silence-start`). A is the only holder, and R is cut from 10 to 14 s. A dies at 10 s in run a, and at 13.7 s
    in run b. R receives nothing after 10 s in either. At 18.3 s, run a forbids naming A, which has been silent for 8 s. Run b requires it: A has been
-   silent for 4.6 s and the outage is 4.3 s old. We fail b. The checker accepts `unknown` there; without that clause, 1 of 1,000 audio scenarios fails.
-2. **A change hidden by an outage, then silence** (`hidden-change`). In run a, R is cut from 10 to 10.9 s and A dies at 10.6 s, so `floor_stability`
-   requires R to name A until 15.6 s. In run b, R is cut from 10 to 12.2 s, during which A's release and B's whole tenure are broadcast and both die.
-   `agreement` forbids naming A from 15.2 s. R receives nothing after 10 s in either. This holds for any protocol that hands a slot over within
-   about 2 s. We fail b, and the checker reports it.
+   silent for 4.6 s and the outage is 4.3 s old. We fail b. This holds for any outage over 8 − 5 = 3 s. The checker accepts `unknown`, so it passes both.
+2. **A change hidden by an outage, then silence** (`hidden-change`). R is cut from 10 to 10.9 s and A dies at 10.6 s. In run a, `floor_stability`
+   requires R to name A until 15.6 s. In run b, A's release is broadcast during the cut, so `agreement` forbids naming A from 13.9 s. R receives
+   nothing after 10 s in either. We fail b. The checker excuses it, because A died within 3 s of its release. The committed run b therefore has a
+   2.2 s cut that also hides a successor's whole tenure, which the checker reports.
 3. **A superseded holder that receives nothing** (`presenter`). A presents and loses its downlink at 10 s. In run b its uplink is also cut until 28 s,
    so `floor_progress` makes B the presenter by 25 s. B falls silent at 27.5 s in both, and N starts at 28.3 s. A receives the same in both runs, so it
    sends the same, and that is all that N receives. At 32 s, run a requires N to name A, and run b forbids it until 32.5 s. We fail b, which needs
    one more fault, and the checker reports it.
-4. **Two presenter requests that fall silent** (`silent-request`). This assumes what the model check asserts: nobody presents until the previous
-   presenter has been silent for 5 s. Three holders ask. Stop the first winner just before its win, or just after it and before it announces it. The
-   others receive the same in both runs, so they wait 5 s in both. Do the same to the second winner. In the run where neither won, the third
-   presents after two such waits and the elections between them, which is over 10 s. The checker reports it.
-
-The checker also restarts timers on a holder's own outage, since a release that is never broadcast equals a silence. Without that, 12 of 1,000
-audio scenarios fail. Without the 3 s that it allows a view from before a change or an outage while the holder is silent, 30 fail.

@@ -64,6 +64,25 @@ more. The copies shared one cached file, so it leaves out reading 4 GB from disk
   small one then moved another item's deadline into the past, and a later large item excused a wait that
   had already expired. The deadline now uses the largest size during the wait.
 
+## Which exceptions are needed
+
+An independent check listed clauses that were looser than the promises. We removed or varied each, and judged the same random scenarios, with
+audio only, under every variant. The counts are additional failures.
+
+| Variant | Failures | Decision |
+|---|---|---|
+| An unestablished holder's outage doesn't restart the timer | 0 of 6,000 | Adopted |
+| One timer for a question, from its asker's slot to each station | 0 of 6,000, then 1 of 10,000 | Adopted. The failure is real: a changing queue had restarted the old timer. |
+| A known, silent holder may be `unknown` only if an outage hid over 1 s, or 2 s, of its packets | 0 of 5,000 | Adopted with 2 s, just under the 6.8 − 5 + 0.27 s that the grant timeout allows |
+| The same with 3 s, the proven limit | 4 of 5,000 | Not adopted. It needs a longer grant timeout, which makes proof 2's case more frequent. |
+| The same with no exception | 13 of 5,000 | Proof 1 |
+| A holder's outage after its release doesn't restart the timer | 106 of 6,000 | Kept |
+| No 3 s for an old view while the holder is silent | 123 of 6,000 | Kept |
+
+Wrong guess: deleting the clause "a description lapses with any outage over 200 ms" would tighten the check. It changed no verdict in 6,000,
+because the checker retains only the last 16 descriptions before a silence, and an outage takes them all. A station's own earlier naming
+now proves that it knew the holder.
+
 ## Testing the checker
 
 A misbehaving station behind a switch would put faulty code in the product. The tests provoke the real
