@@ -3,10 +3,21 @@
 ## Problem
 
 The stations, the bus, the runner and the checker share their authors' assumptions, and most of the
-checker's evidence is the stations' own logs. Someone who wrote none of that code checked the promises
-with separate tools, and then read the checker against them.
+checker's evidence is the stations' own logs. So three times, a model that wrote none of the code checked the
+promises on real stations with its own tools, which are not in the repository, and reviewed the changes to tests.
 
-## Promises listed
+| Pass | Commit | Audio frames | Pictures | Oldest audio | Slowest join | Oldest screen | Longest floor wait |
+|---|---|--:|--:|--:|--:|--:|--:|
+| 1 | 2b3456c | 2.0 million | 660,000 | 397.2 ms | 1.65 s | Not recorded | Not recorded |
+| 2 | 9ff6cbb | 1.8 million | 628,000 | 397.2 ms | 2.22 s | 1.44 s | 7.07 s |
+| 3 | f195f3d | 2.8 million | 988,000 | 397.5 ms | 2.31 s | 1.73 s | 5.77 s |
+| 3 | b944ce7 | 2.8 million | 984,000 | 397.3 ms | 2.37 s | 1.71 s | 5.83 s |
+
+Each pass had its own tools and load, so only the last two rows compare.
+
+## Pass 1: 2b3456c
+
+### Promises listed
 
 | Group | Checked from outside | Not checked from outside |
 |---|---|---|
@@ -15,9 +26,9 @@ with separate tools, and then read the checker against them.
 | Soft state | Pointer, 256 focus areas, a 64 kB description; questions through withdrawal, cuts and a presenter's death | The browser console |
 | Known faults of other systems | Encoder restart, SPS and PPS sent once, RTP input counters wrapping, cuts of 2 and 30 s, a 3 s pause | Clock steps, two hours of drift, two interfaces, small buffers, recording |
 
-## Method
+### Method
 
-- **Real stations.** Python tools, kept out of the repository, drove eight `lectern station` processes through
+- **Real stations.** Python tools drove eight `lectern station` processes through
   the documented interfaces. Their relay had 270 ms of delay, 3 or 5% loss, 200 ms fades, duplicates, truncated
   packets, collisions and cuts. Each input frame (x264 video and screen near the rate limits, and Opus-framed
   audio) carried its sender and index, and the sinks used kernel timestamps. `/api/state` was polled at 10 Hz.
@@ -25,7 +36,7 @@ with separate tools, and then read the checker against them.
 - **Scenario files.** 88 unusual files: 68 legal, 17 invalid, and 3 that no protocol can pass.
 - **Review.** Each sentence of the promises was compared with the checker's code.
 
-## The checker was looser than the promises
+### The checker was looser than the promises
 
 Each row is fixed. All but the last have a new test in `tests/checker`. 1,200 random scenarios passed
 under the stricter rules, so none of them had hidden a frequent fault of the protocol.
@@ -46,7 +57,7 @@ No scenario action asked a question, so that part of the checker had never run. 
 a question failed `agreement` falsely, because its asker does not report its brief grant. The bus's log now
 attributes that grant.
 
-## Changes made after a failing test
+### Changes made after a failing test
 
 | Change | Verdict |
 |---|---|
@@ -61,13 +72,13 @@ attributes that grant.
 | The test of `cut-requesters-from-start` permitted stale screens | Not as strict. It asserts every promise again. |
 | A description of a silent holder expires with a long outage | Looser than the literal text after over 1 s of outage, where `floor_stability` already permits dropping the grant. Kept and documented. |
 
-## Wrong guesses
+### Wrong guesses
 
 The first runs showed audio up to 25 ms late, stale screens and senders over the slot rate. The relay
 timed each packet when it read it, so its own stalls on a busy host became queues in a full slot. With
 kernel timestamps, those results disappeared except during relay stalls of over 1 s, which the tools now report.
 
-## Result on 2b3456c
+### Result
 
 The plans with crashes and with cuts passed. The other two failed on the first two findings below and on nothing else.
 Over 2.0 million audio frames and 660,000 pictures, none was altered or out of order. The oldest audio frame was
@@ -76,10 +87,105 @@ Over 2.0 million audio frames and 660,000 pictures, none was altered or out of o
 85 of the 88 scenario files gave the expected exit status in the simulator, as did all 23 that were also played
 on real processes. One of the other three rightly fails `coverage`, because loss over 5% excuses every sample.
 
-| Open on that commit | Reproduction |
+| Found on that commit | Reproduction |
 |---|---|
 | **Questions are lost.** A restarted presenter announces an empty queue, and every station discards its copy. Running askers transmit their questions again; those of a restarted asker are gone. | Ask a question and restart the asker. Then restart the presenter and request the role there. 3 runs of 3. |
 | A holder names itself after 8 s of silence. The checker excuses this, because the holder cannot tell which link is cut. | Cut the only holder's uplink for 14 s. |
 | Audio is late at the start of a grant under heavy jitter, by 11 ms in one run. | Four `motion` senders, simulated. `jitter_ms` of 20, 30 and 50 fails 0, 4 and 9 seeds of 12. |
 | A contested cold start takes 10.4 s on a much slower channel. | Four requesters with `delay_ms = 800`. 540 passes. |
 | The error for `duration_s = 1e300` prints all its digits. | |
+
+## Pass 2: 9ff6cbb
+
+Another model that wrote none of the code ran ten fault plans, and all eleven promises held. SDP files, `/metrics`, the API's
+guards, a key change and multicast passed too.
+
+Five findings outside those promises were fixed, by 374e703 and in 5b46efd. One was fixed only partly: a removed question can
+return until a station that saw the removal speaks (see [soft state](../docs/protocol-state.md#questions)).
+
+The changes to tests up to 374e703 were judged as strict, except that a8df720 dropped one assertion of a recording test. Pass 3
+found that it need not be restored. It required `RecordingStatus::error` to clear after a successful write, and that field now
+describes the latest drop. The station reports a problem only when the count of dropped frames rises, and the test still asserts that count.
+
+## Pass 3: f195f3d and b944ce7
+
+### Method
+
+- **Stations.** Eight `lectern station` processes, driven through RTP, the HTTP API and the modem's UDP ports only. `/api/state` was polled at 20 Hz.
+- **Relay.** 270 ms of delay, up to 1 ms of jitter, 3 to 5% loss including 0.5% truncation, 1% duplicates, 200 ms fades on both links, collisions per slot
+  with and without capture, and cuts. The relay and the RTP sinks used kernel receive timestamps.
+- **Load.** Each holder was fed 128 kbit/s of audio, 1,450 of video and up to 1,920 of screen. The frames had Opus and H.264 framing around
+  pseudo-random bytes, which the sinks regenerated and compared. Nothing was decoded: "decodable" meant a whole reference chain.
+- **Truth.** Grants and the presenter came from the decrypted control packets in the relay's log, by process. No station's trace was read.
+- **Plans.** Ten of 125 s: crashes and clones, pauses, cuts, two of hand-overs, a lone holder, questions, screens, and two random mixes.
+  On f195f3d they held 57 kills, 44 pauses, 110 one-way cuts and 203 grants.
+- **Can the checks fail?** For each promise, one corruption of a real record was judged again. All were detected.
+
+Not covered: more than eight stations, reordering, clock steps, the metrics, the browser console and recording. Questions were checked by
+scripted expectations with timeouts of 4 to 12 s, not by the timer of `state_sync`.
+
+### Result
+
+All eleven promises held on both commits. The relay was at most 13 ms late, and a station's control traffic peaked at 134 kbit/s.
+
+| Recent change | Measured |
+|---|---|
+| Questions after a restart of the asker and the presenter, in turn or together | All returned, after 0.7 to 1.4 s of an empty queue. |
+| Dismissals | They held. One that the new presenter or the asker had missed was listed again for up to 0.9 s, while other stations were speaking. |
+| A lone holder's uplink cut for 14 s | It stopped naming itself after 7.1 to 7.2 s. |
+| A holder paused for 7 s | It only released its old grant. It had a new one 0.8 to 1.9 s after resuming if a slot was free, and after 5.5 s if alone. |
+| A hand-over to a waiting station, 79 times | The predecessor's releases destroyed up to 4 packets of the successor in its first 0.3 s. With the predecessor's downlink cut, they destroyed up to 57 in 3.5 s, about 2.5%. The median station played the successor's audio 0.36 to 0.38 s after its first packet either way. |
+| RTP screen frames from before a grant | No superseded picture was sent. See the second finding. |
+| A switched-off screen | Its output stopped within 0.3 s, and a station that started later output nothing. See the first finding. |
+
+| Finding on f195f3d | Reproduction | Status |
+|---|---|---|
+| The picture of a switched-off screen reappeared for 0.4 to 0.6 s at its holder's own RTP output. | Switch the screen off while a keyframe is in flight, and on again later. 4 of 4 runs. | Fixed by f216e12: on b944ce7, 0 cases in a plan that gave 4. |
+| A grant can start with the newest keyframe of a live encoder, up to 1 s old. | An RTP screen of one keyframe per second. | Documented by 5b5afad. |
+
+### Changes to tests and the checker, 374e703 to f195f3d
+
+The original versions of the three weakened tests were run on f195f3d, with their 32 seeds.
+
+| Change | Verdict |
+|---|---|
+| d7d2011: a holder's own view is held to the 8 s limit | Stricter. It came without a checker test. |
+| 350358c: a question's slot can be suspended | It excuses more than before, but only what the promises excuse for any holder, on the same evidence. |
+| f7fefa7: the monitor reads the role from the status | As strict: a holder without echoes keeps the role and names nobody. |
+| f7fefa7: no loss at the predecessor in `new_station_delays_naming_a_presenter_that_returns_from_a_two_way_cut` | **Not as strict.** The original passed before that commit, and now fails seeds 19, 22 and 28: a new station names a superseded presenter. The commit cut the evidence for a one-way cut from 700 to 20 ms, so one lost echo is enough. |
+| c6f85d9: `presenter_request_at_80_percent_loss_does_not_block_a_lower_one` deleted | **Not as strict.** The scenario of 493a499 allows 10 s instead of 6. The original passes. |
+| c6f85d9: no collisions in `suspended_successor_yields_to_a_predecessor_that_stays_on_air` | **Not as strict:** the case with collisions is untested. The original passes. |
+| 88e6078, 8c3915b: new classes in the table of screen activity | As strict: each row still has one exact value. |
+| 72fc48f, 2df8765, 5c3257c, 493a499, 75466ab, 5b46efd | They only add tests. |
+| be87979: pairs of indistinguishable runs | New. The verdict of `silence-start-b` is not asserted. |
+
+### The cases that no protocol passes
+
+This judges the four proofs of [arbitration](arbitration.md) as they stood on f195f3d.
+
+| Proof | Verdict |
+|---|---|
+| 1. A silence that starts inside an outage | Sound, for outages over 3.27 s. |
+| 2. A change hidden by an outage | Sound. It needs no successor: the holder's release and death inside the cut are enough. |
+| 3. A superseded holder that receives nothing | Sound for the presenter. For a slot it does not follow as written, since a successor must take that slot only if the other three are held, and their holders could relay it. |
+| 4. Two presenter requests that fall silent | Not a proof about the promises. It assumes that an unannounced winner is protected for 5 s, but `floor_stability` protects only an established grant. The wait of 12.7 s is a failure of `floor_progress` that follows from this design's stronger invariant. |
+
+### Where the guarantees were looser than the promises
+
+| Clause of `docs/guarantees.md` or the checker, on f195f3d | The promise |
+|---|---|
+| Only *other* stations drop a holder after 8 s, and a holder without echoes "still names itself". The code and the checker were already stricter. | It is gone everywhere. |
+| A question has two timers, and none until its asker has a slot. Four questions with one free slot took 6.3 s to reach all stations. | One timer of 3 s, plus 1 s per 4 kB. |
+| A question is a floor request whenever the queue lacks it. After a presenter's restart, an asker transmitted again 11 s after its question was queued. | A station is silent from 5 s after its release. |
+| A description of a silent holder lapses with any pause or outage over 200 ms. | No such excuse. Proof 1 justifies it over 3.27 s, and `floor_stability` overrides it up to 1 s. |
+| A holder's own outage restarts the timer of an unestablished grant, and a silent holder may be denied for 3 s after a change or an outage. Only the journal said so. | "Never `free`, and never another name." |
+| "The promises hold under any mix of these faults." | Proofs 1 to 3 show mixes under which they cannot. |
+
+### Wrong guesses
+
+- Four plans at once saturated eight cores, and the relay ran up to 600 ms late. Four random mixes then showed audio of up to 711 ms, screens of up to 2.5 s and a
+  join of 3.9 s, each within 3 s of a stall of 80 ms or more. With the relay at real-time priority, the same four plans passed. Kernel timestamps
+  keep a stall from becoming a queue, but a late delivery is still jitter, and a new station that hears only late packets plays late audio.
+- On two shared cores, senders left up to 20% of their slots idle, and moving RTP screens reached 2.12 s. The margin of 0.3 s depends on that capacity for repair.
+- The new checks raised false alarms of their own: polls that straddled a change, slow HTTP responses, an asker that had missed a dismissal, a gap in audio sequence numbers, and less than the
+  documented 250 ms between a holder's first description and its naming. Each check was corrected, and the corruptions were still detected.
