@@ -1,5 +1,9 @@
 # Alternating runs against the baseline
 
+Two full comparisons, of `3e6f240` and `a184f4d`, and a shorter one of `90f3be0` made between them.
+
+## First comparison: `3e6f240`
+
 `baseline` (`fcb9c5a`) and `3e6f240` ran alternately, five times each, on an otherwise idle 32-core AMD EPYC
 virtual machine. Each round ran both scenarios at once, so 300 real stations shared the host:
 
@@ -10,7 +14,7 @@ target/release/lectern run scenarios/standard-motion.toml --seed N --output DIR
 
 Every run is listed and none was repeated. All ten runs of `3e6f240` met every target, with no violation.
 
-## standard-slides
+### standard-slides
 
 | Commit | Seed | Violations | Screen p50, p99, max (ms) | Screen PSNR mean, min (dB) | Video loss (%) | Video PSNR (dB) | Audio loss, floor (%) | Join p99 (ms) | Video, screen (kbit/s) | Station CPU (%) |
 |---|--:|--:|---|---|--:|--:|---|--:|---|--:|
@@ -26,7 +30,7 @@ Every run is listed and none was repeated. All ten runs of `3e6f240` met every t
 | `3e6f240` | 104 | 0 | 319, 477, 635 | 40.44, 39.74 | 1.59 | 41.88 | 1.126, 1.050 | 661 | 1,437, 114 | 1.37 |
 | `3e6f240` | 105 | 0 | 319, 487, 703 | 40.41, 39.62 | 1.83 | 41.92 | 1.290, 1.207 | 853 | 1,437, 112 | 1.41 |
 
-## standard-motion
+### standard-motion
 
 All of the baseline's violations are of `screen_freshness`.
 
@@ -46,7 +50,7 @@ All of the baseline's violations are of `screen_freshness`.
 
 In all twenty runs audio was 64.0 kbit/s, and control averaged 1.05% to 1.06% of the channel.
 
-## Costs and limits
+### Costs and limits
 
 - The gains cost picture quality: 1.5 dB on a slide's first frame, 1.2 dB on film and 0.4 dB on video.
 - The baseline used about 23 cores and `3e6f240` about 15, so running two scenarios at once burdened the
@@ -55,3 +59,88 @@ In all twenty runs audio was 64.0 kbit/s, and control averaged 1.05% to 1.06% of
 - Each commit was judged by its own checker.
 - The packet-level tool of [repair-scheduling.md](repair-scheduling.md) also used the seed numbers 101 to
   105, with other frame timing and 7 stations instead of 150.
+
+## `90f3be0` on a busy host
+
+Three runs of each scenario, with seeds 201 to 203.
+
+| Scenario | Metric | `90f3be0` | `baseline` | Target |
+|---|---|---|---|---|
+| Slides | Screen delay p99 (ms) | 489, 511, 496 | 914, 916, 936 | 680: met |
+| Slides | Audio loss (times the floor) | 1.13 to 1.14 | | 1.10: **missed** |
+| Slides | Join p99 (ms) | 939, 840, 727 | | 900: **missed once** |
+| Motion | Screen delay p99 (ms) | 1,045, 1,060, 1,027 | | 1,100: met |
+| `scroll` | Screen delay p99 (ms) | 1,107, 1,043, 1,052 | 1,236, 1,249, 1,256 | |
+| `scroll` | Video loss (%) | 5.21, 5.80, 5.03 | 12.4, 9.9, 10.0 | |
+
+`75466ab` later addressed audio dropped on busy hosts.
+
+## Second comparison: `a184f4d`
+
+`baseline` and `a184f4d` ran alternately, five times each, with the commands of the first comparison and both
+scenarios at once, on a 32-core AMD EPYC virtual machine that ran nothing else. Every run is listed and none was
+repeated.
+
+**`a184f4d` missed one target in one run:** on slides with seed 301, audio loss was 1.15 times the floor against
+a target of 1.10. The other four seeds gave 1.06 to 1.08. It met every other target in all ten runs, with no
+violation.
+
+During that run the hypervisor withheld up to 19% of the CPU time, and the motion run beside it, which has no
+audio target, lost 1.13 times the floor. No other run of `a184f4d` warned of withheld CPU time. `a184f4d`
+includes `75466ab`, so that change does not keep audio loss within the target on every busy host.
+
+### standard-slides
+
+The baseline's two violations are of `audio_playout`.
+
+| Commit | Seed | Violations | Screen p50, p99, max (ms) | Screen PSNR mean, min (dB) | Video loss (%) | Video PSNR (dB) | Audio loss, floor (%) | Join p99 (ms) | Video, screen (kbit/s) | Station CPU (%) |
+|---|--:|--:|---|---|--:|--:|---|--:|---|--:|
+| Target | | 0 | p99 680 | 40, 38 | 2.5 | -0.5 | 1.10 times | 900 | video 1,425 | |
+| `baseline` | 301 | 0 | 590, 883, 1,283 | 42.01, 40.80 | 5.72 | 42.36 | 1.45, 1.26 | 1,342 | 1,466, 116 | 3.27 |
+| `baseline` | 302 | 0 | 574, 860, 1,112 | 42.00, 41.28 | 4.48 | 42.34 | 1.44, 1.25 | 1,019 | 1,471, 115 | 3.61 |
+| `baseline` | 303 | 0 | 563, 852, 1,207 | 41.98, 40.98 | 4.25 | 42.18 | 1.39, 1.21 | 1,335 | 1,471, 118 | 3.72 |
+| `baseline` | 304 | 2 | 561, 839, 1,260 | 41.97, 41.22 | 4.88 | 42.33 | 1.42, 1.20 | 1,094 | 1,469, 116 | 3.49 |
+| `baseline` | 305 | 0 | 562, 846, 1,110 | 41.97, 41.26 | 4.41 | 42.38 | 1.34, 1.17 | 1,017 | 1,471, 115 | 3.53 |
+| `a184f4d` | 301 | 0 | 323, 486, 664 | 40.49, 39.70 | 1.92 | 42.00 | 1.45, 1.26 | 776 | 1,437, 114 | 1.60 |
+| `a184f4d` | 302 | 0 | 318, 489, 705 | 40.45, 39.61 | 1.83 | 41.94 | 1.32, 1.25 | 631 | 1,437, 112 | 1.46 |
+| `a184f4d` | 303 | 0 | 319, 526, 739 | 40.41, 39.64 | 1.95 | 41.77 | 1.29, 1.21 | 762 | 1,437, 115 | 1.47 |
+| `a184f4d` | 304 | 0 | 319, 480, 811 | 40.43, 39.65 | 1.79 | 41.92 | 1.29, 1.20 | 715 | 1,437, 113 | 1.44 |
+| `a184f4d` | 305 | 0 | 319, 474, 677 | 40.41, 39.79 | 1.87 | 42.00 | 1.25, 1.17 | 827 | 1,437, 113 | 1.43 |
+
+### standard-motion
+
+The baseline's violations are of `screen_freshness`, except two of `audio_playout` with seed 301 and three of
+`late_join` with seed 304.
+
+| Commit | Seed | Violations | Screen p50, p99, max (ms) | Screen PSNR mean, min (dB) | Video loss (%) | Video PSNR (dB) | Audio loss, floor (%) | Join p99 (ms) | Video, screen (kbit/s) | Station CPU (%) |
+|---|--:|--:|---|---|--:|--:|---|--:|---|--:|
+| Target | | 0 | p99 1,100 | | 5 | -0.5 | | 2,000 | 1,425, 1,900 | |
+| `baseline` | 301 | 1,944 | 674, 2,029, 4,305 | 40.89, 38.90 | 12.78 | 42.36 | 1.47, 1.26 | 2,107 | 1,462, 1,864 | 3.73 |
+| `baseline` | 302 | 906 | 610, 1,879, 5,003 | 40.82, 39.59 | 10.72 | 42.34 | 1.44, 1.25 | 1,803 | 1,471, 1,918 | 4.06 |
+| `baseline` | 303 | 1,250 | 600, 1,902, 4,501 | 40.80, 39.55 | 9.74 | 42.18 | 1.39, 1.21 | 2,283 | 1,471, 1,963 | 4.22 |
+| `baseline` | 304 | 1,864 | 615, 2,223, 6,007 | 40.81, 39.09 | 10.93 | 42.32 | 1.45, 1.20 | 2,600 | 1,468, 1,936 | 3.93 |
+| `baseline` | 305 | 1,382 | 603, 1,911, 4,116 | 40.84, 39.58 | 10.42 | 42.38 | 1.34, 1.17 | 1,894 | 1,471, 1,963 | 4.01 |
+| `a184f4d` | 301 | 0 | 445, 1,020, 2,328 | 39.71, 38.17 | 4.80 | 42.00 | 1.43, 1.26 | 951 | 1,437, 1,920 | 1.66 |
+| `a184f4d` | 302 | 0 | 438, 1,018, 2,406 | 39.58, 38.18 | 4.61 | 41.94 | 1.33, 1.25 | 1,165 | 1,437, 1,920 | 1.50 |
+| `a184f4d` | 303 | 0 | 437, 1,006, 2,334 | 39.59, 38.14 | 4.31 | 41.77 | 1.28, 1.21 | 891 | 1,437, 1,920 | 1.46 |
+| `a184f4d` | 304 | 0 | 440, 1,032, 2,439 | 39.59, 38.16 | 4.30 | 41.92 | 1.28, 1.20 | 979 | 1,437, 1,920 | 1.42 |
+| `a184f4d` | 305 | 0 | 442, 1,008, 2,212 | 39.67, 38.16 | 4.53 | 42.00 | 1.24, 1.17 | 923 | 1,437, 1,920 | 1.43 |
+
+In all twenty runs audio was 64.0 kbit/s, control averaged 1.04% to 1.06% of the channel, and no validity check
+had a violation.
+
+### Costs and limits
+
+- Against the baseline with the same seed, mean screen PSNR is 1.5 to 1.6 dB lower on slides and 1.2 dB lower on
+  film, and video PSNR is 0.36 to 0.41 dB lower.
+- The baseline used about 22 cores and `a184f4d` about 15. Each commit was judged by its own checker.
+- The physical host was shared, and its contention affected the baseline more. Seeds 303 and 305 are the
+  comparisons in which neither commit waited more than 5 CPU-seconds for it:
+
+| Seed | `baseline` wait (CPU-seconds) | `a184f4d` wait (CPU-seconds) | `baseline` bus lateness p99 (ms) | `a184f4d` bus lateness p99 (ms) |
+|--:|--:|--:|--:|--:|
+| 301 | 1,003 | 361 | 5.0 | 2.9 |
+| 302 | 516 | 1 | 3.3 to 3.4 | 1.4 |
+| 303 | 4 | 1 | 1.3 | 1.4 |
+| 304 | 175 | 2 | 4.7 to 4.8 | 1.4 to 1.5 |
+| 305 | 3 | 2 | 1.3 | 1.4 |
