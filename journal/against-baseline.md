@@ -144,3 +144,16 @@ had a violation.
 | 303 | 4 | 1 | 1.3 | 1.4 |
 | 304 | 175 | 2 | 4.7 to 4.8 | 1.4 to 1.5 |
 | 305 | 3 | 2 | 1.3 | 1.4 |
+
+## A deck of prose, dense code and photographs
+
+Twelve slides, four senders and 20 stations in rain for 120 s, alternately on 8 cores of a busy host. The photographs
+are scikit-image's sample data. Cells are screen delay p50 and p99 in ms, video loss in percent and join p99 in ms.
+
+| Seed | `baseline` | `b004fda` |
+|--:|---|---|
+| 401 | 456, 680, 3.79, 1,263 | 386, 661, 1.79, 715 |
+| 402 | 460, 702, 3.81, 1,246 | 392, 722, 1.79, 769 |
+| 403 | 460, 671, 3.37, 703 | 394, 759, 1.71, 671 |
+
+The delay p99 is worse than the baseline's with two seeds of three, which misses the target. The cause was not investigated.

@@ -41,3 +41,12 @@ The last row breaks the promise: the processes lack CPU time. The test uses 640x
 - **A restart took a speaker off air without notice.** The page reconnected with its sources still lit, and in full screen
   the toolbar then disappeared. Repeating the request would break `silent_receivers`, so the page shows a notice until the
   user chooses. A release of another client's request shows none, or a scripted room would keep it on its projector.
+
+## A screen that is switched off
+
+Its last picture reappeared in the console and the RTP output when the screen came back.
+
+| Option | Result |
+|---|---|
+| Discard the picture when the source leaves the list (`5b46efd`) | A keyframe still in flight was stored afterwards. The independent check saw 4 such cases at the holder. |
+| Compare the send times of the picture and the source list (chosen) | 0 cases in the same check. A new keyframe that precedes its source list is still shown. |

@@ -31,3 +31,9 @@ used 8-core AMD EPYC virtual machines with other tenants, joined by tunnels with
   memory is the likely cause, and was not confirmed.
 - Nothing in the protocol depends on the number of listeners: screen delay p99 was 487 to 551 ms on
   the 74 hosts.
+
+## Two hours
+
+`two-hour-seminar` has no passing run on real processes. The first, near `baseline`, broke `screen_freshness` 269 times
+during the film, with 0.2 MiB of memory growth and about 2 GB of evidence per host. Three later runs lost their machines
+before a result was read. It passed in the simulator at `5fce9b3`.
