@@ -80,9 +80,8 @@ mod tests {
 
     #[test]
     fn port_range_skips_a_bound_port_and_starts_even() {
-        let mut allocator =
-            PortAllocator::new((draw_loopback_address(), FIRST_PRIVATE_PORT).into());
-        let _socket = UdpSocket::bind((allocator.ip, FIRST_PRIVATE_PORT + 2)).unwrap();
+        let mut allocator = PortAllocator::default();
+        let _socket = UdpSocket::bind((allocator.probe_ip, FIRST_PRIVATE_PORT + 2)).unwrap();
         assert_eq!(
             allocator.allocate_ports(4).unwrap().port(),
             FIRST_PRIVATE_PORT + 4

@@ -166,8 +166,7 @@ fn find_delivery(
     let start = (&(&asker.leases & &presenter.leases) & &vacancies)
         .find_span(listing.start)?
         .start;
-    let link = truth.get_link(truth.get_holder(grant).id.station);
-    let submission_outages = &truth.grants[asker.grant].outages | &link.downlink_outages;
+    let submission_outages = find_submission_outages(truth, asker, presenter);
     let byte_count = count_cold_bytes(truth, asker) + count_announced_bytes(truth, presenter)
         - i64::from(question.text.byte_count);
     Some(Delivery {
@@ -177,6 +176,12 @@ fn find_delivery(
         limit: CONVERGENCE_LIMIT + get_cold_extension(byte_count),
         outages: &submission_outages.clip(&(-FOREVER..listing.start)) | &grant.outages,
     })
+}
+
+/// Returns the outages of the source `asker` and of the downlink of `presenter`.
+fn find_submission_outages(truth: &Truth, asker: &Tenure, presenter: &Tenure) -> TimeSet {
+    let station = truth.get_holder(&truth.grants[presenter.grant]).id.station;
+    &truth.grants[asker.grant].outages | &truth.get_link(station).downlink_outages
 }
 
 /// Returns the sum of the largest sizes of the cold items that the grant of `tenure` announces.
@@ -202,8 +207,7 @@ fn check_submission(
 ) {
     let (asker_grant, presenter_grant) =
         (&truth.grants[asker.grant], &truth.grants[presenter.grant]);
-    let link = truth.get_link(truth.get_holder(presenter_grant).id.station);
-    let outages = &(&asker_grant.outages | &presenter_grant.outages) | &link.downlink_outages;
+    let outages = &find_submission_outages(truth, asker, presenter) | &presenter_grant.outages;
     let limit = CONVERGENCE_LIMIT + get_cold_extension(count_cold_bytes(truth, asker));
     let open = question.ask_time..question.dismissal_time.min(truth.run.end);
     let judged = findings.count_time(

@@ -1,6 +1,7 @@
 //! Connects the protocol state machine to the sockets, the clock, the inputs and the outputs.
 
 mod batching;
+mod link;
 mod setup;
 
 use std::io;

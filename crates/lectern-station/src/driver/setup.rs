@@ -1,21 +1,21 @@
 //! Builds a driver from the options: reads the keys, opens the files and binds the sockets.
-//! Binds them again when their interface is replaced.
 
 use std::net::SocketAddr;
 use std::sync::Weak;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use lectern_proto::{Station, StationConfig, get_media_rates};
 use lectern_record::Recorder;
 use lectern_trace::{StationLogWriter, read_observer_clock};
 
-use super::{Driver, HEALTH_CHECK_INTERVAL, MediaArrivals};
+use super::link::{open_downlink, open_uplink};
+use super::{Driver, MediaArrivals};
 use crate::clock::Clock;
 use crate::config::read_key_file;
 use crate::diagnosis::Diagnosis;
 use crate::input::Inputs;
-use crate::net::{DEFAULT_RECEIVE_BUFFER_BYTES, DatagramReceiver, DatagramSender, Interface};
+use crate::net::Interface;
 use crate::rtp_output::RtpOutput;
 use crate::trace_file::TraceFile;
 use crate::views::Views;
@@ -35,7 +35,12 @@ pub(crate) fn build_driver(options: &StationOptions) -> Result<(StationInfo, Dri
         .transpose()?;
     let media_rates = get_media_rates(config.media.slot_rate_kbps);
     let inputs = Inputs::open(options, media_rates)?;
-    let (downlink, diagnosis) = open_downlink(options, interface.as_ref())?;
+    let downlink = open_downlink(options, interface.as_ref())?;
+    let downlink_address = *require_option(&options.downlink, "downlink")?;
+    let diagnosis = Diagnosis::new(
+        describe_downlink(downlink_address, interface.as_ref()),
+        downlink.get_buffer_bytes(),
+    );
     let now = clock.read_time();
     let info = StationInfo {
         name: config.name.clone(),
@@ -82,45 +87,7 @@ pub(crate) fn build_driver(options: &StationOptions) -> Result<(StationInfo, Dri
     Ok((info, driver))
 }
 
-impl Driver {
-    /// Restores the link if its interface was removed and created again, which ends a socket's
-    /// device binding and group membership. `silence` is the time since the last datagram.
-    pub(super) fn restore_link(&mut self, silence: Duration) -> Result<()> {
-        let options = &self.options;
-        let downlink_ip = require_option(&options.downlink, "downlink")?.ip();
-        if self.interface.is_none() && downlink_ip.is_multicast() && silence > HEALTH_CHECK_INTERVAL
-        {
-            self.downlink.rejoin_group(downlink_ip);
-        }
-        let Some(interface) = self
-            .interface
-            .as_ref()
-            .and_then(Interface::find_replacement)
-        else {
-            return Ok(());
-        };
-        let uplink = options
-            .uplink
-            .filter(|address| interface.is_used_for(address.ip()))
-            .map(|address| open_uplink(address, options.uplink_source, Some(&interface)))
-            .transpose()?;
-        if interface.is_used_for(downlink_ip) {
-            let (mut downlink, _) = open_downlink(options, Some(&interface))?;
-            downlink.previous_drop_count = self.downlink.get_drop_count();
-            self.downlink = downlink;
-            self.has_new_downlink = true;
-        }
-        self.uplink = uplink.or(self.uplink.take());
-        tracing::info!(
-            "reopened the sockets on interface {}",
-            interface.description
-        );
-        self.interface = Some(interface);
-        Ok(())
-    }
-}
-
-fn require_option<'a, T>(value: &'a Option<T>, key: &str) -> Result<&'a T> {
+pub(super) fn require_option<'a, T>(value: &'a Option<T>, key: &str) -> Result<&'a T> {
     value.as_ref().with_context(|| {
         format!(
             "--{} is required, or the key {key} in the --config file",
@@ -143,41 +110,12 @@ fn build_protocol_config(options: &StationOptions) -> Result<StationConfig> {
     Ok(config)
 }
 
-fn open_downlink(
-    options: &StationOptions,
-    interface: Option<&Interface>,
-) -> Result<(DatagramReceiver, Diagnosis)> {
-    let address = *require_option(&options.downlink, "downlink")?;
-    let buffer_bytes = options
-        .receive_buffer_bytes
-        .unwrap_or(DEFAULT_RECEIVE_BUFFER_BYTES);
-    let socket = DatagramReceiver::bind(address, interface, buffer_bytes)
-        .with_context(|| format!("cannot receive on --downlink {address}"))?;
-    let description = match interface {
+fn describe_downlink(address: SocketAddr, interface: Option<&Interface>) -> String {
+    match interface {
         Some(interface) => format!("{address} on interface {}", interface.description),
         None if address.ip().is_multicast() => {
             format!("{address} on the default route's interface (set --interface)")
         }
         None => address.to_string(),
-    };
-    let diagnosis = Diagnosis::new(description, socket.get_buffer_bytes());
-    Ok((socket, diagnosis))
-}
-
-fn open_uplink(
-    address: SocketAddr,
-    source_address: Option<SocketAddr>,
-    interface: Option<&Interface>,
-) -> Result<DatagramSender> {
-    ensure!(
-        source_address.is_none_or(|source| source.is_ipv4() == address.is_ipv4()),
-        "--uplink and --uplink-source have different IP versions"
-    );
-    let source = source_address.map(|source| format!(" from --uplink-source {source}"));
-    DatagramSender::open(address, source_address, interface).with_context(|| {
-        format!(
-            "cannot open --uplink {address}{}",
-            source.unwrap_or_default()
-        )
-    })
+    }
 }
