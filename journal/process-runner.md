@@ -62,6 +62,10 @@ That adds about 3 s to the start. The runner keeps one page in 128, because the 
 to the hypervisor. Touching the memory in each station was not built: it would move the same stall to the
 moment when 800 of them start.
 
+That does not make the scenario pass on a contended host. The next whole run failed `host_overload` with 8 stalls, the
+first at 55 s, while the hypervisor withheld up to 14% of the CPU time. A receiver took 1.65% of a core, against 1.43% in
+the failed run above. Whether the host or the commits in between caused that rise was not measured.
+
 ## Observers
 
 - Kernel timestamps let one thread drain 96 sockets every 20 ms without losing precision. The observed time
