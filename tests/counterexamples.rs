@@ -170,6 +170,11 @@ fn presenter_request_outlives_the_slot_of_a_question() {
     simulate_seeds("arbitration/presenter-request-after-question", 1);
 }
 
+#[test]
+fn question_arrives_while_the_queue_changes_beside_a_description() {
+    simulate_seeds("arbitration/changing-queue", 20);
+}
+
 /// Simulates the scenarios `NAME-a` and `NAME-b`, and returns the failed checks of each.
 ///
 /// Asserts that `station` receives the same bytes at the same times in both during `window_ms`,

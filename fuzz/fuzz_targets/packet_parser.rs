@@ -27,6 +27,9 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         if let Ok(item) = Item::parse(kind, bytes) {
             assert_eq!(item.to_bytes(), bytes);
         }
+        if let Ok(item) = Item::parse_with_updates(kind, bytes) {
+            assert_eq!(Item::parse(kind, &item.to_bytes()), Ok(item));
+        }
     }
     if let Ok(symbol) = SymbolBody::parse(bytes) {
         let mut body = Vec::new();

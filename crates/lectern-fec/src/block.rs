@@ -61,13 +61,43 @@ impl BlockDecoder {
         })
     }
 
+    /// Extends the object to `object_bytes` if it is shorter, and keeps every symbol received.
+    /// The sender must have appended to the object at a symbol boundary.
+    ///
+    /// Returns `false`, and changes nothing, if the object would have more than 1,024 source symbols.
+    pub fn extend_object(&mut self, object_bytes: usize) -> bool {
+        let object_bytes = object_bytes.max(self.object_bytes);
+        let source_count = get_source_symbol_count(object_bytes, self.decoder.symbol_bytes);
+        if source_count > MAX_EQUATION_COUNT {
+            return false;
+        }
+        self.missing_count += source_count - self.source_count;
+        (self.object_bytes, self.source_count) = (object_bytes, source_count);
+        true
+    }
+
     /// Adds a symbol and returns the object if it is now complete.
     /// A duplicate or a symbol of the wrong length is ignored.
     pub fn add_symbol(&mut self, symbol_number: u32, symbol: &[u8]) -> Option<Vec<u8>> {
-        let block = get_block_range(self.source_count);
+        self.add_prefix_symbol(self.object_bytes, symbol_number, symbol)
+    }
+
+    /// Like [`Self::add_symbol`], for a symbol that was encoded when the object had `prefix_bytes`.
+    /// A prefix that is longer than the object is ignored.
+    pub fn add_prefix_symbol(
+        &mut self,
+        prefix_bytes: usize,
+        symbol_number: u32,
+        symbol: &[u8],
+    ) -> Option<Vec<u8>> {
+        if prefix_bytes > self.object_bytes {
+            return None;
+        }
+        let prefix_count = get_source_symbol_count(prefix_bytes, self.decoder.symbol_bytes);
+        let block = get_block_range(prefix_count);
         let (stream, sequence) = (block.stream, u64::from(symbol_number));
         if !block.sequences.contains(&sequence) {
-            let window = iter::once(block.clone());
+            let window = iter::once(block);
             self.decoder.add_repair(symbol_number, window, symbol);
         } else if symbol.len() == self.decoder.symbol_bytes {
             let id = SymbolId { stream, sequence };
@@ -77,7 +107,8 @@ impl BlockDecoder {
         if self.missing_count > 0 {
             return None;
         }
-        let symbols = block.into_ids().map(|id| self.decoder.get_symbol(id));
+        let ids = get_block_range(self.source_count).into_ids();
+        let symbols = ids.map(|id| self.decoder.get_symbol(id));
         let mut object = symbols.collect::<Option<Vec<_>>>()?.concat();
         object.truncate(self.object_bytes);
         Some(object)

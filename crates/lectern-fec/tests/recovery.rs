@@ -85,6 +85,23 @@ proptest! {
 }
 
 #[test]
+fn extended_object_decodes_from_symbols_of_its_prefix() {
+    let object: Vec<u8> = (0..95).collect();
+    let prefix = &object[..60];
+    let mut decoder = BlockDecoder::new(prefix.len(), 20).unwrap();
+    let mut add_symbol = |bytes: &[u8], number| {
+        assert!(decoder.extend_object(bytes.len()));
+        decoder.add_prefix_symbol(bytes.len(), number, &encode_block_symbol(bytes, 20, number))
+    };
+    assert_eq!(add_symbol(prefix, 0), None);
+    assert_eq!(add_symbol(prefix, 3), None);
+    assert_eq!(add_symbol(&object, 3), None);
+    assert_eq!(add_symbol(prefix, 4), None);
+    assert_eq!(add_symbol(&object, 5), Some(object));
+    assert!(!decoder.extend_object(1025 * 20));
+}
+
+#[test]
 fn repair_overhead_is_that_of_a_random_code() {
     let object = [7; 200];
     let failure_count = (0..5000)

@@ -19,45 +19,58 @@ impl Announcement {
     }
 }
 
+/// The newest version of an item. Its decoder outlives completion, since updates may be appended.
+struct Transfer {
+    version: u32,
+    decoder: BlockDecoder,
+    /// The length at which the version was last decoded, or 0.
+    decoded_bytes: usize,
+}
+
 /// The reception of one item.
 #[derive(Default)]
 struct ItemReceiver {
     /// The highest sequence number of a packet that named the item's version or its absence.
     newest_sequence: u64,
-    /// The version being received, with its decoder until that is complete.
-    pending: Option<(u32, Option<BlockDecoder>)>,
+    transfer: Option<Transfer>,
     complete: Option<(u32, Item)>,
 }
 
 impl ItemReceiver {
-    /// Returns whether `symbol` completed a version.
+    /// Returns whether `symbol` completed a version or an update of it.
     fn handle_symbol(
         &mut self,
         sequence: u64,
         symbol: &ItemSymbol<'_>,
     ) -> Result<bool, ParseError> {
-        let is_new_version = self
-            .pending
-            .as_ref()
-            .is_none_or(|(version, _)| *version != symbol.version);
-        if is_new_version {
-            if sequence < self.newest_sequence {
-                return Ok(false);
-            }
-            let decoder = BlockDecoder::new(symbol.item_bytes, symbol.data.len())
-                .ok_or(ParseError::Invalid("symbol count"))?;
-            self.pending = Some((symbol.version, Some(decoder)));
-        }
+        let transfer = match &mut self.transfer {
+            Some(transfer) if transfer.version == symbol.version => transfer,
+            _ if sequence < self.newest_sequence => return Ok(false),
+            transfer => transfer.insert(Transfer {
+                version: symbol.version,
+                decoder: BlockDecoder::new(symbol.item_bytes, symbol.data.len())
+                    .ok_or(ParseError::Invalid("symbol count"))?,
+                decoded_bytes: 0,
+            }),
+        };
         self.newest_sequence = self.newest_sequence.max(sequence);
+        if symbol.item_bytes <= transfer.decoded_bytes {
+            return Ok(false);
+        }
 
-        let Some((_, Some(decoder))) = &mut self.pending else {
+        let decoder = &mut transfer.decoder;
+        if !decoder.extend_object(symbol.item_bytes) {
+            return Err(ParseError::Invalid("symbol count"));
+        }
+        let Some(bytes) = decoder.add_prefix_symbol(symbol.item_bytes, symbol.number, symbol.data)
+        else {
             return Ok(false);
         };
-        let Some(bytes) = decoder.add_symbol(symbol.number, symbol.data) else {
-            return Ok(false);
-        };
-        self.pending = Some((symbol.version, None));
-        self.complete = Some((symbol.version, Item::parse(symbol.kind, &bytes)?));
+        transfer.decoded_bytes = bytes.len();
+        self.complete = Some((
+            symbol.version,
+            Item::parse_with_updates(symbol.kind, &bytes)?,
+        ));
         Ok(true)
     }
 
@@ -67,7 +80,7 @@ impl ItemReceiver {
             return false;
         }
         self.newest_sequence = sequence;
-        self.pending = None;
+        self.transfer = None;
         self.complete.take().is_some()
     }
 

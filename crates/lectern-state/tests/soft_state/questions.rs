@@ -196,3 +196,71 @@ fn queue_expires_after_the_seminar() {
             .all(|view| view.questions.is_empty() && view.own_questions.is_empty())
     );
 }
+
+/// Replaces the newest question of the queue every `interval_ms`, and asserts that every station
+/// shows each change, or a later one, within the limit of `state_sync`. One station starts late.
+fn assert_changing_queue_arrives(
+    description_bytes: usize,
+    question_count: usize,
+    interval_ms: usize,
+) {
+    let text = "q".repeat(500);
+    let limit_ms = 3000 + (description_bytes + (question_count + 1) * text.len()) / 4;
+    let mut network = Network::new(40);
+    network.stations[0]
+        .set_description(network.now, "d".repeat(description_bytes))
+        .unwrap();
+    for index in 0..question_count {
+        network.stations[1 + index % 3]
+            .ask_question(network.now, text.clone())
+            .unwrap();
+    }
+    network.set_floor(&[0, 1, 2, 3], Some(0));
+    network.advance_ms(2 * limit_ms);
+    assert_eq!(network.views[0].questions.len(), question_count);
+    network.stations[39] = SoftState::new("late joiner".into(), network.now, 1);
+    network.set_floor(&[0], Some(0));
+
+    let mut ids = Vec::new();
+    for step in 1..=3 * limit_ms / interval_ms {
+        let presenter = &mut network.stations[0];
+        presenter.ask_question(network.now, text.clone()).unwrap();
+        if let Some(&id) = ids.last() {
+            presenter.dismiss_question(network.now, id).unwrap();
+        }
+        network.advance_ms(interval_ms);
+        ids.push(network.views[0].questions.last().unwrap().id);
+        let Some(due_index) = step.checked_sub(limit_ms.div_ceil(interval_ms)) else {
+            continue;
+        };
+        for (index, view) in network.views.iter().enumerate() {
+            let newest_id = view.questions.last().map(|question| question.id);
+            assert!(
+                newest_id.is_some_and(|id| ids[due_index..].contains(&id)),
+                "station {index} lacks change {due_index} after {limit_ms} ms"
+            );
+        }
+    }
+    network.advance_ms(limit_ms);
+    for view in &network.views {
+        assert_eq!(view.questions, network.views[0].questions);
+    }
+}
+
+#[test]
+fn changing_queue_arrives_beside_a_description() {
+    assert_changing_queue_arrives(14_000, 4, 1000);
+}
+
+#[test]
+fn large_queue_arrives_while_it_changes_faster_than_one_transfer() {
+    assert_changing_queue_arrives(0, 30, 2000);
+    assert_changing_queue_arrives(0, 30, 500);
+    assert_changing_queue_arrives(14_000, 30, 2000);
+}
+
+#[test]
+fn small_queue_arrives_under_10_changes_per_second() {
+    assert_changing_queue_arrives(0, 1, 100);
+    assert_changing_queue_arrives(14_000, 1, 100);
+}

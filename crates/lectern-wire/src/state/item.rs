@@ -18,6 +18,9 @@ pub const MAX_DISMISSED_COUNT: usize = MAX_QUESTION_COUNT;
 pub const MAX_ITEM_BYTES: usize =
     4 + MAX_QUESTION_COUNT * (12 + MAX_NAME_BYTES + MAX_QUESTION_BYTES) + MAX_DISMISSED_COUNT * 8;
 
+/// The byte that ends the zero padding before each update of a [`QuestionList`].
+const UPDATE_MARKER: u8 = 1;
+
 /// Identifies one of a holder's items. See the [`Item`] variant of the same name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[allow(missing_docs)]
@@ -47,6 +50,39 @@ pub struct QuestionList {
     pub questions: Arc<[Question]>,
     /// Dismissed or withdrawn questions, oldest first.
     pub dismissed_ids: Arc<[QuestionId]>,
+}
+
+impl QuestionList {
+    /// Returns this list with `update` appended, without the questions that `update` dismisses and
+    /// with the newest [`MAX_DISMISSED_COUNT`] dismissed IDs.
+    fn merge_update(&self, update: &Self) -> Self {
+        let kept_questions = self
+            .questions
+            .iter()
+            .filter(|question| !update.dismissed_ids.contains(&question.id));
+        let dismissed_ids = [&*self.dismissed_ids, &*update.dismissed_ids].concat();
+        Self {
+            questions: kept_questions.chain(&*update.questions).cloned().collect(),
+            dismissed_ids: dismissed_ids[dismissed_ids.len().saturating_sub(MAX_DISMISSED_COUNT)..]
+                .into(),
+        }
+    }
+
+    /// Returns the update that turns this list into `newer`, if there is one.
+    fn find_update(&self, newer: &Self) -> Option<Self> {
+        let update = Self {
+            questions: subtract_list(&newer.questions, &self.questions),
+            dismissed_ids: subtract_list(&newer.dismissed_ids, &self.dismissed_ids),
+        };
+        (self.merge_update(&update) == *newer).then_some(update)
+    }
+}
+
+fn subtract_list<T: Clone + PartialEq>(elements: &[T], excluded: &[T]) -> Arc<[T]> {
+    let remaining = elements
+        .iter()
+        .filter(|element| !excluded.contains(element));
+    remaining.cloned().collect()
 }
 
 /// A versioned part of a holder's state.
@@ -118,6 +154,15 @@ impl Item {
         Ok(item)
     }
 
+    /// Like [`Self::parse`], for an item that may be followed by the output of [`Self::encode_update`].
+    pub fn parse_with_updates(kind: ItemKind, bytes: &[u8]) -> Result<Self, ParseError> {
+        match kind {
+            ItemKind::Queue => parse_updated_list(bytes).map(Self::Queue),
+            ItemKind::Submissions => parse_updated_list(bytes).map(Self::Submissions),
+            _ => Self::parse(kind, bytes),
+        }
+    }
+
     /// Returns the bytes that the block code protects.
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut bytes = Vec::new();
@@ -133,19 +178,52 @@ impl Item {
                 write_string(bytes, label)
             }),
             Self::Description(text) => bytes.put_slice(text.as_bytes()),
-            Self::Queue(list) | Self::Submissions(list) => {
-                write_list(&mut bytes, &list.questions, |bytes, question| {
-                    bytes.put_u64(question.id.0);
-                    write_string(bytes, &question.asker);
-                    write_string(bytes, &question.text);
-                });
-                write_list(&mut bytes, &list.dismissed_ids, |bytes, id| {
-                    bytes.put_u64(id.0)
-                });
-            }
+            Self::Queue(list) | Self::Submissions(list) => write_question_list(&mut bytes, list),
         }
         bytes
     }
+
+    /// Returns the bytes that turn an encoding of this item into one of `newer` when they are
+    /// appended after any number of zeros. Only a change of a [`QuestionList`] can have them.
+    pub fn encode_update(&self, newer: &Self) -> Option<Vec<u8>> {
+        let ((Self::Queue(list), Self::Queue(newer_list))
+        | (Self::Submissions(list), Self::Submissions(newer_list))) = (self, newer)
+        else {
+            return None;
+        };
+        let mut bytes = vec![UPDATE_MARKER];
+        write_question_list(&mut bytes, &list.find_update(newer_list)?);
+        Some(bytes)
+    }
+}
+
+fn write_question_list(bytes: &mut Vec<u8>, list: &QuestionList) {
+    write_list(bytes, &list.questions, |bytes, question| {
+        bytes.put_u64(question.id.0);
+        write_string(bytes, &question.asker);
+        write_string(bytes, &question.text);
+    });
+    write_list(bytes, &list.dismissed_ids, |bytes, id| bytes.put_u64(id.0));
+}
+
+/// Parses a list and merges every update that follows it.
+fn parse_updated_list(bytes: &[u8]) -> Result<QuestionList, ParseError> {
+    let reader = &mut Reader::new(bytes);
+    let mut list = read_question_list(reader)?;
+    while !reader.is_empty() {
+        let mut marker = 0;
+        while marker == 0 {
+            marker = reader.read_u8()?;
+        }
+        if marker != UPDATE_MARKER {
+            return Err(ParseError::Invalid("update marker"));
+        }
+        list = list.merge_update(&read_question_list(reader)?);
+        if list.questions.len() > MAX_QUESTION_COUNT {
+            return Err(ParseError::Invalid("question count"));
+        }
+    }
+    Ok(list)
 }
 
 fn read_question_list(reader: &mut Reader<'_>) -> Result<QuestionList, ParseError> {

@@ -36,9 +36,9 @@ pub struct Summary {
 pub struct ItemSymbol<'a> {
     /// The item.
     pub kind: ItemKind,
-    /// A wrapping count of the item's changes. Labels belong to the rectangles of equal version.
+    /// A wrapping count of the item's encodings. Labels belong to the rectangles of equal version.
     pub version: u32,
-    /// Length of the encoded item.
+    /// Length of the encoded item. It grows within a version when an update is appended.
     pub item_bytes: usize,
     /// The symbol's number in the block code.
     pub number: u32,
