@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use lectern_bus::{Bus, BusConfig, Delivery};
 use lectern_harness::{
-    Interrupt, PortAllocator, Priority, ProcessGroup, StationLauncher, StationPorts,
+    Interrupt, PortAllocator, Priority, ProcessGroup, Scheduling, StationLauncher, StationPorts,
 };
 use lectern_trace::scenario::Profile;
 
@@ -112,8 +112,8 @@ fn start_bus(ports: &[StationPorts]) -> Result<Bus> {
         delivery: Delivery::Bundles { tick: BUNDLE_TICK },
         log_file: None,
     };
-    Priority::Instrument
-        .run_function(|| Bus::start(config))
+    Scheduling::default()
+        .run_function(Priority::Instrument, || Bus::start(config))
         .context("cannot start the bus")
 }
 

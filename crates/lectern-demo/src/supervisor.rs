@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use lectern_bus::Bus;
 use lectern_console::api::{FloorPhase, SlotResponse};
 use lectern_harness::{
-    ChildProcess, Priority, ProcessGroup, StationClient, StationLauncher, StationPorts,
+    ChildProcess, Priority, ProcessGroup, Scheduling, StationClient, StationLauncher, StationPorts,
 };
 use lectern_trace::scenario::Link;
 use serde::{Deserialize, Serialize};
@@ -143,8 +143,9 @@ impl<'a> Supervisor<'a> {
             "--log-level=error",
             &format!("--console-frame-ancestor=http://{page_address}"),
         ]);
-        let mut process =
-            Priority::Sender.run_function(|| process_group.spawn_process(&mut command))?;
+        let mut process = Scheduling::default().run_function(Priority::Sender, || {
+            process_group.spawn_process(&mut command)
+        })?;
         self.client
             .wait_until_ready(&mut process)
             .with_context(|| format!("station {name} did not start"))?;

@@ -11,6 +11,8 @@ use crate::host::parse_kib_field;
 const BASE_CORES: f64 = 0.1;
 /// One station's reception and its share of the bus, with no and with all slots in use.
 const STATION_CORES: [f64; 2] = [0.008, 0.02];
+/// The bus's part of `STATION_CORES`.
+const BUS_CORES_PER_STATION: f64 = 0.003;
 const AUDIO_SENDER_CORES: f64 = 0.1;
 const VIDEO_CORES: f64 = 0.5;
 const SLIDE_CORES: f64 = 0.05;
@@ -25,6 +27,8 @@ const REFUSAL_FACTOR: f64 = 2.0;
 pub struct HostRequirement {
     /// Busy cores.
     pub core_count: f64,
+    /// The part of `core_count` for the bus and the encoders.
+    pub priority_core_count: f64,
     /// Resident memory.
     pub memory_mib: u64,
 }
@@ -49,6 +53,7 @@ impl HostRequirement {
         let sender_cores: f64 = local_cores.iter().take(SLOT_COUNT).sum();
         Self {
             core_count: BASE_CORES + station_cores * local_cores.len() as f64 + sender_cores,
+            priority_core_count: BUS_CORES_PER_STATION * local_cores.len() as f64 + sender_cores,
             memory_mib: STATION_MIB * local_cores.len() as u64 + SENDER_MIB * slot_count as u64,
         }
     }

@@ -1,4 +1,4 @@
-//! Scheduling priority, termination signals and resource accounting.
+//! Termination signals and resource accounting.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock};
@@ -9,61 +9,6 @@ use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::time::ClockId;
 use nix::unistd::Pid;
 use signal_hook::consts::{SIGINT, SIGTERM};
-
-/// A nice value relative to that of the process's main thread.
-#[derive(Clone, Copy, Debug)]
-pub enum Priority {
-    /// The bus and the observers, whose lateness would distort every measurement.
-    Instrument = -20,
-    /// A station that encodes or has an RTP output. It must outweigh the 30 receivers on its core.
-    Sender = -16,
-    /// A station that only receives.
-    Receiver = -2,
-    /// Work without a deadline.
-    Background = 10,
-}
-
-impl Priority {
-    /// Applies to the calling thread and to the threads and processes that it starts later.
-    /// Without permission to raise the priority, the call has no effect.
-    pub fn apply_to_thread(self) {
-        self.set_nice_value(0);
-    }
-
-    /// Applies to every thread of the child process `pid`.
-    pub fn apply_to_process(self, pid: u32) {
-        // The second pass covers threads that were started during the first.
-        for _ in 0..2 {
-            let entries = std::fs::read_dir(format!("/proc/{pid}/task"))
-                .into_iter()
-                .flatten();
-            let thread_ids =
-                entries.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
-            thread_ids.for_each(|thread_id| self.set_nice_value(thread_id));
-        }
-    }
-
-    fn set_nice_value(self, thread_id: libc::id_t) {
-        // SAFETY: Both calls take only integers.
-        unsafe {
-            let main_nice = libc::getpriority(libc::PRIO_PROCESS, std::process::id());
-            libc::setpriority(libc::PRIO_PROCESS, thread_id, main_nice + self as i32);
-        }
-    }
-
-    /// Calls `function` on a new thread of this priority, and returns its result.
-    pub fn run_function<T: Send>(self, function: impl FnOnce() -> T + Send) -> T {
-        std::thread::scope(|scope| {
-            let thread = scope.spawn(|| {
-                self.apply_to_thread();
-                function()
-            });
-            thread
-                .join()
-                .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
-        })
-    }
-}
 
 /// Defers the first SIGINT or SIGTERM while it exists. A second signal ends the process at once.
 pub struct Interrupt(Arc<AtomicBool>);

@@ -19,7 +19,7 @@ use lectern_trace::{ObserverLogWriter, StationIndex, get_observer_log_path};
 use lectern_types::Slot;
 
 use crate::stop::StopSignal;
-use crate::{PortAllocator, Priority, RunConfig, StationPorts};
+use crate::{PortAllocator, Priority, RunConfig, Scheduling, StationPorts};
 
 type ObserverLog = ObserverLogWriter<File>;
 
@@ -31,6 +31,7 @@ fn create_log(output_directory: &Path, station_index: usize, label: &str) -> Res
 /// The observer threads of a run.
 #[derive(Default)]
 pub struct Observers {
+    scheduling: Scheduling,
     rtp_addresses: BTreeMap<usize, SocketAddr>,
     stop_senders: Vec<Sender<()>>,
     threads: Vec<JoinHandle<Result<()>>>,
@@ -40,11 +41,15 @@ impl Observers {
     /// Selects the observed stations among those in `ports` and starts to watch their addresses.
     pub fn start(
         config: &RunConfig,
+        scheduling: Scheduling,
         ports: &BTreeMap<usize, StationPorts>,
         allocator: &mut PortAllocator,
     ) -> Result<Self> {
         let directory = &config.output_directory;
-        let mut observers = Self::default();
+        let mut observers = Self {
+            scheduling,
+            ..Self::default()
+        };
         let mut outputs = Vec::new();
         for index in
             selection::select_stations(&config.scenario, &Vec::from_iter(ports.keys().copied()))
@@ -104,9 +109,10 @@ impl Observers {
         priority: Priority,
         function: impl FnOnce() -> Result<()> + Send + 'static,
     ) -> Result<()> {
+        let scheduling = self.scheduling;
         self.threads
             .push(thread::Builder::new().name(name.into()).spawn(move || {
-                priority.apply_to_thread();
+                scheduling.apply_to_thread(priority);
                 function()
             })?);
         Ok(())

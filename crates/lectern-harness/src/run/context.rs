@@ -14,7 +14,7 @@ use lectern_trace::{
 
 use super::RunConfig;
 use crate::observer::Observers;
-use crate::{ProcessGroup, StationLauncher, StationPorts};
+use crate::{ProcessGroup, Scheduling, StationLauncher, StationPorts};
 
 pub struct RunContext<'a> {
     pub config: &'a RunConfig,
@@ -22,6 +22,7 @@ pub struct RunContext<'a> {
     pub ports: BTreeMap<usize, StationPorts>,
     pub launcher: StationLauncher,
     pub process_group: ProcessGroup,
+    pub scheduling: Scheduling,
     pub observers: Observers,
     pub bus: &'a Bus,
     pub log: RunnerLog,

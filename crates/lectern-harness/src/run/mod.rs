@@ -24,8 +24,8 @@ use crate::observer::Observers;
 use crate::prefault::PrefaultedMemory;
 use crate::stop::StopSignal;
 use crate::{
-    HostRequirement, HostShare, Interrupt, PortAllocator, Priority, ProcessGroup, StationLauncher,
-    StationPorts, claim_output_directory,
+    HostRequirement, HostShare, Interrupt, PortAllocator, Priority, ProcessGroup, Scheduling,
+    StationLauncher, StationPorts, claim_output_directory,
 };
 use context::RunContext;
 pub use context::RunnerLog;
@@ -76,8 +76,11 @@ pub fn run_share(config: &RunConfig, share: Option<&HostShare>) -> Result<()> {
     let ports = stations
         .map(|index| Ok((index, StationPorts::allocate(&mut allocator)?)))
         .collect::<Result<_>>()?;
-    let (_hub, bus) = Priority::Instrument
-        .run_function(|| start_bus(config, share, uplink, &ports))
+    let scheduling = Scheduling::new(requirement).context("cannot list the available cores")?;
+    let (_hub, bus) = scheduling
+        .run_function(Priority::Instrument, || {
+            start_bus(config, share, uplink, &ports)
+        })
         .context("cannot start the bus")?;
     let mut cluster = share
         .map(|share| Cluster::join(config, share, &bus))
@@ -89,10 +92,10 @@ pub fn run_share(config: &RunConfig, share: Option<&HostShare>) -> Result<()> {
             key_file,
             uplink,
         },
-        observers: Observers::start(config, &ports, &mut allocator)?,
+        observers: Observers::start(config, scheduling, &ports, &mut allocator)?,
         process_group: ProcessGroup::new()?,
         log: RunnerLog::create(output_directory)?,
-
+        scheduling,
         ports,
         bus: &bus,
     };
@@ -201,7 +204,9 @@ fn play_timeline(context: &RunContext, mut cluster: Option<&mut Cluster>) -> Res
         });
         let (_stop_sender, stop) = StopSignal::new();
         scope.spawn(move || report_steal(&stop));
-        Priority::Instrument.run_function(|| scheduler.run_to_end(start_time))
+        context
+            .scheduling
+            .run_function(Priority::Instrument, || scheduler.run_to_end(start_time))
     })
 }
 

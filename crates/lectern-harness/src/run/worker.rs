@@ -84,7 +84,9 @@ struct Worker<'scope, 'env> {
 
 impl Worker<'_, '_> {
     fn run_jobs(mut self, jobs: &Receiver<Job>) {
-        self.get_base_priority().apply_to_thread();
+        self.context
+            .scheduling
+            .apply_to_thread(self.get_base_priority());
         self.set_delivery(false);
         let mut sample_time = Instant::now() + SAMPLE_INTERVAL;
         loop {
@@ -126,7 +128,9 @@ impl Worker<'_, '_> {
 
     fn set_process_priority(&self, priority: Priority) {
         if let Some(process) = &self.process {
-            priority.apply_to_process(process.child.id());
+            self.context
+                .scheduling
+                .apply_to_process(priority, process.child.id());
         }
     }
 
