@@ -82,16 +82,19 @@ impl WindowDecoder {
     }
 
     /// Returns the next symbol that became known, by reception or by recovery.
+    #[inline]
     pub fn poll_symbol(&mut self) -> Option<SymbolId> {
         self.new_symbols.pop_front()
     }
 
     /// Returns a known source symbol. A recovered one is padded with zeros to the symbol size.
+    #[inline]
     pub fn get_symbol(&self, id: SymbolId) -> Option<&[u8]> {
         self.stores[id.stream].get(id.sequence)
     }
 
     /// Frees the symbols of `end.stream` that precede `end`.
+    #[inline]
     pub fn release_before(&mut self, end: SymbolId) {
         if self.stores[end.stream].release_before(end.sequence) {
             self.system

@@ -18,15 +18,18 @@ pub(crate) struct SymbolStore {
 }
 
 impl SymbolStore {
+    #[inline]
     pub fn is_released(&self, sequence: u64) -> bool {
         sequence < self.start
     }
 
+    #[inline]
     pub fn get(&self, sequence: u64) -> Option<&[u8]> {
         let offset = usize::try_from(sequence.checked_sub(self.start)?).ok()?;
         self.symbols.get(offset)?.as_deref()
     }
 
+    #[inline]
     pub fn contains_range(&self, range: &Range<u64>) -> bool {
         let mut known_ranges = self.known_ranges.iter();
         known_ranges
@@ -59,6 +62,7 @@ impl SymbolStore {
     }
 
     /// Frees the symbols before `sequence`. Returns whether the release point advanced.
+    #[inline]
     pub fn release_before(&mut self, sequence: u64) -> bool {
         if sequence <= self.start {
             return false;

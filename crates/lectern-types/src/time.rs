@@ -22,12 +22,14 @@ impl LocalTime {
 impl Add<Duration> for LocalTime {
     type Output = Self;
 
+    #[inline]
     fn add(self, duration: Duration) -> Self {
         Self(self.0 + duration.as_micros() as i64)
     }
 }
 
 impl AddAssign<Duration> for LocalTime {
+    #[inline]
     fn add_assign(&mut self, duration: Duration) {
         *self = *self + duration;
     }
@@ -36,6 +38,7 @@ impl AddAssign<Duration> for LocalTime {
 impl Sub<Duration> for LocalTime {
     type Output = Self;
 
+    #[inline]
     fn sub(self, duration: Duration) -> Self {
         Self(self.0 - duration.as_micros() as i64)
     }
@@ -45,6 +48,7 @@ impl Sub for LocalTime {
     type Output = Duration;
 
     /// Returns the time elapsed since `earlier`, saturating at zero.
+    #[inline]
     fn sub(self, earlier: Self) -> Duration {
         Duration::from_micros((self.0 - earlier.0).max(0) as u64)
     }

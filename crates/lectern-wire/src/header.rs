@@ -105,6 +105,7 @@ pub struct Header {
 
 impl Header {
     /// Parses the first [`HEADER_BYTES`] of `packet` without authenticating them.
+    #[inline]
     pub fn parse(packet: &[u8]) -> Result<Self, ParseError> {
         let mut reader = Reader::new(packet);
         let [first_byte, payload_type] = reader.read_array()?;

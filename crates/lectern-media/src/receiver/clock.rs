@@ -100,6 +100,7 @@ impl SenderClock {
     }
 
     /// Sets the announced channel delay. A lower one may come from packets that were lost here.
+    #[inline]
     pub fn set_channel_delay(&mut self, channel_delay: Duration) {
         if channel_delay + TOLERATED_UNCERTAINTY < self.channel_delay
             && let Some(lowest) = self.lowest
@@ -182,6 +183,7 @@ impl SenderClock {
     }
 
     /// Converts an instant to this station's clock.
+    #[inline]
     pub fn convert_time(&self, time: SenderTime) -> LocalTime {
         let transit_nanos = self.lowest.map_or(0, |lowest| lowest.nanos);
         LocalTime::from_micros((time.as_nanos() + transit_nanos) / 1000) - self.channel_delay

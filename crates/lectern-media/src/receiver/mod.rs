@@ -51,11 +51,13 @@ impl MediaReceiver {
     }
 
     /// Sets the channel delay that the sender announced.
+    #[inline]
     pub fn set_channel_delay(&mut self, channel_delay: Duration) {
         self.clock.set_channel_delay(channel_delay);
     }
 
     /// Outputs audio that is in order up to `lookahead` before its nominal time.
+    #[inline]
     pub fn set_audio_lookahead(&mut self, lookahead: Duration) {
         self.audio.lookahead = lookahead;
     }
@@ -80,6 +82,7 @@ impl MediaReceiver {
     /// Returns whether `kind` was switched off after its newest output frame was sent.
     ///
     /// Send times decide, because a frame and a source list can be received in either order.
+    #[inline]
     pub fn is_picture_withdrawn(&self, kind: MediaKind) -> bool {
         let mut pictures = self.pictures.iter();
         pictures.any(|picture| picture.kind == kind && picture.is_withdrawn())
@@ -133,6 +136,7 @@ impl MediaReceiver {
 
     /// Returns the next frame that is due. Read `now` just before handing the frame over: an audio
     /// frame is returned only if `now` is before its deadline.
+    #[inline]
     pub fn poll_frame(&mut self, now: LocalTime) -> Option<OutputFrame> {
         self.audio.poll_frame(now, &self.clock).or_else(|| {
             let mut pictures = self.pictures.iter_mut();
@@ -141,6 +145,7 @@ impl MediaReceiver {
     }
 
     /// Returns when to call [`Self::poll_frame`] if no packet arrives first.
+    #[inline]
     pub fn poll_timeout(&self) -> Option<LocalTime> {
         let [video, screen] = &self.pictures;
         let due_times = [self.audio.due_time, video.due_time, screen.due_time];
@@ -150,6 +155,7 @@ impl MediaReceiver {
 
     /// Returns whether packets are worth reading without delay: the next audio frame is missing, or
     /// a change of a screen that was still has begun to arrive.
+    #[inline]
     pub fn is_packet_urgent(&self) -> bool {
         let [_, screen] = &self.pictures;
         self.audio.is_after_gap() || (screen.is_frame_incomplete() && screen.is_still())
