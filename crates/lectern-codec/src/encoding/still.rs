@@ -1,7 +1,5 @@
 //! Chooses the frame type and quantizer that send a new slide soonest at the target quality.
 
-use std::sync::atomic::{AtomicBool, Ordering};
-
 use super::screen::PendingFrame;
 use crate::h264::AccessUnit;
 use crate::slide_encoder::{Analysis, FramePlan, SlideEncoder, SlideFrame};
@@ -18,7 +16,7 @@ const MIN_PSNR_DB: f64 = 38.5;
 /// on an almost empty slide whose PSNR would allow more.
 const TRIAL_QUANTIZER: u8 = 36;
 /// Suits a text slide that resembles its predecessor, which is the common case.
-const SPECULATIVE_PLAN: FramePlan = FramePlan {
+const COMMON_PLAN: FramePlan = FramePlan {
     is_keyframe: false,
     quantizer: 35,
 };
@@ -87,41 +85,23 @@ impl StillEncoder {
         Ok(self.encoder.commit_frame(frame))
     }
 
-    /// Encodes with [`SPECULATIVE_PLAN`] while a sample decides whether another plan is better.
+    /// Encodes with the plan that a sample suggests, or with [`COMMON_PLAN`] if that is close.
     fn encode_change(
         &self,
         analysis: &Analysis,
         min_quantizer: u8,
         has_reference: bool,
     ) -> SlideFrame {
-        let is_cancelled = AtomicBool::new(false);
-        let (mut plan, speculative_frame) = rayon::join(
-            || {
-                let plan = self.choose_plan(analysis, has_reference);
-                let is_different = plan.is_keyframe
-                    || plan.quantizer + PLAN_TOLERANCE < SPECULATIVE_PLAN.quantizer;
-                is_cancelled.store(is_different, Ordering::Relaxed);
-                plan
-            },
-            || {
-                has_reference
-                    .then(|| {
-                        self.encoder.try_encode_frame(
-                            analysis,
-                            SPECULATIVE_PLAN,
-                            URGENT_SLICE_COUNT,
-                            &is_cancelled,
-                        )
-                    })
-                    .flatten()
-            },
-        );
-        // A frame that finished before its cancellation is dropped too, so timing has no effect.
-        if let Some(frame) = speculative_frame.filter(|_| !is_cancelled.into_inner()) {
+        let mut plan = self.choose_plan(analysis, has_reference);
+        if !plan.is_keyframe && plan.quantizer + PLAN_TOLERANCE >= COMMON_PLAN.quantizer {
+            // The PSNR of a whole frame is more accurate than that of the sample.
+            let frame = self
+                .encoder
+                .encode_frame(analysis, COMMON_PLAN, URGENT_SLICE_COUNT);
             if frame.get_psnr_db() + self.surplus_db >= REQUIRED_PSNR_DB {
                 return frame;
             }
-            plan = correct_plan(SPECULATIVE_PLAN, frame.get_psnr_db());
+            plan = correct_plan(COMMON_PLAN, frame.get_psnr_db());
         }
         let encode_at = |quantizer| {
             self.encoder.encode_frame(

@@ -23,7 +23,6 @@ mod tables;
 mod transform;
 
 use std::ops::Range;
-use std::sync::atomic::AtomicBool;
 
 use rayon::prelude::*;
 
@@ -145,22 +144,6 @@ impl SlideEncoder {
         self.encode_slices(analysis, plan, analysis.plan_slices(slice_count))
     }
 
-    /// Like [`Self::encode_frame`], but returns `None` as soon as `is_cancelled` is set.
-    pub fn try_encode_frame(
-        &self,
-        analysis: &Analysis,
-        plan: FramePlan,
-        slice_count: usize,
-        is_cancelled: &AtomicBool,
-    ) -> Option<SlideFrame> {
-        self.try_encode_slices(
-            analysis,
-            plan,
-            analysis.plan_slices(slice_count),
-            is_cancelled,
-        )
-    }
-
     /// Makes `frame` the stream's next frame and returns it in Annex B format.
     pub fn commit_frame(&mut self, frame: SlideFrame) -> AccessUnit {
         let unit = frame.write_access_unit(frame.size);
@@ -176,17 +159,6 @@ impl SlideEncoder {
         plan: FramePlan,
         slices: Vec<Range<usize>>,
     ) -> SlideFrame {
-        self.try_encode_slices(analysis, plan, slices, &AtomicBool::new(false))
-            .expect("the flag is never set")
-    }
-
-    fn try_encode_slices(
-        &self,
-        analysis: &Analysis,
-        plan: FramePlan,
-        slices: Vec<Range<usize>>,
-        is_cancelled: &AtomicBool,
-    ) -> Option<SlideFrame> {
         let size = analysis.picture.get_size();
         assert!(
             plan.is_keyframe || self.has_reference(size),
@@ -211,14 +183,14 @@ impl SlideEncoder {
         let (slices, errors): (Vec<_>, Vec<u64>) = slices
             .into_par_iter()
             .with_max_len(1)
-            .map(|indices| coder.encode_slice(indices, is_cancelled))
-            .collect::<Option<_>>()?;
-        Some(SlideFrame {
+            .map(|indices| coder.encode_slice(indices))
+            .collect();
+        SlideFrame {
             header,
             size,
             slices: slices.concat(),
             squared_error: errors.iter().sum(),
-        })
+        }
     }
 }
 

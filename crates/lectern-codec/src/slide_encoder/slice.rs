@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use super::bitstream::PictureHeader;
 use super::cabac::{BinSink, CabacEncoder};
@@ -41,13 +40,8 @@ impl<'a> PictureCoder<'a> {
         }
     }
 
-    /// Returns the NAL unit of the macroblocks at `indices`, and their squared luma error,
-    /// or `None` as soon as `is_cancelled` is set.
-    pub fn encode_slice(
-        &self,
-        indices: Range<usize>,
-        is_cancelled: &AtomicBool,
-    ) -> Option<(Vec<u8>, u64)> {
+    /// Returns the NAL unit of the macroblocks at `indices`, and their squared luma error.
+    pub fn encode_slice(&self, indices: Range<usize>) -> (Vec<u8>, u64) {
         let column_count = self.source.get_size().width.div_ceil(16) as usize;
         let mut cabac = CabacEncoder::new(self.header, indices.start);
         // The preceding macroblocks, newest first, back to the top left neighbor.
@@ -55,9 +49,6 @@ impl<'a> PictureCoder<'a> {
             VecDeque::with_capacity(indices.len().min(column_count + 1));
         let mut squared_error = 0;
         for index in indices {
-            if is_cancelled.load(Ordering::Relaxed) {
-                return None;
-            }
             if !history.is_empty() {
                 cabac.write_continuation();
             }
@@ -96,6 +87,6 @@ impl<'a> PictureCoder<'a> {
             history.truncate(column_count);
             history.push_front(macroblock);
         }
-        Some((cabac.into_nal_unit(), squared_error))
+        (cabac.into_nal_unit(), squared_error)
     }
 }
