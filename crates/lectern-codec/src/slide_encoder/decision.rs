@@ -1,5 +1,7 @@
 //! Chooses each macroblock's prediction by its cost: squared error plus lambda times bits.
 
+use std::cell::LazyCell;
+
 use super::cabac::{BitCounter, CabacEncoder};
 use super::intra::{predict_4x4, predict_16x16, predict_chroma};
 use super::macroblock::{
@@ -63,10 +65,10 @@ impl MacroblockCoder<'_> {
             if let Some(reference) = self.picture.reference {
                 self.try_inter(reference, &mut best);
             }
-            let intra = self.code_intra_chroma();
-            self.try_intra_16x16(intra.clone(), &mut best);
+            let intra = LazyCell::new(|| self.code_intra_chroma());
+            self.try_intra_16x16(|| intra.clone(), &mut best);
             if self.exceeds_bits(best.cost, self.get_intra_effort().min_bits) {
-                self.try_intra_4x4(intra, &mut best);
+                self.try_intra_4x4(intra.clone(), &mut best);
             }
         }
         best.macroblock
@@ -192,7 +194,8 @@ impl MacroblockCoder<'_> {
         macroblock
     }
 
-    fn try_intra_16x16(&self, mut macroblock: Macroblock, best: &mut Candidate) {
+    /// Calls `get_intra` for the coded chroma only if a luma mode could be cheaper than `best`.
+    fn try_intra_16x16(&self, get_intra: impl FnOnce() -> Macroblock, best: &mut Candidate) {
         let predictions = (0..4).filter_map(|mode| {
             let samples = predict_16x16(&self.neighbors, mode)?;
             Some((
@@ -205,6 +208,7 @@ impl MacroblockCoder<'_> {
         if error > INTRA_ESTIMATE_MARGIN * best.cost {
             return;
         }
+        let mut macroblock = get_intra();
         macroblock.prediction = Prediction::Intra16x16 { mode };
         macroblock.samples.luma = samples;
         self.code_intra_16x16_luma(&mut macroblock);

@@ -175,7 +175,8 @@ fn collect_entries(luma: &Plane, shape: (usize, usize)) -> Vec<Entry> {
     let width = luma.size.width as usize;
     let means = compute_cell_means(luma, shape);
     let column_count = width + 1 - 4 * shape.0;
-    let collect_row = |y: usize| {
+    let mut entries = Vec::new();
+    for y in 0..luma.size.height as usize + 1 - 4 * shape.1 {
         let cells: [&[u8]; 16] = from_fn(|cell| {
             &means[(y + cell / 4 * shape.1) * width + cell % 4 * shape.0..][..column_count]
         });
@@ -185,16 +186,16 @@ fn collect_entries(luma: &Plane, shape: (usize, usize)) -> Vec<Entry> {
                 (*minimum, *maximum) = (mean.min(*minimum), mean.max(*maximum));
             }
         }
-        (0..column_count)
-            .filter(move |&x| maxima[x] - minima[x] >= MIN_CONTRAST)
-            .map(move |x| Entry {
-                thumbnail: from_fn(|cell| cells[cell][x]),
-                position: (x as u16, y as u16),
-            })
-    };
-    (0..luma.size.height as usize + 1 - 4 * shape.1)
-        .flat_map(collect_row)
-        .collect()
+        for (x, (minimum, maximum)) in minima.into_iter().zip(maxima).enumerate() {
+            if maximum - minimum >= MIN_CONTRAST {
+                entries.push(Entry {
+                    thumbnail: from_fn(|cell| cells[cell][x]),
+                    position: (x as u16, y as u16),
+                });
+            }
+        }
+    }
+    entries
 }
 
 /// Returns the cell with the largest variance in a sample of `entries`, and its mean rounded up.
