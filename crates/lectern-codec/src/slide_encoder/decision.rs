@@ -249,19 +249,27 @@ impl MacroblockCoder<'_> {
             .iter()
             .take(self.get_intra_effort().mode_count)
             .filter(|(estimate, _)| *estimate as f32 <= max_estimate)
-            .filter_map(|&(_, mode)| {
-                Some((
-                    mode,
-                    self.code_luma_block(context, &source, &predictions[mode]?),
-                ))
-            });
-        let (mode, coded) =
-            select_cheapest(trials, |(mode, coded)| coded.cost + get_mode_cost(*mode));
+            .filter_map(|&(_, mode)| Some((mode, predictions[mode].as_ref()?)));
+        let (mode, prediction) = select_cheapest_lazily(trials, |&(mode, prediction)| {
+            self.estimate_luma_cost(context, &source, prediction) + get_mode_cost(mode)
+        });
+        let coded = self.code_luma_block(context, &source, prediction);
         current.intra_modes[block] = mode as u8;
         current.luma_levels[block] = coded.levels;
         set_block(&mut current.samples.luma, block, &coded.samples);
         coded.cost + get_mode_cost(mode)
     }
+}
+
+/// Like [`select_cheapest`], but does not compute the cost of a single mode.
+fn select_cheapest_lazily<T>(
+    mut modes: impl Iterator<Item = T> + Clone,
+    get_cost: impl Fn(&T) -> f32,
+) -> T {
+    if modes.clone().nth(1).is_none() {
+        return modes.next().expect("DC prediction is always available");
+    }
+    select_cheapest(modes, get_cost)
 }
 
 /// Returns the first of the intra `modes` with the lowest cost.

@@ -13,6 +13,8 @@ use super::transform::{
 const MIN_RESIDUAL_BITS: f32 = 5.0;
 
 const ROUNDING_OFFSET: f32 = 0.45;
+/// Approximates the rounding of [`MacroblockCoder::choose_levels`] without its search.
+const ESTIMATE_ROUNDING_OFFSET: f32 = 0.38;
 
 /// A luma block with its residual.
 pub(super) struct CodedBlock {
@@ -70,6 +72,30 @@ impl MacroblockCoder<'_> {
 
     fn is_negligible(&self, squared_error: f32) -> bool {
         !self.exceeds_bits(squared_error, MIN_RESIDUAL_BITS)
+    }
+
+    /// Estimates the cost of [`Self::code_luma_block`] from levels that are only rounded.
+    pub fn estimate_luma_cost(
+        &self,
+        context: LevelContext,
+        source: &Block,
+        prediction: &Block,
+    ) -> f32 {
+        let get_rate_cost =
+            |levels: &[i16]| self.get_rate_cost(|sink| write_levels(sink, context, levels));
+        let prediction_error = compute_squared_error(source, prediction);
+        let zero_cost = prediction_error + get_rate_cost(&[]);
+        if self.is_negligible(prediction_error) {
+            return zero_cost;
+        }
+        let scales = &self.picture.luma_scales;
+        let exact_levels = scales.transform_residual(source, prediction);
+        let levels =
+            exact_levels.map(|level| (level + ESTIMATE_ROUNDING_OFFSET.copysign(level)) as i16);
+        let errors: [f32; 16] = from_fn(|index| {
+            scales.error_weights[index] * (exact_levels[index] - f32::from(levels[index])).powi(2)
+        });
+        zero_cost.min(errors.iter().sum::<f32>() + get_rate_cost(&levels))
     }
 
     /// Codes the difference between a luma block's `source` and its `prediction`.
