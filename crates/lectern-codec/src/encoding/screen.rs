@@ -6,7 +6,7 @@ use std::time::Duration;
 use lectern_types::{InputFrame, LocalTime};
 
 use super::rate_control::{RateController, get_quantizer_step};
-use super::still::StillEncoder;
+use super::still::{QualityLimit, StillEncoder};
 use crate::h264::AccessUnit;
 use crate::{CodecError, EncoderConfig, H264Encoder, Picture, PictureSize};
 
@@ -18,6 +18,8 @@ const RATE_FRACTION: f64 = 0.96;
 /// The size limit of a still picture, in seconds at the screen rate. With the channel delay, a
 /// fade and repair, such a frame still arrives within 2 s.
 const MAX_STILL_FRAME_S: f64 = 0.8;
+/// The size up to which a still picture of low PSNR gets a quantizer finer than the usual finest.
+const MAX_REFINED_FRAME_S: f64 = 0.25;
 /// The size limit of a frame that other frames follow closely and must wait for.
 const MAX_MOVING_FRAME_S: f64 = 0.45;
 /// The size limit of a keyframe and all its delta frames, which a late joiner must collect.
@@ -56,7 +58,7 @@ impl Activity {
         }
     }
 
-    /// Returns the finest quantizer. Text has about 42 dB at its value, and a film uses all of its rate.
+    /// Returns the usual finest quantizer. Text has about 42 dB at its value, and a film uses all of its rate.
     fn get_min_quantizer(self) -> u8 {
         match self {
             Self::Still => 31,
@@ -285,9 +287,20 @@ impl ScreenEncoder {
         };
         if self.activity == Activity::Still {
             self.motion_encoder = None;
+            let is_unconstrained =
+                quantizer == self.activity.get_min_quantizer() && self.halving_count == 0;
+            let refinement_s = if is_unconstrained {
+                MAX_REFINED_FRAME_S
+            } else {
+                0.0
+            };
+            let limit = QualityLimit {
+                min_quantizer: quantizer,
+                refinement_bytes: refinement_s * self.bytes_per_second,
+            };
             return self
                 .still_encoder
-                .encode(&picture, quantizer, self.pending_frame);
+                .encode(&picture, limit, self.pending_frame);
         }
         self.still_encoder = StillEncoder::default();
         let config = EncoderConfig {

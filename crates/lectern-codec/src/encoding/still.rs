@@ -32,6 +32,15 @@ const URGENT_SLICE_COUNT: usize = 16;
 /// For a picture that stations already show, bytes matter more than encoding time.
 const REFRESH_SLICE_COUNT: usize = 4;
 
+/// How fine the quantizer of a frame may be.
+#[derive(Clone, Copy)]
+pub(super) struct QualityLimit {
+    pub min_quantizer: u8,
+    /// A keyframe that `min_quantizer` leaves below [`MIN_PSNR_DB`] gets a finer quantizer for as
+    /// long as its estimated size is within this.
+    pub refinement_bytes: f64,
+}
+
 /// The encoder for pictures that each stay for a while.
 #[derive(Default)]
 pub(super) struct StillEncoder {
@@ -46,14 +55,14 @@ impl StillEncoder {
         self.encoder.prepare_reference()
     }
 
-    /// Encodes `picture` with a quantizer of at least `min_quantizer`.
+    /// Encodes `picture` within `limit`.
     ///
-    /// A required keyframe uses exactly `min_quantizer`, because it stays on the screen and becomes
+    /// A required keyframe uses the finest quantizer, because it stays on the screen and becomes
     /// the next slide's reference.
     pub fn encode(
         &mut self,
         picture: &Picture,
-        min_quantizer: u8,
+        limit: QualityLimit,
         pending: PendingFrame,
     ) -> Result<AccessUnit, CodecError> {
         let analysis = Analysis::new(picture);
@@ -67,7 +76,7 @@ impl StillEncoder {
                 &analysis,
                 FramePlan {
                     is_keyframe: true,
-                    quantizer: min_quantizer,
+                    quantizer: self.choose_finest_quantizer(&analysis, limit),
                 },
                 slice_count,
             )
@@ -75,7 +84,7 @@ impl StillEncoder {
             self.prepare_reference()?;
             let frame = self.encode_change(
                 &analysis,
-                min_quantizer,
+                limit,
                 self.encoder.has_reference(picture.get_size()),
             );
             self.surplus_db = (self.surplus_db + frame.get_psnr_db() - REQUIRED_PSNR_DB)
@@ -89,7 +98,7 @@ impl StillEncoder {
     fn encode_change(
         &self,
         analysis: &Analysis,
-        min_quantizer: u8,
+        limit: QualityLimit,
         has_reference: bool,
     ) -> SlideFrame {
         let mut plan = self.choose_plan(analysis, has_reference);
@@ -110,11 +119,38 @@ impl StillEncoder {
                 URGENT_SLICE_COUNT,
             )
         };
+        let min_quantizer = limit.min_quantizer;
+        if plan.is_keyframe && plan.quantizer <= min_quantizer {
+            return encode_at(self.choose_finest_quantizer(analysis, limit));
+        }
         let frame = encode_at(plan.quantizer.max(min_quantizer));
         if frame.get_psnr_db() < MIN_PSNR_DB && plan.quantizer > min_quantizer {
             return encode_at(min_quantizer);
         }
         frame
+    }
+
+    /// Returns the finest keyframe quantizer that `limit` allows for this picture.
+    fn choose_finest_quantizer(&self, analysis: &Analysis, limit: QualityLimit) -> u8 {
+        let estimate_keyframe = |quantizer| {
+            let plan = FramePlan {
+                is_keyframe: true,
+                quantizer,
+            };
+            self.encoder.estimate_frame(analysis, plan)
+        };
+        let coarse = estimate_keyframe(limit.min_quantizer);
+        if coarse.psnr_db >= MIN_PSNR_DB || coarse.byte_count >= limit.refinement_bytes {
+            return limit.min_quantizer;
+        }
+        let mut step_count = ((REQUIRED_PSNR_DB - coarse.psnr_db) / KEYFRAME_DB_PER_STEP).round();
+        // The size of grain grows much faster per step than that of text, so it is sampled too.
+        let fine = estimate_keyframe(limit.min_quantizer.saturating_sub(step_count as u8));
+        if fine.byte_count > limit.refinement_bytes {
+            step_count *= (limit.refinement_bytes - coarse.byte_count)
+                / (fine.byte_count - coarse.byte_count);
+        }
+        limit.min_quantizer.saturating_sub(step_count as u8)
     }
 
     fn choose_plan(&self, analysis: &Analysis, has_reference: bool) -> FramePlan {

@@ -217,3 +217,33 @@ fn random_decks_decode_identically_in_two_decoders_and_resemble_their_source() {
     }
     assert!(delta_frame_count >= 15, "{delta_frame_count} delta frames");
 }
+
+#[test]
+fn fine_texture_gets_a_finer_quantizer_only_while_its_frame_is_small() {
+    let record_texture = |width, height| {
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(3);
+        let directory = tempdir().unwrap();
+        // The first slide is a required keyframe, and the second one is a change.
+        for name in ["1.png", "2.png"] {
+            GrayImage::from_fn(width, height, |_, _| Luma([rng.random_range(100..140)]))
+                .save(directory.path().join(name))
+                .unwrap();
+        }
+        let clip = record_screen(create_settings(directory.path()), 2);
+        let psnrs_db: Vec<f64> = clip.iter().filter_map(|entry| entry.psnr_db).collect();
+        assert_eq!(psnrs_db.len(), 2);
+        (get_frames(&clip), psnrs_db)
+    };
+    let (_, psnrs_db) = record_texture(320, 240);
+    assert!(
+        psnrs_db.iter().all(|&psnr_db| psnr_db >= 38.0),
+        "{psnrs_db:?}"
+    );
+    // At 38 dB this picture would take over 100 kB.
+    let (frames, _) = record_texture(800, 600);
+    let byte_counts: Vec<usize> = frames.iter().map(|frame| frame.data.len()).collect();
+    assert!(
+        byte_counts.iter().all(|&count| count < 80_000),
+        "{byte_counts:?}"
+    );
+}
