@@ -33,6 +33,8 @@ pub struct GrantRecord {
     pub last_relay_time: LocalTime,
     /// Whether a long reception gap followed the last news of the grant. It is then not relayed.
     pub is_stale: bool,
+    /// The total length of the reception gaps since `last_packet_time`, or an upper bound of it.
+    pub gap_duration: Duration,
 }
 
 impl GrantRecord {
@@ -54,6 +56,7 @@ impl GrantRecord {
             last_announcement_time: DISTANT_PAST,
             last_relay_time: DISTANT_PAST,
             is_stale: false,
+            gap_duration: Duration::ZERO,
         };
         record.set_description(description, send_time);
         record
@@ -82,6 +85,11 @@ impl GrantRecord {
     /// Returns whether the grant still outranks one that was verified earlier and is transmitting.
     pub fn has_precedence(&self, now: LocalTime) -> bool {
         now - self.last_packet_time < SILENCE_TIMEOUT
+    }
+
+    /// Returns whether the station received for [`SILENCE_TIMEOUT`] in all without hearing the holder.
+    pub fn has_observed_silence(&self, now: LocalTime) -> bool {
+        now - self.last_packet_time >= self.gap_duration + SILENCE_TIMEOUT
     }
 
     /// Returns when the slot and the presenter role may be taken from the holder.

@@ -21,6 +21,8 @@ const MISSED_ECHO_DURATION: Duration = Duration::from_millis(230);
 pub struct NamingDelay {
     process_start_time: LocalTime,
     adoption_time: LocalTime,
+    /// The end of the delay if the holder turns out to have a cut downlink.
+    cut_downlink_end_time: LocalTime,
     pub holder_time: LocalTime,
     pub presenter_time: LocalTime,
 }
@@ -30,6 +32,7 @@ impl NamingDelay {
         Self {
             process_start_time,
             adoption_time: DISTANT_PAST,
+            cut_downlink_end_time: DISTANT_PAST,
             holder_time: DISTANT_PAST,
             presenter_time: DISTANT_PAST,
         }
@@ -43,6 +46,7 @@ impl NamingDelay {
         phase: Option<HolderPhase>,
     ) {
         self.adoption_time = arrival_time;
+        self.cut_downlink_end_time = self.process_start_time + MAX_NAMING_DELAY;
         self.holder_time = DISTANT_PAST;
         if phase.is_none() || description.verified_age >= EXCLUSIVE_PERIOD {
             self.holder_time = self.process_start_time + MAX_NAMING_DELAY;
@@ -58,6 +62,15 @@ impl NamingDelay {
         };
     }
 
+    /// Extends the delay of an adopted grant whose silence was long enough to end its tenure.
+    /// Its return is a change of holder, and any successor has expired at `certain_time`.
+    pub fn handle_return(&mut self, certain_time: LocalTime) {
+        let end_time = certain_time.min(self.adoption_time + MAX_NAMING_DELAY);
+        self.cut_downlink_end_time = end_time;
+        self.holder_time = self.holder_time.max(end_time);
+        self.presenter_time = self.presenter_time.max(end_time);
+    }
+
     /// Shortens the delay after an announcement of the recorded grant.
     pub fn handle_announcement(
         &mut self,
@@ -70,7 +83,7 @@ impl NamingDelay {
             HolderPhase::OnAir => self.holder_time = DISTANT_PAST,
             // The holder missed echoes that this station received, so only its downlink is cut.
             HolderPhase::Isolated if send_time - self.adoption_time >= MISSED_ECHO_DURATION => {
-                self.limit_delay(self.process_start_time + MAX_NAMING_DELAY);
+                self.limit_delay(self.cut_downlink_end_time);
             }
             HolderPhase::Isolated | HolderPhase::Confirming => {}
         }

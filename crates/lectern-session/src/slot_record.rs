@@ -114,6 +114,7 @@ impl SlotRecord {
         let gap = end_time - start_time;
         if let Some(grant) = &mut self.grant {
             grant.is_stale |= gap >= LONG_GAP;
+            grant.gap_duration += gap;
             if start_time - grant.silence_start_time < ACTIVITY_TIMEOUT {
                 grant.silence_start_time = end_time.min(start_time + LONG_GAP);
             }
@@ -162,6 +163,7 @@ impl SlotRecord {
         match &mut self.grant {
             Some(grant) if grant.has_nonce(nonce) => {
                 grant.is_stale = false;
+                grant.gap_duration = Duration::ZERO;
                 grant.last_packet_time = arrival_time;
                 grant.silence_start_time = arrival_time;
             }
@@ -299,6 +301,9 @@ impl SlotRecord {
         grant.is_stale = false;
         grant.last_relay_time = arrival_time;
         grant.last_packet_time = grant.last_packet_time.max(last_packet_time);
+        grant.gap_duration = grant
+            .gap_duration
+            .min(arrival_time - grant.last_packet_time);
         grant.silence_start_time = grant
             .silence_start_time
             .max(send_time - relayed.verified_silence);
@@ -326,6 +331,12 @@ impl SlotRecord {
             None if phase.is_none() || !self.is_certain(arrival_time) => {
                 self.naming_delay
                     .handle_adoption(arrival_time, description, phase);
+                let has_returned = self.grant.as_ref().is_some_and(|grant| {
+                    grant.has_nonce(nonce) && grant.has_observed_silence(arrival_time)
+                });
+                if has_returned && phase.is_some() {
+                    self.naming_delay.handle_return(self.get_certain_time());
+                }
             }
             _ => self.naming_delay.limit_delay(DISTANT_PAST),
         }
