@@ -257,9 +257,10 @@ impl SlotRecord {
     /// Returns the record to relay. `current_gap` is the time since the last packet in any slot.
     pub fn to_table_entry(&self, now: LocalTime, current_gap: Duration) -> TableEntry<'_> {
         let is_release_recent = now - self.last_release_time < GRANT_TIMEOUT;
+        let is_certain = current_gap < SHORT_GAP && self.is_certain(now);
         TableEntry {
             slot: self.slot,
-            is_certain: current_gap < SHORT_GAP && self.is_certain(now),
+            is_certain,
             released_nonce: self
                 .released_nonces
                 .front()
@@ -268,6 +269,8 @@ impl SlotRecord {
             grant: self
                 .get_live_grant(now)
                 .filter(|grant| !grant.is_stale && current_gap < LONG_GAP)
+                // Gaps may have hidden later packets, and the age would then expire the grant early.
+                .filter(|grant| is_certain || grant.gap_duration + current_gap < LONG_GAP)
                 .map(|grant| grant.to_relayed_grant(now)),
         }
     }
