@@ -48,6 +48,8 @@ pub struct SlotRecord {
     /// Another station's last bid or reservation.
     pub last_claim_time: LocalTime,
     last_reservation_time: LocalTime,
+    /// The last time at which this station could have missed a win that a table reports as possible.
+    relayed_win_time: LocalTime,
 }
 
 impl SlotRecord {
@@ -67,6 +69,7 @@ impl SlotRecord {
             last_on_air_time: DISTANT_PAST,
             last_claim_time: DISTANT_PAST,
             last_reservation_time: DISTANT_PAST,
+            relayed_win_time: DISTANT_PAST,
         }
     }
 
@@ -84,9 +87,14 @@ impl SlotRecord {
         now >= self.get_certain_time()
     }
 
+    /// Returns whether this station or a relaying holder has reason to expect an unrecorded grant.
+    pub fn may_have_silent_winner(&self, now: LocalTime) -> bool {
+        self.has_heard_possible_winner(now) || now - self.relayed_win_time < SILENCE_TIMEOUT
+    }
+
     /// Returns whether a reservation or an unrecorded grant fell silent recently, without a release.
     /// Random loss may have hidden the only announcement of that grant.
-    pub fn may_have_silent_winner(&self, now: LocalTime) -> bool {
+    fn has_heard_possible_winner(&self, now: LocalTime) -> bool {
         let last_packet_time = self.last_reservation_time.max(self.last_holder_packet_time);
         last_packet_time > self.last_release_time && now - last_packet_time < SILENCE_TIMEOUT
     }
@@ -231,6 +239,9 @@ impl SlotRecord {
         send_time: LocalTime,
         entry: &TableEntry<'_>,
     ) {
+        if entry.has_possible_winner {
+            self.relayed_win_time = self.uncertainty_start_time;
+        }
         let covers_uncertainty = send_time - self.uncertainty_start_time >= SHORT_GAP;
         if entry.is_certain && covers_uncertainty && !self.is_certain(arrival_time) {
             self.clear_uncertainty();
@@ -261,6 +272,8 @@ impl SlotRecord {
         TableEntry {
             slot: self.slot,
             is_certain,
+            has_possible_winner: self.get_live_grant(now).is_none()
+                && self.has_heard_possible_winner(now),
             released_nonce: self
                 .released_nonces
                 .front()

@@ -240,6 +240,7 @@ fn build_valid_bodies() -> [(PacketKind, Vec<u8>); 4] {
     let entry = TableEntry {
         slot: Slot::ALL[0],
         is_certain: true,
+        has_possible_winner: false,
         released_nonce: Some(2),
         grant: Some(grant),
     };

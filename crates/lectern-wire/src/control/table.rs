@@ -12,6 +12,8 @@ const SLOT_MASK: u8 = 0b11;
 const CERTAIN_FLAG: u8 = 1 << 2;
 const RELEASED_FLAG: u8 = 1 << 3;
 const GRANT_FLAG: u8 = 1 << 4;
+const POSSIBLE_WINNER_FLAG: u8 = 1 << 5;
+const ENTRY_MASK: u8 = SLOT_MASK | CERTAIN_FLAG | RELEASED_FLAG | GRANT_FLAG | POSSIBLE_WINNER_FLAG;
 
 /// Another station's grant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,6 +35,8 @@ pub struct TableEntry<'a> {
     pub slot: Slot,
     /// Whether the sender can exclude a grant or lease that it has not heard of.
     pub is_certain: bool,
+    /// Whether a claimant may have won the slot in packets that the sender lost at random.
+    pub has_possible_winner: bool,
     /// The nonce of a recently released grant.
     pub released_nonce: Option<u64>,
     /// The current grant.
@@ -42,13 +46,14 @@ pub struct TableEntry<'a> {
 impl<'a> TableEntry<'a> {
     pub(super) fn read(reader: &mut Reader<'a>) -> Result<Self, ParseError> {
         let flags = reader.read_u8()?;
-        if flags & !(SLOT_MASK | CERTAIN_FLAG | RELEASED_FLAG | GRANT_FLAG) != 0 {
+        if flags & !ENTRY_MASK != 0 {
             return Err(ParseError::Invalid("table entry flag"));
         }
         let has_flag = |flag| flags & flag != 0;
         Ok(Self {
             slot: Slot::ALL[usize::from(flags & SLOT_MASK)],
             is_certain: has_flag(CERTAIN_FLAG),
+            has_possible_winner: has_flag(POSSIBLE_WINNER_FLAG),
             released_nonce: has_flag(RELEASED_FLAG)
                 .then(|| reader.read_u64())
                 .transpose()?,
@@ -63,6 +68,7 @@ impl<'a> TableEntry<'a> {
         body.put_u8(
             u8::from(self.slot)
                 | select_flag(self.is_certain, CERTAIN_FLAG)
+                | select_flag(self.has_possible_winner, POSSIBLE_WINNER_FLAG)
                 | select_flag(self.released_nonce.is_some(), RELEASED_FLAG)
                 | select_flag(self.grant.is_some(), GRANT_FLAG),
         );

@@ -23,6 +23,7 @@ fn build_full_announcement(name: &str) -> Control<'_> {
     let build_entry = |&slot| TableEntry {
         slot,
         is_certain: true,
+        has_possible_winner: true,
         released_nonce: Some(99),
         grant: Some(RelayedGrant {
             nonce: 10 + Slot::index(slot) as u64,
