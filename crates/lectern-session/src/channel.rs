@@ -8,6 +8,7 @@ use lectern_wire::control::{Announcement, TableEntry};
 use lectern_wire::{Header, WireTime};
 
 use crate::grant_record::GrantRecord;
+use crate::loss::LossEstimator;
 use crate::slot_record::SlotRecord;
 use crate::timing::{DISTANT_PAST, MEDIUM_GAP, SHORT_GAP};
 
@@ -30,6 +31,7 @@ pub struct Channel {
     pub last_arrival_time: LocalTime,
     /// The end of the last gap of at least [`MEDIUM_GAP`].
     pub last_gap_end_time: LocalTime,
+    pub loss: LossEstimator,
     /// The channel delay that was last measured or announced.
     pub delay: Duration,
     /// The arrival and send time of the last announcement in the lowest slot in use.
@@ -44,6 +46,7 @@ impl Channel {
             slots: Slot::ALL.map(|slot| SlotRecord::new(slot, process_start_time)),
             last_arrival_time: DISTANT_PAST,
             last_gap_end_time: DISTANT_PAST,
+            loss: LossEstimator::EMPTY,
             delay: DEFAULT_CHANNEL_DELAY,
             clock_reference: None,
             pending_releases: Vec::new(),
@@ -67,6 +70,7 @@ impl Channel {
     pub fn handle_arrival(&mut self, arrival_time: LocalTime) -> LocalTime {
         let gap = arrival_time - self.last_arrival_time;
         if gap >= SHORT_GAP {
+            self.loss.handle_gap();
             for record in &mut self.slots {
                 record.handle_gap(self.last_arrival_time, arrival_time);
             }

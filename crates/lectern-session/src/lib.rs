@@ -7,6 +7,7 @@ mod channel;
 mod echo;
 mod floor;
 mod grant_record;
+mod loss;
 mod naming;
 mod presenter;
 mod probe;

@@ -62,9 +62,9 @@ impl QueuePosition {
     }
 
     /// Discards the estimate, which this round replaces, and returns the attempt's priority.
-    pub fn start_attempt(&mut self) -> ClaimPriority {
+    pub fn start_attempt(&mut self, is_downlink_lossy: bool) -> ClaimPriority {
         self.position = None;
-        let seniority = if self.is_link_failing() {
+        let seniority = if is_downlink_lossy || self.is_link_failing() {
             0
         } else {
             self.priority.seniority

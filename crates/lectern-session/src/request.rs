@@ -24,6 +24,9 @@ const RESERVATION_TIMEOUT: Duration = Duration::from_millis(900);
 const CLAIMABLE_SILENCE: Duration = Duration::from_secs(4);
 /// The same if every holder is silent: only a reservation's echoes can then verify the silence.
 const COLD_CLAIMABLE_SILENCE: Duration = Duration::from_secs(1);
+/// The extra backoff of a station with a lossy downlink. It hears any rival's reservation by then,
+/// and so does not block the slot with an attempt that is likely to fail.
+const LOSSY_DOWNLINK_DELAY: Duration = Duration::from_millis(900);
 
 /// One claim on one slot.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -173,7 +176,10 @@ impl Request {
             (_, false) => Phase::Probing(Prober::new(now, channel, random)),
             (_, true) => {
                 // Directly after a gap, a slot in use may still look idle.
-                let start_time = now.max(channel.last_gap_end_time + SHORT_GAP);
+                let mut start_time = now.max(channel.last_gap_end_time + SHORT_GAP);
+                if channel.loss.is_lossy(now) {
+                    start_time += LOSSY_DOWNLINK_DELAY;
+                }
                 Phase::Backoff {
                     end_time: start_time + random.draw_duration(self.queue.get_backoff_window()),
                 }
@@ -204,7 +210,10 @@ impl Request {
             Phase::Blocked => return None,
             Phase::Probing(prober) => {
                 prober.schedule_next_probe(now, random);
-                (ClaimStage::Probe, self.queue.start_attempt())
+                (
+                    ClaimStage::Probe,
+                    self.queue.start_attempt(channel.loss.is_lossy(now)),
+                )
             }
             Phase::Backoff { .. } => (ClaimStage::Bid, self.start_attempt(now, channel, random)?),
             Phase::Claiming(attempt) if attempt.stage == ClaimStage::Bid => {
@@ -232,7 +241,7 @@ impl Request {
         random: &mut Random,
     ) -> Option<ClaimPriority> {
         let slot = select_slot(now, channel)?;
-        let priority = self.queue.start_attempt();
+        let priority = self.queue.start_attempt(channel.loss.is_lossy(now));
         self.phase = Phase::Claiming(Attempt {
             grant: GrantId {
                 slot,

@@ -137,6 +137,7 @@ impl Floor {
         phase: HolderPhase,
     ) {
         let GrantId { slot, nonce } = header.grant;
+        self.channel.loss.add_packet(arrival_time, header);
         self.channel
             .get_slot_mut(slot)
             .handle_holder_packet(arrival_time, nonce);
