@@ -175,6 +175,26 @@ fn question_arrives_while_the_queue_changes_beside_a_description() {
     simulate_seeds("arbitration/changing-queue", 20);
 }
 
+#[test]
+fn holder_that_returns_after_an_observed_silence_is_not_named_over_its_successor() {
+    simulate_seeds("arbitration/returned-holder", 50);
+}
+
+#[test]
+fn holder_with_heavy_loss_does_not_relay_an_outdated_age() {
+    simulate_seeds("arbitration/lossy-relay-age", 100);
+}
+
+#[test]
+fn holder_that_missed_a_win_does_not_relay_the_slot_as_free() {
+    simulate_seeds("arbitration/lossy-relay-winner", 100);
+}
+
+#[test]
+fn requesters_with_heavy_loss_do_not_block_a_slot() {
+    simulate_seeds("arbitration/lossy-requesters", 50);
+}
+
 /// Simulates the scenarios `NAME-a` and `NAME-b`, and returns the failed checks of each.
 ///
 /// Asserts that `station` receives the same bytes at the same times in both during `window_ms`,
@@ -217,6 +237,14 @@ fn simulate_indistinguishable_pair(
 fn new_station_cannot_distinguish_a_superseded_presenter_from_one_with_a_cut_downlink() {
     assert_eq!(
         simulate_indistinguishable_pair("presenter", 2, 28_300..34_000),
+        [vec![], vec!["agreement"]]
+    );
+}
+
+#[test]
+fn new_station_cannot_distinguish_a_superseded_slot_holder_from_one_with_a_cut_downlink() {
+    assert_eq!(
+        simulate_indistinguishable_pair("slot", 5, 28_300..34_000),
         [vec![], vec!["agreement"]]
     );
 }
