@@ -27,13 +27,11 @@ impl<'a> Reader<'a> {
 
     /// Returns whether every byte has been read.
     #[inline]
-    #[inline]
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
     /// Reads `length` bytes.
-    #[inline]
     #[inline]
     pub fn read_bytes(&mut self, length: usize) -> Result<&'a [u8], ParseError> {
         self.0.split_off(..length).ok_or(ParseError::Truncated)
@@ -41,13 +39,11 @@ impl<'a> Reader<'a> {
 
     /// Reads all remaining bytes.
     #[inline]
-    #[inline]
     pub fn read_remaining(&mut self) -> &'a [u8] {
         std::mem::take(&mut self.0)
     }
 
     /// Reads `N` bytes.
-    #[inline]
     #[inline]
     pub fn read_array<const N: usize>(&mut self) -> Result<[u8; N], ParseError> {
         let (array, remaining) = self.0.split_first_chunk().ok_or(ParseError::Truncated)?;
@@ -63,20 +59,17 @@ impl<'a> Reader<'a> {
 
     /// Reads one byte.
     #[inline]
-    #[inline]
     pub fn read_u8(&mut self) -> Result<u8, ParseError> {
         self.read_array().map(u8::from_be_bytes)
     }
 
     /// Reads a 16-bit integer.
     #[inline]
-    #[inline]
     pub fn read_u16(&mut self) -> Result<u16, ParseError> {
         self.read_array().map(u16::from_be_bytes)
     }
 
     /// Reads a 24-bit integer.
-    #[inline]
     #[inline]
     pub fn read_u24(&mut self) -> Result<u32, ParseError> {
         let [high, middle, low] = self.read_array()?;
@@ -85,13 +78,11 @@ impl<'a> Reader<'a> {
 
     /// Reads a 32-bit integer.
     #[inline]
-    #[inline]
     pub fn read_u32(&mut self) -> Result<u32, ParseError> {
         self.read_array().map(u32::from_be_bytes)
     }
 
     /// Reads a 64-bit integer.
-    #[inline]
     #[inline]
     pub fn read_u64(&mut self) -> Result<u64, ParseError> {
         self.read_array().map(u64::from_be_bytes)
