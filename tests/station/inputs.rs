@@ -276,7 +276,11 @@ fn assert_withdrawn_slide_does_not_return(output_station_index: usize) {
         sleep(Duration::from_millis(duration_ms));
     };
     for (index, shown_ms) in [(0, 2000), (2, 100)] {
+        let show_time = read_time();
         send_slide(index, shown_ms);
+        if index == 0 {
+            assert!(probe.wait_for_frames(show_time, 1)[0].data == slides[0]);
+        }
         sender.send_command("PATCH", "/api/floor", json!({ "media": [] }));
         send_slide(index + 1, 3000);
         let start_time = read_time();

@@ -107,3 +107,37 @@ impl Views {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn withdrawn_picture_is_not_replayed_to_a_new_subscriber() {
+        let grant = GrantId {
+            slot: Slot::ALL[0],
+            nonce: 1,
+        };
+        let mut views = Views::default();
+        views.floor.slots[0] = SlotState::Held(Holder {
+            grant,
+            name: "Namur".into(),
+        });
+        views.handle_event(Event::Frame(OutputFrame {
+            grant,
+            kind: MediaKind::Screen,
+            index: Default::default(),
+            capture_time: Default::default(),
+            rtp_timestamp: 0,
+            reference_distance: 0,
+            scene: Default::default(),
+            data: Default::default(),
+        }));
+        views.discard_pictures(|slot, kind| (slot, kind) != (grant.slot, MediaKind::Screen));
+        assert_eq!(views.subscribe().frames.len(), 1);
+
+        views.discard_pictures(|slot, kind| (slot, kind) == (grant.slot, MediaKind::Screen));
+        assert!(views.subscribe().frames.is_empty());
+        assert!(!views.has_current_picture(grant, MediaKind::Screen));
+    }
+}
