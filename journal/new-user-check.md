@@ -3,6 +3,33 @@
 The tests share their authors' idea of how Lectern is used. So the manual was checked three times as a
 new user would follow it, each time by a model that wrote none of the code.
 
+## The service under systemd: `1f590ff`
+
+A fourth model followed `docs/installation.md` as a user with `sudo`, in a minimal Debian 12 that `systemd-nspawn --private-network`
+booted (systemd 252). The station sent and received generated media through `lectern bus`, with a multicast downlink on a veth interface.
+
+| Step | Result |
+|---|---|
+| Install | The unit is enabled and not started. Without a key, a start fails its assertion. |
+| Privileges | User `lectern`, no capabilities, `NoNewPrivs`, nice -5. The encoders and the recorder work in the sandbox. |
+| Reload | The process keeps its slot, with a second key and with an invalid file. |
+| SIGKILL | `lectern status` answers again after 2.3 s. |
+| Stop on air | It releases the slot and exits with status 0 after 1.5 s. |
+| Recordings | Mode 640 in `/var/lib/lectern`. ffmpeg decodes those ended by SIGKILL and by a stop without an error. |
+| Boot without the interface | The service retries every 2 s, and runs once the interface exists. |
+| Upgrade | It restarts the service and keeps the edited settings. |
+| Remove, purge | Both stop the service. A purge leaves only the key, the recordings and the user. |
+
+| Finding | Fix |
+|---|---|
+| `systemctl reload` failed without `procps`, which provides `kill` and is no dependency. | The unit uses the shell's `kill`. |
+| `lectern status` directly after the restart was refused, 5 times of 5. | The manual waits 1 s: 0 of 5. |
+| Without a default route, the two settings that the manual asked for were not enough, and `systemctl restart` still succeeded. | The manual names `interface`, and says where the error is. |
+| `journalctl` without `sudo` showed nothing, the user could not read recordings, and the service could not read slides in a home directory. | The manual |
+
+Two settings were not tested, because the container could not apply them. `LimitRTPRIO=1` needs `CAP_SYS_RESOURCE`, so the station ran
+without real-time priority. `net.core.rmem_max` is read-only there, which did not disturb the installation.
+
 ## Third pass: `f195f3d`, repeated on `b944ce7`
 
 ### Method
@@ -60,7 +87,7 @@ quotes. A key file with a comment and CR-only line ends "holds no key".
 
 ### Not run
 
-- The unit under systemd, so neither its sandbox nor `systemctl reload`.
+- The unit under systemd, which was [checked later](#the-service-under-systemd-1f590ff).
 - A real modem, microphone, camera or display. GStreamer played into files, and ffplay and VLC into dummy outputs.
 - A power cut, a slow disk, and the problems `rtp_output`, `trace_file` and `interface`.
 - An SSH tunnel, an HTTPS proxy, other browsers, and the WebSockets from any client but the console.
