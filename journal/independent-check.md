@@ -189,3 +189,23 @@ This judges the four proofs of [arbitration](arbitration.md) as they stood on f1
 - On two shared cores, senders left up to 20% of their slots idle, and moving RTP screens reached 2.12 s. The margin of 0.3 s depends on that capacity for repair.
 - The new checks raised false alarms of their own: polls that straddled a change, slow HTTP responses, an asker that had missed a dismissal, a gap in audio sequence numbers, and less than the
   documented 250 ms between a holder's first description and its naming. Each check was corrected, and the corruptions were still detected.
+
+## Review of later changes to tests: 6d39f59 to c6695bb
+
+A fourth model, which wrote none of these changes, compared each with what it replaced. It then undid the fix that each
+test guards, to see the test fail. It ran no fault plan of its own and no 1,000-station run.
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| 6d39f59, 9bb21d5: three restored arbitration tests | As strict as the originals | Their text, 32 seeds and 5% loss equal those before f7fefa7, except that one also runs without collisions. With `MISSED_ECHO_DURATION` back at 20 ms, the naming test fails. |
+| 2a7efab: silent holders and questions | Stricter | It removes one excuse. The outages that end the duty to name a holder are a subset of the earlier ones, and a description that arrived in a pause never counted. The timer over both hops is an additional check. The three tests of these rules fail on the earlier rules. |
+| f216e12: a unit test became `assert_withdrawn_slide_does_not_return` | **Not as strict**; restored | Without the driver's `discard_pictures`, it fails at the sender and at a receiver. But it did not assert that the picture was shown first, nor that a new subscriber gets no withdrawn picture. Both are asserted again. |
+| 207dec0: `find_submission_outages` | Equivalent | Both callers form the same unions as before. The port test keeps its assertions. |
+| c6695bb: separate cores for receivers | As strict | It touches no scenario, seed, checker limit or timeout. A run of 130 stations on 4 cores had the intended cores and policies, and passed. |
+
+c6695bb has side effects, found by reading. None loosens `faults-1000`.
+
+- The bus counts its cores after it is confined to the reserved ones. For `faults-1000` on 32 cores, it has 5 sending threads instead of 7.
+  The tick stays at 3 ms, and losses do not depend on the threads. With 10 to 18 stations per core, the tick rises to 3 ms from as little as 1.7 ms.
+- Setting the cores needs no permission, but the priorities do. An unprivileged run confines the bus to the encoders' cores without letting it preempt them.
+- The bus now has the same real-time priority as an observed station's protocol thread, which can no longer preempt it.
