@@ -37,8 +37,8 @@ All runs were on 32 cores shared with other work, one run per row.
 - The hypervisor withheld 10% to 12% of the CPU just after a run whose bus lateness had climbed from 6 to
   91 ms at constant load. No process shows that cause, so the runner now warns of it.
 - 1,000 stations that exited together stalled the bus for 794 ms, so exits are spread over 2 s.
-- With 1,000 stations on an idle host, `faults-1000` passed in both of its runs. Its three earlier runs
-  shared the host with builds and failed as `host_overload`.
+- With these priorities `faults-1000` passed twice on an idle host and failed three times beside builds. Later it
+  failed on idle hosts too: see the next two sections.
 - Fault tests that ran side by side started about 16 encoders at once. One took 219 ms for its first frame
   and skipped five, so the station now encodes one frame before its first capture. In another test an audio
   packet took 42 ms from its deadline check to the observer's socket, and arrived after the station had
@@ -62,9 +62,36 @@ That adds about 3 s to the start. The runner keeps one page in 128, because the 
 to the hypervisor. Touching the memory in each station was not built: it would move the same stall to the
 moment when 800 of them start.
 
-That does not make the scenario pass on a contended host. The next whole run failed `host_overload` with 8 stalls, the
-first at 55 s, while the hypervisor withheld up to 14% of the CPU time. A receiver took 1.65% of a core, against 1.43% in
-the failed run above. Whether the host or the commits in between caused that rise was not measured.
+## Receivers that starve beside an encoder
+
+`faults-1000` still failed `host_overload` in three runs of three, with a few scattered stalls of 207 to 326 ms. We blamed the
+hypervisor, but one of those runs had under 3% of steal around its stalls. The host was 70% to 95% busy, and the cause was our own
+nice values. A receiver has 1/23 of an encoder's weight and 1/56 of a bus thread's, so after one turn on a core with such a
+thread it waits that many times as long, and the load balancer does not move it in time.
+
+The pass mark hides the trend, so we counted heartbeats over 50 ms late, in the scenario's first 30 s with all 1,000 stations
+running. Each row is one run. The first four were confined to 24 cores, to stand for a slower host.
+
+| Cores | Set-up | Over 50 ms | Worst, ms | Bus lateness p99, ms |
+|--:|---|--:|--:|--:|
+| 24 | Nice -20, -16, -2 on all cores | 123 | 190 | 4.8 |
+| 24 | Nice -14, -12, -2 | 1 | 58 | 8.5 |
+| 24 | Receivers kept off 6 cores, the others anywhere | 4 | 66 | 4.3 |
+| 24 | 6 cores for the bus and the senders, 18 for receivers | 0 | | 6.7 |
+| 32 | Nice -20, -16, -2 on all cores (2% steal) | 17 | 80 | 4.8 |
+| 32 | Receivers kept off 8 cores, the others anywhere (10% steal) | 28 | 154 | 6.1 |
+| 32 | 8 and 24 cores (5% steal) | 0 | | 7.2 |
+| 32 | 10 and 22 cores | 3 | 57 | 4.4 |
+| 32 | Senders on 8 cores, receivers on 24, the bus anywhere | 3 | 60 | 4.1 |
+| 32 | Senders on 6, receivers on 26, a real-time bus anywhere | 94 | 211 | 3.1 |
+| 32 | **9 and 23 cores, a real-time bus** | 2 | 87 | 3.1 |
+| 32 | No priorities, as without root | 0 | | 7.5 |
+| 32 | No priorities, 9 and 23 cores | 0 | | 4.5 |
+
+We chose the bold row. Its worst heartbeat in a whole run was 105 ms late. The partition stays on without permission to raise
+priorities, where it helps the bus. It applies only if the run keeps half of the host busy, because small runs share a host in
+the tests and would all reserve the same cores. The bus has 5 sending threads on its 9 cores, in place of 7.
+The same profile showed that the encoders ran without assembly: see `video-references.md`.
 
 ## Observers
 

@@ -12,6 +12,7 @@ used 8-core AMD EPYC virtual machines with other tenants, joined by tunnels with
 | `fcb9c5a` | standard-slides, cut to 60 s | 3 hosts | All passed. Clock error at most 1.3 ms. |
 | `d268b8e` | faults-1000, one host cut off for 20 s, one losing power | 6 hosts: hub, all senders and 60 stations on one, 188 stations on each other | Failed. Most hosts were 82% to 92% busy. Encoders skipped 3% to 4% of the video, and 37 audio frames left the RTP output up to 39 ms late. |
 | `7c79213` | The same | Hub alone, senders on 2 hosts, 140 stations on each of 7 | No promise violated on the 8 surviving hosts. 6 passed, including the one cut off. 2 failed as `host_overload`: 117 and 4 packets reached their relay too late. |
+| `1f590ff` | faults-1000, with the same faults | Hub and 2 stations on one host, 18 on another, 140 on each of 7 | All 8 surviving hosts passed. Clock error at most 2.6 ms. |
 | `7c79213` | scale-10000 | Hub, 9 repeaters, senders on 2 hosts, 139 stations on each of 72 | No promise violated. 50 of 74 hosts passed. |
 
 ## Findings

@@ -40,7 +40,20 @@ others use 20 ms. **The median station of a large run is one of the others.** Wi
 `faults-1000` gave 1.71%. The longer interval leaves 12 ms instead of 22 for scheduling delay; with 60
 stations and audio only, 10, 15 and 20 ms all lost 1.34% of audio, at 1.08, 0.89 and 0.79% of a core.
 
-Link-time optimization was not measured: its build was abandoned after 215 s on the busy host.
+### Build settings and the allocator
+
+Builds ran side by side in one 1,000-station run, about 200 receivers each, so that changes in the host's speed cancel out. Between runs
+the same build took 1.33% to 1.49%.
+
+| Change | Receiver CPU | Decision |
+|---|--:|---|
+| One code generation unit for the protocol crates | -2.7% | Kept |
+| `#[inline]` on the per-packet calls, on top of that | -1.4% | Kept |
+| Thin link-time optimization | -4.6% | Building the tests takes 59 CPU minutes, too long for 2 cores. |
+| The same with one code generation unit everywhere | -6% to -7% | Slower still to build |
+| mimalloc | -11% | Its huge pages take 31 MiB, and their page faults stalled stations when media began. |
+| mimalloc without huge pages | -1% to -3% | 2 MiB more, and a dependency |
+| A vectorized test for solved equations, which had 4% of the profile | +1.5% | Wrong guess: the time goes to loading the rows. |
 
 ## What batching costs, and when it stops
 

@@ -69,3 +69,17 @@ in rain from 967 to 1,103 ms.
 OpenH264's rate control doesn't cap a frame's size, so it is off. Ours picks one quantizer at which a
 keyframe and its delta frames fit their budget. Its first version let the quantizer fall freely, and a
 delta frame after a coarse keyframe took 110 kB. It now falls by at most one step a frame.
+
+## OpenH264 without its assembly
+
+A profile of the whole host showed only `_c` functions in the encoders. The library's build script falls back to C, without a
+visible message, if NASM is missing, and no script of ours installed it. Every figure before `cff8017`, and the tag `baseline`
+as measured, used the C code. Three runs of `measure_source`, both builds side by side, gave equal sizes and PSNR:
+
+| Mean encoding time, ms | C | Assembly |
+|---|--:|--:|
+| Video | 9.6 to 12.9 | 4.8 to 5.6 |
+| Film | 22.2 to 22.9 | 10.1 to 10.4 |
+| Scrolling text | 48.6 to 52.7 | 19.1 to 19.6 |
+
+The scripts now install NASM. A plain `cargo build` without it still succeeds, so that no installation breaks.

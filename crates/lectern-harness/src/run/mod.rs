@@ -74,12 +74,15 @@ pub fn run_share(config: &RunConfig, share: Option<&HostShare>) -> Result<()> {
     let mut allocator = PortAllocator::default();
     let uplink = allocator.allocate_ports(lectern_types::limits::SLOT_COUNT as u16)?;
     let ports = stations
+        .clone()
         .map(|index| Ok((index, StationPorts::allocate(&mut allocator)?)))
         .collect::<Result<_>>()?;
     let scheduling = Scheduling::new(requirement).context("cannot list the available cores")?;
+    // The tick depends on all cores, not on those to which the bus is confined.
+    let delivery = Delivery::for_station_count(stations.len());
     let (_hub, bus) = scheduling
         .run_function(Priority::Instrument, || {
-            start_bus(config, share, uplink, &ports)
+            start_bus(config, share, uplink, delivery, &ports)
         })
         .context("cannot start the bus")?;
     let mut cluster = share
@@ -137,6 +140,7 @@ fn start_bus(
     config: &RunConfig,
     share: Option<&HostShare>,
     uplink: SocketAddr,
+    delivery: Delivery,
     ports: &BTreeMap<usize, StationPorts>,
 ) -> Result<(Option<Hub>, Bus)> {
     let Scenario {
@@ -150,7 +154,7 @@ fn start_bus(
         seed,
         uplink,
         stations: ports.values().map(|ports| ports.link).collect(),
-        delivery: Delivery::for_station_count(ports.len()),
+        delivery,
         log_file: Some(config.output_directory.join(BUS_LOG_FILE_NAME)),
     };
     let Some(share) = share else {
