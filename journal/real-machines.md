@@ -14,6 +14,7 @@ used 8-core AMD EPYC virtual machines with other tenants, joined by tunnels with
 | `7c79213` | The same | Hub alone, senders on 2 hosts, 140 stations on each of 7 | No promise violated on the 8 surviving hosts. 6 passed, including the one cut off. 2 failed as `host_overload`: 117 and 4 packets reached their relay too late. |
 | `1f590ff` | faults-1000, with the same faults | Hub and 2 stations on one host, 18 on another, 140 on each of 7 | All 8 surviving hosts passed. Clock error at most 2.6 ms. |
 | `7c79213` | scale-10000 | Hub, 9 repeaters, senders on 2 hosts, 139 stations on each of 72 | No promise violated. 50 of 74 hosts passed. |
+| `2fe3f4b` | scale-10000 | Two tiers of 3 and 9 repeaters, senders on 2 hosts, 185 stations on each of 54 | No promise violated. 54 of 56 hosts passed. Two behind one repeater got 4 packets late. Clock error at most 5.9 ms. |
 
 ## Findings
 
@@ -26,10 +27,10 @@ used 8-core AMD EPYC virtual machines with other tenants, joined by tunnels with
   The hub sends 21 Mbit/s to each of nine children through a tunnel, and its machine lost 25% of its
   time to the hypervisor. Its shortest round trip grew from about 2 ms with five children to about 10
   with nine, which is also why the clock error grew from 1.4 to 6.8 ms. The bottleneck is the hub's
-  fan-out. Another tier of repeaters should remove it; that was not run.
+  fan-out. With a second tier of repeaters the hub has four children, and only two hosts got a late packet.
 - 8 more hosts had stations stall for over 200 ms. The stalls that were inspected all came at the
   instant that media began, on machines started a minute earlier. First use of the virtual machine's
-  memory is the likely cause, and was not confirmed.
+  memory is the likely cause. With the runner touching it first, no station of the second run stalled.
 - Nothing in the protocol depends on the number of listeners: screen delay p99 was 487 to 551 ms on
   the 74 hosts.
 
