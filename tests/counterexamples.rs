@@ -176,6 +176,11 @@ fn question_arrives_while_the_queue_changes_beside_a_description() {
 }
 
 #[test]
+fn changing_queue_does_not_delay_a_large_description() {
+    simulate_seeds("arbitration/question-stream", 6);
+}
+
+#[test]
 fn holder_that_returns_after_an_observed_silence_is_not_named_over_its_successor() {
     simulate_seeds("arbitration/returned-holder", 50);
 }

@@ -14,6 +14,11 @@ use lectern_wire::state::{
 const REPAIR_SYMBOLS_PER_CYCLE: usize = 3;
 /// Source symbols per item at which the header cost and the repair cost are about equal.
 const PREFERRED_SYMBOL_COUNT: usize = 8;
+/// Preferred packets take at most one part in this many of the rate, apart from a burst. The rest
+/// still delivers the largest description at 4 kB/s.
+const PREFERRED_RATE_DIVISOR: u32 = 5;
+/// The burst, as the time that its budget takes to refill.
+const PREFERRED_BURST_REFILL: Duration = Duration::from_secs(4);
 /// What appended updates may add to a cycle, as a divisor of the compact encoding's size plus a
 /// constant. A receiver that joins late must still get the item at 4 kB/s.
 const UPDATE_OVERHEAD_DIVISOR: usize = 8;
@@ -145,7 +150,7 @@ impl Entry {
 
 /// Interleaves items in proportion to their sizes, so that any one cycle delivers all of them.
 ///
-/// A changed item takes every second packet until it has been sent once.
+/// A changed item takes every second packet, within a budget, until it has been sent once.
 #[derive(Debug)]
 pub(crate) struct Carousel {
     config: CarouselConfig,
@@ -153,6 +158,8 @@ pub(crate) struct Carousel {
     versions: [u32; ItemKind::ALL.len()],
     earliest_send_time: LocalTime,
     prefers_changed_item: bool,
+    /// When the budget for preferred packets is full again.
+    refill_time: LocalTime,
 }
 
 impl Carousel {
@@ -163,6 +170,7 @@ impl Carousel {
             versions: Default::default(),
             earliest_send_time: now,
             prefers_changed_item: true,
+            refill_time: now,
         }
     }
 
@@ -208,12 +216,14 @@ impl Carousel {
             return None;
         }
         let cycle = self.get_cycle_duration();
+        let has_preference =
+            self.prefers_changed_item && self.refill_time < now + PREFERRED_BURST_REFILL;
         let entry = self
             .entries
             .iter_mut()
             .filter(|entry| entry.is_in_first_cycle() || entry.due_time <= now)
             .min_by_key(|entry| {
-                let is_preferred = self.prefers_changed_item && entry.is_in_first_cycle();
+                let is_preferred = has_preference && entry.is_in_first_cycle();
                 (
                     if is_preferred {
                         entry.bytes.len()
@@ -225,7 +235,11 @@ impl Carousel {
             })?;
         let symbol_interval = cycle / entry.get_cycle_symbol_count();
         entry.due_time = (entry.due_time + symbol_interval).clamp(now, now + symbol_interval);
-        self.earliest_send_time = now + entry.get_packet_duration(self.config.rate_kbps);
+        let packet_duration = entry.get_packet_duration(self.config.rate_kbps);
+        self.earliest_send_time = now + packet_duration;
+        if has_preference && entry.is_in_first_cycle() {
+            self.refill_time = self.refill_time.max(now) + packet_duration * PREFERRED_RATE_DIVISOR;
+        }
         self.prefers_changed_item = !self.prefers_changed_item;
         let body = entry.encode_next_symbol();
         entry.apply_pending_update(&self.config, now);
