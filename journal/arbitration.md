@@ -132,28 +132,48 @@ fit before 8 s without the damage of the second row. One of the 10,000 lost thre
 | A holder stops naming itself 6.8 s after its last echo, whatever tables say | 5 failures in about 6,000: a cut downlink, then a cut uplink |
 | After 6.5 s without a presenter, ignore any silent request | The pauses of `silent-request-b`, in rain, failed 9 of 200 seeds, down from 190. The model check found two presenters. |
 
+### Third search
+
+The rules above failed 1 of seeds 300,000 to 319,999 with audio only, 1 of 400,000 to 405,999, and 3 of 410,000 to 419,999, the last under the stricter
+checker of `checker.md`. Earlier ones failed 7 of seeds 100,000 to 109,999. We shrank each failure and played the shrunk scenario with 2,000 seeds.
+The fixes were added in this order, and each changed only its own row. Seed 414614 is in `soft-state.md`.
+
+| Seed and scenario | Cause | Fix | Failing seeds |
+|---|---|---|---|
+| 415529, `returned-holder` | A station whose cut hid the successor named the returned predecessor at once | After 5.25 s of observed silence the return is a change of holder, so the naming delay starts again | 807 to 0 |
+| 415064, `lossy-relay-age` | Holders at 99% loss missed a short transmission and relayed the older age. A new station timed the grant out. | An uncertain entry omits a grant after 700 ms of gaps in all | 76 to 0 |
+| 315299, `lossy-relay-winner` | A holder at 80% loss heard a reservation but not the win. It showed `unknown`, and its table made others show `free`. | The entry has a bit for a possible winner | 293 to 0 |
+| 402492, `lossy-requesters` | Requesters at 80% loss won round after round and completed no run, at 0.7 to 2 s per round | They measure their loss, rank last and bid 900 ms later | 149 to 10 |
+
+Seeds 415064, 315299 and 402492 now pass. Seed 415529 itself still fails: shrinking had removed the cut that leaves its station with only 4.3 s of observed silence.
+
+| Tried for `lossy-requesters` | Failing seeds of 2,000 |
+|---|--:|
+| Detect loss by three gaps of 80 ms in close succession, and rank last | 138 |
+| The same, and bid 900 ms later | 133 |
+| Detect it by sequence numbers, and rank last | 21 |
+| Detect it by sequence numbers, and bid later | 14 |
+| Both (chosen) | 10 |
+
+Gaps were a wrong guess: at 80% loss they are too rare once a few holders send. `question-rush` gives the same access times with and without all these changes.
+
 ### Still failing
 
-The final rules failed 1 of seeds 300,000 to 319,999 with audio only. The earlier ones failed 7 of seeds 100,000 to 109,999.
-These are all the unfixed failures from about 110,000 such scenarios:
+New seeds 500,000 to 529,999 and 600,000 to 609,999 gave four failures, all of which the code before the third search has too. Only the second range was played
+with the budget of `soft-state.md`. These are all the unfixed failures from about 165,000 scenarios with audio only:
 
 | Seeds | Failure | Status |
 |---|---|---|
-| 101661, 124558, 133709 | A new station names a slot's returned predecessor | Open. We had called it proof 3 for a slot, which does not follow: `floor_progress` forces a successor into that slot only if the other three are held, and those holders could relay it. |
+| 133709, 415529, 502215, 503117, 504485 | A station names a slot's returned predecessor. No holder that heard the successor can relay it. | Proof 4 shows that some such case defeats every protocol. It does not show that each of these does: in 503117, a longer wait before the predecessor's media would probably pass (see "Wrong guesses"). |
+| 101661 | The same, but the successor was a new station that had three other slots to choose from | Open. A random first slot would only make it rarer. |
+| 124558 | The same, but two holders heard the successor and omit it from their tables because their downlinks are cut | Open. It needs a table entry that delays naming and names nobody. |
+| 515283 | A new station names a presenter 0.2 s late, after 2.8 s of silence and at 99% loss | Run a of proof 3 with a short silence added: the cost of the naming delay |
 | 167625 | A release inside a 3.75 s outage, then a crash: named 50 ms too long | Proof 2. A shorter grant timeout would pass this instance. |
 | 222519 | Two presenter requests fall silent in turn | Open: see below |
-| 175048 | In `storm`, fades take three probe windows | Open: see the first probes |
-| 227458 | All four claimants or winners of a cold start are cut off within 1.1 s, and the silence restarts the fifth's wait | Passes on the current code; we did not look for the reason |
-| 315299 | The only other holder, at 80% loss, misses a 10 ms tenure and relays the slot as free | Open |
+| 175048 | In `storm`, fades take three probe windows | Open: see the first probes. 1 of 240,000 cold starts in `storm` fails so. |
 
-Seeds 400,000 to 405,999 added one, and 410,000 to 419,999 three, the latter under the stricter checker of `checker.md`:
-
-| Seed | Failure |
-|---|---|
-| 402492 | Three of eight requesters in a cold start get 80% loss at 5 s, and the last slot is won at 10.5 s |
-| 414614 | A question is 1.5 s late: each change of the queue restarts its transfer beside a 14 kB description |
-| 415064 | A new station says `unknown` for 0.2 s too long while the relaying holders have 99% loss |
-| 415529 | A station that was cut for 3.7 s names a slot's returned predecessor |
+`superseded-presenter-cut` still fails 8 of 1,000 seeds, which is proof 3. We considered hiding the role until the returned presenter is on air. By our
+reasoning that fails whenever presenter and receiver leave a long downlink cut together and a fade delays the presenter, which needs fewer faults.
 
 ### Two presenter requests that fall silent
 
@@ -164,7 +184,8 @@ We had listed this as a fourth proof. It is none: the promises protect only an e
 The failure follows from our stronger invariant, that nobody presents until the previous presenter has been silent for 5 s.
 
 We found no rule that keeps the invariant. An unheard winner cannot give up the role early, because it cannot tell its cut from one of the downlink
-alone, in which its role becomes established. A second confirmation round only moves that instant. We kept the invariant, since the failure
+alone, in which its role becomes established. A second confirmation round only moves that instant. If the next requester completed its run during the first wait, the two waits
+would still add up to 10.5 s (reasoned only). We kept the invariant, since the failure
 took one of over 100,000 random scenarios.
 
 ### Three weakened tests
@@ -194,3 +215,8 @@ same times in both, and asserts the checker's verdicts.
    so `floor_progress` makes B the presenter by 25 s. B falls silent at 27.5 s in both, and N starts at 28.3 s. A receives the same in both runs, so it
    sends the same, and that is all that N receives. At 32 s, run a requires N to name A, and run b forbids it until 32.5 s. We fail b, which needs
    one more fault, and the checker reports it.
+4. **A superseded slot holder that receives nothing** (`slot`). A holds a slot and loses its downlink at 10 s. Four other stations ask for the floor. In run b
+   A's uplink is also cut until 28 s, so its slot is free from 15 s. One requester has no slot, so `floor_progress` gives A's slot to some B by 25 s. All four
+   lose their uplinks at 27.5 s in both runs, and N starts at 28.3 s. A receives the same in both, so it sends the same, and it must send, because a cut downlink alone
+   does not make it silent. That is all that N receives. At 32 s, run a requires N to name A. Run b requires `unknown`, since B has been silent for only 4.5 s.
+   We fail b. We had rejected this proof because the other three holders could relay B, but they can be cut off with it.
