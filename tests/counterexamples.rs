@@ -264,10 +264,9 @@ fn receiver_cannot_distinguish_a_hidden_hand_over_from_a_silent_holder() {
 
 #[test]
 fn receiver_cannot_time_a_silence_that_starts_during_its_outage() {
-    // Run b passes only because the checker accepts `unknown` after such an outage.
     assert_eq!(
         simulate_indistinguishable_pair("silence-start", 1, 0..20_000),
-        [Vec::<String>::new(), vec![]]
+        [vec![], vec!["agreement"]]
     );
 }
 

@@ -1,6 +1,6 @@
 //! Within 3 s of a change or an outage, a station names the true holders and the true presenter.
 
-use lectern_trace::{Micros, SECOND};
+use lectern_trace::Micros;
 use lectern_types::Holder;
 
 use crate::findings::{Check, Findings, describe_outages, format_time};
@@ -9,9 +9,6 @@ use crate::playback::Receiver;
 use crate::terms::{ANNOUNCEMENT_INTERVAL, CONVERGENCE_LIMIT, EXPIRY_LIMIT, list_recovery_spans};
 use crate::time_set::{FOREVER, Span, TimeSet};
 use crate::truth::{Grant, Role, Truth};
-
-/// A station may say `unknown` for a silent holder if an outage hid more than this of its last packets.
-const MAX_HIDDEN_TRANSMISSION: Micros = 2 * SECOND;
 
 /// Returns the longest time that the receiver took to agree, or `None` if it was never judged.
 pub fn check_receiver(
@@ -177,20 +174,11 @@ impl RoleJudge<'_> {
         &statements & &lease.grant.activity.find_silences(0)
     }
 
-    /// Returns the instants from each proof that the receiver knew the holder in its role, until
-    /// an outage hides the start of a silence.
+    /// Returns the instants from the first proof that the receiver knew the holder in its role.
     fn find_informed_times(&self, lease: &Lease) -> TimeSet {
         let (receiver, held) = (self.receiver, &lease.tenure.holding.span);
         let channel_delay = self.truth.run.info.channel_delay;
         let silences = lease.grant.activity.find_silences(0);
-        let hiding_outages: TimeSet = silences
-            .iter()
-            .filter_map(|silence| {
-                let last_arrival_time = silence.start + channel_delay;
-                let outage = receiver.outages.find_span(last_arrival_time)?;
-                (last_arrival_time - outage.start > MAX_HIDDEN_TRANSMISSION).then_some(outage)
-            })
-            .collect();
         let earliest_time = receiver.ready_time.max(held.start);
         let descriptions = lease.grant.activity.descriptions.iter();
         // The socket of a paused process may overflow.
@@ -205,11 +193,11 @@ impl RoleJudge<'_> {
         // Only the last descriptions before a silence are retained. The view proves the earlier ones.
         let namings = &lease.find_naming_times(receiver, held) - &silences;
         let naming_times = namings.iter().map(|naming| naming.start + channel_delay);
-        let spans = delivery_times.chain(naming_times).map(|time| {
-            let next_outage = hiding_outages.find_overlapping(&(time..FOREVER)).next();
-            time + ANNOUNCEMENT_INTERVAL..next_outage.map_or(FOREVER, |outage| outage.start)
-        });
-        spans.collect()
+        let first_time = delivery_times.chain(naming_times).min();
+        first_time
+            .map(|time| time + ANNOUNCEMENT_INTERVAL..FOREVER)
+            .into_iter()
+            .collect()
     }
 
     fn describe_breach(&self, time: Micros) -> String {
@@ -220,10 +208,12 @@ impl RoleJudge<'_> {
             .find(|lease| lease.span.contains(&time) && !lease.is_named_in(view))
         {
             Some(lease) => format!(
-                "{} had held it since {} and {}",
+                "{} had held it since {} and {}{}",
                 self.truth.describe_grant(lease.grant),
                 format_time(lease.span.start),
-                lease.describe_silence(time)
+                lease.describe_silence(time),
+                self.describe_hidden_packets(lease, time)
+                    .unwrap_or_default()
             ),
             None => self.describe_false_name(self.role.get_holder(view), time),
         };
@@ -234,6 +224,15 @@ impl RoleJudge<'_> {
             self.role.describe_view(view),
             describe_outages(&self.receiver.outages, time)
         )
+    }
+
+    /// Returns a clause if an outage of the receiver hid the start of the holder's silence at `time`.
+    fn describe_hidden_packets(&self, lease: &Lease, time: Micros) -> Option<String> {
+        let silence = lease.grant.activity.find_silences(0).find_span(time)?;
+        let last_arrival_time = silence.start + self.truth.run.info.channel_delay;
+        let outage = self.receiver.outages.find_span(last_arrival_time)?;
+        let hidden_duration = format_time(last_arrival_time - outage.start);
+        Some(format!(", and an outage hid its last {hidden_duration}"))
     }
 
     fn describe_false_name(&self, holder: Option<&Holder>, time: Micros) -> String {
