@@ -206,7 +206,7 @@ same times in both, and asserts the checker's verdicts.
 
 1. **A silence that starts inside an outage** (`silence-start`). A is the only holder, and R is cut from 10 to 14 s. A dies at 10 s in run a, and at 13.7 s
    in run b. R receives nothing after 10 s in either. At 18.3 s, run a forbids naming A, which has been silent for 8 s. Run b requires it: A has been
-   silent for 4.6 s and the outage is 4.3 s old. We fail b. This holds for any outage over 8 − 5 = 3 s. The checker accepts `unknown`, so it passes both.
+   silent for 4.6 s and the outage is 4.3 s old. We fail b. This holds for any outage over 8 − 5 = 3 s. The checker reports run b.
 2. **A change hidden by an outage, then silence** (`hidden-change`). R is cut from 10 to 10.9 s and A dies at 10.6 s. In run a, `floor_stability`
    requires R to name A until 15.6 s. In run b, A's release is broadcast during the cut, so `agreement` forbids naming A from 13.9 s. R receives
    nothing after 10 s in either. We fail b. The checker excuses it, because A died within 3 s of its release. The committed run b therefore has a

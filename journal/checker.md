@@ -79,6 +79,11 @@ audio only, under every variant. The counts are additional failures.
 | A holder's outage after its release doesn't restart the timer | 106 of 6,000 | Kept |
 | No 3 s for an old view while the holder is silent | 123 of 6,000 | Kept |
 
+We later removed the exception for a hidden start of silence altogether. A case that no protocol passes must be reported with its rate, not excused.
+With all media, 19 of seeds 1 to 5,000 then failed, 18 of them in this way. Naming a holder until 7.75 s after its last packet was sent,
+in place of 6.8 s after it arrived, saved one of them. With 7.7 s, three arbitration tests failed, one because a fresh station was followed
+later after all holders had crashed. We kept 6.8 s. Two of the 300 fixed seeds fail by proof 1, and their test asserts exactly those violations.
+
 Wrong guess: deleting the clause "a description lapses with any outage over 200 ms" would tighten the check. It changed no verdict in 6,000,
 because the checker retains only the last 16 descriptions before a silence, and an outage takes them all. A station's own earlier naming
 now proves that it knew the holder.
