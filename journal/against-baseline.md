@@ -156,4 +156,60 @@ are scikit-image's sample data. Cells are screen delay p50 and p99 in ms, video 
 | 402 | 460, 702, 3.81, 1,246 | 392, 722, 1.79, 769 |
 | 403 | 460, 671, 3.37, 703 | 394, 759, 1.71, 671 |
 
-The delay p99 is worse than the baseline's with two seeds of three, which misses the target. The cause was not investigated.
+The delay p99 is worse than the baseline's with two seeds of three, which misses the target.
+
+The cause was [slow encoding of a slide unlike its predecessor](slide-encoder.md#the-tail-of-a-real-deck).
+
+### After the fix
+
+| Deck | Content | Use |
+|---|---|---|
+| A | The deck above: text at 1280x720, photographs at their own smaller sizes | Diagnosis and tuning |
+| B | Twelve slides at 1920x1080: prose, two columns of highlighted code, photographs that fill or share the page | Tuning |
+| C | Made like B, with other photographs, text and order | Validation only |
+
+The scenario is the same. Two runs at a time had 9 cores each of a busy host. `baseline` and `b6259a0` ran side by
+side and swapped cores between seeds; `b58a771`, the code before the fix, ran afterwards on the decks. The binary of `b6259a0` was
+built before two unrelated commits were rebased under it. Every run is listed and none was repeated. Cells are screen
+delay p50, **p99** and maximum in ms, video loss in percent, and join p99 in ms.
+
+| Deck | Seed | `baseline` | `b58a771` | `b6259a0` |
+|---|--:|---|---|---|
+| A | 411 | 458, **796**, 1,060; 5.33; 1,431 | 390, **818**, 1,179; 2.13; 752 | 391, **638**, 1,030; 2.03; 673 |
+| A | 412 | 459, **647**, 765; 3.90; 1,075 | 402, **827**, 1,101; 2.09; 833 (a) | 405, **572**, 758; 1.86; 834 |
+| A | 413 | 461, **647**, 822; 3.59; 919 | 386, **682**, 846; 1.74; 626 | 403, **632**, 803; 1.66; 516 |
+| A | 414 | 452, **636**, 874; 3.97; 1,232 |  | 404, **676**, 703; 2.05; 764 |
+| A | 415 | 474, **714**, 784; 5.02; 886 |  | 403, **648**, 808; 1.82; 622 |
+| A | 416 | 459, **670**, 800; 4.04; 726 |  | 396, **577**, 700; 1.95; 648 |
+| C | 421 | 734, **1,281**, 1,728; 4.25; 1,058 | 546, **1,050**, 1,230; 2.22; 647 | 411, **891**, 1,037; 2.16; 626 |
+| C | 422 | 833, **1,624**, 1,906; 9.97; 741 (b) |  | 596, **1,002**, 1,259; 4.18; 667 (a) |
+| C | 423 | 682, **1,596**, 1,657; 3.76; 931 |  | 504, **896**, 1,299; 2.24; 718 (a) |
+| Generated | 431 |  | 329, **484**, 651; 1.79; 884 | 333, **475**, 566; 1.79; 881 |
+| Generated | 432 |  | 323, **486**, 559; 1.82; 823 | 326, **490**, 541; 1.74; 829 |
+
+(a) Failed the `host_overload` check, with no promise violated. (b) One violation of `audio_playout`.
+
+**With seed 414 the p99 is still 40 ms worse than the baseline's**, and with 413 only 15 ms better. A run has about
+1,760 samples, and one slide that a fade on the uplink delays for every station is 1.1% of them, so a single event can
+set a run's p99. In that run p98 is 550 ms against 612, and p99 to p99.7 lie within 5 ms, as one such slide would cause.
+Deck A's runs pooled, by interpolating each report's percentiles:
+
+| | Samples | p50 | p90 | p98 | p99 | p99.5 | PSNR mean, min (dB) |
+|---|--:|--:|--:|--:|--:|--:|---|
+| `baseline` | 10,560 | 460 | 560 | 661 | 701 | 740 | 39.03, 35.43 |
+| `b58a771` | 5,280 | 392 | 641 | 742 | 811 | 836 | 38.94, 34.96 |
+| `b6259a0` | 10,560 | 399 | 469 | 568 | 626 | 672 | 40.20, 39.14 |
+
+On deck C, PSNR is 40.30 dB and at least 38.82, against the baseline's 41.08 and 37.81. On generated slides the median
+was 4 to 5 ms higher after the fix in both pairs, and p99 moved by -8 and +4 ms.
+
+For more samples, `evaluate` ran 90 senders with 3 receivers each on seeds 1,001 to 1,090, with each version's frame
+sizes and the slide encoding times of one sender alone on 4 cores. Cells are as above, without the maximum.
+
+| Content | `baseline` | `b58a771` | `b6259a0` |
+|---|---|---|---|
+| Deck A | 447, **727**; 3.95; 884 | 369, **600**; 1.70; 682 | 381, **582**; 1.72; 700 |
+| Deck C | 635, **1,309**; 4.03; 1,453 | 468, **971**; 2.06; 1,083 | 401, **878**; 2.06; 1,080 |
+| Generated slides | 548, **851**; 3.98; 901 | 329, **501**; 1.78; 716 | 332, **502**; 1.78; 712 |
+
+So the regression was real where senders share cores. A sender with four cores of its own was already ahead of the baseline.

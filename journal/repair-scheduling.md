@@ -126,7 +126,22 @@ Seeds 7231 and 7267 of the random scenarios broke `screen_freshness`. A receiver
 before a fade had one keyframe left before the limit, and 5% corruption on top of 5% loss exceeded that
 keyframe's protection. Protection now follows the excess loss that the sender measures on its own downlink and
 covers delta frames, and a screen frame yields to video for at most 200 ms.
-`scenarios/media/corrupt-moving-screens.toml` provokes the case. The gain of each of these rules by itself was not recorded.
+`scenarios/media/corrupt-moving-screens.toml` provokes the case.
+
+Each row removes one rule from `b6259a0`. The figures are from `lectern simulate` on that scenario with seeds 501 to
+508: the sum of the violations and the means of the rest.
+
+| Without | `screen_freshness` violations | Screen delay p99, ms | Maximum, ms | Video loss, % |
+|---|--:|--:|--:|--:|
+| Nothing | 0 | 1,143 | 1,471 | 13.9 |
+| The excess loss in the mean `m` of the protection | 0 | 1,165 | 1,670 | 12.7 |
+| The deviations of delta frames | 0 | 1,189 | 1,639 | 12.9 |
+| The 200 ms limit on yielding to video | 0 | 1,154 | 1,445 | 13.5 |
+| All three | 9, with 5 seeds | 1,290 | 2,151 | 11.8 |
+
+The first two rules each lower the maximum by 170 to 200 ms and cost about one point of video loss. Beside them, the
+limit on yielding has no clear gain with these seeds and costs 0.5 points. It stays, because eight seeds cannot exclude a
+violation as rare as the two that prompted it.
 
 ## What failed
 

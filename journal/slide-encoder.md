@@ -60,7 +60,8 @@ when the delta frame would be over 75% of one, because a delta frame lengthens a
 Analysis, sample and encoding were first three parallel stages in a row. Running the analysis on the
 calling thread and starting the common plan beside the sample gave these mean times, in three
 alternating runs on an idle machine. It also cut the largest slide from 19.1 to 16.3 kB, because the
-measured PSNR replaces a noisy estimate.
+measured PSNR replaces a noisy estimate. The overlap was later removed: see
+[the tail of a real deck](#the-tail-of-a-real-deck).
 
 | Cores | `baseline` (earlier runs) | Stages in a row | Overlapped |
 |--:|---|---|---|
@@ -83,6 +84,68 @@ for 125 s, and include the transport's changes since `baseline`.
 | Slide encoder | 47 | 117 | 40.4 | 39.2 | 400 | 786 | 715 |
 
 Code after code takes 31 kB against 178. Code after prose gains only a quarter.
+
+## The tail of a real deck
+
+On a deck of prose, dense code and photographs, real runs had a delay p99 no better than `baseline`'s
+([against-baseline.md](against-baseline.md) describes decks A, B and C). The senders' traces showed why: **code after
+prose took 110 to 270 ms from capture to encoded frame**, and the other slides 10 to 50. Neither `lectern simulate`,
+which assumes 25 ms, nor `evaluate` with fixed encoding times could show that.
+
+The cause was the overlap. The speculative delta frame ran in the same Rayon pool as the sample that was to cancel
+it. A thread that waited for part of the sample could steal a speculative slice, and the decision waited for that
+slice. A delta frame from an unrelated slide is the slowest case of the motion search, so such a slide took about as
+long on 4 cores as on 1, where the sample always runs first. In the real runs four senders did this at the same
+moment on 8 cores. Generated slides never cancel, so the measurements that chose the overlap missed it.
+
+| From capture to output of deck A's 66 kB code slide, without loss | `baseline` | Before | After |
+|---|--:|--:|--:|
+| Size, kB | 76 | 66 | 66 |
+| Encoding, one sender on 4 cores, ms | 37 | 83 to 94 | 27 |
+| Slowest encoding of a real run, four senders on 8 or 9 cores, ms | not read | 216 to 361 | 63 to 105 |
+| Sending at 2.4 ms a packet, without video in between, ms | 136 | 119 | 119 |
+| Satellite, ms | 270 | 270 | 270 |
+
+A fade adds up to 200 ms and the time to replace the packets that it destroyed.
+
+### Each change by itself
+
+Times are the mean and the largest over a deck's slides, each the median of three alternating runs on a shared host.
+Single-core times varied by up to 20% between runs.
+
+| Change | Gain | Cost |
+|---|---|---|
+| The sample first, then one encoding | On 4 cores, deck A 37 and 94 ms to 17 and 28, and deck C 131 and 188 to 52 and 96. The same bytes. | Generated slides: 14.1 to 15.0 ms on 18 cores, 21.3 to 21.1 on 8, 31.2 to 32.3 on 4 |
+| Intra chroma coded only if a luma mode can win, and plain loops to collect patches | 10% to 14% of a generated slide's CPU time, which is within the noise. None on deck A. The same bytes. | |
+| Intra 4x4 modes compared by rounded levels | 14% to 19% of the CPU time on deck A, 13% on B, 15% on C | 0.2% to 0.4% more bytes |
+| A finer quantizer for small keyframes below 38.5 dB | Deck A's PSNR from 38.9 dB (lowest 35.0) to 40.3 (39.1). `baseline` has 39.0 (35.4). | Its mean slide grows from 37.2 to 41.7 kB, and its median delay by about 12 ms |
+
+The overlapped design is commit `b58a771`. On generated slides it is about 1 ms faster alone, and 4 to 5 ms at the
+median when four senders share 9 cores.
+
+The finer quantizer was first limited by a model of six steps per doubling of the size. Uniform grain grew from 38 to
+100 kB against a limit of 62, which the new test caught. The size is now sampled at both quantizers, and that picture
+takes 54 kB.
+
+### What did not help
+
+We first suspected the photographs, and then the repair of large frames. The photographs were the deck's smallest
+and among its fastest frames. These are scheduler variants in `evaluate`, with 54 senders of 4 receivers on seeds 1 to 54.
+Cells are screen delay p90, p99 and p99.9 in ms, and video loss in percent. None gains over 1.3% at p99 and each costs
+video, so the scheduler is unchanged.
+
+| Variant for an isolated change | Deck A | Deck B |
+|---|---|---|
+| Unchanged | 433, 579, 832; 1.70 | 750, 980, 1,201; 2.07 |
+| One deviation more protection | 418, 577, 798; 1.72 | 751, 973, 1,188; 2.10 |
+| Two deviations more | 417, 577, 762; 1.73 | 751, 972, 1,188; 2.11 |
+| A second burst that starts up to 40 packets early, not 16 | 417, 600, 783; 1.79 | 751, 969, 1,188; 2.17 |
+| A second burst 30% longer | 434, 578, 780; 1.74 | 751, 968, 1,188; 2.16 |
+| 99% screen-only fill, not two thirds | 433, 579, 753; 1.89 | 750, 975, 1,188; 2.19 |
+
+What remains is size: dense code at 1920x1080 after another kind of slide is a keyframe of 130 to 180 kB, and H.264
+cannot copy glyphs within a picture. On deck A the encoder also needs about twice `baseline`'s CPU time, so it is faster
+only with more than two free cores.
 
 ## Wrong guesses
 
