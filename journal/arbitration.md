@@ -175,6 +175,12 @@ with the budget of `soft-state.md`. These are all the unfixed failures from abou
 `superseded-presenter-cut` still fails 8 of 1,000 seeds, which is proof 3. We considered hiding the role until the returned presenter is on air. By our
 reasoning that fails whenever presenter and receiver leave a long downlink cut together and a fade delays the presenter, which needs fewer faults.
 
+### Seeds 1 to 10,000 with all media
+
+On `86f3344`, with the checker no longer excusing proof 1, 40 fail, all in `agreement`. In 33 the first violation follows an outage that hid over 3 s
+of the holder's packets. In 1820, 5019, 5758 and 9774 it hid 2.1 to 2.7 s, and in 9455 the forgotten holder had just resumed. 4872 names a returned
+predecessor, and in 6626 a new station names a presenter 0.3 s late. Seeds 1 to 30 pass on real processes, as did 1001 to 1036 on `1f590ff`.
+
 ### Two presenter requests that fall silent
 
 Three holders ask (`silent-request`). The first winner stops just before its win, or just after it and before it announces it. The others receive the
