@@ -213,3 +213,21 @@ sizes and the slide encoding times of one sender alone on 4 cores. Cells are as 
 | Generated slides | 548, **851**; 3.98; 901 | 329, **501**; 1.78; 716 | 332, **502**; 1.78; 712 |
 
 So the regression was real where senders share cores. A sender with four cores of its own was already ahead of the baseline.
+
+## Five new seeds on `86f3344`
+
+This is the first of these measurements with OpenH264's assembly. Both scenarios ran at once on an idle host, which lost up to 13%
+of its time to the hypervisor. `baseline` was not run on these seeds. Every run is listed, and none had a violation.
+
+| Scenario | Seed | Screen p50, p99 (ms) | Video loss (%) | Video PSNR (dB) | Audio loss, floor (%) | Join p99 (ms) |
+|---|--:|---|--:|--:|---|--:|
+| slides | 501 | 318, 508 | 1.73 | 41.95 | 1.259, 1.190 | 590 |
+| slides | 502 | 318, 467 | 1.73 | 41.86 | 1.251, 1.184 | 724 |
+| slides | 503 | 321, 476 | 1.77 | 41.88 | 1.271, 1.199 | 657 |
+| slides | 504 | 318, 481 | 1.76 | 41.69 | 1.323, 1.246 | 732 |
+| slides | 505 | 321, 472 | 1.75 | 41.98 | 1.266, 1.188 | 803 |
+| motion | 501 | 427, 1,023 | 4.33 | 41.95 | 1.259, 1.190 | 956 |
+| motion | 502 | 425, 1,005 | 4.27 | 41.86 | 1.248, 1.185 | 1,090 |
+| motion | 503 | 423, 1,010 | 4.40 | 41.88 | 1.267, 1.198 | 909 |
+| motion | 504 | 426, 1,005 | 4.58 | 41.69 | 1.320, 1.245 | 942 |
+| motion | 505 | 427, 993 | 4.49 | 41.98 | 1.258, 1.188 | 1,001 |
