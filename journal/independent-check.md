@@ -3,7 +3,7 @@
 ## Problem
 
 The stations, the bus, the runner and the checker share their authors' assumptions, and most of the
-checker's evidence is the stations' own logs. So three times, a model that wrote none of the code checked the
+checker's evidence is the stations' own logs. So four times, a model that wrote none of the code checked the
 promises on real stations with its own tools, which are not in the repository, and reviewed the changes to tests.
 
 | Pass | Commit | Audio frames | Pictures | Oldest audio | Slowest join | Oldest screen | Longest floor wait |
@@ -12,8 +12,9 @@ promises on real stations with its own tools, which are not in the repository, a
 | 2 | 9ff6cbb | 1.8 million | 628,000 | 397.2 ms | 2.22 s | 1.44 s | 7.07 s |
 | 3 | f195f3d | 2.8 million | 988,000 | 397.5 ms | 2.31 s | 1.73 s | 5.77 s |
 | 3 | b944ce7 | 2.8 million | 984,000 | 397.3 ms | 2.37 s | 1.71 s | 5.83 s |
+| 4 | 86f3344 | 2.8 million | 996,000 | 397.1 ms | 2.43 s | **2.16 s** | 5.85 s |
 
-Each pass had its own tools and load, so only the last two rows compare.
+The first three passes had their own tools and load, so only the last three rows compare.
 
 ## Pass 1: 2b3456c
 
@@ -209,3 +210,64 @@ c6695bb has side effects, found by reading. None loosens `faults-1000`.
   The tick stays at 3 ms, and losses do not depend on the threads. With 10 to 18 stations per core, the tick rises to 3 ms from as little as 1.7 ms.
 - Setting the cores needs no permission, but the priorities do. An unprivileged run confines the bus to the encoders' cores without letting it preempt them.
 - The bus now has the same real-time priority as an observed station's protocol thread, which can no longer preempt it.
+
+## Pass 4: 86f3344
+
+A fifth model repeated the ten plans of pass 3 with a new seed: 59 kills, 47 pauses, 115 one-way cuts and 192 grants. The relay was at most
+12 ms late, and all 12 corruptions of a record were detected. Each plan ran once.
+
+It added three plans of 125 s, in which three holders ask a 500-byte question every 0.75 s through the HTTP API. The oldest questions are dismissed
+or withdrawn, and listeners are restarted, cut and paused. These questions are held to the timer of `state_sync`.
+Only the questions of these three plans were judged.
+
+**`screen_freshness` failed in four of the ten plans.** The other ten promises held there. In the new plans, four questions missed their limit.
+
+### A moving RTP screen is stale after one fade
+
+The screen has 10 frames per second of 20 kB and a 60 kB keyframe each second, beside 1,450 kbit/s of video. That is within the limits of
+[RTP input](../docs/rtp.md). In each case the receiver had one 200 ms fade in the previous 4 s.
+
+| Plan | Random loss | Age | Sequence |
+|---|--:|--:|---|
+| Crashes | 5% | 2.00 s | Random loss breaks the chain at a delta frame. The fade then takes the next keyframe, so the picture waits for the one after it. |
+| Hand-overs | 5% | 2.10 s | The same |
+| Screens | 4% | 2.11 s | The same |
+| Pauses | 5% | 2.16 s | The fade takes a delta frame and a keyframe. The next keyframe needs 1.06 s to decode. |
+
+The two runs of pass 3 peaked at 1.71 and 1.73 s. The only change to the sender since then is b004fda, which cut the protection beside rare
+keyframes from 4 and 2 deviations to 2 and 0. It was tuned on the delay's 99th percentile, and the generated moving screens have more frequent keyframes.
+
+### A question is late while others are removed
+
+| Description | Open questions | Asked | Removed | Slowest arrival | Worst share of the limit |
+|--:|--:|--:|--:|--:|--:|
+| 2 kB, with a hand-over | About 7 | 111 | 102 | 4.3 s | 84% |
+| 32 kB | About 19 | 67 | 49 | 16.5 s | **112%** |
+| 64 kB | About 19 | 34 | 16 | 23.1 s | **100.2%** |
+
+Beside 32 kB, three questions were 0.3 to 1.7 s late, each at one to four stations. Four of these stations had run throughout, with no outage but
+short fades. The known failure covers only a new station, which was the case beside 64 kB.
+The queue changed at a receiver only every 6 to 9 s, so a question that just missed one transfer waited for two. That suggests a compaction on most
+changes, but the record has no state bodies to prove it. No scenario action removes a question, so the project's checker never sees this load.
+
+Each late question had two or more 200 ms fades on its path. The project's checker would excuse that: it restarts the timer for two fades anywhere
+within the whole limit, here 15 s, which the guarantees do not state. If only fades within 3 s of each other restart it, as for `agreement`, one
+violation of 0.5 s clearly remains.
+
+No station showed a question that nobody asked, or an order that no presenter had, and all ended with the same queue. A new presenter listed two
+questions that its copy lacked behind a newer one.
+
+The first version of these checks had three faults of its own. It expected 17 questions that were rightly refused, because the asker still had ten open.
+It left labels and the asker's other submissions out of the limit. And it demanded one order across a hand-over. The corrected checks judged the same records.
+
+### Changes to tests and the checker
+
+| Change | Verdict |
+|---|---|
+| da6ea4c: the checker | Stricter. The time in which a station must name a silent holder now only grows. |
+| da6ea4c: 298 of the 300 fixed seeds pass | At least as strict. The seeds are unchanged, and the old checker excused everything that the test now expects. Its assertion does not check limit 1's condition that nobody relays the grant, so the bus's logs were read. In seeds 227 and 231 the station receives nothing from the start of its outage to the end of the violation, which begins 9.2 and 8.2 s after its last packet was sent. Both are forced. |
+| cd4d9ea | Stricter: it only adds assertions. |
+| 690c47c, cd342bb | They only add tests. But 690c47c also deleted the known failure of late questions, which remains at a higher load. |
+| 42bf79c | As strict. Two fixtures gain the new field, one with each value. |
+
+Seeds 1 to 1,000 of `lectern explore` gave only those two failures. Not run: more than eight stations, reordering, clock steps and the project's own tests.

@@ -1,7 +1,22 @@
 # New-user check
 
-The tests share their authors' idea of how Lectern is used. So the manual was checked three times as a
+The tests share their authors' idea of how Lectern is used. So the manual was checked four times as a
 new user would follow it, each time by a model that wrote none of the code.
+
+## Fourth pass: `86f3344`
+
+A fifth model repeated the third pass's scripts once, with nine new checks and none changed. All 342 checks of the manual and all 19 of the
+installation passed. Four screenshots of the console and the demo showed no defect.
+
+| New check | Result |
+|---|---|
+| `scripts/demo` in a fresh clone | It builds, prints its address after 7 s, exits with status 0 on SIGINT and leaves the clone clean. |
+| The unit's reload command, with no `kill` on `PATH` | The station rereads its key and keeps running. |
+| A no-break space in a TOML file | The error names the line and the character. |
+| A key file with a comment and CR-only line ends | It is read correctly. |
+
+NASM and a compiler were already installed, so the scripts' use of apt was not exercised. `scripts/test` and the unit under systemd were not run, and
+the third pass's other omissions remain. The [independent check](independent-check.md#pass-4-86f3344) of the same commit has two findings.
 
 ## The service under systemd: `1f590ff`
 
