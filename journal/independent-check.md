@@ -218,7 +218,7 @@ A fifth model repeated the ten plans of pass 3 with a new seed: 59 kills, 47 pau
 
 It added three plans of 125 s, in which three holders ask a 500-byte question every 0.75 s through the HTTP API. The oldest questions are dismissed
 or withdrawn, and listeners are restarted, cut and paused. These questions are held to the timer of `state_sync`.
-Only the questions of these three plans were judged.
+In the two plans with a large description, only the questions were judged.
 
 **`screen_freshness` failed in four of the ten plans.** The other ten promises held there. In the new plans, four questions missed their limit.
 
