@@ -1,5 +1,7 @@
 //! The media metrics of a set of transmissions.
 
+use std::ops::Range;
+
 use lectern_trace::{ImpairmentKind, MILLISECOND, Micros, SECOND};
 use lectern_types::MediaKind;
 use rand::Rng;
@@ -8,11 +10,14 @@ use crate::simulation::{ReceiverSetup, Reception, Transmission};
 
 /// Frames this close to the start or the end of a run are not measured. It also bounds a join.
 const MARGIN: Micros = 4 * SECOND;
+const FRESHNESS_LIMIT: Micros = 2 * SECOND;
 const JOINS_PER_RECEIVER: usize = 10;
 
 #[derive(Default)]
 pub struct Samples {
     screen_delays: Vec<Micros>,
+    /// The delays of changes that `screen_freshness` covers: those with at most one recent fade.
+    promised_delays: Vec<Micros>,
     join_times: Vec<Micros>,
     video_losses: Vec<bool>,
     audio_losses: Vec<bool>,
@@ -31,9 +36,14 @@ impl Samples {
                 ..Default::default()
             };
             let reception: Reception<'_> = transmission.receive_frames(setup.clone());
-            samples
-                .screen_delays
-                .extend(reception.get_screen_delays(period.clone()));
+            let delays = reception.get_screen_delays(period.clone());
+            samples.promised_delays.extend(select_promised_delays(
+                transmission,
+                station,
+                &period,
+                &delays,
+            ));
+            samples.screen_delays.extend(delays);
             samples
                 .video_losses
                 .extend(reception.get_losses(MediaKind::Video, period.clone()));
@@ -60,6 +70,7 @@ impl Samples {
 
     pub fn merge(mut self, other: Self) -> Self {
         self.screen_delays.extend(other.screen_delays);
+        self.promised_delays.extend(other.promised_delays);
         self.join_times.extend(other.join_times);
         self.video_losses.extend(other.video_losses);
         self.audio_losses.extend(other.audio_losses);
@@ -75,8 +86,9 @@ impl Samples {
             .split(|is_lost| !is_lost)
             .filter(|run| !run.is_empty());
         format!(
-            "screen {} | video {:.2}% freeze {} | audio {:.3}% {:.3}x floor | join {}",
+            "screen {} | stale {} | video {:.2}% freeze {} | audio {:.3}% {:.3}x floor | join {}",
             format_percentiles(self.screen_delays),
+            format_stale_counts(&self.promised_delays),
             get_percent(&self.video_losses),
             format_percentiles(
                 freezes
@@ -88,6 +100,53 @@ impl Samples {
             format_percentiles(self.join_times),
         )
     }
+}
+
+/// Returns those of the `delays` of `period` whose deadline follows at most one fade in 4 s.
+fn select_promised_delays(
+    transmission: &Transmission,
+    station: usize,
+    period: &Range<Micros>,
+    delays: &[Micros],
+) -> Vec<Micros> {
+    let fades: Vec<_> = transmission
+        .fades
+        .iter()
+        .filter(|fade| match fade.kind {
+            ImpairmentKind::DownlinkFade => fade.station as usize == station,
+            ImpairmentKind::UplinkFade => {
+                fade.station as usize == transmission.setup.receiver_count
+            }
+            _ => false,
+        })
+        .collect();
+    let changes = transmission.frames.iter().filter(|frame| {
+        frame.kind == MediaKind::Screen && frame.is_change && period.contains(&frame.capture_time)
+    });
+    changes
+        .zip(delays)
+        .filter(|(frame, _)| {
+            let window = frame.capture_time - FRESHNESS_LIMIT..frame.capture_time + FRESHNESS_LIMIT;
+            fades
+                .iter()
+                .filter(|fade| fade.start < window.end && fade.end > window.start)
+                .count()
+                <= 1
+        })
+        .map(|(_, &delay)| delay)
+        .collect()
+}
+
+/// Formats how many `delays` exceed 80%, 90% and all of the freshness limit, and their total.
+fn format_stale_counts(delays: &[Micros]) -> String {
+    let counts = [80, 90, 100].map(|percent| {
+        delays
+            .iter()
+            .filter(|&&delay| delay > FRESHNESS_LIMIT * percent / 100)
+            .count()
+            .to_string()
+    });
+    format!("{} of {}", counts.join("/"), delays.len())
 }
 
 /// Formats the median, the 99th percentile and the maximum, in milliseconds.
