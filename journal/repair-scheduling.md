@@ -111,7 +111,8 @@ Each row adds to the one above.
 | No screen-only fill later than 850 ms after a keyframe | 446, 945, 6.02 | 361, 1,134, 7.86 |
 | 80 ms of video slack instead of 170 | 387, 952, 6.03 | 325, 1,090, 7.78 |
 | Protection of 2 and 0 deviations instead of 4 and 2 | 384, 937, 5.98 | 324, 1,080, 7.68 |
-| 900 ms instead of 850 (chosen) | 384, 921, 6.55 | 324, 1,073, 7.77 |
+| 900 ms instead of 850 | 384, 921, 6.55 | 324, 1,073, 7.77 |
+| 4 and 2 deviations again (chosen) | 387, 940, 6.62 | 325, 1,083, 7.83 |
 
 x264 puts a keyframe at a slide change. That shortened one interval, the screen counted as having frequent
 keyframes, and fill left it out just when it mattered. Our first guesses were too little fill and too much video
@@ -119,6 +120,11 @@ slack: 1,100 ms of screen-only fill gave 1,123 ms, and 100 ms of slack gave 1,12
 stay small, because both p99 values are a wait for the next keyframe, which an RTP encoder cannot be asked for.
 With 5% loss and 5% corruption, the lower protection moved the zoom's p99 from 1,218 to 1,265 ms, and video loss
 from 15.4% to 13.7%.
+
+The lower protection was a mistake: it was tuned on p99, and the independent check then saw `screen_freshness` fail four times.
+Random loss broke a chain, and a fade took the next keyframe. `evaluate` now counts the changes that the promise covers and that took over
+1.6, 1.8 and 2 s. With that check's frame sizes, 5% loss and a 4,850 kbit/s slot, they were 29, 11 and 1 of 593,878 with the lower
+protection, and none with 4 and 2 deviations. That leaves the slides' p99 5 ms, and the zoom's video loss 0.02 points, above `baseline`.
 
 ## Protection against corruption
 

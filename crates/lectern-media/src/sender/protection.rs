@@ -11,8 +11,6 @@ const MAX_EXCESS_LOSS_RATE: f64 = 0.05;
 const KEYFRAME_DEVIATION_COUNT: f64 = 4.0;
 /// The same for its delta frames. A receiver that lost one before a fade has less time to recover.
 const DELTA_DEVIATION_COUNT: f64 = 2.0;
-/// The same for a rare keyframe, which needs less because all fill then covers the screen.
-const RARE_KEYFRAME_DEVIATION_COUNT: f64 = 2.0;
 
 /// Returns the number of repair symbols that follow the source symbols of `frame`.
 pub(super) fn count_protection(frame: &QueuedFrame, excess_loss_rate: f64) -> usize {
@@ -22,14 +20,12 @@ pub(super) fn count_protection(frame: &QueuedFrame, excess_loss_rate: f64) -> us
     };
     let excess_loss_rate = excess_loss_rate.min(MAX_EXCESS_LOSS_RATE);
     let deviation_count = match (keyframe_rate, frame.is_keyframe()) {
-        (KeyframeRate::Rare, true) => RARE_KEYFRAME_DEVIATION_COUNT,
-        (KeyframeRate::Rare, false) => 0.0,
         (_, true) => KEYFRAME_DEVIATION_COUNT,
         // Without excess loss, the second keyframe after a fade is margin enough.
         (KeyframeRate::Frequent, false) => {
             DELTA_DEVIATION_COUNT * excess_loss_rate / MAX_EXCESS_LOSS_RATE
         }
-        (KeyframeRate::Moderate, false) => DELTA_DEVIATION_COUNT,
+        (_, false) => DELTA_DEVIATION_COUNT,
     };
     let loss_count = symbol_count * (DESIGN_LOSS_RATE + excess_loss_rate);
     (loss_count + deviation_count * loss_count.sqrt()).ceil() as usize
