@@ -42,6 +42,12 @@ pub fn find_agreement_excuses(outages: &TimeSet) -> TimeSet {
     list_recovery_spans(outages, CONVERGENCE_LIMIT).collect()
 }
 
+/// Returns the instants that `outages` excuse for a transfer that may take `limit`. Only what
+/// restarts the timer of `agreement` restarts this one.
+pub fn find_transfer_excuses(outages: &TimeSet, limit: Micros) -> TimeSet {
+    find_agreement_excuses(outages).offset_bounds(0, limit - CONVERGENCE_LIMIT)
+}
+
 /// Returns the instants that `outages` excuse under the timing of `screen_freshness`.
 pub fn find_freshness_excuses(outages: &TimeSet) -> TimeSet {
     let recovering: TimeSet = list_recovery_spans(outages, 2 * FRESHNESS_LIMIT).collect();

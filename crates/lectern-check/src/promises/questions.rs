@@ -6,7 +6,7 @@ use lectern_types::limits::MAX_QUESTION_COUNT;
 
 use crate::findings::{Check, Findings, describe_outages, format_time};
 use crate::playback::Playback;
-use crate::terms::{CONVERGENCE_LIMIT, get_cold_extension, list_recovery_spans};
+use crate::terms::{CONVERGENCE_LIMIT, find_transfer_excuses, get_cold_extension};
 use crate::time_set::{FOREVER, Span, TimeSet};
 use crate::truth::{ProcessIndex, Role, Tenure, Truth};
 
@@ -109,7 +109,7 @@ pub fn check_deliveries(deliveries: &[Delivery], playback: &Playback, findings: 
             .state
             .select_times(&scope, |state| !state.questions.contains(&delivery.entry));
         let outages = &receiver.outages | &delivery.outages;
-        let excused = list_recovery_spans(&outages, delivery.limit).collect();
+        let excused = find_transfer_excuses(&outages, delivery.limit);
         let judged = findings.count_time(Check::StateSync, &scope.into(), &excused);
         findings.add_breaches(Check::StateSync, &(&judged & &omissions), |time| {
             format!(
@@ -215,7 +215,7 @@ fn check_submission(
         &(&asker.leases & &presenter.leases)
             .clip(&open)
             .offset_bounds(limit, 0),
-        &list_recovery_spans(&outages, limit).collect(),
+        &find_transfer_excuses(&outages, limit),
     );
     let omissions = truth.senders[presenter_grant.holder]
         .questions
