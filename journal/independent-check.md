@@ -3,7 +3,7 @@
 ## Problem
 
 The stations, the bus, the runner and the checker share their authors' assumptions, and most of the
-checker's evidence is the stations' own logs. So four times, a model that wrote none of the code checked the
+checker's evidence is the stations' own logs. So five times, a model that wrote none of the code checked the
 promises on real stations with its own tools, which are not in the repository, and reviewed the changes to tests.
 
 | Pass | Commit | Audio frames | Pictures | Oldest audio | Slowest join | Oldest screen | Longest floor wait |
@@ -13,8 +13,9 @@ promises on real stations with its own tools, which are not in the repository, a
 | 3 | f195f3d | 2.8 million | 988,000 | 397.5 ms | 2.31 s | 1.73 s | 5.77 s |
 | 3 | b944ce7 | 2.8 million | 984,000 | 397.3 ms | 2.37 s | 1.71 s | 5.83 s |
 | 4 | 86f3344 | 2.8 million | 996,000 | 397.1 ms | 2.43 s | **2.16 s** | 5.85 s |
+| 5 | 3773211 | 2.8 million | 987,000 | 397.4 ms | 2.36 s | 1.68 s | 5.85 s |
 
-The first three passes had their own tools and load, so only the last three rows compare.
+The first three passes had their own tools and load, so only the last four rows compare.
 
 ## Pass 1: 2b3456c
 
@@ -271,3 +272,29 @@ It left labels and the asker's other submissions out of the limit. And it demand
 | 42bf79c | As strict. Two fixtures gain the new field, one with each value. |
 
 Seeds 1 to 1,000 of `lectern explore` gave only those two failures. Not run: more than eight stations, reordering, clock steps and the project's own tests.
+
+## Pass 5: 3773211
+
+The ten plans of pass 4 ran once more, unchanged and with the same seed: 61 kills, 50 pauses, 102 one-way cuts and 194 grants.
+A sixth model judged the results and read the three commits since that pass. It ran nothing itself.
+
+**All eleven promises held in the ten plans.** The relay was at most 12 ms late, and all 12 corruptions of a record were detected.
+
+| Plan | Oldest screen on 86f3344 | On 3773211 |
+|---|--:|--:|
+| Crashes | **2.00 s** | 1.65 s |
+| Hand-overs | **2.10 s** | 1.68 s |
+| Screens | **2.11 s** | 1.53 s |
+| Pauses | **2.16 s** | 1.57 s |
+| The other six | 1.86 s | 1.62 s |
+
+This is no exact replay. The seed fixes the fades, but random loss depends on the order of packets, and a random mix depends on who holds a slot.
+One mix therefore had other faults. The other nine plans had the same fault counts.
+
+**Late questions remain a failure of `state_sync`.** Nothing fixed them, and the three plans that showed them were not repeated.
+
+| Change | Verdict |
+|---|---|
+| 4395375: protection beside rare keyframes | Right. It restores exactly the rule before b004fda. That commit's other changes to fill and video slack stay, and the oldest screen is back at the level of pass 3. No test guards the fix. |
+| 3773211: a question's timer | At least as strict in every case, since the limit is never under 3 s. A long outage excuses the same span as before. So do two short ones less than 3 s apart, and two that are further apart now excuse nothing. It came without a checker test, and results from before it were judged by the looser rule. |
+| 74d8844: stale changes in `evaluate` | It only adds a count. The count omits a change with two fades in the 2 s before it and none after, which the promise covers. It found 1 stale change in 593,878 before the fix, so its counts over 1.6 and 1.8 s are the better evidence. |

@@ -1,7 +1,13 @@
 # New-user check
 
-The tests share their authors' idea of how Lectern is used. So the manual was checked four times as a
+The tests share their authors' idea of how Lectern is used. So the manual was checked five times as a
 new user would follow it, each time by a model that wrote none of the code.
+
+## Fifth pass: `3773211`
+
+The fourth pass's scripts ran once more, unchanged, and a sixth model read their results. All 342 checks of the manual passed.
+The 19 checks of the installation were not repeated, since no script or packaging file had changed, and nobody viewed the screenshots.
+The [independent check](independent-check.md#pass-5-3773211) of the same commit confirms the fix of stale screens. Late questions remain a known failure.
 
 ## Fourth pass: `86f3344`
 
