@@ -29,6 +29,8 @@ pub struct HostRequirement {
     pub core_count: f64,
     /// The part of `core_count` for the bus and the encoders.
     pub priority_core_count: f64,
+    /// The share of the stations that request the floor.
+    pub requester_fraction: f64,
     /// Resident memory.
     pub memory_mib: u64,
 }
@@ -49,11 +51,13 @@ impl HostRequirement {
             .into_iter()
             .map(|index| encoder_cores[index])
             .collect();
+        let requester_count = local_cores.iter().filter(|&&cores| cores > 0.0).count();
         local_cores.sort_by(|first, second| second.total_cmp(first));
         let sender_cores: f64 = local_cores.iter().take(SLOT_COUNT).sum();
         Self {
             core_count: BASE_CORES + station_cores * local_cores.len() as f64 + sender_cores,
             priority_core_count: BUS_CORES_PER_STATION * local_cores.len() as f64 + sender_cores,
+            requester_fraction: requester_count as f64 / local_cores.len() as f64,
             memory_mib: STATION_MIB * local_cores.len() as u64 + SENDER_MIB * slot_count as u64,
         }
     }

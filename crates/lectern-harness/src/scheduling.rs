@@ -5,6 +5,12 @@ use nix::unistd::Pid;
 
 use crate::HostRequirement;
 
+/// The estimated load above which the cores are partitioned. Below it, receivers do not starve,
+/// and a slide is encoded sooner on all cores.
+const MIN_BUSY_FRACTION: f64 = 0.75;
+/// The largest share of requesters with which the cores are partitioned.
+const MAX_REQUESTER_FRACTION: f64 = 0.25;
+
 /// A nice value relative to that of the process's main thread.
 #[derive(Clone, Copy, Debug)]
 pub enum Priority {
@@ -118,10 +124,15 @@ impl Scheduling {
     }
 }
 
-/// Returns `None` if the host is at most half busy, or if the receivers are not its main load.
+/// Returns `None` if the host has idle cores to spare, or if the receivers are not its main load.
 fn count_reserved_cores(requirement: HostRequirement, core_count: usize) -> Option<usize> {
+    // A requester wakes for every datagram, so a crowd of them needs all cores.
+    if requirement.requester_fraction > MAX_REQUESTER_FRACTION {
+        return None;
+    }
     let reserved_count = (requirement.priority_core_count.ceil() as usize).max(core_count / 4);
-    (2.0 * requirement.core_count > core_count as f64 && 3 * reserved_count <= core_count)
+    (requirement.core_count > MIN_BUSY_FRACTION * core_count as f64
+        && 3 * reserved_count <= core_count)
         .then_some(reserved_count)
 }
 
@@ -135,14 +146,23 @@ mod tests {
             let requirement = HostRequirement {
                 core_count,
                 priority_core_count,
+                requester_fraction: 0.01,
                 memory_mib: 0,
             };
             count_reserved_cores(requirement, host_core_count)
         };
         assert_eq!(count_cores(25.7, 8.6, 32), Some(9));
-        assert_eq!(count_cores(22.7, 5.6, 32), Some(8));
+        assert_eq!(count_cores(22.7, 5.6, 32), None);
+        assert_eq!(count_cores(22.7, 5.6, 28), Some(7));
         assert_eq!(count_cores(25.7, 8.6, 64), None);
         assert_eq!(count_cores(5.7, 3.1, 8), None);
         assert_eq!(count_cores(1.5, 0.3, 2), None);
+        let rush = HostRequirement {
+            core_count: 22.7,
+            priority_core_count: 5.6,
+            requester_fraction: 1.0,
+            memory_mib: 0,
+        };
+        assert_eq!(count_reserved_cores(rush, 28), None);
     }
 }
