@@ -73,6 +73,16 @@ mod tests {
     }
 
     #[test]
+    fn transfer_timer_restarts_only_for_fades_within_3_s_of_each_other() {
+        let find_excuses = |spans_ms| find_transfer_excuses(&build_set(spans_ms), 15 * SECOND);
+        assert_eq!(find_excuses(&[(0, 200), (3200, 3400)]), TimeSet::default());
+        assert_eq!(
+            find_excuses(&[(0, 200), (3100, 3300)]),
+            build_set(&[(3100, 15_200)])
+        );
+    }
+
+    #[test]
     fn long_outage_restarts_both_timers() {
         let outages = build_set(&[(0, 201)]);
         assert_eq!(find_agreement_excuses(&outages), build_set(&[(0, 3201)]));

@@ -16,7 +16,7 @@ const JOINS_PER_RECEIVER: usize = 10;
 #[derive(Default)]
 pub struct Samples {
     screen_delays: Vec<Micros>,
-    /// The delays of changes that `screen_freshness` covers: those with at most one recent fade.
+    /// The delays of changes with at most one recent fade, which `screen_freshness` covers.
     promised_delays: Vec<Micros>,
     join_times: Vec<Micros>,
     video_losses: Vec<bool>,

@@ -42,6 +42,41 @@ fn one_packet_frames_are_lost_no_more_than_full_rate_video() {
     );
 }
 
+/// A chain that random loss breaks becomes stale if a fade then takes the next keyframe.
+#[test]
+fn random_loss_rarely_stalls_a_moving_screen_with_rare_keyframes() {
+    let duration = 61 * SECOND;
+    let create_frame = |index: i64| SourceFrame {
+        reference_distance: u16::from(index % 10 != 0),
+        byte_count: if index % 10 == 0 { 60_000 } else { 20_000 },
+        is_scene_change: false,
+        encode_delay: 0,
+        ..create_slide(index * SECOND / 10, 0)
+    };
+    let screen = (0..duration * 10 / SECOND).map(create_frame).collect();
+    let frames = [
+        create_audio(duration),
+        create_video(duration, CAMERA_BYTE_COUNTS),
+        screen,
+    ];
+    let mut setup = create_setup(Profile::Lossy, duration);
+    setup.channel.loss_percent = [5.0; 2].into();
+    let transmission = setup.transmit_frames(frames.concat());
+    let delays: Vec<_> = receive_everywhere(&transmission)
+        .iter()
+        .flat_map(|reception| reception.get_screen_delays(4 * SECOND..duration - 2 * SECOND))
+        .collect();
+    let stall_count = delays
+        .iter()
+        .filter(|&&delay| delay > 600 * MILLISECOND)
+        .count();
+    assert!(
+        stall_count <= 5,
+        "{stall_count} of {} frames took over 600 ms",
+        delays.len()
+    );
+}
+
 #[test]
 fn lone_slide_is_repaired_and_output_once() {
     let frames = vec![create_slide(SECOND, 500), create_slide(20 * SECOND, 500)];
