@@ -231,3 +231,12 @@ of its time to the hypervisor. `baseline` was not run on these seeds. Every run 
 | motion | 503 | 423, 1,010 | 4.40 | 41.88 | 1.267, 1.198 | 909 |
 | motion | 504 | 426, 1,005 | 4.58 | 41.69 | 1.320, 1.245 | 942 |
 | motion | 505 | 427, 993 | 4.49 | 41.98 | 1.258, 1.188 | 1,001 |
+
+`scroll` on `3773211`, with 20 stations for 90 s and both versions side by side on 8 cores each. Cells are screen delay p99 in ms,
+video loss in percent and join p99 in ms. All three runs of `baseline` broke `screen_freshness`, and none of the others.
+
+| Seed | `baseline` | `3773211` |
+|--:|---|---|
+| 511 | 1,306, 9.26, 1,439 | 975, 5.78, 908 |
+| 512 | 1,254, 8.85, 2,000 | 1,006, 5.08, 1,407 |
+| 513 | 1,516, 8.68, 2,218 | 1,008, 5.41, 971 |

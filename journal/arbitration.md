@@ -180,6 +180,7 @@ reasoning that fails whenever presenter and receiver leave a long downlink cut t
 On `86f3344`, with the checker no longer excusing proof 1, 40 fail, all in `agreement`. In 33 the first violation follows an outage that hid over 3 s
 of the holder's packets. In 1820, 5019, 5758 and 9774 it hid 2.1 to 2.7 s, and in 9455 the forgotten holder had just resumed. 4872 names a returned
 predecessor, and in 6626 a new station names a presenter 0.3 s late. Seeds 1 to 30 pass on real processes, as did 1001 to 1036 on `1f590ff`.
+On `3773211` the same 40 fail, and the same 30 pass on real processes.
 
 ### Two presenter requests that fall silent
 
