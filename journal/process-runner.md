@@ -89,9 +89,18 @@ running. Each row is one run. The first four were confined to 24 cores, to stand
 | 32 | No priorities, 9 and 23 cores | 0 | | 4.5 |
 
 We chose the bold row. Its worst heartbeat in a whole run was 105 ms late. The partition stays on without permission to raise
-priorities, where it helps the bus. It applies only if the run keeps half of the host busy, because small runs share a host in
+priorities, where it helps the bus. It applies only to a run that keeps the host busy, because small runs share a host in
 the tests and would all reserve the same cores. The bus has 5 sending threads on its 9 cores, in place of 7.
 The same profile showed that the encoders ran without assembly: see `video-references.md`.
+
+At first "busy" meant half of the host, and two other scenarios paid for it. One run each:
+
+| Scenario | With the partition | Without |
+|---|---|---|
+| `question-rush` | Failed `host_overload`: two new holders skipped audio. Requesters do not batch, so 999 need more than 24 cores. | Passed |
+| `standard-slides-1000` | Screen delay p50 355 and p99 565 ms. Four slides are encoded at once on 8 cores, and the hypervisor withheld up to 36%. | 323 and 479 ms, with up to 9% withheld |
+
+The partition now needs an estimated load of three quarters of the host, and at most a quarter of the stations as requesters.
 
 ## Observers
 
