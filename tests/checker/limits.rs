@@ -93,14 +93,18 @@ fn silent_holder_is_gone_within_8_s_in_its_own_view() {
 }
 
 #[test]
-fn silent_holder_may_be_unknown_only_if_an_outage_hid_over_2_s_of_its_packets() {
+fn known_silent_holder_must_be_named_however_much_an_outage_hid() {
     // The last packet arrives at 10.27 s.
-    assert_limit("agreement", [8.26, 8.28], |records, cut_start_s| {
-        set_fate(records, 10.0, 14.9, Fate::UplinkCut);
-        records.add_impairment(1, ImpairmentKind::DownlinkCut, cut_start_s, 10.5);
-        records.add_view(1, 14.0, FloorView::default());
-        records.add_view(1, 15.2, build_view(true, FloorStatus::Idle));
-    });
+    for cut_start_s in [6.0, 8.26, 8.28] {
+        assert_limit("agreement", [false, true], |records, is_forgotten| {
+            set_fate(records, 10.0, 14.9, Fate::UplinkCut);
+            records.add_impairment(1, ImpairmentKind::DownlinkCut, cut_start_s, 10.5);
+            if is_forgotten {
+                records.add_view(1, 14.0, FloorView::default());
+                records.add_view(1, 15.2, build_view(true, FloorStatus::Idle));
+            }
+        });
+    }
 }
 
 #[test]
