@@ -34,9 +34,11 @@ impl Equation {
         scale_inplace(factor, &mut self.value);
     }
 
+    /// Counts all terms, which is vectorized. Under heavy loss, a search for the second one passes
+    /// hundreds of zeros. There are at most 4,096 unknowns, so the sum cannot overflow.
     fn is_solved(&self) -> bool {
-        let mut terms = self.coefficients.iter().filter(|&&factor| factor != 0);
-        terms.nth(1).is_none()
+        let is_term = |&factor: &u8| u16::from(factor != 0);
+        self.coefficients.iter().map(is_term).sum::<u16>() <= 1
     }
 }
 
