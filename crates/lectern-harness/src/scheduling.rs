@@ -8,6 +8,8 @@ use crate::HostRequirement;
 /// The estimated load above which the cores are partitioned. Below it, receivers do not starve,
 /// and a slide is encoded sooner on all cores.
 const MIN_BUSY_FRACTION: f64 = 0.75;
+/// Reserved cores per busy core. On a slow host receivers wake less often, but encoders skip frames.
+const RESERVED_CORE_MARGIN: f64 = 1.25;
 /// The largest share of requesters with which the cores are partitioned.
 const MAX_REQUESTER_FRACTION: f64 = 0.25;
 
@@ -130,9 +132,9 @@ fn count_reserved_cores(requirement: HostRequirement, core_count: usize) -> Opti
     if requirement.requester_fraction > MAX_REQUESTER_FRACTION {
         return None;
     }
-    let reserved_count = (requirement.priority_core_count.ceil() as usize).max(core_count / 4);
+    let reserved_count = (RESERVED_CORE_MARGIN * requirement.priority_core_count).ceil() as usize;
     (requirement.core_count > MIN_BUSY_FRACTION * core_count as f64
-        && 3 * reserved_count <= core_count)
+        && 5 * reserved_count <= 2 * core_count)
         .then_some(reserved_count)
 }
 
@@ -151,7 +153,7 @@ mod tests {
             };
             count_reserved_cores(requirement, host_core_count)
         };
-        assert_eq!(count_cores(25.7, 8.6, 32), Some(9));
+        assert_eq!(count_cores(25.7, 8.6, 32), Some(11));
         assert_eq!(count_cores(22.7, 5.6, 32), None);
         assert_eq!(count_cores(22.7, 5.6, 28), Some(7));
         assert_eq!(count_cores(25.7, 8.6, 64), None);
