@@ -298,3 +298,10 @@ One mix therefore had other faults. The other nine plans had the same fault coun
 | 4395375: protection beside rare keyframes | Right. It restores exactly the rule before b004fda. That commit's other changes to fill and video slack stay, and the oldest screen is back at the level of pass 3. No test guards the fix. |
 | 3773211: a question's timer | At least as strict in every case, since the limit is never under 3 s. A long outage excuses the same span as before. So do two short ones less than 3 s apart, and two that are further apart now excuse nothing. It came without a checker test, and results from before it were judged by the looser rule. |
 | 74d8844: stale changes in `evaluate` | It only adds a count. The count omits a change with two fades in the 2 s before it and none after, which the promise covers. It found 1 stale change in 593,878 before the fix, so its counts over 1.6 and 1.8 s are the better evidence. |
+
+### After that pass
+
+The 10,000 simulated and 30 real random scenarios were repeated on 3773211, with unchanged results. Tests now guard the protection and the
+question timer; the first fails with the old protection. The checker's limit test of the removed excuse was replaced, and a reviewer who had not
+written it judged it stricter. The only later change to a station vectorizes the erasure decoder's test for a solved equation. The independent
+suites were not repeated after it.

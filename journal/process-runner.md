@@ -102,6 +102,20 @@ At first "busy" meant half of the host, and two other scenarios paid for it. One
 
 The partition now needs an estimated load of three quarters of the host, and at most a quarter of the stations as requesters.
 
+Nine reserved cores were too few on a slow host. These are all the whole runs of `faults-1000` with a partition:
+
+| Reserved cores | Withheld, at most | Receiver CPU | Result |
+|--:|--:|--:|---|
+| 9 | Under 5% | 1.49% | Passed |
+| 9 | Not recorded | | Passed, as a test |
+| 9 | 11% | 1.65% | Failed. Two encoders skipped up to 5% of their video, a screen was stale, and stations at 40% loss stalled for 1.5 s. |
+| 9, with the vectorized test of `station-loop.md` | 16% | 1.67% | Failed. Three encoders skipped frames, which broke `screen_freshness` and `late_join`. No receiver stalled, although the host was 95% busy. |
+| 11 | 13% | 1.40% | Passed. The worst heartbeat was 91 ms late. |
+| 11 | Under 5% | 1.31% | Passed |
+
+Saturated receivers wake less often and keep up, and saturated encoders do not, so the margin belongs to the reserved cores. The host was
+also faster in the last two runs, so they do not show that 11 cores are enough on a slow one.
+
 ## Observers
 
 - Kernel timestamps let one thread drain 96 sockets every 20 ms without losing precision. The observed time

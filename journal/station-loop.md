@@ -53,7 +53,7 @@ the same build took 1.33% to 1.49%.
 | The same with one code generation unit everywhere | -6% to -7% | Slower still to build |
 | mimalloc | -11% | Its huge pages take 31 MiB, and their page faults stalled stations when media began. |
 | mimalloc without huge pages | -1% to -3% | 2 MiB more, and a dependency |
-| A vectorized test for solved equations, which had 4% of the profile | +1.5% | Wrong guess: the time goes to loading the rows. |
+| A vectorized test for solved equations, which had 4% of the profile | +1.5% | No gain at the median. Kept for stations at 40% loss, where the test fell from 2.4 to 1.0 times the cost of the arithmetic, in one profile each. |
 
 ## What batching costs, and when it stops
 
