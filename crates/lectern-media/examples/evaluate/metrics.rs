@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use lectern_trace::{ImpairmentKind, MILLISECOND, Micros, SECOND};
+use lectern_trace::{Impairment, ImpairmentKind, MILLISECOND, Micros, SECOND};
 use lectern_types::MediaKind;
 use rand::Rng;
 
@@ -102,6 +102,20 @@ impl Samples {
     }
 }
 
+/// Returns the fades of the sender's uplink and of the downlink of `station`.
+fn select_fades(transmission: &Transmission, station: usize) -> impl Iterator<Item = &Impairment> {
+    transmission
+        .fades
+        .iter()
+        .filter(move |fade| match fade.kind {
+            ImpairmentKind::DownlinkFade => fade.station as usize == station,
+            ImpairmentKind::UplinkFade => {
+                fade.station as usize == transmission.setup.receiver_count
+            }
+            _ => false,
+        })
+}
+
 /// Returns those of the `delays` of `period` whose deadline follows at most one fade in 4 s.
 fn select_promised_delays(
     transmission: &Transmission,
@@ -109,17 +123,7 @@ fn select_promised_delays(
     period: &Range<Micros>,
     delays: &[Micros],
 ) -> Vec<Micros> {
-    let fades: Vec<_> = transmission
-        .fades
-        .iter()
-        .filter(|fade| match fade.kind {
-            ImpairmentKind::DownlinkFade => fade.station as usize == station,
-            ImpairmentKind::UplinkFade => {
-                fade.station as usize == transmission.setup.receiver_count
-            }
-            _ => false,
-        })
-        .collect();
+    let fades: Vec<_> = select_fades(transmission, station).collect();
     let changes = transmission.frames.iter().filter(|frame| {
         frame.kind == MediaKind::Screen && frame.is_change && period.contains(&frame.capture_time)
     });
@@ -162,19 +166,10 @@ fn format_percentiles(mut times: Vec<Micros>) -> String {
 fn count_unsavable_audio(transmission: &Transmission, station: usize) -> f64 {
     let setup = &transmission.setup;
     let delay = setup.channel.delay_ms as Micros * MILLISECOND;
-    let fades =
-        transmission
-            .fades
-            .iter()
-            .filter_map(|fade| match (fade.kind, fade.station as usize) {
-                (ImpairmentKind::DownlinkFade, index) if index == station => {
-                    Some((fade.start - delay, fade.end - delay))
-                }
-                (ImpairmentKind::UplinkFade, index) if index == setup.receiver_count => {
-                    Some((fade.start, fade.end))
-                }
-                _ => None,
-            });
+    let fades = select_fades(transmission, station).map(|fade| match fade.kind {
+        ImpairmentKind::DownlinkFade => (fade.start - delay, fade.end - delay),
+        _ => (fade.start, fade.end),
+    });
     let mut send_periods: Vec<_> = fades
         .filter(|(start, _)| (MARGIN..setup.duration - MARGIN).contains(start))
         .collect();
