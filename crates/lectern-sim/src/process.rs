@@ -7,10 +7,13 @@ use lectern_bus::model::Broadcast;
 use lectern_media::get_media_rates;
 use lectern_proto::{Station, StationConfig};
 use lectern_station::Clock;
-use lectern_trace::scenario::{ScreenContent, ScreenSettings, StationSetup};
+use lectern_trace::scenario::{
+    Refusal, ScreenContent, ScreenSettings, StationSetup, build_removal_command,
+};
 use lectern_trace::{HEARTBEAT_INTERVAL, LogSource, Micros, ProcessId, StationLogWriter};
 use lectern_types::{
-    Command, CommandError, Event, GrantId, LocalTime, MediaKind, MediaRates, MediaSet, Transmit,
+    Command, CommandError, Event, GrantId, LocalTime, MediaKind, MediaRates, MediaSet,
+    PresenterStatus, StateView, Transmit,
 };
 
 use crate::clip::{ClipKey, load_clip};
@@ -36,6 +39,8 @@ pub(crate) struct Process {
     /// The packets sent since the simulation last collected them, with their send times.
     pub transmits: Vec<(Micros, Transmit)>,
     station: Station,
+    presenter_status: PresenterStatus,
+    state_view: StateView,
     clock: Clock,
     log: StationLogWriter<LogOutput>,
     time: Micros,
@@ -69,6 +74,8 @@ impl Process {
             transmits: Vec::new(),
             rates: get_media_rates(config.media.slot_rate_kbps),
             station: Station::new(config, clock.to_local_time(time), seed),
+            presenter_status: PresenterStatus::default(),
+            state_view: StateView::default(),
             clock,
             log: StationLogWriter::new(log),
             time,
@@ -131,6 +138,17 @@ impl Process {
         let answer = self.station.handle_command(self.get_local_time(), command);
         self.reconcile_players()?;
         self.flush_output().map(|()| answer)
+    }
+
+    pub fn build_removal_command(&self) -> Result<Command, Refusal> {
+        let view = &self.state_view;
+        build_removal_command(
+            self.presenter_status,
+            view.questions.iter().map(|question| question.id),
+            view.own_questions
+                .iter()
+                .map(|own| (own.question.id, own.status)),
+        )
     }
 
     pub fn set_screen(&mut self, screen: ScreenSettings) -> Result<()> {
@@ -246,7 +264,7 @@ impl Process {
         }
         while let Some(event) = self.station.poll_event(now) {
             self.log.record_event(self.time, &event);
-            self.apply_event(now, &event)?;
+            self.apply_event(now, event)?;
         }
         let capture_times = self
             .players
@@ -273,17 +291,19 @@ impl Process {
         Ok(())
     }
 
-    fn apply_event(&mut self, now: LocalTime, event: &Event) -> Result<()> {
+    fn apply_event(&mut self, now: LocalTime, event: Event) -> Result<()> {
         match event {
-            Event::FloorChanged(view)
-                if view.floor_status.grant() != self.grant.map(|(grant, _)| grant) =>
-            {
-                self.grant = view.floor_status.grant().map(|grant| (grant, self.time));
-                self.players = Default::default();
-                self.reconcile_players()?;
+            Event::FloorChanged(view) => {
+                self.presenter_status = view.presenter_status;
+                if view.floor_status.grant() != self.grant.map(|(grant, _)| grant) {
+                    self.grant = view.floor_status.grant().map(|grant| (grant, self.time));
+                    self.players = Default::default();
+                    self.reconcile_players()?;
+                }
             }
+            Event::StateChanged(view) => self.state_view = *view,
             Event::KeyframeRequired(kind) => {
-                if let Some(player) = &mut self.players[*kind as usize] {
+                if let Some(player) = &mut self.players[kind as usize] {
                     player.request_keyframe(now);
                 }
             }

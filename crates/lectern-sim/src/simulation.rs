@@ -240,6 +240,12 @@ impl<'a> Simulation<'a> {
                     None => Ok(Some(format!("station {target} holds no slot"))),
                 };
             }
+            Step::RemoveQuestion => {
+                return match self.get_process(index)?.build_removal_command() {
+                    Ok(command) => self.submit_command(index, command),
+                    Err(refusal) => Ok(Some(refusal.to_string())),
+                };
+            }
             step => {
                 return self
                     .submit_command(index, step.to_command().context("the step has no command")?);

@@ -6,7 +6,7 @@ use std::thread::{self, Scope};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use lectern_trace::scenario::{Refusal, StationSetup, Step, TimedStep};
+use lectern_trace::scenario::{Refusal, StationSetup, Step, TimedStep, build_removal_command};
 use lectern_trace::{ProcessId, RunnerEvent, StationIndex, read_observer_clock};
 use lectern_types::{Command, Slot};
 
@@ -220,6 +220,14 @@ impl Worker<'_, '_> {
             Step::HandOverPresenter(target_index) => {
                 let slot = self.find_held_slot(*target_index)?;
                 self.submit_command(&Command::HandOverPresenter(slot))
+            }
+            Step::RemoveQuestion => {
+                let state = self.connect_client()?.get_state()?;
+                self.submit_command(&build_removal_command(
+                    state.own.presenter,
+                    state.questions.iter().map(|question| question.id.0),
+                    state.own.questions.iter().map(|own| (own.id.0, own.status)),
+                )?)
             }
             _ => self.submit_command(
                 &step

@@ -107,6 +107,8 @@ pub enum Action {
         /// Length of the text. 0 raises a hand.
         bytes: usize,
     },
+    /// Dismisses or withdraws the oldest question that the station may remove.
+    RemoveQuestion,
     /// Sends SIGKILL.
     Kill {
         /// Time until the station starts again.

@@ -26,7 +26,7 @@ pub use channel::{Bounds, ChannelSettings, Collision, Profile};
 pub use content::StationSetup;
 pub use fields::ScenarioError;
 pub use screen::{ScreenContent, ScreenSettings, ScreenSize};
-pub use step::{Refusal, Step, TimedStep};
+pub use step::{Refusal, Step, TimedStep, build_removal_command};
 pub use timeline::Timeline;
 
 /// Maximum number of stations in a scenario.

@@ -43,7 +43,7 @@ const STATION_KEYS: &[&str] = &[
     "playout_delay_ms",
 ];
 const EVENT_KEYS: &[&str] = &["at_s", "stations", "spread_s", "action"];
-const ACTION_KEYS: [(&str, &[&str]); 15] = [
+const ACTION_KEYS: [(&str, &[&str]); 16] = [
     ("request_floor", &["media", "screen", "hold_s"]),
     ("release_floor", &[]),
     ("request_presenter", &[]),
@@ -53,6 +53,7 @@ const ACTION_KEYS: [(&str, &[&str]); 15] = [
     ("set_focus", &["count", "label_bytes"]),
     ("set_description", &["bytes"]),
     ("ask_question", &["bytes"]),
+    ("remove_question", &[]),
     ("kill", &["restart_after_s"]),
     ("start", &["clone_of"]),
     ("pause", &["duration_s"]),
@@ -218,6 +219,7 @@ impl EventParser<'_> {
                 bytes: table
                     .read_required("bytes", |field| field.to_integer(0..=MAX_QUESTION_BYTES))?,
             },
+            "remove_question" => Action::RemoveQuestion,
             "kill" => Action::Kill {
                 restart_after: table.read_optional("restart_after_s", Field::to_duration)?,
             },

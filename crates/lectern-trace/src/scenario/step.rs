@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use lectern_types::{Command, FocusArea, MediaSet, Point};
+use lectern_types::{
+    Command, FocusArea, MediaSet, Point, PresenterStatus, QuestionId, QuestionStatus,
+};
 use serde::{Deserialize, Serialize};
 
 use super::{Link, ScreenSettings, StationSetup};
@@ -39,6 +41,8 @@ pub enum Step {
     SetDescription(String),
     /// Asks a question.
     AskQuestion(String),
+    /// Removes the question that [`build_removal_command`] selects from the station's view.
+    RemoveQuestion,
     /// Cuts the link for the given time.
     Cut(Link, Duration),
     /// Fades the link for the given time.
@@ -63,13 +67,14 @@ impl Step {
             Self::SetFocus(_) => "set_focus",
             Self::SetDescription(_) => "set_description",
             Self::AskQuestion(_) => "ask_question",
+            Self::RemoveQuestion => "remove_question",
             Self::Cut(..) => "cut",
             Self::Fade(..) => "fade",
             Self::SetLoss(..) => "set_loss",
         }
     }
 
-    /// Returns the step's protocol command. A hand-over has none until its slot is known.
+    /// Returns the step's protocol command. A hand-over or a removal has none until its target is known.
     pub fn to_command(&self) -> Option<Command> {
         Some(match self {
             Self::RequestFloor(media) => Command::RequestFloor(*media),
@@ -91,6 +96,21 @@ impl Step {
     }
 }
 
+/// Returns the command of [`Step::RemoveQuestion`]. The presenter dismisses the first of
+/// `queued_ids`, and any other station withdraws the first of `own_questions` that is open.
+pub fn build_removal_command(
+    presenter_status: PresenterStatus,
+    mut queued_ids: impl Iterator<Item = QuestionId>,
+    mut own_questions: impl Iterator<Item = (QuestionId, QuestionStatus)>,
+) -> Result<Command, Refusal> {
+    let id = if presenter_status == PresenterStatus::Presenting {
+        queued_ids.next()
+    } else {
+        own_questions.find_map(|(id, status)| (status != QuestionStatus::Dismissed).then_some(id))
+    };
+    id.map(Command::DismissQuestion).ok_or(Refusal::NoQuestion)
+}
+
 /// Why a step does not fit the state of the station's process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
@@ -103,6 +123,9 @@ pub enum Refusal {
     /// `pause` found a paused process.
     #[error("the station is already paused")]
     AlreadyPaused,
+    /// `remove_question` found no question.
+    #[error("the station has no open question that it may remove")]
+    NoQuestion,
 }
 
 /// A step that is due.

@@ -233,6 +233,7 @@ impl Timeline {
             Action::AskQuestion { bytes } => {
                 Step::AskQuestion(content::generate_text(rng, bytes, usize::MAX))
             }
+            Action::RemoveQuestion => Step::RemoveQuestion,
             Action::Kill { .. } => Step::Kill,
             Action::Start { clone_of } => {
                 let original_index =
