@@ -1,5 +1,7 @@
 //! Questions, on the idealized run with station 0 as the presenter.
 
+use std::ops::Range;
+
 use lectern_trace::*;
 use lectern_types::{MediaSet, PresenterStatus, QuestionId};
 use lectern_wire::PacketKind;
@@ -27,8 +29,22 @@ fn ask_question(records: &mut Records, station: StationIndex) {
 }
 
 fn show_queue(records: &mut Records, stations: &[StationIndex], time_s: f64, text: Option<Digest>) {
+    show_questions(
+        records,
+        stations,
+        time_s,
+        Vec::from_iter(text.map(|text| (ID, text))),
+    );
+}
+
+fn show_questions(
+    records: &mut Records,
+    stations: &[StationIndex],
+    time_s: f64,
+    questions: Vec<(QuestionId, Digest)>,
+) {
     let mut state = StateSummary {
-        questions: Vec::from_iter(text.map(|text| (ID, text))),
+        questions,
         own_questions: vec![(ID, TEXT)],
         ..Default::default()
     };
@@ -168,4 +184,59 @@ fn slot_of_an_asker_is_attributed_by_its_packets() {
         .bus
         .retain(|record| !matches!(record, BusRecord::Packet(packet) if packet.sender == Some(1)));
     records.assert_violation("agreement", "no process of that name held that grant");
+}
+
+/// Makes station 0 the presenter. Its queue lists `ID` during `listed_s`, and the queue of station 2
+/// during `shown_s`. Another question is replaced every second, so the whole queue never settles.
+fn show_changing_queue(records: &mut Records, listed_s: Range<f64>, shown_s: Range<f64>) {
+    ask_question(records, 1);
+    let hand = Digest::default();
+    records.add_command(1, 10.0, CommandSummary::AskQuestion(hand));
+    for (station, span) in [(0, &listed_s), (1, &listed_s), (2, &shown_s)] {
+        let mut times_s = Vec::from_iter((11..40).map(f64::from).chain([span.start, span.end]));
+        times_s.sort_by(f64::total_cmp);
+        for time_s in times_s {
+            let mut questions = vec![(QuestionId(100 + time_s as u64), hand)];
+            questions.extend(span.contains(&time_s).then_some((ID, TEXT)));
+            show_questions(records, &[station], time_s, questions);
+        }
+    }
+}
+
+#[test]
+fn other_changes_do_not_restart_the_timer_of_a_queued_question() {
+    assert_limit("state_sync", [19.1, 19.101], |records, time_s| {
+        show_changing_queue(records, 16.0..22.0, time_s..22.0);
+    });
+}
+
+#[test]
+fn other_changes_do_not_restart_the_timer_of_a_removed_question() {
+    assert_limit("state_sync", [23.0, 23.101], |records, time_s| {
+        show_changing_queue(records, 16.0..20.0, 16.0..time_s);
+    });
+}
+
+/// Makes the holder ask at 10 s and withdraw the question at 15 s.
+fn withdraw_question(records: &mut Records) {
+    ask_question(records, 0);
+    show_queue(records, &[0, 1, 2], 11.0, Some(TEXT));
+    records.add_command(0, 15.0, CommandSummary::DismissQuestion(ID));
+}
+
+#[test]
+fn withdrawal_of_a_holder_reaches_the_presenter_in_time() {
+    assert_limit("state_sync", [18.1, 18.101], |records, time_s| {
+        withdraw_question(records);
+        show_queue(records, &[0, 1, 2], time_s, None);
+    });
+}
+
+#[test]
+fn one_timer_covers_both_hops_of_a_withdrawal() {
+    assert_limit("state_sync", [18.1, 18.101], |records, time_s| {
+        withdraw_question(records);
+        show_queue(records, &[0, 1], 17.0, None);
+        show_queue(records, &[2], time_s, None);
+    });
 }

@@ -8,7 +8,7 @@ use crate::findings::{Check, Findings, describe_outages, format_time};
 use crate::playback::Playback;
 use crate::terms::{CONVERGENCE_LIMIT, find_transfer_excuses, get_cold_extension};
 use crate::time_set::{FOREVER, Span, TimeSet};
-use crate::truth::{ProcessIndex, Role, Tenure, Truth};
+use crate::truth::{Grant, ProcessIndex, Role, Tenure, Truth};
 
 /// A question that a user asked.
 #[derive(Debug)]
@@ -21,18 +21,45 @@ pub struct AskedQuestion {
     pub dismissal_time: Micros,
 }
 
-/// The way of one question from its asker's slot through one presenter's queue.
+/// The way of one question, or of its withdrawal, from its asker's slot through one presenter's queue.
 #[derive(Debug)]
 pub struct Delivery {
     entry: (QuestionId, Digest),
-    /// From the first instant at which it could be submitted until the queue or the role ends.
+    is_withdrawal: bool,
+    /// From the first instant at which it could be submitted until it is undone or the role ends.
     span: Span,
-    /// When the presenter's queue first listed it.
+    /// When the presenter's queue applied it.
     queue_time: Micros,
     /// The time allowed for both hops together.
     limit: Micros,
     /// The outages of the presenter, and those that delayed the submission.
     outages: TimeSet,
+}
+
+impl Delivery {
+    /// The submission is possible from `start`, and the presenter's queue reflects it during `applied`.
+    fn new(
+        truth: &Truth,
+        entry: (QuestionId, Digest),
+        is_withdrawal: bool,
+        start: Micros,
+        applied: &Span,
+        asker: &Tenure,
+        presenter: &Tenure,
+    ) -> Self {
+        let submission_outages = find_submission_outages(truth, asker, presenter);
+        let byte_count = count_cold_bytes(truth, asker) + count_announced_bytes(truth, presenter)
+            - i64::from(entry.1.byte_count);
+        Self {
+            entry,
+            is_withdrawal,
+            span: start..applied.end,
+            queue_time: applied.start,
+            limit: CONVERGENCE_LIMIT + get_cold_extension(byte_count),
+            outages: &submission_outages.clip(&(-FOREVER..applied.start))
+                | &truth.grants[presenter.grant].outages,
+        }
+    }
 }
 
 /// Lists the questions of the process `index`.
@@ -96,7 +123,7 @@ pub fn check_playback(truth: &Truth, playback: &Playback, findings: &mut Finding
     }
 }
 
-/// Checks that the receiver lists each queued question within one timer from its asker's slot grant.
+/// Checks that the receiver applies each of `deliveries` within one timer from its asker's slot grant.
 pub fn check_deliveries(deliveries: &[Delivery], playback: &Playback, findings: &mut Findings) {
     let receiver = &playback.receiver;
     for delivery in deliveries {
@@ -105,16 +132,21 @@ pub fn check_deliveries(deliveries: &[Delivery], playback: &Playback, findings: 
         if scope.is_empty() {
             continue;
         }
-        let omissions = playback
-            .state
-            .select_times(&scope, |state| !state.questions.contains(&delivery.entry));
+        let omissions = playback.state.select_times(&scope, |state| {
+            state.questions.contains(&delivery.entry) == delivery.is_withdrawal
+        });
         let outages = &receiver.outages | &delivery.outages;
         let excused = find_transfer_excuses(&outages, delivery.limit);
         let judged = findings.count_time(Check::StateSync, &scope.into(), &excused);
         findings.add_breaches(Check::StateSync, &(&judged & &omissions), |time| {
             format!(
-                "{} lacked a question that could be submitted from {} and was queued at {}. {}",
+                "{} lacked {} that could be submitted from {} and reached the queue at {}. {}",
                 receiver.process.id,
+                if delivery.is_withdrawal {
+                    "a withdrawal"
+                } else {
+                    "a question"
+                },
                 format_time(delivery.span.start),
                 format_time(delivery.queue_time),
                 describe_outages(&outages, time)
@@ -123,8 +155,8 @@ pub fn check_deliveries(deliveries: &[Delivery], playback: &Playback, findings: 
     }
 }
 
-/// Checks that each question reaches the presenter's queue in time while its asker holds a slot.
-/// Returns the questions that reached it.
+/// Checks that each question and withdrawal reaches the presenter's queue in time while its asker
+/// holds a slot. Returns those that reached it.
 pub fn check_submissions(truth: &Truth, findings: &mut Findings) -> Vec<Delivery> {
     let mut deliveries = Vec::new();
     for asker in truth
@@ -136,6 +168,9 @@ pub fn check_submissions(truth: &Truth, findings: &mut Findings) -> Vec<Delivery
             for presenter in truth.iter_tenures(Role::Presenter) {
                 check_submission(truth, &question, asker, presenter, findings);
                 deliveries.extend(find_delivery(truth, &question, asker, presenter));
+                deliveries.extend(check_withdrawal(
+                    truth, &question, asker, presenter, findings,
+                ));
             }
         }
     }
@@ -166,16 +201,67 @@ fn find_delivery(
     let start = (&(&asker.leases & &presenter.leases) & &vacancies)
         .find_span(listing.start)?
         .start;
-    let submission_outages = find_submission_outages(truth, asker, presenter);
-    let byte_count = count_cold_bytes(truth, asker) + count_announced_bytes(truth, presenter)
-        - i64::from(question.text.byte_count);
-    Some(Delivery {
-        entry,
-        span: start..listing.end,
-        queue_time: listing.start,
-        limit: CONVERGENCE_LIMIT + get_cold_extension(byte_count),
-        outages: &submission_outages.clip(&(-FOREVER..listing.start)) | &grant.outages,
-    })
+    Some(Delivery::new(
+        truth, entry, false, start, &listing, asker, presenter,
+    ))
+}
+
+/// Checks that the presenter drops a withdrawn question while its asker holds a slot and shows it.
+/// Returns `None` unless the presenter dropped it at such a time.
+fn check_withdrawal(
+    truth: &Truth,
+    question: &AskedQuestion,
+    asker: &Tenure,
+    presenter: &Tenure,
+    findings: &mut Findings,
+) -> Option<Delivery> {
+    let entry = (question.id?, question.text);
+    let (asker_grant, presenter_grant) =
+        (&truth.grants[asker.grant], &truth.grants[presenter.grant]);
+    let mut commands = truth.get_holder(asker_grant).commands.iter();
+    let withdrawal =
+        commands.find(|other| other.command == CommandSummary::DismissQuestion(entry.0))?;
+    let window = withdrawal.submit_time..presenter.holding.release_time.unwrap_or(truth.run.end);
+    let find_listings = |grant: &Grant| {
+        let queues = &truth.senders[grant.holder].questions;
+        queues.select_times(&window, |queue| queue.contains(&entry))
+    };
+    let submissions = &(&asker.leases & &presenter.leases) & &find_listings(asker_grant);
+    let listings = find_listings(presenter_grant);
+    let judged = find_judged_times(truth, &submissions, asker, presenter, findings);
+    findings.add_breaches(Check::StateSync, &(&judged & &listings), |_| {
+        format!(
+            "the queue of the presenter {} listed the question that {} withdrew at {}.",
+            truth.describe_grant(presenter_grant),
+            truth.describe_grant(asker_grant),
+            format_time(window.start)
+        )
+    });
+    let absence = (&presenter.leases.clip(&window) - &listings)
+        .iter()
+        .find(|absence| listings.contains(absence.start - 1))?;
+    let start = submissions.find_span(absence.start - 1)?.start;
+    Some(Delivery::new(
+        truth, entry, true, start, &absence, asker, presenter,
+    ))
+}
+
+/// Counts and returns the instants of `submissions` by which the presenter must have applied them.
+fn find_judged_times(
+    truth: &Truth,
+    submissions: &TimeSet,
+    asker: &Tenure,
+    presenter: &Tenure,
+    findings: &mut Findings,
+) -> TimeSet {
+    let outages =
+        &find_submission_outages(truth, asker, presenter) | &truth.grants[presenter.grant].outages;
+    let limit = CONVERGENCE_LIMIT + get_cold_extension(count_cold_bytes(truth, asker));
+    findings.count_time(
+        Check::StateSync,
+        &submissions.offset_bounds(limit, 0),
+        &find_transfer_excuses(&outages, limit),
+    )
 }
 
 /// Returns the outages of the source `asker` and of the downlink of `presenter`.
@@ -207,16 +293,9 @@ fn check_submission(
 ) {
     let (asker_grant, presenter_grant) =
         (&truth.grants[asker.grant], &truth.grants[presenter.grant]);
-    let outages = &find_submission_outages(truth, asker, presenter) | &presenter_grant.outages;
-    let limit = CONVERGENCE_LIMIT + get_cold_extension(count_cold_bytes(truth, asker));
     let open = question.ask_time..question.dismissal_time.min(truth.run.end);
-    let judged = findings.count_time(
-        Check::StateSync,
-        &(&asker.leases & &presenter.leases)
-            .clip(&open)
-            .offset_bounds(limit, 0),
-        &find_transfer_excuses(&outages, limit),
-    );
+    let submissions = (&asker.leases & &presenter.leases).clip(&open);
+    let judged = find_judged_times(truth, &submissions, asker, presenter, findings);
     let omissions = truth.senders[presenter_grant.holder]
         .questions
         .select_times(&open, |queue| {

@@ -1,6 +1,9 @@
 //! A station shows the current pointer, focus areas, source lists, descriptions and questions.
 
+use std::collections::BTreeMap;
+
 use lectern_trace::{Digest, Micros};
+use lectern_types::QuestionId;
 
 use crate::findings::{Check, Findings, describe_outages, format_time};
 use crate::playback::Playback;
@@ -26,11 +29,11 @@ pub fn check_playback(truth: &Truth, playback: &Playback, findings: &mut Finding
             let judge = StateJudge {
                 truth,
                 playback,
-                tenure,
                 grant,
                 span,
                 outages,
                 excused,
+                cold_sizes: find_cold_sizes(truth, tenure),
             };
             for (item, values) in &expected.items {
                 judge.check_item(*item, values, findings);
@@ -38,6 +41,7 @@ pub fn check_playback(truth: &Truth, playback: &Playback, findings: &mut Finding
             }
             if tenure.role == Role::Presenter {
                 judge.check_pointer(expected, findings);
+                judge.check_each_question(findings);
             }
         }
     }
@@ -48,12 +52,13 @@ pub fn check_playback(truth: &Truth, playback: &Playback, findings: &mut Finding
 struct StateJudge<'a> {
     truth: &'a Truth,
     playback: &'a Playback<'a>,
-    tenure: &'a Tenure,
     grant: &'a Grant,
     span: Span,
     outages: TimeSet,
     /// The 3 s after the start and after each outage.
     excused: TimeSet,
+    /// The bytes of cold state that the grant announces.
+    cold_sizes: Timeline<i64>,
 }
 
 impl StateJudge<'_> {
@@ -79,6 +84,37 @@ impl StateJudge<'_> {
                     item.describe_value(item.get_shown_value(state.get_value(time), self.grant.id)),
                     format_time(span.start),
                     item.describe_value(*expected),
+                    describe_outages(&self.outages, time)
+                )
+            });
+        }
+    }
+
+    /// Gives each question a timer of its own, which other changes of the queue do not restart.
+    fn check_each_question(&self, findings: &mut Findings) {
+        let queues = &self.truth.senders[self.grant.holder].questions;
+        let mut expected = find_listing_times(queues.iter_segments(&self.span));
+        let states = self.playback.state.iter_segments(&self.span);
+        let mut shown = find_listing_times(states.map(|(span, state)| (span, &state.questions)));
+        for &id in shown.keys() {
+            expected.entry(id).or_default();
+        }
+        for (id, listed) in expected {
+            let shown = shown.remove(&id).unwrap_or_default();
+            let changes = listed.iter().flat_map(|span| [span.start, span.end]);
+            let timers = changes.map(|time| time..time + CONVERGENCE_LIMIT);
+            let excused = self.extend_for_cold_state(&timers.chain(self.excused.iter()).collect());
+            let mismatches = &(&listed - &shown) | &(&shown - &listed);
+            findings.add_breaches(Check::StateSync, &(&mismatches - &excused), |time| {
+                format!(
+                    "{} {} the question {id:016x}, unlike the queue of {}. {}",
+                    self.playback.receiver.process.id,
+                    if shown.contains(time) {
+                        "showed"
+                    } else {
+                        "lacked"
+                    },
+                    self.truth.describe_grant(self.grant),
                     describe_outages(&self.outages, time)
                 )
             });
@@ -118,30 +154,9 @@ impl StateJudge<'_> {
 
     /// Extends each timer by 1 s per 4 kB of the most cold state that the grant announces while it runs.
     fn extend_for_cold_state(&self, timers: &TimeSet) -> TimeSet {
-        let mut size_changes: Vec<(Micros, i64)> = Vec::new();
-        let states = self.truth.tenures.iter().zip(&self.truth.expected_states);
-        for (tenure, state) in states.filter(|(tenure, _)| tenure.grant == self.tenure.grant) {
-            let cold_items = state.items.iter().filter(|(item, _)| item.is_cold());
-            for (span, value) in
-                cold_items.flat_map(|(_, values)| values.iter_segments(&tenure.holding.span))
-            {
-                size_changes.extend([
-                    (span.start, value.byte_count.into()),
-                    (span.end, -i64::from(value.byte_count)),
-                ]);
-            }
-        }
-        size_changes.sort();
-        let sizes = Timeline::from_iter(size_changes.into_iter().scan(
-            0,
-            |byte_count, (time, change)| {
-                *byte_count += change;
-                Some((time, *byte_count))
-            },
-        ));
         let extended = timers.iter().map(|timer| {
             let mut end = timer.end;
-            for (span, byte_count) in sizes.iter_segments(&(timer.start..self.span.end)) {
+            for (span, byte_count) in self.cold_sizes.iter_segments(&(timer.start..self.span.end)) {
                 if span.start >= end {
                     break;
                 }
@@ -183,6 +198,45 @@ impl StateJudge<'_> {
             )
         });
     }
+}
+
+/// Returns the bytes of descriptions, labels and questions that the grant of `tenure` announces.
+fn find_cold_sizes(truth: &Truth, tenure: &Tenure) -> Timeline<i64> {
+    let mut size_changes: Vec<(Micros, i64)> = Vec::new();
+    let states = truth.tenures.iter().zip(&truth.expected_states);
+    for (tenure, state) in states.filter(|(other, _)| other.grant == tenure.grant) {
+        let cold_items = state.items.iter().filter(|(item, _)| item.is_cold());
+        for (span, value) in
+            cold_items.flat_map(|(_, values)| values.iter_segments(&tenure.holding.span))
+        {
+            size_changes.extend([
+                (span.start, value.byte_count.into()),
+                (span.end, -i64::from(value.byte_count)),
+            ]);
+        }
+    }
+    size_changes.sort();
+    Timeline::from_iter(
+        size_changes
+            .into_iter()
+            .scan(0, |byte_count, (time, change)| {
+                *byte_count += change;
+                Some((time, *byte_count))
+            }),
+    )
+}
+
+/// Returns the instants at which each question is in one of `queues`, which are in time order.
+fn find_listing_times<'a>(
+    queues: impl Iterator<Item = (Span, &'a Vec<(QuestionId, Digest)>)>,
+) -> BTreeMap<u64, TimeSet> {
+    let mut listings = BTreeMap::<_, TimeSet>::new();
+    for (span, queue) in queues {
+        for (id, _) in queue {
+            listings.entry(id.0).or_default().push_span(span.clone(), 0);
+        }
+    }
+    listings
 }
 
 /// Checks that no pointer or focus area outlives the role of the presenter who set it.
