@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use lectern_harness::HostRequirement;
+use lectern_sim::explore::simulate_and_check;
 use lectern_trace::scenario::{Action, Scenario};
 use lectern_trace::{Evidence, RunnerRecord};
 use lectern_types::MediaKind;
@@ -25,6 +26,16 @@ pub fn get_scenario_path(name: &str) -> PathBuf {
 /// Loads `scenarios/NAME.toml`.
 pub fn load_scenario(name: &str) -> Scenario {
     Scenario::load(&get_scenario_path(name)).unwrap()
+}
+
+/// Asserts that every promise holds in the simulator with each of `seeds`.
+pub fn assert_seeds_pass(mut scenario: Scenario, seeds: impl IntoIterator<Item = u64>) {
+    let _cores = super::reserve_cores(1);
+    for seed in seeds {
+        scenario.seed = seed;
+        let report = simulate_and_check(&scenario).unwrap();
+        assert!(report.passed, "seed {seed}: {:#?}", report.violations);
+    }
 }
 
 /// Returns the estimated number of cores that `scenario` keeps busy.

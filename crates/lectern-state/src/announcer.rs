@@ -1,14 +1,14 @@
 //! Schedules this station's own state within its share of the control budget.
 //!
-//! In any second, summaries take at most 19 kbit, rectangles 43 kbit and cold items 56 kbit.
-//! That leaves 60 of a holder's 178 kbit/s for arbitration.
+//! In any second, state takes at most 118 kbit. That leaves 60 of a holder's 178 for arbitration.
 
 use std::time::Duration;
 
 use lectern_types::LocalTime;
-use lectern_wire::state::{Item, ItemKind, StateBody, Summary};
+use lectern_wire::PACKET_OVERHEAD_BYTES;
+use lectern_wire::state::{Item, StateBody, Summary};
 
-use crate::carousel::{Carousel, CarouselConfig};
+use crate::carousel::{Carousel, get_send_duration};
 use crate::collector::Announcement;
 
 const SUMMARY_INTERVAL: Duration = Duration::from_millis(200);
@@ -17,18 +17,8 @@ const FAST_SUMMARY_INTERVAL: Duration = Duration::from_millis(33);
 /// Summaries that are sent at the shortest interval after a change.
 const FAST_SUMMARY_COUNT: u8 = 3;
 
-const HOT_CAROUSEL: CarouselConfig = CarouselConfig {
-    rate_kbps: 36,
-    min_cycle: Duration::from_millis(800),
-    min_symbol_bytes: 770,
-    max_symbol_bytes: 770,
-};
-const COLD_CAROUSEL: CarouselConfig = CarouselConfig {
-    rate_kbps: 47,
-    min_cycle: Duration::from_secs(1),
-    min_symbol_bytes: 200,
-    max_symbol_bytes: 1000,
-};
+/// The size of a summary with a pointer, headers included.
+const SUMMARY_PACKET_BYTES: usize = PACKET_OVERHEAD_BYTES + 7;
 
 /// The state that this station announces whenever it holds a slot.
 #[derive(Debug)]
@@ -36,8 +26,7 @@ pub(crate) struct Announcer {
     announcement: Announcement,
     last_summary_time: LocalTime,
     pending_fast_summary_count: u8,
-    hot_carousel: Carousel,
-    cold_carousel: Carousel,
+    carousel: Carousel,
 }
 
 impl Announcer {
@@ -46,8 +35,7 @@ impl Announcer {
             announcement: Announcement::default(),
             last_summary_time: now,
             pending_fast_summary_count: 0,
-            hot_carousel: Carousel::new(HOT_CAROUSEL, now),
-            cold_carousel: Carousel::new(COLD_CAROUSEL, now),
+            carousel: Carousel::new(now),
         }
     }
 
@@ -75,43 +63,36 @@ impl Announcer {
         }
         for item in items {
             let kind = item.kind();
-            match kind {
-                ItemKind::Rectangles => self.hot_carousel.set_item(now, &item),
-                _ => self.cold_carousel.set_item(now, &item),
-            }
+            self.carousel.set_item(now, &item);
             self.update_summary(|summary| summary.has_item[kind as usize] = !item.is_empty());
             self.announcement.items[kind as usize] = (!item.is_empty()).then_some(item);
         }
     }
 
     pub(crate) fn poll_timeout(&self) -> LocalTime {
-        [
-            self.hot_carousel.poll_timeout(),
-            self.cold_carousel.poll_timeout(),
-        ]
-        .into_iter()
-        .flatten()
-        .fold(self.get_summary_due_time(), LocalTime::min)
+        let symbol_time = self.carousel.poll_timeout().into_iter();
+        symbol_time.fold(self.get_summary_due_time(), LocalTime::min)
     }
 
     pub(crate) fn poll_body(&mut self, now: LocalTime) -> Option<Vec<u8>> {
         if now >= self.get_summary_due_time() {
             self.last_summary_time = now;
             self.pending_fast_summary_count = self.pending_fast_summary_count.saturating_sub(1);
-            return Some(StateBody::Summary(self.announcement.summary).to_bytes());
+            let body = StateBody::Summary(self.announcement.summary).to_bytes();
+            self.carousel.record_packet(now, body.len());
+            return Some(body);
         }
-        self.hot_carousel
-            .poll_body(now)
-            .or_else(|| self.cold_carousel.poll_body(now))
+        self.carousel.poll_body(now)
     }
 
+    /// The pointer slows down if the items need its rate to meet their deadline.
     fn get_summary_due_time(&self) -> LocalTime {
-        let is_fast = self.pending_fast_summary_count > 0;
-        self.last_summary_time
-            + if is_fast {
-                FAST_SUMMARY_INTERVAL
-            } else {
-                SUMMARY_INTERVAL
-            }
+        let interval = if self.pending_fast_summary_count > 0 {
+            let rate_bps = self.carousel.get_unreserved_rate_bps();
+            get_send_duration(SUMMARY_PACKET_BYTES, rate_bps).max(FAST_SUMMARY_INTERVAL)
+        } else {
+            SUMMARY_INTERVAL
+        };
+        self.last_summary_time + interval
     }
 }

@@ -1,259 +1,243 @@
-//! Repeats erasure-coded items within a fixed bit rate.
+//! Shares a holder's state rate between its items, so that each meets the limit of `state_sync`.
 
 use std::time::Duration;
 
-use lectern_fec::{encode_block_symbol, get_source_symbol_count};
 use lectern_types::LocalTime;
 use lectern_wire::PACKET_OVERHEAD_BYTES;
-use lectern_wire::state::{
-    Item, ItemKind, ItemSymbol, MAX_ITEM_BYTES, SYMBOL_HEADER_BYTES, StateBody,
-};
+use lectern_wire::state::{Item, ItemKind};
 
-/// Repair symbols that each cycle adds to an item. With a 1 s cycle, even a one-symbol item has
-/// nine copies within the 3 s bound.
-const REPAIR_SYMBOLS_PER_CYCLE: usize = 3;
-/// Source symbols per item at which the header cost and the repair cost are about equal.
-const PREFERRED_SYMBOL_COUNT: usize = 8;
-/// Preferred packets take at most one part in this many of the rate, apart from a burst. The rest
-/// still delivers the largest description at 4 kB/s.
-const PREFERRED_RATE_DIVISOR: u32 = 5;
-/// The burst, as the time that its budget takes to refill.
-const PREFERRED_BURST_REFILL: Duration = Duration::from_secs(4);
-/// What appended updates may add to a cycle, as a divisor of the compact encoding's size plus a
-/// constant. A receiver that joins late must still get the item at 4 kB/s.
-const UPDATE_OVERHEAD_DIVISOR: usize = 8;
-const UPDATE_OVERHEAD_BYTES: usize = 2000;
+use crate::encoder::ItemEncoder;
 
-/// The parameters of one class of items.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct CarouselConfig {
-    /// The rate limit, headers included. Any second holds at most this plus one packet.
-    pub rate_kbps: u64,
-    /// The duration of a cycle while the rate limit does not stretch it.
-    pub min_cycle: Duration,
-    pub min_symbol_bytes: usize,
-    pub max_symbol_bytes: usize,
+/// The rate limit of all state packets, headers included. Any second holds at most this plus one
+/// symbol packet, one summary and [`MAX_PACING_LAG`] of the rate, which is under 118 kbit.
+const STATE_RATE_BPS: u64 = 108_000;
+/// The part of the rate that items never reserve. It carries 10 summaries per second.
+const MIN_SUMMARY_RATE_BPS: u64 = 6_000;
+/// The rates to which a long cycle is stretched, unless that would exceed the cycle's deadline.
+const RECTANGLE_RATE_BPS: u64 = 16_000;
+const COLD_RATE_BPS: u64 = 60_000;
+const MIN_CYCLE: Duration = Duration::from_millis(1500);
+/// The deadline of the cold cycle, as a constant plus the time of its text at a rate. `state_sync`
+/// allows 3 s and 4,000 bytes/s, and the difference covers both hops of a question.
+const COLD_DEADLINE_BASE: Duration = Duration::from_secs(2);
+const COLD_DEADLINE_TEXT_BPS: u64 = 8 * 4200;
+/// The lateness of a poll that does not lower the rate.
+const MAX_PACING_LAG: Duration = Duration::from_millis(4);
+/// The lateness of an item's symbol, behind other packets, that does not stretch the item's cycle.
+const MAX_CYCLE_LAG: Duration = Duration::from_millis(250);
+
+/// Returns the time that `byte_count` bytes take at `rate_bps` bit/s.
+pub(crate) fn get_send_duration(byte_count: usize, rate_bps: u64) -> Duration {
+    Duration::from_micros((byte_count as u64 * 8_000_000).div_ceil(rate_bps))
 }
 
-/// One version of an item: its encoding, and the updates appended to that.
+fn get_rate_bps(byte_count: usize, duration: Duration) -> u64 {
+    byte_count as u64 * 8_000_000 / duration.as_micros() as u64
+}
+
+/// Returns the bytes of `item` that extend the limit of `state_sync`.
+fn count_text_bytes(item: &Item) -> usize {
+    match item {
+        Item::Rectangles(..) => 0,
+        Item::Labels(labels) => labels.iter().map(String::len).sum(),
+        Item::Description(text) => text.len(),
+        Item::Queue(list) | Item::Submissions(list) => {
+            let questions = list.questions.iter();
+            questions.map(|question| question.text.len()).sum()
+        }
+    }
+}
+
 #[derive(Debug)]
 struct Entry {
-    /// The value that `bytes` encodes.
-    item: Item,
-    /// A newer value and its update, which wait for the end of the first cycle.
-    pending_update: Option<(Item, Vec<u8>)>,
-    version: u32,
-    bytes: Vec<u8>,
-    symbol_bytes: usize,
-    next_source_number: u32,
-    /// Never repeats within a version, so that every repair symbol is a new equation.
-    next_repair_number: u32,
-    /// The symbols left in the first cycle of the version or of its last update.
-    first_cycle_symbol_count: u32,
-    due_time: LocalTime,
+    encoder: ItemEncoder,
+    /// The period of the item's reserved symbols.
+    symbol_interval: Duration,
+    /// When the last reserved symbol was due. A change does not move it.
+    last_due_time: LocalTime,
 }
 
 impl Entry {
-    fn new(config: &CarouselConfig, now: LocalTime, item: Item, version: u32) -> Self {
-        let bytes = item.to_bytes();
-        let symbol_limit = bytes
-            .len()
-            .div_ceil(PREFERRED_SYMBOL_COUNT)
-            .clamp(config.min_symbol_bytes, config.max_symbol_bytes);
-        let mut entry = Self {
-            item,
-            pending_update: None,
-            version,
-            symbol_bytes: bytes.len().div_ceil(bytes.len().div_ceil(symbol_limit)),
-            bytes,
-            next_source_number: 0,
-            next_repair_number: 0,
-            first_cycle_symbol_count: 0,
-            due_time: now,
-        };
-        entry.first_cycle_symbol_count = entry.get_cycle_symbol_count();
-        entry
+    fn get_due_time(&self) -> LocalTime {
+        self.last_due_time + self.symbol_interval
     }
 
-    fn get_source_count(&self) -> u32 {
-        get_source_symbol_count(self.bytes.len(), self.symbol_bytes) as u32
+    fn is_cold(&self) -> bool {
+        self.encoder.item().kind() != ItemKind::Rectangles
     }
 
-    fn get_cycle_symbol_count(&self) -> u32 {
-        self.get_source_count() + REPAIR_SYMBOLS_PER_CYCLE as u32
-    }
-
-    fn is_in_first_cycle(&self) -> bool {
-        self.first_cycle_symbol_count > 0
-    }
-
-    /// Returns whether a new version would discard symbols that receivers can still use.
-    fn has_reusable_symbols(&self) -> bool {
-        self.next_source_number > 0 && self.get_source_count() > 1
-    }
-
-    fn get_packet_bytes(&self) -> usize {
-        PACKET_OVERHEAD_BYTES + SYMBOL_HEADER_BYTES + self.symbol_bytes
-    }
-
-    /// Returns the size of all source symbols with their headers.
-    fn get_transfer_bytes(&self) -> usize {
-        self.get_packet_bytes() * self.get_source_count() as usize
-    }
-
-    fn get_packet_duration(&self, rate_kbps: u64) -> Duration {
-        Duration::from_micros((self.get_packet_bytes() as u64 * 8000).div_ceil(rate_kbps))
-    }
-
-    /// After the first cycle, appends the pending update at a symbol boundary. Starts the next
-    /// version instead if that is much smaller.
-    fn apply_pending_update(&mut self, config: &CarouselConfig, now: LocalTime) {
-        let is_first_cycle_complete = !self.is_in_first_cycle();
-        let Some((item, update)) = self.pending_update.take_if(|_| is_first_cycle_complete) else {
-            return;
-        };
-        let padded_bytes = self.bytes.len().next_multiple_of(self.symbol_bytes);
-        self.bytes.resize(padded_bytes, 0);
-        self.bytes.extend(update);
-        self.first_cycle_symbol_count = self.get_cycle_symbol_count() - self.next_source_number;
-        self.item = item.clone();
-
-        let compacted = Self::new(config, now, item, self.version.wrapping_add(1));
-        let compact_bytes = compacted.get_transfer_bytes();
-        let limit = compact_bytes + compact_bytes / UPDATE_OVERHEAD_DIVISOR + UPDATE_OVERHEAD_BYTES;
-        if self.get_transfer_bytes() > limit || self.bytes.len() > MAX_ITEM_BYTES {
-            *self = compacted;
-        }
-    }
-
-    fn encode_next_symbol(&mut self) -> Vec<u8> {
-        let source_count = self.get_source_count();
-        let number;
-        if self.next_source_number < source_count {
-            number = self.next_source_number;
-            self.next_source_number += 1;
-        } else {
-            number = self.next_repair_number.max(source_count);
-            self.next_repair_number = number.wrapping_add(1);
-        }
-        self.first_cycle_symbol_count = self.first_cycle_symbol_count.saturating_sub(1);
-        StateBody::Symbol(ItemSymbol {
-            kind: self.item.kind(),
-            version: self.version,
-            item_bytes: self.bytes.len(),
-            number,
-            data: &encode_block_symbol(&self.bytes, self.symbol_bytes, number),
-        })
-        .to_bytes()
+    fn is_in_first_transfer(&self) -> bool {
+        self.encoder.get_first_transfer_bytes() > 0
     }
 }
 
-/// Interleaves items in proportion to their sizes, so that any one cycle delivers all of them.
+/// Reserves evenly spaced symbols for each item, so that any one cycle delivers all of them.
 ///
-/// A changed item takes every second packet, within a budget, until it has been sent once.
+/// Whatever rate the summaries and those symbols leave goes to the first transfer of a change.
 #[derive(Debug)]
 pub(crate) struct Carousel {
-    config: CarouselConfig,
     entries: Vec<Entry>,
+    /// The last version of each item that has no entry.
     versions: [u32; ItemKind::ALL.len()],
     earliest_send_time: LocalTime,
-    prefers_changed_item: bool,
-    /// When the budget for preferred packets is full again.
-    refill_time: LocalTime,
+    reserved_rate_bps: u64,
 }
 
 impl Carousel {
-    pub(crate) fn new(config: CarouselConfig, now: LocalTime) -> Self {
+    pub(crate) fn new(now: LocalTime) -> Self {
         Self {
-            config,
             entries: Vec::new(),
             versions: Default::default(),
             earliest_send_time: now,
-            prefers_changed_item: true,
-            refill_time: now,
+            reserved_rate_bps: 0,
         }
     }
 
-    /// Appends an update to the current version of an item if it can, and otherwise starts the
-    /// next version. An empty item is not sent.
+    /// Replaces the value of an item. An empty item is not sent.
     pub(crate) fn set_item(&mut self, now: LocalTime, item: &Item) {
-        let kind = item.kind();
-        let version = &mut self.versions[kind as usize];
-        let is_same_kind = |entry: &Entry| entry.item.kind() == kind;
-        if let Some(entry) = self.entries.iter_mut().find(|entry| is_same_kind(entry)) {
-            if entry.has_reusable_symbols()
-                && !item.is_empty()
-                && let Some(update) = entry.item.encode_update(item)
-            {
-                entry.pending_update = Some((item.clone(), update));
-                entry.apply_pending_update(&self.config, now);
-                return;
+        let version = &mut self.versions[item.kind() as usize];
+        let is_same_kind = |entry: &Entry| entry.encoder.item().kind() == item.kind();
+        match self.entries.iter().position(is_same_kind) {
+            Some(index) if item.is_empty() => {
+                *version = self.entries.remove(index).encoder.version()
             }
-            // Compaction may have advanced the entry's version.
-            *version = entry.version;
+            Some(index) => self.entries[index].encoder.set_item(item.clone()),
+            None if item.is_empty() => {}
+            None => self.entries.push(Entry {
+                encoder: ItemEncoder::new(item.clone(), version.wrapping_add(1)),
+                symbol_interval: Duration::ZERO,
+                last_due_time: now,
+            }),
         }
-        *version = version.wrapping_add(1);
-        self.entries.retain(|entry| !is_same_kind(entry));
-        if !item.is_empty() {
-            self.entries
-                .push(Entry::new(&self.config, now, item.clone(), *version));
-        }
+        self.reserve_rates();
+    }
+
+    /// Returns the rate that summaries may take without stretching a cycle.
+    pub(crate) fn get_unreserved_rate_bps(&self) -> u64 {
+        STATE_RATE_BPS - self.reserved_rate_bps
+    }
+
+    /// Charges a state packet with `body_bytes` to the rate limit.
+    pub(crate) fn record_packet(&mut self, now: LocalTime, body_bytes: usize) {
+        self.earliest_send_time = self.earliest_send_time.max(now - MAX_PACING_LAG)
+            + get_send_duration(PACKET_OVERHEAD_BYTES + body_bytes, STATE_RATE_BPS);
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<LocalTime> {
         let get_send_time = |entry: &Entry| {
-            if entry.is_in_first_cycle() {
+            if entry.is_in_first_transfer() {
                 self.earliest_send_time
             } else {
-                entry.due_time.max(self.earliest_send_time)
+                entry.get_due_time().max(self.earliest_send_time)
             }
         };
         self.entries.iter().map(get_send_time).min()
     }
 
+    /// Returns the reserved symbol that is most overdue, or else a symbol of the first transfer
+    /// that is nearest to its end.
     pub(crate) fn poll_body(&mut self, now: LocalTime) -> Option<Vec<u8>> {
         if self.poll_timeout()? > now {
             return None;
         }
-        let cycle = self.get_cycle_duration();
-        let has_preference =
-            self.prefers_changed_item && self.refill_time < now + PREFERRED_BURST_REFILL;
-        let entry = self
-            .entries
-            .iter_mut()
-            .filter(|entry| entry.is_in_first_cycle() || entry.due_time <= now)
-            .min_by_key(|entry| {
-                let is_preferred = has_preference && entry.is_in_first_cycle();
-                (
-                    if is_preferred {
-                        entry.bytes.len()
-                    } else {
-                        usize::MAX
-                    },
-                    entry.due_time,
-                )
-            })?;
-        let symbol_interval = cycle / entry.get_cycle_symbol_count();
-        entry.due_time = (entry.due_time + symbol_interval).clamp(now, now + symbol_interval);
-        let packet_duration = entry.get_packet_duration(self.config.rate_kbps);
-        self.earliest_send_time = now + packet_duration;
-        if has_preference && entry.is_in_first_cycle() {
-            self.refill_time = self.refill_time.max(now) + packet_duration * PREFERRED_RATE_DIVISOR;
+        let entries = self.entries.iter_mut();
+        let mut entry = entries.min_by_key(|entry| entry.get_due_time())?;
+        if entry.get_due_time() <= now {
+            entry.last_due_time = entry.get_due_time().max(now - MAX_CYCLE_LAG);
+        } else {
+            entry = self
+                .entries
+                .iter_mut()
+                .filter(|entry| entry.is_in_first_transfer())
+                .min_by_key(|entry| entry.encoder.get_first_transfer_bytes())?;
         }
-        self.prefers_changed_item = !self.prefers_changed_item;
-        let body = entry.encode_next_symbol();
-        entry.apply_pending_update(&self.config, now);
+        let body = entry.encoder.encode_next_symbol();
+        self.record_packet(now, body.len());
+        self.reserve_rates();
         Some(body)
     }
 
-    fn get_cycle_duration(&self) -> Duration {
-        let get_duration = |entry: &Entry| {
-            entry.get_packet_duration(self.config.rate_kbps) * entry.get_cycle_symbol_count()
+    /// Sets the cycles of the rectangles and of the cold items from their current sizes.
+    fn reserve_rates(&mut self) {
+        let (mut rectangle_bytes, mut cold_bytes, mut text_bytes) = (0, 0, 0);
+        for entry in &self.entries {
+            let encoder = &entry.encoder;
+            let cycle_bytes = encoder.get_cycle_symbol_count() * encoder.get_packet_bytes();
+            if entry.is_cold() {
+                cold_bytes += cycle_bytes;
+            } else {
+                rectangle_bytes += cycle_bytes;
+            }
+            text_bytes += count_text_bytes(encoder.item());
+        }
+        let rectangle_cycle = get_send_duration(rectangle_bytes, RECTANGLE_RATE_BPS).max(MIN_CYCLE);
+        let rectangle_rate_bps = get_rate_bps(rectangle_bytes, rectangle_cycle);
+        let max_cold_rate_bps = STATE_RATE_BPS - MIN_SUMMARY_RATE_BPS - rectangle_rate_bps;
+        let deadline = COLD_DEADLINE_BASE + get_send_duration(text_bytes, COLD_DEADLINE_TEXT_BPS);
+        let cold_cycle = get_send_duration(cold_bytes, COLD_RATE_BPS)
+            .clamp(MIN_CYCLE, deadline)
+            .max(get_send_duration(cold_bytes, max_cold_rate_bps));
+        self.reserved_rate_bps = rectangle_rate_bps + get_rate_bps(cold_bytes, cold_cycle);
+        for entry in &mut self.entries {
+            let cycle = if entry.is_cold() {
+                cold_cycle
+            } else {
+                rectangle_cycle
+            };
+            entry.symbol_interval = cycle / entry.encoder.get_cycle_symbol_count() as u32;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lectern_types::{Question, QuestionId, Rectangle, SceneId};
+    use lectern_wire::state::QuestionList;
+
+    use super::*;
+
+    /// Two channel delays of 300 ms, and one question's first transfer from its asker.
+    const PATH_DELAY: Duration = Duration::from_millis(800);
+
+    /// Returns the share of the limit of `state_sync` that a cold cycle and [`PATH_DELAY`] take,
+    /// beside 256 rectangles.
+    fn get_limit_share(text_bytes: usize, question_count: usize, question_bytes: usize) -> f64 {
+        let question = Question {
+            id: QuestionId(0),
+            asker: "n".repeat(16),
+            text: "q".repeat(question_bytes),
         };
-        self.entries
-            .iter()
-            .map(get_duration)
-            .sum::<Duration>()
-            .max(self.config.min_cycle)
+        let (now, label_bytes) = (LocalTime::default(), text_bytes / 256);
+        let mut carousel = Carousel::new(now);
+        for item in [
+            Item::Rectangles(SceneId(0), vec![Rectangle::default(); 256].into()),
+            Item::Labels(vec!["l".repeat(label_bytes); 256].into()),
+            Item::Description("d".repeat(text_bytes).into()),
+            Item::Queue(QuestionList {
+                questions: vec![question; question_count].into(),
+                dismissed_ids: vec![QuestionId(1); 150].into(),
+            }),
+        ] {
+            carousel.set_item(now, &item);
+        }
+        let entry = carousel.entries.last().unwrap();
+        let cycle = entry.symbol_interval * entry.encoder.get_cycle_symbol_count() as u32;
+        let state_bytes = text_bytes + 256 * label_bytes + question_count * (16 + question_bytes);
+        (cycle + PATH_DELAY).as_secs_f64() / (3.0 + state_bytes as f64 / 4000.0)
+    }
+
+    #[test]
+    fn cold_cycle_fits_the_limit_at_every_size() {
+        for text_bytes in [0, 300, 2000, 8000, 14_000, 32_000, 65_536] {
+            for question_count in 0..=150 {
+                for question_bytes in [0, 20, 50, 100, 200, 350, 500] {
+                    let share = get_limit_share(text_bytes, question_count, question_bytes);
+                    assert!(
+                        share < 0.97,
+                        "{share} with {text_bytes} bytes of text and {question_count} questions of {question_bytes} bytes"
+                    );
+                }
+            }
+        }
     }
 }

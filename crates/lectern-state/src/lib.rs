@@ -6,6 +6,7 @@
 mod announcer;
 mod carousel;
 mod collector;
+mod encoder;
 mod questions;
 mod soft_state;
 mod validation;

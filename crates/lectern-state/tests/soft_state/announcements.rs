@@ -1,13 +1,11 @@
 //! Source lists, descriptions, the pointer and focus areas.
 
-use std::time::Duration;
-
 use lectern_types::limits::*;
 use lectern_types::*;
 
 use crate::network::Network;
 
-fn build_areas(count: usize, label: &str) -> Vec<FocusArea> {
+pub fn build_areas(count: usize, label: &str) -> Vec<FocusArea> {
     let build_area = |index| FocusArea {
         rectangle: Rectangle {
             top_left: Point {
@@ -24,7 +22,7 @@ fn build_areas(count: usize, label: &str) -> Vec<FocusArea> {
     (0..count).map(build_area).collect()
 }
 
-fn build_pointer(x: usize) -> Option<Pointer> {
+pub fn build_pointer(x: usize) -> Option<Pointer> {
     Some(Pointer {
         position: Point {
             x: x as u16 % MAX_COORDINATE,
@@ -85,13 +83,7 @@ fn state_arrives_in_time_and_within_budget_under_a_1000_hz_pointer() {
             );
             assert_eq!(view.focus.scene, SceneId(3));
         }
-        for (index, (start_time, _)) in network.sent_packets.iter().enumerate() {
-            let window = network.sent_packets[index..]
-                .iter()
-                .take_while(|(time, _)| *time - *start_time <= Duration::from_secs(1));
-            let bit_count: usize = window.map(|(_, bytes)| bytes * 8).sum();
-            assert!(bit_count <= 118_000, "{bit_count} bits in one second");
-        }
+        network.assert_within_budget();
     }
 }
 

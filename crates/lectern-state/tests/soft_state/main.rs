@@ -3,3 +3,4 @@
 mod announcements;
 mod network;
 mod questions;
+mod streams;

@@ -15,7 +15,7 @@ pub struct Network {
     pub stations: Vec<SoftState>,
     pub views: Vec<StateView>,
     /// The send time and the size on the wire of each packet of station 0.
-    pub sent_packets: Vec<(LocalTime, usize)>,
+    sent_packets: Vec<(LocalTime, usize)>,
     holder_indices: Vec<usize>,
     in_flight: BTreeMap<(LocalTime, u64), (Header, Vec<u8>)>,
     sequence: u64,
@@ -80,6 +80,17 @@ impl Network {
             self.deliver_packets();
         }
         self.poll_views();
+    }
+
+    /// Asserts that station 0 sent at most 118 kbit in every second.
+    pub fn assert_within_budget(&self) {
+        for (index, (start_time, _)) in self.sent_packets.iter().enumerate() {
+            let window = self.sent_packets[index..]
+                .iter()
+                .take_while(|(time, _)| *time - *start_time <= Duration::from_secs(1));
+            let bit_count: usize = window.map(|(_, bytes)| bytes * 8).sum();
+            assert!(bit_count <= 118_000, "{bit_count} bits in one second");
+        }
     }
 
     fn poll_views(&mut self) {

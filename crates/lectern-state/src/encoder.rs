@@ -1,0 +1,189 @@
+//! Turns the successive values of one item into versions, updates and symbols.
+
+use lectern_fec::{encode_block_symbol, get_source_symbol_count};
+use lectern_wire::PACKET_OVERHEAD_BYTES;
+use lectern_wire::state::{
+    Item, ItemKind, ItemSymbol, MAX_ITEM_BYTES, SYMBOL_HEADER_BYTES, StateBody,
+};
+
+/// Source symbols per item at which the header cost and the repair cost are about equal.
+const PREFERRED_SYMBOL_COUNT: usize = 8;
+const MIN_SYMBOL_BYTES: usize = 200;
+const MAX_SYMBOL_BYTES: usize = 1000;
+/// Rectangles up to this size are one symbol, so that each packet shows a drag in progress.
+const MAX_UNSPLIT_RECTANGLE_BYTES: usize = 772;
+/// The repair symbols of a transfer, as a constant plus a divisor of its source symbols.
+const MIN_REPAIR_SYMBOL_COUNT: usize = 6;
+const REPAIR_SYMBOL_DIVISOR: usize = 8;
+/// What appended updates may add to a version, as a constant plus a divisor of its compact size.
+const UPDATE_OVERHEAD_BYTES: usize = 2000;
+const UPDATE_OVERHEAD_DIVISOR: usize = 8;
+
+/// Returns the symbols that deliver `source_count` source symbols through 5% loss and a fade.
+fn get_transfer_symbol_count(source_count: usize) -> usize {
+    source_count + MIN_REPAIR_SYMBOL_COUNT + source_count / REPAIR_SYMBOL_DIVISOR
+}
+
+/// Returns the packet bytes to which updates may grow a version that needs only `compact_bytes`.
+fn get_growth_limit(compact_bytes: usize) -> usize {
+    compact_bytes + compact_bytes / UPDATE_OVERHEAD_DIVISOR + UPDATE_OVERHEAD_BYTES
+}
+
+/// One version of a non-empty item: its encoding, and the updates appended to that.
+#[derive(Debug)]
+pub(crate) struct ItemEncoder {
+    /// The value that `bytes` encodes.
+    item: Item,
+    /// A newer value, which waits for the end of the first transfer.
+    pending_item: Option<Item>,
+    version: u32,
+    bytes: Vec<u8>,
+    symbol_bytes: usize,
+    /// The packet bytes of the source symbols of `item` without updates.
+    compact_bytes: usize,
+    next_source_number: u32,
+    /// Never repeats within a version, so that every repair symbol is a new equation.
+    next_repair_number: u32,
+    /// The symbols left in the first transfer of the version or of its last update.
+    first_transfer_symbol_count: usize,
+}
+
+impl ItemEncoder {
+    pub(crate) fn new(item: Item, version: u32) -> Self {
+        let bytes = item.to_bytes();
+        let symbol_limit = match (item.kind(), bytes.len()) {
+            (ItemKind::Rectangles, length @ ..=MAX_UNSPLIT_RECTANGLE_BYTES) => length,
+            (_, length) => length
+                .div_ceil(PREFERRED_SYMBOL_COUNT)
+                .clamp(MIN_SYMBOL_BYTES, MAX_SYMBOL_BYTES),
+        };
+        let source_count = bytes.len().div_ceil(symbol_limit);
+        let mut encoder = Self {
+            item,
+            pending_item: None,
+            version,
+            symbol_bytes: bytes.len().div_ceil(source_count),
+            bytes,
+            compact_bytes: 0,
+            next_source_number: 0,
+            next_repair_number: 0,
+            first_transfer_symbol_count: get_transfer_symbol_count(source_count),
+        };
+        encoder.compact_bytes = encoder.get_source_bytes();
+        encoder
+    }
+
+    pub(crate) fn item(&self) -> &Item {
+        &self.item
+    }
+
+    pub(crate) fn version(&self) -> u32 {
+        self.version
+    }
+
+    /// Starts the next version with `item`, unless that would delay receivers of the current one.
+    pub(crate) fn set_item(&mut self, item: Item) {
+        let next_version = self.build_next_version(item);
+        if !self.accepts_updates()
+            || self.next_source_number == 0
+            || next_version.get_first_transfer_bytes() <= self.get_first_transfer_bytes()
+        {
+            *self = next_version;
+        } else {
+            self.pending_item = Some(next_version.item).filter(|item| *item != self.item);
+            self.apply_pending_item();
+        }
+    }
+
+    /// Returns the size of one packet, headers included.
+    pub(crate) fn get_packet_bytes(&self) -> usize {
+        PACKET_OVERHEAD_BYTES + SYMBOL_HEADER_BYTES + self.symbol_bytes
+    }
+
+    /// Returns the packet bytes that are left in the first transfer of the newest change.
+    pub(crate) fn get_first_transfer_bytes(&self) -> usize {
+        self.get_packet_bytes() * self.first_transfer_symbol_count
+    }
+
+    /// Returns the number of consecutive symbols that bring any receiver up to date.
+    ///
+    /// A question list needs two transfers. A change may wait for a whole first transfer, and a
+    /// compaction may discard all but one symbol of a version that has grown to its limit.
+    pub(crate) fn get_cycle_symbol_count(&self) -> usize {
+        let compact_count = self.compact_bytes.div_ceil(self.get_packet_bytes());
+        let transfer_count = get_transfer_symbol_count(compact_count);
+        if !self.accepts_updates() {
+            return transfer_count;
+        }
+        let grown_count = get_growth_limit(self.compact_bytes) / self.get_packet_bytes();
+        get_transfer_symbol_count(grown_count + compact_count).max(2 * transfer_count)
+    }
+
+    pub(crate) fn encode_next_symbol(&mut self) -> Vec<u8> {
+        let source_count = self.get_source_count() as u32;
+        let number;
+        if self.next_source_number < source_count {
+            number = self.next_source_number;
+            self.next_source_number += 1;
+        } else {
+            number = self.next_repair_number.max(source_count);
+            self.next_repair_number = number.wrapping_add(1);
+        }
+        let body = StateBody::Symbol(ItemSymbol {
+            kind: self.item.kind(),
+            version: self.version,
+            item_bytes: self.bytes.len(),
+            number,
+            data: &encode_block_symbol(&self.bytes, self.symbol_bytes, number),
+        })
+        .to_bytes();
+        self.first_transfer_symbol_count = self.first_transfer_symbol_count.saturating_sub(1);
+        self.apply_pending_item();
+        body
+    }
+
+    fn get_source_count(&self) -> usize {
+        get_source_symbol_count(self.bytes.len(), self.symbol_bytes)
+    }
+
+    /// Returns the size of all source symbols with their headers.
+    fn get_source_bytes(&self) -> usize {
+        self.get_packet_bytes() * self.get_source_count()
+    }
+
+    /// A list of one symbol is replaced instead, since a receiver has no partial copy to lose.
+    fn accepts_updates(&self) -> bool {
+        matches!(self.item, Item::Queue(_) | Item::Submissions(_)) && self.get_source_count() > 1
+    }
+
+    fn build_next_version(&self, item: Item) -> Self {
+        Self::new(item, self.version.wrapping_add(1))
+    }
+
+    /// After the first transfer, appends the pending change at a symbol boundary. Starts the next
+    /// version instead if no update expresses the change, or if that version is much smaller.
+    fn apply_pending_item(&mut self) {
+        let is_transfer_complete = self.first_transfer_symbol_count == 0;
+        let Some(item) = self.pending_item.take_if(|_| is_transfer_complete) else {
+            return;
+        };
+        let compacted = self.build_next_version(item);
+        let Some(update) = self.item.encode_update(&compacted.item) else {
+            *self = compacted;
+            return;
+        };
+        let update_count = get_source_symbol_count(update.len(), self.symbol_bytes);
+        let padded_bytes = self.bytes.len().next_multiple_of(self.symbol_bytes);
+        self.bytes.resize(padded_bytes, 0);
+        self.bytes.extend(update);
+        if self.get_source_bytes() > get_growth_limit(compacted.compact_bytes)
+            || self.bytes.len() > MAX_ITEM_BYTES
+        {
+            *self = compacted;
+        } else {
+            self.item = compacted.item;
+            self.compact_bytes = compacted.compact_bytes;
+            self.first_transfer_symbol_count = get_transfer_symbol_count(update_count);
+        }
+    }
+}
