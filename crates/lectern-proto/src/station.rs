@@ -11,6 +11,7 @@ use lectern_types::{
     Command, CommandError, Event, FloorStatus, FloorView, FrameIndex, GrantId, InputFrame,
     LinkStats, LocalTime, MediaKind, MediaSet, Pointer, SceneId, Slot, SlotState, Transmit,
 };
+use lectern_wire::state::StateBody;
 use lectern_wire::{Header, KeyRing, OpenError, Opener, PacketKind, ParseError};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -261,8 +262,11 @@ impl Station {
             self.sender.as_ref().map(|(grant, _)| *grant),
         );
         self.floor.handle_packet(now, arrival_time, header, body)?;
-        if header.kind == PacketKind::State {
-            self.state.handle_packet(now, header, body)?;
+        let state_body = (header.kind == PacketKind::State)
+            .then(|| StateBody::parse(body))
+            .transpose()?;
+        if let Some(state_body) = state_body {
+            self.state.handle_packet(now, header, state_body)?;
         }
         self.propagate_changes(now);
 
@@ -275,7 +279,11 @@ impl Station {
         let receiver =
             self.receivers[header.grant.slot.index()].select_receiver(&self.media_config, followed);
         receiver.set_audio_lookahead(self.audio_lookahead);
-        receiver.handle_packet(now, arrival_time, header, body)
+        receiver.handle_packet(now, arrival_time, header, body)?;
+        if let Some(StateBody::Summary(summary)) = state_body {
+            receiver.record_sources(header.send_time, summary.sources);
+        }
+        Ok(())
     }
 
     /// Returns `grant` if it is followed and the reported view names no other holder.

@@ -113,8 +113,12 @@ impl Collector {
     }
 
     /// Returns whether `body` changed the holder's state.
-    pub(crate) fn handle_body(&mut self, sequence: u64, body: &[u8]) -> Result<bool, ParseError> {
-        let is_changed = match StateBody::parse(body)? {
+    pub(crate) fn handle_body(
+        &mut self,
+        sequence: u64,
+        body: StateBody<'_>,
+    ) -> Result<bool, ParseError> {
+        let is_changed = match body {
             StateBody::Summary(summary) => self.handle_summary(sequence, summary),
             StateBody::Symbol(symbol) => {
                 self.receivers[symbol.kind as usize].handle_symbol(sequence, &symbol)?

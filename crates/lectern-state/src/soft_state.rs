@@ -8,7 +8,7 @@ use lectern_types::{
     CommandError, FloorView, Focus, FocusArea, GrantId, HolderState, LocalTime, MediaSet, Pointer,
     PresenterStatus, QuestionId, SceneId, Slot, SlotState, StateView,
 };
-use lectern_wire::state::{Item, ItemKind, QuestionList};
+use lectern_wire::state::{Item, ItemKind, QuestionList, StateBody};
 use lectern_wire::{Header, ParseError};
 
 use crate::announcer::Announcer;
@@ -74,7 +74,7 @@ impl SoftState {
         &mut self,
         now: LocalTime,
         header: &Header,
-        body: &[u8],
+        body: StateBody<'_>,
     ) -> Result<(), ParseError> {
         let grant = header.grant;
         if self.get_slot_grant(grant.slot) != Some(grant) {

@@ -12,8 +12,7 @@ use lectern_types::{GrantId, LocalTime, MediaKind, MediaSet, OutputFrame};
 use lectern_wire::media::{
     AudioEntry, AudioHeader, SYMBOL_BYTES, SYMBOL_STREAMS, SymbolBody, Window,
 };
-use lectern_wire::state::StateBody;
-use lectern_wire::{Header, PacketKind, ParseError, Reader, WireTime};
+use lectern_wire::{Header, ParseError, Reader, WireTime};
 
 use self::assembly::FrameAssembler;
 use self::audio::AudioPlayout;
@@ -99,11 +98,6 @@ impl MediaReceiver {
         let send_time = self
             .clock
             .add_sample(header.send_time, arrival_time.min(now));
-        if header.kind == PacketKind::State
-            && let Ok(StateBody::Summary(summary)) = StateBody::parse(body)
-        {
-            self.record_sources(header.send_time, summary.sources);
-        }
         let Some(kind) = header.kind.media_kind() else {
             return Ok(());
         };

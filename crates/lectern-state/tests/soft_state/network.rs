@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use lectern_state::SoftState;
 use lectern_types::*;
+use lectern_wire::state::StateBody;
 use lectern_wire::{Header, PACKET_OVERHEAD_BYTES, PacketKind};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -127,9 +128,10 @@ impl Network {
 
     fn deliver_packets(&mut self) {
         for (_, (header, body)) in self.in_flight.extract_if(..(self.now, 0), |_, _| true) {
+            let body = StateBody::parse(&body).unwrap();
             for station in &mut self.stations {
                 if self.rng.random_bool(0.95) {
-                    station.handle_packet(self.now, &header, &body).unwrap();
+                    station.handle_packet(self.now, &header, body).unwrap();
                 }
             }
         }
