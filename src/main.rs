@@ -1,8 +1,8 @@
 //! The `lectern` command line.
 
 mod commands;
+mod output;
 
-use std::io::IsTerminal;
 use std::process::ExitCode;
 
 use clap::Parser;
@@ -13,23 +13,18 @@ const EXIT_ERROR: u8 = 2;
 #[derive(Parser)]
 #[command(version, about)]
 struct Cli {
-    /// Least severe level to log: error, warn, info, debug or trace
-    #[arg(long, global = true, default_value = "info", value_name = "LEVEL")]
-    log_level: tracing::Level,
+    /// Least severe level to log: error, warn, info, debug or trace [default: info]
+    #[arg(long, global = true, value_name = "LEVEL")]
+    log_level: Option<tracing::Level>,
     #[command(subcommand)]
     command: commands::Command,
 }
 
 fn main() -> ExitCode {
     let cli = Cli::parse();
-    tracing_subscriber::fmt()
-        .with_max_level(cli.log_level)
-        .with_target(false)
-        .with_ansi(std::io::stderr().is_terminal())
-        .with_writer(std::io::stderr)
-        .init();
-    cli.command.run().unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
+    let log = output::Log::open(cli.log_level, cli.command.is_service());
+    cli.command.run(&log).unwrap_or_else(|error| {
+        log.print_error(&error);
         ExitCode::from(EXIT_ERROR)
     })
 }

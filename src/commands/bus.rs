@@ -10,6 +10,8 @@ use lectern_bus::terminal::{Terminal, USAGE};
 use lectern_bus::{Bus, BusConfig, Delivery, Hub, HubConfig, StationAddress};
 use lectern_trace::scenario::{ChannelSettings, MAX_STATION_COUNT, Scenario};
 
+use crate::output::{Log, QueuedStream};
+
 /// A station's uplink source is its downlink address with this added to the port.
 const UPLINK_SOURCE_PORT_OFFSET: u16 = 1000;
 const DEFAULT_DOWNLINK: &str = "127.0.0.1:7100";
@@ -118,7 +120,7 @@ impl HostArguments {
     }
 }
 
-pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+pub fn run_command(arguments: Arguments, log: &Log) -> anyhow::Result<ExitCode> {
     let (channel, seed) = (
         parse_channel(&arguments.profile, &arguments.channel)?,
         arguments.seed,
@@ -131,44 +133,65 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             seed,
             station_count: station_count.into(),
         })?;
-        println!("Hub: {}\nCtrl-C stops the hub.", hub.get_address());
+        let output = QueuedStream::open(std::io::stdout());
+        output.print_line(&format!(
+            "Hub: {}\nCtrl-C stops the hub.",
+            hub.get_address()
+        ));
         terminal.wait_for_termination();
         return Ok(ExitCode::SUCCESS);
     }
     let config = arguments.host.build_config(channel, seed)?;
-    serve_terminal(terminal, Bus::start(config.clone())?, &config.stations, 0)
+    serve_terminal(
+        terminal,
+        log,
+        Bus::start(config.clone())?,
+        &config.stations,
+        0,
+    )
 }
 
 /// Prints how to connect `stations`, executes commands until a signal arrives, and prints the totals.
 pub fn serve_terminal(
     terminal: Terminal,
+    log: &Log,
     bus: Bus,
     stations: &[StationAddress],
     first_index: usize,
 ) -> anyhow::Result<ExitCode> {
     let uplink = bus.get_uplink_address();
-    println!("Uplink: {uplink}\nOptions for `lectern station --name NAME --key-file FILE`:");
+    let output = QueuedStream::open(std::io::stdout());
+    output.print_line(&format!(
+        "Uplink: {uplink}\nOptions for `lectern station --name NAME --key-file FILE`:"
+    ));
     for (station, index) in stations
         .iter()
         .zip(first_index..)
         .take(MAX_LISTED_STATION_COUNT)
     {
-        print!(
-            "  station {index}: --uplink {uplink} --downlink {}",
-            station.downlink
-        );
-        if station.downlink.ip().is_multicast() {
-            println!(" --interface IP");
+        let source_option = if station.downlink.ip().is_multicast() {
+            "--interface IP".to_owned()
         } else {
-            println!(" --uplink-source {}", station.uplink_source);
-        }
+            format!("--uplink-source {}", station.uplink_source)
+        };
+        output.print_line(&format!(
+            "  station {index}: --uplink {uplink} --downlink {} {source_option}",
+            station.downlink
+        ));
     }
     if stations.len() > MAX_LISTED_STATION_COUNT {
-        println!("  and {} more", stations.len() - MAX_LISTED_STATION_COUNT);
+        output.print_line(&format!(
+            "  and {} more",
+            stations.len() - MAX_LISTED_STATION_COUNT
+        ));
     }
-    println!("{USAGE}\nCtrl-C stops the bus.");
-    terminal.serve_commands(&bus, first_index..first_index + stations.len());
-    println!("{}", bus.stop()?);
+    output.print_line(&format!("{USAGE}\nCtrl-C stops the bus."));
+    let indices = first_index..first_index + stations.len();
+    terminal.serve_commands(&bus, indices, |reply| match reply {
+        Ok(text) => output.print_line(&text),
+        Err(message) => log.print_error(&anyhow::anyhow!(message)),
+    });
+    output.print_line(&bus.stop()?.to_string());
     Ok(ExitCode::SUCCESS)
 }
 

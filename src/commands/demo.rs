@@ -3,6 +3,8 @@
 use std::net::SocketAddr;
 use std::process::ExitCode;
 
+use crate::output::QueuedStream;
+
 #[derive(clap::Args)]
 pub struct Arguments {
     /// Loopback address of the demo page. Ports in use are skipped, and the stations take the next ones
@@ -11,6 +13,9 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    lectern_demo::run_demo(std::env::current_exe()?, arguments.address)?;
+    let output = QueuedStream::open(std::io::stdout());
+    lectern_demo::run_demo(std::env::current_exe()?, arguments.address, |text| {
+        output.print_line(text)
+    })?;
     Ok(ExitCode::SUCCESS)
 }

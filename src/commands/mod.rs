@@ -15,6 +15,8 @@ mod status;
 
 use std::process::ExitCode;
 
+use crate::output::Log;
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Start a bus and a few stations that hold a seminar in rain
@@ -44,14 +46,23 @@ pub enum Command {
 }
 
 impl Command {
-    pub fn run(self) -> anyhow::Result<ExitCode> {
+    /// Returns whether the command runs in real time until a signal ends it.
+    pub fn is_service(&self) -> bool {
+        matches!(
+            self,
+            Self::Demo(_) | Self::Station(_) | Self::Bus(_) | Self::Relay(_)
+        )
+    }
+
+    pub fn run(self, log: &Log) -> anyhow::Result<ExitCode> {
+        log.install_subscriber(None);
         match self {
             Self::Demo(arguments) => demo::run_command(*arguments),
             Self::Keygen(arguments) => keygen::run_command(*arguments),
             Self::Station(arguments) => station::run_command(*arguments),
             Self::Status(arguments) => status::run_command(*arguments),
-            Self::Bus(arguments) => bus::run_command(*arguments),
-            Self::Relay(arguments) => relay::run_command(*arguments),
+            Self::Bus(arguments) => bus::run_command(*arguments, log),
+            Self::Relay(arguments) => relay::run_command(*arguments, log),
             Self::Run(arguments) => run::run_command(*arguments),
             Self::Simulate(arguments) => simulate::run_command(*arguments),
             Self::Explore(arguments) => explore::run_command(*arguments),

@@ -9,6 +9,7 @@ use lectern_bus::terminal::{Terminal, USAGE};
 use lectern_bus::{Bus, RelayConfig, Repeater, query_hub};
 
 use super::bus::{HostArguments, LOCAL_STATION_OPTIONS, serve_terminal};
+use crate::output::{Log, QueuedStream};
 
 #[derive(clap::Args)]
 #[command(after_help = USAGE)]
@@ -29,7 +30,7 @@ pub struct Arguments {
     host: HostArguments,
 }
 
-pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+pub fn run_command(arguments: Arguments, log: &Log) -> anyhow::Result<ExitCode> {
     let describe_error = || format!("cannot resolve --hub {}", arguments.hub);
     let addresses = arguments
         .hub
@@ -46,15 +47,17 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let terminal = Terminal::open()?;
     if let Some(listen) = arguments.listen {
         let repeater = Repeater::start(listen, relay, config.stations.len())?;
-        println!(
+        let output = QueuedStream::open(std::io::stdout());
+        output.print_line(&format!(
             "Repeater: {}\nCtrl-C stops the repeater.",
             repeater.get_address()
-        );
+        ));
         terminal.wait_for_termination();
         return Ok(ExitCode::SUCCESS);
     }
     serve_terminal(
         terminal,
+        log,
         Bus::start_relay(config.clone(), relay)?,
         &config.stations,
         relay.first_station,

@@ -6,6 +6,8 @@ use anyhow::{Context, Result};
 use lectern_console::{Console, ConsoleConfig, start_console};
 use lectern_station::{Daemon, OptionSources, StationHandle, StationOptions};
 
+use crate::output::QueuedStream;
+
 pub type Arguments = OptionSources;
 
 pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
@@ -28,7 +30,8 @@ fn open_console(options: &StationOptions, handle: StationHandle) -> Result<Optio
         frame_ancestor: options.console_frame_ancestor.clone(),
     };
     let console = start_console(handle, config)?;
-    println!("console: http://{}", console.local_address());
+    let line = format!("console: http://{}", console.local_address());
+    QueuedStream::open(std::io::stdout()).print_line(&line);
     Ok(Some(console))
 }
 

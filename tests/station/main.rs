@@ -5,6 +5,7 @@ mod support;
 
 mod faults;
 mod inputs;
+mod logging;
 mod media;
 mod multicast;
 mod network;

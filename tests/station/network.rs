@@ -185,8 +185,13 @@ impl TestStation {
         command
             .stdout(Stdio::null())
             .stderr(File::create(log_path).unwrap());
+        Self::connect(spawn_process(&mut command), console, log_path)
+    }
+
+    /// Waits until `process` answers at `console`.
+    pub fn connect(process: ChildProcess, console: SocketAddr, log_path: &Path) -> Self {
         let mut station = Self {
-            process: spawn_process(&mut command),
+            process,
             client: HttpClient::new(console),
             log_path: log_path.to_owned(),
         };
@@ -199,6 +204,14 @@ impl TestStation {
 
     pub fn read_log(&self) -> String {
         fs::read_to_string(&self.log_path).unwrap_or_default()
+    }
+
+    /// Waits until the log contains `text`.
+    #[track_caller]
+    pub fn wait_for_log(&self, text: &str) {
+        wait_until(&format!("{text:?} is logged"), TIMEOUT, || {
+            self.read_log().find(text)
+        });
     }
 
     pub fn get_state(&self) -> StateResponse {
@@ -250,7 +263,7 @@ impl TestStation {
             metrics.contains(&format!("lectern_problem{{kind=\"{kind}\"}} 1\n")),
             "{metrics}"
         );
-        assert!(self.read_log().contains(&message));
+        self.wait_for_log(&message);
         message
     }
 }

@@ -163,7 +163,7 @@ fn key_changes_one_station_at_a_time_without_losing_a_packet() {
         assert_eq!(station.get_state().link.rejected, Default::default());
         assert_eq!(station.find_problem(ProblemKind::KeyFile), None);
     }
-    assert!(stations[0].read_log().contains("key_file: resolved"));
+    stations[0].wait_for_log("key_file: resolved");
     let message = outdated_station.wait_for_problem(ProblemKind::WrongKey);
     assert!(run_status(&network, 2).contains(&message));
 }

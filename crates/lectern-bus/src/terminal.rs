@@ -56,36 +56,42 @@ impl Terminal {
     }
 
     /// Executes commands on the given stations of `bus` until SIGINT or SIGTERM arrives.
-    pub fn serve_commands(self, bus: &Bus, stations: Range<usize>) {
+    /// `handle_reply` receives the result of each, or the reason why it was refused.
+    pub fn serve_commands(
+        self,
+        bus: &Bus,
+        stations: Range<usize>,
+        handle_reply: impl Fn(Result<String, String>),
+    ) {
         while let Ok(Input::Line(line)) = self.0.recv() {
             match Vec::from_iter(line.split_whitespace())[..] {
                 [] => {}
-                ["stats"] => print_stats(bus),
-                ref words => match parse_fault(words, &stations) {
-                    Ok((targets, fault, duration)) => {
-                        targets
-                            .iter()
-                            .for_each(|&station| bus.apply_fault(station, fault, duration));
-                        println!(
-                            "{} applied to stations {targets} for {duration:?}",
-                            words[0]
-                        );
-                    }
-                    Err(message) => eprintln!("error: {message}"),
-                },
+                ["stats"] => handle_reply(Ok(describe_stats(bus))),
+                ref words => handle_reply(execute_fault(bus, words, &stations)),
             }
         }
     }
 }
 
-fn print_stats(bus: &Bus) {
-    println!("{}", bus.get_stats());
-    if let Some(status) = bus.get_relay_status() {
-        println!(
-            "{} stations joined, hub silent for {} µs, clock error at most {} µs",
-            status.joined_station_count, status.silence, status.max_clock_error
-        );
+fn execute_fault(bus: &Bus, words: &[&str], stations: &Range<usize>) -> Result<String, String> {
+    let (targets, fault, duration) = parse_fault(words, stations)?;
+    for &station in targets.iter() {
+        bus.apply_fault(station, fault, duration);
     }
+    Ok(format!(
+        "{} applied to stations {targets} for {duration:?}",
+        words[0]
+    ))
+}
+
+fn describe_stats(bus: &Bus) -> String {
+    let relay_status = bus.get_relay_status().map(|status| {
+        format!(
+            "\n{} stations joined, hub silent for {} µs, clock error at most {} µs",
+            status.joined_station_count, status.silence, status.max_clock_error
+        )
+    });
+    format!("{}{}", bus.get_stats(), relay_status.unwrap_or_default())
 }
 
 fn parse_fault(

@@ -27,8 +27,12 @@ const START_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Runs the demo until SIGINT or SIGTERM. `program` is the `lectern` binary. The page and the
-/// stations use the free ports from `first_address` upwards.
-pub fn run_demo(program: PathBuf, first_address: SocketAddr) -> Result<()> {
+/// stations use the free ports from `first_address` upwards. `print_line` receives the instructions.
+pub fn run_demo(
+    program: PathBuf,
+    first_address: SocketAddr,
+    print_line: impl Fn(&str),
+) -> Result<()> {
     ensure!(
         first_address.ip().is_loopback(),
         "--address {first_address} is not a loopback address"
@@ -71,12 +75,12 @@ pub fn run_demo(program: PathBuf, first_address: SocketAddr) -> Result<()> {
             scope.spawn(|| supervisor.supervise_station());
             stations.push(control);
         }
-        eprintln!("Starting the seminar. Winning a slot on a silent channel takes about 6 s.");
+        tracing::info!("Starting the seminar. Winning a slot on a silent channel takes about 6 s.");
         wait_for_presenter(&stations, &interrupt)?;
         if interrupt.is_requested() {
             return Ok(());
         }
-        print_instructions(&network, &join_command, guest_ports);
+        print_line(&format_instructions(&network, &join_command, guest_ports));
         // Dropping the controls ends the supervisors, which stop their stations.
         server::serve_site(
             listener,
@@ -125,19 +129,16 @@ fn format_command(command: &Command) -> Result<String> {
     Ok(shlex::try_join(words.iter().map(|word| &**word))?)
 }
 
-fn print_instructions(network: &Network, join_command: &str, guest_ports: StationPorts) {
-    println!("A seminar is running on an emulated satellite channel, in rain.\n");
-    println!(
-        "Watch, speak and cause faults:  http://{}\n",
-        network.page_address
-    );
-    println!("The consoles of its stations:");
-    for (campus, ports) in CAMPUSES.iter().zip(&network.ports) {
-        println!("  {:<8} http://{}", campus.name, ports.console);
-    }
-    println!(
-        "\nJoin with your own station, then open http://{}",
-        guest_ports.console
-    );
-    println!("  {join_command}\n\nPress Ctrl-C to stop.");
+fn format_instructions(network: &Network, join_command: &str, guest_ports: StationPorts) -> String {
+    let consoles: String = (CAMPUSES.iter().zip(&network.ports))
+        .map(|(campus, ports)| format!("  {:<8} http://{}\n", campus.name, ports.console))
+        .collect();
+    format!(
+        "A seminar is running on an emulated satellite channel, in rain.\n\n\
+         Watch, speak and cause faults:  http://{}\n\n\
+         The consoles of its stations:\n{consoles}\n\
+         Join with your own station, then open http://{}\n  {join_command}\n\n\
+         Press Ctrl-C to stop.",
+        network.page_address, guest_ports.console
+    )
 }
