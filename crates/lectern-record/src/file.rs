@@ -18,6 +18,30 @@ pub(crate) struct RecordingFile {
     muxer: Muxer,
 }
 
+/// A recording file without a file descriptor, which may be deleted, moved or unmounted.
+pub(crate) struct ClosedFile {
+    path: PathBuf,
+    length: u64,
+    modification_time: SystemTime,
+    muxer: Muxer,
+}
+
+impl ClosedFile {
+    /// Returns `None` unless the path still names the file as it was closed.
+    pub(crate) fn reopen(self) -> Option<RecordingFile> {
+        let file = File::options().write(true).open(&self.path).ok()?;
+        let metadata = file.metadata().ok()?;
+        let is_unchanged =
+            metadata.len() == self.length && metadata.modified().ok()? == self.modification_time;
+        is_unchanged.then_some(RecordingFile {
+            file,
+            path: self.path,
+            length: self.length,
+            muxer: self.muxer,
+        })
+    }
+}
+
 impl RecordingFile {
     /// Creates a file whose name no other file in `directory` has.
     pub(crate) fn create(
@@ -47,6 +71,16 @@ impl RecordingFile {
             path,
             length: 0,
             muxer,
+        })
+    }
+
+    /// Closes the file descriptor. Returns `None` if the file cannot be continued.
+    pub(crate) fn close(self) -> Option<ClosedFile> {
+        Some(ClosedFile {
+            modification_time: self.file.metadata().ok()?.modified().ok()?,
+            path: self.path,
+            length: self.length,
+            muxer: self.muxer,
         })
     }
 

@@ -3,13 +3,13 @@
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use lectern_rtp::Timeline;
 use lectern_types::{GrantId, LocalTime, MediaKind, OutputFrame};
 
 use crate::bitstream::read_picture_format;
-use crate::file::RecordingFile;
+use crate::file::{ClosedFile, RecordingFile};
 use crate::matroska::Muxer;
 use crate::repeater::ScreenRepeater;
 
@@ -20,6 +20,8 @@ const MAX_FRAME_AGE: Duration = Duration::from_secs(2);
 const REPETITION_DELAY: Duration = Duration::from_secs(1);
 /// The longest reference chain that is retained for the start of a following file.
 const MAX_CHAIN_FRAME_COUNT: usize = 1024;
+/// A file is closed after this time without a write. The end of a turn can look like an outage.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The recording of one grant.
 pub(crate) struct Recording {
@@ -30,7 +32,10 @@ pub(crate) struct Recording {
     chains: [Vec<OutputFrame>; MediaKind::ALL.len()],
     pending_frames: Vec<OutputFrame>,
     screen_repeater: ScreenRepeater,
-    file: Option<RecordingFile>,
+    /// The open file and the time of its last write.
+    open_file: Option<(RecordingFile, Instant)>,
+    /// The file to continue if the grant turns out not to have ended.
+    closed_file: Option<ClosedFile>,
 }
 
 impl Recording {
@@ -42,7 +47,8 @@ impl Recording {
             chains: Default::default(),
             pending_frames: Vec::new(),
             screen_repeater: ScreenRepeater::default(),
-            file: None,
+            open_file: None,
+            closed_file: None,
         }
     }
 
@@ -90,10 +96,11 @@ impl Recording {
         let capture_times = new_frames.iter().map(|frame| frame.capture_time);
         let Some((start_time, end_time)) = capture_times.clone().min().zip(capture_times.max())
         else {
+            self.close_idle_file();
             return Ok(0);
         };
 
-        let (file, byte_count) = match self.file.take() {
+        let (file, byte_count) = match self.take_file() {
             Some(file) if new_frames.iter().all(|frame| file.has_track(frame.kind)) => {
                 file.append_frames(new_frames)?
             }
@@ -105,8 +112,24 @@ impl Recording {
                     .append_frames(&frames)?
             }
         };
-        self.file = Some(file);
+        self.open_file = Some((file, Instant::now()));
         Ok(byte_count)
+    }
+
+    fn close_idle_file(&mut self) {
+        if let Some((file, _)) = self
+            .open_file
+            .take_if(|(_, write_time)| write_time.elapsed() >= IDLE_TIMEOUT)
+        {
+            self.closed_file = file.close();
+        }
+    }
+
+    fn take_file(&mut self) -> Option<RecordingFile> {
+        match self.open_file.take() {
+            Some((file, _)) => Some(file),
+            None => self.closed_file.take()?.reopen(),
+        }
     }
 }
 

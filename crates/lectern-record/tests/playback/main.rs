@@ -1,5 +1,6 @@
 //! Records encoded media and decodes the files with ffprobe.
 
+mod closing;
 mod repetition;
 mod vlc;
 
