@@ -39,8 +39,48 @@ A skip frame brings its own CAVLC parameter set, so it needs no arithmetic coder
 VLC with 6 threads now shows 7 of 7 pictures within 20 ms of their times. With repetition removed it
 showed 5, in two bursts.
 
-The recorder cannot know that a slide is still current until later media arrives. Repetition stops 1 s
-before the present, which keeps the tracks interleaved, and a later slide is moved behind the repetitions.
+Repetition stops 1 s before the present, which keeps the tracks interleaved, and a later slide is moved
+behind the repetitions.
+
+At first only a later frame of the grant advanced the repetition, so a 15 s turn with nothing but a static
+screen gave a file of 0.001 s.
+
+| Option | Verdict |
+|---|---|
+| Repeat while the slot is held | It would invent up to 6.8 s after a speaker's crash. Not built. |
+| Repeat at each health check, up to 1 s before it | The check and the write each add 0.5 s, and the frame grid 0.2 s: 2.2 s missing after SIGKILL. Not built. |
+| **The health check passes on the receiver's screen age, and each write repeats up to that confirmation** | The worst case stays 1.7 s, and a station that does not record runs none of it. |
+
+## Closing a file
+
+A file was closed only when another grant used its slot, so the last one of a seminar kept its disk busy.
+
+| Option | Verdict |
+|---|---|
+| Close when the floor view loses the grant | An outage above 6.8 s looks the same, and must continue in the same file. |
+| Open for each write | The disk could be unmounted in the middle of a turn, and a renamed file would be split. |
+| **Close after 2 s without a write, and reopen** | One rule covers a release, a crash and an outage. |
+
+The reopened path must have the same length and modification time. An inode number is no identity: ext4
+reuses it, and FAT does not keep it.
+
+## Disk faults
+
+A slow disk was reported only when the queue overflowed, after about 2 min of one speaker. The writer now
+publishes the enqueue time of its oldest unsynchronized frame before each disk operation, and an age above
+the promised 2 s is the problem. A check that follows a pause of the process is skipped, because frames age then too.
+
+An unwritable directory used to end the station at its start, which cost a campus the live seminar. Only
+`ENOTDIR` and an invalid name still do. `EACCES` and a dangling symbolic link look like wrong settings, but
+are also what a disk that did not mount causes. The first probe runs on the writer thread, since `mkdir` blocks on a
+stalled disk. A probe every 2 s keeps a fault listed between turns.
+
+The directory is created before each file. Refusing when its device number has changed would keep recordings off an
+unmounted disk's mount point, but not at the start, and the number changes when a disk is plugged in again. The
+mount point's permissions do that job.
+
+A problem is logged whenever its message changes, so the exact count of dropped frames would be logged twice a
+second. The message has one significant digit, and `/metrics` the exact count.
 
 ## Wrong guesses
 

@@ -1,4 +1,4 @@
-//! `--record` through an outage, SIGKILL, a full or slow disk and a deleted file.
+//! `--record` through an outage, SIGKILL, disk faults, deletions and a static screen.
 
 use std::fs;
 use std::path::PathBuf;
@@ -8,13 +8,18 @@ use std::time::Duration;
 use lectern_station::ProblemKind;
 use lectern_trace::scenario::{Link, Profile};
 use lectern_types::MediaKind;
+use serde_json::{Value, json};
 
 use crate::media::{RtpProbe, RtpSource, encode_clip, read_time};
 use crate::network::{TIMEOUT, TestNetwork, TestStation, run_to_success};
 use crate::support::{Signal, wait_until};
 
+const DISK_FAULT_SHIM: &str = include_str!("disk_fault_shim.c");
+
 fn list_recordings(network: &TestNetwork) -> Vec<PathBuf> {
-    let entries = fs::read_dir(network.get_path("recordings")).unwrap();
+    let entries = fs::read_dir(network.get_path("recordings"))
+        .into_iter()
+        .flatten();
     entries.map(|entry| entry.unwrap().path()).collect()
 }
 
@@ -22,6 +27,23 @@ fn wait_for_recording(network: &TestNetwork) -> PathBuf {
     wait_until("a recording exists", TIMEOUT, || {
         list_recordings(network).pop()
     })
+}
+
+/// Starts station 1 with a recording, an RTP output and the C library `shim_source` preloaded.
+fn start_with_shim(network: &mut TestNetwork, shim_source: &str) -> TestStation {
+    fs::write(network.get_path("shim.c"), shim_source).unwrap();
+    run_to_success(&mut network.create_command("cc -shared -fPIC -o shim.so shim.c"));
+    let options = format!("--record recordings --rtp-output {}", network.rtp_output);
+    let (mut command, console) = network.create_station_command(1, &options);
+    command.env("LD_PRELOAD", network.get_path("shim.so"));
+    TestStation::start(command, console, &network.get_path("1.log"))
+}
+
+fn read_metric(station: &TestStation, name: &str) -> f64 {
+    let metrics = station.client.get_text("/metrics").unwrap();
+    let prefix = format!("lectern_{name} ");
+    let value = metrics.lines().find_map(|line| line.strip_prefix(&prefix));
+    value.expect(&metrics).parse().unwrap()
 }
 
 fn assert_continuous_audio(probe: &RtpProbe, frame_count: usize) {
@@ -124,13 +146,8 @@ fn full_disk_is_reported_and_does_not_disturb_the_live_output() {
 #[test]
 fn slow_disk_loses_no_frame_and_does_not_disturb_the_live_output() {
     let mut network = TestNetwork::start(Profile::Clear, 1);
-    fs::write(network.get_path("shim.c"), include_str!("slow_disk_shim.c")).unwrap();
-    run_to_success(&mut network.create_command("cc -shared -fPIC -o shim.so shim.c"));
     let sender = network.start_station(0, "--audio-input generated");
-    let options = format!("--record recordings --rtp-output {}", network.rtp_output);
-    let (mut command, console) = network.create_station_command(1, &options);
-    command.env("LD_PRELOAD", network.get_path("shim.so"));
-    let mut recorder = TestStation::start(command, console, &network.get_path("1.log"));
+    let mut recorder = start_with_shim(&mut network, include_str!("slow_disk_shim.c"));
     let start_time = read_time();
     let probe = network.start_probe(sender.acquire_floor().slot, MediaKind::Audio);
 
@@ -170,4 +187,106 @@ fn deleted_recording_is_reported_and_continues_in_a_new_file() {
     for stream in ["a", "v"] {
         assert!(!decode_recording(&network, stream).is_empty());
     }
+}
+
+#[test]
+fn deleted_directory_is_created_again_and_the_dropped_frames_are_counted() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let sender = network.start_station(0, "--audio-input generated");
+    let recorder = network.start_station(1, "--record recordings");
+    sender.acquire_floor();
+    wait_for_recording(&network);
+    fs::remove_dir_all(network.get_path("recordings")).unwrap();
+
+    wait_for_recording(&network);
+    let problem = recorder.wait_for_problem(ProblemKind::Recording);
+    assert!(problem.contains("frames dropped"), "{problem}");
+    let dropped_frame_count = read_metric(&recorder, "recording_dropped_frames_total");
+    assert!(dropped_frame_count > 0.0);
+    let status: Value = recorder.client.get_json("/api/status").unwrap();
+    assert_eq!(
+        status["recording"]["dropped_frame_count"].as_f64(),
+        Some(dropped_frame_count)
+    );
+}
+
+#[test]
+fn static_screen_without_audio_is_recorded_until_sigkill() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let sender = network.start_station(0, "--screen-input generated");
+    let mut recorder = network.start_station(1, "--record recordings");
+    let settings = json!({"size": "640x360", "screen": "static"});
+    sender.send_command("PUT", "/api/screen", settings);
+    sender.acquire_floor();
+    wait_until("the screen is received", TIMEOUT, || {
+        let slots = recorder.get_state().link.slots;
+        slots.iter().find_map(|slot| slot.screen_age_ms)
+    });
+    let start_time = read_time();
+    sleep(Duration::from_secs(8));
+    recorder.process.send_signal(Signal::SIGKILL);
+    let duration_s = (read_time() - start_time).as_secs_f64();
+    recorder.process.wait_for_exit(TIMEOUT);
+
+    let times = decode_recording(&network, "v");
+    assert!(times[times.len() - 1] >= duration_s - 2.0, "{times:?}");
+    assert!(times.windows(2).all(|pair| pair[1] - pair[0] < 1.2));
+}
+
+#[test]
+fn stalled_disk_is_reported_before_a_frame_is_dropped() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let sender = network.start_station(0, "--audio-input generated");
+    let recorder = start_with_shim(&mut network, DISK_FAULT_SHIM);
+    sender.acquire_floor();
+    wait_for_recording(&network);
+    fs::write(network.get_path("stalled"), "").unwrap();
+
+    let get_backlog_s = || read_metric(&recorder, "recording_backlog_seconds");
+    wait_until("the backlog grows", TIMEOUT, || {
+        (get_backlog_s() > 4.0).then_some(())
+    });
+    let problem = recorder.find_problem(ProblemKind::Recording);
+    assert_eq!(problem.unwrap(), "the disk is too slow for the recording");
+    fs::remove_file(network.get_path("stalled")).unwrap();
+    wait_until("the backlog is written", TIMEOUT, || {
+        (get_backlog_s() < 1.0).then_some(())
+    });
+    assert_eq!(
+        read_metric(&recorder, "recording_dropped_frames_total"),
+        0.0
+    );
+}
+
+/// Starts a station while the shim's `fault_file` exists, and removes that file during a turn.
+fn assert_start_with_disk_fault(fault_file: &str, error_number: i32, expected_text: &str) {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let fault_path = network.get_path(fault_file);
+    fs::write(&fault_path, error_number.to_string()).unwrap();
+    let sender = network.start_station(0, "--audio-input generated");
+    let mut recorder = start_with_shim(&mut network, DISK_FAULT_SHIM);
+    let problem = recorder.wait_for_problem(ProblemKind::Recording);
+    assert!(problem.contains(expected_text), "{problem}");
+    let probe = network.start_probe(sender.acquire_floor().slot, MediaKind::Audio);
+    probe.wait_for_frames(read_time(), 200);
+
+    fs::remove_file(fault_path).unwrap();
+    wait_for_recording(&network);
+    assert!(recorder.process.terminate(TIMEOUT).unwrap().success());
+    assert!(!decode_recording(&network, "a").is_empty());
+}
+
+#[test]
+fn station_starts_with_a_read_only_disk_and_records_once_it_is_writable() {
+    assert_start_with_disk_fault("errno", libc::EROFS, "Read-only file system");
+}
+
+#[test]
+fn station_starts_with_a_full_disk_and_records_once_it_has_space() {
+    assert_start_with_disk_fault("errno", libc::ENOSPC, "No space left");
+}
+
+#[test]
+fn station_starts_with_a_stalled_disk_and_records_once_it_responds() {
+    assert_start_with_disk_fault("stalled", 0, "too slow");
 }

@@ -8,6 +8,7 @@ use std::time::SystemTime;
 
 use lectern_types::{MediaKind, OutputFrame};
 
+use crate::directory::create_directory;
 use crate::matroska::Muxer;
 
 /// A file that is complete and synchronized to the disk after every append.
@@ -43,13 +44,14 @@ impl ClosedFile {
 }
 
 impl RecordingFile {
-    /// Creates a file whose name no other file in `directory` has.
+    /// Creates a file whose name no other file in `directory` has, and `directory` if necessary.
     pub(crate) fn create(
         directory: &Path,
         speaker_name: &str,
         start_time: SystemTime,
         muxer: Muxer,
     ) -> io::Result<Self> {
+        create_directory(directory)?;
         // XID_Continue comprises the letters, combining marks and digits of every script, and `_`.
         let stem = format!(
             "{}_{speaker_name}",

@@ -1,113 +1,109 @@
-//! The thread that isolates the live seminar from the disk.
+//! The queue that isolates the live seminar from the disk.
 
+use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::Arc;
+use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use lectern_types::limits::SLOT_COUNT;
-use lectern_types::{LocalTime, OutputFrame};
+use lectern_types::{FloorView, LinkStats, LocalTime, OutputFrame, SlotState};
 
-use crate::recording::Recording;
+use crate::directory::is_invalid_path;
+use crate::status::{RecordingStatus, SharedStatus};
+use crate::writer::{Message, Payload, Writer};
 
 /// Frames that may wait for the disk: about 30 s of four full senders, or 50 MB.
 const QUEUE_CAPACITY: usize = 16_384;
-/// The delay of a grant's first write, so that the header lists all of its sources.
-const FIRST_WRITE_DELAY: Duration = Duration::from_millis(1300);
-const WRITE_INTERVAL: Duration = Duration::from_millis(500);
+/// The longest time for which a stalled disk delays the start.
+const FIRST_PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A recording directory that cannot be used.
 #[derive(Debug, thiserror::Error)]
 #[error("cannot record to directory {directory:?}")]
 pub struct RecordError {
     directory: PathBuf,
-    source: std::io::Error,
-}
-
-/// The health of a [`Recorder`].
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct RecordingStatus {
-    /// Bytes synchronized to the disk.
-    pub written_bytes: u64,
-    /// Frames that were not recorded because the disk was too slow or failed.
-    pub dropped_frame_count: u64,
-    /// The write error that caused the latest drop, or `None` if the disk was too slow.
-    pub error: Option<String>,
-}
-
-#[derive(Clone, Default)]
-struct SharedStatus(Arc<Mutex<RecordingStatus>>);
-
-impl SharedStatus {
-    fn lock(&self) -> MutexGuard<'_, RecordingStatus> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
-    fn record_drop(&self, frame_count: usize, error: Option<String>) {
-        let mut status = self.lock();
-        status.dropped_frame_count += frame_count as u64;
-        status.error = error;
-    }
-}
-
-struct QueuedFrame {
-    output_time: LocalTime,
-    speaker_name: Arc<str>,
-    frame: OutputFrame,
+    source: io::Error,
 }
 
 /// Records every frame that it is given. Dropping it writes the remaining frames.
 pub struct Recorder {
-    writer: Option<(SyncSender<QueuedFrame>, JoinHandle<()>)>,
+    writer: Option<(SyncSender<Message>, JoinHandle<()>)>,
     status: SharedStatus,
 }
 
 impl Recorder {
-    /// Creates `directory` if necessary, verifies that it is writable and starts the writer thread.
+    /// Starts the writer thread, which creates `directory` if necessary.
+    ///
+    /// A path that cannot be a directory is an error. A disk fault is retried, and reported by
+    /// [`Self::get_status`].
     pub fn start(directory: &Path) -> Result<Self, RecordError> {
-        let (sender, receiver) = sync_channel(QUEUE_CAPACITY);
-        let status = SharedStatus::default();
-        let writer = Writer {
+        let build_error = |source| RecordError {
             directory: directory.into(),
-            status: status.clone(),
+            source,
         };
-        let thread = std::fs::create_dir_all(directory)
-            .and_then(|()| tempfile::tempfile_in(directory))
-            .and_then(|_| {
-                std::thread::Builder::new()
-                    .name("recorder".into())
-                    .spawn(move || writer.process_queue(&receiver))
+        let (sender, receiver) = sync_channel(QUEUE_CAPACITY);
+        let (probe_sender, probe_receiver) = sync_channel(1);
+        let status = SharedStatus::default();
+        let mut writer = Writer::new(directory.into(), status.clone());
+        let thread = std::thread::Builder::new()
+            .name("recorder".into())
+            .spawn(move || {
+                _ = probe_sender.send(writer.check_directory());
+                writer.process_queue(&receiver);
             })
-            .map_err(|source| RecordError {
-                directory: directory.into(),
-                source,
-            })?;
-        Ok(Self {
-            writer: Some((sender, thread)),
-            status,
-        })
+            .map_err(build_error)?;
+        match probe_receiver.recv_timeout(FIRST_PROBE_TIMEOUT) {
+            Ok(Err(error)) if is_invalid_path(&error) => Err(build_error(error)),
+            _ => Ok(Self {
+                writer: Some((sender, thread)),
+                status,
+            }),
+        }
     }
 
     /// Queues a frame that the station output at `now`. Never waits for the disk.
     pub fn record_frame(&self, now: LocalTime, speaker_name: &Arc<str>, frame: &OutputFrame) {
-        let queued_frame = QueuedFrame {
-            output_time: now,
+        let payload = Payload::Frame {
             speaker_name: speaker_name.clone(),
             frame: frame.clone(),
         };
-        if self
-            .writer
-            .as_ref()
-            .is_some_and(|(sender, _)| sender.try_send(queued_frame).is_err())
-        {
-            self.status.record_drop(1, None);
+        if !self.enqueue_message(now, payload) {
+            self.status.record_failure(1, None);
         }
     }
 
-    /// Returns the counters and the current error.
+    /// Extends each holder's static screen up to the time at which it was last known to be current.
+    ///
+    /// Call it at least every 0.5 s, after [`Self::record_frame`] for every frame that was output.
+    pub fn confirm_screens(&self, now: LocalTime, floor: &FloorView, stats: &LinkStats) {
+        for (slot_state, slot_stats) in floor.slots.iter().zip(&stats.slots) {
+            if let (SlotState::Held(holder), Some(age_ms)) = (slot_state, slot_stats.screen_age_ms)
+            {
+                let payload = Payload::ScreenConfirmation {
+                    grant: holder.grant,
+                    time: now - Duration::from_millis(age_ms),
+                };
+                self.enqueue_message(now, payload);
+            }
+        }
+    }
+
+    /// Returns the counters and the latest error.
     pub fn get_status(&self) -> RecordingStatus {
-        self.status.lock().clone()
+        self.status.get_snapshot()
+    }
+
+    /// Returns `false` if the queue is full.
+    fn enqueue_message(&self, now: LocalTime, payload: Payload) -> bool {
+        let message = Message {
+            output_time: now,
+            enqueue_time: Instant::now(),
+            payload,
+        };
+        self.writer
+            .as_ref()
+            .is_some_and(|(sender, _)| sender.try_send(message).is_ok())
     }
 }
 
@@ -117,74 +113,6 @@ impl Drop for Recorder {
             drop(sender);
             if thread.join().is_err() {
                 tracing::error!("the recorder thread panicked");
-            }
-        }
-    }
-}
-
-struct Writer {
-    directory: PathBuf,
-    status: SharedStatus,
-}
-
-impl Writer {
-    fn process_queue(&self, receiver: &Receiver<QueuedFrame>) {
-        let mut recordings: [Option<(Instant, Recording)>; SLOT_COUNT] = Default::default();
-        loop {
-            let next_write_time = recordings
-                .iter()
-                .flatten()
-                .map(|(write_time, _)| *write_time)
-                .min();
-            let timeout =
-                next_write_time.map_or(Duration::MAX, |write_time| write_time - Instant::now());
-            let first_frame = match receiver.recv_timeout(timeout) {
-                Err(RecvTimeoutError::Disconnected) => break,
-                result => result.ok(),
-            };
-            // The whole backlog goes into one write, so a slow disk gets fewer and larger writes.
-            for QueuedFrame {
-                output_time,
-                speaker_name,
-                frame,
-            } in first_frame.into_iter().chain(receiver.try_iter())
-            {
-                let entry = &mut recordings[frame.grant.slot.index()];
-                if let Some((_, mut ended)) =
-                    entry.take_if(|(_, recording)| recording.grant != frame.grant)
-                {
-                    self.write_recording(&mut ended);
-                }
-                let (_, recording) = entry.get_or_insert_with(|| {
-                    (
-                        Instant::now() + FIRST_WRITE_DELAY,
-                        Recording::new(frame.grant, speaker_name.clone()),
-                    )
-                });
-                recording.add_frame(output_time, speaker_name, frame);
-            }
-            for (write_time, recording) in recordings.iter_mut().flatten() {
-                if *write_time <= Instant::now() {
-                    *write_time = Instant::now() + WRITE_INTERVAL;
-                    self.write_recording(recording);
-                }
-            }
-        }
-        for (_, recording) in recordings.iter_mut().flatten() {
-            self.write_recording(recording);
-        }
-    }
-
-    fn write_recording(&self, recording: &mut Recording) {
-        let frame_count = recording.get_pending_frame_count();
-        match recording.write_pending_frames(&self.directory) {
-            Ok(byte_count) => self.status.lock().written_bytes += byte_count,
-            Err(error) => {
-                let message = format!("cannot write a recording in {:?}: {error}", self.directory);
-                if self.status.lock().error.as_ref() != Some(&message) {
-                    tracing::error!("{message}");
-                }
-                self.status.record_drop(frame_count, Some(message));
             }
         }
     }

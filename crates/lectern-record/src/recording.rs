@@ -17,7 +17,7 @@ use crate::repeater::ScreenRepeater;
 const MAX_FRAME_AGE: Duration = Duration::from_secs(2);
 /// A static screen is repeated up to this long before the present. A new slide that takes longer
 /// to arrive is recorded late by the excess.
-const REPETITION_DELAY: Duration = Duration::from_secs(1);
+pub(crate) const REPETITION_DELAY: Duration = Duration::from_secs(1);
 /// The longest reference chain that is retained for the start of a following file.
 const MAX_CHAIN_FRAME_COUNT: usize = 1024;
 /// A file is closed after this time without a write. The end of a turn can look like an outage.
@@ -32,6 +32,8 @@ pub(crate) struct Recording {
     chains: [Vec<OutputFrame>; MediaKind::ALL.len()],
     pending_frames: Vec<OutputFrame>,
     screen_repeater: ScreenRepeater,
+    /// The latest time at which the newest screen frame was known to be on the speaker's screen.
+    screen_confirmation_time: Option<LocalTime>,
     /// The open file and the time of its last write.
     open_file: Option<(RecordingFile, Instant)>,
     /// The file to continue if the grant turns out not to have ended.
@@ -47,6 +49,7 @@ impl Recording {
             chains: Default::default(),
             pending_frames: Vec::new(),
             screen_repeater: ScreenRepeater::default(),
+            screen_confirmation_time: None,
             open_file: None,
             closed_file: None,
         }
@@ -74,6 +77,19 @@ impl Recording {
         }
         // A joiner may output a grant's first frames before it has learned the holder's name.
         self.speaker_name = speaker_name;
+    }
+
+    /// Records that the newest screen frame was still on the speaker's screen at `time`.
+    pub(crate) fn confirm_screen(&mut self, time: LocalTime) {
+        self.screen_confirmation_time = Some(time);
+    }
+
+    /// Queues the repetitions of a static screen up to its confirmation, but not beyond `max_time`.
+    pub(crate) fn repeat_confirmed_screen(&mut self, max_time: LocalTime) {
+        if let Some(time) = self.screen_confirmation_time {
+            self.screen_repeater
+                .repeat_until(time.min(max_time), &mut self.pending_frames);
+        }
     }
 
     pub(crate) fn get_pending_frame_count(&self) -> usize {

@@ -23,6 +23,11 @@ const MIN_PLAYOUT_MARGIN: Duration = Duration::from_millis(30);
 /// The margin of the default playout delay on a 270 ms channel.
 const RECOMMENDED_PLAYOUT_MARGIN: Duration = Duration::from_millis(130);
 
+/// The most that a power cut may take from a recording.
+const MAX_RECORDING_BACKLOG: Duration = Duration::from_secs(2);
+/// A longer time between two health checks means that the process was paused.
+const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
 /// The state of the link at one health check.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct LinkSample {
@@ -38,7 +43,8 @@ pub(crate) struct Diagnosis {
     receive_buffer_bytes: usize,
     previous_sample: LinkSample,
     no_echo_check_count: u32,
-    unrecorded_frame_count: u64,
+    recording_failure_count: u64,
+    recording_check_time: Option<LocalTime>,
     /// The message and the expiry time of each current problem.
     problems: BTreeMap<ProblemKind, (String, LocalTime)>,
 }
@@ -50,7 +56,8 @@ impl Diagnosis {
             receive_buffer_bytes,
             previous_sample: LinkSample::default(),
             no_echo_check_count: 0,
-            unrecorded_frame_count: 0,
+            recording_failure_count: 0,
+            recording_check_time: None,
             problems: BTreeMap::new(),
         }
     }
@@ -98,13 +105,29 @@ impl Diagnosis {
     }
 
     pub fn check_recording(&mut self, now: LocalTime, status: RecordingStatus) {
-        if status.dropped_frame_count > self.unrecorded_frame_count {
-            self.unrecorded_frame_count = status.dropped_frame_count;
-            let message = status
-                .error
-                .unwrap_or("the disk is too slow for the recording".into());
-            self.report_incident(now, ProblemKind::Recording, message);
+        let has_failed = status.failure_count > self.recording_failure_count;
+        self.recording_failure_count = status.failure_count;
+        // Frames also age while the process is paused, which is no fault of the disk.
+        let was_running = self
+            .recording_check_time
+            .replace(now)
+            .is_some_and(|time| now - time <= MAX_CHECK_INTERVAL);
+        let is_slow = was_running && status.backlog > MAX_RECORDING_BACKLOG;
+        if !has_failed && !is_slow {
+            return;
         }
+        let mut message = status
+            .error
+            .filter(|_| has_failed)
+            .unwrap_or("the disk is too slow for the recording".into());
+        if let Some(exponent) = status.dropped_frame_count.checked_ilog10() {
+            // The message is logged when it changes, so it has one significant digit of the count.
+            let unit = 10_u64.pow(exponent);
+            let frame_count = status.dropped_frame_count / unit * unit;
+            message +=
+                &format!("; at least {frame_count} frames dropped since the station started");
+        }
+        self.report_incident(now, ProblemKind::Recording, message);
     }
 
     pub fn check_playout_delay(
@@ -226,6 +249,36 @@ mod tests {
         };
         assert!(get_problems(302).is_empty());
         assert!(get_problems(421)[0].message.ends_with("from 400 to 550"));
+    }
+
+    fn diagnose_recording(check_times_ms: &[i64], status: RecordingStatus) -> Option<String> {
+        let mut diagnosis = Diagnosis::new(String::new(), 0);
+        for time_ms in check_times_ms {
+            diagnosis.check_recording(LocalTime::from_micros(time_ms * 1000), status.clone());
+        }
+        Some(diagnosis.get_problems().pop()?.message)
+    }
+
+    #[test]
+    fn recording_backlog_above_two_seconds_is_reported_unless_the_process_was_paused() {
+        let build_status = |backlog_ms| RecordingStatus {
+            backlog: Duration::from_millis(backlog_ms),
+            ..RecordingStatus::default()
+        };
+        assert!(diagnose_recording(&[0, 500], build_status(1900)).is_none());
+        assert!(diagnose_recording(&[0, 500], build_status(2100)).is_some());
+        assert!(diagnose_recording(&[0, 5000], build_status(5000)).is_none());
+    }
+
+    #[test]
+    fn recording_problem_names_the_rounded_count_of_dropped_frames() {
+        let status = RecordingStatus {
+            dropped_frame_count: 3999,
+            failure_count: 3999,
+            ..RecordingStatus::default()
+        };
+        let message = diagnose_recording(&[0], status).unwrap();
+        assert!(message.contains("too slow") && message.contains("at least 3000 frames"));
     }
 
     #[test]

@@ -29,7 +29,7 @@ pub use error::StationError;
 pub use handle::StationHandle;
 pub use input::{CaptureInput, ScreenUpdate};
 pub use net::{DatagramReceiver, Interface};
-pub use status::{Problem, ProblemKind, StationInfo, StationStatus};
+pub use status::{Problem, ProblemKind, RecordingStats, StationInfo, StationStatus};
 pub use views::Subscription;
 
 /// Draws bytes from the operating system, so that cloned disk images differ.

@@ -5,7 +5,7 @@ use std::fmt::Display;
 use lectern_types::{FloorStatus, FloorView, LinkStats, Slot, SlotState};
 use strum::VariantArray;
 
-use crate::{ProblemKind, StationStatus};
+use crate::{ProblemKind, RecordingStats, StationStatus};
 
 pub(crate) fn render_metrics(status: &StationStatus, floor: &FloorView) -> String {
     let has_problem = |kind| status.problems.iter().any(|problem| problem.kind == kind);
@@ -73,6 +73,28 @@ pub(crate) fn render_metrics(status: &StationStatus, floor: &FloorView) -> Strin
             "Time since the last accepted packet.",
             link.silence_ms
                 .map_or(f64::NAN, |silence_ms| silence_ms as f64 / 1e3),
+        ),
+        render_recording(status.recording.unwrap_or_default()),
+    ]
+    .concat()
+}
+
+fn render_recording(stats: RecordingStats) -> String {
+    [
+        render_scalar(
+            "recording_written_bytes_total",
+            "Bytes of recordings synchronized to the disk.",
+            stats.written_bytes,
+        ),
+        render_scalar(
+            "recording_dropped_frames_total",
+            "Frames not recorded because the disk was too slow or failed.",
+            stats.dropped_frame_count,
+        ),
+        render_scalar(
+            "recording_backlog_seconds",
+            "Age of the oldest frame that is not yet synchronized to the disk.",
+            stats.backlog_ms as f64 / 1e3,
         ),
     ]
     .concat()

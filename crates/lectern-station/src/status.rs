@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use lectern_record::RecordingStatus;
 use lectern_types::{LinkStats, MediaKind, MediaRates, MediaSet};
 use serde::{Deserialize, Serialize};
 
@@ -28,8 +29,31 @@ pub struct StationStatus {
     pub link: LinkStats,
     /// Downlink datagrams that this host dropped because the receive buffer was full.
     pub local_drop_count: u64,
+    /// The recorder's counters, if the station records.
+    pub recording: Option<RecordingStats>,
     /// The faults that are present now.
     pub problems: Vec<Problem>,
+}
+
+/// The counters of a station that records.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct RecordingStats {
+    /// Bytes synchronized to the disk.
+    pub written_bytes: u64,
+    /// Frames that were not recorded because the disk was too slow or failed.
+    pub dropped_frame_count: u64,
+    /// The age of the oldest frame that is not yet synchronized to the disk.
+    pub backlog_ms: u64,
+}
+
+impl From<RecordingStatus> for RecordingStats {
+    fn from(status: RecordingStatus) -> Self {
+        Self {
+            written_bytes: status.written_bytes,
+            dropped_frame_count: status.dropped_frame_count,
+            backlog_ms: status.backlog.as_millis() as u64,
+        }
+    }
 }
 
 /// A fault that an operator can act on.
@@ -88,7 +112,7 @@ pub enum ProblemKind {
     ScreenInput,
     /// The key file could not be read again.
     KeyFile,
-    /// The recording loses frames.
+    /// The recording directory cannot be written, or its disk is too slow.
     Recording,
     /// The trace file cannot be written.
     TraceFile,

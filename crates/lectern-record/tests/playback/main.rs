@@ -268,9 +268,10 @@ fn recording_resumes_with_the_whole_chain_after_a_write_error() {
     let recorder = Recorder::start(directory.path()).unwrap();
     let frames = encode_talk(0, 2);
     std::fs::remove_dir(directory.path()).unwrap();
+    std::fs::write(directory.path(), "").unwrap();
     record_frames(&recorder, "Namur", &frames[..5]);
     wait_until(|| recorder.get_status().error.is_some());
-    std::fs::create_dir(directory.path()).unwrap();
+    std::fs::remove_file(directory.path()).unwrap();
     record_frames(&recorder, "Namur", &frames[5..]);
     wait_until(|| recorder.get_status().written_bytes > 0);
 
@@ -290,4 +291,21 @@ fn unusable_directory_is_refused_at_the_start() {
     let file = tempfile::NamedTempFile::new().unwrap();
     let error = Recorder::start(file.path()).err().unwrap();
     assert!(error.to_string().contains(file.path().to_str().unwrap()));
+}
+
+#[test]
+fn link_to_an_unmounted_disk_is_a_fault_that_is_retried() {
+    let directory = tempfile::tempdir().unwrap();
+    let [link, target] = ["link", "target"].map(|name| directory.path().join(name));
+    std::os::unix::fs::symlink(&target, &link).unwrap();
+    let recorder = Recorder::start(&link).unwrap();
+    wait_until(|| recorder.get_status().failure_count > 0);
+    let first_status = recorder.get_status();
+    wait_until(|| recorder.get_status().failure_count > first_status.failure_count);
+    assert_eq!(recorder.get_status().error, first_status.error);
+
+    std::fs::create_dir(&target).unwrap();
+    record_frames(&recorder, "Namur", &encode_talk(1, 1));
+    drop(recorder);
+    assert_eq!(list_files(&target).len(), 1);
 }

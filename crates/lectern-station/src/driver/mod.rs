@@ -254,6 +254,10 @@ impl Driver {
         StationStatus {
             link: self.station.get_stats(self.clock.read_time()),
             local_drop_count: self.downlink.get_drop_count(),
+            recording: self
+                .recorder
+                .as_ref()
+                .map(|recorder| recorder.get_status().into()),
             problems: self.diagnosis.get_problems(),
         }
     }
@@ -297,6 +301,7 @@ impl Driver {
             }
         }
         if let Some(recorder) = &self.recorder {
+            recorder.confirm_screens(now, &self.views.floor, &sample.stats);
             self.diagnosis.check_recording(now, recorder.get_status());
         }
         self.check_inputs(now);

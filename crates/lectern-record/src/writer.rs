@@ -1,0 +1,202 @@
+//! The thread that performs every disk operation.
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::{Duration, Instant};
+
+use lectern_types::limits::SLOT_COUNT;
+use lectern_types::{GrantId, LocalTime, OutputFrame};
+
+use crate::directory::probe_directory;
+use crate::recording::{REPETITION_DELAY, Recording};
+use crate::status::SharedStatus;
+
+/// The delay of a grant's first write, so that the header lists all of its sources.
+const FIRST_WRITE_DELAY: Duration = Duration::from_millis(1300);
+const WRITE_INTERVAL: Duration = Duration::from_millis(500);
+/// The delay from a failure to the next probe, which keeps a fault reported while nobody speaks.
+const PROBE_INTERVAL: Duration = Duration::from_secs(2);
+
+/// An element of the queue. `output_time` and `enqueue_time` are one instant on two clocks.
+pub(crate) struct Message {
+    pub output_time: LocalTime,
+    pub enqueue_time: Instant,
+    pub payload: Payload,
+}
+
+pub(crate) enum Payload {
+    Frame {
+        speaker_name: Arc<str>,
+        frame: OutputFrame,
+    },
+    /// The newest screen frame of `grant` was still on the speaker's screen at `time`.
+    ScreenConfirmation { grant: GrantId, time: LocalTime },
+}
+
+struct ScheduledRecording {
+    recording: Recording,
+    write_time: Instant,
+    /// The enqueue time of the oldest frame that is not on the disk.
+    backlog_start_time: Option<Instant>,
+}
+
+pub(crate) struct Writer {
+    directory: PathBuf,
+    status: SharedStatus,
+    recordings: [Option<ScheduledRecording>; SLOT_COUNT],
+    /// Present while the latest disk operation has failed.
+    probe_time: Option<Instant>,
+    /// The output time and the enqueue time of the newest message.
+    clock_sample: (LocalTime, Instant),
+}
+
+impl Writer {
+    pub(crate) fn new(directory: PathBuf, status: SharedStatus) -> Self {
+        Self {
+            directory,
+            status,
+            recordings: Default::default(),
+            probe_time: None,
+            clock_sample: (LocalTime::default(), Instant::now()),
+        }
+    }
+
+    /// Probes the directory, and reports and returns the error.
+    pub(crate) fn check_directory(&mut self) -> io::Result<()> {
+        self.start_disk_operation();
+        self.probe_time = None;
+        probe_directory(&self.directory).inspect_err(|error| self.report_failure(0, error))
+    }
+
+    /// Runs until the queue is disconnected, and then writes the remaining frames.
+    pub(crate) fn process_queue(mut self, receiver: &Receiver<Message>) {
+        loop {
+            self.status
+                .set_backlog_start_time(self.get_backlog_start_time());
+            let first_message = match receiver.recv_timeout(self.compute_timeout()) {
+                Err(RecvTimeoutError::Disconnected) => break,
+                result => result.ok(),
+            };
+            // The whole backlog goes into one write, so a slow disk gets fewer and larger writes.
+            for message in first_message.into_iter().chain(receiver.try_iter()) {
+                self.handle_message(message);
+            }
+            for slot_index in 0..SLOT_COUNT {
+                if self.recordings[slot_index]
+                    .as_ref()
+                    .is_some_and(|entry| entry.write_time <= Instant::now())
+                {
+                    self.write_recording(slot_index, REPETITION_DELAY);
+                }
+            }
+            if self.probe_time.is_some_and(|time| time <= Instant::now()) {
+                _ = self.check_directory();
+            }
+        }
+        for slot_index in 0..SLOT_COUNT {
+            self.finish_recording(slot_index);
+        }
+    }
+
+    fn compute_timeout(&self) -> Duration {
+        let entries = self.recordings.iter().flatten();
+        let due_times = entries.map(|entry| entry.write_time).chain(self.probe_time);
+        due_times
+            .min()
+            .map_or(Duration::MAX, |time| time - Instant::now())
+    }
+
+    fn get_backlog_start_time(&self) -> Option<Instant> {
+        let entries = self.recordings.iter().flatten();
+        entries.filter_map(|entry| entry.backlog_start_time).min()
+    }
+
+    /// Publishes the backlog before an operation that may block. Later frames wait in the queue.
+    fn start_disk_operation(&self) {
+        let start_time = self.get_backlog_start_time().unwrap_or_else(Instant::now);
+        self.status.set_backlog_start_time(Some(start_time));
+    }
+
+    fn handle_message(&mut self, message: Message) {
+        self.clock_sample = (message.output_time, message.enqueue_time);
+        match message.payload {
+            Payload::Frame {
+                speaker_name,
+                frame,
+            } => {
+                let entry = self.select_recording(frame.grant, &speaker_name);
+                entry.backlog_start_time.get_or_insert(message.enqueue_time);
+                entry
+                    .recording
+                    .add_frame(message.output_time, speaker_name, frame);
+            }
+            Payload::ScreenConfirmation { grant, time } => {
+                if let Some(entry) = &mut self.recordings[grant.slot.index()]
+                    && entry.recording.grant == grant
+                {
+                    entry.recording.confirm_screen(time);
+                }
+            }
+        }
+    }
+
+    /// Returns the recording of `grant`, which replaces that of an earlier grant of its slot.
+    fn select_recording(
+        &mut self,
+        grant: GrantId,
+        speaker_name: &Arc<str>,
+    ) -> &mut ScheduledRecording {
+        let slot_index = grant.slot.index();
+        if self.recordings[slot_index]
+            .as_ref()
+            .is_some_and(|entry| entry.recording.grant != grant)
+        {
+            self.finish_recording(slot_index);
+        }
+        self.recordings[slot_index].get_or_insert_with(|| ScheduledRecording {
+            recording: Recording::new(grant, speaker_name.clone()),
+            write_time: Instant::now() + FIRST_WRITE_DELAY,
+            backlog_start_time: None,
+        })
+    }
+
+    fn finish_recording(&mut self, slot_index: usize) {
+        self.write_recording(slot_index, Duration::ZERO);
+        self.recordings[slot_index] = None;
+    }
+
+    /// Writes a slot's frames, and its static screen up to `repetition_delay` before the present.
+    fn write_recording(&mut self, slot_index: usize, repetition_delay: Duration) {
+        self.start_disk_operation();
+        let Some(entry) = &mut self.recordings[slot_index] else {
+            return;
+        };
+        entry.write_time = Instant::now() + WRITE_INTERVAL;
+        entry.backlog_start_time = None;
+        let (output_time, enqueue_time) = self.clock_sample;
+        let recording = &mut entry.recording;
+        recording.repeat_confirmed_screen(output_time + enqueue_time.elapsed() - repetition_delay);
+        let frame_count = recording.get_pending_frame_count();
+        match recording.write_pending_frames(&self.directory) {
+            Ok(0) => {}
+            Ok(byte_count) => {
+                self.status.record_write(byte_count);
+                self.probe_time = None;
+            }
+            Err(error) => self.report_failure(frame_count, &error),
+        }
+    }
+
+    fn report_failure(&mut self, dropped_frame_count: usize, error: &io::Error) {
+        let message = format!("cannot write a recording in {:?}: {error}", self.directory);
+        // The station reports the status, except for the last writes before it exits.
+        if dropped_frame_count > 0 && self.status.get_snapshot().error.as_ref() != Some(&message) {
+            tracing::error!("{message}");
+        }
+        self.status
+            .record_failure(dropped_frame_count, Some(message));
+        self.probe_time = Some(Instant::now() + PROBE_INTERVAL);
+    }
+}
