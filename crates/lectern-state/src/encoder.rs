@@ -70,6 +70,12 @@ impl ItemEncoder {
             first_transfer_symbol_count: get_transfer_symbol_count(source_count),
         };
         encoder.compact_bytes = encoder.get_source_bytes();
+        if encoder.accepts_updates() {
+            // A station that misses this transfer may need a third one, so it gets all of the cycle
+            // that the second one leaves.
+            encoder.first_transfer_symbol_count =
+                encoder.get_cycle_symbol_count() - get_transfer_symbol_count(source_count);
+        }
         encoder
     }
 
