@@ -30,7 +30,7 @@ pub(crate) struct Questions {
     next_id: QuestionId,
     queue: QuestionList,
     own_questions: Vec<OwnQuestion>,
-    /// The own questions that the user dismissed, as opposed to the presenter.
+    /// The own questions that the user dismissed, as opposed to the presenter, oldest first.
     withdrawn_ids: Vec<QuestionId>,
     /// The questions that left the queue without a dismissal, oldest first.
     orphaned_questions: Vec<Question>,
@@ -102,14 +102,9 @@ impl Questions {
             .find(|own| own.question.id == id)
         {
             own.status = QuestionStatus::Dismissed;
-            self.withdrawn_ids.retain(|&other_id| {
-                other_id != id
-                    && self
-                        .own_questions
-                        .iter()
-                        .any(|own| own.question.id == other_id)
-            });
+            self.withdrawn_ids.retain(|&other_id| other_id != id);
             self.withdrawn_ids.push(id);
+            keep_newest_ids(&mut self.withdrawn_ids);
         } else if !is_listed(&self.queue, id) {
             return Err(CommandError::NoSuchQuestion);
         } else if is_presenter {
@@ -121,6 +116,23 @@ impl Questions {
             return Err(CommandError::NotPresenter);
         }
         Ok(())
+    }
+
+    /// Returns [`Self::get_submissions`] after the own questions that an earlier presenter queued.
+    /// A new presenter's copy may lack those, and its queue takes a whole transfer to show that.
+    pub(crate) fn get_hand_over_submissions(&self) -> QuestionList {
+        let submissions = self.get_submissions();
+        let own_questions = self.own_questions.iter();
+        let queued_questions = own_questions
+            .filter(|own| own.status == QuestionStatus::Queued)
+            .map(|own| &own.question);
+        QuestionList {
+            questions: queued_questions
+                .chain(&*submissions.questions)
+                .cloned()
+                .collect(),
+            dismissed_ids: submissions.dismissed_ids,
+        }
     }
 
     /// Returns the own submissions, the oldest orphaned questions and the dismissals that the queue lacks.
@@ -237,12 +249,7 @@ impl Questions {
         self.orphaned_questions.truncate(MAX_QUESTION_COUNT);
         self.seen_dismissed_ids
             .retain(|id| !queue.dismissed_ids.contains(id));
-        self.seen_dismissed_ids.drain(
-            ..self
-                .seen_dismissed_ids
-                .len()
-                .saturating_sub(MAX_DISMISSED_COUNT),
-        );
+        keep_newest_ids(&mut self.seen_dismissed_ids);
         self.seen_dismissed_ids
             .extend_from_slice(&queue.dismissed_ids);
         self.queue = queue;
@@ -255,6 +262,11 @@ impl Questions {
         self.own_questions
             .retain(|own| own.status == QuestionStatus::Sending);
     }
+}
+
+/// Shortens `ids`, which are oldest first, to [`MAX_DISMISSED_COUNT`].
+fn keep_newest_ids(ids: &mut Vec<QuestionId>) {
+    ids.drain(..ids.len().saturating_sub(MAX_DISMISSED_COUNT));
 }
 
 fn is_listed(queue: &QuestionList, id: QuestionId) -> bool {

@@ -28,6 +28,8 @@ pub struct SoftState {
     announcer: Announcer,
     collectors: [Option<Collector>; SLOT_COUNT],
     questions: Questions,
+    /// The presenter whose queue `questions` holds.
+    queue_author: Option<GrantId>,
     submission_phase: SubmissionPhase,
     queue_expiry_time: Option<LocalTime>,
     view: StateView,
@@ -42,6 +44,7 @@ impl SoftState {
             announcer: Announcer::new(now),
             collectors: Default::default(),
             questions: Questions::new(station_name, QuestionId(seed)),
+            queue_author: None,
             submission_phase: SubmissionPhase::Idle,
             queue_expiry_time: None,
             view: StateView::default(),
@@ -244,8 +247,15 @@ impl SoftState {
         self.submission_phase = self
             .submission_phase
             .advance(now, has_submissions, holds_slot);
+        let presenter = self.floor.presenter.as_ref();
+        let submissions = if presenter.is_some_and(|holder| Some(holder.grant) != self.queue_author)
+        {
+            self.questions.get_hand_over_submissions()
+        } else {
+            self.questions.get_submissions()
+        };
         self.announcer
-            .set_items(now, [Item::Submissions(self.questions.get_submissions())]);
+            .set_items(now, [Item::Submissions(submissions)]);
 
         let view = self.build_view();
         self.is_view_changed |= view != self.view;
@@ -269,12 +279,15 @@ impl SoftState {
             }
             self.announcer
                 .set_items(now, [Item::Queue(self.questions.queue().clone())]);
-        } else if let Some((_, announcement)) = self.get_presenter_announcement() {
-            if let Some(Item::Queue(queue)) = announcement.get_item(ItemKind::Queue) {
-                self.questions.set_queue(queue.clone());
-            } else if !announcement.summary.has_item[ItemKind::Queue as usize] {
-                self.questions.set_queue(QuestionList::default());
-            }
+            self.queue_author = self.floor.floor_status.grant();
+        } else if let Some((grant, announcement)) = self.get_presenter_announcement() {
+            let queue = match announcement.get_item(ItemKind::Queue) {
+                Some(Item::Queue(queue)) => queue.clone(),
+                _ if announcement.summary.has_item[ItemKind::Queue as usize] => return,
+                _ => QuestionList::default(),
+            };
+            self.questions.set_queue(queue);
+            self.queue_author = Some(grant);
         }
     }
 

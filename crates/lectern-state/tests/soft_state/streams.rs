@@ -108,3 +108,37 @@ fn question_does_not_wait_for_the_transfer_of_a_dismissed_queue() {
     network.advance_ms(1500);
     assert!(network.views.iter().all(|view| view.questions.len() == 1));
 }
+
+#[test]
+fn holder_resubmits_to_a_new_presenter_before_its_queue_arrives() {
+    let mut network = fill_queue(30);
+    ask_question(&mut network, 0);
+    network.set_floor(&[0, 1], Some(1));
+    network.advance_ms(1000);
+    assert_eq!(network.views[1].questions.len(), 31);
+}
+
+#[test]
+fn withdrawal_outlives_the_list_of_own_questions() {
+    let mut network = fill_queue(1);
+    network.stations[0] = SoftState::new("restarted".into(), network.now, 1);
+    network.set_floor(&[], None);
+    for _ in 0..30 {
+        let own_questions = &network.views[1].own_questions;
+        let id = own_questions.last().unwrap().question.id;
+        network.stations[1]
+            .dismiss_question(network.now, id)
+            .unwrap();
+        ask_question(&mut network, 1);
+        network.advance_ms(1);
+    }
+    let expected = network.views[1]
+        .own_questions
+        .last()
+        .unwrap()
+        .question
+        .clone();
+    network.set_floor(&[0, 1, 2], Some(0));
+    network.advance_ms(5000);
+    assert_eq!(*network.views[5].questions, [expected]);
+}
