@@ -122,10 +122,7 @@ impl Questions {
     /// A new presenter's copy may lack those, and its queue takes a whole transfer to show that.
     pub(crate) fn get_hand_over_submissions(&self) -> QuestionList {
         let submissions = self.get_submissions();
-        let own_questions = self.own_questions.iter();
-        let queued_questions = own_questions
-            .filter(|own| own.status == QuestionStatus::Queued)
-            .map(|own| &own.question);
+        let queued_questions = self.iter_own_questions(QuestionStatus::Queued);
         QuestionList {
             questions: queued_questions
                 .chain(&*submissions.questions)
@@ -136,29 +133,33 @@ impl Questions {
     }
 
     /// Returns the own submissions, the oldest orphaned questions and the dismissals that the queue lacks.
+    /// Own questions are listed even if the queue is full, since the presenter's may have room again.
     pub(crate) fn get_submissions(&self) -> QuestionList {
-        let mut submissions = self.get_own_submissions();
+        let own_questions = Vec::from_iter(self.iter_own_questions(QuestionStatus::Sending));
         let mut byte_count = 0;
         let mut questions: Vec<_> = self
             .orphaned_questions
             .iter()
             .filter(|question| !self.is_removed(question.id))
-            .take(MAX_QUESTION_COUNT - self.queue.questions.len() - submissions.questions.len())
+            .take(
+                MAX_QUESTION_COUNT.saturating_sub(self.queue.questions.len() + own_questions.len()),
+            )
             .take_while(|question| {
                 byte_count += question.asker.len() + question.text.len();
                 byte_count <= MAX_RELAYED_BYTES
             })
             .cloned()
             .collect();
-        for question in submissions.questions.iter() {
+        for question in own_questions {
             if !questions.contains(question) {
                 questions.push(question.clone());
             }
         }
-        submissions.questions = questions.into();
         let open_ids = self.queue.questions.iter().map(|question| question.id);
-        submissions.dismissed_ids = open_ids.filter(|&id| self.is_removed(id)).collect();
-        submissions
+        QuestionList {
+            questions: questions.into(),
+            dismissed_ids: open_ids.filter(|&id| self.is_removed(id)).collect(),
+        }
     }
 
     fn is_removed(&self, id: QuestionId) -> bool {
@@ -170,23 +171,26 @@ impl Questions {
         while self.apply_submissions(&self.get_submissions()) {}
     }
 
-    /// Returns the own questions that the queue lacks and has room for, and the withdrawn ones it lists.
-    pub(crate) fn get_own_submissions(&self) -> QuestionList {
-        QuestionList {
-            questions: self
-                .own_questions
-                .iter()
-                .filter(|own| own.status == QuestionStatus::Sending)
-                .take(MAX_QUESTION_COUNT - self.queue.questions.len())
-                .map(|own| own.question.clone())
-                .collect(),
-            dismissed_ids: self
-                .withdrawn_ids
-                .iter()
-                .copied()
-                .filter(|&id| is_listed(&self.queue, id))
-                .collect(),
-        }
+    /// Returns whether the queue has room for an own question that it lacks, or lists a withdrawn one.
+    pub(crate) fn has_own_submissions(&self) -> bool {
+        let is_withdrawn = |question: &Question| self.withdrawn_ids.contains(&question.id);
+        self.has_room()
+            && self
+                .iter_own_questions(QuestionStatus::Sending)
+                .next()
+                .is_some()
+            || self.queue.questions.iter().any(is_withdrawn)
+    }
+
+    fn has_room(&self) -> bool {
+        self.queue.questions.len() < MAX_QUESTION_COUNT
+    }
+
+    fn iter_own_questions(&self, status: QuestionStatus) -> impl Iterator<Item = &Question> {
+        let own_questions = self.own_questions.iter();
+        own_questions
+            .filter(move |own| own.status == status)
+            .map(|own| &own.question)
     }
 
     /// Merges a holder's submissions and returns whether the queue changed. Only the presenter calls this.
@@ -202,7 +206,8 @@ impl Questions {
             .iter()
             .filter(|&&id| is_listed(queue, id))
             .peekable();
-        if added_questions.peek().is_none() && removed_ids.peek().is_none() {
+        let can_add = self.has_room() && added_questions.peek().is_some();
+        if !can_add && removed_ids.peek().is_none() {
             return false;
         }
         let dismissed_ids: Vec<_> = queue

@@ -241,8 +241,8 @@ impl SoftState {
         self.update_queue(now);
 
         // Only the user's own questions justify a request for a slot.
-        let has_submissions = self.floor.presenter.is_some()
-            && self.questions.get_own_submissions() != QuestionList::default();
+        let has_submissions =
+            self.floor.presenter.is_some() && self.questions.has_own_submissions();
         let holds_slot = self.floor.floor_status.grant().is_some();
         self.submission_phase = self
             .submission_phase

@@ -142,3 +142,34 @@ fn withdrawal_outlives_the_list_of_own_questions() {
     network.advance_ms(5000);
     assert_eq!(*network.views[5].questions, [expected]);
 }
+
+#[test]
+fn holder_submits_while_its_copy_of_the_queue_is_full() {
+    let mut network = Network::new(4);
+    network.set_floor(&[0, 1], Some(0));
+    for index in 0..15 {
+        network.stations[1] = SoftState::new("asker".into(), network.now, 100 * (index + 1));
+        network.set_floor(&[0], Some(0));
+        network.advance_ms(400);
+        (0..10).for_each(|_| ask_question(&mut network, 1));
+        network.set_floor(&[0, 1], Some(0));
+        network.advance_ms(10_000);
+    }
+    ask_question(&mut network, 0);
+    ask_question(&mut network, 2);
+    assert_eq!(network.views[2].questions.len(), 150);
+    assert!(!network.stations[2].needs_slot());
+
+    // The new presenter's first transfer hides the vacancy for over 6 s.
+    network.set_floor(&[2, 3], Some(3));
+    network.advance_ms(1);
+    let id = network.views[3].questions[0].id;
+    network.stations[3]
+        .dismiss_question(network.now, id)
+        .unwrap();
+    network.advance_ms(2000);
+    assert_eq!(
+        network.views[3].questions.last().unwrap().asker,
+        "station-2"
+    );
+}
