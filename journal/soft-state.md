@@ -17,7 +17,7 @@ The rejected options were calculated, not built.
 | All cold state as one coded object | A presenter who drags a focus area restarts the description for ever. |
 | Round robin between items | A 64 kB description beside 8 kB of labels gets half the rate: over 23 s against a bound of 21. |
 | One symbol per second for a small item | 2 or 3 copies in 3 s. At 5% loss, some station in 1,000 misses them in 12% to 92% of changes. |
-| **Three separate rate limits, a rateless code per item, shares in proportion to size, 3 repair symbols per cycle** | Chosen. |
+| **Three separate rate limits, a rateless code per item, shares in proportion to size, 3 repair symbols per cycle** | Chosen. The limits and the repair count were later replaced: see "Two transfers per cycle". |
 
 Measured in the crate's tests with 300 receivers, 5% loss and 50 ms of reordering: seven mixes from
 1 byte to 128 kB all arrive at least 400 ms inside their bound, and no second exceeds 118 kbit.
@@ -80,3 +80,84 @@ Failing seeds, in rain. The stream is `question-stream`: 60 questions of 500 byt
 
 The two failures at 32 kB are new stations that get the queue up to 2.2 s late. By our reasoning a compaction discarded their symbols; we did
 not trace it. A limit relative to the whole cycle would make that rarer, but not impossible, and was not tried.
+
+## Two transfers per cycle
+
+The independent check found questions up to 1.7 s late at running stations, in a stream with removals. No scenario could
+remove a question, so we added `remove_question`. The checker was blind too: every change restarted the one timer of the
+whole queue, so in a stream a removed question never had to disappear. With a timer per question, the old schedule failed 91 of
+100 seeds of a copy of that stream, and 29 of 100 seeds, not 2, of `question-stream` with 32 kB.
+
+A trace of compactions and of discarded decoders confirmed the cause. Beside 32 kB, the queue was compacted every 7 to 8 s,
+which was about one of its transfers. A change waited for one transfer and travelled in the next. In the seed of `question-stream`
+that we traced, a station that had decoded nothing lost its symbols to a compaction.
+
+The real error was in the budget. A changing list needs two transfers in the worst case, and the cycle held one. The description
+was not needed to break it: 140 questions of 500 bytes alone took 242% of the limit. Two transfers at 4 kB/s need about 86 kbit/s, and
+cold items had 47, while the 55 of the rectangles and the pointer were mostly idle.
+
+| Option | Result |
+|---|---|
+| A growth limit relative to all cold state | Calculated. It makes compactions rarer, but the worst case is still two transfers, and it does nothing for a queue alone. |
+| Priority for the queue within 47 kbit/s | Calculated. Two transfers pass the limit from about 15 kB of questions. |
+| Keep sending the old version beside the new one | Reasoned only. A released receiver keeps one decoder, and would discard it at every switch. |
+| Lend the idle rate, with the old limit as the guarantee | Calculated. A moving pointer and 256 rectangles take it all back. |
+| **One rate limit. Each item reserves what its deadline needs, two transfers for a list, and changes get the rest** | Chosen. `docs/protocol-state.md` has the argument. |
+
+To leave 86 kbit/s, unchanged rectangles now repeat at 16 kbit/s in place of 36, in smaller symbols, and the pointer can slow to 10 Hz.
+
+### What each part gains
+
+Each row removes one part from the final schedule. The figures are the worst share of the limit for one question, with the
+failing seeds of 48 in brackets, in rain. Load A is 19 open questions of 500 bytes, 1.3 changes of each kind per second and a 32 kB
+description. Load B is 40 questions, 4 per second, 256 rectangles and a moving pointer. Four stations keep restarting in both.
+
+| Schedule | Load A | Load B |
+|---|--:|--:|
+| Old | 136% (44) | 167% (48) |
+| **Final** | 23% | 80% |
+| One transfer per cycle | 26% | 85% |
+| No unreserved rate for first transfers | 70% | 80% |
+| Neither of those two | 107% (35) | 103% (12) |
+| 3 repair symbols per transfer, whatever `K` | 25% | 108% (7) |
+| No deadline, so at most 60 kbit/s reserved | 23% | 83% |
+| The pointer never slows | 23% | 82% |
+| No new version during a first transfer | 23% | 80% |
+
+Either the second transfer or the unreserved rate is enough for these loads. The first gives the guarantee, and the second the speed.
+The last three parts gain little or nothing here. The calculated bound needs the deadline and the slower pointer, and the new version
+matters only when a large queue is dismissed at once, which `question_does_not_wait_for_the_transfer_of_a_dismissed_queue` covers.
+
+### Costs
+
+| In the simulator, seed 1 | Old | New |
+|---|--:|--:|
+| `standard-slides`: control, mean and worst second | 1.06%, 1.15% | 1.05%, 1.27% |
+| `standard-motion`: screen kbit/s, screen delay p99 in ms | 1,909, 1,005 | 1,909, 1,004 |
+| `large-state`: control, mean and worst second | 1.54%, 1.94% | 1.88%, 3.05% |
+| 256 rectangles at a new station, worst share of 3 s | 35% | 61% |
+
+With three holders at the full state rate and 400 requesters in 3,750 kbit/s slots, control peaked at 538 of 750 kbit/s over 5 s,
+and a holder at 154 of 178 kbit/s over 1 s.
+
+### What the sweeps found
+
+The first sweep had 25 chosen loads of 100 seeds and 40 random loads of 16 seeds. It varied the description, the labels, the size, number
+and rate of questions, hand-overs, restarts of the presenter, and rain, loss and storm.
+
+| Failure | Cause | Change |
+|---|---|---|
+| 112% of the limit in 1 seed, with 140 questions, 256 rectangles and a pointer | A running station missed a first transfer through loss and a fade, and a compaction followed. | That transfer takes all that the cycle has spare: 3 more symbols at `K` = 46. |
+| A new presenter lacked the old presenter's question, in 24 seeds of 2 loads | The asker learned of that only from a transfer of the whole queue. | Holders submit their open questions until that queue arrives. |
+| A withdrawn question returned after the presenter restarted, in 5 seeds | The asker forgot a withdrawal after 20 more questions, and a relay restored the question. | It keeps 150 withdrawals. |
+| A question was 0.8 s late at the presenter in 1 seed of the second sweep | The presenter had room, and the asker's copy of the queue had not. | Only the request for a slot depends on room. |
+| `silent_receivers` in 8 seeds of 2 loads with 7 to 10 removals per second | The presenter dismissed a question before its asker saw it queued. The checker counts 5 s from the dismissal, and the release alone takes 4.5 s. | None. The asker cannot know of the dismissal sooner. |
+
+The second sweep used new seeds for the chosen loads. Its worst shares were 87% for a question, 83% for a description or labels, and 60% for rectangles.
+After the last change, 40 new random loads of 16 seeds had no failure, and worst shares of 79%, 74% and 51%.
+
+Wrong guesses:
+
+- That the large description caused the delay. It only made the limit and the queue's transfer long together.
+- That 3 repair symbols suffice because the code is rateless. They do only while no compaction follows: 5% of 80 symbols is already 4.
+- That the two failing seeds showed a rare case. The checker hid the rest.
