@@ -13,11 +13,11 @@ use lectern_types::limits::DEFAULT_PLAYOUT_DELAY;
 use lectern_types::{LocalTime, MediaKind};
 
 use crate::media::{RtpSource, encode_clip, read_time};
-use crate::network::{JOIN_LIMIT, TIMEOUT, TestNetwork, TestStation, run_to_success};
+use crate::network::{JOIN_LIMIT, TIMEOUT, TestNetwork, TestStation};
 use crate::support::{Signal, wait_until};
 
 /// Sends a frame every 10 ms that holds its index and its send time, until the result is dropped.
-fn start_timestamped_audio(address: SocketAddr) -> Arc<UdpSocket> {
+pub fn start_timestamped_audio(address: SocketAddr) -> Arc<UdpSocket> {
     let socket = Arc::new(UdpSocket::bind((address.ip(), 0)).unwrap());
     let (weak_socket, start_time) = (Arc::downgrade(&socket), read_time());
     thread::spawn(move || {
@@ -39,7 +39,7 @@ fn start_timestamped_audio(address: SocketAddr) -> Arc<UdpSocket> {
 }
 
 /// Asserts that the frames are in order and on time, and returns how many are missing among them.
-fn check_playout(frames: &[RtpFrame]) -> i64 {
+pub fn check_playout(frames: &[RtpFrame]) -> i64 {
     let read_field =
         |frame: &RtpFrame, index: usize| i64::from_be_bytes(frame.data.as_chunks().0[index]);
     for frame in frames {
@@ -93,12 +93,7 @@ fn no_queued_audio_is_played_after_a_receiver_or_a_sender_was_stopped() {
 #[test]
 fn wall_clock_steps_interrupt_neither_audio_nor_the_grant() {
     let mut network = TestNetwork::start(Profile::Clear, 1);
-    fs::write(
-        network.get_path("shim.c"),
-        include_str!("wall_clock_shim.c"),
-    )
-    .unwrap();
-    run_to_success(&mut network.create_command("cc -shared -fPIC -o shim.so shim.c"));
+    let shim = network.build_shim(include_str!("wall_clock_shim.c"));
     let offset_file = fs::File::create(network.get_path("wall-clock-offset")).unwrap();
     offset_file.set_len(10).unwrap();
     let input = network.allocate_address();
@@ -108,7 +103,7 @@ fn wall_clock_steps_interrupt_neither_audio_nor_the_grant() {
     ];
     let stations = [0, 1].map(|index| {
         let (mut command, console) = network.create_station_command(index, &options[index]);
-        command.env("LD_PRELOAD", network.get_path("shim.so"));
+        command.env("LD_PRELOAD", &shim);
         TestStation::start(command, console, &network.get_path(&format!("{index}.log")))
     });
     let grant = stations[0].acquire_floor();

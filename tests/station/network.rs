@@ -127,6 +127,13 @@ impl TestNetwork {
         )
     }
 
+    /// Compiles the C `source` and returns the path of the library, for `LD_PRELOAD`.
+    pub fn build_shim(&self, source: &str) -> PathBuf {
+        fs::write(self.get_path("shim.c"), source).unwrap();
+        run_to_success(&mut self.create_command("cc -shared -fPIC -o shim.so shim.c"));
+        self.get_path("shim.so")
+    }
+
     pub fn start_receiver(&mut self, index: usize) -> TestStation {
         self.start_station(index, &format!("--rtp-output {}", self.rtp_output))
     }

@@ -48,6 +48,8 @@ pub(crate) struct Driver {
     uplink: Option<DatagramSender>,
     /// Whether the result of [`Self::clone_receive_sockets`] is out of date.
     pub has_new_downlink: bool,
+    /// Downlink datagrams that were dropped because their arrival time is unknown.
+    discarded_datagram_count: u64,
     last_arrival_time: LocalTime,
     media_arrivals: MediaArrivals,
     playout_delay: Duration,
@@ -91,21 +93,31 @@ impl Driver {
     /// Returns the time at which the last datagram was handled.
     fn receive_downlink(&mut self) -> Option<LocalTime> {
         let mut last_read_time = None;
-        self.downlink
-            .drain_queue(|read_time, arrival_time, datagram| {
-                let now = *last_read_time.insert(self.clock.to_local_time(read_time));
-                let arrival_time = self.clock.to_local_time(arrival_time);
-                self.last_arrival_time = arrival_time;
-                for packet in split_datagram(datagram) {
-                    if let Ok(header) = Header::parse(packet)
-                        && !header.kind.is_control()
-                    {
-                        self.media_arrivals
-                            .record_arrival(header.grant.slot, arrival_time);
-                    }
-                    self.station.handle_datagram(now, arrival_time, packet);
+        let previous_discard_count = self.discarded_datagram_count;
+        self.downlink.read_arrivals(|arrival, datagram| {
+            let now = *last_read_time.insert(self.clock.to_local_time(arrival.read_time));
+            let arrival_time = self.clock.to_local_time(arrival.time);
+            self.last_arrival_time = arrival_time;
+            // A guess would corrupt the mapping of the sender's clock, or revive stale media.
+            if arrival.is_time_unknown() {
+                self.discarded_datagram_count += 1;
+                return;
+            }
+            for packet in split_datagram(datagram) {
+                if let Ok(header) = Header::parse(packet)
+                    && !header.kind.is_control()
+                {
+                    self.media_arrivals
+                        .record_arrival(header.grant.slot, arrival_time);
                 }
-            });
+                self.station.handle_datagram(now, arrival_time, packet);
+            }
+        });
+        if let count @ 1.. = self.discarded_datagram_count - previous_discard_count {
+            tracing::warn!(
+                "dropped {count} queued datagram(s) of unknown age: the wall clock stepped"
+            );
+        }
         last_read_time
     }
 
@@ -253,7 +265,7 @@ impl Driver {
     pub fn get_status(&mut self) -> StationStatus {
         StationStatus {
             link: self.station.get_stats(self.clock.read_time()),
-            local_drop_count: self.downlink.get_drop_count(),
+            local_drop_count: self.downlink.get_drop_count() + self.discarded_datagram_count,
             recording: self
                 .recorder
                 .as_ref()

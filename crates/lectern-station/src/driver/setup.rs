@@ -75,6 +75,7 @@ pub(crate) fn build_driver(options: &StationOptions) -> Result<(StationInfo, Dri
         downlink,
         uplink: uplink.transpose()?,
         has_new_downlink: false,
+        discarded_datagram_count: 0,
         last_arrival_time: now,
         media_arrivals: MediaArrivals::default(),
         playout_delay: info.playout_delay,

@@ -4,14 +4,15 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::Context;
-use lectern_rtp::{Depacketizer, H264Analyzer, H264Error, RtpFrame};
+use lectern_rtp::{Depacketizer, H264Analyzer, H264Error, RtpFrame, get_clock_rate};
+use lectern_trace::SECOND;
 use lectern_types::{GrantId, InputFrame, LocalTime, MediaKind, MediaRates};
 
 use super::admission::Admission;
 use crate::ProblemKind;
 use crate::clock::Clock;
 use crate::driver::Driver;
-use crate::net::{DEFAULT_RECEIVE_BUFFER_BYTES, DatagramReceiver};
+use crate::net::{Arrival, DEFAULT_RECEIVE_BUFFER_BYTES, DatagramReceiver};
 
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a screen frame may be overdue before receivers are told that the picture is not live.
@@ -81,8 +82,10 @@ impl RtpInput {
     fn receive_frames(&mut self, clock: Clock, grant: Option<GrantId>) -> Vec<InputFrame> {
         let now = clock.read_time();
         let mut rtp_frames = Vec::new();
-        self.socket.drain_queue(|_, arrival_time, datagram| {
-            let arrival_time = clock.to_local_time(arrival_time);
+        let mut last_arrival = None;
+        self.socket.read_arrivals(|arrival, datagram| {
+            last_arrival = Some(arrival);
+            let arrival_time = clock.to_local_time(arrival.time);
             if let Err(error) = self.depacketizer.handle_packet(arrival_time, datagram) {
                 self.last_error = Some(error.to_string());
             }
@@ -91,6 +94,9 @@ impl RtpInput {
             }));
         });
         rtp_frames.extend(std::iter::from_fn(|| self.depacketizer.poll_frame(now)));
+        if let Some(arrival) = last_arrival {
+            correct_arrival_times(self.kind, &mut rtp_frames, arrival, clock);
+        }
         let frames: Vec<_> = rtp_frames
             .into_iter()
             .filter_map(|frame| self.admit_frame(frame))
@@ -225,6 +231,35 @@ impl RtpInput {
         let silence =
             || (self.grant.is_some() && is_silent).then(|| "no frames are arriving".to_owned());
         self.admission.describe_refusal().or_else(silence)
+    }
+}
+
+/// Keeps `frames` from looking newer than they are, and so playing late, if the wall clock stepped
+/// while they were queued. `last_arrival` is that of the newest datagram.
+fn correct_arrival_times(
+    kind: MediaKind,
+    frames: &mut Vec<RtpFrame>,
+    last_arrival: Arrival,
+    clock: Clock,
+) {
+    let (Some(earliest_time), Some(first_frame)) = (last_arrival.earliest_time, frames.first())
+    else {
+        return;
+    };
+    let first_timestamp = first_frame.rtp_timestamp;
+    if kind == MediaKind::Audio && last_arrival.is_time_unknown() {
+        return frames.clear();
+    }
+    // Pictures are kept, since a static screen may never be sent again. They are spaced by their
+    // RTP timestamps, or the backlog would be refused as a burst.
+    for frame in frames {
+        let ticks = match kind {
+            MediaKind::Audio => 0,
+            _ => frame.rtp_timestamp.wrapping_sub(first_timestamp) as i32,
+        };
+        let offset = i64::from(ticks.max(0)) * SECOND / i64::from(get_clock_rate(kind));
+        frame.first_arrival_time =
+            clock.to_local_time(last_arrival.read_time.min(earliest_time + offset));
     }
 }
 

@@ -4,19 +4,17 @@ use std::net::{IpAddr, SocketAddr};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::{io, mem, ptr};
 
-use lectern_trace::{MILLISECOND, Micros, SECOND, read_observer_clock};
+use lectern_trace::{Micros, SECOND, read_observer_clock};
 use socket2::{Domain, InterfaceIndexOrAddress, Socket, Type};
 
 use super::Interface;
-use crate::clock::read_wall_clock;
+use super::arrival::{Arrival, Backlog, ClockReading, QUEUEING_TOLERANCE};
 
 const BATCH_LENGTH: usize = 12;
 /// Holds any UDP datagram. The extra cache lines keep the buffers in different cache sets.
 const BUFFER_BYTES: usize = 65_536 + 1_472;
 /// Bounds one call, so that a flood cannot starve the timers.
 const MAX_BATCH_COUNT: usize = 1024;
-/// Time that a datagram may take from the kernel's timestamp to the socket's queue.
-const QUEUEING_TOLERANCE: Micros = 5 * MILLISECOND;
 
 /// The only control message that the socket enables.
 #[repr(C)]
@@ -30,8 +28,7 @@ pub struct DatagramReceiver {
     socket: Socket,
     /// Zeroed pages that become resident only as far as datagrams fill them.
     buffers: Vec<u8>,
-    /// The clocks when the queue was last empty.
-    drained_at: ClockReading,
+    backlog: Backlog,
     /// The drops of the sockets that this one replaced.
     pub(crate) previous_drop_count: u64,
 }
@@ -67,7 +64,7 @@ impl DatagramReceiver {
         Ok(Self {
             socket,
             buffers: vec![0; BATCH_LENGTH * BUFFER_BYTES],
-            drained_at: ClockReading::read(),
+            backlog: Backlog::starting_at(ClockReading::read()),
             previous_drop_count: 0,
         })
     }
@@ -80,6 +77,14 @@ impl DatagramReceiver {
 
     /// Calls `handle_datagram(read_time, arrival_time, datagram)`, in host time, until the queue is empty.
     pub fn drain_queue(&mut self, mut handle_datagram: impl FnMut(Micros, Micros, &mut [u8])) {
+        self.read_arrivals(|arrival, datagram| {
+            handle_datagram(arrival.read_time, arrival.time, datagram)
+        });
+    }
+
+    /// Calls `handle_datagram` until the queue is empty.
+    pub(crate) fn read_arrivals(&mut self, mut handle_datagram: impl FnMut(Arrival, &mut [u8])) {
+        let mut drain_time = None;
         for _ in 0..MAX_BATCH_COUNT {
             let mut entries = [(0, 0); BATCH_LENGTH];
             let start_time = read_observer_clock();
@@ -87,14 +92,22 @@ impl DatagramReceiver {
             let now = ClockReading::read();
             let buffers = self.buffers.chunks_exact_mut(BUFFER_BYTES);
             for (&(length, wall_time), buffer) in entries[..count].iter().zip(buffers) {
-                let arrival_time = convert_timestamp(wall_time, self.drained_at, now);
-                handle_datagram(now.host_time, arrival_time, &mut buffer[..length]);
+                self.backlog.push_datagram(
+                    wall_time,
+                    now,
+                    &mut buffer[..length],
+                    &mut handle_datagram,
+                );
             }
             // If the process was paused around the system call, the queue may have filled again.
             if count < BATCH_LENGTH && now.host_time - start_time < QUEUEING_TOLERANCE {
-                self.drained_at = now;
-                return;
+                drain_time = Some(now);
+                break;
             }
+        }
+        self.backlog.flush_datagrams(&mut handle_datagram);
+        if let Some(now) = drain_time {
+            self.backlog = Backlog::starting_at(now);
         }
     }
 
@@ -185,74 +198,4 @@ fn join_group(socket: &Socket, ip: IpAddr, interface_index: u32) -> io::Result<(
     result.map_err(|error| {
         io::Error::other(format!("cannot join the group; check --interface: {error}"))
     })
-}
-
-#[derive(Clone, Copy)]
-struct ClockReading {
-    host_time: Micros,
-    /// Wall clock minus host time.
-    wall_offset: i64,
-}
-
-impl ClockReading {
-    fn read() -> Self {
-        // In this order, preemption between the two reads can only make arrivals look later.
-        let wall_time = read_wall_clock();
-        let host_time = read_observer_clock();
-        Self {
-            host_time,
-            wall_offset: wall_time - host_time,
-        }
-    }
-}
-
-/// Converts the wall-clock timestamp of a datagram that arrived between two readings to host time.
-///
-/// If the wall clock stepped in between, either offset may apply. The later plausible result is
-/// chosen: an arrival that looks late is mere jitter, but an early one would corrupt clock tracking.
-fn convert_timestamp(wall_time: i64, before: ClockReading, after: ClockReading) -> Micros {
-    let plausible_times = before.host_time - QUEUEING_TOLERANCE..=after.host_time;
-    let candidates = [before, after].map(|reading| wall_time - reading.wall_offset);
-    let latest_time = candidates
-        .into_iter()
-        .filter(|time| plausible_times.contains(time))
-        .max();
-    latest_time.unwrap_or(after.host_time)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn wall_clock_step_during_a_pause_keeps_arrival_times() {
-        let before = ClockReading {
-            host_time: 100 * SECOND,
-            wall_offset: 5000 * SECOND,
-        };
-        for step in [-10 * SECOND, 0, 10 * SECOND] {
-            let after = ClockReading {
-                host_time: 103 * SECOND,
-                wall_offset: before.wall_offset + step,
-            };
-            for (arrival_time, reading) in [(101 * SECOND, before), (102 * SECOND, after)] {
-                let wall_time = arrival_time + reading.wall_offset;
-                assert_eq!(convert_timestamp(wall_time, before, after), arrival_time);
-            }
-        }
-    }
-
-    #[test]
-    fn ambiguous_or_missing_timestamp_is_never_early() {
-        let before = ClockReading {
-            host_time: 0,
-            wall_offset: 5000 * SECOND,
-        };
-        let after = ClockReading {
-            host_time: 60 * SECOND,
-            wall_offset: 5010 * SECOND,
-        };
-        assert_eq!(convert_timestamp(5030 * SECOND, before, after), 30 * SECOND);
-        assert_eq!(convert_timestamp(0, before, after), after.host_time);
-    }
 }

@@ -1,0 +1,96 @@
+//! Wall-clock steps while a station is paused with datagrams in its sockets.
+
+use std::fs::File;
+use std::io::Write;
+use std::thread::sleep;
+use std::time::{Duration, UNIX_EPOCH};
+
+use lectern_trace::scenario::Profile;
+use lectern_types::MediaKind;
+
+use crate::faults::{check_playout, start_timestamped_audio};
+use crate::media::{RtpSource, encode_clip, read_time};
+use crate::network::{JOIN_LIMIT, TestNetwork, TestStation};
+use crate::support::Signal;
+
+const SENDER: usize = 0;
+const RECEIVER: usize = 1;
+const STEP_INTERVAL: Duration = Duration::from_millis(700);
+
+/// Pauses station `paused_index` once for each list of steps, and checks the audio that follows.
+fn check_steps_in_pauses(paused_index: usize, pauses: &[&[i64]]) {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let shim = network.build_shim(include_str!("clock_steps_shim.c"));
+    let step_path = network.get_path("steps");
+    let mut step_file = File::create(&step_path).unwrap();
+    let clip = encode_clip(
+        &network,
+        "testsrc2=s=1280x720:r=30:d=1",
+        "-bf 0 -b:v 1500k -maxrate 1500k -bufsize 750k",
+    );
+    let (audio_input, video_input) = (network.allocate_address(), network.allocate_address());
+    let options = [
+        format!("--audio-input rtp://{audio_input} --video-input rtp://{video_input}"),
+        format!("--rtp-output {}", network.rtp_output),
+    ];
+    let mut stations = [SENDER, RECEIVER].map(|index| {
+        let (mut command, console) = network.create_station_command(index, &options[index]);
+        if index == paused_index {
+            command.env("LD_PRELOAD", &shim);
+            command.env("CLOCK_STEP_FILE", &step_path);
+        }
+        TestStation::start(command, console, &network.get_path(&format!("{index}.log")))
+    });
+    let grant = stations[SENDER].acquire_floor();
+    let probe = network.start_probe(grant.slot, MediaKind::Audio);
+    let _audio_source = start_timestamped_audio(audio_input);
+    let _video_source = RtpSource::start(video_input, 1, clip.into_iter().cycle());
+    probe.wait_for_frames(read_time(), 150);
+
+    let station = &mut stations[paused_index];
+    for steps_ms in pauses {
+        station.process.send_signal(Signal::SIGSTOP);
+        for step_ms in *steps_ms {
+            sleep(STEP_INTERVAL);
+            let wall_time = UNIX_EPOCH.elapsed().unwrap().as_micros() as i64;
+            let entry = [wall_time, 1000 * step_ms].map(i64::to_ne_bytes).concat();
+            step_file.write_all(&entry).unwrap();
+        }
+        sleep(STEP_INTERVAL / 2);
+        let resume_time = read_time();
+        station.process.send_signal(Signal::SIGCONT);
+        // The first frame may be one whose hand-over the signal interrupted.
+        let frames = &probe.wait_for_frames(resume_time, 200)[1..];
+        let recovery_time = frames[0].last_arrival_time - resume_time;
+        assert!(
+            recovery_time <= JOIN_LIMIT,
+            "{recovery_time:?} after {steps_ms:?}"
+        );
+        let missing_count = check_playout(frames);
+        // A sender whose lease expires just after the pause waits for its echo.
+        assert!(
+            missing_count == 0 || paused_index == SENDER,
+            "{missing_count} frames are missing after {steps_ms:?}"
+        );
+        assert_eq!(station.find_grant("station-0"), Some(grant));
+        assert!(!station.read_log().contains("refused"));
+    }
+}
+
+#[test]
+fn steps_in_a_pause_of_the_sender_play_no_late_audio() {
+    check_steps_in_pauses(SENDER, &[&[200], &[-500], &[500, -500], &[-500, 500]]);
+}
+
+#[test]
+fn steps_in_a_pause_of_the_sender_do_not_get_its_video_refused() {
+    check_steps_in_pauses(SENDER, &[&[10_000; 5]]);
+}
+
+#[test]
+fn steps_in_a_pause_of_the_receiver_do_not_delay_its_recovery() {
+    check_steps_in_pauses(
+        RECEIVER,
+        &[&[-500, 900], &[-10_000, 1000], &[-500, 500], &[500, -500]],
+    );
+}
