@@ -119,11 +119,15 @@ fn describe_slot(slot: &SlotResponse) -> String {
     }
 }
 
+/// Describes the loss on the link. Local drops have their own count.
 fn describe_loss(stats: &SlotStats) -> String {
     match stats.received_packet_count + stats.lost_packet_count {
         0 => String::new(),
         packet_count => {
-            let loss_percent = 100.0 * stats.lost_packet_count as f64 / packet_count as f64;
+            let link_lost_count = stats
+                .lost_packet_count
+                .saturating_sub(stats.locally_lost_packet_count);
+            let loss_percent = 100.0 * link_lost_count as f64 / packet_count as f64;
             format!("; {loss_percent:.1}% of {packet_count} packets lost")
         }
     }

@@ -14,6 +14,7 @@ use lectern_types::{LocalTime, MediaKind};
 
 use crate::media::{RtpSource, encode_clip, read_time};
 use crate::network::{JOIN_LIMIT, TIMEOUT, TestNetwork, TestStation};
+use crate::operation::run_status;
 use crate::support::{Signal, wait_until};
 
 /// Sends a frame every 10 ms that holds its index and its send time, until the result is dropped.
@@ -169,4 +170,7 @@ fn overflow_of_a_small_receive_buffer_is_counted_apart_from_link_loss() {
             .unwrap()
             .contains("lectern_link_lost_packets 0\n")
     );
+    let status = run_status(&network, 4);
+    assert_eq!(status.matches("; 0.0% of").count(), 4, "{status}");
+    assert!(status.contains(" 0 fades"), "{status}");
 }

@@ -30,7 +30,7 @@ fn assert_refusal(network: &TestNetwork, subcommand: &str, arguments: &str, expe
     );
 }
 
-fn run_status(network: &TestNetwork, index: usize) -> String {
+pub fn run_status(network: &TestNetwork, index: usize) -> String {
     run_to_success(
         create_command("status")
             .arg("--config")
@@ -206,4 +206,14 @@ fn silence_a_missing_echo_and_unreadable_packets_are_diagnosed() {
     assert_eq!(station.find_problem(ProblemKind::NothingArriving), None);
     socket.send_to(b"another protocol", downlink).unwrap();
     station.wait_for_problem(ProblemKind::ForeignTraffic);
+}
+
+#[test]
+fn trace_file_problem_names_a_full_disk() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let (mut command, console) = network.create_station_command(0, "--trace-file /dev/full");
+    command.env("LC_ALL", "C");
+    let station = TestStation::start(command, console, &network.get_path("0.log"));
+    let message = station.wait_for_problem(ProblemKind::TraceFile);
+    assert!(message.contains("No space left on device"), "{message}");
 }

@@ -45,6 +45,7 @@ interface OwnStatus {
 interface SlotStats {
   received_packet_count: number;
   lost_packet_count: number;
+  locally_lost_packet_count: number;
   source_silence_ms: (number | null)[];
   screen_age_ms: number | null;
 }

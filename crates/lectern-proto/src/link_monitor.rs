@@ -38,6 +38,10 @@ pub(crate) struct LinkMonitor {
     grant_start_time: LocalTime,
     /// The end and length of a gap in reception, until a sequence number shows whether it hid packets.
     unclassified_gap: Option<(LocalTime, Duration)>,
+    /// Whether this host has dropped a datagram since the last accepted packet.
+    has_local_drop: bool,
+    /// The arrival of the first packet after the newest local drop.
+    local_drop_end_time: Option<LocalTime>,
 }
 
 impl LinkMonitor {
@@ -78,6 +82,10 @@ impl LinkMonitor {
                 .is_some_and(|echo_delay_ms| delay_ms < 2.0 * echo_delay_ms)
     }
 
+    pub(crate) fn record_local_drop(&mut self) {
+        self.has_local_drop = true;
+    }
+
     pub(crate) fn record_echo(&mut self) {
         self.counters.echo_count += 1;
     }
@@ -106,7 +114,10 @@ impl LinkMonitor {
         } else if held_grant.is_some_and(|grant| grant.slot == slot) && !is_hand_over {
             self.counters.collision_count += 1;
         }
-        if let Some(previous_time) = self.last_arrival_time.replace(arrival_time)
+        let previous_time = self.last_arrival_time.replace(arrival_time);
+        if std::mem::take(&mut self.has_local_drop) {
+            self.local_drop_end_time = Some(arrival_time);
+        } else if let Some(previous_time) = previous_time
             && arrival_time - previous_time >= MIN_FADE_DURATION
         {
             self.unclassified_gap = Some((arrival_time, arrival_time - previous_time));
@@ -127,16 +138,20 @@ impl LinkMonitor {
             streams.control_source_id = Some(header.source_id);
         }
         let newest_packet = &mut streams.newest_packets[header.kind as usize];
-        let lost_count = &mut self.counters.slots[grant.slot.index()].lost_packet_count;
+        let stats = &mut self.counters.slots[grant.slot.index()];
 
         match *newest_packet {
             Some((sequence, _)) if header.sequence < sequence => {
                 // A reordered packet was counted as lost when its successor arrived.
-                *lost_count = lost_count.saturating_sub(1);
+                stats.lost_packet_count = stats.lost_packet_count.saturating_sub(1);
                 return;
             }
             Some((sequence, previous_time)) if header.sequence > sequence + 1 => {
-                *lost_count += header.sequence - sequence - 1;
+                let lost_count = header.sequence - sequence - 1;
+                stats.lost_packet_count += lost_count;
+                if self.local_drop_end_time > Some(previous_time) {
+                    stats.locally_lost_packet_count += lost_count;
+                }
                 if let Some((_, duration)) = self
                     .unclassified_gap
                     .take_if(|(end_time, _)| *end_time > previous_time)

@@ -99,6 +99,12 @@ impl Station {
         }
     }
 
+    /// Notes that this host dropped datagrams before the next one, so that the statistics do not
+    /// attribute the gap to the link.
+    pub fn record_local_drop(&mut self) {
+        self.monitor.record_local_drop();
+    }
+
     /// The packets that were in flight at the own release are dropped, and are no replays.
     fn is_echo_of_released_grant(&self, arrival_time: LocalTime, packet: &[u8]) -> bool {
         Header::parse(packet).is_ok_and(|header| {

@@ -198,6 +198,33 @@ fn invalid_packets_are_counted_by_cause_and_change_nothing() {
 }
 
 #[test]
+fn stats_tell_a_local_drop_from_a_later_fade() {
+    let mut network = Network::start_lecture();
+    for is_local in [true, false] {
+        network.is_listener_cut = true;
+        network.advance_ms(200);
+        network.is_listener_cut = false;
+        if is_local {
+            network.stations[LISTENER].record_local_drop();
+        }
+        network.advance_ms(1000);
+
+        let stats = network.get_stats(LISTENER);
+        let slot = stats
+            .slots
+            .iter()
+            .max_by_key(|slot| slot.lost_packet_count)
+            .unwrap();
+        assert!(slot.locally_lost_packet_count > 0);
+        assert_eq!(
+            slot.locally_lost_packet_count == slot.lost_packet_count,
+            is_local
+        );
+        assert_eq!(stats.fade_count, u64::from(!is_local));
+    }
+}
+
+#[test]
 fn stats_report_a_fade_its_lost_packets_and_the_echo() {
     let mut network = Network::start_lecture();
     network.is_listener_cut = true;

@@ -1,7 +1,7 @@
 //! The file behind `--trace-file`.
 
 use std::fs::File;
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
@@ -20,19 +20,39 @@ impl TraceFile {
         Command::new("cat")
             .stdin(Stdio::piped())
             .stdout(file)
+            .stderr(Stdio::piped())
             .process_group(0)
             .spawn()
             .map(Self)
+    }
+
+    /// Closes the pipe, waits until `cat` exits, and returns why it failed, if it did.
+    fn wait_for_exit(&mut self) -> io::Result<()> {
+        let status = self.0.wait()?;
+        let Some(mut stderr) = self.0.stderr.take().filter(|_| !status.success()) else {
+            return Ok(());
+        };
+        let mut message = String::new();
+        stderr.read_to_string(&mut message)?;
+        let cause = match message.trim().trim_start_matches("cat: ") {
+            "" => &status.to_string(),
+            cause => cause,
+        };
+        Err(io::Error::other(format!(
+            "cannot write --trace-file: {cause}"
+        )))
     }
 }
 
 impl Write for TraceFile {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0
-            .stdin
-            .as_mut()
-            .ok_or(io::ErrorKind::BrokenPipe)?
-            .write(bytes)
+        let pipe = self.0.stdin.as_mut().ok_or(io::ErrorKind::BrokenPipe)?;
+        match pipe.write(bytes) {
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => {
+                self.wait_for_exit().and(Err(error))
+            }
+            result => result,
+        }
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -41,8 +61,10 @@ impl Write for TraceFile {
 }
 
 impl Drop for TraceFile {
-    /// Closes the pipe and waits until the file is complete. `cat` prints its own errors.
+    /// Waits until the file is complete.
     fn drop(&mut self) {
-        _ = self.0.wait();
+        if let Err(error) = self.wait_for_exit() {
+            tracing::error!("{error}");
+        }
     }
 }

@@ -28,6 +28,9 @@ pub struct SlotStats {
     pub received_packet_count: u64,
     /// Packets missing from the sequence numbers of the slot's holders.
     pub lost_packet_count: u64,
+    /// The part of `lost_packet_count` that is in gaps in which this host dropped datagrams.
+    #[serde(default)]
+    pub locally_lost_packet_count: u64,
     /// Time since the last packet of each source of the current holder, indexed by `MediaKind`.
     pub source_silence_ms: [Option<u64>; 3],
     /// Time since the screen frame shown was last known to be on the sender's screen.
@@ -43,7 +46,7 @@ pub struct LinkStats {
     pub rejected: RejectionCounts,
     /// Time since the last accepted packet.
     pub silence_ms: Option<u64>,
-    /// Gaps of at least 80 ms in reception during which packets were lost.
+    /// Gaps of at least 80 ms in reception during which packets were lost, and none by this host.
     pub fade_count: u64,
     /// Length of the newest fade.
     pub last_fade_ms: Option<u64>,

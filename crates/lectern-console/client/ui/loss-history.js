@@ -1,4 +1,4 @@
-/** @file Packet loss per second over the last minute. */
+/** @file The link's packet loss per second over the last minute. */
 
 const HISTORY_LENGTH = 60;
 
@@ -31,7 +31,10 @@ export class LossHistory {
     this.#buckets = [...this.#buckets, ...emptyBuckets].slice(-HISTORY_LENGTH);
     this.#newestSecond = second;
     const total = sumCounts(
-      link.slots.map((slot) => ({ received: slot.received_packet_count, lost: slot.lost_packet_count })),
+      link.slots.map((slot) => ({
+        received: slot.received_packet_count,
+        lost: slot.lost_packet_count - slot.locally_lost_packet_count,
+      })),
     );
     // The counters restart with the station.
     if (this.#previousTotal && total.received >= this.#previousTotal.received) {

@@ -36,6 +36,7 @@ impl Driver {
             let mut downlink = open_downlink(options, Some(&interface))?;
             downlink.previous_drop_count = self.downlink.get_drop_count();
             self.downlink = downlink;
+            self.socket_drop_count = 0;
             self.has_new_downlink = true;
         }
         self.uplink = uplink.or(self.uplink.take());

@@ -50,6 +50,8 @@ pub(crate) struct Driver {
     pub has_new_downlink: bool,
     /// Downlink datagrams that were dropped because their arrival time is unknown.
     discarded_datagram_count: u64,
+    /// The drop count that came with the newest downlink datagram.
+    socket_drop_count: u32,
     last_arrival_time: LocalTime,
     media_arrivals: MediaArrivals,
     playout_delay: Duration,
@@ -101,7 +103,11 @@ impl Driver {
             // A guess would corrupt the mapping of the sender's clock, or revive stale media.
             if arrival.is_time_unknown() {
                 self.discarded_datagram_count += 1;
-                return;
+                return self.station.record_local_drop();
+            }
+            if arrival.socket_drop_count != self.socket_drop_count {
+                self.socket_drop_count = arrival.socket_drop_count;
+                self.station.record_local_drop();
             }
             for packet in split_datagram(datagram) {
                 if let Ok(header) = Header::parse(packet)

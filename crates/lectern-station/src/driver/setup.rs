@@ -76,6 +76,7 @@ pub(crate) fn build_driver(options: &StationOptions) -> Result<(StationInfo, Dri
         uplink: uplink.transpose()?,
         has_new_downlink: false,
         discarded_datagram_count: 0,
+        socket_drop_count: 0,
         last_arrival_time: now,
         media_arrivals: MediaArrivals::default(),
         playout_delay: info.playout_delay,

@@ -16,6 +16,13 @@ const MAX_UNCERTAINTY: Micros = 100 * MILLISECOND;
 const MAX_HELD_BYTES: usize = 8 << 20;
 const MAX_READING_ATTEMPT_COUNT: usize = 8;
 
+/// What the kernel attaches to a datagram when it queues it.
+#[derive(Clone, Copy, Default)]
+pub(super) struct KernelMetadata {
+    pub wall_time: i64,
+    pub drop_count: u32,
+}
+
 /// The arrival of one datagram, in host time.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Arrival {
@@ -24,6 +31,8 @@ pub(crate) struct Arrival {
     pub time: Micros,
     /// The start of the period in which the datagram arrived, if the wall clock stepped in it.
     pub earliest_time: Option<Micros>,
+    /// The datagrams that the socket had dropped before this one. The count wraps.
+    pub socket_drop_count: u32,
 }
 
 impl Arrival {
@@ -85,12 +94,12 @@ impl Backlog {
     /// Passes the next datagram to `handle_datagram`, or holds it back if it follows a pause.
     pub fn push_datagram(
         &mut self,
-        wall_time: i64,
+        metadata: KernelMetadata,
         now: ClockReading,
         datagram: &mut [u8],
         handle_datagram: &mut impl FnMut(Arrival, &mut [u8]),
     ) {
-        let arrival = self.convert_next(wall_time, now);
+        let arrival = self.convert_next(metadata, now);
         if now.host_time - self.start.host_time <= MAX_UNCERTAINTY {
             return handle_datagram(arrival, datagram);
         }
@@ -114,7 +123,8 @@ impl Backlog {
         self.has_step.then_some(self.start.host_time)
     }
 
-    fn convert_next(&mut self, wall_time: i64, now: ClockReading) -> Arrival {
+    fn convert_next(&mut self, metadata: KernelMetadata, now: ClockReading) -> Arrival {
+        let wall_time = metadata.wall_time;
         let time = wall_time - self.start.wall_offset;
         // Steps that cancel out leave the offset unchanged, but one of them goes backwards.
         let ordered_times = self.previous_time - ORDER_TOLERANCE..=now.host_time + ORDER_TOLERANCE;
@@ -125,6 +135,7 @@ impl Backlog {
             read_time: now.host_time,
             time: convert_timestamp(wall_time, self.start, now),
             earliest_time: self.get_earliest_time(),
+            socket_drop_count: metadata.drop_count,
         }
     }
 }
@@ -164,9 +175,12 @@ mod tests {
         let mut collect_arrival = |arrival, _: &mut [u8]| arrivals.push(arrival);
         let readings = (5..pause_ms).step_by(10).map(read_clocks);
         for clocks in readings.clone() {
-            let wall_time = clocks.host_time + clocks.wall_offset;
+            let metadata = KernelMetadata {
+                wall_time: clocks.host_time + clocks.wall_offset,
+                drop_count: 0,
+            };
             backlog.push_datagram(
-                wall_time,
+                metadata,
                 read_clocks(pause_ms),
                 &mut [],
                 &mut collect_arrival,

@@ -5,10 +5,11 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::{io, mem, ptr};
 
 use lectern_trace::{Micros, SECOND, read_observer_clock};
+use nix::sys::socket::{setsockopt, sockopt};
 use socket2::{Domain, InterfaceIndexOrAddress, Socket, Type};
 
 use super::Interface;
-use super::arrival::{Arrival, Backlog, ClockReading, QUEUEING_TOLERANCE};
+use super::arrival::{Arrival, Backlog, ClockReading, KernelMetadata, QUEUEING_TOLERANCE};
 
 const BATCH_LENGTH: usize = 12;
 /// Holds any UDP datagram. The extra cache lines keep the buffers in different cache sets.
@@ -16,11 +17,14 @@ const BUFFER_BYTES: usize = 65_536 + 1_472;
 /// Bounds one call, so that a flood cannot starve the timers.
 const MAX_BATCH_COUNT: usize = 1024;
 
-/// The only control message that the socket enables.
+/// The control messages that the socket enables, in the kernel's order.
 #[repr(C)]
-struct TimestampMessage {
-    header: libc::cmsghdr,
+struct ControlMessages {
+    time_header: libc::cmsghdr,
     time: libc::timespec,
+    /// The kernel omits the second message while its count is zero.
+    drop_count_header: libc::cmsghdr,
+    drop_count: u32,
 }
 
 /// A non-blocking UDP socket with kernel receive timestamps.
@@ -47,11 +51,8 @@ impl DatagramReceiver {
         )?;
         socket.set_recv_buffer_size(buffer_bytes as usize)?;
         socket.set_reuse_address(address.ip().is_multicast())?;
-        nix::sys::socket::setsockopt(
-            &socket,
-            nix::sys::socket::sockopt::ReceiveTimestampns,
-            &true,
-        )?;
+        setsockopt(&socket, sockopt::ReceiveTimestampns, &true)?;
+        setsockopt(&socket, sockopt::RxqOvfl, &1)?;
         if let Some(interface) = interface {
             interface.restrict_socket(&socket, address.ip())?;
         }
@@ -86,14 +87,14 @@ impl DatagramReceiver {
     pub(crate) fn read_arrivals(&mut self, mut handle_datagram: impl FnMut(Arrival, &mut [u8])) {
         let mut drain_time = None;
         for _ in 0..MAX_BATCH_COUNT {
-            let mut entries = [(0, 0); BATCH_LENGTH];
+            let mut entries = [Default::default(); BATCH_LENGTH];
             let start_time = read_observer_clock();
             let count = self.receive_batch(&mut entries);
             let now = ClockReading::read();
             let buffers = self.buffers.chunks_exact_mut(BUFFER_BYTES);
-            for (&(length, wall_time), buffer) in entries[..count].iter().zip(buffers) {
+            for (&(length, metadata), buffer) in entries[..count].iter().zip(buffers) {
                 self.backlog.push_datagram(
-                    wall_time,
+                    metadata,
                     now,
                     &mut buffer[..length],
                     &mut handle_datagram,
@@ -111,15 +112,15 @@ impl DatagramReceiver {
         }
     }
 
-    /// Fills `entries` with lengths and wall-clock timestamps, and returns their number.
-    fn receive_batch(&mut self, entries: &mut [(usize, i64); BATCH_LENGTH]) -> usize {
+    /// Fills `entries` with lengths and metadata, and returns their number.
+    fn receive_batch(&mut self, entries: &mut [(usize, KernelMetadata); BATCH_LENGTH]) -> usize {
         type Batch<T> = [T; BATCH_LENGTH];
         // SAFETY: These C structures hold only integers and raw pointers, for which zero is valid.
         let (mut headers, mut vectors, mut messages) = unsafe {
             mem::zeroed::<(
                 Batch<libc::mmsghdr>,
                 Batch<libc::iovec>,
-                Batch<TimestampMessage>,
+                Batch<ControlMessages>,
             )>()
         };
         for (index, buffer) in self.buffers.chunks_exact_mut(BUFFER_BYTES).enumerate() {
@@ -129,7 +130,7 @@ impl DatagramReceiver {
             header.msg_iov = &raw mut vectors[index];
             header.msg_iovlen = 1;
             header.msg_control = (&raw mut messages[index]).cast();
-            header.msg_controllen = size_of::<TimestampMessage>() as _;
+            header.msg_controllen = size_of::<ControlMessages>() as _;
         }
         // SAFETY: Each header points to its own live buffers of the stated lengths.
         let result = unsafe {
@@ -147,7 +148,11 @@ impl DatagramReceiver {
         for (index, entry) in entries[..count].iter_mut().enumerate() {
             let time = messages[index].time;
             let wall_time = time.tv_sec as Micros * SECOND + time.tv_nsec as Micros / 1000;
-            *entry = (headers[index].msg_len as usize, wall_time);
+            let metadata = KernelMetadata {
+                wall_time,
+                drop_count: messages[index].drop_count,
+            };
+            *entry = (headers[index].msg_len as usize, metadata);
         }
         count
     }
