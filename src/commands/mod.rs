@@ -55,11 +55,14 @@ impl Command {
     }
 
     pub fn run(self, log: &Log) -> anyhow::Result<ExitCode> {
-        log.install_subscriber(None);
+        // A station first reads its configuration file, which may set the level.
+        if !matches!(self, Self::Station(_)) {
+            log.install_subscriber(None);
+        }
         match self {
             Self::Demo(arguments) => demo::run_command(*arguments),
             Self::Keygen(arguments) => keygen::run_command(*arguments),
-            Self::Station(arguments) => station::run_command(*arguments),
+            Self::Station(arguments) => station::run_command(*arguments, log),
             Self::Status(arguments) => status::run_command(*arguments),
             Self::Bus(arguments) => bus::run_command(*arguments, log),
             Self::Relay(arguments) => relay::run_command(*arguments, log),

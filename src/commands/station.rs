@@ -3,15 +3,16 @@
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use lectern_console::{Console, ConsoleConfig, start_console};
+use lectern_console::{Console, ConsoleConfig, ConsoleError, start_console};
 use lectern_station::{Daemon, OptionSources, StationHandle, StationOptions};
 
-use crate::output::QueuedStream;
+use crate::output::{Log, QueuedStream};
 
 pub type Arguments = OptionSources;
 
-pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
+pub fn run_command(arguments: Arguments, log: &Log) -> Result<ExitCode> {
     let options = arguments.load_options()?;
+    log.install_subscriber(options.log_level);
     Daemon::start(&options)?.run_until_signal(|handle| open_console(&options, handle))?;
     Ok(ExitCode::SUCCESS)
 }
@@ -26,10 +27,18 @@ fn open_console(options: &StationOptions, handle: StationHandle) -> Result<Optio
             .console_token_file
             .as_deref()
             .map(read_token_file)
-            .transpose()?,
+            .transpose()
+            .map_err(|error| options.locate_error(&["console_token_file"], error))?,
         frame_ancestor: options.console_frame_ancestor.clone(),
     };
-    let console = start_console(handle, config)?;
+    let console = start_console(handle, config).map_err(|error| {
+        let key = match error {
+            ConsoleError::TokenRequired(_) | ConsoleError::Listen { .. } => "console",
+            ConsoleError::InvalidToken => "console_token_file",
+            ConsoleError::InvalidFrameAncestor(_) => "console_frame_ancestor",
+        };
+        options.locate_error(&[key], error)
+    })?;
     let line = format!("console: http://{}", console.local_address());
     QueuedStream::open(std::io::stdout()).print_line(&line);
     Ok(Some(console))

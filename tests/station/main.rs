@@ -4,6 +4,7 @@
 mod support;
 
 mod clock_steps;
+mod configuration;
 mod faults;
 mod inputs;
 mod logging;

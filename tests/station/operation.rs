@@ -15,7 +15,7 @@ use crate::network::{TIMEOUT, TestNetwork, TestStation, run_to_success};
 use crate::support::{Signal, create_command, wait_until};
 
 #[track_caller]
-fn assert_refusal(network: &TestNetwork, subcommand: &str, arguments: &str, expected: &str) {
+pub fn assert_refusal(network: &TestNetwork, subcommand: &str, arguments: &str, expected: &str) {
     let mut command = create_command(subcommand);
     let output = command
         .current_dir(network.get_path(""))

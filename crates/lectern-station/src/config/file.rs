@@ -25,8 +25,35 @@ impl OptionSources {
             None => StationOptions::default(),
         };
         options.update_from_arg_matches(&self.0)?;
+        let is_overridden = |key: &str| self.0.ids().any(|id| id == key);
+        options.line_numbers.retain(|key, _| !is_overridden(key));
         Ok(options)
     }
+}
+
+impl StationOptions {
+    /// Prefixes `error` with the lines of those `keys` whose values come from the configuration file.
+    pub fn locate_error(&self, keys: &[&str], error: impl Into<anyhow::Error>) -> anyhow::Error {
+        let locations: Vec<_> = keys
+            .iter()
+            .filter_map(|&key| Some(describe_key(*self.line_numbers.get(key)?, key)))
+            .collect();
+        match &self.config {
+            Some(path) if !locations.is_empty() => {
+                let error = error.into().context(locations.join(" and "));
+                error.context(describe_file(path))
+            }
+            _ => error.into(),
+        }
+    }
+}
+
+fn describe_file(path: &Path) -> String {
+    format!("configuration file {}", path.display())
+}
+
+fn describe_key(line_number: usize, key: &str) -> String {
+    format!("line {line_number}, key {key:?}")
 }
 
 impl FromArgMatches for OptionSources {
@@ -53,8 +80,7 @@ impl Args for OptionSources {
 /// Reads a configuration file. Its relative paths are relative to its directory.
 pub fn read_config_file(path: &Path) -> Result<StationOptions> {
     let read_options = || parse_config(&fs::read_to_string(path)?);
-    let mut options =
-        read_options().with_context(|| format!("configuration file {}", path.display()))?;
+    let mut options = read_options().with_context(|| describe_file(path))?;
     resolve_paths(&mut options, path.parent().unwrap_or(Path::new("")));
     Ok(options)
 }
@@ -68,7 +94,10 @@ fn parse_config(text: &str) -> Result<StationOptions> {
     for (key, value) in entries {
         let line_number = text[..key.span().start].split('\n').count();
         apply_entry(&mut options, key.get_ref(), value)
-            .with_context(|| format!("line {line_number}, key {:?}", key.get_ref()))?;
+            .with_context(|| describe_key(line_number, key.get_ref()))?;
+        options
+            .line_numbers
+            .insert(key.get_ref().replace('-', "_"), line_number);
     }
     Ok(options)
 }
@@ -81,7 +110,15 @@ fn apply_entry(options: &mut StationOptions, key: &str, value: Value) -> Result<
         Value::Float(number) => number.to_string(),
         other => bail!("expected a string or a number, found {}", other.type_str()),
     };
-    let argument = format!("--{}={text}", key.replace('_', "-"));
+    let option_name = key.replace('_', "-");
+    if option_name == "log-level" {
+        let level = text
+            .parse()
+            .with_context(|| format!("invalid value {text:?}"))?;
+        options.log_level = Some(level);
+        return Ok(());
+    }
+    let argument = format!("--{option_name}={text}");
     options
         .try_update_from(["station", &argument])
         .map_err(|error| {
@@ -130,10 +167,10 @@ mod tests {
         let text =
             "\u{feff}name = \"Liège\"\r\nslot_rate_kbps = 3750\r\nclock-drift-ppm = -1.5\r\n";
         let arguments = "station --name Liège --slot-rate-kbps 3750 --clock-drift-ppm -1.5";
-        assert_eq!(
-            parse_config(text).unwrap(),
-            StationOptions::parse_from(arguments.split(' '))
-        );
+        let mut options = parse_config(text).unwrap();
+        assert_eq!(options.line_numbers["clock_drift_ppm"], 3);
+        options.line_numbers.clear();
+        assert_eq!(options, StationOptions::parse_from(arguments.split(' ')));
     }
 
     #[test]
@@ -145,6 +182,9 @@ mod tests {
             ("slot_rate_kbps = 5", "1000"),
             ("uplink = \"127.0.0.1:65535\"", "65532"),
             ("record = true", "boolean"),
+            ("record = \"~alice/a\"", "only ~/"),
+            ("screen_input = \"$HOME/a\"", "only ~/"),
+            ("log_level = \"loud\"", "debug"),
             ("name = \"again\"", "duplicate"),
             ("record\u{a0}= \"a\"", "U+00A0"),
             ("record =\u{a0}\"a\"", "U+00A0"),

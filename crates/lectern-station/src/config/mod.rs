@@ -4,6 +4,7 @@ mod file;
 mod keys;
 mod values;
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
@@ -14,8 +15,8 @@ pub use keys::generate_key_file;
 pub(crate) use keys::read_key_file;
 pub use values::InputSpec;
 use values::{
-    parse_address, parse_drift, parse_name, parse_offset, parse_output_address, parse_screen_input,
-    parse_stream_input, parse_uplink_address,
+    create_path_parser, parse_address, parse_drift, parse_name, parse_offset, parse_output_address,
+    parse_screen_input, parse_stream_input, parse_uplink_address,
 };
 
 /// Every option of `lectern station`. `None` selects the default.
@@ -23,13 +24,13 @@ use values::{
 #[command(about = None, long_about = None)]
 pub struct StationOptions {
     /// TOML file whose keys are these options' names; the command line overrides it
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", value_parser = create_path_parser())]
     pub config: Option<PathBuf>,
     /// Display name, which need not be unique (required)
     #[arg(long, value_parser = parse_name)]
     pub name: Option<String>,
     /// Network keys, one per line: the first is sent with, all are accepted; SIGHUP rereads it (required)
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", value_parser = create_path_parser())]
     pub key_file: Option<PathBuf>,
     /// Address at which all four slots arrive; a multicast group is joined (required)
     #[arg(long, value_name = "IP:PORT", value_parser = parse_address)]
@@ -57,7 +58,7 @@ pub struct StationOptions {
     #[arg(long, value_name = "IP:PORT", help_heading = "Console")]
     pub console: Option<SocketAddr>,
     /// File with the token that clients must present; required unless the console is on loopback
-    #[arg(long, value_name = "FILE", help_heading = "Console")]
+    #[arg(long, value_name = "FILE", value_parser = create_path_parser(), help_heading = "Console")]
     pub console_token_file: Option<PathBuf>,
     /// Origin of a page that may embed the console
     #[arg(long, value_name = "ORIGIN", help_heading = "Console")]
@@ -76,11 +77,11 @@ pub struct StationOptions {
     #[arg(long, value_name = "IP:PORT", value_parser = parse_output_address, help_heading = "Media")]
     pub rtp_output: Option<SocketAddr>,
     /// Directory in which to record the seminar
-    #[arg(long, value_name = "DIRECTORY", help_heading = "Media")]
+    #[arg(long, value_name = "DIRECTORY", value_parser = create_path_parser(), help_heading = "Media")]
     pub record: Option<PathBuf>,
 
     /// File for the station log that `lectern check` reads
-    #[arg(long, value_name = "FILE", help_heading = "Testing")]
+    #[arg(long, value_name = "FILE", value_parser = create_path_parser(), help_heading = "Testing")]
     pub trace_file: Option<PathBuf>,
     /// Emulated rate error of the station's clock [default: 0]
     #[arg(long, value_name = "PPM", value_parser = parse_drift, allow_hyphen_values = true, help_heading = "Testing")]
@@ -97,4 +98,11 @@ pub struct StationOptions {
     /// Seed of the generated media [default: random]
     #[arg(long, value_name = "N", help_heading = "Testing")]
     pub media_seed: Option<u64>,
+
+    /// The configuration file's `log_level`. On the command line it is an option of all commands.
+    #[arg(skip)]
+    pub log_level: Option<tracing::Level>,
+    /// The line number of each value that comes from the configuration file, by key.
+    #[arg(skip)]
+    pub line_numbers: BTreeMap<String, usize>,
 }

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
+use clap::builder::{PathBufValueParser, TypedValueParser};
 use lectern_rtp::OUTPUT_PORT_COUNT;
 use lectern_types::limits::{MAX_NAME_BYTES, SLOT_COUNT};
 
@@ -70,8 +71,26 @@ pub(super) fn parse_screen_input(text: &str) -> Result<InputSpec> {
     if text == "generated" || text.contains("://") {
         parse_stream_input(text)
     } else {
-        Ok(InputSpec::Directory(text.into()))
+        Ok(InputSpec::Directory(expand_home(text.into())?))
     }
+}
+
+pub(super) fn create_path_parser() -> impl TypedValueParser<Value = PathBuf> {
+    PathBufValueParser::new().try_map(expand_home)
+}
+
+/// Expands a leading `~`, which no shell does in a file or after `--option=`. Other shell syntax
+/// at the start is refused, so that it does not become the name of a new directory.
+fn expand_home(path: PathBuf) -> Result<PathBuf> {
+    if let Ok(relative_path) = path.strip_prefix("~") {
+        let home = std::env::home_dir().context("the home directory is unknown")?;
+        return Ok(home.join(relative_path));
+    }
+    ensure!(
+        !path.to_string_lossy().starts_with(['~', '$']),
+        "only ~/ is expanded; write the full path, or start a literal name with ./"
+    );
+    Ok(path)
 }
 
 fn parse_bounded_number(text: &str, limit: f64) -> Result<f64> {

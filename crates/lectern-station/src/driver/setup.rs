@@ -32,10 +32,12 @@ pub(crate) fn build_driver(options: &StationOptions) -> Result<(StationInfo, Dri
         .interface
         .as_deref()
         .map(Interface::find)
-        .transpose()?;
+        .transpose()
+        .map_err(|error| options.locate_error(&["interface"], error))?;
     let media_rates = get_media_rates(config.media.slot_rate_kbps);
     let inputs = Inputs::open(options, media_rates)?;
-    let downlink = open_downlink(options, interface.as_ref())?;
+    let downlink = open_downlink(options, interface.as_ref())
+        .map_err(|error| options.locate_error(&["downlink"], error))?;
     let downlink_address = *require_option(&options.downlink, "downlink")?;
     let diagnosis = Diagnosis::new(
         describe_downlink(downlink_address, interface.as_ref()),
@@ -49,16 +51,22 @@ pub(crate) fn build_driver(options: &StationOptions) -> Result<(StationInfo, Dri
         media_rates,
         playout_delay: config.media.playout_delay,
     };
-    let uplink = options
-        .uplink
-        .map(|address| open_uplink(address, options.uplink_source, interface.as_ref()));
+    let uplink = options.uplink.map(|address| {
+        open_uplink(address, options.uplink_source, interface.as_ref())
+            .map_err(|error| options.locate_error(&["uplink", "uplink_source"], error))
+    });
     let rtp_output = options.rtp_output.map(|address| {
         RtpOutput::open(address, clock, info.playout_delay)
             .with_context(|| format!("cannot open --rtp-output {address}"))
+            .map_err(|error| options.locate_error(&["rtp_output"], error))
     });
     let trace_file = options.trace_file.as_ref().map(|path| {
         TraceFile::create(path)
             .with_context(|| format!("cannot create --trace-file {}", path.display()))
+            .map_err(|error| options.locate_error(&["trace_file"], error))
+    });
+    let recorder = options.record.as_deref().map(|directory| {
+        Recorder::start(directory).map_err(|error| options.locate_error(&["record"], error))
     });
     let driver = Driver {
         shared: Weak::new(),
@@ -68,7 +76,7 @@ pub(crate) fn build_driver(options: &StationOptions) -> Result<(StationInfo, Dri
         views: Views::default(),
         diagnosis,
         rtp_output: rtp_output.transpose()?,
-        recorder: options.record.as_deref().map(Recorder::start).transpose()?,
+        recorder: recorder.transpose()?,
         trace: trace_file.transpose()?.map(StationLogWriter::new),
         options: options.clone(),
         interface,
@@ -100,7 +108,8 @@ pub(super) fn require_option<'a, T>(value: &'a Option<T>, key: &str) -> Result<&
 
 fn build_protocol_config(options: &StationOptions) -> Result<StationConfig> {
     let name = require_option(&options.name, "name")?;
-    let keys = read_key_file(require_option(&options.key_file, "key_file")?)?;
+    let keys = read_key_file(require_option(&options.key_file, "key_file")?)
+        .map_err(|error| options.locate_error(&["key_file"], error))?;
     let mut config = StationConfig::new(name.as_str(), keys);
     let media = &mut config.media;
     media.slot_rate_kbps = options.slot_rate_kbps.unwrap_or(media.slot_rate_kbps);

@@ -84,8 +84,10 @@ impl Inputs {
         ];
         for (kind, spec) in MediaKind::ALL.into_iter().zip(specs) {
             let origin = inputs.open_origin(kind, spec.as_ref(), rates);
-            inputs.by_kind[kind as usize].origin =
-                origin.with_context(|| format!("cannot open --{}-input", kind.as_str()))?;
+            let name = kind.as_str();
+            inputs.by_kind[kind as usize].origin = origin
+                .with_context(|| format!("cannot open --{name}-input"))
+                .map_err(|error| options.locate_error(&[&format!("{name}_input")], error))?;
         }
         Ok(inputs)
     }
