@@ -7,9 +7,59 @@ handlers take the lock and run the driver themselves. A frame thus reaches the u
 switch, and a listener has one thread that ever wakes. Whoever takes the lock reads the socket first:
 otherwise, after SIGSTOP, a timer would take the unread queue for silence.
 
+## Wall-clock steps
+
 Arrival times are the kernel's, which are on the wall clock. If that clock steps while datagrams are
-queued, each timestamp has two readings, and the later plausible one is used. Late is only jitter to the
-receiver's clock tracking; early would shift every deadline.
+queued, each timestamp has two readings. The first version used the later plausible one, because late is only
+jitter to a receiver's clock tracking. An audit found both halves of that wrong. On an RTP input the arrival is
+the capture time, so late is the harmful direction: a step of 0.13 s in a 1 s pause played audio that was 510 ms
+old. And after two steps neither reading applies, so an early one shifted a listener's deadlines for 3 s.
+
+After a step, all that is known is that a datagram arrived since the socket was last empty.
+
+| Socket | Empty within the last 100 ms | Longer ago |
+|---|---|---|
+| Downlink | The later reading | Dropped, and counted as a local drop |
+| Audio input | The start of that period | Dropped |
+| Picture input | The start of that period, plus the frame's RTP time since the first frame | The same |
+
+A step shows as a changed offset between the two clocks or, if steps cancel out, as a timestamp that goes back
+by over 20 ms. The clocks are read again after a preemption, which would look like a step.
+
+| Tried or considered | Result |
+|---|---|
+| Dropping only from the timestamp that shows the step | With +0.5 s and then -0.5 s, the late timestamps had already been used, and the listener lost 21 frames after it resumed. A backlog older than 100 ms is now read in full first. After a 3 s pause under four senders, peak memory is 16.5 MiB instead of 14.8. |
+| Keeping the later reading for pictures | Implausible timestamps all became "now", so the backlog was refused as a burst, and a screen was 6.9 s old. |
+| Dropping pictures too (not built) | A static screen may never be sent again. |
+| A `timerfd` with `TFD_TIMER_CANCEL_ON_SET` (not built) | It sees every step, but only a step of the host's real clock can test it. |
+
+Steps that cancel out go unnoticed if no queued datagram follows the backward one closely enough to be out of
+order, as when the socket has overflowed by then.
+
+## The log
+
+Lines were written while the driver's lock was held. A frozen disk under the log cost a speaker its slot, and a
+failed write ended the process, because `tracing-subscriber` reports it with `eprintln!`, which panics. Services now
+write through `tracing-appender`'s lossy queue. Its one call needed three additions.
+
+| Addition | Reason |
+|---|---|
+| 1,024 entries, not 128,000 | The queue is allocated in full. |
+| The thread starts with all signals blocked | The bus waits for SIGTERM with `sigwait`, and any thread that leaves it unblocked would take it and end the process. |
+| The guard is dropped on another thread, with a timeout | With a full queue it calls `println!`, which can block or panic. |
+
+The thread did not wake once in 18 s. Side by side in the development profile, five listeners each, the median took
+1.54, 1.34 and 1.36% of a core before these changes and those for clock steps, and 1.37, 1.32 and 1.24% after, on a busy
+host. Peak memory rose from 13.9 to 14.7 MiB. Commands that end by themselves still write directly: behind a pager, a queue would lose
+their output. A pipe to `cat`, as for the trace file, would also let the process exit on a frozen file system, but
+costs every station a second process.
+
+## Local drops and link loss
+
+A socket overflow leaves the same gap in sequence numbers as a fade, and `lectern status` reported 30.8% loss on a
+lossless channel. The socket's total says neither which slot lost packets nor which gap it explains. `SO_RXQ_OVFL`
+attaches the count to each datagram, so the gap before the first datagram with a new count is local. Link loss within
+that gap counts as local too.
 
 ## Receiver CPU: wake-ups, not packets
 
