@@ -156,7 +156,19 @@ and rate of questions, hand-overs, restarts of the presenter, and rain, loss and
 The second sweep used new seeds for the chosen loads. Its worst shares were 87% for a question, 83% for a description or labels, and 60% for rectangles.
 After the last change, 40 new random loads of 16 seeds had no failure, and worst shares of 79%, 74% and 51%.
 
-Wrong guesses:
+### On real processes
+
+The three streams of the independent check ran once, with the seed that had failed. The slowest question took 50% of its limit, where it had
+taken 112%, and the slowest removal 48%. A station's control peaked at 157 kbit/s.
+
+That check reported one other violation. A station started 15.2 s before a 64 kB description was replaced, and had not yet decoded it. The new one
+arrived 14.5 s after the change, within its limit, but 29.7 s after the station's start. That check expects one of the two within the limit
+from the start. Our checker restarts the timer at a change, as for `agreement`. The old schedule discards a replaced version in the same way.
+
+The stricter reading needs two transfers per cycle for descriptions too. We calculated that and did not build it: a 64 kB description would then
+reserve about 80 kbit/s at all times, which takes the unreserved rate that brings load A from 70% to 23%.
+
+### Wrong guesses
 
 - That the large description caused the delay. It only made the limit and the queue's transfer long together.
 - That 3 repair symbols suffice because the code is rateless. They do only while no compaction follows: 5% of 80 symbols is already 4.
