@@ -13,3 +13,8 @@ fn high_jitter_causes_no_late_audio_at_the_start_of_a_grant() {
 fn moving_screens_stay_fresh_under_loss_corruption_and_fades() {
     assert_seeds_pass(load_scenario("media/corrupt-moving-screens"), 1..=5);
 }
+
+#[test]
+fn sparse_clock_samples_cause_no_late_audio() {
+    assert_seeds_pass(load_scenario("media/sparse-clock-samples"), 1..=10);
+}

@@ -78,6 +78,8 @@ pub(super) struct SenderClock {
     jitter_nanos: i64,
     /// The lowest transit time, as of the newest send time.
     lowest: Option<Transit>,
+    /// How far `lowest` has risen since a packet last reached it. Heavy loss makes that rare.
+    rise_nanos: i64,
     /// The first of an unbroken series of late packets.
     step: Option<Transit>,
 }
@@ -95,6 +97,7 @@ impl SenderClock {
             sample_count: 0,
             jitter_nanos: 0,
             lowest: None,
+            rise_nanos: 0,
             step: None,
         }
     }
@@ -134,9 +137,12 @@ impl SenderClock {
         self.sample_count = self.sample_count.saturating_add(1);
         if gap_nanos > 0 {
             lowest.nanos += gap_nanos / DRIFT_DIVISOR;
+            self.rise_nanos += gap_nanos / DRIFT_DIVISOR;
             lowest.send_time = send_time;
         }
-        lowest.nanos = lowest.nanos.min(nanos);
+        if nanos <= lowest.nanos {
+            (lowest.nanos, self.rise_nanos) = (nanos, 0);
+        }
         let excess_nanos = nanos - lowest.nanos;
         let averaged_count = self.sample_count.min(JITTER_SAMPLE_COUNT);
         self.jitter_nanos += (excess_nanos - self.jitter_nanos) / i64::from(averaged_count);
@@ -149,7 +155,7 @@ impl SenderClock {
             // Falling transit times are a draining backlog, not a step.
             *step = sample;
         } else if send_time.as_nanos() - step.send_time.as_nanos() >= STEP_NANOS {
-            lowest.nanos = step.nanos.min(nanos);
+            (lowest.nanos, self.rise_nanos) = (step.nanos.min(nanos), 0);
             self.step = None;
         }
         send_time
@@ -162,7 +168,8 @@ impl SenderClock {
         let sampling_error =
             UNCERTAINTY_SCALE / sample_count + JITTER_FACTOR * jitter / sample_count.isqrt();
         // The sender's announced minimum may come from packets that this station lost.
-        let error_bound = sampling_error + jitter / 2;
+        let error_bound =
+            sampling_error + jitter / 2 + Duration::from_nanos(self.rise_nanos.unsigned_abs());
         error_bound
             .saturating_sub(TOLERATED_UNCERTAINTY)
             .min(MAX_SAMPLING_ERROR)
