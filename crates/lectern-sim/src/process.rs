@@ -11,6 +11,7 @@ use lectern_trace::scenario::{
     Refusal, ScreenContent, ScreenSettings, StationSetup, build_removal_command,
 };
 use lectern_trace::{HEARTBEAT_INTERVAL, LogSource, Micros, ProcessId, StationLogWriter};
+use lectern_types::limits::DEFAULT_RECEIVE_BUFFER_BYTES;
 use lectern_types::{
     Command, CommandError, Event, GrantId, LocalTime, MediaKind, MediaRates, MediaSet,
     PresenterStatus, StateView, Transmit,
@@ -20,8 +21,6 @@ use crate::clip::{ClipKey, load_clip};
 use crate::log_output::LogOutput;
 use crate::player::{ClipPlayer, ReplayedCapture};
 
-/// The payload that the socket of a paused process holds before it drops packets.
-const SOCKET_BUFFER_BYTES: usize = 2 << 20;
 /// More consecutive expired timeouts than this would be a busy loop in a real process.
 const MAX_EXPIRED_TIMEOUT_COUNT: u32 = 1000;
 
@@ -194,7 +193,9 @@ impl Process {
 
     fn receive_packet(&mut self, arrival_time: Micros, packet: &[u8]) {
         match &mut self.socket_buffer {
-            Some(buffer) if buffer.byte_count >= SOCKET_BUFFER_BYTES => self.local_drop_count += 1,
+            Some(buffer) if buffer.byte_count >= DEFAULT_RECEIVE_BUFFER_BYTES as usize => {
+                self.local_drop_count += 1
+            }
             Some(buffer) => {
                 buffer.byte_count += packet.len();
                 buffer.packets.push((arrival_time, packet.to_vec()));

@@ -4,11 +4,12 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use lectern_types::limits::DEFAULT_RECEIVE_BUFFER_BYTES;
 
 use super::setup::require_option;
 use super::{Driver, HEALTH_CHECK_INTERVAL};
 use crate::StationOptions;
-use crate::net::{DEFAULT_RECEIVE_BUFFER_BYTES, DatagramReceiver, DatagramSender, Interface};
+use crate::net::{DatagramReceiver, DatagramSender, Interface};
 
 impl Driver {
     /// Restores the link if its interface was removed and created again, which ends a socket's

@@ -6,13 +6,14 @@ use std::time::Duration;
 use anyhow::Context;
 use lectern_rtp::{Depacketizer, H264Analyzer, H264Error, RtpFrame, get_clock_rate};
 use lectern_trace::SECOND;
+use lectern_types::limits::DEFAULT_RECEIVE_BUFFER_BYTES;
 use lectern_types::{GrantId, InputFrame, LocalTime, MediaKind, MediaRates};
 
 use super::admission::Admission;
 use crate::ProblemKind;
 use crate::clock::Clock;
 use crate::driver::Driver;
-use crate::net::{Arrival, DEFAULT_RECEIVE_BUFFER_BYTES, DatagramReceiver};
+use crate::net::{Arrival, DatagramReceiver};
 
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a screen frame may be overdue before receivers are told that the picture is not live.
