@@ -196,6 +196,46 @@ fn holder_that_missed_a_win_does_not_relay_the_slot_as_free() {
 }
 
 #[test]
+fn holder_is_named_for_5_s_after_an_outage_hid_its_last_2700_ms() {
+    simulate_seeds("arbitration/hidden-last-packets", 50);
+}
+
+#[test]
+fn new_station_names_an_isolated_presenter_that_cannot_have_had_a_successor() {
+    simulate_seeds("arbitration/isolated-presenter", 50);
+}
+
+#[test]
+fn holder_reports_the_age_of_a_grant_that_its_table_omits() {
+    simulate_seeds("arbitration/age-from-holder", 50);
+}
+
+#[test]
+fn reserver_reports_the_age_of_a_silent_grant() {
+    simulate_seeds("arbitration/age-from-reserver", 50);
+}
+
+#[test]
+fn holder_does_not_relay_a_grant_whose_release_a_fade_may_have_hidden() {
+    simulate_seeds("arbitration/relay-after-hidden-release", 50);
+}
+
+#[test]
+fn new_station_does_not_name_a_returned_predecessor_before_it_is_on_air() {
+    simulate_seeds("arbitration/returned-predecessor", 50);
+}
+
+/// Each of these seeds fails if only holders' packets measure the loss.
+#[test]
+fn requesters_measure_their_loss_from_reservations() {
+    let mut scenario = load_scenario("arbitration/lossy-requesters");
+    for seed in [122, 273, 278, 306, 360, 403] {
+        scenario.seed = seed;
+        simulate_scenario(&scenario);
+    }
+}
+
+#[test]
 fn requesters_with_heavy_loss_do_not_block_a_slot() {
     simulate_seeds("arbitration/lossy-requesters", 50);
 }

@@ -93,6 +93,7 @@ fn assert_only_limit_1_fails(scenario_path: &Path) {
             .split_once("an outage hid its last ")
             .and_then(|(_, text)| text.split_once(" s")?.0.parse::<f64>().ok());
         assert!(names_nobody && hidden_s > Some(3.0), "{message}");
+        assert_eq!(violation.limit, Some(1), "{message}");
     }
 }
 

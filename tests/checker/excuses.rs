@@ -121,3 +121,36 @@ fn only_a_packet_that_names_the_presenter_describes_that_role() {
     records.bus = simulate_relayed_presenter("").bus;
     records.assert_passes();
 }
+
+#[test]
+fn death_of_a_holder_excuses_naming_it_only_if_its_release_was_not_broadcast() {
+    for (action, role) in [
+        ("release_floor", "slot 0"),
+        ("release_presenter", "the presenter role"),
+    ] {
+        let build_scenario = |event: &str| {
+            format!(
+                r#"
+                duration_s = 20
+                station_count = 2
+                channel = {{ profile = "clear" }}
+                event = [
+                    {{ at_s = 0, stations = 0, action = "request_floor", media = ["audio"] }},
+                    {{ at_s = 0, stations = 0, action = "request_presenter" }},
+                    {{ at_s = 10, stations = 0, action = "{action}" }},
+                    {{ at_s = 10.5, stations = 0, action = "kill" }},
+                    {event}
+                ]
+                "#
+            )
+        };
+        let mut records = Records::simulate_control(&build_scenario(
+            r#"{ at_s = 9.9, stations = 0, action = "cut", duration_s = 1, link = "up" }"#,
+        ));
+        records.bus = Records::simulate_control(&build_scenario("")).bus;
+        records.assert_violation(
+            "agreement",
+            &format!("station 1 showed {role} as \"station-0\""),
+        );
+    }
+}

@@ -6,6 +6,7 @@ mod excuses;
 mod ideal_run;
 mod limits;
 mod metrics;
+mod proven_limits;
 mod questions;
 mod records;
 #[path = "../support/mod.rs"]

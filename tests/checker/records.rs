@@ -47,6 +47,12 @@ fn write_station_log(mut records: Vec<StationRecord>) -> LogSource {
 impl Records {
     /// Plays a scenario on the real protocol code, and asserts that the unaltered evidence passes.
     pub fn simulate_control(scenario_text: &str) -> Self {
+        let records = Self::simulate_unchecked(scenario_text);
+        records.assert_passes();
+        records
+    }
+
+    pub fn simulate_unchecked(scenario_text: &str) -> Self {
         let scenario = Scenario::parse(scenario_text).unwrap();
         let evidence =
             lectern_sim::simulate_scenario(&scenario, Default::default(), |_| {}).unwrap();
@@ -59,15 +65,13 @@ impl Records {
                     .collect(),
             )
         });
-        let records = Self {
+        Self {
             runner: read_log(&evidence.runner_log),
             bus: read_log(&evidence.bus_log),
             stations: stations.collect(),
             network_key: evidence.network_key,
             observers: BTreeMap::new(),
-        };
-        records.assert_passes();
-        records
+        }
     }
 
     pub fn to_evidence(&self) -> Evidence {

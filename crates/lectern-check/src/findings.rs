@@ -8,7 +8,7 @@ use crate::time_set::{Span, TimeSet};
 /// The length of continuously judged time that counts as one sample.
 const SAMPLE_DURATION: Micros = 100 * MILLISECOND;
 /// The number of violations of one check whose evidence is retained. All are counted.
-const MAX_LISTED_VIOLATIONS: usize = 50;
+pub const MAX_LISTED_VIOLATIONS: usize = 50;
 
 /// A promise, or a condition for the evidence to be valid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::EnumCount, strum::EnumIter, strum::Display)]
@@ -62,6 +62,9 @@ pub struct Violation {
     pub time_s: f64,
     /// What was expected and what the logs show.
     pub message: String,
+    /// The number of the limit in `docs/guarantees.md` that the logs prove this to be a case of.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub limit: Option<u8>,
 }
 
 /// The results of all checks over a part of the evidence.
@@ -85,13 +88,27 @@ impl Findings {
     }
 
     pub fn add_violation(&mut self, check: Check, time: Micros, describe: impl FnOnce() -> String) {
+        self.add_limited_violation(check, time, None, describe);
+    }
+
+    /// Adds a violation that may be a case of `limit`. It counts like any other.
+    pub fn add_limited_violation(
+        &mut self,
+        check: Check,
+        time: Micros,
+        limit: Option<u8>,
+        describe: impl FnOnce() -> String,
+    ) {
         self.tallies[check as usize].violations += 1;
         let violations = &mut self.violations[check as usize];
         if violations.len() < MAX_LISTED_VIOLATIONS {
+            let suffix =
+                limit.map(|limit| format!(" No protocol passes every such case: limit {limit}."));
             violations.push(Violation {
                 check: check.to_string(),
                 time_s: to_seconds(time),
-                message: describe(),
+                message: describe() + &suffix.unwrap_or_default(),
+                limit,
             });
         }
     }

@@ -1,6 +1,6 @@
 //! Runs every check: first each process by itself, in parallel, then those across processes.
 
-use lectern_trace::{Evidence, Micros};
+use lectern_trace::Evidence;
 use lectern_types::MediaKind;
 use lectern_types::limits::SLOT_COUNT;
 use rayon::prelude::*;
@@ -11,11 +11,12 @@ use crate::lease::{Lease, list_leases};
 use crate::metrics::floor::{FirstAudioTimes, count_grants};
 use crate::metrics::{Histogram, Metric, Reception};
 use crate::playback::{Playback, Receiver};
+use crate::promises::limits::Breach;
 use crate::promises::questions::Delivery;
 use crate::promises::single_sender::FollowedTimes;
 use crate::promises::{
     agreement, audio_playout, control_budget, floor_progress, floor_stability, frame_integrity,
-    late_join, questions, screen_freshness, silent_receivers, single_sender, state_sync,
+    late_join, limits, questions, screen_freshness, silent_receivers, single_sender, state_sync,
 };
 use crate::truth::{Process, Truth};
 use crate::validity::observer_agreement::{self, Observations};
@@ -61,7 +62,9 @@ pub fn judge_run(truth: &Truth, evidence: &Evidence) -> Result<Judgement, CheckE
             receivers.push(receiver);
         }
     }
-    judgement.check_floor(truth, &list_leases(truth, &receivers), &receivers);
+    let breaches = judgement.check_floor(truth, &list_leases(truth, &receivers), &receivers);
+    limits::add_breaches(truth, &evidence.bus_log, breaches, &mut judgement.findings)
+        .map_err(CheckError::in_log("the bus"))?;
     judgement.check_channel(truth);
     coverage::check_run(truth, &mut judgement.findings);
     Ok(judgement)
@@ -122,15 +125,20 @@ impl Judgement {
         self.followed_times.merge(other.followed_times);
     }
 
-    fn check_floor(&mut self, truth: &Truth, leases: &[Lease], receivers: &[Receiver]) {
+    /// Returns the violations of `agreement`, which are not yet in `findings`.
+    fn check_floor(
+        &mut self,
+        truth: &Truth,
+        leases: &[Lease],
+        receivers: &[Receiver],
+    ) -> Vec<Breach> {
         let check_agreement = |receiver| {
-            let mut findings = Findings::default();
-            (
-                agreement::check_receiver(truth, leases, receiver, &mut findings),
-                findings,
-            )
+            let (mut findings, mut breaches) = (Findings::default(), Vec::new());
+            let time =
+                agreement::check_receiver(truth, leases, receiver, &mut findings, &mut breaches);
+            (time, (findings, breaches))
         };
-        let (times, findings): (Vec<Option<Micros>>, Vec<Findings>) =
+        let (times, (findings, breaches)): (Vec<_>, (Vec<_>, Vec<_>)) =
             receivers.par_iter().map(check_agreement).unzip();
         findings
             .into_iter()
@@ -151,6 +159,7 @@ impl Judgement {
                 Some(count_grants(leases, truth.run.end) as f64),
             ),
         ]);
+        breaches.into_iter().flatten().collect()
     }
 
     fn check_channel(&mut self, truth: &Truth) {

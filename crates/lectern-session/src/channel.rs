@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lectern_types::limits::SLOT_COUNT;
 use lectern_types::{GrantId, LocalTime, Slot, SlotState};
-use lectern_wire::control::{Announcement, TableEntry};
+use lectern_wire::control::{Announcement, GrantAge, TableEntry};
 use lectern_wire::{Header, WireTime};
 
 use crate::grant_record::GrantRecord;
@@ -109,6 +109,26 @@ impl Channel {
         }
     }
 
+    pub fn handle_age_report(
+        &mut self,
+        arrival_time: LocalTime,
+        sender: GrantId,
+        ages: &[GrantAge],
+    ) {
+        let record = self.get_slot_mut(sender.slot);
+        // A holder's report ends its silence. An unrecorded sender may be a reserver.
+        if record
+            .get_unreleased_grant()
+            .is_some_and(|grant| grant.has_nonce(sender.nonce))
+        {
+            record.handle_holder_packet(arrival_time, sender.nonce);
+        }
+        for age in ages {
+            self.get_slot_mut(age.grant.slot)
+                .merge_age(arrival_time, age);
+        }
+    }
+
     pub fn handle_release(&mut self, arrival_time: LocalTime, grant: GrantId) {
         let is_new = self
             .get_slot_mut(grant.slot)
@@ -119,24 +139,22 @@ impl Channel {
     }
 
     /// Returns the records of every slot except `own_slot`.
-    pub fn list_other_slots(&self, own_slot: Option<Slot>) -> impl Iterator<Item = &SlotRecord> {
-        let other_slots = Slot::ALL
-            .into_iter()
-            .filter(move |&slot| Some(slot) != own_slot);
+    pub fn list_other_slots(&self, own_slot: Slot) -> impl Iterator<Item = &SlotRecord> {
+        let other_slots = Slot::ALL.into_iter().filter(move |&slot| slot != own_slot);
         other_slots.map(|slot| self.get_slot(slot))
     }
 
     /// Returns the table that the holder of `own_slot` relays.
     pub fn build_table(&self, now: LocalTime, own_slot: Slot) -> Vec<TableEntry<'_>> {
         let current_gap = now - self.last_arrival_time;
-        self.list_other_slots(Some(own_slot))
+        self.list_other_slots(own_slot)
             .map(|record| record.to_table_entry(now, current_gap))
             .collect()
     }
 
     pub fn get_slot_state(&self, now: LocalTime, slot: Slot) -> SlotState {
         let record = self.get_slot(slot);
-        match record.get_live_grant(now) {
+        match self.get_unexpired_grant(now, slot) {
             Some(grant)
                 if now < record.naming_delay.holder_time || self.expires_in_gap(now, grant) =>
             {
@@ -151,24 +169,61 @@ impl Channel {
         }
     }
 
-    /// Returns the most recently verified presenter outside `own_slot`.
-    pub fn find_presenter(&self, now: LocalTime, own_slot: Option<Slot>) -> Option<&GrantRecord> {
-        self.list_other_slots(own_slot)
-            .filter_map(|record| record.get_live_grant(now))
-            .filter(|grant| grant.presenter_verified_time.is_some())
-            .max_by_key(|grant| (grant.has_precedence(now), grant.presenter_verified_time))
+    /// Returns the grant of `slot` if it is live, or if gaps may have hidden its last packets.
+    pub fn get_unexpired_grant(&self, now: LocalTime, slot: Slot) -> Option<&GrantRecord> {
+        self.get_slot(slot).get_unreleased_grant().filter(|grant| {
+            grant.is_live(now) || grant.may_have_hidden_packets(now, self.last_arrival_time)
+        })
     }
 
-    /// Returns [`Self::find_presenter`] if the view may name it.
+    /// Returns the first time after `now` at which the view must have dropped a grant.
+    pub fn find_naming_deadline(&self, now: LocalTime) -> Option<LocalTime> {
+        let grants = self
+            .slots
+            .iter()
+            .filter_map(SlotRecord::get_unreleased_grant);
+        grants
+            .map(GrantRecord::get_naming_deadline)
+            .filter(|&deadline| deadline > now)
+            .min()
+    }
+
+    /// Returns the most recently verified live presenter outside `own_slot`.
+    pub fn find_presenter(&self, now: LocalTime, own_slot: Slot) -> Option<&GrantRecord> {
+        self.find_unexpired_presenter(now, Some(own_slot))
+            .filter(|grant| grant.is_live(now))
+    }
+
+    /// Returns the presenter outside `own_slot`, if the view may name it.
     pub fn find_named_presenter(
         &self,
         now: LocalTime,
         own_slot: Option<Slot>,
     ) -> Option<&GrantRecord> {
-        self.find_presenter(now, own_slot).filter(|grant| {
-            let naming_delay = self.get_slot(grant.holder.grant.slot).naming_delay;
-            now >= naming_delay.presenter_time && !self.expires_in_gap(now, grant)
-        })
+        self.find_unexpired_presenter(now, own_slot)
+            .filter(|grant| {
+                let naming_delay = self.get_slot(grant.holder.grant.slot).naming_delay;
+                now >= naming_delay.presenter_time && !self.expires_in_gap(now, grant)
+            })
+    }
+
+    fn find_unexpired_presenter(
+        &self,
+        now: LocalTime,
+        own_slot: Option<Slot>,
+    ) -> Option<&GrantRecord> {
+        Slot::ALL
+            .into_iter()
+            .filter(|&slot| Some(slot) != own_slot)
+            .filter_map(|slot| self.get_unexpired_grant(now, slot))
+            .filter(|grant| grant.presenter_verified_time.is_some())
+            .max_by_key(|grant| {
+                (
+                    grant.has_precedence(now),
+                    grant.is_live(now),
+                    grant.presenter_verified_time,
+                )
+            })
     }
 
     /// Returns whether `grant` would time out early in the current gap. The view drops it at once:
@@ -176,5 +231,6 @@ impl Channel {
     fn expires_in_gap(&self, now: LocalTime, grant: &GrantRecord) -> bool {
         now - self.last_arrival_time >= MEDIUM_GAP
             && !grant.is_live(self.last_arrival_time + MAX_TOLERATED_GAP)
+            && !grant.may_have_hidden_packets(now, self.last_arrival_time)
     }
 }

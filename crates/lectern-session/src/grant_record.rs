@@ -7,7 +7,7 @@ use lectern_types::{GrantId, Holder, LocalTime};
 use lectern_wire::control::{GrantDescription, PresenterState, RelayedGrant};
 
 use crate::timing::{
-    DISTANT_PAST, GRANT_TIMEOUT, MEDIUM_GAP, MEDIUM_RUN, SHORT_GAP, SILENCE_TIMEOUT,
+    DISTANT_PAST, GRANT_TIMEOUT, MEDIUM_GAP, MEDIUM_RUN, NAMING_TIMEOUT, SHORT_GAP, SILENCE_TIMEOUT,
 };
 
 /// What a station knows about a grant that was described to it.
@@ -73,11 +73,18 @@ impl GrantRecord {
         };
     }
 
+    /// Records that another station received a packet of the grant at `packet_time`.
+    pub fn merge_packet_time(&mut self, now: LocalTime, packet_time: LocalTime) {
+        self.last_packet_time = self.last_packet_time.max(packet_time);
+        self.silence_start_time = self.silence_start_time.max(packet_time);
+        self.gap_duration = self.gap_duration.min(now - self.last_packet_time);
+    }
+
     pub fn has_nonce(&self, nonce: u64) -> bool {
         self.holder.grant.nonce == nonce
     }
 
-    /// Returns whether a station still names the holder.
+    /// Returns whether a station still follows and relays the grant.
     pub fn is_live(&self, now: LocalTime) -> bool {
         now - self.last_packet_time < GRANT_TIMEOUT
     }
@@ -90,6 +97,17 @@ impl GrantRecord {
     /// Returns whether the station received for [`SILENCE_TIMEOUT`] in all without hearing the holder.
     pub fn has_observed_silence(&self, now: LocalTime) -> bool {
         now - self.last_packet_time >= self.gap_duration + SILENCE_TIMEOUT
+    }
+
+    /// Returns the time after which the holder may have been silent for too long to be named.
+    pub fn get_naming_deadline(&self) -> LocalTime {
+        self.last_packet_time - self.channel_delay + NAMING_TIMEOUT
+    }
+
+    /// Returns whether the holder must still be named because reception gaps may have hidden its
+    /// last packets. The current gap began at `last_arrival_time`.
+    pub fn may_have_hidden_packets(&self, now: LocalTime, last_arrival_time: LocalTime) -> bool {
+        now < self.get_naming_deadline() && !self.has_observed_silence(last_arrival_time)
     }
 
     /// Returns when the slot and the presenter role may be taken from the holder.

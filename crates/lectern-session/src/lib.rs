@@ -3,6 +3,7 @@
 //! [`Floor`] is one station's state machine. It has no I/O, clock or hidden randomness.
 //! `docs/protocol-arbitration.md` specifies the protocol and explains why it is safe.
 
+mod age_reporter;
 mod channel;
 mod echo;
 mod floor;

@@ -1,4 +1,4 @@
-//! Detects heavy loss on the downlink from the sequence numbers of holders' packets.
+//! Detects heavy loss on the downlink from the sequence numbers of holders and reservers.
 
 use std::time::Duration;
 
@@ -38,7 +38,7 @@ impl LossEstimator {
         self.newest_packets = Self::EMPTY.newest_packets;
     }
 
-    /// Adds a packet of a holder.
+    /// Adds a packet of a holder, or a reservation.
     pub fn add_packet(&mut self, arrival_time: LocalTime, header: &Header) {
         let newest = &mut self.newest_packets[header.grant.slot.index()][header.kind as usize];
         let advance = match newest {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use lectern_types::LocalTime;
 use lectern_wire::control::{Announcement, GrantDescription, HolderPhase};
 
-use crate::timing::{DISTANT_PAST, EXCLUSIVE_PERIOD, SHORT_GAP};
+use crate::timing::{DISTANT_PAST, EXCLUSIVE_PERIOD, MEDIUM_RUN, SHORT_GAP, SILENCE_TIMEOUT};
 
 /// The 3 s of `agreement`, less a margin for process start-up and the view's update interval.
 const MAX_NAMING_DELAY: Duration = Duration::from_millis(2500);
@@ -23,6 +23,8 @@ pub struct NamingDelay {
     adoption_time: LocalTime,
     /// The end of the delay if the holder turns out to have a cut downlink.
     cut_downlink_end_time: LocalTime,
+    /// The end of the delay if the holder turns out to receive again, as after a two-way cut.
+    restored_link_end_time: LocalTime,
     pub holder_time: LocalTime,
     pub presenter_time: LocalTime,
 }
@@ -33,22 +35,31 @@ impl NamingDelay {
             process_start_time,
             adoption_time: DISTANT_PAST,
             cut_downlink_end_time: DISTANT_PAST,
+            restored_link_end_time: DISTANT_PAST,
             holder_time: DISTANT_PAST,
             presenter_time: DISTANT_PAST,
         }
     }
 
     /// Starts the delay of a grant that fills an empty slot. `phase` is `None` for a relayed grant.
+    /// `is_known` says whether the station has named the grant before.
     pub fn handle_adoption(
         &mut self,
         arrival_time: LocalTime,
         description: &GrantDescription<'_>,
         phase: Option<HolderPhase>,
+        is_known: bool,
     ) {
+        let is_unverified = description.verified_age >= EXCLUSIVE_PERIOD;
+        self.restored_link_end_time = if is_unverified && !is_known {
+            arrival_time + MAX_NAMING_DELAY
+        } else {
+            DISTANT_PAST
+        };
         self.adoption_time = arrival_time;
         self.cut_downlink_end_time = self.process_start_time + MAX_NAMING_DELAY;
         self.holder_time = DISTANT_PAST;
-        if phase.is_none() || description.verified_age >= EXCLUSIVE_PERIOD {
+        if phase.is_none() || is_unverified {
             self.holder_time = self.process_start_time + MAX_NAMING_DELAY;
         }
         if phase.is_some_and(|phase| phase != HolderPhase::OnAir) {
@@ -57,9 +68,19 @@ impl NamingDelay {
         }
         self.presenter_time = match phase {
             // This station heard none of the earlier announcements, so they may not have been broadcast.
-            Some(HolderPhase::Isolated) => arrival_time + MAX_NAMING_DELAY,
+            Some(HolderPhase::Isolated) if self.may_have_missed_successor(description) => {
+                arrival_time + MAX_NAMING_DELAY
+            }
             _ => self.holder_time,
         };
+    }
+
+    /// Returns whether a successor of the adopted presenter may have been announced before start-up,
+    /// or start-up is so long ago that only an outage explains why the presenter was not heard.
+    fn may_have_missed_successor(&self, description: &GrantDescription<'_>) -> bool {
+        let process_age = self.adoption_time - self.process_start_time;
+        process_age >= SILENCE_TIMEOUT
+            || description.verified_age >= process_age + SILENCE_TIMEOUT + MEDIUM_RUN
     }
 
     /// Extends the delay of an adopted grant whose silence was long enough to end its tenure.
@@ -84,6 +105,11 @@ impl NamingDelay {
             // The holder missed echoes that this station received, so only its downlink is cut.
             HolderPhase::Isolated if send_time - self.adoption_time >= MISSED_ECHO_DURATION => {
                 self.limit_delay(self.cut_downlink_end_time);
+            }
+            // The holder is on air within `MAX_NAMING_DELAY`, unless it hears a successor.
+            HolderPhase::Confirming if arrival_time < self.holder_time => {
+                self.holder_time = self.holder_time.max(self.restored_link_end_time);
+                self.presenter_time = self.presenter_time.max(self.restored_link_end_time);
             }
             HolderPhase::Isolated | HolderPhase::Confirming => {}
         }

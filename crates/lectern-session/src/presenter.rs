@@ -159,7 +159,7 @@ impl Presenter {
             self.set_role(priority.map_or(Role::Idle, |priority| Role::Requesting { priority }));
             return;
         };
-        let rival = channel.find_presenter(now, Some(own_slot));
+        let rival = channel.find_presenter(now, own_slot);
         if rival.is_some_and(|rival| {
             rival.presenter_verified_time > Some(self.verified_time) || tenure.is_unheard(now)
         }) {
@@ -237,7 +237,7 @@ fn list_other_holders(
     channel: &Channel,
 ) -> impl Iterator<Item = &GrantRecord> {
     channel
-        .list_other_slots(Some(own_slot))
+        .list_other_slots(own_slot)
         .filter_map(move |record| record.get_live_grant(now))
         .filter(move |grant| now < grant.get_takeover_time())
 }
@@ -245,7 +245,7 @@ fn list_other_holders(
 /// Returns whether no other holder has or requests the role, even after a reception gap.
 fn are_other_holders_idle(now: LocalTime, own_slot: Slot, channel: &Channel) -> bool {
     channel
-        .list_other_slots(Some(own_slot))
+        .list_other_slots(own_slot)
         .all(|record| record.is_certain(now))
         && list_other_holders(now, own_slot, channel).all(|other| {
             other.get_effective_presenter_state(now) == PresenterState::Idle

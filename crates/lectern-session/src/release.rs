@@ -10,7 +10,8 @@ use crate::ControlPacket;
 use crate::channel::Channel;
 
 /// How long a release repeats. A station must be silent 5 s after its user released the floor.
-const REPEAT_DURATION: Duration = Duration::from_millis(4500);
+/// An outage that hides every copy then excuses its receiver until the naming deadline.
+const REPEAT_DURATION: Duration = Duration::from_millis(4600);
 const REPEAT_INTERVAL: Duration = Duration::from_millis(70);
 /// The interval during the first [`REPEAT_INTERVAL`], so that one loss doesn't delay a successor.
 const INITIAL_INTERVAL: Duration = Duration::from_millis(20);

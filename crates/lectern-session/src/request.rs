@@ -27,6 +27,8 @@ const COLD_CLAIMABLE_SILENCE: Duration = Duration::from_secs(1);
 /// The extra backoff of a station with a lossy downlink. It hears any rival's reservation by then,
 /// and so does not block the slot with an attempt that is likely to fail.
 const LOSSY_DOWNLINK_DELAY: Duration = Duration::from_millis(900);
+/// How far a displaced rival's last reservation may trail this station's first echo.
+const WITHDRAWAL_MARGIN: Duration = Duration::from_millis(20);
 
 /// One claim on one slot.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -41,6 +43,22 @@ struct Attempt {
     is_confirmed: bool,
     deadline: LocalTime,
     run: EchoRun,
+    first_echo_time: Option<LocalTime>,
+    /// The arrivals of the first and the last reservation of a lower rival.
+    rival_times: Option<(LocalTime, LocalTime)>,
+}
+
+impl Attempt {
+    /// Returns whether a lower rival missed the bid and completed a run before it could hear the
+    /// reservation, so recently that an uplink fade may still hide its win.
+    fn may_have_lost(&self, now: LocalTime) -> bool {
+        let times = self.first_echo_time.zip(self.rival_times);
+        times.is_some_and(|(echo_time, (first_time, last_time))| {
+            echo_time - first_time >= SHORT_RUN
+                && last_time - echo_time >= WITHDRAWAL_MARGIN
+                && now - last_time < LONG_GAP
+        })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -80,6 +98,16 @@ impl Request {
             Phase::Probing(prober) => Some(prober.grant),
             Phase::Claiming(attempt) => Some(attempt.grant),
             Phase::Blocked | Phase::Backoff { .. } => None,
+        }
+    }
+
+    /// Returns the identity under which this station is sending reservations.
+    pub fn get_reserved_grant(&self) -> Option<GrantId> {
+        match &self.phase {
+            Phase::Claiming(attempt) if attempt.stage == ClaimStage::Reservation => {
+                Some(attempt.grant)
+            }
+            _ => None,
         }
     }
 
@@ -125,6 +153,7 @@ impl Request {
         if stage != ClaimStage::Reservation {
             return false;
         }
+        attempt.first_echo_time.get_or_insert(arrival_time);
         attempt.run.add_echo(arrival_time);
         if !attempt.run.has_lasted(SHORT_RUN) {
             return false;
@@ -132,6 +161,7 @@ impl Request {
         attempt.is_confirmed = true;
         attempt.deadline = arrival_time + RESERVATION_TIMEOUT;
         arrival_time >= channel.get_slot(attempt.grant.slot).get_available_time()
+            && !attempt.may_have_lost(arrival_time)
     }
 
     /// Handles another station's claim.
@@ -149,6 +179,10 @@ impl Request {
                 self.phase = Phase::Blocked;
             } else if claim.stage == ClaimStage::Reservation {
                 attempt.run = EchoRun::EMPTY;
+                attempt
+                    .rival_times
+                    .get_or_insert((arrival_time, arrival_time))
+                    .1 = arrival_time;
             }
         }
     }
@@ -253,6 +287,8 @@ impl Request {
             is_confirmed: false,
             deadline: now + channel.get_echo_timeout() + self.queue.get_timeout_extension(),
             run: EchoRun::EMPTY,
+            first_echo_time: None,
+            rival_times: None,
         });
         Some(priority)
     }
@@ -294,7 +330,7 @@ fn select_slot(now: LocalTime, channel: &Channel) -> Option<Slot> {
             let record = channel.get_slot(slot);
             (
                 record.get_available_time().max(now),
-                record.has_unreleased_grant(),
+                record.get_unreleased_grant().is_some(),
             )
         })
 }

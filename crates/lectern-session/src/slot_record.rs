@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use lectern_types::{GrantId, LocalTime, Slot};
 use lectern_wire::control::{
-    Announcement, Claim, ClaimStage, GrantDescription, HolderPhase, RelayedGrant, TableEntry,
+    Announcement, Claim, ClaimStage, GrantAge, GrantDescription, HolderPhase, RelayedGrant,
+    TableEntry,
 };
 
 use crate::grant_record::GrantRecord;
@@ -77,9 +78,9 @@ impl SlotRecord {
         self.grant.as_ref().filter(|grant| grant.is_live(now))
     }
 
-    /// Returns whether a holder that never released the slot may return to it.
-    pub fn has_unreleased_grant(&self) -> bool {
-        self.grant.is_some()
+    /// Returns the last grant that was never released, even if it is no longer live.
+    pub fn get_unreleased_grant(&self) -> Option<&GrantRecord> {
+        self.grant.as_ref()
     }
 
     /// Returns whether the station can exclude a grant or lease that it has no record of.
@@ -265,10 +266,25 @@ impl SlotRecord {
         }
     }
 
+    /// Merges another station's age of a grant, if that is the recorded one.
+    pub fn merge_age(&mut self, arrival_time: LocalTime, age: &GrantAge) {
+        if let Some(grant) = &mut self.grant
+            && grant.holder.grant == age.grant
+        {
+            let packet_time =
+                arrival_time - grant.channel_delay - RELAY_PENALTY - age.last_packet_age;
+            grant.merge_packet_time(arrival_time, packet_time);
+        }
+    }
+
     /// Returns the record to relay. `current_gap` is the time since the last packet in any slot.
     pub fn to_table_entry(&self, now: LocalTime, current_gap: Duration) -> TableEntry<'_> {
         let is_release_recent = now - self.last_release_time < GRANT_TIMEOUT;
-        let is_certain = current_gap < SHORT_GAP && self.is_certain(now);
+        // A gap that directly followed the last packet may have hidden a release.
+        let may_be_released = self
+            .get_live_grant(now)
+            .is_some_and(|grant| grant.silence_start_time - grant.last_packet_time >= SHORT_GAP);
+        let is_certain = current_gap < SHORT_GAP && self.is_certain(now) && !may_be_released;
         TableEntry {
             slot: self.slot,
             is_certain,
@@ -281,7 +297,7 @@ impl SlotRecord {
                 .filter(|_| is_release_recent),
             grant: self
                 .get_live_grant(now)
-                .filter(|grant| !grant.is_stale && current_gap < LONG_GAP)
+                .filter(|grant| !grant.is_stale && !may_be_released && current_gap < LONG_GAP)
                 // Gaps may have hidden later packets, and the age would then expire the grant early.
                 .filter(|grant| is_certain || grant.gap_duration + current_gap < LONG_GAP)
                 .map(|grant| grant.to_relayed_grant(now)),
@@ -316,10 +332,7 @@ impl SlotRecord {
         }
         grant.is_stale = false;
         grant.last_relay_time = arrival_time;
-        grant.last_packet_time = grant.last_packet_time.max(last_packet_time);
-        grant.gap_duration = grant
-            .gap_duration
-            .min(arrival_time - grant.last_packet_time);
+        grant.merge_packet_time(arrival_time, last_packet_time);
         grant.silence_start_time = grant
             .silence_start_time
             .max(send_time - relayed.verified_silence);
@@ -335,8 +348,12 @@ impl SlotRecord {
         description: &GrantDescription<'_>,
         phase: Option<HolderPhase>,
     ) -> Option<&mut GrantRecord> {
+        let known_grant = self.grant.as_ref().filter(|grant| grant.has_nonce(nonce));
+        let is_still_named = known_grant
+            .is_some_and(|grant| grant.may_have_hidden_packets(arrival_time, arrival_time));
         match self.get_live_grant(arrival_time) {
             Some(grant) if grant.has_nonce(nonce) => {}
+            None if is_still_named => {}
             Some(grant)
                 if self.is_on_air(arrival_time)
                     || (grant.has_precedence(arrival_time)
@@ -345,11 +362,14 @@ impl SlotRecord {
                 return None;
             }
             None if phase.is_none() || !self.is_certain(arrival_time) => {
-                self.naming_delay
-                    .handle_adoption(arrival_time, description, phase);
-                let has_returned = self.grant.as_ref().is_some_and(|grant| {
-                    grant.has_nonce(nonce) && grant.has_observed_silence(arrival_time)
-                });
+                self.naming_delay.handle_adoption(
+                    arrival_time,
+                    description,
+                    phase,
+                    known_grant.is_some(),
+                );
+                let has_returned =
+                    known_grant.is_some_and(|grant| grant.has_observed_silence(arrival_time));
                 if has_returned && phase.is_some() {
                     self.naming_delay.handle_return(self.get_certain_time());
                 }

@@ -155,7 +155,7 @@ impl Tenure {
 
     /// Returns whether neither an echo nor a table shows that the other stations still name the grant.
     pub fn may_have_expired(&self, now: LocalTime, channel: &Channel) -> bool {
-        let record = channel.get_slot(self.grant.slot).get_live_grant(now);
+        let record = channel.get_unexpired_grant(now, self.grant.slot);
         now - self.last_echo_time >= GRANT_TIMEOUT
             && record.is_none_or(|record| record.holder.grant != self.grant)
     }
@@ -223,7 +223,7 @@ impl Tenure {
     fn get_unverified_timeout(&self, channel: &Channel) -> Duration {
         let may_have_successor = channel.last_gap_end_time - self.verified_time >= SILENCE_TIMEOUT;
         let is_channel_silent = channel
-            .list_other_slots(Some(self.grant.slot))
+            .list_other_slots(self.grant.slot)
             .all(|record| record.last_on_air_time < channel.last_gap_end_time);
         if may_have_successor && is_channel_silent {
             SILENT_CHANNEL_TIMEOUT

@@ -31,8 +31,11 @@ pub const LONG_RUN: Duration = Duration::from_millis(820);
 pub const EXCLUSIVE_PERIOD: Duration = Duration::from_millis(5200);
 /// The verified silence after which a slot or the presenter role may be taken over.
 pub const SILENCE_TIMEOUT: Duration = Duration::from_millis(5250);
-/// The time without a packet after which a station stops naming a holder.
+/// The time without a packet after which a station stops following and relaying a grant.
 pub const GRANT_TIMEOUT: Duration = Duration::from_millis(6800);
+/// The longest time from the sending of a holder's last received packet for which a station names
+/// it: the 8 s of `agreement`, less the 200 ms for which a host may stall.
+pub const NAMING_TIMEOUT: Duration = Duration::from_millis(7800);
 
 const fn is_shorter(left: Duration, right: Duration) -> bool {
     left.as_micros() < right.as_micros()

@@ -3,19 +3,22 @@
 use lectern_trace::Micros;
 use lectern_types::Holder;
 
-use crate::findings::{Check, Findings, describe_outages, format_time};
+use super::limits::{Breach, Premise};
+use crate::findings::{Check, Findings, describe_outages, format_span, format_time};
 use crate::lease::Lease;
 use crate::playback::Receiver;
 use crate::terms::{ANNOUNCEMENT_INTERVAL, CONVERGENCE_LIMIT, EXPIRY_LIMIT, list_recovery_spans};
 use crate::time_set::{FOREVER, Span, TimeSet};
-use crate::truth::{Grant, Role, Truth};
+use crate::truth::{Grant, Role, Tenure, Truth};
 
-/// Returns the longest time that the receiver took to agree, or `None` if it was never judged.
+/// Appends the receiver's violations to `breaches`, and counts its samples in `findings`. Returns
+/// the longest time that it took to agree, or `None` if it was never judged.
 pub fn check_receiver(
     truth: &Truth,
     leases: &[Lease],
     receiver: &Receiver,
     findings: &mut Findings,
+    breaches: &mut Vec<Breach>,
 ) -> Option<Micros> {
     let times = Role::iter_all().filter_map(|role| {
         let leases = leases
@@ -28,7 +31,7 @@ pub fn check_receiver(
             role,
             leases,
         }
-        .check_views(findings)
+        .check_views(findings, breaches)
     });
     times.max()
 }
@@ -42,7 +45,7 @@ struct RoleJudge<'a> {
 }
 
 impl RoleJudge<'_> {
-    fn check_views(&self, findings: &mut Findings) -> Option<Micros> {
+    fn check_views(&self, findings: &mut Findings, breaches: &mut Vec<Breach>) -> Option<Micros> {
         let span = &self.receiver.span;
         let timers = self.list_timers();
         let running_timers = TimeSet::from_iter(timers.clone());
@@ -62,14 +65,20 @@ impl RoleJudge<'_> {
             .iter()
             .map(|lease| self.find_denials(lease))
             .collect();
-        let breaches = [
+        let breach_times = TimeSet::from_iter([
             &disagreements & &judged,
             &(&denials & &disagreements) - &self.find_denial_excuses(&timers),
             expired_names,
-        ];
-        findings.add_breaches(Check::Agreement, &TimeSet::from_iter(breaches), |time| {
-            self.describe_breach(time)
-        });
+        ]);
+        breaches.extend(breach_times.iter().map(|span| Breach {
+            time: span.start,
+            message: format!(
+                "From {}, {}",
+                format_span(&span),
+                self.describe_breach(span.start)
+            ),
+            premise: self.find_premise(&span),
+        }));
 
         let times = disagreements.iter().map(|disagreement| {
             let started_timers = timers.iter().filter(|timer| timer.start < disagreement.end);
@@ -200,13 +209,53 @@ impl RoleJudge<'_> {
             .collect()
     }
 
+    /// Returns the true holder's lease if the receiver does not name it at `time`.
+    fn find_omitted_lease(&self, time: Micros) -> Option<&Lease<'_>> {
+        let view = self.receiver.floor.get_value(time);
+        let mut leases = self.leases.iter().copied();
+        leases.find(|lease| lease.span.contains(&time) && !lease.is_named_in(view))
+    }
+
+    /// Returns the last tenure of `grant` in this role that began by `time`.
+    fn find_last_tenure(&self, grant: &Grant, time: Micros) -> Option<&Tenure> {
+        self.truth
+            .iter_tenures(self.role)
+            .filter(|tenure| self.truth.grants[tenure.grant].id == grant.id)
+            .filter(|tenure| tenure.holding.span.start <= time)
+            .last()
+    }
+
+    fn find_premise(&self, span: &Span) -> Option<Premise> {
+        let (time, process) = (span.start, self.receiver.process);
+        let index = self.truth.run.find_process(process.id.station, time)?;
+        let view = self.receiver.floor.get_value(time);
+        if self.role.is_unknown(view) {
+            let lease = self.find_omitted_lease(time)?;
+            let premise = Premise::from_omission(lease.grant, index, span);
+            return self.has_heard_holder(lease.tenure, time).then_some(premise);
+        }
+        let grant = self.find_named_grant(self.role.get_holder(view)?)?;
+        let tenure = self.find_last_tenure(grant, time)?;
+        Premise::from_former_holder(tenure, grant, index, time)
+            .filter(|_| self.has_heard_holder(tenure, time))
+    }
+
+    /// Returns whether the receiver named the holder, before `time`, while that was transmitting.
+    /// Otherwise only a relay informed it, which another protocol could have withheld.
+    fn has_heard_holder(&self, tenure: &Tenure, time: Micros) -> bool {
+        let leases = self.leases.iter();
+        leases
+            .filter(|lease| std::ptr::eq(lease.tenure, tenure))
+            .any(|lease| {
+                let window = lease.span.start..lease.span.end.min(time);
+                let namings = lease.find_naming_times(self.receiver, &window);
+                (&namings - &lease.grant.activity.find_silences(0)).get_duration() > 0
+            })
+    }
+
     fn describe_breach(&self, time: Micros) -> String {
         let view = self.receiver.floor.get_value(time);
-        let expected = match self
-            .leases
-            .iter()
-            .find(|lease| lease.span.contains(&time) && !lease.is_named_in(view))
-        {
+        let expected = match self.find_omitted_lease(time) {
             Some(lease) => format!(
                 "{} had held it since {} and {}{}",
                 self.truth.describe_grant(lease.grant),
@@ -239,14 +288,9 @@ impl RoleJudge<'_> {
         let Some(grant) = holder.and_then(|holder| self.find_named_grant(holder)) else {
             return "no process of that name held that grant".to_owned();
         };
-        let tenures = self
-            .truth
-            .iter_tenures(self.role)
-            .filter(|tenure| self.truth.grants[tenure.grant].id == grant.id);
-        match tenures
+        match self
+            .find_last_tenure(grant, time)
             .map(|tenure| &tenure.holding.span)
-            .filter(|held| held.start <= time)
-            .last()
         {
             Some(held) if held.end <= time => {
                 format!("that holder gave it up at {}", format_time(held.end))

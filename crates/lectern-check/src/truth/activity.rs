@@ -2,7 +2,9 @@
 
 use lectern_trace::{Fate, MILLISECOND, Micros, PacketRecord, StationIndex};
 use lectern_wire::PacketKind;
+use lectern_wire::control::{Control, GrantDescription, PresenterState};
 
+use super::Role;
 use crate::terms::{ANNOUNCEMENT_INTERVAL, LEASE_DURATION};
 use crate::time_set::{FOREVER, Span, TimeSet, get_length};
 
@@ -20,6 +22,10 @@ pub struct Activity {
     pub collisions: TimeSet,
     /// The packets that described the grant during each silence and just before it.
     pub descriptions: Vec<Description>,
+    /// The first broadcast of its release.
+    release_time: Option<Micros>,
+    /// From each broadcast in which the holder presents until the first in which it does not.
+    presenting_spans: Vec<Span>,
     retained_description_count: usize,
     bursts: Vec<Burst>,
 }
@@ -63,12 +69,43 @@ impl Activity {
         }
     }
 
+    /// Adds a control packet of the holder that was broadcast.
+    pub fn add_control(&mut self, send_time: Micros, control: &Control<'_>) {
+        let claims_role = match control {
+            Control::Announcement(announcement) => is_presenting(&announcement.description),
+            Control::Release => {
+                self.release_time.get_or_insert(send_time);
+                false
+            }
+            Control::AgeReport(_) => return,
+        };
+        match self.presenting_spans.last_mut() {
+            Some(span) if span.end == FOREVER && !claims_role => span.end = send_time,
+            Some(span) if span.end == FOREVER => {}
+            _ if claims_role => self.presenting_spans.push(send_time..FOREVER),
+            _ => {}
+        }
+    }
+
+    /// Returns when the bus first broadcast the end of `role`, which was held during `held`.
+    pub fn find_end_broadcast_time(&self, role: Role, held: &Span) -> Option<Micros> {
+        match role {
+            Role::Slot(_) => self.release_time,
+            Role::Presenter => {
+                let mut spans = self.presenting_spans.iter();
+                spans
+                    .rfind(|span| span.start <= held.end)
+                    .map(|span| span.end)
+            }
+        }
+    }
+
     /// Adds a broadcast packet of any station that describes this grant.
-    pub fn add_description(&mut self, packet: &PacketRecord, is_presenting: bool) {
+    pub fn add_description(&mut self, packet: &PacketRecord, description: &GrantDescription<'_>) {
         let delivery_time = packet.send_time + packet.delivery_delay;
         self.descriptions.push(Description {
             delivery_time,
-            is_presenting,
+            is_presenting: is_presenting(description),
             lost_by: packet.lost_by.clone(),
         });
         if self.is_silent_at(packet.send_time) {
@@ -145,4 +182,11 @@ impl Activity {
         burst.span.end = burst.span.end.max(instant.end);
         burst
     }
+}
+
+fn is_presenting(description: &GrantDescription<'_>) -> bool {
+    matches!(
+        description.presenter_state,
+        PresenterState::Presenting { .. }
+    )
 }

@@ -8,7 +8,7 @@ use lectern_trace::{
 };
 use lectern_types::GrantId;
 use lectern_types::limits::IP_UDP_HEADER_BYTES;
-use lectern_wire::control::{Control, PresenterState};
+use lectern_wire::control::Control;
 use lectern_wire::{Header, NetworkKey, Opener, PacketKind};
 
 use super::link::LinkRecords;
@@ -132,8 +132,13 @@ impl Channel {
         if packet.fate == Fate::Broadcast
             && header.kind == PacketKind::Control
             && let Ok((_, body)) = opener.decrypt_packet(&mut bytes)
-            && let Ok(Control::Announcement(announcement)) = Control::parse(body)
+            && let Ok(control) = Control::parse(body)
         {
+            let activity = self.activities.entry(header.grant).or_default();
+            activity.add_control(packet.send_time, &control);
+            let Control::Announcement(announcement) = control else {
+                return;
+            };
             let relayed = announcement.table.iter().filter_map(|entry| {
                 entry.grant.map(|grant| {
                     (
@@ -146,13 +151,9 @@ impl Channel {
                 })
             });
             for (grant, description) in relayed.chain([(header.grant, announcement.description)]) {
-                let is_presenting = matches!(
-                    description.presenter_state,
-                    PresenterState::Presenting { .. }
-                );
                 self.activities
                     .entry(grant)
-                    .and_modify(|activity| activity.add_description(&packet, is_presenting));
+                    .and_modify(|activity| activity.add_description(&packet, &description));
             }
         }
     }

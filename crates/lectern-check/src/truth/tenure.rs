@@ -143,8 +143,10 @@ impl Tenure {
             } else {
                 CONVERGENCE_LIMIT
             };
-        // An outage of the holder while its release is being announced restarts the timer.
-        let recovery = find_agreement_excuses(&grant.outages.clip(&(held.end..FOREVER)));
+        // An outage of the holder restarts the timer until the bus broadcasts the change.
+        let broadcast_time = grant.activity.find_end_broadcast_time(role, held);
+        let unannounced = held.end..broadcast_time.unwrap_or(FOREVER);
+        let recovery = find_agreement_excuses(&grant.outages.clip(&unannounced));
         let end = recovery
             .find_span(held.end + CONVERGENCE_LIMIT)
             .map_or(earliest_end, |span| span.end);

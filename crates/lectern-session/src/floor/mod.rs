@@ -13,6 +13,7 @@ use lectern_types::{
 use lectern_wire::PacketKind;
 use lectern_wire::control::{Announcement, Control, GrantDescription};
 
+use crate::age_reporter::AgeReporter;
 use crate::channel::Channel;
 use crate::echo::DelayFilter;
 use crate::presenter::Presenter;
@@ -47,6 +48,7 @@ pub struct Floor {
     activity: Activity,
     presenter: Presenter,
     releases: Releases,
+    age_reporter: AgeReporter,
     view: FloorView,
     has_view_changed: bool,
     last_update_time: LocalTime,
@@ -73,6 +75,7 @@ impl Floor {
             activity: Activity::Idle,
             presenter: Presenter::IDLE,
             releases: Releases::default(),
+            age_reporter: AgeReporter::IDLE,
             view: FloorView::default(),
             has_view_changed: true,
             last_update_time: now,
@@ -157,6 +160,7 @@ impl Floor {
         let update_time = self.last_update_time + UPDATE_INTERVAL;
         self.get_next_send_time()
             .into_iter()
+            .chain(self.channel.find_naming_deadline(self.last_update_time))
             .chain([update_time])
             .min()
     }
@@ -166,6 +170,9 @@ impl Floor {
         if now < self.get_next_send_time()? {
             return None;
         }
+        if let Some(report) = self.age_reporter.poll_transmit(now) {
+            return Some(report);
+        }
         self.handle_timeout(now);
         let packet = match &mut self.activity {
             Activity::Requesting(request) => request
@@ -173,6 +180,9 @@ impl Floor {
                 .inspect(|claim| self.last_claim_grant = Some(claim.grant)),
             _ => self.poll_announcement(now),
         };
+        if packet.is_some() {
+            self.schedule_age_report(now);
+        }
         packet.or_else(|| self.releases.poll_transmit(now, &self.channel))
     }
 
@@ -222,6 +232,7 @@ impl Floor {
         send_time
             .into_iter()
             .chain(self.releases.get_next_send_time())
+            .chain(self.age_reporter.get_next_send_time())
             .min()
     }
 
@@ -241,6 +252,18 @@ impl Floor {
             self.channel.handle_release(now, grant);
             self.releases.add_grant(now, grant);
             self.presenter.yield_role();
+        }
+    }
+
+    /// Only a holder and a reserver report, so that 1,000 bidders stay within the control budget.
+    fn schedule_age_report(&mut self, now: LocalTime) {
+        let grant = match &self.activity {
+            Activity::Idle => None,
+            Activity::Requesting(request) => request.get_reserved_grant(),
+            Activity::Holding(tenure) => Some(tenure.grant),
+        };
+        if let Some(grant) = grant {
+            self.age_reporter.schedule_report(now, grant, &self.channel);
         }
     }
 

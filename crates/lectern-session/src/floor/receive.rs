@@ -41,6 +41,9 @@ impl Floor {
         if matches!(body, Body::Claim(_)) && self.last_claim_grant == Some(grant) {
             self.channel.delay = self.delay_filter.add_echo(header.send_time, arrival_time);
         }
+        if matches!(body, Body::Claim(claim) if claim.stage == ClaimStage::Reservation) {
+            self.channel.loss.add_packet(arrival_time, header);
+        }
         let is_payload = matches!(body, Body::Payload);
         if let Activity::Holding(tenure) = &mut self.activity
             && !is_payload
@@ -57,6 +60,9 @@ impl Floor {
             Body::Control(Control::Release) => self.channel.handle_release(arrival_time, grant),
             Body::Control(Control::Announcement(announcement)) => {
                 self.handle_announcement(now, arrival_time, header, announcement);
+            }
+            Body::Control(Control::AgeReport(ages)) => {
+                self.channel.handle_age_report(arrival_time, grant, ages);
             }
             Body::Payload => self.handle_holder_packet(arrival_time, header, HolderPhase::OnAir),
         }

@@ -212,7 +212,11 @@ fn holder_without_echoes_stops_naming_itself_within_8_s_and_keeps_its_grant() {
         network.run_for(2000);
         let grant = network.stations[0].get_grant();
         network.start_fault(0, fault, 12_000);
-        network.run_for(7500);
+        // A downlink cut may have hidden 2.7 s of echoes before an uplink cut, which looks the same.
+        network.run_for(7450);
+        assert!(network.stations[0].names_holder(grant.unwrap()));
+        assert_eq!(network.stations[0].get_presenter_grant(), grant);
+        network.run_for(351);
         assert_eq!(network.stations[0].view.slots[0], SlotState::Unknown);
         assert_eq!(network.stations[0].view.presenter, None);
         network.run_for(8000);

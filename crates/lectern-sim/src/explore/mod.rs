@@ -29,6 +29,8 @@ pub struct Outcome {
     pub failures: BTreeMap<String, String>,
     /// The number of checked samples of each promise.
     pub sample_counts: BTreeMap<String, u64>,
+    /// Whether the scenario failed, and each violation is a case of a proven limit.
+    pub is_proven_failure: bool,
 }
 
 impl From<&Report> for Outcome {
@@ -42,6 +44,13 @@ impl From<&Report> for Outcome {
                 .map(|violation| format!("at {:.3} s: {}", violation.time_s, violation.message));
             (check.to_owned(), message.unwrap_or_default())
         };
+        let tallies = report.promises.values().chain(report.checks.values());
+        let violation_count: u64 = tallies.map(|tally| tally.violations).sum();
+        let limits = report
+            .violations
+            .iter()
+            .filter_map(|violation| violation.limit);
+        let proven_count = limits.count() as u64;
         Self {
             failures: report
                 .get_failed_checks()
@@ -53,6 +62,7 @@ impl From<&Report> for Outcome {
                 .iter()
                 .map(|(name, tally)| (name.clone(), tally.checked))
                 .collect(),
+            is_proven_failure: !report.passed && proven_count == violation_count,
         }
     }
 }

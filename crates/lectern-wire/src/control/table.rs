@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::BufMut;
 use lectern_types::Slot;
 
-use super::GrantDescription;
+use super::{GrantDescription, read_age, write_age};
 use crate::{ParseError, Reader};
 
 const SLOT_MASK: u8 = 0b11;
@@ -85,17 +85,16 @@ impl<'a> RelayedGrant<'a> {
     fn read(reader: &mut Reader<'a>) -> Result<Self, ParseError> {
         Ok(Self {
             nonce: reader.read_u64()?,
-            last_packet_age: Duration::from_millis(reader.read_u16()?.into()),
-            verified_silence: Duration::from_millis(reader.read_u16()?.into()),
+            last_packet_age: read_age(reader)?,
+            verified_silence: read_age(reader)?,
             description: GrantDescription::read(reader)?,
         })
     }
 
     fn write(&self, body: &mut Vec<u8>) {
         body.put_u64(self.nonce);
-        for duration in [self.last_packet_age, self.verified_silence] {
-            body.put_u16(duration.as_millis().try_into().unwrap_or(u16::MAX));
-        }
+        write_age(body, self.last_packet_age);
+        write_age(body, self.verified_silence);
         self.description.write(body);
     }
 }

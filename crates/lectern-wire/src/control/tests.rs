@@ -49,6 +49,20 @@ fn largest_announcement_round_trips_and_fits_the_bus_log() {
 }
 
 #[test]
+fn age_report_round_trips_with_up_to_four_ages() {
+    let age = GrantAge {
+        grant: GrantId {
+            slot: Slot::ALL[2],
+            nonce: 7,
+        },
+        last_packet_age: Duration::from_millis(4321),
+    };
+    let report = Control::AgeReport(vec![age; 4]);
+    assert_eq!(Control::parse(&report.to_bytes()), Ok(report));
+    assert!(Control::parse(&Control::AgeReport(vec![age; 5]).to_bytes()).is_err());
+}
+
+#[test]
 fn name_above_the_limit_is_rejected() {
     let body = build_full_announcement(&"a".repeat(MAX_NAME_BYTES + 1)).to_bytes();
     assert_eq!(
