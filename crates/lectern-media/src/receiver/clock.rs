@@ -20,6 +20,8 @@ const MAX_SAMPLING_ERROR: Duration = Duration::from_millis(24);
 const UNCERTAINTY_SCALE: Duration = Duration::from_millis(60);
 /// The jitter term is this many times the mean excess transit time, over the square root of `n`.
 const JITTER_FACTOR: u32 = 10;
+/// The estimate rises past old packets, so under heavy loss it rests on a few recent ones.
+const SAMPLE_HALF_LIFE: Duration = Duration::from_secs(2);
 /// Packets over which the excess transit time is averaged.
 const JITTER_SAMPLE_COUNT: u32 = 32;
 /// The part of the error bound that the playout margins already cover.
@@ -72,14 +74,13 @@ pub(super) struct SenderClock {
     pub max_delay: Duration,
     /// The send time from which `channel_delay` comes from a period that this station received.
     settled_time: SenderTime,
-    /// Packets since the start or the newest long gap.
+    /// Packets since the start or the newest long gap, halved every [`SAMPLE_HALF_LIFE`].
     sample_count: u32,
+    next_halving_time: SenderTime,
     /// Moving average of the transit time in excess of the lowest.
     jitter_nanos: i64,
     /// The lowest transit time, as of the newest send time.
     lowest: Option<Transit>,
-    /// How far `lowest` has risen since a packet last reached it. Heavy loss makes that rare.
-    rise_nanos: i64,
     /// The first of an unbroken series of late packets.
     step: Option<Transit>,
 }
@@ -95,9 +96,9 @@ impl SenderClock {
             max_delay: Duration::ZERO,
             settled_time: SenderTime::default(),
             sample_count: 0,
+            next_halving_time: SenderTime::default(),
             jitter_nanos: 0,
             lowest: None,
-            rise_nanos: 0,
             step: None,
         }
     }
@@ -134,15 +135,16 @@ impl SenderClock {
         if self.sample_count == 0 {
             self.settled_time = compute_settled_time(send_time, self.channel_delay);
         }
+        if self.sample_count == 0 || send_time >= self.next_halving_time {
+            self.sample_count /= 2;
+            self.next_halving_time = send_time.add_duration(SAMPLE_HALF_LIFE);
+        }
         self.sample_count = self.sample_count.saturating_add(1);
         if gap_nanos > 0 {
             lowest.nanos += gap_nanos / DRIFT_DIVISOR;
-            self.rise_nanos += gap_nanos / DRIFT_DIVISOR;
             lowest.send_time = send_time;
         }
-        if nanos <= lowest.nanos {
-            (lowest.nanos, self.rise_nanos) = (nanos, 0);
-        }
+        lowest.nanos = lowest.nanos.min(nanos);
         let excess_nanos = nanos - lowest.nanos;
         let averaged_count = self.sample_count.min(JITTER_SAMPLE_COUNT);
         self.jitter_nanos += (excess_nanos - self.jitter_nanos) / i64::from(averaged_count);
@@ -155,7 +157,7 @@ impl SenderClock {
             // Falling transit times are a draining backlog, not a step.
             *step = sample;
         } else if send_time.as_nanos() - step.send_time.as_nanos() >= STEP_NANOS {
-            (lowest.nanos, self.rise_nanos) = (step.nanos.min(nanos), 0);
+            lowest.nanos = step.nanos.min(nanos);
             self.step = None;
         }
         send_time
@@ -168,8 +170,7 @@ impl SenderClock {
         let sampling_error =
             UNCERTAINTY_SCALE / sample_count + JITTER_FACTOR * jitter / sample_count.isqrt();
         // The sender's announced minimum may come from packets that this station lost.
-        let error_bound =
-            sampling_error + jitter / 2 + Duration::from_nanos(self.rise_nanos.unsigned_abs());
+        let error_bound = sampling_error + jitter / 2;
         error_bound
             .saturating_sub(TOLERATED_UNCERTAINTY)
             .min(MAX_SAMPLING_ERROR)
