@@ -284,12 +284,21 @@ impl SlotRecord {
         let may_be_released = self
             .get_live_grant(now)
             .is_some_and(|grant| grant.silence_start_time - grant.last_packet_time >= SHORT_GAP);
-        let is_certain = current_gap < SHORT_GAP && self.is_certain(now) && !may_be_released;
+        let has_live_grant = self.get_live_grant(now).is_some();
+        let has_possible_winner = !has_live_grant && self.has_heard_possible_winner(now);
+        // Relaying a relayed possible winner could keep it alive in a loop.
+        let has_relayed_winner = !has_live_grant
+            && !has_possible_winner
+            && self.may_have_silent_winner(now)
+            && self.relayed_win_time > self.last_release_time;
+        let is_certain = current_gap < SHORT_GAP
+            && self.is_certain(now)
+            && !may_be_released
+            && !has_relayed_winner;
         TableEntry {
             slot: self.slot,
             is_certain,
-            has_possible_winner: self.get_live_grant(now).is_none()
-                && self.has_heard_possible_winner(now),
+            has_possible_winner,
             released_nonce: self
                 .released_nonces
                 .front()
