@@ -221,8 +221,8 @@ fn holder_does_not_relay_a_grant_whose_release_a_fade_may_have_hidden() {
 }
 
 #[test]
-fn new_station_does_not_name_a_returned_predecessor_before_it_is_on_air() {
-    simulate_seeds("arbitration/returned-predecessor", 50);
+fn repeated_releases_fit_into_a_holders_control_share() {
+    simulate_seeds("arbitration/repeated-releases", 10);
 }
 
 /// Each of these seeds fails if only holders' packets measure the loss.

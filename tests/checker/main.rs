@@ -5,8 +5,8 @@ mod command;
 mod excuses;
 mod ideal_run;
 mod limits;
+mod matched_limits;
 mod metrics;
-mod proven_limits;
 mod questions;
 mod records;
 #[path = "../support/mod.rs"]

@@ -152,6 +152,15 @@ fn asker_is_silent_5_s_after_it_shows_an_unlisted_question_as_dismissed() {
 }
 
 #[test]
+fn asker_that_never_shows_a_dismissal_is_silent_5_s_after_its_deadline() {
+    assert_limit("silent_receivers", [18.999, 19.001], |records, time_s| {
+        ask_question(records, 1);
+        records.add_command(0, 11.0, CommandSummary::DismissQuestion(ID));
+        add_claim(records, time_s);
+    });
+}
+
+#[test]
 fn asker_may_transmit_a_withdrawal_until_the_queue_drops_the_question() {
     assert_limit("silent_receivers", [26.999, 27.001], |records, time_s| {
         ask_question(records, 1);

@@ -62,7 +62,7 @@ pub struct Violation {
     pub time_s: f64,
     /// What was expected and what the logs show.
     pub message: String,
-    /// The number of the limit in `docs/guarantees.md` that the logs prove this to be a case of.
+    /// The number of the limit in `docs/guarantees.md` that this violation matches.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub limit: Option<u8>,
 }
@@ -91,7 +91,7 @@ impl Findings {
         self.add_limited_violation(check, time, None, describe);
     }
 
-    /// Adds a violation that may be a case of `limit`. It counts like any other.
+    /// Adds a violation that may match `limit`. It counts like any other.
     pub fn add_limited_violation(
         &mut self,
         check: Check,
@@ -102,8 +102,7 @@ impl Findings {
         self.tallies[check as usize].violations += 1;
         let violations = &mut self.violations[check as usize];
         if violations.len() < MAX_LISTED_VIOLATIONS {
-            let suffix =
-                limit.map(|limit| format!(" No protocol passes every such case: limit {limit}."));
+            let suffix = limit.map(|limit| format!(" This matches limit {limit}."));
             violations.push(Violation {
                 check: check.to_string(),
                 time_s: to_seconds(time),

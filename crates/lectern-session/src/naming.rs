@@ -23,8 +23,6 @@ pub struct NamingDelay {
     adoption_time: LocalTime,
     /// The end of the delay if the holder turns out to have a cut downlink.
     cut_downlink_end_time: LocalTime,
-    /// The end of the delay if the holder turns out to receive again, as after a two-way cut.
-    restored_link_end_time: LocalTime,
     pub holder_time: LocalTime,
     pub presenter_time: LocalTime,
 }
@@ -35,31 +33,22 @@ impl NamingDelay {
             process_start_time,
             adoption_time: DISTANT_PAST,
             cut_downlink_end_time: DISTANT_PAST,
-            restored_link_end_time: DISTANT_PAST,
             holder_time: DISTANT_PAST,
             presenter_time: DISTANT_PAST,
         }
     }
 
     /// Starts the delay of a grant that fills an empty slot. `phase` is `None` for a relayed grant.
-    /// `is_known` says whether the station has named the grant before.
     pub fn handle_adoption(
         &mut self,
         arrival_time: LocalTime,
         description: &GrantDescription<'_>,
         phase: Option<HolderPhase>,
-        is_known: bool,
     ) {
-        let is_unverified = description.verified_age >= EXCLUSIVE_PERIOD;
-        self.restored_link_end_time = if is_unverified && !is_known {
-            arrival_time + MAX_NAMING_DELAY
-        } else {
-            DISTANT_PAST
-        };
         self.adoption_time = arrival_time;
         self.cut_downlink_end_time = self.process_start_time + MAX_NAMING_DELAY;
         self.holder_time = DISTANT_PAST;
-        if phase.is_none() || is_unverified {
+        if phase.is_none() || description.verified_age >= EXCLUSIVE_PERIOD {
             self.holder_time = self.process_start_time + MAX_NAMING_DELAY;
         }
         if phase.is_some_and(|phase| phase != HolderPhase::OnAir) {
@@ -105,11 +94,6 @@ impl NamingDelay {
             // The holder missed echoes that this station received, so only its downlink is cut.
             HolderPhase::Isolated if send_time - self.adoption_time >= MISSED_ECHO_DURATION => {
                 self.limit_delay(self.cut_downlink_end_time);
-            }
-            // The holder is on air within `MAX_NAMING_DELAY`, unless it hears a successor.
-            HolderPhase::Confirming if arrival_time < self.holder_time => {
-                self.holder_time = self.holder_time.max(self.restored_link_end_time);
-                self.presenter_time = self.presenter_time.max(self.restored_link_end_time);
             }
             HolderPhase::Isolated | HolderPhase::Confirming => {}
         }

@@ -15,6 +15,9 @@ const REPEAT_DURATION: Duration = Duration::from_millis(4600);
 const REPEAT_INTERVAL: Duration = Duration::from_millis(70);
 /// The interval during the first [`REPEAT_INTERVAL`], so that one loss doesn't delay a successor.
 const INITIAL_INTERVAL: Duration = Duration::from_millis(20);
+/// The interval of all repetitions together while the station holds a slot. Its control share then
+/// has no room for more, and its table relays the releases.
+const HOLDING_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_RELEASE_COUNT: usize = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -26,12 +29,15 @@ struct Release {
 
 /// This station's recently ended grants, newest first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Releases(Vec<Release>);
+pub struct Releases {
+    releases: Vec<Release>,
+    last_send_time: Option<LocalTime>,
+}
 
 impl Releases {
     pub fn add_grant(&mut self, now: LocalTime, grant: GrantId) {
-        self.0.truncate(MAX_RELEASE_COUNT - 1);
-        self.0.insert(
+        self.releases.truncate(MAX_RELEASE_COUNT - 1);
+        self.releases.insert(
             0,
             Release {
                 grant,
@@ -42,15 +48,24 @@ impl Releases {
     }
 
     pub fn get_next_send_time(&self) -> Option<LocalTime> {
-        self.0.iter().map(|release| release.next_send_time).min()
+        self.releases
+            .iter()
+            .map(|release| release.next_send_time)
+            .min()
     }
 
     /// Returns a release that is due. Only the first few may collide with another holder's media.
-    pub fn poll_transmit(&mut self, now: LocalTime, channel: &Channel) -> Option<ControlPacket> {
-        self.0
+    pub fn poll_transmit(
+        &mut self,
+        now: LocalTime,
+        channel: &Channel,
+        is_holding: bool,
+    ) -> Option<ControlPacket> {
+        let is_throttled = is_holding && self.last_send_time > Some(now - HOLDING_INTERVAL);
+        self.releases
             .retain(|release| now - release.start_time < REPEAT_DURATION);
         for release in self
-            .0
+            .releases
             .iter_mut()
             .filter(|release| now >= release.next_send_time)
         {
@@ -61,7 +76,8 @@ impl Releases {
                 } else {
                     REPEAT_INTERVAL
                 };
-            if is_new || !channel.get_slot(release.grant.slot).is_on_air(now) {
+            if is_new || !(is_throttled || channel.get_slot(release.grant.slot).is_on_air(now)) {
+                self.last_send_time = Some(now);
                 return Some(ControlPacket {
                     grant: release.grant,
                     kind: PacketKind::Control,

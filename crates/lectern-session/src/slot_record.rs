@@ -371,12 +371,8 @@ impl SlotRecord {
                 return None;
             }
             None if phase.is_none() || !self.is_certain(arrival_time) => {
-                self.naming_delay.handle_adoption(
-                    arrival_time,
-                    description,
-                    phase,
-                    known_grant.is_some(),
-                );
+                self.naming_delay
+                    .handle_adoption(arrival_time, description, phase);
                 let has_returned =
                     known_grant.is_some_and(|grant| grant.has_observed_silence(arrival_time));
                 if has_returned && phase.is_some() {

@@ -70,14 +70,18 @@ impl RoleJudge<'_> {
             &(&denials & &disagreements) - &self.find_denial_excuses(&timers),
             expired_names,
         ]);
-        breaches.extend(breach_times.iter().map(|span| Breach {
-            time: span.start,
-            message: format!(
-                "From {}, {}",
-                format_span(&span),
-                self.describe_breach(span.start)
-            ),
-            premise: self.find_premise(&span),
+        breaches.extend(breach_times.iter().map(|span| {
+            Breach {
+                time: span.start,
+                message: format!(
+                    "From {}, {}",
+                    format_span(&span),
+                    self.describe_breach(span.start)
+                ),
+                premise: self
+                    .find_premise(&span)
+                    .filter(|_| judged.contains(span.start)),
+            }
         }));
 
         let times = disagreements.iter().map(|disagreement| {

@@ -1,4 +1,4 @@
-//! Marks the violations of `agreement` that are instances of a limit in `docs/guarantees.md`.
+//! Marks the violations of `agreement` that match a limit in `docs/guarantees.md`.
 
 use lectern_trace::{LogError, LogSource, MILLISECOND, Micros};
 
@@ -68,7 +68,12 @@ impl Premise {
             process,
             time,
         };
-        (send_time < time).then(|| Self {
+        // Earlier silences could add up in the other run, and allow `unknown` there.
+        let was_silent = grant
+            .activity
+            .find_silences(0)
+            .overlaps(&(send_time - EXPIRY_LIMIT..send_time));
+        (send_time < time && !was_silent).then(|| Self {
             limit: 2,
             queries: vec![query],
         })

@@ -3,7 +3,7 @@
 use lectern_trace::{CommandSummary, Micros, SECOND};
 use lectern_types::QuestionId;
 
-use super::questions::list_asked_questions;
+use super::questions::{find_dismissal_deadline, list_asked_questions};
 use crate::findings::{Check, Findings, format_time};
 use crate::time_set::{FOREVER, TimeSet};
 use crate::truth::{ProcessIndex, Truth};
@@ -61,7 +61,7 @@ fn find_question_times(truth: &Truth, index: ProcessIndex) -> TimeSet {
             };
             let absences =
                 queues.select_times(&(question.ask_time..FOREVER), |queue| !is_listed(queue));
-            // An asker that is still submitting at the presenter's dismissal continues until it learns of that.
+            // An asker that is still submitting at the presenter's dismissal continues until it learns of that, or must have.
             let time = question.dismissal_time;
             let open_times = sender
                 .open_own_questions
@@ -70,7 +70,12 @@ fn find_question_times(truth: &Truth, index: ProcessIndex) -> TimeSet {
             let end = (&absences & &open_times)
                 .find_span(time)
                 .map_or(time, |span| span.end)
-                .min(withdrawal.map_or(FOREVER, |(time, _)| time));
+                .min(withdrawal.map_or(FOREVER, |(time, _)| time))
+                .min(find_dismissal_deadline(
+                    truth,
+                    &truth.run.processes[index],
+                    time,
+                ));
             absences.clip(&(question.ask_time..end))
         });
     let withdrawals = iter_dismissals().map(|(time, id)| {

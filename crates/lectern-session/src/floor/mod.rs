@@ -183,7 +183,8 @@ impl Floor {
         if packet.is_some() {
             self.schedule_age_report(now);
         }
-        packet.or_else(|| self.releases.poll_transmit(now, &self.channel))
+        let is_holding = self.get_tenure().is_some();
+        packet.or_else(|| self.releases.poll_transmit(now, &self.channel, is_holding))
     }
 
     /// Returns the view on the first call, and afterwards whenever it has changed.

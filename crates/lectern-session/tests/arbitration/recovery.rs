@@ -323,3 +323,27 @@ fn winner_in_an_uplink_fade_yields_to_a_returning_predecessor() {
         network.is_on_air(0) && network.has_agreement()
     });
 }
+
+#[test]
+fn claimant_waits_for_a_rival_that_missed_its_bid_and_won_during_an_uplink_fade() {
+    for seed in 0..32 {
+        let mut network = Network::new(5, seed).with_holders(3);
+        network.request_floors(3..4);
+        network.wait_until(200, |network| network.stations[3].sent_packet_count > 0);
+        // Each claimant misses the other's bid, and station 4 bids 120 to 270 ms later.
+        network.run_for(120);
+        network.request_floors(4..5);
+        let bid_delay_ms =
+            network.wait_until(200, |network| network.stations[4].sent_packet_count > 0);
+        network.run_for((148 - bid_delay_ms).max(0));
+        network.start_fault(4, CutDownlink, 4);
+        network.run_for(120 + bid_delay_ms);
+        network.start_fault(3, CutDownlink, 5);
+        network.wait_until(500, |network| network.is_on_air(3));
+        network.start_fault(3, CutUplink, 500);
+        assert!(
+            !network.run_until(2000, |network| network.is_on_air(4)),
+            "seed {seed}"
+        );
+    }
+}

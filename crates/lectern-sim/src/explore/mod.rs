@@ -29,8 +29,8 @@ pub struct Outcome {
     pub failures: BTreeMap<String, String>,
     /// The number of checked samples of each promise.
     pub sample_counts: BTreeMap<String, u64>,
-    /// Whether the scenario failed, and each violation is a case of a proven limit.
-    pub is_proven_failure: bool,
+    /// Whether the scenario failed, and each violation matches a limit of `docs/guarantees.md`.
+    pub is_limit_failure: bool,
 }
 
 impl From<&Report> for Outcome {
@@ -50,7 +50,7 @@ impl From<&Report> for Outcome {
             .violations
             .iter()
             .filter_map(|violation| violation.limit);
-        let proven_count = limits.count() as u64;
+        let matched_count = limits.count() as u64;
         Self {
             failures: report
                 .get_failed_checks()
@@ -62,7 +62,7 @@ impl From<&Report> for Outcome {
                 .iter()
                 .map(|(name, tally)| (name.clone(), tally.checked))
                 .collect(),
-            is_proven_failure: !report.passed && proven_count == violation_count,
+            is_limit_failure: !report.passed && matched_count == violation_count,
         }
     }
 }
