@@ -182,6 +182,49 @@ of the holder's packets. In 1820, 5019, 5758 and 9774 it hid 2.1 to 2.7 s, and i
 predecessor, and in 6626 a new station names a presenter 0.3 s late. Seeds 1 to 30 pass on real processes, as did 1001 to 1036 on `1f590ff`.
 On `3773211` the same 40 fail, and the same 30 pass on real processes.
 
+### Fourth search: which failures are forced?
+
+We had called 33 of those 40 unavoidable because an outage hid over 3 s. That was too quick: proof 1 also needs that nobody who knew better was heard. The checker now
+follows every chain of received packets from the holder to the station (`causality.rs`). After the first row below it found 13 of 38 failures with such a chain,
+or without the other premises. It also stopped excusing a release that was broadcast, which added five failures.
+
+Each change was measured alone, on a scripted scenario in `scenarios/arbitration/` and on the seeds that showed it.
+
+| Seeds | Change | Scenario | Failing seeds, before and after |
+|---|---|---|---|
+| 1820, 5019, 5758 | Name a grant until 7.8 s after its last packet was sent, if gaps may have hidden later ones. Only the view changes. | `hidden-last-packets` | 200 to 0 of 200 |
+| 6626 | No role delay for a station that started before any successor could | `isolated-presenter` | 100 to 0 of 100 |
+| 4634, 9455 | Holders send age reports | `age-from-holder` | 200 to 0 of 200 |
+| 8720, 9367 | So do reservers | `age-from-reserver` | 200 to 0 of 200 |
+| 2095 | A table omits a grant whose release a fade may have hidden | `relay-after-hidden-release` | 200 to 0 of 200 |
+| 402492 | Reservations also measure loss | `lossy-requesters` | 36 to 0 of 6,000 |
+| 610 | A claimant waits 700 ms for a rival that missed its bid. Two stations had won in an uplink fade, and the newer was cut off before it could yield: `floor_stability`. | A test in `recovery.rs` | Fails without it |
+| 6470 | A possible winner that is known only from a table makes the entry uncertain. A second holder had relayed the slot as free. | None | That seed |
+| Independent check | Repeated releases of a holder share one interval. With the larger state rate, four of them took it to 190 kbit/s. | `repeated-releases` | 20 of 20 to 0 of 10 |
+
+| Wrong guess | Result |
+|---|---|
+| Send an age report before the announcement | The model check found two presenters, and then a grant that ended early: a pause between the two packets left a silence that only a report had broken. |
+| Repeat a release for 4.8 s | A test requires silence from 4.6 s, and that is long enough for counterexample 15, which the longer naming had broken by 27 ms. |
+| Healthy requesters ignore claims of rank 0 | 31 of 6,000 seeds of `lossy-requesters` still fail, against 36. |
+| Wait 700 ms after any lower reservation that trails the own echo | The worst access p99 of 16 seeds of `question-rush` rose from 2,754 to 3,351 ms. With the condition that the rival had 110 ms to itself, it is 3,035. |
+| Wait whenever the rival's reservations spanned a round trip and a run | It also covers later bids. But `winner_yields_to_a_predecessor_whose_win_was_hidden_by_an_uplink_fade` then never reaches its second winner, and we found no equivalent test. |
+| Hide a holder that says "confirming" with an old verified time from a new station | It saved 4872, and broke 8516, 801600, 802178 and 804506. They are the two sides of proof 4. |
+| A chain analysis is a proof | The independent check built three marked runs that another protocol passes. Two were errors, now fixed. In the third, a station that knew was allowed to transmit and did not, so a mark only says that the run *matches* a limit. |
+
+On `a20d7b2`, 32 of seeds 1 to 10,000 fail, all in `agreement`. In 25 every violation matches limit 1, and in one, limit 2. The other six:
+
+| Seed | Violation | Why it stays |
+|---|---|---|
+| 3914 | `unknown` for 0.2 s, from 7.8 s after the last known packet | The margin. Every protocol needs one on a real host, but not of this size. 7.9 s would leave 40 ms beside 50 ms of reordering and 10 ms of jitter. |
+| 2886, 6528 | `unknown` for 0.2 and 0.7 s | A holder that knew more was heard for under 500 ms, the report interval. The control share has no safe room for more reports. |
+| 3583 | A released holder is named for 2.5 s | Only a requester knew, and its first bid arrived 0.2 s before the violation. Bids cannot grow: 1,000 requesters already use 3.5% of the channel. |
+| 1772 | A former presenter is named for 1.1 s | A holder at 99% loss received a packet sent after the release, yet kept the old presenter state. Media packets carry no such state. |
+| 4872 | A returned predecessor is named for 1.1 s | The other side of proof 4 is four times as common. |
+
+Seeds 800,001 to 810,000, played before the last three changes, gave 35 failures, all in `agreement`, of which 21 matched a limit. Three of the rest were the
+reverted "confirming" rule. Any change to the packets reshuffles random loss, so the unmatched seeds differ each time, at about 1 in 1,000.
+
 ### Two presenter requests that fall silent
 
 Three holders ask (`silent-request`). The first winner stops just before its win, or just after it and before it announces it. The others receive the
@@ -216,8 +259,7 @@ same times in both, and asserts the checker's verdicts.
    silent for 4.6 s and the outage is 4.3 s old. We fail b. This holds for any outage over 8 − 5 = 3 s. The checker reports run b.
 2. **A change hidden by an outage, then silence** (`hidden-change`). R is cut from 10 to 10.9 s and A dies at 10.6 s. In run a, `floor_stability`
    requires R to name A until 15.6 s. In run b, A's release is broadcast during the cut, so `agreement` forbids naming A from 13.9 s. R receives
-   nothing after 10 s in either. We fail b. The checker excuses it, because A died within 3 s of its release. The committed run b therefore has a
-   2.2 s cut that also hides a successor's whole tenure, which the checker reports.
+   nothing after 10 s in either. We fail b, and the checker reports it. The committed run b has a 2.2 s cut that also hides a successor's whole tenure.
 3. **A superseded holder that receives nothing** (`presenter`). A presents and loses its downlink at 10 s. In run b its uplink is also cut until 28 s,
    so `floor_progress` makes B the presenter by 25 s. B falls silent at 27.5 s in both, and N starts at 28.3 s. A receives the same in both runs, so it
    sends the same, and that is all that N receives. At 32 s, run a requires N to name A, and run b forbids it until 32.5 s. We fail b, which needs

@@ -18,6 +18,17 @@ and 10 ms of caution in the other raises audio loss from 1.05 to 1.15 times its 
 | Up to 11 ms late at the start of a grant, with 30 ms of jitter or more | The delay measured in the idle slot was lower than any that receivers saw. | Audio packets carry an upper bound of the delay, which receivers use for their first 2 s. |
 | Audio loss of 1.13 times the floor on a busy host | A 20 ms read batch left 12 ms for scheduling delay, so frames that had arrived in time were dropped. | A station with no RTP output and no browser outputs audio one batch early. |
 
+## Heavy loss
+
+Random seed 6881 played two frames 7 and 27 µs late, just after 4 s of 99% loss. The minimum had risen past the packets that
+the uncertainty still counted. Twenty seconds of that loss with 10 ms of jitter (`sparse-clock-samples`) failed most seeds:
+
+| Uncertainty | Failing seeds |
+|---|--:|
+| From all packets since the last gap of 1 s | 260 of 300 |
+| Plus the rise since a packet last reached the minimum. A late packet reaches it too, which resets the sum. | 185 of 300 |
+| The packet count is halved every 2 s (chosen) | 0 of 1,440, at 80% to 99% loss and 2 to 30 ms of jitter |
+
 ## Choices
 
 - **A minimum that rises by 500 ppm, not a windowed minimum.** A backlog read after a pause can fill a whole
