@@ -188,7 +188,8 @@ We had called 33 of those 40 unavoidable because an outage hid over 3 s. That wa
 follows every chain of received packets from the holder to the station (`causality.rs`). After the first row below it found 13 of 38 failures with such a chain,
 or without the other premises. It also stopped excusing a release that was broadcast, which added five failures.
 
-Each change was measured alone, on a scripted scenario in `scenarios/arbitration/` and on the seeds that showed it.
+Each change has a scripted scenario in `scenarios/arbitration/` that needs only that change. The age reports and the omitted grant were built together, so their seeds are
+assigned by reading the logs. With 200 stations and 96 seeds of `question-rush`, all changes together moved the median access p99 from 2,171 to 2,258 ms, and left the worst at 3,350.
 
 | Seeds | Change | Scenario | Failing seeds, before and after |
 |---|---|---|---|

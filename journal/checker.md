@@ -84,6 +84,12 @@ With all media, 19 of seeds 1 to 5,000 then failed, 18 of them in this way. Nami
 in place of 6.8 s after it arrived, saved one of them. With 7.7 s, three arbitration tests failed, one because a fresh station was followed
 later after all holders had crashed. We kept 6.8 s. Two of the 300 fixed seeds fail by proof 1, and their test asserts exactly those violations.
 
+Both decisions were later revised, as [arbitration](arbitration.md#fourth-search-which-failures-are-forced) describes. The longer naming works if it changes only
+the view, and only after gaps. A holder's outage now restarts the timer only until its release is first broadcast, which cost 5 failures in 10,000 rather than 106 in 6,000.
+
+Once a scenario could remove a question, `silent_receivers` failed correct askers that had not yet learnt of a dismissal. Our first fix trusted the asker's log
+without a bound, and an asker that ignored dismissals passed. The excuse now also ends at the deadline of `state_sync`.
+
 Wrong guess: deleting the clause "a description lapses with any outage over 200 ms" would tighten the check. It changed no verdict in 6,000,
 because the checker retains only the last 16 descriptions before a silence, and an outage takes them all. A station's own earlier naming
 now proves that it knew the holder.
