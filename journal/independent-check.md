@@ -305,3 +305,56 @@ The 10,000 simulated and 30 real random scenarios were repeated on 3773211, with
 question timer; the first fails with the old protection. The checker's limit test of the removed excuse was replaced, and a reviewer who had not
 written it judged it stricter. The only later change to a station vectorizes the erasure decoder's test for a solved equation. The independent
 suites were not repeated after it.
+
+## Pass 7: a20d7b2
+
+A model that wrote none of the code ran 18 plans once each: the 14 default ones, the three question streams and one of wall-clock steps.
+They had 103 kills, 108 pauses, 128 one-way cuts, 802 clock steps and 241 grants, with up to 16 stations. The parser now reads age reports
+and counts them as control traffic.
+
+**All eleven promises held.** The relay was at most 31 ms late, and all 12 corruptions of a record were detected.
+
+| Highest value | Measured | Limit |
+|---|--:|--:|
+| Age of audio | 397.3 ms | 400 ms |
+| Age of a screen | 1.83 s | 2 s |
+| Join | 2.84 s | 3 s |
+| Join in the three plans with clock steps (over 3 s on c8412fb) | 2.15 s | 3 s |
+| Naming of a silent holder | 7.80 s | 8 s |
+| Wait for a free role | 5.84 s | 10 s |
+| Transmission after a release | 4.62 s | 5 s |
+| Control traffic in 1 s, of one station | 158 kbit/s | 178 kbit/s |
+| The same, of the channel | 526 kbit/s | 1,000 kbit/s |
+| Share of its time limit, for 319 questions and 271 removals in the streams | 53% | 100% |
+
+Late audio and late recovery after clock steps, and late questions, did not recur. The [new-user check](new-user-check.md#seventh-pass-a20d7b2)
+covers the other findings of pass 6.
+
+### False alarms
+
+An earlier run of the 64 kB stream reported a stale description. A station started 15.2 s before the description was replaced, and showed none
+until the new one arrived, 14.5 s after the change and 29.7 s after its start. The limit was 22.6 s, or 19.4 s for the description alone.
+**The check was wrong.** `state_sync` has the timing of `agreement`, which counts from the last change, and the first description was replaced
+before it was due. By the same text, a description that keeps changing is never due.
+
+The check now restarts that timer, only for a station that has shown no description of the grant. On the same record it still fails if the change
+is deleted, or if a station never shows a description. No sample of this pass needed the restart.
+
+The record's "return of a removed question" reached 3.8 s in the streams. All 38 cases were first arrivals after the removal, and no question returned there.
+
+### Changes to tests and the checker: 4e8f320 to a20d7b2
+
+| Change | Verdict |
+|---|---|
+| Releases within a holder's share | Fixed. The new scenario fails 10 of 10 seeds before the fix and none after. The two earlier reproductions pass 40 of 40 runs. |
+| A deadline for an asker that has not learnt of a dismissal | Fixed, and stricter. The saved run of an asker that ignores a dismissal passed, and now fails. |
+| Limit 2 outside judged time, or after earlier silences | Fixed: both saved runs lose the mark and remain violations. No test guards either condition. |
+| "Matches" instead of "proves" | Fixed. But the guarantees omit these two conditions, and no known failure describes the run that loses its mark to an earlier silence. |
+| A test of a win during an uplink fade | New. It fails without its rule. |
+| d246eb1: a possible winner known only from a table | It has no test. All 61 tests of `lectern-session` pass without it. |
+| `returned-predecessor` deleted with its rule | **Not as strict.** The test was right, and nothing replaces it. Its scenario passed before and now breaks `agreement` in 50 of 50 seeds, for 1.1 s in the four that were read. The guarantees list that failure. |
+
+The unlisted run: a holder's uplink is cut from 10 to 12.5 s. It releases at 12.6 s, as a 0.6 s downlink cut begins at both other stations,
+and dies at 12.8 s. They name it until 17.1 s, 0.9 s too long.
+
+Not run: 1,000 stations, random simulated scenarios, the project's whole test suite, five optional plans and mixed releases under these plans.

@@ -3,6 +3,41 @@
 The tests share their authors' idea of how Lectern is used. So the manual was checked five times as a
 new user would follow it, each time by a model that wrote none of the code.
 
+## Seventh pass: `a20d7b2`
+
+A model that wrote none of the code ran the scripts once, unchanged. All 472 checks of the manual and all 19 of the installation passed.
+So did 54 new checks of the upgrade and 11 of the recorder's queue. The [independent check](independent-check.md#pass-7-a20d7b2) has the fault plans.
+
+| Finding on `c8412fb` | Now | Limit |
+|---|---|---|
+| A failed log write ended the station | It keeps running with a full disk, a closed pipe or a closed terminal | |
+| A blocked log froze the protocol | The slot stays held, and the longest audio gap is 0.01 s | |
+| A finished recording stayed open | Deleting it 9 s after the turn frees its space at once | |
+| A stalled disk was reported late | 1.6 and 2.0 s | Once a frame has waited 2 s |
+| A static screen without audio was one frame | 145 frames, to 14.4 s of 15 s | 2 s missing |
+| No recording after `rm -r` | Reported after 0.5 s, and resumed 0.2 s later | 5 s |
+| Dropped frames were not counted | 2,012 counted, and 2,012 missing from the files | Within 1% |
+
+The old check of that count had become vacuous: its stall ends before the queue overflows, and its pattern matches the metric's name.
+The new one stalls the disk for 46 s.
+
+### Upgrade from 0.1.0
+
+Four stations of each release shared a `rain` channel and a key made by 0.1.0. Each release spoke, presented, asked and recorded.
+This ran twice, because the first version did not time a listener's question from its request. The table has the worse run.
+
+| Check | Measured | Limit |
+|---|--:|--:|
+| A listener's question reaches all stations | 1.8 s | 3 s |
+| A 64 kB description from 0.1.0 | 14.5 s | 19.4 s |
+| The same from 0.2.0 | 6.4 s | 19.4 s |
+| A killed speaker is replaced everywhere | 6.1 s | 8 s |
+
+Pointer, labels, removals and hand-overs worked in both directions, and each release's recordings of both speakers decode. The 0.1.0 listener counted
+up to 37 malformed packets, as the changelog predicts. `./~/recordings` selects the directory that `~/recordings` did in 0.1.0, in a file and as an option.
+
+Not run: the service under systemd, the long outage and a package upgrade in place. Nobody viewed the screenshots.
+
 ## Fifth pass: `3773211`
 
 The fourth pass's scripts ran once more, unchanged, and a sixth model read their results. All 342 checks of the manual passed.
