@@ -225,6 +225,29 @@ fn repeated_releases_fit_into_a_holders_control_share() {
     simulate_seeds("arbitration/repeated-releases", 10);
 }
 
+#[test]
+fn holder_that_was_told_of_a_possible_winner_does_not_relay_the_slot_as_free() {
+    simulate_scenario(&load_scenario("arbitration/relayed-winner"));
+}
+
+/// A known failure. A longer naming delay passes it, and fails more runs that have no successor.
+#[test]
+fn new_station_names_a_returned_predecessor_for_under_1800_ms() {
+    let mut scenario = load_scenario("arbitration/returned-predecessor");
+    for seed in 1..=50 {
+        scenario.seed = seed;
+        let report = simulate_and_check(&scenario).unwrap();
+        assert_eq!(report.get_failed_checks(), ["agreement"]);
+        let [violation] = &report.violations[..] else {
+            panic!("seed {seed}: {:#?}", report.violations);
+        };
+        let (_, end_text) = violation.message.split_once(" to ").unwrap();
+        let (end_s, description) = end_text.split_once(" s, ").unwrap();
+        assert!(description.starts_with("station 3 (restart 1) showed slot"));
+        assert!(end_s.parse::<f64>().unwrap() - violation.time_s < 1.8);
+    }
+}
+
 /// Each of these seeds fails if only holders' packets measure the loss.
 #[test]
 fn requesters_measure_their_loss_from_reservations() {

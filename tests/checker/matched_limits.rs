@@ -77,3 +77,26 @@ fn former_holder_is_limit_2_unless_its_release_could_have_been_passed_on() {
     records = simulate_hidden_end(&[release, request].concat());
     assert_limits(&records, &[None]);
 }
+
+#[test]
+fn former_holder_is_no_limit_after_an_earlier_silence() {
+    let events = r#"
+        { at_s = 9, stations = 0, action = "cut", duration_s = 2.5, link = "up" },
+        { at_s = 14, stations = 0, action = "release_floor" },
+        { at_s = 14.5, stations = 0, action = "kill" },"#;
+    assert_limits(&simulate_hidden_end(events), &[None]);
+}
+
+#[test]
+fn expired_holder_is_no_limit_during_an_outage() {
+    let events = r#"
+        { at_s = 12, stations = 0, action = "release_floor" },
+        { at_s = 12.1, stations = 0, action = "kill" },
+        { at_s = 15, stations = 2, action = "cut", duration_s = 7, link = "down" },"#;
+    let mut records = simulate_hidden_end(events);
+    records.assert_passes();
+    records.get_log(2).retain(|record| {
+        record.time < to_micros(12.0) || !matches!(record.event, StationEvent::Floor(_))
+    });
+    assert_limits(&records, &[None]);
+}
