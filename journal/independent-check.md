@@ -306,6 +306,32 @@ question timer; the first fails with the old protection. The checker's limit tes
 written it judged it stricter. The only later change to a station vectorizes the erasure decoder's test for a solved equation. The independent
 suites were not repeated after it.
 
+## Pass 6: c8412fb
+
+Another model ran what the earlier passes had left out: 16 stations, reordering, late duplicates, the wrap of the 90 kHz clock, and wall-clock steps, which a preloaded
+library applied to the clock and the socket timestamps. Only steps during a pause broke a promise. The [new-user check](new-user-check.md) has its other findings.
+
+| Fault | Violation |
+|---|---|
+| A step of 0.13 or 0.4 s while a speaker with an RTP input is paused | `audio_playout`: 510 to 785 ms |
+| Steps of −10 and 1 s while a listener is paused | `late_join` at 3.2 s, and a screen 6.6 s old |
+
+### Review of the fixes: c8412fb to 4e8f320
+
+A further model compared every changed test and checker rule with what it replaced, and undid fixes to see their tests fail.
+
+| Change | Verdict |
+|---|---|
+| `holder_without_echoes_stops_naming_itself_within_8_s_and_keeps_its_grant` | As strict. The old bound of 7.5 s demanded a violation in `hidden-last-packets`. The new test fails with naming timeouts of 7.4, 7.5 and 7.9 s. |
+| `recording_resumes_with_the_whole_chain_after_a_write_error` | As strict. A regular file now causes the error, since a deleted directory is created again. |
+| `wait_for_problem`, and the log assertion of the key change | The same text is required. It may come later, because a thread now writes the log. |
+| `silent_receivers` after a presenter's dismissal | **Looser:** an asker that ignored dismissals passed. It now has a deadline. |
+| The timers of questions, withdrawals and releases; `assert_only_limit_1_fails`; the overflow and configuration tests | Stricter |
+| Moved or extracted test helpers | As strict. No existing scenario file changed. |
+
+It found one regression: with the larger state rate, a holder that repeated four releases took 190 kbit/s. It also built three runs that the checker
+marked as a proven limit, although another protocol passes them. [Arbitration](arbitration.md#fourth-search-which-failures-are-forced) has the fixes.
+
 ## Pass 7: a20d7b2
 
 A model that wrote none of the code ran 18 plans once each: the 14 default ones, the three question streams and one of wall-clock steps.
@@ -358,3 +384,8 @@ The unlisted run: a holder's uplink is cut from 10 to 12.5 s. It releases at 12.
 and dies at 12.8 s. They name it until 17.1 s, 0.9 s too long.
 
 Not run: 1,000 stations, random simulated scenarios, the project's whole test suite, five optional plans and mixed releases under these plans.
+
+### After that pass
+
+No product code changed. `returned-predecessor` is a test again, which asserts the known failure and its bound. The guarantees list the unmatched violation,
+and the three rules that lacked a test have one. Nobody independent has reviewed those four tests.

@@ -1,6 +1,6 @@
 # New-user check
 
-The tests share their authors' idea of how Lectern is used. So the manual was checked five times as a
+The tests share their authors' idea of how Lectern is used. So the manual was checked seven times as a
 new user would follow it, each time by a model that wrote none of the code.
 
 ## Seventh pass: `a20d7b2`
@@ -37,6 +37,14 @@ Pointer, labels, removals and hand-overs worked in both directions, and each rel
 up to 37 malformed packets, as the changelog predicts. `./~/recordings` selects the directory that `~/recordings` did in 0.1.0, in a file and as an option.
 
 Not run: the service under systemd, the long outage and a package upgrade in place. Nobody viewed the screenshots.
+
+## Sixth pass: `c8412fb`
+
+A model that wrote none of the code tried what no earlier pass had. 144 checks passed and 12 failed, for the seven reasons in the table above.
+It also found that `~` in a path named a directory, that `log_level` was no key, that late configuration errors named no line, that a read-only
+recording disk stopped the station, and that local drops showed as link loss. All are fixed.
+
+In a virtual machine, the package's `LimitRTPRIO` and sysctl took effect, also after a reboot. Five simulated power cuts on ext4 each lost at most 1.5 s.
 
 ## Fifth pass: `3773211`
 
