@@ -240,3 +240,17 @@ video loss in percent and join p99 in ms. All three runs of `baseline` broke `sc
 | 511 | 1,306, 9.26, 1,439 | 975, 5.78, 908 |
 | 512 | 1,254, 8.85, 2,000 | 1,006, 5.08, 1,407 |
 | 513 | 1,516, 8.68, 2,218 | 1,008, 5.41, 971 |
+
+## 0.2.0 against 0.1.0
+
+On `a20d7b2`, one run of `standard-motion` lost 1.11 times the audio floor, and `faults-1000` took 1.55% of a core per receiver. Both are over their targets, which
+0.1.0 had met. We suspected the larger clock uncertainty and the log threads. Side by side on two halves of the host, twice, with the halves swapped, for 100 s of seed 501:
+
+| | 0.1.0 | 0.2.0 |
+|---|--:|--:|
+| Receiver CPU | 1.76% and 1.75% | 1.80% and 1.74% |
+| Receiver memory | 14.2 MiB | 15.1 MiB |
+| Audio loss over its floor | 1.063 and 1.056 | 1.066 and 1.063 |
+| The same in the simulator | 1.045 | 1.044 |
+
+Only the memory clearly differs, so the two misses are probably the host's. We did not repeat this at 1,000 stations.
