@@ -88,7 +88,8 @@ Both decisions were later revised, as [arbitration](arbitration.md#fourth-search
 the view, and only after gaps. A holder's outage now restarts the timer only until its release is first broadcast, which cost 5 failures in 10,000 rather than 106 in 6,000.
 
 Once a scenario could remove a question, `silent_receivers` failed correct askers that had not yet learnt of a dismissal. Our first fix trusted the asker's log
-without a bound, and an asker that ignored dismissals passed. The excuse now also ends at the deadline of `state_sync`.
+without a bound, and an asker that ignored dismissals passed. We then bounded it by the deadline of `state_sync`, and finally removed it:
+it was an excuse, however bounded. The failure hit 6 to 8 of 32 seeds at 7 to 10 removals per second, and is listed. A shorter release for a question's slot would make it rarer, and was not tried.
 
 Wrong guess: deleting the clause "a description lapses with any outage over 200 ms" would tighten the check. It changed no verdict in 6,000,
 because the checker retains only the last 16 descriptions before a silence, and an outage takes them all. A station's own earlier naming

@@ -325,7 +325,7 @@ A further model compared every changed test and checker rule with what it replac
 | `holder_without_echoes_stops_naming_itself_within_8_s_and_keeps_its_grant` | As strict. The old bound of 7.5 s demanded a violation in `hidden-last-packets`. The new test fails with naming timeouts of 7.4, 7.5 and 7.9 s. |
 | `recording_resumes_with_the_whole_chain_after_a_write_error` | As strict. A regular file now causes the error, since a deleted directory is created again. |
 | `wait_for_problem`, and the log assertion of the key change | The same text is required. It may come later, because a thread now writes the log. |
-| `silent_receivers` after a presenter's dismissal | **Looser:** an asker that ignored dismissals passed. It now has a deadline. |
+| `silent_receivers` after a presenter's dismissal | **Looser:** an asker that ignored dismissals passed. It got a deadline, and was removed after pass 7. |
 | The timers of questions, withdrawals and releases; `assert_only_limit_1_fails`; the overflow and configuration tests | Stricter |
 | Moved or extracted test helpers | As strict. No existing scenario file changed. |
 
@@ -387,5 +387,6 @@ Not run: 1,000 stations, random simulated scenarios, the project's whole test su
 
 ### After that pass
 
-No product code changed. `returned-predecessor` is a test again, which asserts the known failure and its bound. The guarantees list the unmatched violation,
+A station's behaviour did not change: one function was simplified, and its trace lists dismissed own questions again. The checker's excuse for an asker
+that has not learnt of a dismissal was removed. `returned-predecessor` is a test again, which asserts the known failure and its bound. The guarantees list the unmatched violation,
 and the three rules that lacked a test have one. Nobody independent has reviewed those four tests.
