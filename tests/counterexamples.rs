@@ -3,24 +3,16 @@
 //! `crates/lectern-session/tests` scripts all 18 counterexamples, including cases 4 and 8, whose
 //! faults must start at the instant of a win.
 
+mod support;
+
 use std::ops::Range;
-use std::path::{Path, PathBuf};
 
 use lectern_check::Report;
 use lectern_sim::SimulationConfig;
 use lectern_sim::explore::simulate_and_check;
 use lectern_trace::scenario::{Action, Scenario};
 use lectern_trace::{BusRecord, Fate, MILLISECOND, Micros, StationIndex};
-
-fn get_scenario_path(relative_path: &str) -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR"))
-        .join("scenarios")
-        .join(relative_path)
-}
-
-fn load_scenario(name: &str) -> Scenario {
-    Scenario::load(&get_scenario_path(&format!("{name}.toml"))).unwrap()
-}
+use support::run::load_scenario;
 
 /// Simulates `scenario` and asserts that every action was accepted and every promise held.
 #[track_caller]
@@ -147,9 +139,9 @@ fn requesters_that_never_received_a_packet_break_no_promise() {
     simulate_scenario(&load_scenario("arbitration/cut-requesters-from-start"));
 }
 
-fn simulate_seeds(name: &str, seed_count: u64) {
+fn simulate_seeds(name: &str, seeds: impl IntoIterator<Item = u64>) {
     let mut scenario = load_scenario(name);
-    for seed in 1..=seed_count {
+    for seed in seeds {
         scenario.seed = seed;
         simulate_scenario(&scenario);
     }
@@ -157,72 +149,72 @@ fn simulate_seeds(name: &str, seed_count: u64) {
 
 #[test]
 fn interrupted_reservations_fill_every_slot_within_10_s() {
-    simulate_seeds("arbitration/interrupted-reservations", 200);
+    simulate_seeds("arbitration/interrupted-reservations", 1..=200);
 }
 
 #[test]
 fn presenter_request_that_loses_its_echoes_does_not_block_the_role() {
-    simulate_seeds("arbitration/lossy-presenter-request", 50);
+    simulate_seeds("arbitration/lossy-presenter-request", 1..=50);
 }
 
 #[test]
 fn presenter_request_outlives_the_slot_of_a_question() {
-    simulate_seeds("arbitration/presenter-request-after-question", 1);
+    simulate_seeds("arbitration/presenter-request-after-question", 1..=1);
 }
 
 #[test]
 fn question_arrives_while_the_queue_changes_beside_a_description() {
-    simulate_seeds("arbitration/changing-queue", 20);
+    simulate_seeds("arbitration/changing-queue", 1..=20);
 }
 
 #[test]
 fn changing_queue_does_not_delay_a_large_description() {
-    simulate_seeds("arbitration/question-stream", 6);
+    simulate_seeds("arbitration/question-stream", 1..=6);
 }
 
 #[test]
 fn holder_that_returns_after_an_observed_silence_is_not_named_over_its_successor() {
-    simulate_seeds("arbitration/returned-holder", 50);
+    simulate_seeds("arbitration/returned-holder", 1..=50);
 }
 
 #[test]
 fn holder_with_heavy_loss_does_not_relay_an_outdated_age() {
-    simulate_seeds("arbitration/lossy-relay-age", 100);
+    simulate_seeds("arbitration/lossy-relay-age", 1..=100);
 }
 
 #[test]
 fn holder_that_missed_a_win_does_not_relay_the_slot_as_free() {
-    simulate_seeds("arbitration/lossy-relay-winner", 100);
+    simulate_seeds("arbitration/lossy-relay-winner", 1..=100);
 }
 
 #[test]
 fn holder_is_named_for_5_s_after_an_outage_hid_its_last_2700_ms() {
-    simulate_seeds("arbitration/hidden-last-packets", 50);
+    simulate_seeds("arbitration/hidden-last-packets", 1..=50);
 }
 
 #[test]
 fn new_station_names_an_isolated_presenter_that_cannot_have_had_a_successor() {
-    simulate_seeds("arbitration/isolated-presenter", 50);
+    simulate_seeds("arbitration/isolated-presenter", 1..=50);
 }
 
 #[test]
 fn holder_reports_the_age_of_a_grant_that_its_table_omits() {
-    simulate_seeds("arbitration/age-from-holder", 50);
+    simulate_seeds("arbitration/age-from-holder", 1..=50);
 }
 
 #[test]
 fn reserver_reports_the_age_of_a_silent_grant() {
-    simulate_seeds("arbitration/age-from-reserver", 50);
+    simulate_seeds("arbitration/age-from-reserver", 1..=50);
 }
 
 #[test]
 fn holder_does_not_relay_a_grant_whose_release_a_fade_may_have_hidden() {
-    simulate_seeds("arbitration/relay-after-hidden-release", 50);
+    simulate_seeds("arbitration/relay-after-hidden-release", 1..=50);
 }
 
 #[test]
 fn repeated_releases_fit_into_a_holders_control_share() {
-    simulate_seeds("arbitration/repeated-releases", 10);
+    simulate_seeds("arbitration/repeated-releases", 1..=10);
 }
 
 #[test]
@@ -251,16 +243,15 @@ fn new_station_names_a_returned_predecessor_for_under_1800_ms() {
 /// Each of these seeds fails if only holders' packets measure the loss.
 #[test]
 fn requesters_measure_their_loss_from_reservations() {
-    let mut scenario = load_scenario("arbitration/lossy-requesters");
-    for seed in [122, 273, 278, 306, 360, 403] {
-        scenario.seed = seed;
-        simulate_scenario(&scenario);
-    }
+    simulate_seeds(
+        "arbitration/lossy-requesters",
+        [122, 273, 278, 306, 360, 403],
+    );
 }
 
 #[test]
 fn requesters_with_heavy_loss_do_not_block_a_slot() {
-    simulate_seeds("arbitration/lossy-requesters", 50);
+    simulate_seeds("arbitration/lossy-requesters", 1..=50);
 }
 
 /// Simulates the scenarios `NAME-a` and `NAME-b`, and returns the failed checks of each.

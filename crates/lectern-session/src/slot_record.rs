@@ -280,14 +280,13 @@ impl SlotRecord {
     /// Returns the record to relay. `current_gap` is the time since the last packet in any slot.
     pub fn to_table_entry(&self, now: LocalTime, current_gap: Duration) -> TableEntry<'_> {
         let is_release_recent = now - self.last_release_time < GRANT_TIMEOUT;
+        let live_grant = self.get_live_grant(now);
         // A gap that directly followed the last packet may have hidden a release.
-        let may_be_released = self
-            .get_live_grant(now)
+        let may_be_released = live_grant
             .is_some_and(|grant| grant.silence_start_time - grant.last_packet_time >= SHORT_GAP);
-        let has_live_grant = self.get_live_grant(now).is_some();
-        let has_possible_winner = !has_live_grant && self.has_heard_possible_winner(now);
+        let has_possible_winner = live_grant.is_none() && self.has_heard_possible_winner(now);
         // Relaying a relayed possible winner could keep it alive in a loop.
-        let has_relayed_winner = !has_live_grant
+        let has_relayed_winner = live_grant.is_none()
             && !has_possible_winner
             && self.may_have_silent_winner(now)
             && self.relayed_win_time > self.last_release_time;
@@ -304,8 +303,7 @@ impl SlotRecord {
                 .front()
                 .copied()
                 .filter(|_| is_release_recent),
-            grant: self
-                .get_live_grant(now)
+            grant: live_grant
                 .filter(|grant| !grant.is_stale && !may_be_released && current_gap < LONG_GAP)
                 // Gaps may have hidden later packets, and the age would then expire the grant early.
                 .filter(|grant| is_certain || grant.gap_duration + current_gap < LONG_GAP)
