@@ -243,6 +243,11 @@ impl Station {
             .max()
     }
 
+    /// Returns [`FloorView::silence_ms`] at `now`. Events report only its coarse changes.
+    pub fn get_silence_ms(&self, now: LocalTime) -> [u32; SLOT_COUNT] {
+        self.floor.get_silence_ms(now)
+    }
+
     /// Returns the link counters.
     pub fn get_stats(&self, now: LocalTime) -> LinkStats {
         let is_followed = |grant| self.get_followed(grant).is_some();
@@ -405,10 +410,11 @@ impl Station {
     /// Writes the next state or media body if the lease and the pacer allow one.
     fn fill_body_buffer(&mut self, now: LocalTime) -> Option<(GrantId, PacketKind)> {
         let (_, sender) = self.sender.as_mut()?;
-        let grant = self
+        let permit = self
             .floor
-            .get_sending_grant(now)
-            .filter(|_| now >= self.uplink.get_next_send_time())?;
+            .get_send_permit(now)
+            .filter(|permit| !permit.is_blind && now >= self.uplink.get_next_send_time())?;
+        let grant = permit.grant;
         if let Some(body) = self.state.poll_body(now) {
             self.body_buffer = body;
             return Some((grant, PacketKind::State));

@@ -46,3 +46,13 @@ pub struct FollowedGrant {
     /// The one-way delay that the holder measured from its echoes.
     pub channel_delay: Duration,
 }
+
+/// A holder's permission to send media and state packets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct SendPermit {
+    /// The grant to send under.
+    pub grant: GrantId,
+    /// Whether the slot may have a successor. The holder may then send only audio, screen and
+    /// pointer, in so few packets that the successor's repair absorbs the collisions.
+    pub is_blind: bool,
+}

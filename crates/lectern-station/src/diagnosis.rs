@@ -158,9 +158,9 @@ impl Diagnosis {
             self.report_problem(now, ProblemKind::NothingArriving, message);
         }
         self.no_echo_check_count = match sample.floor_status {
-            FloorStatus::Waiting(WaitReason::NoEcho) | FloorStatus::Suspended(_) => {
-                self.no_echo_check_count + 1
-            }
+            FloorStatus::Waiting(WaitReason::NoEcho)
+            | FloorStatus::Blind(_)
+            | FloorStatus::Suspended(_) => self.no_echo_check_count + 1,
             _ => 0,
         };
         if self.no_echo_check_count >= NO_ECHO_CHECK_COUNT {

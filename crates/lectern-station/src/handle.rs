@@ -37,7 +37,11 @@ impl StationHandle {
 
     /// Returns the slots, the presenter and the state of this station's requests.
     pub fn get_floor_view(&self) -> FloorView {
-        self.0.lock_driver().views.floor.clone()
+        let driver = self.0.lock_driver();
+        FloorView {
+            silence_ms: driver.station.get_silence_ms(self.0.clock.read_time()),
+            ..driver.views.floor.clone()
+        }
     }
 
     /// Returns the soft state.

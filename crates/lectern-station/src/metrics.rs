@@ -30,7 +30,10 @@ pub(crate) fn render_metrics(status: &StationStatus, floor: &FloorView) -> Strin
         render_scalar(
             "on_air",
             "Whether this station may send media.",
-            u8::from(matches!(floor.floor_status, FloorStatus::OnAir(_))),
+            u8::from(matches!(
+                floor.floor_status,
+                FloorStatus::OnAir(_) | FloorStatus::Blind(_)
+            )),
         ),
         render_packet_counts(link),
         render_scalar(

@@ -50,17 +50,20 @@ pub enum FloorStatus {
     Idle,
     /// A request is pending.
     Waiting(WaitReason),
-    /// The station holds the grant and may send media.
+    /// The station holds the grant and may send all media.
     OnAir(GrantId),
-    /// The station holds the grant but sends no media until an echo confirms it again.
+    /// The station holds the grant but has had no echo for 5 s. It sends audio, screen and pointer
+    /// at a low packet rate, because the slot may have a successor.
+    Blind(GrantId),
+    /// The station holds the grant but sends no media until echoes confirm it again.
     Suspended(GrantId),
 }
 
 impl FloorStatus {
-    /// Returns the grant that this station holds, on air or suspended.
+    /// Returns the grant that this station holds.
     pub fn grant(self) -> Option<GrantId> {
         match self {
-            Self::OnAir(grant) | Self::Suspended(grant) => Some(grant),
+            Self::OnAir(grant) | Self::Blind(grant) | Self::Suspended(grant) => Some(grant),
             Self::Idle | Self::Waiting(_) => None,
         }
     }
@@ -84,7 +87,12 @@ pub enum PresenterStatus {
 pub struct FloorView {
     /// The state of each slot, by index.
     pub slots: [SlotState; SLOT_COUNT],
-    /// The holder of the presenter role.
+    /// For each held slot, the milliseconds since the last known packet of its holder arrived, here
+    /// or at a relaying station, when the view was made. It is 0 for the other slots.
+    ///
+    /// A station reports a new view when a value crosses a multiple of [`Self::SILENCE_STEP_MS`].
+    pub silence_ms: [u32; SLOT_COUNT],
+    /// The holder of the presenter role. `slots` names the same grant.
     pub presenter: Option<Holder>,
     /// This station's own floor request.
     pub floor_status: FloorStatus,
@@ -92,4 +100,20 @@ pub struct FloorView {
     pub question_slot_status: FloorStatus,
     /// This station's own presenter request.
     pub presenter_status: PresenterStatus,
+}
+
+impl FloorView {
+    /// The resolution at which changes of `silence_ms` are reported.
+    pub const SILENCE_STEP_MS: u32 = 500;
+
+    /// Returns whether the views are equal, with `silence_ms` compared in whole steps.
+    pub fn is_equivalent(&self, other: &Self) -> bool {
+        let count_steps = |view: &Self| view.silence_ms.map(|ms| ms / Self::SILENCE_STEP_MS);
+        self.slots == other.slots
+            && count_steps(self) == count_steps(other)
+            && self.presenter == other.presenter
+            && self.floor_status == other.floor_status
+            && self.question_slot_status == other.question_slot_status
+            && self.presenter_status == other.presenter_status
+    }
 }

@@ -60,6 +60,8 @@ pub struct SlotResponse {
     pub holder: Option<Arc<str>>,
     /// The grant of the holder.
     pub grant: Option<GrantText>,
+    /// The time since the holder was last heard, here or at a relaying station.
+    pub silence_ms: Option<u32>,
     /// The holder's source list, once it has arrived.
     pub sources: Option<MediaSet>,
     /// Whether the holder's RTP screen input has stopped, so its last picture may be stale.
@@ -102,7 +104,7 @@ pub enum FloorPhase {
     Waiting,
     /// The station holds a slot and sends media.
     OnAir,
-    /// The station holds a slot but hears no echo, so it sends no media.
+    /// The station holds a slot but sends no media until its echoes confirm the grant.
     Suspended,
 }
 
@@ -111,6 +113,8 @@ pub enum FloorPhase {
 pub struct OwnStatus {
     /// The state of the floor request.
     pub floor: FloorPhase,
+    /// Whether the station is on air without an echo, and so sends only audio, screen and pointer.
+    pub blind: bool,
     /// Why the floor request is still pending.
     pub wait_reason: Option<WaitReason>,
     /// The sources of the pending or granted floor request.
@@ -141,7 +145,7 @@ impl StateResponse {
         let (floor_phase, wait_reason) = match floor.floor_status {
             FloorStatus::Idle => (FloorPhase::Idle, None),
             FloorStatus::Waiting(reason) => (FloorPhase::Waiting, Some(reason)),
-            FloorStatus::OnAir(_) => (FloorPhase::OnAir, None),
+            FloorStatus::OnAir(_) | FloorStatus::Blind(_) => (FloorPhase::OnAir, None),
             FloorStatus::Suspended(_) => (FloorPhase::Suspended, None),
         };
         Self {
@@ -163,6 +167,7 @@ impl StateResponse {
                 .collect(),
             own: OwnStatus {
                 floor: floor_phase,
+                blind: matches!(floor.floor_status, FloorStatus::Blind(_)),
                 wait_reason,
                 requested_media: station.get_requested_media(),
                 grant: floor.floor_status.grant().map(GrantText),
@@ -199,6 +204,7 @@ impl SlotResponse {
             state: occupancy,
             holder: holder.map(|holder| holder.name.clone()),
             grant: grant.map(GrantText),
+            silence_ms: holder.map(|_| floor.silence_ms[slot.index()]),
             sources: announced.map(|announced| announced.sources),
             screen_stalled: announced.is_some_and(|announced| announced.is_screen_stalled),
             description: announced.map(|announced| announced.description.clone()),

@@ -21,7 +21,7 @@ use crate::random::Random;
 use crate::release::Releases;
 use crate::request::Request;
 use crate::tenure::Tenure;
-use crate::{ControlPacket, FollowedGrant};
+use crate::{ControlPacket, FollowedGrant, SendPermit};
 
 /// The longest time between two evaluations of the timeouts.
 const UPDATE_INTERVAL: Duration = Duration::from_millis(100);
@@ -151,7 +151,7 @@ impl Floor {
             }
         }
         let view = self.build_view(now);
-        self.has_view_changed |= view != self.view;
+        self.has_view_changed |= !view.is_equivalent(&self.view);
         self.view = view;
     }
 
@@ -201,6 +201,22 @@ impl Floor {
     pub fn get_sending_grant(&self, now: LocalTime) -> Option<GrantId> {
         let tenure = self.get_tenure()?;
         tenure.has_lease(now).then_some(tenure.grant)
+    }
+
+    /// Returns what this station may send at `now`, apart from [`Self::poll_transmit`]'s packets.
+    pub fn get_send_permit(&self, now: LocalTime) -> Option<SendPermit> {
+        let tenure = self.get_tenure()?;
+        let is_blind = !tenure.has_lease(now);
+        let is_receiving = now - self.channel.last_arrival_time < Duration::from_secs(1);
+        (!is_blind || !is_receiving).then_some(SendPermit {
+            grant: tenure.grant,
+            is_blind,
+        })
+    }
+
+    /// Returns [`FloorView::silence_ms`] at `now`.
+    pub fn get_silence_ms(&self, now: LocalTime) -> [u32; 4] {
+        self.build_view(now).silence_ms
     }
 
     /// Returns the only grant in `slot` whose media may be output.
@@ -304,6 +320,9 @@ impl Floor {
                 FloorStatus::Waiting(request.get_wait_reason(now, &self.channel))
             }
             Activity::Holding(tenure) if tenure.has_lease(now) => FloorStatus::OnAir(tenure.grant),
+            Activity::Holding(tenure) if self.get_send_permit(now).is_some() => {
+                FloorStatus::Blind(tenure.grant)
+            }
             Activity::Holding(tenure) => FloorStatus::Suspended(tenure.grant),
         };
         let own_grant = floor_status.grant();
@@ -313,6 +332,7 @@ impl Floor {
         let mut view = FloorView {
             question_slot_status: FloorStatus::Idle,
             slots: Slot::ALL.map(|slot| self.channel.get_slot_state(now, slot)),
+            silence_ms: [0; 4],
             presenter: other_presenter.map(|record| record.holder.clone()),
             floor_status,
             presenter_status: self.presenter.get_status(),
@@ -327,6 +347,14 @@ impl Floor {
             }
             view.slots[tenure.grant.slot.index()] =
                 holder.map_or(SlotState::Unknown, SlotState::Held);
+        }
+        for slot in Slot::ALL {
+            if let SlotState::Held(holder) = &view.slots[slot.index()]
+                && let Some(record) = self.channel.get_slot(slot).get_unreleased_grant()
+                && record.holder.grant == holder.grant
+            {
+                view.silence_ms[slot.index()] = (now - record.last_packet_time).as_millis() as u32;
+            }
         }
         view
     }
