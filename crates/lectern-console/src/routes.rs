@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 
 use crate::api::{
     Area, DescriptionRequest, FloorRequest, FocusRequest, Position, QuestionIdText,
-    QuestionRequest, ReleasePresenterRequest, StateResponse,
+    QuestionRequest, ReleasePresenterRequest, SourceChange, StateResponse,
 };
 use crate::body::{JsonBody, MAX_BODY_BYTES, NoFields};
 use crate::error::ApiError;
@@ -169,17 +169,15 @@ async fn request_floor(
 /// Changes the sources of the current request and leaves its lease alone.
 async fn change_sources(
     station: Station,
-    JsonBody(request): JsonBody<FloorRequest>,
+    JsonBody(change): JsonBody<SourceChange>,
 ) -> CommandResult {
-    if station.get_requested_media().is_none() {
-        return Err(ApiError::new(
+    let current = station.get_requested_media().ok_or_else(|| {
+        ApiError::new(
             StatusCode::CONFLICT,
             "this station has not requested the floor",
-        ));
-    }
-    let media = request
-        .media
-        .unwrap_or(station.get_info().configured_inputs);
+        )
+    })?;
+    let media = change.apply(current, station.get_info().configured_inputs);
     execute_command(&station, Command::RequestFloor(media))
 }
 

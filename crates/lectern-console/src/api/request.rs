@@ -13,6 +13,35 @@ pub struct FloorRequest {
     pub media: Option<MediaSet>,
 }
 
+/// The body of `PATCH /api/floor`.
+///
+/// A client that sends only `add` or `remove` cannot undo another client's change to another source.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SourceChange {
+    /// The sources that replace the current ones. An empty body selects every configured input.
+    pub media: Option<MediaSet>,
+    /// The sources to switch on.
+    pub add: Option<MediaSet>,
+    /// The sources to switch off. It takes precedence over `media` and `add`.
+    pub remove: Option<MediaSet>,
+}
+
+impl SourceChange {
+    /// Returns the sources that a request for `current` has after this change.
+    pub(crate) fn apply(self, current: MediaSet, configured: MediaSet) -> MediaSet {
+        let is_relative = self.add.or(self.remove).is_some();
+        let base = self
+            .media
+            .unwrap_or(if is_relative { current } else { configured });
+        let removed = self.remove.unwrap_or_default();
+        base.iter()
+            .chain(self.add.unwrap_or_default().iter())
+            .filter(|&kind| !removed.contains(kind))
+            .collect()
+    }
+}
+
 /// The body of `DELETE /api/presenter`.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

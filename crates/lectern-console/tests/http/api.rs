@@ -48,6 +48,14 @@ fn floor_request_without_media_selects_the_configured_inputs() {
             200
         );
         assert_eq!(get_media(), json!([]));
+        for (change, expected_media) in [
+            (r#"{"add": ["screen"]}"#, json!(["screen"])),
+            (r#"{"add": ["audio"]}"#, json!(["audio", "screen"])),
+            (r#"{"remove": ["screen", "video"]}"#, json!(["audio"])),
+        ] {
+            assert_eq!(station.send_request("PATCH /api/floor", change).status, 200);
+            assert_eq!(get_media(), expected_media);
+        }
         assert_eq!(station.send_request("DELETE /api/floor", body).status, 200);
         assert_eq!(get_media(), json!(null));
     }
