@@ -12,10 +12,7 @@ use axum::response::Response;
 use serde::Deserialize;
 use subtle::ConstantTimeEq;
 
-use crate::error::{ApiError, ConsoleError};
-
-/// Minimum length of a token.
-pub const MIN_TOKEN_LENGTH: usize = 16;
+use crate::error::{ApiError, ConsoleError, MIN_TOKEN_LENGTH};
 
 /// Refuses requests from other origins, with a forged `Host` header, or without the token.
 ///

@@ -10,8 +10,9 @@ use axum::response::{IntoResponse, Response};
 use lectern_station::StationError;
 use lectern_types::CommandError;
 
-use crate::access::MIN_TOKEN_LENGTH;
 use crate::api::ErrorResponse;
+
+pub(crate) const MIN_TOKEN_LENGTH: usize = 16;
 
 /// The reason why the console did not start.
 #[derive(Debug, thiserror::Error)]

@@ -4,6 +4,7 @@ mod access;
 pub mod api;
 mod assets;
 mod body;
+mod context;
 mod error;
 mod lease;
 mod live;

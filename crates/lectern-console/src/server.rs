@@ -11,8 +11,10 @@ use tokio::sync::oneshot;
 
 use crate::access::AccessGuard;
 use crate::assets::build_asset_router;
+use crate::context::Context;
 use crate::error::ConsoleError;
-use crate::routes::build_api_router;
+use crate::lease::FloorLease;
+use crate::routes::{build_router, list_routes};
 
 /// The settings of a station's console.
 #[derive(Clone)]
@@ -49,7 +51,12 @@ pub fn start_console(
     };
     let listener = TcpListener::bind(config.address).map_err(to_listen_error)?;
     let local_address = listener.local_addr().map_err(to_listen_error)?;
-    let router = build_api_router(station, config.token.is_none())
+    let context = Context {
+        station,
+        lease: FloorLease::default(),
+        allows_host_paths: config.token.is_none(),
+    };
+    let router = build_router(list_routes(), context)
         .merge(build_asset_router(config.frame_ancestor.as_deref())?);
     let router = AccessGuard::new(local_address, config.token)?.protect(router);
     Ok(Console {

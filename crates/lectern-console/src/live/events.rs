@@ -10,7 +10,7 @@ use serde_json::{Map, Value, json};
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
 use crate::api::StateResponse;
-use crate::routes::Context;
+use crate::context::Context;
 
 /// Comparing the views costs less than a subscription, which would wake this task for every frame.
 const VIEW_POLL_INTERVAL: Duration = Duration::from_millis(16);
@@ -40,7 +40,7 @@ async fn send_updates(
     context: Context,
     client_id: &str,
 ) -> Result<(), axum::Error> {
-    let Context { station, lease } = context;
+    let Context { station, lease, .. } = context;
     let mut poll_timer = interval(VIEW_POLL_INTERVAL);
     poll_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut sent_views = None;

@@ -5,21 +5,20 @@ mod capture_clock;
 mod events;
 mod stream;
 
-use axum::Router;
 use axum::extract::WebSocketUpgrade;
 use axum::routing::get;
 
-use crate::routes::Context;
+use crate::context::Routes;
 
-/// Builds the WebSocket routes.
-pub(crate) fn build_live_router() -> Router<Context> {
-    Router::new()
-        .route("/api/events", get(events::upgrade_connection))
-        .route(
+pub(crate) fn list_routes() -> Routes {
+    vec![
+        ("/api/events", get(events::upgrade_connection)),
+        (
             "/api/streams/{grant}/{kind}",
             get(stream::upgrade_connection),
-        )
-        .route("/api/capture/{kind}", get(capture::upgrade_connection))
+        ),
+        ("/api/capture/{kind}", get(capture::upgrade_connection)),
+    ]
 }
 
 /// Shrinks the input buffers of a socket on which the client sends only control frames.
