@@ -8,7 +8,7 @@ use std::net::{SocketAddr, UdpSocket};
 use std::process::{Child, Stdio};
 use std::time::Duration;
 
-use lectern_trace::{BusRecord, Fate, LogSource};
+use lectern_trace::{BusRecord, DeliveryOutcome, LogSource};
 use support::{PortAllocator, create_command, wait_until};
 use tempfile::TempDir;
 
@@ -125,12 +125,15 @@ fn bus_repeats_datagrams_executes_commands_and_completes_its_log() {
         .read_records()
         .unwrap()
         .filter_map(|record| match record.unwrap() {
-            BusRecord::Packet(packet) => Some((packet.sender, packet.fate)),
+            BusRecord::Packet(packet) => Some((packet.sender, packet.outcome)),
             _ => None,
         });
     assert_eq!(
         Vec::from_iter(packets),
-        [(Some(0), Fate::UplinkCut), (Some(1), Fate::Broadcast)]
+        [
+            (Some(0), DeliveryOutcome::UplinkCut),
+            (Some(1), DeliveryOutcome::Broadcast)
+        ]
     );
 }
 

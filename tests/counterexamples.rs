@@ -11,7 +11,7 @@ use lectern_check::Report;
 use lectern_sim::SimulationConfig;
 use lectern_sim::explore::simulate_and_check;
 use lectern_trace::scenario::{Action, Scenario};
-use lectern_trace::{BusRecord, Fate, MILLISECOND, Micros, StationIndex};
+use lectern_trace::{BusRecord, DeliveryOutcome, MILLISECOND, Micros, StationIndex};
 use support::run::load_scenario;
 
 /// Simulates `scenario` and asserts that every action was accepted and every promise held.
@@ -270,7 +270,7 @@ fn simulate_indistinguishable_pair(
         let mut packets: Vec<(Micros, Vec<u8>)> = Vec::new();
         for record in evidence.bus_log.read_records().unwrap() {
             if let BusRecord::Packet(packet) = record.unwrap()
-                && packet.fate == Fate::Broadcast
+                && packet.outcome == DeliveryOutcome::Broadcast
                 && !packet.lost_by.contains(&station)
             {
                 packets.push((packet.send_time + packet.delivery_delay, packet.bytes));

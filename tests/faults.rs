@@ -4,7 +4,8 @@ mod support;
 
 use lectern_trace::scenario::{ChannelSettings, Collision, Profile};
 use lectern_trace::{
-    BusRecord, Fate, InputRecord, PacketRecord, RunnerEvent, StationEvent, StationLogReader,
+    BusRecord, DeliveryOutcome, InputRecord, PacketRecord, RunnerEvent, StationEvent,
+    StationLogReader,
 };
 use lectern_types::MediaKind;
 use lectern_wire::{Header, PacketKind};
@@ -121,7 +122,7 @@ fn silence_of_5500_ms_never_gives_two_senders() {
 #[test]
 fn keyframe_survives_an_uplink_fade() {
     assert_keyframe_lost(&play_fault("keyframe-fade-uplink"), |packet| {
-        packet.fate == Fate::UplinkFade
+        packet.outcome == DeliveryOutcome::UplinkFade
     });
 }
 
@@ -203,7 +204,7 @@ fn senders_fit_a_slot_of_3750_kbps() {
     assert!(
         read_packets(&run)
             .iter()
-            .all(|packet| packet.fate != Fate::QueueOverflow)
+            .all(|packet| packet.outcome != DeliveryOutcome::QueueOverflow)
     );
 }
 

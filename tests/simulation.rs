@@ -59,7 +59,7 @@ fn assert_scenario_passes(text: &str) {
 }
 
 #[test]
-fn fixed_random_fault_scenarios_pass_where_any_protocol_can() {
+fn fixed_random_fault_scenarios_pass() {
     let (_cores, directory) = (
         reserve_cores(get_thread_count()),
         tempfile::tempdir().unwrap(),
@@ -73,28 +73,8 @@ fn fixed_random_fault_scenarios_pass_where_any_protocol_can() {
         &get_thread_count().to_string(),
     ];
     let (status, text) = run_lectern("explore", &arguments, directory.path(), 1);
-    assert_eq!(status, 1, "{text}");
-    assert!(text.contains("298 of 300 scenarios passed"), "{text}");
-    for seed in [227, 231] {
-        assert_only_limit_1_fails(&directory.path().join(format!("agreement-{seed}.toml")));
-    }
-}
-
-/// Asserts that every violation is one that no protocol avoids: limit 1 of `docs/guarantees.md`.
-fn assert_only_limit_1_fails(scenario_path: &Path) {
-    let report = simulate_and_check(&Scenario::load(scenario_path).unwrap()).unwrap();
-    assert_eq!(report.get_failed_checks(), ["agreement"]);
-    let violation_count = report.promises["agreement"].violations;
-    assert_eq!(report.violations.len() as u64, violation_count);
-    for violation in &report.violations {
-        let message = &violation.message;
-        let names_nobody = message.contains("as unknown") || message.contains("as nobody");
-        let hidden_s = message
-            .split_once("an outage hid its last ")
-            .and_then(|(_, text)| text.split_once(" s")?.0.parse::<f64>().ok());
-        assert!(names_nobody && hidden_s > Some(3.0), "{message}");
-        assert_eq!(violation.limit, Some(1), "{message}");
-    }
+    assert_eq!(status, 0, "{text}");
+    assert!(text.contains("300 of 300 scenarios passed"), "{text}");
 }
 
 #[test]

@@ -4,7 +4,7 @@ use lectern_trace::*;
 use lectern_types::{FloorStatus, FloorView, GrantId, MediaKind, MediaSet, Slot};
 
 use crate::ideal_run::{GRANT, add_description, add_successor, build_view};
-use crate::limits::{assert_limit, delay_naming, set_fate};
+use crate::limits::{assert_limit, delay_naming, set_outcome};
 use crate::records::{Records, is_output, to_micros};
 
 #[test]
@@ -67,7 +67,7 @@ fn only_a_keyframe_may_be_output_twice() {
 fn change_before_the_spawn_does_not_excuse_denying_a_silent_holder() {
     let views = [FloorView::default(), build_view(false, FloorStatus::Idle)];
     assert_limit("agreement", views, |records, view| {
-        set_fate(records, 2.0, 5.0, Fate::UplinkCut);
+        set_outcome(records, 2.0, 5.0, DeliveryOutcome::UplinkCut);
         records.set_spawn_time(1, 2.5);
         delay_naming(records, 5.3);
         records.add_view(1, 3.0, view);

@@ -59,7 +59,7 @@ pub fn build_packet(
         queue_delay: 0,
         delivery_delay: 270 * MILLISECOND,
         byte_count: wire_byte_count - 28,
-        fate: Fate::Broadcast,
+        outcome: DeliveryOutcome::Broadcast,
         bytes: header.to_bytes().to_vec(),
         lost_by: Vec::new(),
     })

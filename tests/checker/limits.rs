@@ -21,13 +21,13 @@ pub fn assert_limit<T>(check: &str, [valid, invalid]: [T; 2], alter: impl Fn(&mu
     assert!(is_violated(invalid), "{check} holds outside its limit");
 }
 
-/// Sets the fate of the holder's packets sent after `start_s` and before `end_s`.
-pub fn set_fate(records: &mut Records, start_s: f64, end_s: f64, fate: Fate) {
+/// Sets the outcome of the holder's packets sent after `start_s` and before `end_s`.
+pub fn set_outcome(records: &mut Records, start_s: f64, end_s: f64, outcome: DeliveryOutcome) {
     let span = to_micros(start_s) + 1..to_micros(end_s);
     records
         .iter_packets()
         .filter(|packet| span.contains(&packet.send_time))
-        .for_each(|packet| packet.fate = fate);
+        .for_each(|packet| packet.outcome = outcome);
 }
 
 fn remove_views(records: &mut Records, station: StationIndex) {
@@ -73,7 +73,7 @@ fn random_loss_is_an_outage_only_above_5_percent() {
 #[test]
 fn silent_holder_is_gone_within_8_s_even_at_a_cut_station() {
     assert_limit("agreement", [18.0, 18.01], |records, time_s| {
-        set_fate(records, 10.0, 30.0, Fate::UplinkCut);
+        set_outcome(records, 10.0, 30.0, DeliveryOutcome::UplinkCut);
         records.add_runner_event(10.0, RunnerEvent::Kill(0));
         records.add_impairment(1, ImpairmentKind::DownlinkCut, 12.0, 30.0);
         drop_holder(records, 1, time_s);
@@ -84,7 +84,7 @@ fn silent_holder_is_gone_within_8_s_even_at_a_cut_station() {
 #[test]
 fn silent_holder_is_gone_within_8_s_in_its_own_view() {
     assert_limit("agreement", [18.0, 18.01], |records, time_s| {
-        set_fate(records, 10.0, 30.0, Fate::UplinkCut);
+        set_outcome(records, 10.0, 30.0, DeliveryOutcome::UplinkCut);
         records.add_impairment(0, ImpairmentKind::UplinkCut, 10.0, 30.0);
         records.add_view(0, time_s, build_view(false, FloorStatus::Suspended(GRANT)));
         drop_holder(records, 1, 16.0);
@@ -97,7 +97,7 @@ fn known_silent_holder_must_be_named_however_much_an_outage_hid() {
     // The last packet arrives at 10.27 s.
     for cut_start_s in [6.0, 8.26, 8.28] {
         assert_limit("agreement", [false, true], |records, is_forgotten| {
-            set_fate(records, 10.0, 14.9, Fate::UplinkCut);
+            set_outcome(records, 10.0, 14.9, DeliveryOutcome::UplinkCut);
             records.add_impairment(1, ImpairmentKind::DownlinkCut, cut_start_s, 10.5);
             if is_forgotten {
                 records.add_view(1, 14.0, FloorView::default());
@@ -111,7 +111,7 @@ fn known_silent_holder_must_be_named_however_much_an_outage_hid() {
 fn outage_of_an_unestablished_holder_does_not_restart_the_timer() {
     assert_limit("agreement", [4.0, 4.001], |records, time_s| {
         records.add_impairment(0, ImpairmentKind::UplinkFade, 2.0, 2.25);
-        set_fate(records, 2.0, 2.25, Fate::UplinkFade);
+        set_outcome(records, 2.0, 2.25, DeliveryOutcome::UplinkFade);
         delay_naming(records, time_s);
         remove_views(records, 2);
         records.add_view(2, 4.0, build_view(true, FloorStatus::Idle));
@@ -124,7 +124,7 @@ fn uninformed_station_says_unknown_and_never_free() {
         "agreement",
         [FloorView::default(), build_view(false, FloorStatus::Idle)],
         |records, view| {
-            set_fate(records, 10.0, 14.9, Fate::UplinkCut);
+            set_outcome(records, 10.0, 14.9, DeliveryOutcome::UplinkCut);
             records.set_spawn_time(1, 11.0);
             delay_naming(records, 15.2);
             records.add_view(1, 11.5, view);
@@ -203,7 +203,7 @@ fn station_is_silent_5_s_after_cancelling() {
 fn grant_lasts_through_5_s_of_silence() {
     for station in [0, 1] {
         assert_limit("floor_stability", [15.01, 14.99], |records, time_s| {
-            set_fate(records, 10.0, 30.0, Fate::UplinkCut);
+            set_outcome(records, 10.0, 30.0, DeliveryOutcome::UplinkCut);
             drop_holder(records, station, time_s);
         });
     }
@@ -213,9 +213,9 @@ fn grant_lasts_through_5_s_of_silence() {
 fn collisions_are_not_silence() {
     assert_limit(
         "floor_stability",
-        [Fate::UplinkCut, Fate::Collided],
-        |records, fate| {
-            set_fate(records, 10.0, 30.0, fate);
+        [DeliveryOutcome::UplinkCut, DeliveryOutcome::Collided],
+        |records, outcome| {
+            set_outcome(records, 10.0, 30.0, outcome);
             drop_holder(records, 1, 16.0);
         },
     );
@@ -224,8 +224,8 @@ fn collisions_are_not_silence() {
 #[test]
 fn silences_add_up_only_for_a_station_that_received_nothing_between_them() {
     assert_limit("floor_stability", [1, 2], |records, station| {
-        set_fate(records, 10.0, 13.0, Fate::UplinkCut);
-        set_fate(records, 13.0, 17.0, Fate::UplinkCut);
+        set_outcome(records, 10.0, 13.0, DeliveryOutcome::UplinkCut);
+        set_outcome(records, 13.0, 17.0, DeliveryOutcome::UplinkCut);
         records
             .iter_packets()
             .find(|packet| packet.send_time == to_micros(13.0))

@@ -5,7 +5,6 @@ mod command;
 mod excuses;
 mod ideal_run;
 mod limits;
-mod matched_limits;
 mod metrics;
 mod questions;
 mod records;

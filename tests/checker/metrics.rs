@@ -206,7 +206,7 @@ fn takeover_counts_from_the_last_packet_of_a_silent_holder() {
     records
         .iter_packets()
         .filter(|packet| packet.send_time >= 15 * SECOND)
-        .for_each(|packet| packet.fate = Fate::UplinkCut);
+        .for_each(|packet| packet.outcome = DeliveryOutcome::UplinkCut);
     add_successor(&mut records, MediaKind::Audio);
     assert_metrics(&records, &[("floor_takeover_max_ms", 21_400.0 - 14_990.0)]);
 }

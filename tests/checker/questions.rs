@@ -141,8 +141,19 @@ fn asker_is_silent_5_s_after_withdrawing_an_unlisted_question() {
 }
 
 #[test]
-fn asker_is_silent_5_s_after_the_presenter_dismisses_an_unlisted_question() {
-    assert_limit("silent_receivers", [15.999, 16.001], |records, time_s| {
+fn asker_is_silent_5_s_after_it_shows_an_unlisted_question_as_dismissed() {
+    assert_limit("silent_receivers", [16.999, 17.001], |records, time_s| {
+        ask_question(records, 1);
+        records.add_command(0, 11.0, CommandSummary::DismissQuestion(ID));
+        let state = Box::new(StateSummary::default());
+        records.add_station_event(1, to_micros(12.0), StationEvent::State(state));
+        add_claim(records, time_s);
+    });
+}
+
+#[test]
+fn asker_that_never_shows_a_dismissal_is_silent_5_s_after_its_deadline() {
+    assert_limit("silent_receivers", [18.999, 19.001], |records, time_s| {
         ask_question(records, 1);
         records.add_command(0, 11.0, CommandSummary::DismissQuestion(ID));
         add_claim(records, time_s);

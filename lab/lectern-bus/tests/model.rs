@@ -5,7 +5,8 @@ use std::time::Duration;
 use lectern_bus::model::{Channel, Fault, REORDER_DELAY};
 use lectern_trace::scenario::{ChannelSettings, Collision, Link, Profile};
 use lectern_trace::{
-    BusRecord, Fate, Impairment, ImpairmentKind, MILLISECOND, Micros, PacketRecord, SECOND,
+    BusRecord, DeliveryOutcome, Impairment, ImpairmentKind, MILLISECOND, Micros, PacketRecord,
+    SECOND,
 };
 use lectern_types::Slot;
 
@@ -69,10 +70,10 @@ impl Fixture {
         packets
     }
 
-    fn list_fates(&self) -> Vec<Fate> {
+    fn list_outcomes(&self) -> Vec<DeliveryOutcome> {
         self.list_packets()
             .iter()
-            .map(|packet| packet.fate)
+            .map(|packet| packet.outcome)
             .collect()
     }
 
@@ -110,8 +111,12 @@ fn burst_is_paced_at_the_slot_rate_and_dropped_beyond_100_ms() {
     (0..60).for_each(|_| fixture.send_packet(0, 0, 0));
     fixture.advance_time(SECOND);
     assert_eq!(
-        fixture.list_fates(),
-        [[Fate::Broadcast; 51].as_slice(), &[Fate::QueueOverflow; 9]].concat()
+        fixture.list_outcomes(),
+        [
+            [DeliveryOutcome::Broadcast; 51].as_slice(),
+            &[DeliveryOutcome::QueueOverflow; 9]
+        ]
+        .concat()
     );
     let expected =
         Vec::from_iter((1..=51).map(|count| (DELAY + count * AIR_TIME, create_packet(0))));
@@ -127,9 +132,9 @@ fn only_overlapping_packets_of_different_stations_in_one_slot_collide() {
     fixture.send_packet(2 * AIR_TIME - 1, 1, 0);
     fixture.send_packet(3 * AIR_TIME - 1, 2, 0);
     fixture.advance_time(SECOND);
-    use Fate::{Broadcast, Collided};
+    use DeliveryOutcome::{Broadcast, Collided};
     assert_eq!(
-        fixture.list_fates(),
+        fixture.list_outcomes(),
         [Broadcast, Collided, Broadcast, Collided, Broadcast]
     );
     assert_eq!(fixture.received[1].len(), 3);
@@ -148,8 +153,11 @@ fn capture_keeps_one_random_packet_of_each_collision() {
     fixture.advance_time(10 * SECOND);
     let mut win_counts = [0; 3];
     for round in fixture.list_packets().chunks(3) {
-        let survivors =
-            Vec::from_iter(round.iter().filter(|packet| packet.fate == Fate::Broadcast));
+        let survivors = Vec::from_iter(
+            round
+                .iter()
+                .filter(|packet| packet.outcome == DeliveryOutcome::Broadcast),
+        );
         assert_eq!(survivors.len(), 1);
         win_counts[survivors[0].sender.unwrap() as usize] += 1;
     }
@@ -169,12 +177,12 @@ fn uplink_cut_applies_at_send_time_and_prevents_collisions() {
     fixture.send_packet(500 * MILLISECOND + 1, 0, 0);
     fixture.advance_time(SECOND);
     assert_eq!(
-        fixture.list_fates(),
+        fixture.list_outcomes(),
         [
-            Fate::Broadcast,
-            Fate::UplinkCut,
-            Fate::Broadcast,
-            Fate::Broadcast
+            DeliveryOutcome::Broadcast,
+            DeliveryOutcome::UplinkCut,
+            DeliveryOutcome::Broadcast,
+            DeliveryOutcome::Broadcast
         ]
     );
     assert_eq!(fixture.received[0].len(), 3);
@@ -316,7 +324,8 @@ fn log_lists_exactly_the_stations_without_an_intact_copy() {
         let received: std::collections::HashSet<_> =
             packets.iter().map(|(_, packet)| packet).collect();
         for record in fixture.list_packets() {
-            let is_expected = record.fate == Fate::Broadcast && !record.lost_by.contains(&station);
+            let is_expected =
+                record.outcome == DeliveryOutcome::Broadcast && !record.lost_by.contains(&station);
             assert_eq!(
                 received.contains(&create_packet(record.send_time)),
                 is_expected

@@ -62,9 +62,6 @@ pub struct Violation {
     pub time_s: f64,
     /// What was expected and what the logs show.
     pub message: String,
-    /// The number of the limit in `docs/guarantees.md` that this violation matches.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub limit: Option<u8>,
 }
 
 /// The results of all checks over a part of the evidence.
@@ -88,26 +85,13 @@ impl Findings {
     }
 
     pub fn add_violation(&mut self, check: Check, time: Micros, describe: impl FnOnce() -> String) {
-        self.add_limited_violation(check, time, None, describe);
-    }
-
-    /// Adds a violation that may match `limit`. It counts like any other.
-    pub fn add_limited_violation(
-        &mut self,
-        check: Check,
-        time: Micros,
-        limit: Option<u8>,
-        describe: impl FnOnce() -> String,
-    ) {
         self.tallies[check as usize].violations += 1;
         let violations = &mut self.violations[check as usize];
         if violations.len() < MAX_LISTED_VIOLATIONS {
-            let suffix = limit.map(|limit| format!(" This matches limit {limit}."));
             violations.push(Violation {
                 check: check.to_string(),
                 time_s: to_seconds(time),
-                message: describe() + &suffix.unwrap_or_default(),
-                limit,
+                message: describe(),
             });
         }
     }

@@ -11,12 +11,11 @@ use crate::lease::{Lease, list_leases};
 use crate::metrics::floor::{FirstAudioTimes, count_grants};
 use crate::metrics::{Histogram, Metric, Reception};
 use crate::playback::{Playback, Receiver};
-use crate::promises::limits::Breach;
 use crate::promises::questions::Delivery;
 use crate::promises::single_sender::FollowedTimes;
 use crate::promises::{
     agreement, audio_playout, control_budget, floor_progress, floor_stability, frame_integrity,
-    late_join, limits, questions, screen_freshness, silent_receivers, single_sender, state_sync,
+    late_join, questions, screen_freshness, silent_receivers, single_sender, state_sync,
 };
 use crate::truth::{Process, Truth};
 use crate::validity::observer_agreement::{self, Observations};
@@ -62,9 +61,7 @@ pub fn judge_run(truth: &Truth, evidence: &Evidence) -> Result<Judgement, CheckE
             receivers.push(receiver);
         }
     }
-    let breaches = judgement.check_floor(truth, &list_leases(truth, &receivers), &receivers);
-    limits::add_breaches(truth, &evidence.bus_log, breaches, &mut judgement.findings)
-        .map_err(CheckError::in_log("the bus"))?;
+    judgement.check_floor(truth, &list_leases(truth, &receivers), &receivers);
     judgement.check_channel(truth);
     coverage::check_run(truth, &mut judgement.findings);
     Ok(judgement)
@@ -125,21 +122,13 @@ impl Judgement {
         self.followed_times.merge(other.followed_times);
     }
 
-    /// Returns the violations of `agreement`, which are not yet in `findings`.
-    fn check_floor(
-        &mut self,
-        truth: &Truth,
-        leases: &[Lease],
-        receivers: &[Receiver],
-    ) -> Vec<Breach> {
+    fn check_floor(&mut self, truth: &Truth, leases: &[Lease], receivers: &[Receiver]) {
         let check_agreement = |receiver| {
-            let (mut findings, mut breaches) = (Findings::default(), Vec::new());
-            let time =
-                agreement::check_receiver(truth, leases, receiver, &mut findings, &mut breaches);
-            (time, (findings, breaches))
+            let mut findings = Findings::default();
+            let time = agreement::check_receiver(truth, leases, receiver, &mut findings);
+            (time, findings)
         };
-        let (times, (findings, breaches)): (Vec<_>, (Vec<_>, Vec<_>)) =
-            receivers.par_iter().map(check_agreement).unzip();
+        let (times, findings): (Vec<_>, Vec<_>) = receivers.par_iter().map(check_agreement).unzip();
         findings
             .into_iter()
             .for_each(|findings| self.findings.merge(findings));
@@ -159,7 +148,6 @@ impl Judgement {
                 Some(count_grants(leases, truth.run.end) as f64),
             ),
         ]);
-        breaches.into_iter().flatten().collect()
     }
 
     fn check_channel(&mut self, truth: &Truth) {

@@ -3,7 +3,6 @@
 //! The checker shares no logic with the protocol. It indexes the runner's, the bus's and the
 //! senders' logs once, and then streams the log of each process past that index.
 
-mod causality;
 mod error;
 mod findings;
 mod judgement;

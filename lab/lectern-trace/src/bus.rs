@@ -54,7 +54,7 @@ pub struct PacketRecord {
     /// The UDP payload length.
     pub byte_count: u32,
     /// The outcome on the uplink.
-    pub fate: Fate,
+    pub outcome: DeliveryOutcome,
     /// The result of [`get_logged_bytes`].
     #[serde(with = "serde_bytes")]
     pub bytes: Vec<u8>,
@@ -74,7 +74,7 @@ pub fn get_logged_bytes(packet: &[u8]) -> &[u8] {
 
 /// The outcome of a packet on the uplink.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Fate {
+pub enum DeliveryOutcome {
     /// The satellite repeated it.
     Broadcast,
     /// Another station's packet destroyed it.

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::sync::{Arc, Mutex, mpsc};
 use std::thread::{self, JoinHandle};
 
-use lectern_trace::{BusHealth, BusLogWriter, BusRecord, Fate, Micros, SECOND};
+use lectern_trace::{BusHealth, BusLogWriter, BusRecord, DeliveryOutcome, Micros, SECOND};
 
 use super::health::{Health, LatenessHistogram};
 use super::{BusStats, lock_mutex};
@@ -79,11 +79,11 @@ impl Recorder {
 
     pub fn append_record(&mut self, record: &BusRecord) {
         if let BusRecord::Packet(packet) = record {
-            match packet.fate {
-                Fate::Broadcast => self.stats.broadcast_count += 1,
-                Fate::Collided => self.stats.collision_count += 1,
-                Fate::QueueOverflow => self.stats.queue_overflow_count += 1,
-                Fate::UplinkFade | Fate::UplinkCut => {}
+            match packet.outcome {
+                DeliveryOutcome::Broadcast => self.stats.broadcast_count += 1,
+                DeliveryOutcome::Collided => self.stats.collision_count += 1,
+                DeliveryOutcome::QueueOverflow => self.stats.queue_overflow_count += 1,
+                DeliveryOutcome::UplinkFade | DeliveryOutcome::UplinkCut => {}
             }
         }
         if let Some(log) = &mut self.log {

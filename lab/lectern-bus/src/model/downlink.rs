@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use lectern_trace::scenario::ChannelSettings;
 use lectern_trace::{
-    BusRecord, Fate, Impairment, ImpairmentKind, Micros, PacketRecord, StationIndex,
+    BusRecord, DeliveryOutcome, Impairment, ImpairmentKind, Micros, PacketRecord, StationIndex,
     get_logged_bytes,
 };
 use rand::Rng;
@@ -101,7 +101,7 @@ impl Downlinks {
     /// Schedules the delivery of a broadcast packet, and logs any other event.
     pub fn handle_uplink_event(&mut self, event: UplinkEvent) {
         match event {
-            UplinkEvent::Packet(packet) if packet.fate == Fate::Broadcast => {
+            UplinkEvent::Packet(packet) if packet.outcome == DeliveryOutcome::Broadcast => {
                 let time = get_delivery_time(&packet);
                 let previous = self
                     .in_flight

@@ -2,7 +2,9 @@
 
 use std::net::SocketAddr;
 
-use lectern_trace::{Fate, Impairment, ImpairmentKind, Micros, PacketRecord, StationIndex};
+use lectern_trace::{
+    DeliveryOutcome, Impairment, ImpairmentKind, Micros, PacketRecord, StationIndex,
+};
 use lectern_types::Slot;
 use serde::{Deserialize, Serialize};
 
@@ -57,8 +59,8 @@ impl UplinkInput {
         matches!(self.action, UplinkAction::Send { .. })
     }
 
-    /// Returns the input's event. A packet gets `fate` and no delays.
-    pub fn into_event(self, fate: Fate) -> UplinkEvent {
+    /// Returns the input's event. A packet gets `outcome` and no delays.
+    pub fn into_event(self, outcome: DeliveryOutcome) -> UplinkEvent {
         match self.action {
             UplinkAction::Send { sender, slot, data } => UplinkEvent::Packet(PacketRecord {
                 sender: sender.get_station(),
@@ -67,7 +69,7 @@ impl UplinkInput {
                 queue_delay: 0,
                 delivery_delay: 0,
                 byte_count: data.len() as u32,
-                fate,
+                outcome,
                 bytes: data,
                 lost_by: Vec::new(),
             }),
@@ -88,7 +90,7 @@ impl UplinkInput {
 /// An output of the uplink model.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum UplinkEvent {
-    /// A packet whose fate is final. `bytes` is the whole packet and `lost_by` is empty.
+    /// A packet whose outcome is final. `bytes` is the whole packet and `lost_by` is empty.
     Packet(PacketRecord),
     /// A fade or a cut, for the log.
     Impairment(Impairment),

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use lectern_trace::scenario::{ChannelSettings, Collision};
 use lectern_trace::{
-    Fate, Impairment, ImpairmentKind, MILLISECOND, Micros, PacketRecord, StationIndex,
+    DeliveryOutcome, Impairment, ImpairmentKind, MILLISECOND, Micros, PacketRecord, StationIndex,
 };
 use lectern_types::limits::{IP_UDP_HEADER_BYTES, SLOT_COUNT};
 use rand::Rng;
@@ -32,7 +32,10 @@ struct Transmission {
 
 impl Transmission {
     fn reaches_satellite(&self) -> bool {
-        matches!(self.record.fate, Fate::Broadcast | Fate::Collided)
+        matches!(
+            self.record.outcome,
+            DeliveryOutcome::Broadcast | DeliveryOutcome::Collided
+        )
     }
 
     fn collides_with(&self, other: &Self) -> bool {
@@ -91,10 +94,12 @@ impl Uplinks {
     pub fn handle_input(&mut self, input: UplinkInput) {
         self.advance_time(input.time);
         let sender = input.get_sender();
-        let fate = sender
+        let outcome = sender
             .get_station()
-            .map_or(Fate::Broadcast, |station| self.get_link_fate(station));
-        match input.into_event(fate) {
+            .map_or(DeliveryOutcome::Broadcast, |station| {
+                self.get_link_outcome(station)
+            });
+        match input.into_event(outcome) {
             UplinkEvent::Packet(record) => self.queue_packet(sender, record),
             UplinkEvent::Impairment(impairment) => self.start_impairment(impairment),
         }
@@ -127,7 +132,7 @@ impl Uplinks {
         record.send_time = self.time;
         record.queue_delay = start.div_euclid(NANOS_PER_MICRO) - self.time;
         if record.queue_delay > MAX_QUEUE_DELAY {
-            record.fate = Fate::QueueOverflow;
+            record.outcome = DeliveryOutcome::QueueOverflow;
             return self.events.push_back(UplinkEvent::Packet(record));
         }
         let (end, power) = (
@@ -148,11 +153,11 @@ impl Uplinks {
         bit_count * 1_000_000 / i64::from(self.settings.slot_rate_kbps)
     }
 
-    fn get_link_fate(&self, station: StationIndex) -> Fate {
+    fn get_link_outcome(&self, station: StationIndex) -> DeliveryOutcome {
         match self.links[station as usize] {
-            link if self.time < link.cut_end => Fate::UplinkCut,
-            link if self.time < link.fade_end => Fate::UplinkFade,
-            _ => Fate::Broadcast,
+            link if self.time < link.cut_end => DeliveryOutcome::UplinkCut,
+            link if self.time < link.fade_end => DeliveryOutcome::UplinkFade,
+            _ => DeliveryOutcome::Broadcast,
         }
     }
 
@@ -165,10 +170,10 @@ impl Uplinks {
                 continue;
             }
             if destroys_both || new.power <= other.power {
-                new.record.fate = Fate::Collided;
+                new.record.outcome = DeliveryOutcome::Collided;
             }
             if destroys_both || other.power < new.power {
-                other.record.fate = Fate::Collided;
+                other.record.outcome = DeliveryOutcome::Collided;
             }
         }
         let index = transmissions.partition_point(|other| other.end <= new.end);
@@ -207,7 +212,7 @@ impl Uplinks {
             end, mut record, ..
         }: Transmission,
     ) {
-        if record.fate == Fate::Broadcast {
+        if record.outcome == DeliveryOutcome::Broadcast {
             let jitter = self
                 .rng
                 .random_range(0..=convert_millis(self.settings.jitter_ms));

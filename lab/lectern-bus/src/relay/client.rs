@@ -3,7 +3,9 @@
 use std::io;
 use std::ops::Range;
 
-use lectern_trace::{BusRecord, Fate, ImpairmentKind, Micros, PacketRecord, StationIndex};
+use lectern_trace::{
+    BusRecord, DeliveryOutcome, ImpairmentKind, Micros, PacketRecord, StationIndex,
+};
 use lectern_types::limits::SLOT_COUNT;
 
 use super::message::{HubMessage, RelayMessage, shift_downlink_record, shift_impairment};
@@ -163,7 +165,7 @@ impl HubClient {
         downlinks: &mut Downlinks,
     ) {
         packet.send_time -= self.status.hub_clock_offset;
-        if packet.fate == Fate::Broadcast {
+        if packet.outcome == DeliveryOutcome::Broadcast {
             // A change of the clock offset must not reorder a slot.
             let time = &mut self.last_delivery_times[packet.slot.index()];
             *time = (packet.send_time + packet.delivery_delay).max(*time);

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 
 use lectern_trace::scenario::ChannelSettings;
-use lectern_trace::{Fate, ImpairmentKind, Micros, StationIndex, read_observer_clock};
+use lectern_trace::{DeliveryOutcome, ImpairmentKind, Micros, StationIndex, read_observer_clock};
 
 use super::message::{HubMessage, RelayMessage};
 use super::outage::OutageTracker;
@@ -127,7 +127,7 @@ impl HubState {
             self.outages[index].extend_outage(times.start..end, packets.len() as u64);
             packets
                 .into_iter()
-                .for_each(|packet| publish_event(packet.into_event(Fate::UplinkCut)));
+                .for_each(|packet| publish_event(packet.into_event(DeliveryOutcome::UplinkCut)));
         } else {
             self.unplanned_drop_count += self.outages[index].end_outage(publish_event);
         }

@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use lectern_bus::{Delivery, Hub, HubConfig, RelayConfig, Repeater};
 use lectern_trace::scenario::{ChannelSettings, Link, Profile};
-use lectern_trace::{Fate, ImpairmentKind};
+use lectern_trace::{DeliveryOutcome, ImpairmentKind};
 use rand::{Rng, SeedableRng};
 
 use crate::proxy::Proxy;
@@ -118,13 +118,20 @@ fn packets_of_different_hosts_collide() {
     hosts[1].send_packets(0, 1, [3]);
     for host in hosts {
         assert_eq!(host.receive_until(0, 3), [3]);
-        let fates = Vec::from_iter(
+        let outcomes = Vec::from_iter(
             host.stop_and_read_log()
                 .packets
                 .iter()
-                .map(|packet| packet.fate),
+                .map(|packet| packet.outcome),
         );
-        assert_eq!(fates, [Fate::Collided, Fate::Collided, Fate::Broadcast]);
+        assert_eq!(
+            outcomes,
+            [
+                DeliveryOutcome::Collided,
+                DeliveryOutcome::Collided,
+                DeliveryOutcome::Broadcast
+            ]
+        );
     }
 }
 
@@ -145,7 +152,7 @@ fn partition_is_logged_as_a_cut_and_delivers_nothing_late() {
     let logs = hosts.map(Host::stop_and_read_log);
     assert_eq!(logs[1].packets[0].lost_by, [2, 3]);
     for log in logs {
-        assert_eq!(log.packets[1].fate, Fate::UplinkCut);
+        assert_eq!(log.packets[1].outcome, DeliveryOutcome::UplinkCut);
         assert!(log.impairments.iter().all(|cut| cut.station >= 2));
         for kind in [ImpairmentKind::UplinkCut, ImpairmentKind::DownlinkCut] {
             assert!(

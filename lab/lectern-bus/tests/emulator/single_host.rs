@@ -1,7 +1,7 @@
 use std::time::{Duration, Instant};
 
 use lectern_bus::Delivery;
-use lectern_trace::Fate;
+use lectern_trace::DeliveryOutcome;
 use lectern_trace::scenario::{ChannelSettings, Link, Profile};
 
 use crate::support::Host;
@@ -55,7 +55,7 @@ fn cut_drops_both_directions_of_one_station() {
     host.send_packets(0, 0, [2]);
     assert_eq!(host.receive_until(0, 2), [2]);
     let log = host.stop_and_read_log();
-    assert_eq!(log.packets[0].fate, Fate::UplinkCut);
+    assert_eq!(log.packets[0].outcome, DeliveryOutcome::UplinkCut);
     assert_eq!(log.packets[1].lost_by, [1]);
     assert_eq!((log.impairments.len(), log.delivery_count), (2, 1));
 }

@@ -3,8 +3,7 @@
 use lectern_trace::Micros;
 use lectern_types::Holder;
 
-use super::limits::{Breach, Premise};
-use crate::findings::{Check, Findings, describe_outages, format_span, format_time};
+use crate::findings::{Check, Findings, describe_outages, format_time};
 use crate::lease::Lease;
 use crate::playback::Receiver;
 use crate::terms::{ANNOUNCEMENT_INTERVAL, CONVERGENCE_LIMIT, EXPIRY_LIMIT, list_recovery_spans};
@@ -18,7 +17,6 @@ pub fn check_receiver(
     leases: &[Lease],
     receiver: &Receiver,
     findings: &mut Findings,
-    breaches: &mut Vec<Breach>,
 ) -> Option<Micros> {
     let times = Role::iter_all().filter_map(|role| {
         let leases = leases
@@ -31,7 +29,7 @@ pub fn check_receiver(
             role,
             leases,
         }
-        .check_views(findings, breaches)
+        .check_views(findings)
     });
     times.max()
 }
@@ -45,7 +43,7 @@ struct RoleJudge<'a> {
 }
 
 impl RoleJudge<'_> {
-    fn check_views(&self, findings: &mut Findings, breaches: &mut Vec<Breach>) -> Option<Micros> {
+    fn check_views(&self, findings: &mut Findings) -> Option<Micros> {
         let span = &self.receiver.span;
         let timers = self.list_timers();
         let running_timers = TimeSet::from_iter(timers.clone());
@@ -70,19 +68,9 @@ impl RoleJudge<'_> {
             &(&denials & &disagreements) - &self.find_denial_excuses(&timers),
             expired_names,
         ]);
-        breaches.extend(breach_times.iter().map(|span| {
-            Breach {
-                time: span.start,
-                message: format!(
-                    "From {}, {}",
-                    format_span(&span),
-                    self.describe_breach(span.start)
-                ),
-                premise: self
-                    .find_premise(&span)
-                    .filter(|_| judged.contains(span.start)),
-            }
-        }));
+        findings.add_breaches(Check::Agreement, &breach_times, |time| {
+            self.describe_breach(time)
+        });
 
         let times = disagreements.iter().map(|disagreement| {
             let started_timers = timers.iter().filter(|timer| timer.start < disagreement.end);
@@ -227,34 +215,6 @@ impl RoleJudge<'_> {
             .filter(|tenure| self.truth.grants[tenure.grant].id == grant.id)
             .filter(|tenure| tenure.holding.span.start <= time)
             .last()
-    }
-
-    fn find_premise(&self, span: &Span) -> Option<Premise> {
-        let (time, process) = (span.start, self.receiver.process);
-        let index = self.truth.run.find_process(process.id.station, time)?;
-        let view = self.receiver.floor.get_value(time);
-        if self.role.is_unknown(view) {
-            let lease = self.find_omitted_lease(time)?;
-            let premise = Premise::from_omission(lease.grant, index, span);
-            return self.has_heard_holder(lease.tenure, time).then_some(premise);
-        }
-        let grant = self.find_named_grant(self.role.get_holder(view)?)?;
-        let tenure = self.find_last_tenure(grant, time)?;
-        Premise::from_former_holder(tenure, grant, index, time)
-            .filter(|_| self.has_heard_holder(tenure, time))
-    }
-
-    /// Returns whether the receiver named the holder, before `time`, while that was transmitting.
-    /// Otherwise only a relay informed it, which another protocol could have withheld.
-    fn has_heard_holder(&self, tenure: &Tenure, time: Micros) -> bool {
-        let leases = self.leases.iter();
-        leases
-            .filter(|lease| std::ptr::eq(lease.tenure, tenure))
-            .any(|lease| {
-                let window = lease.span.start..lease.span.end.min(time);
-                let namings = lease.find_naming_times(self.receiver, &window);
-                (&namings - &lease.grant.activity.find_silences(0)).get_duration() > 0
-            })
     }
 
     fn describe_breach(&self, time: Micros) -> String {

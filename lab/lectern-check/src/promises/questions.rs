@@ -8,7 +8,7 @@ use crate::findings::{Check, Findings, describe_outages, format_time};
 use crate::playback::Playback;
 use crate::terms::{CONVERGENCE_LIMIT, find_transfer_excuses, get_cold_extension};
 use crate::time_set::{FOREVER, Span, TimeSet};
-use crate::truth::{Grant, ProcessIndex, Role, Tenure, Truth};
+use crate::truth::{Grant, Process, ProcessIndex, Role, Tenure, Truth};
 
 /// A question that a user asked.
 #[derive(Debug)]
@@ -262,6 +262,25 @@ fn find_judged_times(
         &submissions.offset_bounds(limit, 0),
         &find_transfer_excuses(&outages, limit),
     )
+}
+
+/// Returns when `state_sync` requires `asker` to know of a presenter's dismissal at `time`.
+pub fn find_dismissal_deadline(truth: &Truth, asker: &Process, time: Micros) -> Micros {
+    let deadlines = truth
+        .iter_tenures(Role::Presenter)
+        .filter(|presenter| presenter.holding.span.contains(&time))
+        .map(|presenter| {
+            let limit =
+                CONVERGENCE_LIMIT + get_cold_extension(count_announced_bytes(truth, presenter));
+            let outages = TimeSet::from_iter([
+                &truth.get_link(asker.id.station).downlink_outages | &asker.pauses,
+                &truth.grants[presenter.grant].outages
+                    | &(presenter.holding.span.end..truth.run.end).into(),
+            ]);
+            let timers = &find_transfer_excuses(&outages, limit) | &(time..time + limit).into();
+            timers.find_span(time).map_or(time, |timer| timer.end)
+        });
+    deadlines.fold(time, Micros::max)
 }
 
 /// Returns the outages of the source `asker` and of the downlink of `presenter`.

@@ -1,8 +1,9 @@
 //! A station transmits only from its user's floor request until 5 s after the release.
 
 use lectern_trace::{CommandSummary, Micros, SECOND};
+use lectern_types::QuestionId;
 
-use super::questions::list_asked_questions;
+use super::questions::{find_dismissal_deadline, list_asked_questions};
 use crate::findings::{Check, Findings, format_time};
 use crate::time_set::{FOREVER, TimeSet};
 use crate::truth::{ProcessIndex, Truth};
@@ -43,24 +44,44 @@ pub fn check_run(truth: &Truth, findings: &mut Findings) {
 
 /// A question is a floor request while the queue lacks it, and its withdrawal while the queue lists it.
 fn find_question_times(truth: &Truth, index: ProcessIndex) -> TimeSet {
-    let queues = &truth.senders[index].questions;
+    let sender = &truth.senders[index];
+    let queues = &sender.questions;
+    let iter_dismissals = || {
+        let commands = truth.run.processes[index].commands.iter();
+        commands.filter_map(|entry| match entry.command {
+            CommandSummary::DismissQuestion(id) => Some((entry.submit_time, id)),
+            _ => None,
+        })
+    };
     let submissions = list_asked_questions(truth, index)
         .into_iter()
         .map(|question| {
-            queues.select_times(&(question.ask_time..question.dismissal_time), |queue| {
-                queue.iter().all(|listed| Some(listed.0) != question.id)
-            })
-        });
-    let withdrawals = truth.run.processes[index]
-        .commands
-        .iter()
-        .filter_map(|entry| {
-            let CommandSummary::DismissQuestion(id) = entry.command else {
-                return None;
+            let is_listed = |list: &Vec<(QuestionId, _)>| {
+                list.iter().any(|listed| Some(listed.0) == question.id)
             };
-            Some(queues.select_times(&(entry.submit_time..FOREVER), |queue| {
-                queue.iter().any(|listed| listed.0 == id)
-            }))
+            let absences =
+                queues.select_times(&(question.ask_time..FOREVER), |queue| !is_listed(queue));
+            // An asker that is still submitting at the presenter's dismissal continues until it learns of that, or must have.
+            let time = question.dismissal_time;
+            let open_times = sender
+                .open_own_questions
+                .select_times(&(time..FOREVER), is_listed);
+            let withdrawal = iter_dismissals().find(|&(_, id)| Some(id) == question.id);
+            let end = (&absences & &open_times)
+                .find_span(time)
+                .map_or(time, |span| span.end)
+                .min(withdrawal.map_or(FOREVER, |(time, _)| time))
+                .min(find_dismissal_deadline(
+                    truth,
+                    &truth.run.processes[index],
+                    time,
+                ));
+            absences.clip(&(question.ask_time..end))
         });
+    let withdrawals = iter_dismissals().map(|(time, id)| {
+        queues.select_times(&(time..FOREVER), |queue| {
+            queue.iter().any(|listed| listed.0 == id)
+        })
+    });
     submissions.chain(withdrawals).collect()
 }

@@ -1,6 +1,6 @@
 //! What the bus broadcast from and about one grant.
 
-use lectern_trace::{Fate, MILLISECOND, Micros, PacketRecord, StationIndex};
+use lectern_trace::{DeliveryOutcome, MILLISECOND, Micros, PacketRecord, StationIndex};
 use lectern_wire::PacketKind;
 use lectern_wire::control::{Control, GrantDescription, PresenterState};
 
@@ -51,8 +51,8 @@ impl Activity {
     /// Adds a packet that the holder sent under this grant.
     pub fn add_packet(&mut self, packet: &PacketRecord, kind: PacketKind) {
         let instant = packet.send_time..packet.send_time + 1;
-        match packet.fate {
-            Fate::Broadcast => {
+        match packet.outcome {
+            DeliveryOutcome::Broadcast => {
                 if !matches!(kind, PacketKind::Claim | PacketKind::Control) {
                     self.transmitting.push_span(instant.clone(), MAX_PACKET_GAP);
                 }
@@ -61,11 +61,13 @@ impl Activity {
                     missed_by => *missed_by = Some(packet.lost_by.clone()),
                 }
             }
-            Fate::Collided => {
+            DeliveryOutcome::Collided => {
                 self.collisions.push_span(instant.clone(), MAX_PACKET_GAP);
                 self.extend_burst(instant);
             }
-            Fate::UplinkFade | Fate::UplinkCut | Fate::QueueOverflow => {}
+            DeliveryOutcome::UplinkFade
+            | DeliveryOutcome::UplinkCut
+            | DeliveryOutcome::QueueOverflow => {}
         }
     }
 

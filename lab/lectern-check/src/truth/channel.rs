@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lectern_trace::{
-    BusHealth, BusRecord, CommandSummary, Fate, LogError, LogSource, MILLISECOND, Micros,
-    PacketRecord, StationIndex,
+    BusHealth, BusRecord, CommandSummary, DeliveryOutcome, LogError, LogSource, MILLISECOND,
+    Micros, PacketRecord, StationIndex,
 };
 use lectern_types::GrantId;
 use lectern_types::limits::IP_UDP_HEADER_BYTES;
@@ -31,7 +31,7 @@ pub struct Channel {
     pub health: Vec<BusHealth>,
 }
 
-/// What one process sent, whatever its fate.
+/// What one process sent, whatever its outcome.
 #[derive(Debug, Default)]
 pub struct Traffic {
     pub packet_count: u64,
@@ -129,7 +129,7 @@ impl Channel {
             .or_default()
             .add_packet(&packet, header.kind);
         let mut bytes = std::mem::take(&mut packet.bytes);
-        if packet.fate == Fate::Broadcast
+        if packet.outcome == DeliveryOutcome::Broadcast
             && header.kind == PacketKind::Control
             && let Ok((_, body)) = opener.decrypt_packet(&mut bytes)
             && let Ok(control) = Control::parse(body)

@@ -23,6 +23,8 @@ pub struct Sender {
     pub questions: Timeline<Vec<(QuestionId, Digest)>>,
     /// The ID and the text of each question that the process accepted from its user, in order.
     pub own_questions: Vec<(QuestionId, Digest)>,
+    /// Those that it does not show as dismissed.
+    pub open_own_questions: Timeline<Vec<(QuestionId, Digest)>>,
     /// The capture times of new screen pictures.
     pub screen_changes: Vec<Micros>,
     /// The capture time of every frame, sent or not, by `MediaKind`.
@@ -86,11 +88,12 @@ impl Sender {
             }
             StationEvent::State(state) => {
                 self.questions.set_value(time, state.questions);
-                for question in state.own_questions {
+                for &question in &state.own_questions {
                     if !self.own_questions.contains(&question) {
                         self.own_questions.push(question);
                     }
                 }
+                self.open_own_questions.set_value(time, state.own_questions);
             }
             _ => {}
         }

@@ -29,8 +29,6 @@ pub struct Outcome {
     pub failures: BTreeMap<String, String>,
     /// The number of checked samples of each promise.
     pub sample_counts: BTreeMap<String, u64>,
-    /// Whether the scenario failed, and each violation matches a limit of `docs/guarantees.md`.
-    pub is_limit_failure: bool,
 }
 
 impl From<&Report> for Outcome {
@@ -44,13 +42,6 @@ impl From<&Report> for Outcome {
                 .map(|violation| format!("at {:.3} s: {}", violation.time_s, violation.message));
             (check.to_owned(), message.unwrap_or_default())
         };
-        let tallies = report.promises.values().chain(report.checks.values());
-        let violation_count: u64 = tallies.map(|tally| tally.violations).sum();
-        let limits = report
-            .violations
-            .iter()
-            .filter_map(|violation| violation.limit);
-        let matched_count = limits.count() as u64;
         Self {
             failures: report
                 .get_failed_checks()
@@ -62,7 +53,6 @@ impl From<&Report> for Outcome {
                 .iter()
                 .map(|(name, tally)| (name.clone(), tally.checked))
                 .collect(),
-            is_limit_failure: !report.passed && matched_count == violation_count,
         }
     }
 }

@@ -23,8 +23,6 @@ pub struct Summary {
     pub scenario_count: u64,
     /// The number of scenarios that failed any check.
     pub failure_count: u64,
-    /// The seeds of those that have a violation which matches no limit.
-    pub unmatched_seeds: BTreeSet<u64>,
     /// The totals of every promise, and of each other check that failed.
     pub checks: BTreeMap<String, CheckTotals>,
 }
@@ -33,9 +31,6 @@ impl Summary {
     pub(super) fn add_outcome(&mut self, seed: u64, outcome: &Outcome) {
         self.scenario_count += 1;
         self.failure_count += u64::from(!outcome.failures.is_empty());
-        if !outcome.failures.is_empty() && !outcome.is_limit_failure {
-            self.unmatched_seeds.insert(seed);
-        }
         for (check, sample_count) in &outcome.sample_counts {
             self.checks.entry(check.clone()).or_default().sample_count += sample_count;
         }
@@ -73,16 +68,6 @@ impl fmt::Display for Summary {
                 write!(formatter, " {seed}")?;
             }
             writeln!(formatter)?;
-        }
-        if self.failure_count > 0 {
-            let matched_count = self.failure_count - self.unmatched_seeds.len() as u64;
-            let seeds = self.unmatched_seeds.iter().take(MAX_LISTED_SEED_COUNT);
-            writeln!(
-                formatter,
-                "{matched_count} of {} failures match limit 1 or 2. Other seeds: {:?}",
-                self.failure_count,
-                Vec::from_iter(seeds)
-            )?;
         }
         write!(
             formatter,

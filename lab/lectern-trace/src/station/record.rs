@@ -115,7 +115,7 @@ pub struct StateSummary {
     pub focus_scene: SceneId,
     /// The ID and the text of each queued question.
     pub questions: Vec<(QuestionId, Digest)>,
-    /// The ID and the text of this station's recent questions, queued or not.
+    /// The ID and the text of each question of this station that it does not show as dismissed.
     pub own_questions: Vec<(QuestionId, Digest)>,
 }
 

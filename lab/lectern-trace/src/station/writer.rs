@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use lectern_types::{
     Event, FrameIndex, GrantId, HolderState, InputFrame, MediaKind, OutputFrame, Question,
-    StateView,
+    QuestionStatus, StateView,
 };
 
 use super::stored::{StoredEvent, StoredRecord, StreamPositions};
@@ -202,6 +202,7 @@ fn summarize_state(view: &StateView) -> StateSummary {
         own_questions: view
             .own_questions
             .iter()
+            .filter(|own| own.status != QuestionStatus::Dismissed)
             .map(|own| summarize_question(&own.question))
             .collect(),
     }
