@@ -197,11 +197,13 @@ fn silence_a_missing_echo_and_unreadable_packets_are_diagnosed() {
     const FORMAT_VERSION_OFFSET: usize = 12;
     packet[FORMAT_VERSION_OFFSET] |= 0x80;
     let socket = UdpSocket::bind((downlink.ip(), 0)).unwrap();
-    socket.send_to(&packet[..length], downlink).unwrap();
+    for _ in 0..2 {
+        socket.send_to(&packet[..length], downlink).unwrap();
+    }
     assert!(
         station
             .wait_for_problem(ProblemKind::NewerFormatVersion)
-            .contains("upgrade")
+            .contains("version 34 and this station reads only version 2; upgrade this station")
     );
     assert_eq!(station.find_problem(ProblemKind::NothingArriving), None);
     socket.send_to(b"another protocol", downlink).unwrap();

@@ -6,7 +6,7 @@ use std::time::Duration;
 use lectern_media::LinkEstimate;
 use lectern_types::limits::SLOT_COUNT;
 use lectern_types::{GrantId, LinkStats, LocalTime, MediaKind, SourceId};
-use lectern_wire::{Header, OpenError, PacketKind, ParseError, WireTime};
+use lectern_wire::{FORMAT_VERSION, Header, OpenError, PacketKind, ParseError, WireTime};
 
 /// The shortest gap in reception that counts as a fade.
 const MIN_FADE_DURATION: Duration = Duration::from_millis(80);
@@ -21,7 +21,7 @@ const OWN_GRANT_CAPACITY: usize = 32;
 #[derive(Clone, Copy, Debug)]
 struct GrantStreams {
     grant: GrantId,
-    newest_packets: [Option<(u64, LocalTime)>; PacketKind::ALL.len()],
+    newest_packets: [Option<(u64, LocalTime)>; PacketKind::COUNT],
     control_source_id: Option<SourceId>,
 }
 
@@ -38,6 +38,8 @@ pub(crate) struct LinkMonitor {
     grant_start_time: LocalTime,
     /// The end and length of a gap in reception, until a sequence number shows whether it hid packets.
     unclassified_gap: Option<(LocalTime, Duration)>,
+    /// The version of the newest packet of another format. One alone may be a corrupt packet.
+    rejected_version: Option<u8>,
     /// Whether this host has dropped a datagram since the last accepted packet.
     has_local_drop: bool,
     /// The arrival of the first packet after the newest local drop.
@@ -47,8 +49,15 @@ pub(crate) struct LinkMonitor {
 impl LinkMonitor {
     /// Records a rejected `packet`. It is corrupt, not another network's, if it names a followed grant.
     pub(crate) fn record_rejection(&mut self, error: OpenError, packet: &[u8]) {
-        if error != OpenError::Replayed
-            && let Ok(Header { grant, .. }) = Header::parse(packet)
+        if let OpenError::Parse(ParseError::Version(version)) = error
+            && self.rejected_version.replace(version) == Some(version)
+        {
+            self.counters.unreadable_version = Some(version);
+        }
+        if !matches!(
+            error,
+            OpenError::Replayed | OpenError::Parse(ParseError::Unsupported(_))
+        ) && let Ok(Header { grant, .. }) = Header::parse(packet)
             && self.streams[grant.slot.index()].is_some_and(|streams| streams.grant == grant)
         {
             self.estimate.record_packet(true);
@@ -57,7 +66,9 @@ impl LinkMonitor {
         *match error {
             OpenError::Parse(ParseError::Truncated) => &mut rejected.truncated,
             OpenError::Parse(ParseError::Invalid(_)) => &mut rejected.malformed,
-            OpenError::Parse(ParseError::NewerVersion(_)) => &mut rejected.newer_version,
+            OpenError::Parse(ParseError::Version(..FORMAT_VERSION)) => &mut rejected.older_version,
+            OpenError::Parse(ParseError::Version(_)) => &mut rejected.newer_version,
+            OpenError::Parse(ParseError::Unsupported(_)) => &mut rejected.unsupported,
             OpenError::Oversized => &mut rejected.oversized,
             OpenError::Unauthenticated => &mut rejected.unauthenticated,
             OpenError::Replayed => &mut rejected.replayed,
@@ -137,7 +148,7 @@ impl LinkMonitor {
         if header.kind == PacketKind::Control {
             streams.control_source_id = Some(header.source_id);
         }
-        let newest_packet = &mut streams.newest_packets[header.kind as usize];
+        let newest_packet = &mut streams.newest_packets[header.kind.index()];
         let stats = &mut self.counters.slots[grant.slot.index()];
 
         match *newest_packet {
@@ -175,7 +186,7 @@ impl LinkMonitor {
         for streams in self.streams.iter_mut().flatten() {
             if streams.control_source_id == Some(header.source_id)
                 && header.kind == PacketKind::Control
-                && let Some((sequence, _)) = &mut streams.newest_packets[header.kind as usize]
+                && let Some((sequence, _)) = &mut streams.newest_packets[header.kind.index()]
                 && header.sequence == *sequence + 1
             {
                 *sequence = header.sequence;
@@ -204,7 +215,7 @@ impl LinkMonitor {
         {
             stats.slots[streams.grant.slot.index()].source_silence_ms =
                 MediaKind::ALL.map(|kind| {
-                    streams.newest_packets[PacketKind::from(kind) as usize]
+                    streams.newest_packets[PacketKind::from(kind).index()]
                         .map(|(_, time)| get_age_ms(time))
                 });
         }

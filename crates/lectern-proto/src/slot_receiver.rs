@@ -5,6 +5,7 @@ use std::time::Duration;
 use lectern_media::{MediaConfig, MediaReceiver};
 use lectern_session::FollowedGrant;
 use lectern_types::{GrantId, LocalTime, MediaKind, MediaSet, OutputFrame};
+use lectern_wire::WireTime;
 
 /// The media receivers of one slot.
 #[derive(Default)]
@@ -51,17 +52,12 @@ impl SlotReceiver {
         self.current.as_mut()?.1.poll_frame(now)
     }
 
-    /// Applies this station's own source list without waiting for its echo.
-    pub(crate) fn record_own_sources(
-        &mut self,
-        now: LocalTime,
-        own_grant: GrantId,
-        sources: MediaSet,
-    ) {
-        if let Some((grant, receiver)) = &mut self.current
-            && *grant == own_grant
+    /// Records that `grant` offered only `sources` at `time` on its sender's clock.
+    pub(crate) fn record_sources(&mut self, time: WireTime, grant: GrantId, sources: MediaSet) {
+        if let Some((current_grant, receiver)) = &mut self.current
+            && *current_grant == grant
         {
-            receiver.record_sources(now.into(), sources);
+            receiver.record_sources(time, sources);
         }
     }
 

@@ -145,7 +145,12 @@ impl Station {
 
     /// Tells receivers whether the screen's encoder has stopped. Its last picture is still repeated.
     pub fn set_screen_stalled(&mut self, now: LocalTime, is_stalled: bool) {
-        self.state.set_screen_stalled(now, is_stalled);
+        self.set_source_stalled(now, MediaKind::Screen, is_stalled);
+    }
+
+    /// Tells receivers whether the input of the source of `kind` has stopped delivering frames.
+    pub fn set_source_stalled(&mut self, now: LocalTime, kind: MediaKind, is_stalled: bool) {
+        self.state.set_source_stalled(now, kind, is_stalled);
         self.propagate_changes(now);
     }
 
@@ -267,33 +272,47 @@ impl Station {
         header: &Header,
         body: &[u8],
     ) -> Result<(), ParseError> {
+        if header.kind.is_unknown_contention() {
+            return Err(ParseError::Unsupported("payload type"));
+        }
         self.monitor.record_packet(
             arrival_time,
             header,
             self.sender.as_ref().map(|(grant, _)| *grant),
         );
-        self.floor.handle_packet(now, arrival_time, header, body)?;
-        let state_body = (header.kind == PacketKind::State)
-            .then(|| StateBody::parse(body))
-            .transpose()?;
-        if let Some(state_body) = state_body {
-            self.state.handle_packet(now, header, state_body)?;
-        }
+        let result = self.floor.handle_packet(now, arrival_time, header, body);
         self.propagate_changes(now);
 
         let Some(followed) = self.get_followed(header.grant) else {
             self.monitor.skip_sequence(header);
-            return Ok(());
+            return result;
         };
         self.monitor.record_sequence(arrival_time, header);
+        result?;
         // Control packets are passed on too: they are the only clock samples of an idle slot.
         let receiver =
             self.receivers[header.grant.slot.index()].select_receiver(&self.media_config, followed);
         receiver.set_audio_lookahead(self.audio_lookahead);
         receiver.handle_packet(now, arrival_time, header, body)?;
-        if let Some(StateBody::Summary(summary)) = state_body {
-            receiver.record_sources(header.send_time, summary.sources);
+        match header.kind {
+            PacketKind::State => self.handle_state(now, header, StateBody::parse(body)?),
+            PacketKind::Unknown(_) => Err(ParseError::Unsupported("payload type")),
+            _ => Ok(()),
         }
+    }
+
+    fn handle_state(
+        &mut self,
+        now: LocalTime,
+        header: &Header,
+        body: StateBody<'_>,
+    ) -> Result<(), ParseError> {
+        if let StateBody::Summary(summary) = body {
+            let receiver = &mut self.receivers[header.grant.slot.index()];
+            receiver.record_sources(header.send_time, header.grant, summary.sources);
+        }
+        self.state.handle_packet(now, header, body)?;
+        self.propagate_changes(now);
         Ok(())
     }
 
@@ -318,7 +337,7 @@ impl Station {
     fn set_requested_sources(&mut self, now: LocalTime, requested_sources: Option<MediaSet>) {
         let sources = requested_sources.unwrap_or_default();
         if let Some((grant, sender)) = &mut self.sender {
-            self.receivers[grant.slot.index()].record_own_sources(now, *grant, sources);
+            self.receivers[grant.slot.index()].record_sources(now.into(), *grant, sources);
             for kind in self
                 .requested_sources
                 .unwrap_or_default()

@@ -49,13 +49,9 @@ impl Uplink {
         kind: PacketKind,
         body: &[u8],
     ) -> Transmit {
-        let datagram = self.sealer.seal_packet(
-            kind,
-            grant,
-            self.source_ids[kind as usize],
-            now.into(),
-            body,
-        );
+        let datagram =
+            self.sealer
+                .seal_packet(kind, grant, self.source_ids[kind.index()], now.into(), body);
         self.pacer.record_packet(now, datagram.len());
         Transmit {
             slot: grant.slot,

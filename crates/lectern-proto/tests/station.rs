@@ -165,6 +165,8 @@ fn invalid_packets_are_counted_by_cause_and_change_nothing() {
         |key| Sealer::new(key).seal_packet(PacketKind::Audio, grant, source_id, send_time, &[]);
     let mut newer_packet = packet.clone();
     newer_packet[12] |= 0x80;
+    let mut older_packet = packet.clone();
+    older_packet[12] = 1 << 2 | 3;
 
     let wrong_key_packet = seal_audio(NetworkKey::from_bytes([2; 32]));
     for packet in [
@@ -174,6 +176,8 @@ fn invalid_packets_are_counted_by_cause_and_change_nothing() {
         &[0x80; 2000],
         &[0; 100],
         &newer_packet,
+        &older_packet,
+        &older_packet,
         &wrong_key_packet,
     ] {
         network.deliver_packet(LISTENER, packet);
@@ -186,10 +190,13 @@ fn invalid_packets_are_counted_by_cause_and_change_nothing() {
         oversized: 1,
         malformed: 1,
         newer_version: 1,
+        older_version: 2,
+        unsupported: 0,
         unauthenticated: 1,
         replayed: 2,
     };
     assert_eq!(network.get_stats(LISTENER).rejected, expected);
+    assert_eq!(network.get_stats(LISTENER).unreadable_version, Some(1));
     let stats = network.get_stats(LECTURER);
     assert_eq!(stats.rejected, RejectionCounts::default());
     assert_eq!(stats.echo_count, stats.sent_packet_count);
@@ -396,5 +403,32 @@ fn repeated_release_of_the_previous_grant_is_no_collision_replay_or_loss() {
             (0, 0, [0; 4]),
             "station {index}"
         );
+    }
+}
+
+#[test]
+fn unknown_packet_is_skipped_and_only_a_holders_type_keeps_its_grant_alive() {
+    for (payload_type, expected_is_held) in [(119, true), (120, false)] {
+        let mut network = Network::start_lecture();
+        let packet = network.outputs[LECTURER].packets.last().unwrap();
+        let Header {
+            grant, source_id, ..
+        } = Header::parse(packet).unwrap();
+        let (mut sealer, kind) = (Sealer::new(KEY), PacketKind::Unknown(payload_type));
+        network.is_listener_cut = true;
+        for _ in 0..100 {
+            let send_time = (network.now - Duration::from_millis(270)).into();
+            let packet = sealer.seal_packet(kind, grant, source_id, send_time, b"later");
+            network.deliver_packet(LISTENER, &packet);
+            network.advance_ms(100);
+        }
+        let expected = RejectionCounts {
+            unsupported: 100,
+            ..Default::default()
+        };
+        assert_eq!(network.get_stats(LISTENER).rejected, expected);
+        let view = network.outputs[LISTENER].floor_views.last().unwrap();
+        let is_held = matches!(view.slots[grant.slot.index()], SlotState::Held(_));
+        assert_eq!(is_held, expected_is_held, "payload type {payload_type}");
     }
 }

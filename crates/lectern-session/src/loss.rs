@@ -21,14 +21,14 @@ const ESTIMATE_TIMEOUT: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct LossEstimator {
     /// The nonce and the highest sequence number of each packet kind in each slot.
-    newest_packets: [[Option<(u64, u64)>; PacketKind::ALL.len()]; SLOT_COUNT],
+    newest_packets: [[Option<(u64, u64)>; PacketKind::COUNT]; SLOT_COUNT],
     missing_mean: i32,
     last_sample_time: LocalTime,
 }
 
 impl LossEstimator {
     pub const EMPTY: Self = Self {
-        newest_packets: [[None; PacketKind::ALL.len()]; SLOT_COUNT],
+        newest_packets: [[None; PacketKind::COUNT]; SLOT_COUNT],
         missing_mean: 0,
         last_sample_time: DISTANT_PAST,
     };
@@ -40,7 +40,7 @@ impl LossEstimator {
 
     /// Adds a packet of a holder, or a reservation.
     pub fn add_packet(&mut self, arrival_time: LocalTime, header: &Header) {
-        let newest = &mut self.newest_packets[header.grant.slot.index()][header.kind as usize];
+        let newest = &mut self.newest_packets[header.grant.slot.index()][header.kind.index()];
         let advance = match newest {
             Some((nonce, sequence)) if *nonce == header.grant.nonce => {
                 if *sequence == header.sequence {

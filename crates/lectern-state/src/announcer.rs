@@ -18,7 +18,7 @@ const FAST_SUMMARY_INTERVAL: Duration = Duration::from_millis(33);
 const FAST_SUMMARY_COUNT: u8 = 3;
 
 /// The size of a summary with a pointer, headers included.
-const SUMMARY_PACKET_BYTES: usize = PACKET_OVERHEAD_BYTES + 7;
+const SUMMARY_PACKET_BYTES: usize = PACKET_OVERHEAD_BYTES + 10;
 
 /// The state that this station announces whenever it holds a slot.
 #[derive(Debug)]

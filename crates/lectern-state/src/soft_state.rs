@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use lectern_types::limits::{MAX_DESCRIPTION_BYTES, SLOT_COUNT};
 use lectern_types::{
-    CommandError, FloorView, Focus, FocusArea, GrantId, HolderState, LocalTime, MediaSet, Pointer,
-    PresenterStatus, QuestionId, SceneId, Slot, SlotState, StateView,
+    CommandError, FloorView, Focus, FocusArea, GrantId, HolderState, LocalTime, MediaKind,
+    MediaSet, Pointer, PresenterStatus, QuestionId, SceneId, Slot, SlotState, StateView,
 };
 use lectern_wire::state::{Item, ItemKind, QuestionList, StateBody};
 use lectern_wire::{Header, ParseError};
@@ -108,10 +108,15 @@ impl SoftState {
         self.update_derived_state(now);
     }
 
-    /// Announces whether the own screen encoder has stopped sending.
-    pub fn set_screen_stalled(&mut self, now: LocalTime, is_stalled: bool) {
-        self.announcer
-            .update_summary(|summary| summary.is_screen_stalled = is_stalled);
+    /// Announces whether the input of the own source of `kind` has stopped delivering frames.
+    pub fn set_source_stalled(&mut self, now: LocalTime, kind: MediaKind, is_stalled: bool) {
+        self.announcer.update_summary(|summary| {
+            let others = summary
+                .stalled_sources
+                .iter()
+                .filter(|&other| other != kind);
+            summary.stalled_sources = others.chain(is_stalled.then_some(kind)).collect();
+        });
         self.update_derived_state(now);
     }
 
@@ -323,7 +328,7 @@ impl SoftState {
         Some(HolderState {
             grant,
             sources: announcement.summary.sources,
-            is_screen_stalled: announcement.summary.is_screen_stalled,
+            stalled_sources: announcement.summary.stalled_sources,
             description,
         })
     }

@@ -197,11 +197,19 @@ impl Diagnosis {
             let message = "packets fail authentication with every key in --key-file";
             self.report_incident(now, ProblemKind::WrongKey, message.into());
         }
-        if is_frequent(|stats| stats.rejected.newer_version) {
+        if let Some(version) = new.unreadable_version
+            && is_frequent(|stats| stats.rejected.newer_version + stats.rejected.older_version)
+        {
+            let (kind, outdated_station) = if version > FORMAT_VERSION {
+                (ProblemKind::NewerFormatVersion, "this station")
+            } else {
+                (ProblemKind::OlderFormatVersion, "the sender")
+            };
             let message = format!(
-                "packets have a newer format version than {FORMAT_VERSION}; upgrade this station"
+                "packets have format version {version} and this station reads only version \
+                 {FORMAT_VERSION}; upgrade {outdated_station}"
             );
-            self.report_incident(now, ProblemKind::NewerFormatVersion, message);
+            self.report_incident(now, kind, message);
         }
         if is_frequent(|LinkStats { rejected, .. }| {
             rejected.truncated + rejected.oversized + rejected.malformed

@@ -112,6 +112,8 @@ fn render_packet_counts(link: &LinkStats) -> String {
         ("oversized", link.rejected.oversized),
         ("malformed", link.rejected.malformed),
         ("newer_version", link.rejected.newer_version),
+        ("older_version", link.rejected.older_version),
+        ("unsupported", link.rejected.unsupported),
         ("wrong_key", link.rejected.unauthenticated),
         ("replayed", link.rejected.replayed),
     ];

@@ -86,8 +86,10 @@ pub enum ProblemKind {
     NothingArriving,
     /// Packets fail authentication.
     WrongKey,
-    /// Packets have a format version that this release cannot read.
+    /// Packets have the format version of a later release.
     NewerFormatVersion,
+    /// Packets have the format version of an earlier release.
+    OlderFormatVersion,
     /// Datagrams arrive that are not Lectern packets.
     ForeignTraffic,
     /// This station's packets do not come back.

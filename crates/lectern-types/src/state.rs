@@ -100,8 +100,8 @@ pub struct HolderState {
     pub grant: GrantId,
     /// The source list.
     pub sources: MediaSet,
-    /// Whether the holder's external screen encoder has stopped, so its last picture may be stale.
-    pub is_screen_stalled: bool,
+    /// The sources whose input has stopped delivering frames, so their last picture may be stale.
+    pub stalled_sources: MediaSet,
     /// The newest session description received whole. Its first line is the title.
     pub description: Arc<str>,
 }

@@ -15,6 +15,12 @@ pub struct RejectionCounts {
     pub malformed: u64,
     /// A format version newer than this release reads.
     pub newer_version: u64,
+    /// A format version older than this release reads.
+    #[serde(default)]
+    pub older_version: u64,
+    /// Skipped, because only a later release defines its type, slot or codec.
+    #[serde(default)]
+    pub unsupported: u64,
     /// Failed authentication: a wrong key or corruption.
     pub unauthenticated: u64,
     /// Already accepted, or from a released grant.
@@ -44,6 +50,9 @@ pub struct LinkStats {
     pub slots: [SlotStats; SLOT_COUNT],
     /// Dropped datagrams.
     pub rejected: RejectionCounts,
+    /// The newest other format version that two rejected packets in a row had.
+    #[serde(default)]
+    pub unreadable_version: Option<u8>,
     /// Time since the last accepted packet.
     pub silence_ms: Option<u64>,
     /// Gaps of at least 80 ms in reception during which packets were lost, and none by this host.

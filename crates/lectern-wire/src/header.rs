@@ -9,6 +9,10 @@ use crate::{FORMAT_VERSION, HEADER_BYTES, ParseError, Reader};
 const RTP_FIRST_BYTE: u8 = 0x80;
 /// The RTP payload type of the first [`PacketKind`].
 const FIRST_PAYLOAD_TYPE: u8 = 100;
+/// Payload types from this one on may be sent by a station that does not hold the slot.
+const FIRST_CONTENTION_PAYLOAD_TYPE: u8 = 120;
+/// The format version is in the upper six bits of its byte, in every version.
+const VERSION_SHIFT: u8 = 2;
 
 /// The content of a packet, sent as its RTP payload type.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -25,10 +29,15 @@ pub enum PacketKind {
     Video,
     /// Screen symbols.
     Screen,
+    /// A payload type that a later release defines. It is authenticated and then skipped.
+    Unknown(u8),
 }
 
 impl PacketKind {
-    /// Every kind, in discriminant order.
+    /// The number of payload types, defined or not.
+    pub const COUNT: usize = 28;
+
+    /// Every defined kind, in order of payload type.
     pub const ALL: [Self; 6] = [
         Self::Claim,
         Self::Control,
@@ -46,7 +55,7 @@ impl PacketKind {
     /// Returns the stream that a media packet belongs to.
     pub const fn media_kind(self) -> Option<MediaKind> {
         match self {
-            Self::Claim | Self::Control | Self::State => None,
+            Self::Claim | Self::Control | Self::State | Self::Unknown(_) => None,
             Self::Audio => Some(MediaKind::Audio),
             Self::Video => Some(MediaKind::Video),
             Self::Screen => Some(MediaKind::Screen),
@@ -55,7 +64,36 @@ impl PacketKind {
 
     /// Returns the RTP payload type.
     pub const fn payload_type(self) -> u8 {
-        FIRST_PAYLOAD_TYPE + self as u8
+        match self {
+            Self::Claim => 100,
+            Self::Control => 101,
+            Self::State => 102,
+            Self::Audio => 103,
+            Self::Video => 104,
+            Self::Screen => 105,
+            Self::Unknown(payload_type) => payload_type,
+        }
+    }
+
+    /// Returns a table index below [`Self::COUNT`]. For a defined kind it indexes [`Self::ALL`].
+    #[inline]
+    pub const fn index(self) -> usize {
+        (self.payload_type() - FIRST_PAYLOAD_TYPE) as usize
+    }
+
+    /// Returns whether the packet is of an unknown kind that says nothing about the slot's holder.
+    pub const fn is_unknown_contention(self) -> bool {
+        matches!(self, Self::Unknown(FIRST_CONTENTION_PAYLOAD_TYPE..))
+    }
+
+    #[inline]
+    fn parse(payload_type: u8) -> Result<Self, ParseError> {
+        let index = usize::from(payload_type.wrapping_sub(FIRST_PAYLOAD_TYPE));
+        match Self::ALL.get(index) {
+            Some(&kind) => Ok(kind),
+            None if index < Self::COUNT => Ok(Self::Unknown(payload_type)),
+            None => Err(ParseError::Invalid("payload type")),
+        }
     }
 }
 
@@ -112,22 +150,23 @@ impl Header {
         let sequence_low = reader.read_u16()?;
         let send_time = WireTime(reader.read_u32()?);
         let source_id = SourceId(reader.read_u32()?);
-        let version_and_slot = reader.read_u8()?;
+        let version_byte = reader.read_u8()?;
+        let slot_index = reader.read_u8()?;
         let sequence_high = reader.read_u24()?;
         let nonce = reader.read_u64()?;
 
         if first_byte != RTP_FIRST_BYTE {
             return Err(ParseError::Invalid("RTP version"));
         }
-        match version_and_slot >> 2 {
-            0 => return Err(ParseError::Invalid("format version")),
-            FORMAT_VERSION => {}
-            version => return Err(ParseError::NewerVersion(version)),
+        match version_byte >> VERSION_SHIFT {
+            FORMAT_VERSION if version_byte == FORMAT_VERSION << VERSION_SHIFT => {}
+            0 | FORMAT_VERSION => return Err(ParseError::Invalid("format version")),
+            version => return Err(ParseError::Version(version)),
         }
-        let kind = *PacketKind::ALL
-            .get(usize::from(payload_type.wrapping_sub(FIRST_PAYLOAD_TYPE)))
-            .ok_or(ParseError::Invalid("payload type"))?;
-        let slot = Slot::ALL[usize::from(version_and_slot & 0b11)];
+        let kind = PacketKind::parse(payload_type)?;
+        let slot = *Slot::ALL
+            .get(usize::from(slot_index))
+            .ok_or(ParseError::Unsupported("slot"))?;
         Ok(Self {
             kind,
             grant: GrantId { slot, nonce },
@@ -145,7 +184,7 @@ impl Header {
         writer.put_u16(self.sequence as u16);
         writer.put_u32(self.send_time.0);
         writer.put_u32(self.source_id.0);
-        writer.put_u8(FORMAT_VERSION << 2 | u8::from(self.grant.slot));
+        writer.put_slice(&[FORMAT_VERSION << VERSION_SHIFT, self.grant.slot.into()]);
         writer.put_uint(self.sequence >> 16, 3);
         writer.put_u64(self.grant.nonce);
         bytes

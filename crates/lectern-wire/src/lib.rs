@@ -5,6 +5,7 @@
 
 pub mod bundle;
 pub mod control;
+pub mod field;
 mod header;
 mod key;
 pub mod media;
@@ -21,9 +22,9 @@ pub use reader::{ParseError, Reader};
 pub use sealer::Sealer;
 
 /// The packet format version that this release writes and reads.
-pub const FORMAT_VERSION: u8 = 1;
+pub const FORMAT_VERSION: u8 = 2;
 /// Length of the clear header.
-pub const HEADER_BYTES: usize = 24;
+pub const HEADER_BYTES: usize = 25;
 /// Length of the authentication tag.
 pub const TAG_BYTES: usize = 16;
 /// Largest UDP payload. It fits a 1,500-byte MTU over IPv4 and IPv6.

@@ -11,7 +11,7 @@ use crate::{HEADER_BYTES, Header, KeyRing, MAX_PACKET_BYTES, ParseError, TAG_BYT
 /// The reason for dropping a datagram.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum OpenError {
-    /// The packet is truncated, invalid or of a newer version.
+    /// The packet is truncated, invalid or of another format version.
     #[error(transparent)]
     Parse(#[from] ParseError),
     /// The datagram is longer than [`MAX_PACKET_BYTES`].

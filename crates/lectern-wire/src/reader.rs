@@ -9,9 +9,12 @@ pub enum ParseError {
     /// The named field has an undefined or out-of-range value.
     #[error("the packet has an invalid {0}")]
     Invalid(&'static str),
-    /// The packet was written by a later release.
-    #[error("packet format version {0} is newer than this release reads")]
-    NewerVersion(u8),
+    /// The packet has another format version than [`FORMAT_VERSION`](crate::FORMAT_VERSION).
+    #[error("this release does not read packet format version {0}")]
+    Version(u8),
+    /// The named field has a value that only a later release defines. The packet is skipped.
+    #[error("the packet has an unsupported {0}")]
+    Unsupported(&'static str),
 }
 
 /// A cursor over a header or body. Every read fails with [`ParseError::Truncated`] past the end.

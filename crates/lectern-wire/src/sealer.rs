@@ -12,7 +12,7 @@ use crate::{HEADER_BYTES, Header, MAX_BODY_BYTES, NetworkKey, PacketKind, TAG_BY
 pub struct Sealer {
     network_key: NetworkKey,
     grant_key: Option<(GrantId, GrantKey)>,
-    next_sequences: [u64; PacketKind::ALL.len()],
+    next_sequences: [u64; PacketKind::COUNT],
 }
 
 impl Sealer {
@@ -49,8 +49,8 @@ impl Sealer {
             "{kind:?} body has {} bytes",
             body.len()
         );
-        let sequence = self.next_sequences[kind as usize];
-        self.next_sequences[kind as usize] += 1;
+        let sequence = self.next_sequences[kind.index()];
+        self.next_sequences[kind.index()] += 1;
         let header = Header {
             kind,
             grant,

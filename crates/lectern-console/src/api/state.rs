@@ -5,7 +5,7 @@ use std::sync::Arc;
 use lectern_station::StationHandle;
 use lectern_types::limits::SLOT_COUNT;
 use lectern_types::{
-    FloorStatus, FloorView, LinkStats, MediaRates, MediaSet, PresenterStatus, Question,
+    FloorStatus, FloorView, LinkStats, MediaKind, MediaRates, MediaSet, PresenterStatus, Question,
     QuestionStatus, SceneId, Slot, SlotState, StateView, WaitReason,
 };
 use serde::{Deserialize, Serialize};
@@ -206,7 +206,8 @@ impl SlotResponse {
             grant: grant.map(GrantText),
             silence_ms: holder.map(|_| floor.silence_ms[slot.index()]),
             sources: announced.map(|announced| announced.sources),
-            screen_stalled: announced.is_some_and(|announced| announced.is_screen_stalled),
+            screen_stalled: announced
+                .is_some_and(|announced| announced.stalled_sources.contains(MediaKind::Screen)),
             description: announced.map(|announced| announced.description.clone()),
         }
     }

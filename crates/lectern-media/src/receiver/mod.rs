@@ -10,7 +10,7 @@ use std::time::Duration;
 use lectern_fec::{STREAM_COUNT, SymbolId, SymbolRange, WindowDecoder};
 use lectern_types::{GrantId, LocalTime, MediaKind, MediaSet, OutputFrame};
 use lectern_wire::media::{
-    AudioEntry, AudioHeader, SYMBOL_BYTES, SYMBOL_STREAMS, SymbolBody, Window,
+    AudioEntry, AudioHeader, Codec, SYMBOL_BYTES, SYMBOL_STREAMS, SymbolBody, Window,
 };
 use lectern_wire::{Header, ParseError, Reader, WireTime};
 
@@ -103,7 +103,11 @@ impl MediaReceiver {
         };
         let Some(stream) = SYMBOL_STREAMS.iter().position(|&other| other == kind) else {
             let mut reader = Reader::new(body);
-            self.clock.max_delay = AudioHeader::read(&mut reader)?.max_delay;
+            let audio_header = AudioHeader::read(&mut reader)?;
+            if audio_header.codec != Codec::OPUS {
+                return Err(ParseError::Unsupported("audio codec"));
+            }
+            self.clock.max_delay = audio_header.max_delay;
             self.audio.set_uncertainty(self.clock.get_uncertainty());
             while !reader.is_empty() {
                 self.audio
@@ -124,8 +128,7 @@ impl MediaReceiver {
                 symbol,
             } => self.add_repair(send_time, *seed, window, symbol),
         }
-        self.assemble_frames(send_time);
-        Ok(())
+        self.assemble_frames(send_time)
     }
 
     /// Returns the next frame that is due. Read `now` just before handing the frame over: an audio
@@ -181,12 +184,17 @@ impl MediaReceiver {
         self.pictures[stream].confirm_frames(end_sequence, send_time);
     }
 
-    fn assemble_frames(&mut self, send_time: SenderTime) {
+    fn assemble_frames(&mut self, send_time: SenderTime) -> Result<(), ParseError> {
+        let mut result = Ok(());
         while let Some(id) = self.decoder.poll_symbol() {
-            let assembler = &mut self.assemblers[id.stream];
-            if let Some(frame) = assembler.add_symbol(&mut self.decoder, id.sequence, send_time) {
-                self.pictures[id.stream].add_frame(frame, send_time);
+            match self.assemblers[id.stream].add_symbol(&mut self.decoder, id.sequence, send_time) {
+                Some(frame) if frame.header.codec == Codec::H264 => {
+                    self.pictures[id.stream].add_frame(frame, send_time)
+                }
+                Some(_) => result = Err(ParseError::Unsupported("video codec")),
+                None => {}
             }
         }
+        result
     }
 }

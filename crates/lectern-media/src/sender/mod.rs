@@ -14,7 +14,7 @@ use lectern_fec::STREAM_COUNT;
 use lectern_types::limits::LIP_SYNC_LIMIT;
 use lectern_types::{FrameIndex, InputFrame, LocalTime, MediaKind, SceneId};
 use lectern_wire::PacketKind;
-use lectern_wire::media::{AudioHeader, FrameHeader, SYMBOL_STREAMS};
+use lectern_wire::media::{AudioHeader, Codec, FrameHeader, SYMBOL_STREAMS};
 
 use self::activity::{ActivityTracker, ScreenActivity};
 use self::audio::AudioQueue;
@@ -111,6 +111,7 @@ impl MediaSender {
         audio_deadline: LocalTime,
     ) -> Result<(), FrameError> {
         let mut header = FrameHeader {
+            codec: Codec::H264,
             index,
             capture_time: frame.capture_time.into(),
             rtp_timestamp: frame.rtp_timestamp,
@@ -147,11 +148,11 @@ impl MediaSender {
     /// Appends the most urgent packet body to `body`. Call it whenever the slot has room, and give
     /// the packet the send time `now`. It always yields a packet while video or a screen is active.
     pub fn poll_packet(&mut self, now: LocalTime, body: &mut Vec<u8>) -> Option<PacketKind> {
-        let max_delay = self.link.get_max_delay();
-        if self
-            .audio
-            .write_packet(now, AudioHeader { max_delay }, body)
-        {
+        let header = AudioHeader {
+            codec: Codec::OPUS,
+            max_delay: self.link.get_max_delay(),
+        };
+        if self.audio.write_packet(now, header, body) {
             return Some(PacketKind::Audio);
         }
         for stream in &mut self.streams {

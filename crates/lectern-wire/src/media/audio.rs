@@ -5,9 +5,11 @@ use std::time::Duration;
 use bytes::BufMut;
 use lectern_types::FrameIndex;
 
+use super::Codec;
+use crate::field::write_block;
 use crate::{MAX_BODY_BYTES, ParseError, Reader};
 
-const AUDIO_HEADER_BYTES: usize = 2;
+const AUDIO_HEADER_BYTES: usize = 4;
 const ENTRY_HEADER_BYTES: usize = 12;
 const AGE_UNIT: Duration = Duration::from_micros(100);
 
@@ -17,6 +19,8 @@ pub const MAX_AUDIO_FRAME_BYTES: usize = MAX_BODY_BYTES - AUDIO_HEADER_BYTES - E
 /// The start of an audio body.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct AudioHeader {
+    /// The codec of every entry.
+    pub codec: Codec,
     /// An upper bound of the channel delay with jitter. It is written rounded up to 1 ms.
     pub max_delay: Duration,
 }
@@ -25,14 +29,18 @@ impl AudioHeader {
     /// Reads the start of a body.
     #[inline]
     pub fn read(reader: &mut Reader<'_>) -> Result<Self, ParseError> {
+        let codec = Codec(reader.read_u8()?);
         let max_delay = Duration::from_millis(reader.read_u16()?.into());
-        Ok(Self { max_delay })
+        let _unknown_fields = reader.read_block()?;
+        Ok(Self { codec, max_delay })
     }
 
     /// Appends the header to `body`.
     pub fn write(&self, body: &mut Vec<u8>) {
         let delay_ms = self.max_delay.as_micros().div_ceil(1000);
+        body.put_u8(self.codec.0);
         body.put_u16(delay_ms.try_into().unwrap_or(u16::MAX));
+        write_block(body, |_fields| {});
     }
 }
 

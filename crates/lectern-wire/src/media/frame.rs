@@ -3,7 +3,8 @@
 use bytes::BufMut;
 use lectern_types::{FrameIndex, SceneId};
 
-use super::SYMBOL_BYTES;
+use super::{Codec, SYMBOL_BYTES};
+use crate::field::write_block;
 use crate::{ParseError, Reader, WireTime};
 
 const FRAGMENT_HEADER_BYTES: usize = 4;
@@ -44,8 +45,10 @@ impl<'a> Fragment<'a> {
 }
 
 /// Describes a video or screen frame. It precedes the access unit inside the erasure code.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FrameHeader {
+    /// The codec of the frame.
+    pub codec: Codec,
     /// The frame's index in its stream.
     pub index: FrameIndex,
     /// Capture time on the sender's clock.
@@ -63,14 +66,17 @@ pub struct FrameHeader {
 impl FrameHeader {
     /// Reads the header from the start of a frame's concatenated fragment payloads.
     pub fn read(reader: &mut Reader<'_>) -> Result<Self, ParseError> {
-        Ok(Self {
+        let header = Self {
+            codec: Codec(reader.read_u8()?),
             index: FrameIndex(reader.read_u32()?),
             capture_time: WireTime(reader.read_u32()?),
             rtp_timestamp: reader.read_u32()?,
             reference_distance: reader.read_u16()?,
             scene: SceneId(reader.read_u16()?),
             is_discardable: reader.read_u8()? & DISCARDABLE_FLAG != 0,
-        })
+        };
+        let _unknown_fields = reader.read_block()?;
+        Ok(header)
     }
 
     /// Returns the index of the frame that this one references, or `None` for a keyframe.
@@ -82,12 +88,14 @@ impl FrameHeader {
     /// Returns the frame's source symbols, concatenated. All but the last are [`SYMBOL_BYTES`] long.
     pub fn encode_symbols(&self, access_unit: &[u8]) -> Vec<u8> {
         let mut content = Vec::new();
+        content.put_u8(self.codec.0);
         content.put_u32(self.index.0);
         content.put_u32(self.capture_time.0);
         content.put_u32(self.rtp_timestamp);
         content.put_u16(self.reference_distance);
         content.put_u16(self.scene.0);
         content.put_u8(u8::from(self.is_discardable) * DISCARDABLE_FLAG);
+        write_block(&mut content, |_fields| {});
         content.put_slice(access_unit);
 
         let payloads = content.chunks(FRAGMENT_PAYLOAD_BYTES);

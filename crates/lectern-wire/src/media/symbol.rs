@@ -77,7 +77,7 @@ impl<'a> SymbolBody<'a> {
                 };
                 reader.finish().map(|()| repair)
             }
-            _ => Err(ParseError::Invalid("symbol type")),
+            _ => Err(ParseError::Unsupported("symbol type")),
         }
     }
 

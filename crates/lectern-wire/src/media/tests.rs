@@ -43,6 +43,7 @@ proptest! {
         access_unit in vec(any::<u8>(), 0..5000),
     ) {
         let header = FrameHeader {
+            codec: Codec::H264,
             index: FrameIndex(fields.0),
             capture_time: WireTime(fields.1),
             rtp_timestamp: fields.2,
@@ -83,32 +84,11 @@ proptest! {
 }
 
 #[test]
-fn repair_header_has_the_documented_layout() {
-    let ranges = [(258, 3), (263, 17)].map(|(start, length)| WindowRange {
-        stream: 1,
-        start,
-        length,
-    });
-    let window = ranges.into_iter().collect();
-    let mut body = Vec::new();
-    SymbolBody::Repair {
-        seed: 7,
-        window,
-        symbol: &[9; SYMBOL_BYTES],
-    }
-    .write(&mut body);
-    assert_eq!(
-        body[..16],
-        [1, 0, 7, 0, 2, 0, 0, 1, 2, 0, 0, 3, 0, 0x20, 17, 9]
-    );
-}
-
-#[test]
 fn invalid_symbol_bodies_are_rejected() {
     let empty_range = vec![1, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0];
     let too_many_ranges = [vec![1, 0, 0, 0, 19, 0, 0, 0, 0], [0, 0, 1].repeat(19)].concat();
     let oversized_source = vec![0; 6];
-    for mut body in [empty_range, too_many_ranges, oversized_source, vec![2]] {
+    for mut body in [empty_range, too_many_ranges, oversized_source] {
         body.extend([0; SYMBOL_BYTES]);
         assert!(matches!(
             SymbolBody::parse(&body),

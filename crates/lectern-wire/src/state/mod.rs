@@ -7,14 +7,19 @@ use lectern_types::{MAX_COORDINATE, MediaSet, Point, Pointer, SceneId};
 
 pub use item::{Item, ItemKind, MAX_DISMISSED_COUNT, MAX_ITEM_BYTES, QuestionList};
 
+use crate::field::{write_field, write_varint};
 use crate::{ParseError, Reader};
 
 /// Bytes of a symbol body that precede the symbol.
 pub const SYMBOL_HEADER_BYTES: usize = 12;
 
-const SUMMARY_FLAG: u8 = 0x80;
+const SUMMARY_TYPE: u8 = 0;
+/// The type of a symbol body is this plus its item kind.
+const FIRST_SYMBOL_TYPE: u8 = 0x80;
 const PRESENTER_FLAG: u8 = 0x40;
-const SCREEN_STALLED_FLAG: u8 = 0x20;
+/// The stalled sources follow the source list in the flags.
+const STALLED_SHIFT: u8 = 3;
+const POINTER_FIELD: u8 = 0;
 
 /// The small, frequently repeated part of a holder's state.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -23,8 +28,8 @@ pub struct Summary {
     pub sources: MediaSet,
     /// Whether the holder announces the presenter's items.
     pub is_presenter: bool,
-    /// Whether the holder's external screen encoder has stopped sending.
-    pub is_screen_stalled: bool,
+    /// The sources whose input has stopped delivering frames.
+    pub stalled_sources: MediaSet,
     /// Whether each [`ItemKind`] is announced. An item that is not announced is empty.
     pub has_item: [bool; ItemKind::ALL.len()],
     /// The pointer, unless it is hidden.
@@ -59,11 +64,12 @@ impl<'a> StateBody<'a> {
     /// Parses a decrypted body.
     pub fn parse(body: &'a [u8]) -> Result<Self, ParseError> {
         let mut reader = Reader::new(body);
-        let first_byte = reader.read_u8()?;
-        if first_byte & SUMMARY_FLAG == 0 {
-            parse_symbol(first_byte, reader).map(Self::Symbol)
-        } else {
-            parse_summary(first_byte, reader).map(Self::Summary)
+        match reader.read_u8()? {
+            SUMMARY_TYPE => parse_summary(reader).map(Self::Summary),
+            body_type @ FIRST_SYMBOL_TYPE.. => {
+                parse_symbol(body_type - FIRST_SYMBOL_TYPE, reader).map(Self::Symbol)
+            }
+            _ => Err(ParseError::Unsupported("state type")),
         }
     }
 
@@ -71,23 +77,9 @@ impl<'a> StateBody<'a> {
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut body = Vec::new();
         match self {
-            Self::Summary(summary) => {
-                let flags = (u8::from(summary.is_presenter) * PRESENTER_FLAG)
-                    | (u8::from(summary.is_screen_stalled) * SCREEN_STALLED_FLAG);
-                body.put_u8(SUMMARY_FLAG | flags | summary.sources.to_bits());
-                body.put_u8(
-                    summary
-                        .has_item
-                        .iter()
-                        .rfold(0, |bits, &bit| bits << 1 | u8::from(bit)),
-                );
-                if let Some(pointer) = summary.pointer {
-                    write_point(&mut body, pointer.position);
-                    body.put_u16(pointer.scene.0);
-                }
-            }
+            Self::Summary(summary) => write_summary(&mut body, summary),
             Self::Symbol(symbol) => {
-                body.put_u8(symbol.kind as u8);
+                body.put_u8(FIRST_SYMBOL_TYPE + symbol.kind as u8);
                 body.put_u32(symbol.version);
                 body.put_uint(symbol.item_bytes as u64, 3);
                 body.put_u32(symbol.number);
@@ -98,31 +90,52 @@ impl<'a> StateBody<'a> {
     }
 }
 
-fn parse_summary(flags: u8, mut reader: Reader<'_>) -> Result<Summary, ParseError> {
-    let item_bits = reader.read_u8()?;
-    let pointer = if reader.is_empty() {
-        None
-    } else {
-        Some(Pointer {
-            position: read_point(&mut reader)?,
-            scene: SceneId(reader.read_u16()?),
-        })
-    };
-    reader.finish()?;
-    Ok(Summary {
+fn write_summary(body: &mut Vec<u8>, summary: &Summary) {
+    body.put_u8(SUMMARY_TYPE);
+    body.put_u8(
+        (u8::from(summary.is_presenter) * PRESENTER_FLAG)
+            | summary.stalled_sources.to_bits() << STALLED_SHIFT
+            | summary.sources.to_bits(),
+    );
+    let has_item = summary.has_item.iter();
+    write_varint(
+        body,
+        has_item.rfold(0, |bits, &bit| bits << 1 | u64::from(bit)),
+    );
+    if let Some(pointer) = summary.pointer {
+        write_field(body, POINTER_FIELD, |value| {
+            write_point(value, pointer.position);
+            value.put_u16(pointer.scene.0);
+        });
+    }
+}
+
+fn parse_summary(mut reader: Reader<'_>) -> Result<Summary, ParseError> {
+    let flags = reader.read_u8()?;
+    let item_bits = reader.read_varint()?;
+    let mut summary = Summary {
         sources: MediaSet::from_bits(flags),
         is_presenter: flags & PRESENTER_FLAG != 0,
-        is_screen_stalled: flags & SCREEN_STALLED_FLAG != 0,
+        stalled_sources: MediaSet::from_bits(flags >> STALLED_SHIFT),
         has_item: std::array::from_fn(|index| item_bits >> index & 1 != 0),
-        pointer,
-    })
+        pointer: None,
+    };
+    while let Some((field_type, mut value)) = reader.read_field()? {
+        if field_type == POINTER_FIELD {
+            summary.pointer = Some(Pointer {
+                position: read_point(&mut value)?,
+                scene: SceneId(value.read_u16()?),
+            });
+        }
+    }
+    Ok(summary)
 }
 
 fn parse_symbol(kind_index: u8, mut reader: Reader<'_>) -> Result<ItemSymbol<'_>, ParseError> {
     let symbol = ItemSymbol {
         kind: *ItemKind::ALL
             .get(usize::from(kind_index))
-            .ok_or(ParseError::Invalid("item kind"))?,
+            .ok_or(ParseError::Unsupported("item kind"))?,
         version: reader.read_u32()?,
         item_bytes: reader.read_u24()? as usize,
         number: reader.read_u32()?,

@@ -1,0 +1,170 @@
+//! The test vectors of the protocol pages, and bodies as a later release may extend them.
+
+use std::time::Duration;
+
+use lectern_types::*;
+use lectern_wire::field::write_field;
+use lectern_wire::media::*;
+use lectern_wire::state::{ItemKind, ItemSymbol, StateBody, Summary};
+use lectern_wire::*;
+
+const SUMMARY: Summary = Summary {
+    sources: MediaSet::ALL,
+    is_presenter: true,
+    stalled_sources: MediaSet::from_bits(4),
+    has_item: {
+        let mut has_item = [false; ItemKind::ALL.len()];
+        has_item[ItemKind::Description as usize] = true;
+        has_item
+    },
+    pointer: Some(Pointer {
+        position: Point { x: 1, y: 4095 },
+        scene: SceneId(2),
+    }),
+};
+
+/// Returns the bytes of the code block that follows the text "Test vector: `introduction`".
+fn read_vector(introduction: &str) -> Vec<u8> {
+    let pages = concat!(
+        include_str!("../../../docs/protocol.md"),
+        include_str!("../../../docs/protocol-media.md"),
+        include_str!("../../../docs/protocol-state.md"),
+    );
+    let (_, text) = pages
+        .split_once(&format!("Test vector: {introduction}"))
+        .unwrap();
+    let block = text.split("```").nth(1).unwrap();
+    hex::decode(block.split_whitespace().collect::<String>()).unwrap()
+}
+
+/// The page's bytes were computed from its text with Python's `cryptography`.
+#[test]
+fn packet_matches_its_vector() {
+    let grant = GrantId {
+        slot: Slot::ALL[2],
+        nonce: 0x0123_4567_89ab_cdef,
+    };
+    let mut sealer = Sealer::new(NetworkKey::from_bytes([1; 32]));
+    let packet = sealer.seal_packet(
+        PacketKind::Audio,
+        grant,
+        SourceId(7),
+        WireTime(90_000),
+        b"Lectern",
+    );
+    assert_eq!(packet, read_vector("the network key"));
+}
+
+#[test]
+fn audio_body_matches_its_vector_and_skips_unknown_fields() {
+    let header = AudioHeader {
+        codec: Codec::OPUS,
+        max_delay: Duration::from_millis(275),
+    };
+    let entry = AudioEntry {
+        index: FrameIndex(5),
+        rtp_timestamp: 2400,
+        age: Duration::from_micros(10_300),
+        data: &[0xf8, 0xff, 0xfe],
+    };
+    let mut body = Vec::new();
+    header.write(&mut body);
+    entry.write(&mut body);
+    assert_eq!(body, read_vector("a maximum delay"));
+
+    body.splice(3..4, [3, 99, 1, 0]);
+    let mut reader = Reader::new(&body);
+    assert_eq!(AudioHeader::read(&mut reader), Ok(header));
+    assert_eq!(AudioEntry::read(&mut reader), Ok(entry));
+}
+
+#[test]
+fn source_body_matches_its_vector_and_skips_unknown_fields() {
+    let header = FrameHeader {
+        codec: Codec::H264,
+        index: FrameIndex(9),
+        capture_time: WireTime(90_000),
+        rtp_timestamp: 3000,
+        reference_distance: 1,
+        scene: SceneId(2),
+        is_discardable: true,
+    };
+    let symbol = &header.encode_symbols(&[0, 0, 1, 0x41]);
+    let mut body = Vec::new();
+    SymbolBody::Source {
+        sequence: 258,
+        symbol,
+    }
+    .write(&mut body);
+    assert_eq!(body, read_vector("sequence number 258"));
+
+    let mut frame = Fragment::parse(symbol).unwrap().payload.to_vec();
+    frame.splice(18..19, [3, 99, 1, 0]);
+    let mut reader = Reader::new(&frame);
+    assert_eq!(FrameHeader::read(&mut reader), Ok(header));
+    assert_eq!(reader.read_remaining(), [0, 0, 1, 0x41]);
+}
+
+#[test]
+fn repair_header_matches_its_vector() {
+    let ranges = [(258, 3), (263, 17)].map(|(start, length)| WindowRange {
+        stream: 1,
+        start,
+        length,
+    });
+    let (window, symbol) = (ranges.into_iter().collect(), &[9; SYMBOL_BYTES]);
+    let mut body = Vec::new();
+    SymbolBody::Repair {
+        seed: 7,
+        window,
+        symbol,
+    }
+    .write(&mut body);
+    assert_eq!(
+        body,
+        [&read_vector("the bytes before"), &symbol[..]].concat()
+    );
+}
+
+#[test]
+fn state_bodies_match_their_vectors() {
+    let symbol = ItemSymbol {
+        kind: ItemKind::Description,
+        version: 1,
+        item_bytes: 6,
+        number: 0,
+        data: b"Optics",
+    };
+    for (body, introduction) in [
+        (StateBody::Summary(SUMMARY), "a presenter"),
+        (StateBody::Symbol(symbol), "symbol 0"),
+    ] {
+        let vector = read_vector(introduction);
+        assert_eq!(body.to_bytes(), vector);
+        assert_eq!(StateBody::parse(&vector), Ok(body));
+    }
+}
+
+#[test]
+fn summary_skips_unknown_items_fields_and_value_bytes() {
+    let mut body = vec![0, 0x67, 0x60, 0x04];
+    write_field(&mut body, 250, |value| value.extend([0; 100]));
+    write_field(&mut body, 0, |value| {
+        value.extend([0, 0x1f, 0xff, 0, 2, 77])
+    });
+    assert_eq!(StateBody::parse(&body), Ok(StateBody::Summary(SUMMARY)));
+}
+
+#[test]
+fn unknown_types_are_unsupported_and_not_invalid() {
+    let mut header = read_vector("the network key");
+    header[13] = 4;
+    for error in [
+        Header::parse(&header).unwrap_err(),
+        StateBody::parse(&[100]).unwrap_err(),
+        StateBody::parse(&[255]).unwrap_err(),
+        SymbolBody::parse(&[100]).unwrap_err(),
+    ] {
+        assert!(matches!(error, ParseError::Unsupported(_)), "{error}");
+    }
+}
