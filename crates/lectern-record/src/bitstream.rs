@@ -1,13 +1,17 @@
-//! Converts Opus and Annex B H.264 to the forms that Matroska stores.
+//! Converts Opus and Annex B H.264 to and from the forms that Matroska stores.
+
+use std::time::Duration;
 
 use bytes::BufMut;
-use h264_reader::nal::sps::SeqParameterSet;
-use h264_reader::nal::{Nal, NalHeader, RefNal, UnitType};
-use lectern_rtp::{get_clock_rate, split_nal_units};
+use h264_reader::nal::UnitType;
+use lectern_rtp::{find_nal_units, get_clock_rate, read_sps, split_nal_units};
 use lectern_types::MediaKind;
 
 /// A stereo Opus decoder also decodes mono packets, so this suits every source.
 pub(crate) const OPUS_CHANNEL_COUNT: u8 = 2;
+/// Baseline, Main and Extended, whose configuration record has no chroma format or bit depth.
+const PROFILES_WITHOUT_EXTENSION: [u8; 3] = [66, 77, 88];
+const MAX_SPS_COUNT: usize = 31;
 
 /// Returns the identification header of RFC 7845, section 5.1.
 pub(crate) fn build_opus_header() -> Vec<u8> {
@@ -20,48 +24,73 @@ pub(crate) fn build_opus_header() -> Vec<u8> {
     header
 }
 
+/// Returns the duration of an Opus packet.
+pub fn read_opus_duration(packet: &[u8]) -> Option<Duration> {
+    let configuration = usize::from(packet.first()? >> 3);
+    let frame_micros = match configuration {
+        0..12 => [10_000, 20_000, 40_000, 60_000][configuration % 4],
+        12..16 => [10_000, 20_000][configuration % 2],
+        _ => 2500 << (configuration % 4),
+    };
+    let frame_count = match packet[0] & 3 {
+        0 => 1,
+        1 | 2 => 2,
+        _ => u64::from(packet.get(1)? & 63),
+    };
+    Some(Duration::from_micros(frame_micros * frame_count))
+}
+
 /// The picture size and the `AVCDecoderConfigurationRecord` of a stream.
 pub(crate) struct PictureFormat {
     pub width: u32,
     pub height: u32,
+    /// The width in square pixels.
+    pub display_width: u32,
     pub decoder_configuration: Vec<u8>,
 }
 
-fn find_units(access_unit: &[u8], unit_type: UnitType) -> Vec<&[u8]> {
-    split_nal_units(access_unit)
-        .filter(|unit| {
-            NalHeader::new(unit[0]).is_ok_and(|header| header.nal_unit_type() == unit_type)
-        })
-        .collect()
-}
-
-/// Returns the first SPS of `keyframe`, or `None` if it is missing or invalid.
-pub(crate) fn read_sps(keyframe: &[u8]) -> Option<SeqParameterSet> {
-    let unit = *find_units(keyframe, UnitType::SeqParameterSet).first()?;
-    SeqParameterSet::from_bits(RefNal::new(unit, &[], true).rbsp_bits()).ok()
-}
-
-/// Returns the format that `keyframe` declares, or `None` if it has no valid SPS.
+/// Returns the format that `keyframe` declares, or `None` if it has no valid SPS and PPS.
 pub(crate) fn read_picture_format(keyframe: &[u8]) -> Option<PictureFormat> {
-    let (width, height) = read_sps(keyframe)?.pixel_dimensions().ok()?;
-    let sps_units = find_units(keyframe, UnitType::SeqParameterSet);
+    let sps = read_sps(keyframe)?;
+    let (width, height) = sps.pixel_dimensions().ok()?;
+    let (sample_width, sample_height) = sps
+        .vui_parameters
+        .as_ref()
+        .and_then(|vui| vui.aspect_ratio_info.as_ref()?.get())
+        .unwrap_or((1, 1));
+    let display_width = f64::from(width) * f64::from(sample_width) / f64::from(sample_height);
 
+    let profile = u8::from(sps.profile_idc);
     let mut record = vec![1]; // Version
-    record.put_slice(sps_units[0].get(1..4)?); // Profile, constraint flags and level
+    record.put_slice(&[profile, sps.constraint_flags.into(), sps.level_idc]);
     record.put_u8(0xff); // Four-byte NAL unit lengths
-    for (reserved_bits, units) in [
-        (0xe0, &sps_units),
-        (0, &find_units(keyframe, UnitType::PicParameterSet)),
+    for (unit_type, reserved_bits, max_count) in [
+        (UnitType::SeqParameterSet, 0xe0, MAX_SPS_COUNT),
+        (UnitType::PicParameterSet, 0, u8::MAX.into()),
     ] {
+        let units: Vec<_> = find_nal_units(keyframe, unit_type)
+            .take(max_count)
+            .collect();
+        if units.is_empty() {
+            return None;
+        }
         record.put_u8(reserved_bits | units.len() as u8);
         for unit in units {
-            record.put_u16(unit.len() as u16);
+            record.put_u16(unit.len().try_into().ok()?);
             record.put_slice(unit);
         }
     }
-    Some(PictureFormat {
+    if !PROFILES_WITHOUT_EXTENSION.contains(&profile) {
+        let chroma = &sps.chroma_info;
+        record.put_u8(0xfc | chroma.chroma_format.to_u32() as u8);
+        record.put_u8(0xf8 | chroma.bit_depth_luma_minus8);
+        record.put_u8(0xf8 | chroma.bit_depth_chroma_minus8);
+        record.put_u8(0); // No SPS extensions
+    }
+    (width > 0 && height > 0).then(|| PictureFormat {
         width,
         height,
+        display_width: (display_width.round() as u32).max(1),
         decoder_configuration: record,
     })
 }
@@ -74,4 +103,14 @@ pub(crate) fn convert_to_length_prefixed(access_unit: &[u8]) -> Vec<u8> {
         data.put_slice(unit);
     }
     data
+}
+
+/// Replaces NAL unit lengths with start codes. Returns `None` if a length is invalid.
+pub(crate) fn convert_to_annex_b(mut data: &mut [u8]) -> Option<()> {
+    while !data.is_empty() {
+        let (prefix, rest) = data.split_first_chunk_mut()?;
+        let length = u32::from_be_bytes(std::mem::replace(prefix, [0, 0, 0, 1]));
+        data = rest.get_mut(length as usize..).filter(|_| length > 0)?;
+    }
+    Some(())
 }

@@ -4,60 +4,76 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
-use lectern_types::{MediaKind, OutputFrame};
+use lectern_types::{LocalTime, MediaKind, OutputFrame};
 
 use crate::directory::create_directory;
-use crate::matroska::Muxer;
+use crate::element::{Block, SegmentInfo};
+use crate::event::RecordedEvent;
+use crate::event_log::TimedChange;
+use crate::muxer::{Muxer, serialize_unfinished_prefix};
+
+/// What is known of a file whether it is open or not.
+struct FileState {
+    path: PathBuf,
+    /// The length without the index.
+    length: u64,
+    start_time: LocalTime,
+    muxer: Muxer,
+}
 
 /// A file that is complete and synchronized to the disk after every append.
 pub(crate) struct RecordingFile {
     file: File,
-    path: PathBuf,
-    length: u64,
-    muxer: Muxer,
+    /// The header, until the first append writes it.
+    unwritten_bytes: Vec<u8>,
+    state: FileState,
 }
 
-/// A recording file without a file descriptor, which may be deleted, moved or unmounted.
+/// A finished file without a file descriptor, which may be deleted, moved or unmounted.
 pub(crate) struct ClosedFile {
-    path: PathBuf,
-    length: u64,
-    modification_time: SystemTime,
-    muxer: Muxer,
+    /// The length with the index, and the modification time.
+    version: (u64, SystemTime),
+    state: FileState,
 }
 
 impl ClosedFile {
-    /// Returns `None` unless the path still names the file as it was closed.
+    /// Removes the index. Returns `None` unless the path still names the file as it was closed.
     pub(crate) fn reopen(self) -> Option<RecordingFile> {
-        let file = File::options().write(true).open(&self.path).ok()?;
-        let metadata = file.metadata().ok()?;
-        let is_unchanged =
-            metadata.len() == self.length && metadata.modified().ok()? == self.modification_time;
-        is_unchanged.then_some(RecordingFile {
+        let file = File::options().write(true).open(&self.state.path).ok()?;
+        if read_version(&file).ok()? != self.version {
+            return None;
+        }
+        // The header stops referring to the index before the index is overwritten.
+        file.write_all_at(&serialize_unfinished_prefix().ok()?, 0)
+            .ok()?;
+        file.sync_data().ok()?;
+        file.set_len(self.state.length).ok()?;
+        Some(RecordingFile {
             file,
-            path: self.path,
-            length: self.length,
-            muxer: self.muxer,
+            unwritten_bytes: Vec::new(),
+            state: self.state,
         })
     }
 }
 
 impl RecordingFile {
     /// Creates a file whose name no other file in `directory` has, and `directory` if necessary.
+    ///
+    /// It has a track for each stream in `frames`, and starts at the capture time `start_time`.
     pub(crate) fn create(
         directory: &Path,
-        speaker_name: &str,
-        start_time: SystemTime,
-        muxer: Muxer,
+        info: &SegmentInfo<'_>,
+        start_time: LocalTime,
+        frames: &[OutputFrame],
     ) -> io::Result<Self> {
+        let (muxer, header) = Muxer::new(info, &convert_to_blocks(frames, start_time))?;
         create_directory(directory)?;
         // XID_Continue comprises the letters, combining marks and digits of every script, and `_`.
-        let stem = format!(
-            "{}_{speaker_name}",
-            humantime::format_rfc3339_seconds(start_time)
-        )
-        .replace(|character| !unicode_ident::is_xid_continue(character), "-");
+        let date = humantime::format_rfc3339_seconds(info.start_time.max(SystemTime::UNIX_EPOCH));
+        let stem = format!("{date}_{}", info.speaker_name)
+            .replace(|character| !unicode_ident::is_xid_continue(character), "-");
         let mut path = directory.join(format!("{stem}.mkv"));
         let mut suffix = 1;
         let file = loop {
@@ -70,61 +86,96 @@ impl RecordingFile {
         File::open(directory)?.sync_all()?;
         Ok(Self {
             file,
-            path,
-            length: 0,
-            muxer,
+            unwritten_bytes: header,
+            state: FileState {
+                path,
+                length: 0,
+                start_time,
+                muxer,
+            },
         })
     }
 
-    /// Closes the file descriptor. Returns `None` if the file cannot be continued.
-    pub(crate) fn close(self) -> Option<ClosedFile> {
-        Some(ClosedFile {
-            modification_time: self.file.metadata().ok()?.modified().ok()?,
-            path: self.path,
-            length: self.length,
-            muxer: self.muxer,
+    /// Writes the index and closes the file descriptor.
+    pub(crate) fn close(mut self) -> io::Result<ClosedFile> {
+        let (trailer, prefix) = self.state.muxer.serialize_index()?;
+        self.append_durably(&trailer)?;
+        // The file is valid with either prefix, so this write need not be synchronized.
+        self.file.write_all_at(&prefix, 0)?;
+        Ok(ClosedFile {
+            version: read_version(&self.file)?,
+            state: self.state,
         })
     }
 
     pub(crate) fn has_track(&self, kind: MediaKind) -> bool {
-        self.muxer.has_track(kind)
+        self.state.muxer.has_track(kind)
     }
 
-    /// Appends `frames` and returns the number of bytes written. After an error the file is closed.
-    pub(crate) fn append_frames(mut self, frames: &[OutputFrame]) -> io::Result<(Self, u64)> {
-        let bytes = self
+    /// Appends a batch and returns the number of bytes written. After an error the file is closed.
+    pub(crate) fn append_batch(
+        mut self,
+        frames: &[OutputFrame],
+        changes: Vec<TimedChange>,
+    ) -> io::Result<(Self, u64)> {
+        let start_time = self.state.start_time;
+        let events = Vec::from_iter(changes.into_iter().map(|(time, change)| RecordedEvent {
+            time_ms: compute_offset_ms(time, start_time),
+            change,
+        }));
+        let mut bytes = std::mem::take(&mut self.unwritten_bytes);
+        let blocks = convert_to_blocks(frames, start_time);
+        self.state
             .muxer
-            .serialize_frames(frames)
-            .map_err(io::Error::other)?;
-        if let Err(error) = self.write_durably(&bytes) {
-            self.discard_partial_write()?;
-            return Err(error);
+            .serialize_batch(&blocks, &events, &mut bytes)?;
+        self.append_durably(&bytes)?;
+        if self.state.length == 0 {
+            tracing::info!(path = ?self.state.path, "started a recording");
         }
-        if self.length == 0 {
-            tracing::info!(path = ?self.path, "started a recording");
-        }
-        self.length += bytes.len() as u64;
+        self.state.length += bytes.len() as u64;
         Ok((self, bytes.len() as u64))
     }
 
-    fn write_durably(&self, bytes: &[u8]) -> io::Result<()> {
-        let (duration_offset, duration_bytes) = self.muxer.get_duration_field();
-        self.file.write_all_at(bytes, self.length)?;
+    /// Writes all of `bytes` at the end of the file, or none.
+    fn append_durably(&self, bytes: &[u8]) -> io::Result<()> {
+        self.write_and_synchronize(bytes).or_else(|error| {
+            match self.state.length {
+                0 => std::fs::remove_file(&self.state.path)?,
+                length => self.file.set_len(length)?,
+            }
+            Err(error)
+        })
+    }
+
+    fn write_and_synchronize(&self, bytes: &[u8]) -> io::Result<()> {
+        let (duration_offset, duration_bytes) = self.state.muxer.get_duration_field();
+        self.file.write_all_at(bytes, self.state.length)?;
         self.file.write_all_at(&duration_bytes, duration_offset)?;
         self.file.sync_data()?;
         // Writes to a deleted file succeed, and its disk space stays allocated until it is closed.
         if self.file.metadata()?.nlink() == 0 {
-            let message = format!("the open file {:?} was deleted", self.path);
+            let message = format!("the open file {:?} was deleted", self.state.path);
             return Err(io::Error::new(io::ErrorKind::NotFound, message));
         }
         Ok(())
     }
+}
 
-    fn discard_partial_write(&self) -> io::Result<()> {
-        if self.length == 0 {
-            std::fs::remove_file(&self.path)
-        } else {
-            self.file.set_len(self.length)
-        }
-    }
+fn read_version(file: &File) -> io::Result<(u64, SystemTime)> {
+    let metadata = file.metadata()?;
+    Ok((metadata.len(), metadata.modified()?))
+}
+
+fn compute_offset_ms(time: LocalTime, start_time: LocalTime) -> u64 {
+    (time - start_time + Duration::from_micros(500)).as_millis() as u64
+}
+
+fn convert_to_blocks(frames: &[OutputFrame], start_time: LocalTime) -> Vec<Block<'_>> {
+    let blocks = frames.iter().map(|frame| Block {
+        kind: frame.kind,
+        time_ms: compute_offset_ms(frame.capture_time, start_time),
+        is_keyframe: frame.reference_distance == 0,
+        data: &frame.data,
+    });
+    blocks.collect()
 }

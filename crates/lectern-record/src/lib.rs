@@ -1,17 +1,29 @@
 //! Crash-safe recording of a seminar without re-encoding.
 //!
-//! Each grant becomes one Matroska file, which is valid after every write.
+//! Each grant becomes one Matroska file, which is valid after every write. [`Recorder`] writes the
+//! files, and [`read_summary`] and [`read_contents`] read them, whichever release wrote them.
 
 mod bitstream;
+mod chain;
 mod directory;
+mod element;
+mod event;
+mod event_log;
 mod file;
-mod matroska;
+mod muxer;
+mod reader;
 mod recorder;
 mod recording;
 mod repeater;
 mod skip_frame;
 mod status;
+mod wall_clock;
 mod writer;
 
+pub use bitstream::read_opus_duration;
+pub use element::Block;
+pub use event::{Change, RecordedEvent, Speaker};
+pub use muxer::serialize_clip;
+pub use reader::{FileContents, FileSummary, StoredFrame, read_contents, read_summary};
 pub use recorder::{RecordError, Recorder};
 pub use status::RecordingStatus;

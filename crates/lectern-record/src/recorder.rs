@@ -7,7 +7,7 @@ use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use lectern_types::{FloorView, LinkStats, LocalTime, OutputFrame, SlotState};
+use lectern_types::{FloorView, LinkStats, LocalTime, OutputFrame, SlotState, StateView};
 
 use crate::directory::is_invalid_path;
 use crate::status::{RecordingStatus, SharedStatus};
@@ -71,6 +71,14 @@ impl Recorder {
         if !self.enqueue_message(now, payload) {
             self.status.record_failure(1, None);
         }
+    }
+
+    /// Queues the speakers, the presenter, the pointer and the focus areas. Call it on every change.
+    pub fn record_views(&self, now: LocalTime, floor: &FloorView, state: &StateView) {
+        self.enqueue_message(
+            now,
+            Payload::Views(Box::new((floor.clone(), state.clone()))),
+        );
     }
 
     /// Extends each holder's static screen up to the time at which it was last known to be current.

@@ -3,34 +3,38 @@
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use lectern_rtp::Timeline;
-use lectern_types::{GrantId, LocalTime, MediaKind, OutputFrame};
+use lectern_types::{FloorView, GrantId, LocalTime, MediaKind, OutputFrame, StateView};
 
-use crate::bitstream::read_picture_format;
+use crate::chain::Chain;
+use crate::element::SegmentInfo;
+use crate::event::Change;
+use crate::event_log::EventLog;
 use crate::file::{ClosedFile, RecordingFile};
-use crate::matroska::Muxer;
 use crate::repeater::ScreenRepeater;
+use crate::wall_clock::WallClock;
 
 /// A slide that a late joiner receives may be minutes old. It is recorded as no older than this.
-const MAX_FRAME_AGE: Duration = Duration::from_secs(2);
+pub(crate) const MAX_FRAME_AGE: Duration = Duration::from_secs(2);
 /// A static screen is repeated up to this long before the present. A new slide that takes longer
 /// to arrive is recorded late by the excess.
 pub(crate) const REPETITION_DELAY: Duration = Duration::from_secs(1);
-/// The longest reference chain that is retained for the start of a following file.
-const MAX_CHAIN_FRAME_COUNT: usize = 1024;
 /// A file is closed after this time without a write. The end of a turn can look like an outage.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The recording of one grant.
 pub(crate) struct Recording {
     pub grant: GrantId,
+    event_log: EventLog,
     speaker_name: Arc<str>,
     timelines: [Timeline; MediaKind::ALL.len()],
     /// The frames of each stream from its last keyframe up to `pending_frames`.
-    chains: [Vec<OutputFrame>; MediaKind::ALL.len()],
+    chains: [Chain; MediaKind::ALL.len()],
     pending_frames: Vec<OutputFrame>,
+    /// The number of frames that could not be recorded, and the cause.
+    refusal: Option<(usize, String)>,
     screen_repeater: ScreenRepeater,
     /// The latest time at which the newest screen frame was known to be on the speaker's screen.
     screen_confirmation_time: Option<LocalTime>,
@@ -44,10 +48,12 @@ impl Recording {
     pub(crate) fn new(grant: GrantId, speaker_name: Arc<str>) -> Self {
         Self {
             grant,
+            event_log: EventLog::default(),
             speaker_name,
             timelines: MediaKind::ALL.map(Timeline::new),
             chains: Default::default(),
             pending_frames: Vec::new(),
+            refusal: None,
             screen_repeater: ScreenRepeater::default(),
             screen_confirmation_time: None,
             open_file: None,
@@ -67,6 +73,7 @@ impl Recording {
         frame.capture_time = timeline
             .append_frame(frame.grant, frame.rtp_timestamp, capture_time)
             .time;
+        self.event_log.handle_frame(output_time, &frame);
         if frame.kind == MediaKind::Screen {
             self.screen_repeater
                 .append_frame(frame, &mut self.pending_frames);
@@ -79,9 +86,15 @@ impl Recording {
         self.speaker_name = speaker_name;
     }
 
+    /// Records what the station's views at `now` say about the speaker.
+    pub(crate) fn handle_views(&mut self, now: LocalTime, (floor, state): &(FloorView, StateView)) {
+        self.event_log.handle_views(now, self.grant, floor, state);
+    }
+
     /// Records that the newest screen frame was still on the speaker's screen at `time`.
     pub(crate) fn confirm_screen(&mut self, time: LocalTime) {
         self.screen_confirmation_time = Some(time);
+        self.event_log.handle_activity(time);
     }
 
     /// Queues the repetitions of a static screen up to its confirmation, but not beyond `max_time`.
@@ -96,48 +109,88 @@ impl Recording {
         self.pending_frames.len()
     }
 
-    /// Writes the queued frames and returns the number of bytes written.
+    /// Returns the number of frames that could not be recorded since the last call, and the cause.
+    pub(crate) fn take_refusal(&mut self) -> Option<(usize, String)> {
+        self.refusal.take()
+    }
+
+    /// Writes the queued frames and events, and returns the number of bytes written.
     ///
     /// Matroska declares its tracks in the header, so a new source starts a new file, as does a
     /// write error. That file begins with each stream's reference chain and plays by itself.
-    pub(crate) fn write_pending_frames(&mut self, directory: &Path) -> io::Result<u64> {
-        let mut frames = self.chains[MediaKind::Video as usize..].concat();
+    pub(crate) fn write_pending_frames(
+        &mut self,
+        directory: &Path,
+        wall_clock: &WallClock,
+    ) -> io::Result<u64> {
+        let picture_chains = &self.chains[MediaKind::Video as usize..];
+        let mut frames: Vec<_> = picture_chains
+            .iter()
+            .flat_map(|chain| chain.frames.clone())
+            .collect();
         let chain_frame_count = frames.len();
-        for frame in std::mem::take(&mut self.pending_frames) {
-            if extend_chain(&mut self.chains[frame.kind as usize], &frame) {
-                frames.push(frame);
-            }
-        }
+        self.move_decodable_frames(&mut frames);
         let new_frames = &frames[chain_frame_count..];
-        let capture_times = new_frames.iter().map(|frame| frame.capture_time);
-        let Some((start_time, end_time)) = capture_times.clone().min().zip(capture_times.max())
-        else {
-            self.close_idle_file();
+        let (initial_state, changes) = self.event_log.take_changes();
+        if new_frames.is_empty() && changes.is_empty() {
+            if self
+                .open_file
+                .as_ref()
+                .is_some_and(|(_, time)| time.elapsed() >= IDLE_TIMEOUT)
+            {
+                self.close_file()?;
+            }
             return Ok(0);
-        };
+        }
 
         let (file, byte_count) = match self.take_file() {
             Some(file) if new_frames.iter().all(|frame| file.has_track(frame.kind)) => {
-                file.append_frames(new_frames)?
+                file.append_batch(new_frames, changes)?
             }
-            _ => {
-                let muxer = Muxer::new(&self.speaker_name, start_time, &frames)
-                    .map_err(io::Error::other)?;
-                let wall_time = SystemTime::now() - (end_time - start_time);
-                RecordingFile::create(directory, &self.speaker_name, wall_time, muxer)?
-                    .append_frames(&frames)?
+            previous_file => {
+                previous_file.map(RecordingFile::close).transpose()?;
+                let Some(start_time) = new_frames.iter().map(|frame| frame.capture_time).min()
+                else {
+                    return Ok(0);
+                };
+                let info = SegmentInfo {
+                    speaker_name: &self.speaker_name,
+                    turn_id: self.grant.nonce,
+                    start_time: wall_clock.convert_to_system_time(start_time),
+                };
+                let initial_changes = initial_state.into_iter().map(|change| (start_time, change));
+                // An outage that ended with the first frame precedes this file.
+                let changes = changes.into_iter().filter(|(time, change)| {
+                    *time >= start_time || !matches!(change, Change::Outage { .. })
+                });
+                RecordingFile::create(directory, &info, start_time, &frames)?
+                    .append_batch(&frames, initial_changes.chain(changes).collect())?
             }
         };
         self.open_file = Some((file, Instant::now()));
         Ok(byte_count)
     }
 
-    fn close_idle_file(&mut self) {
-        if let Some((file, _)) = self
-            .open_file
-            .take_if(|(_, write_time)| write_time.elapsed() >= IDLE_TIMEOUT)
-        {
-            self.closed_file = file.close();
+    /// Finishes the open file, which a later frame continues.
+    pub(crate) fn close_file(&mut self) -> io::Result<()> {
+        if let Some((file, _)) = self.open_file.take() {
+            self.closed_file = Some(file.close()?);
+        }
+        Ok(())
+    }
+
+    /// Moves to `frames` each queued frame whose reference chain was recorded.
+    fn move_decodable_frames(&mut self, frames: &mut Vec<OutputFrame>) {
+        for frame in self.pending_frames.drain(..) {
+            match self.chains[frame.kind as usize].append_frame(&frame) {
+                Ok(true) => frames.push(frame),
+                Ok(false) => {}
+                Err(error) => {
+                    let (kind, name) = (frame.kind.as_str(), &self.speaker_name);
+                    let message = format!("cannot record the {kind} of {name:?}: {error}");
+                    self.refusal.get_or_insert((0, message)).0 += 1;
+                }
+            }
         }
     }
 
@@ -147,22 +200,4 @@ impl Recording {
             None => self.closed_file.take()?.reopen(),
         }
     }
-}
-
-/// Adds `frame` to `chain` and returns `true`, unless a frame that it needs was not recorded.
-fn extend_chain(chain: &mut Vec<OutputFrame>, frame: &OutputFrame) -> bool {
-    let reference_index = frame.index.0.wrapping_sub(frame.reference_distance.into());
-    let is_decodable = if frame.reference_distance == 0 {
-        chain.clear();
-        frame.kind == MediaKind::Audio || read_picture_format(&frame.data).is_some()
-    } else {
-        chain.len() < MAX_CHAIN_FRAME_COUNT
-            && chain
-                .iter()
-                .any(|earlier| earlier.index.0 == reference_index)
-    };
-    if is_decodable {
-        chain.push(frame.clone());
-    }
-    is_decodable
 }

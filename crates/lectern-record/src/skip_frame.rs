@@ -2,10 +2,10 @@
 
 use std::io;
 
+use h264_reader::nal::UnitType;
 use h264_reader::nal::sps::{FrameMbsFlags, PicOrderCntType, SeqParameterSet};
 use h264_reader::rbsp::{BitWrite, BitWriter, ByteWriter};
-
-use crate::bitstream::read_sps;
+use lectern_rtp::{find_nal_units, read_sps};
 
 const PPS_NAL_HEADER: u8 = 0x68;
 const REFERENCE_SLICE_NAL_HEADER: u8 = 0x61;
@@ -23,11 +23,12 @@ pub(crate) struct SkipFrameBuilder {
 }
 
 impl SkipFrameBuilder {
-    /// Returns `None` if the stream of `keyframe` may reorder frames, is interlaced, has separate
-    /// color planes or allows no delta frames. Only an RTP input can, and it has a steady frame rate.
+    /// Returns `None` if `keyframe` is no IDR picture, or its stream is interlaced, has picture order
+    /// count type 1 or separate color planes, or allows no delta frames. Only an RTP input can.
     pub(crate) fn new(keyframe: &[u8]) -> Option<Self> {
+        find_nal_units(keyframe, UnitType::SliceLayerWithoutPartitioningIdr).next()?;
         let sps = read_sps(keyframe)?;
-        let is_supported = matches!(sps.pic_order_cnt, PicOrderCntType::TypeTwo)
+        let is_supported = !matches!(sps.pic_order_cnt, PicOrderCntType::TypeOne { .. })
             && matches!(sps.frame_mbs_flags, FrameMbsFlags::Frames)
             && !sps.chroma_info.separate_colour_plane_flag
             && sps.max_num_ref_frames > 0;
@@ -75,6 +76,13 @@ impl SkipFrameBuilder {
             frame_number_bits,
             keyframe_distance % (1 << frame_number_bits),
         )?;
+        if let PicOrderCntType::TypeZero {
+            log2_max_pic_order_cnt_lsb_minus4,
+        } = self.sps.pic_order_cnt
+        {
+            let order_bits = u32::from(log2_max_pic_order_cnt_lsb_minus4) + 4;
+            writer.write_var(order_bits, 2 * keyframe_distance % (1 << order_bits))?;
+        }
         writer.write::<3, u8>(0)?; // Default reference count, list order and marking
         writer.write_se(0)?; // slice_qp_delta
         writer.write_ue(1)?; // disable_deblocking_filter_idc

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 pub struct RecordingStatus {
     /// Bytes synchronized to the disk.
     pub written_bytes: u64,
-    /// Frames that were not recorded because the disk was too slow or failed.
+    /// Frames that were not recorded because the disk was too slow or failed, or they were invalid.
     pub dropped_frame_count: u64,
     /// Failed writes and probes, and frames that found the queue full. It grows while a fault lasts.
     pub failure_count: u64,

@@ -7,11 +7,12 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use lectern_types::limits::SLOT_COUNT;
-use lectern_types::{GrantId, LocalTime, OutputFrame};
+use lectern_types::{FloorView, GrantId, LocalTime, OutputFrame, StateView};
 
 use crate::directory::probe_directory;
-use crate::recording::{REPETITION_DELAY, Recording};
+use crate::recording::{MAX_FRAME_AGE, REPETITION_DELAY, Recording};
 use crate::status::SharedStatus;
+use crate::wall_clock::WallClock;
 
 /// The delay of a grant's first write, so that the header lists all of its sources.
 const FIRST_WRITE_DELAY: Duration = Duration::from_millis(1300);
@@ -32,7 +33,11 @@ pub(crate) enum Payload {
         frame: OutputFrame,
     },
     /// The newest screen frame of `grant` was still on the speaker's screen at `time`.
-    ScreenConfirmation { grant: GrantId, time: LocalTime },
+    ScreenConfirmation {
+        grant: GrantId,
+        time: LocalTime,
+    },
+    Views(Box<(FloorView, StateView)>),
 }
 
 struct ScheduledRecording {
@@ -50,6 +55,9 @@ pub(crate) struct Writer {
     probe_time: Option<Instant>,
     /// The output time and the enqueue time of the newest message.
     clock_sample: (LocalTime, Instant),
+    wall_clock: WallClock,
+    /// The station's newest views.
+    views: Option<Box<(FloorView, StateView)>>,
 }
 
 impl Writer {
@@ -60,6 +68,8 @@ impl Writer {
             recordings: Default::default(),
             probe_time: None,
             clock_sample: (LocalTime::default(), Instant::now()),
+            wall_clock: WallClock::default(),
+            views: None,
         }
     }
 
@@ -126,6 +136,8 @@ impl Writer {
                 speaker_name,
                 frame,
             } => {
+                self.wall_clock
+                    .handle_frame(message.output_time, message.enqueue_time.elapsed());
                 let entry = self.select_recording(frame.grant, &speaker_name);
                 entry.backlog_start_time.get_or_insert(message.enqueue_time);
                 entry
@@ -138,6 +150,12 @@ impl Writer {
                 {
                     entry.recording.confirm_screen(time);
                 }
+            }
+            Payload::Views(views) => {
+                for entry in self.recordings.iter_mut().flatten() {
+                    entry.recording.handle_views(message.output_time, &views);
+                }
+                self.views = Some(views);
             }
         }
     }
@@ -155,16 +173,27 @@ impl Writer {
         {
             self.finish_recording(slot_index);
         }
-        self.recordings[slot_index].get_or_insert_with(|| ScheduledRecording {
-            recording: Recording::new(grant, speaker_name.clone()),
-            write_time: Instant::now() + FIRST_WRITE_DELAY,
-            backlog_start_time: None,
+        self.recordings[slot_index].get_or_insert_with(|| {
+            let mut recording = Recording::new(grant, speaker_name.clone());
+            if let Some(views) = &self.views {
+                // The state precedes the first frame.
+                recording.handle_views(self.clock_sample.0 - MAX_FRAME_AGE, views);
+            }
+            ScheduledRecording {
+                recording,
+                write_time: Instant::now() + FIRST_WRITE_DELAY,
+                backlog_start_time: None,
+            }
         })
     }
 
     fn finish_recording(&mut self, slot_index: usize) {
         self.write_recording(slot_index, Duration::ZERO);
-        self.recordings[slot_index] = None;
+        if let Some(mut entry) = self.recordings[slot_index].take()
+            && let Err(error) = entry.recording.close_file()
+        {
+            self.report_failure(0, &error);
+        }
     }
 
     /// Writes a slot's frames, and its static screen up to `repetition_delay` before the present.
@@ -179,7 +208,11 @@ impl Writer {
         let recording = &mut entry.recording;
         recording.repeat_confirmed_screen(output_time + enqueue_time.elapsed() - repetition_delay);
         let frame_count = recording.get_pending_frame_count();
-        match recording.write_pending_frames(&self.directory) {
+        let result = recording.write_pending_frames(&self.directory, &self.wall_clock);
+        if let Some((frame_count, message)) = recording.take_refusal() {
+            self.status.record_failure(frame_count, Some(message));
+        }
+        match result {
             Ok(0) => {}
             Ok(byte_count) => {
                 self.status.record_write(byte_count);

@@ -9,6 +9,7 @@ mod output;
 mod packetizer;
 mod reorder;
 mod sdp;
+mod sps;
 mod timeline;
 
 use lectern_types::MediaKind;
@@ -18,6 +19,7 @@ pub use h264::{AccessUnit, H264Analyzer, H264Error, split_nal_units};
 pub use output::{OutputConfig, OutputPacket, OutputStream};
 pub use packetizer::Packetizer;
 pub use sdp::{OUTPUT_PORT_COUNT, format_sdp, get_port_offset};
+pub use sps::{find_nal_units, read_sps};
 pub use timeline::{Position, Timeline};
 
 /// Returns the RTP clock rate of `kind` in hertz.

@@ -1,6 +1,7 @@
 //! Records encoded media and decodes the files with ffprobe.
 
 mod closing;
+mod conformance;
 mod repetition;
 mod vlc;
 

@@ -187,7 +187,11 @@ impl Driver {
             Event::StateChanged(_) => {}
         }
         let is_floor_change = matches!(event, Event::FloorChanged(_));
+        let is_view_change = is_floor_change || matches!(event, Event::StateChanged(_));
         self.views.handle_event(event);
+        if is_view_change && let Some(recorder) = &self.recorder {
+            recorder.record_views(now, &self.views.floor, &self.views.state);
+        }
         if is_floor_change {
             self.reconcile_inputs();
         }

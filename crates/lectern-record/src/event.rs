@@ -1,0 +1,84 @@
+//! What a live viewer saw besides the media, and its form in a file.
+//!
+//! Events are lines of JSON in EBML Void elements, which every player skips.
+
+use lectern_types::{Focus, MediaSet, Pointer, SceneId};
+use serde::{Deserialize, Serialize};
+use webm_iterable::matroska_spec::MatroskaSpec as Element;
+
+/// The first bytes of a Void element that holds events.
+const EVENT_SIGNATURE: &[u8] = b"Lectern events\n";
+
+/// A change at a time.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordedEvent {
+    /// The time from the start of the file.
+    pub time_ms: u64,
+    /// What changed.
+    #[serde(flatten)]
+    pub change: Change,
+}
+
+/// A change in a turn. The first four set a state, which holds until the next of the same variant.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Change {
+    /// The speaker's announcement.
+    Speaker(Speaker),
+    /// The scene of the screen.
+    Scene(SceneId),
+    /// The pointer, or `None` if it is hidden or another speaker presents.
+    Pointer(Option<Pointer>),
+    /// The focus areas, which are empty if another speaker presents.
+    Focus(Focus),
+    /// Nothing arrived from the speaker from the time of the event on.
+    Outage {
+        /// The length of the outage.
+        duration_ms: u64,
+    },
+    /// The station stopped naming the speaker. A later event or frame continues the turn.
+    End {
+        /// Whether this followed an outage, so that the speaker may have continued.
+        is_cut_off: bool,
+    },
+}
+
+/// What a speaker announces.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Speaker {
+    /// The name of the speaker's station.
+    pub name: String,
+    /// The first line of its description.
+    pub title: String,
+    /// The sources that are switched on.
+    pub sources: MediaSet,
+    /// Whether it has the presenter role.
+    pub is_presenter: bool,
+}
+
+impl Change {
+    /// Returns whether the change is repeated at the end of a finished file, for quick listing.
+    pub(crate) fn is_in_summary(&self) -> bool {
+        matches!(
+            self,
+            Self::Speaker(_) | Self::Outage { .. } | Self::End { .. }
+        )
+    }
+}
+
+pub(crate) fn build_event_element(events: &[RecordedEvent]) -> std::io::Result<Element> {
+    let mut data = EVENT_SIGNATURE.to_vec();
+    for event in events {
+        serde_json::to_writer(&mut data, event)?;
+        data.push(b'\n');
+    }
+    Ok(Element::Void(data))
+}
+
+/// Returns the events in the data of a Void element, except damaged ones and unknown variants.
+pub(crate) fn parse_events(data: &[u8]) -> impl Iterator<Item = RecordedEvent> {
+    let lines = data.strip_prefix(EVENT_SIGNATURE).unwrap_or_default();
+    lines
+        .split(|&byte| byte == b'\n')
+        .filter_map(|line| serde_json::from_slice(line).ok())
+}

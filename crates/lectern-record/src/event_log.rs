@@ -1,0 +1,142 @@
+//! Derives the events of one turn from the station's views and the frames.
+
+use std::mem::discriminant;
+use std::time::Duration;
+
+use lectern_types::{
+    FloorView, GrantId, LocalTime, MediaKind, MediaSet, OutputFrame, SlotState, StateView,
+};
+
+use crate::event::{Change, Speaker};
+
+/// A longer time without a frame or a screen confirmation is an outage.
+pub(crate) const MIN_OUTAGE: Duration = Duration::from_millis(1500);
+
+/// A change and the capture time of the media that was playing when it happened.
+pub(crate) type TimedChange = (LocalTime, Change);
+
+#[derive(Default)]
+pub(crate) struct EventLog {
+    /// The newest change of each state.
+    state: Vec<Change>,
+    /// The value of `state` before `pending_changes`.
+    previous_state: Vec<Change>,
+    pending_changes: Vec<TimedChange>,
+    /// The time from the capture to the output of the newest audio frame.
+    playout_delay: Duration,
+    /// The time of the newest frame or screen confirmation.
+    activity_time: Option<LocalTime>,
+    /// Whether the speaker has switched every source off, so that silence is no outage.
+    is_idle: bool,
+    has_ended: bool,
+}
+
+impl EventLog {
+    /// Logs a frame whose capture time is on the recording's timeline.
+    pub(crate) fn handle_frame(&mut self, output_time: LocalTime, frame: &OutputFrame) {
+        if frame.kind == MediaKind::Audio {
+            self.playout_delay = output_time - frame.capture_time;
+        }
+        if frame.kind == MediaKind::Screen {
+            self.set_state(frame.capture_time, Change::Scene(frame.scene));
+            // The first slide after an outage was captured before its end.
+            self.handle_activity(output_time - self.playout_delay);
+        } else {
+            self.handle_activity(frame.capture_time);
+        }
+    }
+
+    /// Logs that the speaker's media was current at `time`, which ends an outage.
+    pub(crate) fn handle_activity(&mut self, time: LocalTime) {
+        self.log_outage(time);
+        self.activity_time = self.activity_time.max(Some(time));
+    }
+
+    /// Logs what the views at `now` say about `grant`.
+    pub(crate) fn handle_views(
+        &mut self,
+        now: LocalTime,
+        grant: GrantId,
+        floor: &FloorView,
+        state: &StateView,
+    ) {
+        let time = now - self.playout_delay;
+        let holder = match &floor.slots[grant.slot.index()] {
+            SlotState::Held(holder) if holder.grant == grant => holder,
+            _ => return self.log_end(time),
+        };
+        if std::mem::take(&mut self.has_ended) {
+            // Repeating the state cancels the end.
+            self.state
+                .retain(|change| matches!(change, Change::Scene(_)));
+        }
+        let announcement = state.holders[grant.slot.index()]
+            .as_ref()
+            .filter(|announcement| announcement.grant == grant);
+        let sources = announcement.map_or(MediaSet::ALL, |announcement| announcement.sources);
+        let is_idle = sources == MediaSet::default();
+        if is_idle != self.is_idle {
+            self.handle_activity(time);
+            self.is_idle = is_idle;
+        }
+        let title = announcement.and_then(|announcement| announcement.description.lines().next());
+        let speaker = Speaker {
+            name: holder.name.to_string(),
+            title: title.unwrap_or_default().trim().into(),
+            sources,
+            is_presenter: floor
+                .presenter
+                .as_ref()
+                .is_some_and(|presenter| presenter.grant == grant),
+        };
+        let (pointer, focus) = if state.presenter == Some(grant) {
+            (state.pointer, state.focus.clone())
+        } else {
+            Default::default()
+        };
+        for change in [
+            Change::Speaker(speaker),
+            Change::Pointer(pointer),
+            Change::Focus(focus),
+        ] {
+            self.set_state(time, change);
+        }
+    }
+
+    /// Returns the state with which a new file starts, and the changes since the last call.
+    pub(crate) fn take_changes(&mut self) -> (Vec<Change>, Vec<TimedChange>) {
+        (
+            std::mem::replace(&mut self.previous_state, self.state.clone()),
+            std::mem::take(&mut self.pending_changes),
+        )
+    }
+
+    fn set_state(&mut self, time: LocalTime, change: Change) {
+        if !self.state.contains(&change) {
+            self.state
+                .retain(|other| discriminant(other) != discriminant(&change));
+            self.state.push(change.clone());
+            self.pending_changes.push((time, change));
+        }
+    }
+
+    fn log_end(&mut self, time: LocalTime) {
+        if !std::mem::replace(&mut self.has_ended, true) {
+            let is_cut_off = self.log_outage(time);
+            self.pending_changes
+                .push((time, Change::End { is_cut_off }));
+        }
+    }
+
+    /// Logs the time since the last activity and returns `true`, if that is an outage.
+    fn log_outage(&mut self, end_time: LocalTime) -> bool {
+        let start_time = self.activity_time.unwrap_or(end_time);
+        let is_outage = !self.is_idle && end_time - start_time > MIN_OUTAGE;
+        if is_outage {
+            let duration_ms = (end_time - start_time).as_millis() as u64;
+            self.pending_changes
+                .push((start_time, Change::Outage { duration_ms }));
+        }
+        is_outage
+    }
+}

@@ -1,0 +1,58 @@
+//! Reads the elements before the first cluster.
+
+use std::io::{self, Read};
+use std::time::{Duration, SystemTime};
+
+use webm_iterable::WebmIterator;
+use webm_iterable::matroska_spec::{Master, MatroskaSpec as Element};
+
+use crate::element::{DATE_ORIGIN, MUXING_APP, element_id};
+
+const MAX_HEADER_BYTES: usize = 1 << 20;
+
+#[derive(Default)]
+pub(super) struct Header {
+    pub speaker_name: String,
+    pub duration_ms: u64,
+    /// Missing in a file of 0.2.0.
+    pub turn_id: Option<u64>,
+    /// Missing in a file of 0.2.0.
+    pub start_time: Option<SystemTime>,
+    /// The file offset of the Cues of a finished file.
+    pub cues_offset: Option<u64>,
+}
+
+/// Returns an error of the kind `InvalidData` unless `source` starts like a recording.
+pub(super) fn read_header(source: impl Read) -> io::Result<Header> {
+    let mut iterator = WebmIterator::new(source.take(MAX_HEADER_BYTES as u64), &[]);
+    iterator.set_max_allowable_tag_size(None);
+    let mut header = Header::default();
+    let (mut is_recording, mut is_cues_entry, mut segment_offset) = (false, false, 0);
+    while let Some(Ok(element)) = iterator.next() {
+        match element {
+            Element::SeekHead(Master::Start) => {
+                segment_offset = iterator.last_emitted_tag_offset() as u64;
+            }
+            Element::SeekID(id) => is_cues_entry = id == element_id::CUES.to_be_bytes(),
+            Element::SeekPosition(position) if is_cues_entry => {
+                header.cues_offset = position.checked_add(segment_offset);
+            }
+            Element::SegmentUID(id) => {
+                header.turn_id = id.first_chunk().copied().map(u64::from_be_bytes);
+            }
+            Element::DateUTC(date_ns) => {
+                let unix_ns = date_ns.saturating_add(DATE_ORIGIN.as_nanos() as i64).max(0);
+                header.start_time =
+                    Some(SystemTime::UNIX_EPOCH + Duration::from_nanos(unix_ns as u64));
+            }
+            Element::Title(title) => header.speaker_name = title,
+            Element::MuxingApp(name) => is_recording = name == MUXING_APP,
+            Element::Duration(duration_ms) => header.duration_ms = duration_ms as u64,
+            Element::Tracks(Master::Start) if is_recording => return Ok(header),
+            Element::Tracks(_) => break,
+            _ => {}
+        }
+    }
+    let message = "it is not a recording of Lectern, or its header is damaged";
+    Err(io::Error::new(io::ErrorKind::InvalidData, message))
+}

@@ -1,0 +1,187 @@
+//! Indexes the frames and events of a file that may be truncated, damaged or still growing.
+
+use std::io::{self, BufReader, Read, Seek, SeekFrom};
+
+use lectern_types::MediaKind;
+use webm_iterable::matroska_spec::SimpleBlock;
+
+use super::{FileContents, MAX_TIME_MS, StoredFrame};
+use crate::bitstream::{convert_to_annex_b, read_opus_duration, read_picture_format};
+use crate::element::{element_id, get_track_number};
+use crate::event::parse_events;
+
+/// No frame and no batch of events is larger.
+const MAX_ELEMENT_BYTES: u64 = 32 << 20;
+
+struct Scanner<R> {
+    source: BufReader<R>,
+    offset: u64,
+    data: Vec<u8>,
+    /// The end offset of the latest cluster.
+    cluster_end: u64,
+    cluster_count: u64,
+    /// The timestamp of the latest cluster, once it has been read.
+    cluster_ms: Option<u64>,
+    /// Whether each track's next delta frame has its reference chain.
+    has_chain: [bool; MediaKind::ALL.len()],
+    contents: FileContents,
+}
+
+/// Reads from `offset`, the start of an element outside a cluster, to the end of `source`.
+pub(super) fn scan_elements(source: impl Read + Seek, offset: u64) -> io::Result<FileContents> {
+    let mut scanner = Scanner {
+        source: BufReader::with_capacity(1 << 16, source),
+        offset,
+        data: Vec::new(),
+        cluster_end: 0,
+        cluster_count: 0,
+        cluster_ms: None,
+        has_chain: Default::default(),
+        contents: FileContents::default(),
+    };
+    scanner.source.seek(SeekFrom::Start(offset))?;
+    loop {
+        let element_offset = scanner.offset;
+        match scanner.read_element() {
+            Ok(()) => continue,
+            Err(error) if is_damage(&error) => {}
+            Err(error) => return Err(error),
+        }
+        match scanner.find_cluster(element_offset + 1) {
+            // Nothing follows an incomplete last write.
+            Err(error) if is_damage(&error) => return Ok(scanner.contents),
+            result => result?,
+        }
+        scanner.contents.damaged_byte_count += scanner.offset - element_offset;
+    }
+}
+
+fn is_damage(error: &io::Error) -> bool {
+    matches!(
+        error.kind(),
+        io::ErrorKind::UnexpectedEof | io::ErrorKind::InvalidData
+    )
+}
+
+impl<R: Read + Seek> Scanner<R> {
+    /// Enters a segment or a cluster, or consumes any other element.
+    fn read_element(&mut self) -> io::Result<()> {
+        let is_in_cluster = self.offset < self.cluster_end;
+        let (id, id_length) = self.read_variable_integer()?;
+        let (size, size_length) = self.read_variable_integer()?;
+        let size = size ^ (1 << (7 * size_length));
+        let end_offset = self.offset + size;
+        let is_valid = match (id as u32, is_in_cluster) {
+            (element_id::SEGMENT, false) => return Ok(()),
+            (element_id::CLUSTER, _) => {
+                (self.cluster_end, self.cluster_ms) = (end_offset, None);
+                self.cluster_count += 1;
+                return Ok(());
+            }
+            (element_id::TIMESTAMP | element_id::SIMPLE_BLOCK, true) => {
+                end_offset <= self.cluster_end
+            }
+            (element_id::VOID, _) => true,
+            _ => !is_in_cluster && id_length == 4 && self.is_other_element_expected(id),
+        };
+        if !is_valid || size > MAX_ELEMENT_BYTES {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
+        self.data.resize(size as usize, 0);
+        self.source.read_exact(&mut self.data)?;
+        self.offset = end_offset;
+        match id as u32 {
+            element_id::VOID => {
+                let events = parse_events(&self.data).filter(|event| event.time_ms <= MAX_TIME_MS);
+                self.contents.events.extend(events);
+            }
+            element_id::TIMESTAMP => {
+                let bytes = self.data.iter();
+                self.cluster_ms = Some(bytes.fold(0, |value, &byte| value << 8 | u64::from(byte)));
+            }
+            element_id::SIMPLE_BLOCK => self.index_block().ok_or(io::ErrorKind::InvalidData)?,
+            // The summary that follows repeats earlier events.
+            element_id::CUES if self.cluster_count > 0 => {
+                self.source.seek(SeekFrom::End(0))?;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Only the Cues follow the first cluster.
+    fn is_other_element_expected(&self, id: u64) -> bool {
+        self.cluster_count == 0 || id == u64::from(element_id::CUES)
+    }
+
+    /// Returns the integer with its length marker, and its length.
+    fn read_variable_integer(&mut self) -> io::Result<(u64, usize)> {
+        let mut bytes = [0; 8];
+        self.source.read_exact(&mut bytes[..1])?;
+        let length = bytes[0].leading_zeros() as usize + 1;
+        self.source
+            .read_exact(bytes.get_mut(1..length).ok_or(io::ErrorKind::InvalidData)?)?;
+        self.offset += length as u64;
+        Ok((u64::from_be_bytes(bytes) >> (64 - 8 * length), length))
+    }
+
+    /// Returns `None` if the block in `self.data` is damaged.
+    fn index_block(&mut self) -> Option<()> {
+        let block = SimpleBlock::try_from(&self.data).ok()?;
+        let kind = MediaKind::ALL
+            .into_iter()
+            .find(|&kind| get_track_number(kind) == block.track)?;
+        let time_ms = self
+            .cluster_ms?
+            .checked_add_signed(block.timestamp.into())?;
+        let (is_keyframe, length) = (block.keyframe, block.raw_frame_data().len());
+        let header_length = self.data.len() - length;
+        let data = &mut self.data[header_length..];
+        let mut picture_size = (0, 0);
+        if kind == MediaKind::Audio {
+            read_opus_duration(data)?;
+        } else {
+            convert_to_annex_b(data)?;
+            if is_keyframe {
+                let format = read_picture_format(data)?;
+                picture_size = (
+                    format.display_width.try_into().ok()?,
+                    format.height.try_into().ok()?,
+                );
+            }
+        }
+        if time_ms > MAX_TIME_MS {
+            return None;
+        }
+        if self.cluster_count == 1 {
+            self.contents.first_cluster_end_ms = time_ms;
+        }
+        self.has_chain[kind as usize] |= is_keyframe;
+        if self.has_chain[kind as usize] {
+            self.contents.frames[kind as usize].push(StoredFrame {
+                time_ms,
+                is_keyframe,
+                picture_size,
+                kind,
+                offset: self.offset - length as u64,
+                length: length as u32,
+            });
+        }
+        Some(())
+    }
+
+    /// Moves to the first cluster ID at or after `offset`.
+    fn find_cluster(&mut self, offset: u64) -> io::Result<()> {
+        self.offset = self.source.seek(SeekFrom::Start(offset))?;
+        self.has_chain = Default::default();
+        let mut window = 0_u32;
+        while window != element_id::CLUSTER {
+            let mut byte = [0];
+            self.source.read_exact(&mut byte)?;
+            window = window << 8 | u32::from(byte[0]);
+            self.offset += 1;
+        }
+        self.offset -= size_of_val(&window) as u64;
+        self.source.seek_relative(-(size_of_val(&window) as i64))
+    }
+}
