@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use lectern_media::LinkEstimate;
 use lectern_types::limits::SLOT_COUNT;
-use lectern_types::{GrantId, LinkStats, LocalTime, MediaKind, SourceId};
+use lectern_types::{FloorView, GrantId, LinkStats, LocalTime, MediaKind, SlotState, SourceId};
 use lectern_wire::{FORMAT_VERSION, Header, OpenError, PacketKind, ParseError, WireTime};
 
 /// The shortest gap in reception that counts as a fade.
@@ -13,6 +13,9 @@ const MIN_FADE_DURATION: Duration = Duration::from_millis(80);
 
 /// The time after a grant in which its predecessor's release and its rivals' claims are expected.
 const HAND_OVER_DURATION: Duration = Duration::from_secs(5);
+
+/// A change of the floor view after a longer silence results from a timeout, not from a packet.
+const MAX_VIEW_DELAY: Duration = Duration::from_secs(3);
 
 /// Own grants whose echoes are recognized. A release is repeated while later grants are in use.
 const OWN_GRANT_CAPACITY: usize = 32;
@@ -91,6 +94,16 @@ impl LinkMonitor {
                 .counters
                 .echo_delay_ms
                 .is_some_and(|echo_delay_ms| delay_ms < 2.0 * echo_delay_ms)
+    }
+
+    pub(crate) fn record_floor_view(&mut self, now: LocalTime, view: &FloorView) {
+        if self
+            .last_arrival_time
+            .is_some_and(|time| now - time < MAX_VIEW_DELAY)
+        {
+            let is_held = |slot: &SlotState| matches!(slot, SlotState::Held(_));
+            self.counters.was_slot_held = view.slots.iter().any(is_held);
+        }
     }
 
     pub(crate) fn record_local_drop(&mut self) {

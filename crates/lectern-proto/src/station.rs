@@ -394,6 +394,7 @@ impl Station {
                 receiver.stop_other_grant(holder.grant);
             }
         }
+        self.monitor.record_floor_view(now, &view);
         self.state.handle_floor_view(now, view.clone());
         self.floor_view = view;
         self.queue_floor_event();

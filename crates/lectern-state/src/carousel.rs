@@ -40,7 +40,7 @@ fn count_text_bytes(item: &Item) -> usize {
     match item {
         Item::Rectangles(..) => 0,
         Item::Labels(labels) => labels.iter().map(String::len).sum(),
-        Item::Description(text) => text.len(),
+        Item::Description(text) | Item::Title(text) => text.len(),
         Item::Queue(list) | Item::Submissions(list) => {
             let questions = list.questions.iter();
             questions.map(|question| question.text.len()).sum()

@@ -9,6 +9,7 @@ mod collector;
 mod encoder;
 mod questions;
 mod soft_state;
+mod title;
 mod validation;
 
 pub use soft_state::SoftState;

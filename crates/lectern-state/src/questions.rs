@@ -91,11 +91,24 @@ impl Questions {
     }
 
     /// Withdraws an own question. The presenter may dismiss any question.
+    ///
+    /// A restarted station recognizes its earlier questions by its name. It never submits them again.
     pub(crate) fn dismiss_question(
         &mut self,
         id: QuestionId,
         is_presenter: bool,
     ) -> Result<(), CommandError> {
+        let is_forgotten = |question: &&Question| {
+            question.id == id
+                && *question.asker == *self.station_name
+                && self.own_questions.iter().all(|own| own.question.id != id)
+        };
+        if !is_presenter && let Some(question) = self.queue.questions.iter().find(is_forgotten) {
+            self.own_questions.push(OwnQuestion {
+                question: question.clone(),
+                status: QuestionStatus::Queued,
+            });
+        }
         if let Some(own) = self
             .own_questions
             .iter_mut()

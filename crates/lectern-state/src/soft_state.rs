@@ -14,6 +14,7 @@ use lectern_wire::{Header, ParseError};
 use crate::announcer::Announcer;
 use crate::collector::{Announcement, Collector};
 use crate::questions::{Questions, SubmissionPhase};
+use crate::title::{extract_title, find_title};
 use crate::validation::{check_focus_areas, check_limit, check_point};
 
 /// The time without a presenter after which a seminar has ended and its questions are discarded.
@@ -32,6 +33,8 @@ pub struct SoftState {
     queue_author: Option<GrantId>,
     submission_phase: SubmissionPhase,
     queue_expiry_time: Option<LocalTime>,
+    /// The last title that a presenter announced, while any slot is held.
+    title: Arc<str>,
     view: StateView,
     is_view_changed: bool,
 }
@@ -47,6 +50,7 @@ impl SoftState {
             queue_author: None,
             submission_phase: SubmissionPhase::Idle,
             queue_expiry_time: None,
+            title: Arc::default(),
             view: StateView::default(),
             is_view_changed: false,
         }
@@ -61,6 +65,8 @@ impl SoftState {
         let is_presenter = self.is_presenter();
         self.announcer.update_summary(|summary| {
             summary.is_presenter = is_presenter;
+            summary.is_presenter_requested =
+                self.floor.presenter_status == PresenterStatus::Waiting;
             summary.pointer.take_if(|_| !is_presenter);
         });
         if !is_presenter {
@@ -156,6 +162,9 @@ impl SoftState {
             text.len(),
             MAX_DESCRIPTION_BYTES,
         )?;
+        if self.is_presenter() {
+            self.title = extract_title(&text);
+        }
         self.announcer
             .set_items(now, [Item::Description(text.into())]);
         self.update_derived_state(now);
@@ -244,6 +253,7 @@ impl SoftState {
 
     fn update_derived_state(&mut self, now: LocalTime) {
         self.update_queue(now);
+        self.update_title(now);
 
         // Only the user's own questions justify a request for a slot.
         let has_submissions =
@@ -265,6 +275,21 @@ impl SoftState {
         let view = self.build_view();
         self.is_view_changed |= view != self.view;
         self.view = view;
+    }
+
+    /// A presenter without a description of its own goes on announcing its predecessor's title.
+    fn update_title(&mut self, now: LocalTime) {
+        let is_inheriting =
+            self.is_presenter() && get_description(self.announcer.announcement()).is_empty();
+        let inherited_title = is_inheriting.then(|| self.title.clone());
+        self.announcer
+            .set_items(now, [Item::Title(inherited_title.unwrap_or_default())]);
+        let presenter = self.get_presenter_announcement();
+        if let Some(title) = presenter.and_then(|(_, announcement)| find_title(announcement)) {
+            self.title = title;
+        } else if Slot::ALL.map(|slot| self.get_slot_grant(slot)) == [None; SLOT_COUNT] {
+            self.title = Arc::default();
+        }
     }
 
     fn update_queue(&mut self, now: LocalTime) {
@@ -311,6 +336,8 @@ impl SoftState {
         StateView {
             holders: Slot::ALL.map(|slot| self.build_holder_state(slot)),
             presenter,
+            title: self.title.clone(),
+            own_description: get_description(self.announcer.announcement()),
             pointer: announcement.and_then(|announcement| announcement.summary.pointer),
             focus: announcement.map(build_focus).unwrap_or_default(),
             questions: self.questions.queue().questions.clone(),
@@ -321,16 +348,20 @@ impl SoftState {
     fn build_holder_state(&self, slot: Slot) -> Option<HolderState> {
         let grant = self.get_slot_grant(slot)?;
         let announcement = self.get_announcement(grant)?;
-        let description = match announcement.get_item(ItemKind::Description) {
-            Some(Item::Description(text)) => text.clone(),
-            _ => Arc::default(),
-        };
         Some(HolderState {
             grant,
             sources: announcement.summary.sources,
             stalled_sources: announcement.summary.stalled_sources,
-            description,
+            is_presenter_requested: announcement.summary.is_presenter_requested,
+            description: get_description(announcement),
         })
+    }
+}
+
+fn get_description(announcement: &Announcement) -> Arc<str> {
+    match announcement.get_item(ItemKind::Description) {
+        Some(Item::Description(text)) => text.clone(),
+        _ => Arc::default(),
     }
 }
 

@@ -18,6 +18,8 @@ pub const LIP_SYNC_LIMIT: Duration = Duration::from_millis(90);
 pub const MAX_NAME_BYTES: usize = 64;
 /// Maximum UTF-8 length of a session description.
 pub const MAX_DESCRIPTION_BYTES: usize = 65_536;
+/// Maximum UTF-8 length of the title that a presenter inherits.
+pub const MAX_TITLE_BYTES: usize = 256;
 /// Maximum number of focus areas.
 pub const MAX_FOCUS_AREA_COUNT: usize = 256;
 /// Maximum UTF-8 length of a focus label.

@@ -102,6 +102,8 @@ pub struct HolderState {
     pub sources: MediaSet,
     /// The sources whose input has stopped delivering frames, so their last picture may be stale.
     pub stalled_sources: MediaSet,
+    /// Whether the holder is waiting for the presenter role.
+    pub is_presenter_requested: bool,
     /// The newest session description received whole. Its first line is the title.
     pub description: Arc<str>,
 }
@@ -113,6 +115,10 @@ pub struct StateView {
     pub holders: [Option<HolderState>; SLOT_COUNT],
     /// The grant that announced `pointer` and `focus`.
     pub presenter: Option<GrantId>,
+    /// The title of the seminar, which survives a change of presenter.
+    pub title: Arc<str>,
+    /// The description that this station announces whenever it holds a slot.
+    pub own_description: Arc<str>,
     /// The presenter's pointer, unless it is hidden.
     pub pointer: Option<Pointer>,
     /// The presenter's focus areas.

@@ -55,6 +55,9 @@ pub struct LinkStats {
     pub unreadable_version: Option<u8>,
     /// Time since the last accepted packet.
     pub silence_ms: Option<u64>,
+    /// Whether a slot was held when the last packet arrived. A silence is then an outage, not a release.
+    #[serde(default)]
+    pub was_slot_held: bool,
     /// Gaps of at least 80 ms in reception during which packets were lost, and none by this host.
     pub fade_count: u64,
     /// Length of the newest fade.

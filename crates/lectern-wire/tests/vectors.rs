@@ -11,6 +11,7 @@ use lectern_wire::*;
 const SUMMARY: Summary = Summary {
     sources: MediaSet::ALL,
     is_presenter: true,
+    is_presenter_requested: false,
     stalled_sources: MediaSet::from_bits(4),
     has_item: {
         let mut has_item = [false; ItemKind::ALL.len()];

@@ -23,6 +23,8 @@ pub struct StateResponse {
     pub presenter: Option<Arc<str>>,
     /// The grant of the presenter.
     pub presenter_grant: Option<GrantText>,
+    /// The title of the seminar, which survives a change of presenter.
+    pub title: Arc<str>,
     /// The presenter's pointer, unless it is hidden.
     pub pointer: Option<Position>,
     /// The presenter's focus areas.
@@ -66,6 +68,8 @@ pub struct SlotResponse {
     pub sources: Option<MediaSet>,
     /// Whether the holder's RTP screen input has stopped, so its last picture may be stale.
     pub screen_stalled: bool,
+    /// Whether the holder is waiting for the presenter role.
+    pub presenter_requested: bool,
     /// The holder's session description, whose first line is the title.
     pub description: Option<Arc<str>>,
 }
@@ -123,6 +127,8 @@ pub struct OwnStatus {
     pub grant: Option<GrantText>,
     /// The state of the presenter request.
     pub presenter: PresenterStatus,
+    /// The description that this station announces whenever it holds a slot.
+    pub description: Arc<str>,
     /// The questions that this station asked, oldest first.
     pub questions: Vec<QuestionResponse>,
     /// Whether the station has an uplink.
@@ -156,6 +162,7 @@ impl StateResponse {
                 .presenter
                 .as_ref()
                 .map(|holder| GrantText(holder.grant)),
+            title: state.title.clone(),
             pointer: state
                 .pointer
                 .map(|pointer| Position::new(pointer.position, Some(pointer.scene))),
@@ -172,6 +179,7 @@ impl StateResponse {
                 requested_media: station.get_requested_media(),
                 grant: floor.floor_status.grant().map(GrantText),
                 presenter: floor.presenter_status,
+                description: state.own_description.clone(),
                 questions: state
                     .own_questions
                     .iter()
@@ -208,6 +216,8 @@ impl SlotResponse {
             sources: announced.map(|announced| announced.sources),
             screen_stalled: announced
                 .is_some_and(|announced| announced.stalled_sources.contains(MediaKind::Screen)),
+            presenter_requested: announced
+                .is_some_and(|announced| announced.is_presenter_requested),
             description: announced.map(|announced| announced.description.clone()),
         }
     }

@@ -206,3 +206,31 @@ fn invalid_input_is_refused_and_changes_nothing() {
     }
     assert_eq!(presenter.poll_view(), None);
 }
+
+#[test]
+fn title_survives_a_hand_over_but_not_the_end_of_the_seminar() {
+    let mut network = Network::new(4);
+    let assert_title = |network: &mut Network, expected_title: &str| {
+        network.advance_ms(2000);
+        for view in &network.views {
+            assert_eq!(&*view.title, expected_title);
+        }
+    };
+    let description = "é".repeat(MAX_TITLE_BYTES) + "\nDetails";
+    network.stations[0]
+        .set_description(network.now, description)
+        .unwrap();
+    let title = "é".repeat(MAX_TITLE_BYTES / 2);
+    assert_title(&mut network, &title);
+
+    network.set_floor(&[0, 1], Some(1));
+    network.set_floor(&[1], Some(1));
+    network.stations[3] = lectern_state::SoftState::new("late".into(), network.now, 0);
+    network.views[3] = StateView::default();
+    network.set_floor(&[1], Some(1));
+    assert_title(&mut network, &title);
+
+    network.set_floor(&[], None);
+    network.set_floor(&[2], Some(2));
+    assert_title(&mut network, "");
+}

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::BufMut;
 use lectern_types::limits::{
     MAX_DESCRIPTION_BYTES, MAX_FOCUS_AREA_COUNT, MAX_LABEL_BYTES, MAX_NAME_BYTES,
-    MAX_QUESTION_BYTES, MAX_QUESTION_COUNT,
+    MAX_QUESTION_BYTES, MAX_QUESTION_COUNT, MAX_TITLE_BYTES,
 };
 use lectern_types::{Question, QuestionId, Rectangle, SceneId};
 
@@ -30,16 +30,18 @@ pub enum ItemKind {
     Description,
     Queue,
     Submissions,
+    Title,
 }
 
 impl ItemKind {
     /// Every kind, in discriminant order.
-    pub const ALL: [Self; 5] = [
+    pub const ALL: [Self; 6] = [
         Self::Rectangles,
         Self::Labels,
         Self::Description,
         Self::Queue,
         Self::Submissions,
+        Self::Title,
     ];
 }
 
@@ -98,6 +100,8 @@ pub enum Item {
     Queue(QuestionList),
     /// The changes that the holder asks the presenter to make to the queue.
     Submissions(QuestionList),
+    /// The title that a presenter without a description has inherited.
+    Title(Arc<str>),
 }
 
 impl Item {
@@ -109,6 +113,7 @@ impl Item {
             Self::Description(_) => ItemKind::Description,
             Self::Queue(_) => ItemKind::Queue,
             Self::Submissions(_) => ItemKind::Submissions,
+            Self::Title(_) => ItemKind::Title,
         }
     }
 
@@ -117,7 +122,7 @@ impl Item {
         match self {
             Self::Rectangles(_, rectangles) => rectangles.is_empty(),
             Self::Labels(labels) => labels.is_empty(),
-            Self::Description(text) => text.is_empty(),
+            Self::Description(text) | Self::Title(text) => text.is_empty(),
             Self::Queue(list) | Self::Submissions(list) => {
                 list.questions.is_empty() && list.dismissed_ids.is_empty()
             }
@@ -147,6 +152,9 @@ impl Item {
                     .read_text(bytes.len().min(MAX_DESCRIPTION_BYTES))?
                     .into(),
             ),
+            ItemKind::Title => {
+                Self::Title(reader.read_text(bytes.len().min(MAX_TITLE_BYTES))?.into())
+            }
             ItemKind::Queue => Self::Queue(read_question_list(&mut reader)?),
             ItemKind::Submissions => Self::Submissions(read_question_list(&mut reader)?),
         };
@@ -177,7 +185,7 @@ impl Item {
             Self::Labels(labels) => write_list(&mut bytes, labels, |bytes, label| {
                 write_string(bytes, label)
             }),
-            Self::Description(text) => bytes.put_slice(text.as_bytes()),
+            Self::Description(text) | Self::Title(text) => bytes.put_slice(text.as_bytes()),
             Self::Queue(list) | Self::Submissions(list) => write_question_list(&mut bytes, list),
         }
         bytes

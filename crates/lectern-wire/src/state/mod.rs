@@ -17,6 +17,7 @@ const SUMMARY_TYPE: u8 = 0;
 /// The type of a symbol body is this plus its item kind.
 const FIRST_SYMBOL_TYPE: u8 = 0x80;
 const PRESENTER_FLAG: u8 = 0x40;
+const PRESENTER_REQUEST_FLAG: u8 = 0x80;
 /// The stalled sources follow the source list in the flags.
 const STALLED_SHIFT: u8 = 3;
 const POINTER_FIELD: u8 = 0;
@@ -28,6 +29,8 @@ pub struct Summary {
     pub sources: MediaSet,
     /// Whether the holder announces the presenter's items.
     pub is_presenter: bool,
+    /// Whether the holder is waiting for the presenter role.
+    pub is_presenter_requested: bool,
     /// The sources whose input has stopped delivering frames.
     pub stalled_sources: MediaSet,
     /// Whether each [`ItemKind`] is announced. An item that is not announced is empty.
@@ -94,6 +97,7 @@ fn write_summary(body: &mut Vec<u8>, summary: &Summary) {
     body.put_u8(SUMMARY_TYPE);
     body.put_u8(
         (u8::from(summary.is_presenter) * PRESENTER_FLAG)
+            | (u8::from(summary.is_presenter_requested) * PRESENTER_REQUEST_FLAG)
             | summary.stalled_sources.to_bits() << STALLED_SHIFT
             | summary.sources.to_bits(),
     );
@@ -116,6 +120,7 @@ fn parse_summary(mut reader: Reader<'_>) -> Result<Summary, ParseError> {
     let mut summary = Summary {
         sources: MediaSet::from_bits(flags),
         is_presenter: flags & PRESENTER_FLAG != 0,
+        is_presenter_requested: flags & PRESENTER_REQUEST_FLAG != 0,
         stalled_sources: MediaSet::from_bits(flags >> STALLED_SHIFT),
         has_item: std::array::from_fn(|index| item_bits >> index & 1 != 0),
         pointer: None,
