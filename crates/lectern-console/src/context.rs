@@ -1,13 +1,15 @@
 //! What the handlers of the operator's API share.
 
+use std::sync::Arc;
+
 use axum::Json;
 use axum::extract::{FromRef, State};
-use axum::routing::MethodRouter;
 use lectern_station::StationHandle;
 use lectern_types::Command;
 use serde_json::{Value, json};
 
 use crate::error::ApiError;
+use crate::fanout::Fanout;
 use crate::lease::FloorLease;
 
 /// The state of every handler.
@@ -15,6 +17,7 @@ use crate::lease::FloorLease;
 pub(crate) struct Context {
     pub station: StationHandle,
     pub lease: FloorLease,
+    pub fanout: Arc<Fanout>,
     /// Whether requests may name files of the host, which only a console without a token allows.
     pub allows_host_paths: bool,
 }
@@ -25,8 +28,13 @@ impl FromRef<Context> for StationHandle {
     }
 }
 
-/// Paths and their handlers. Unlike a `Router`, the list can be enumerated by the access tests.
-pub(crate) type Routes<S = Context> = Vec<(&'static str, MethodRouter<S>)>;
+impl FromRef<Context> for Arc<Fanout> {
+    fn from_ref(context: &Context) -> Self {
+        context.fanout.clone()
+    }
+}
+
+pub(crate) type Routes = crate::router::Routes<Context>;
 
 pub(crate) type Station = State<StationHandle>;
 

@@ -6,9 +6,15 @@ mod assets;
 mod body;
 mod context;
 mod error;
+mod fanout;
 mod lease;
+mod limits;
+mod listener;
 mod live;
+mod pool;
+mod router;
 mod routes;
+mod runtime;
 mod server;
 
 pub use access::AccessGuard;

@@ -1,20 +1,25 @@
 //! The console's socket and thread.
 
-use std::io;
-use std::net::{SocketAddr, TcpListener};
-use std::thread;
+use std::net::SocketAddr;
 
-use axum::Router;
-use axum::serve::ListenerExt;
 use lectern_station::StationHandle;
-use tokio::sync::oneshot;
+use serde_json::json;
 
 use crate::access::AccessGuard;
+use crate::api::StateResponse;
 use crate::assets::build_asset_router;
 use crate::context::Context;
 use crate::error::ConsoleError;
+use crate::fanout::Fanout;
 use crate::lease::FloorLease;
-use crate::routes::{build_router, list_routes};
+use crate::limits::{ConnectionLimits, acquire_descriptor_budget};
+use crate::listener::{accept_connections, bind_listener};
+use crate::router::build_router;
+use crate::routes::list_routes;
+use crate::runtime::RuntimeThread;
+
+/// The console shows the screen and four cameras.
+const PICTURES_PER_VIEWER: usize = 5;
 
 /// The settings of a station's console.
 #[derive(Clone)]
@@ -30,7 +35,7 @@ pub struct ConsoleConfig {
 /// A running console. Dropping it closes the socket and every connection.
 pub struct Console {
     local_address: SocketAddr,
-    _stop_sender: oneshot::Sender<()>,
+    _thread: RuntimeThread,
 }
 
 impl Console {
@@ -40,7 +45,7 @@ impl Console {
     }
 }
 
-/// Serves the HTTP API and the browser client on one new thread, which sleeps while no client is connected.
+/// Serves the HTTP API and the browser client on new threads, which sleep while no client is connected.
 pub fn start_console(
     station: StationHandle,
     config: ConsoleConfig,
@@ -49,9 +54,14 @@ pub fn start_console(
         address: config.address,
         cause,
     };
-    let listener = TcpListener::bind(config.address).map_err(to_listen_error)?;
+    let thread = RuntimeThread::spawn("console".into(), 0).map_err(to_listen_error)?;
+    let _runtime = thread.handle.enter();
+    let listener = bind_listener(config.address).map_err(to_listen_error)?;
     let local_address = listener.local_addr().map_err(to_listen_error)?;
+    let limits = ConnectionLimits::new(acquire_descriptor_budget(), PICTURES_PER_VIEWER);
+    let read_state = Box::new(|station: &_| json!(StateResponse::read(station)));
     let context = Context {
+        fanout: Fanout::start("console", &station, limits, read_state).map_err(to_listen_error)?,
         station,
         lease: FloorLease::default(),
         allows_host_paths: config.token.is_none(),
@@ -59,33 +69,9 @@ pub fn start_console(
     let router = build_router(list_routes(), context)
         .merge(build_asset_router(config.frame_ancestor.as_deref())?);
     let router = AccessGuard::new(local_address, config.token)?.protect(router);
+    tokio::spawn(accept_connections(listener, router, limits.http_count));
     Ok(Console {
         local_address,
-        _stop_sender: spawn_server(listener, router).map_err(to_listen_error)?,
+        _thread: thread,
     })
-}
-
-/// Starts the server thread, which ends when the returned sender is dropped.
-fn spawn_server(listener: TcpListener, router: Router) -> io::Result<oneshot::Sender<()>> {
-    let runtime = tokio::runtime::Builder::new_current_thread()
-        .enable_all()
-        .build()?;
-    listener.set_nonblocking(true)?;
-    let listener = {
-        let _context = runtime.enter();
-        tokio::net::TcpListener::from_std(listener)?
-    };
-    let listener = listener.tap_io(|stream| {
-        if let Err(error) = stream.set_nodelay(true) {
-            tracing::warn!(%error, "cannot set TCP_NODELAY on a console connection");
-        }
-    });
-    let (stop_sender, stop_receiver) = oneshot::channel();
-    thread::Builder::new()
-        .name("console".into())
-        .spawn(move || {
-            runtime.spawn(axum::serve(listener, router).into_future());
-            runtime.block_on(stop_receiver).ok();
-        })?;
-    Ok(stop_sender)
 }

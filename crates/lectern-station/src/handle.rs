@@ -92,7 +92,7 @@ impl StationHandle {
             .access_driver(|driver| driver.set_screen_settings(settings))
     }
 
-    /// Returns the current views and reference chains, and a bounded queue of all later events.
+    /// Returns the current reference chains, and a bounded queue of all later frames.
     pub fn subscribe(&self) -> Subscription {
         self.0.access_driver(|driver| driver.views.subscribe())
     }

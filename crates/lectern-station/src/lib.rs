@@ -30,7 +30,7 @@ pub use handle::StationHandle;
 pub use input::{CaptureInput, ScreenUpdate};
 pub use net::{DatagramReceiver, Interface};
 pub use status::{Problem, ProblemKind, RecordingStats, StationInfo, StationStatus};
-pub use views::Subscription;
+pub use views::{MediaUpdate, ReferenceChains, Subscription};
 
 /// Draws bytes from the operating system, so that cloned disk images differ.
 fn draw_random_bytes<const LENGTH: usize>() -> anyhow::Result<[u8; LENGTH]> {

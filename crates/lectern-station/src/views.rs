@@ -6,66 +6,96 @@ use lectern_types::{
 };
 use tokio::sync::broadcast;
 
-/// About two seconds of events from four full senders.
+/// About two seconds of frames from four full senders.
 const SUBSCRIPTION_CAPACITY: usize = 1024;
 /// Bounds the memory of a stream whose sender never starts a new reference chain.
 const MAX_CHAIN_FRAME_COUNT: usize = 1024;
 
-/// A consistent snapshot and the events that follow it.
+/// A change to the media that a station outputs.
+#[derive(Clone)]
+pub enum MediaUpdate {
+    /// A frame is due.
+    Frame(OutputFrame),
+    /// The picture of a slot's source must no longer be shown.
+    Withdrawal(Slot, MediaKind),
+}
+
+/// The frames of each video and screen stream, from its newest keyframe on.
+#[derive(Clone, Default)]
+pub struct ReferenceChains([[Vec<OutputFrame>; MediaKind::ALL.len()]; SLOT_COUNT]);
+
+impl ReferenceChains {
+    /// Returns the frames that the current picture of a stream needs, or none if it has no picture.
+    pub fn get_chain(&self, grant: GrantId, kind: MediaKind) -> &[OutputFrame] {
+        let chain = &self.0[grant.slot.index()][kind as usize];
+        if chain.first().is_some_and(|frame| frame.grant == grant) {
+            chain
+        } else {
+            &[]
+        }
+    }
+
+    /// Extends, restarts or discards the chain that `update` refers to.
+    pub fn apply_update(&mut self, update: MediaUpdate) {
+        match update {
+            MediaUpdate::Frame(frame) if frame.kind == MediaKind::Audio => {}
+            MediaUpdate::Frame(frame) => {
+                let chain = &mut self.0[frame.grant.slot.index()][frame.kind as usize];
+                if frame.reference_distance == 0 {
+                    chain.clear();
+                } else if !(1..MAX_CHAIN_FRAME_COUNT).contains(&chain.len()) {
+                    return chain.clear();
+                }
+                chain.push(frame);
+            }
+            MediaUpdate::Withdrawal(slot, kind) => self.0[slot.index()][kind as usize].clear(),
+        }
+    }
+}
+
+/// A snapshot and the updates that follow it.
 pub struct Subscription {
-    /// The slots and the presenter.
-    pub floor: FloorView,
-    /// The soft state.
-    pub state: StateView,
-    /// The frames of each video and screen stream, from its newest keyframe on.
-    pub frames: Vec<OutputFrame>,
-    /// Later events. A receiver that has lagged must subscribe again.
-    pub events: broadcast::Receiver<Event>,
+    /// The chains at the time of subscribing.
+    pub chains: ReferenceChains,
+    /// Later updates. A receiver that has lagged must subscribe again.
+    pub updates: broadcast::Receiver<MediaUpdate>,
 }
 
 #[derive(Default)]
 pub(crate) struct Views {
     pub floor: FloorView,
     pub state: StateView,
-    /// Frames since the newest keyframe, by slot and media kind.
-    chains: [[Vec<OutputFrame>; MediaKind::ALL.len()]; SLOT_COUNT],
-    sender: Option<broadcast::Sender<Event>>,
+    chains: ReferenceChains,
+    sender: Option<broadcast::Sender<MediaUpdate>>,
 }
 
 impl Views {
     pub fn handle_event(&mut self, event: Event) {
-        if let Some(sender) = &self.sender
-            && sender.send(event.clone()).is_err()
-        {
-            self.sender = None;
-        }
         match event {
-            Event::Frame(frame) if frame.kind != MediaKind::Audio => self.store_frame(frame),
+            Event::Frame(frame) => self.publish_update(MediaUpdate::Frame(frame)),
             Event::FloorChanged(floor) => self.floor = *floor,
             Event::StateChanged(state) => self.state = *state,
-            Event::Frame(_) | Event::KeyframeRequired(_) => {}
+            Event::KeyframeRequired(_) => {}
         }
     }
 
     /// Discards each picture that `is_withdrawn`, so that it cannot reappear with its source.
     pub fn discard_pictures(&mut self, is_withdrawn: impl Fn(Slot, MediaKind) -> bool) {
-        for (slot, chains) in Slot::ALL.into_iter().zip(&mut self.chains) {
-            for (kind, chain) in MediaKind::ALL.into_iter().zip(chains) {
-                if !chain.is_empty() && is_withdrawn(slot, kind) {
-                    chain.clear();
+        for slot in Slot::ALL {
+            for kind in MediaKind::ALL {
+                if !self.chains.0[slot.index()][kind as usize].is_empty()
+                    && is_withdrawn(slot, kind)
+                {
+                    self.publish_update(MediaUpdate::Withdrawal(slot, kind));
                 }
             }
         }
     }
 
-    fn store_frame(&mut self, frame: OutputFrame) {
-        let chain = &mut self.chains[frame.grant.slot.index()][frame.kind as usize];
-        if frame.reference_distance == 0 {
-            chain.clear();
-        } else if !(1..MAX_CHAIN_FRAME_COUNT).contains(&chain.len()) {
-            return chain.clear();
-        }
-        chain.push(frame);
+    fn publish_update(&mut self, update: MediaUpdate) {
+        self.sender
+            .take_if(|sender| sender.send(update.clone()).is_err());
+        self.chains.apply_update(update);
     }
 
     pub fn find_holder(&self, grant: GrantId) -> Option<&Holder> {
@@ -78,7 +108,7 @@ impl Views {
     /// Returns whether `grant` holds its slot and has not withdrawn `kind` since its last keyframe.
     pub fn has_current_picture(&self, grant: GrantId, kind: MediaKind) -> bool {
         self.find_holder(grant).is_some()
-            && !self.chains[grant.slot.index()][kind as usize].is_empty()
+            && !self.chains.get_chain(grant, kind).is_empty()
             && self.state.holders[grant.slot.index()]
                 .as_ref()
                 .is_none_or(|holder| holder.grant != grant || holder.sources.contains(kind))
@@ -93,17 +123,8 @@ impl Views {
             .sender
             .get_or_insert_with(|| broadcast::Sender::new(SUBSCRIPTION_CAPACITY));
         Subscription {
-            events: sender.subscribe(),
-            floor: self.floor.clone(),
-            state: self.state.clone(),
-            frames: self
-                .chains
-                .iter()
-                .flatten()
-                .flatten()
-                .filter(|frame| self.has_current_picture(frame.grant, frame.kind))
-                .cloned()
-                .collect(),
+            updates: sender.subscribe(),
+            chains: self.chains.clone(),
         }
     }
 }
@@ -134,10 +155,21 @@ mod tests {
             data: Default::default(),
         }));
         views.discard_pictures(|slot, kind| (slot, kind) != (grant.slot, MediaKind::Screen));
-        assert_eq!(views.subscribe().frames.len(), 1);
+        let mut earlier = views.subscribe();
+        assert_eq!(earlier.chains.get_chain(grant, MediaKind::Screen).len(), 1);
 
         views.discard_pictures(|slot, kind| (slot, kind) == (grant.slot, MediaKind::Screen));
-        assert!(views.subscribe().frames.is_empty());
+        earlier
+            .chains
+            .apply_update(earlier.updates.try_recv().unwrap());
+        for subscription in [earlier, views.subscribe()] {
+            assert!(
+                subscription
+                    .chains
+                    .get_chain(grant, MediaKind::Screen)
+                    .is_empty()
+            );
+        }
         assert!(!views.has_current_picture(grant, MediaKind::Screen));
     }
 }

@@ -4,8 +4,10 @@
  */
 
 const SLOT_COUNT = 4;
-/** Holds the longest Opus packet, 120 ms, and the console's buffer. */
-const RING_LENGTH = 8192;
+/** Holds the longest burst, the longest Opus packet and the console's buffer. */
+const RING_LENGTH = 32_768;
+/** Samples that do not continue the previous ones are faded in over this many samples. */
+const CROSSFADE_LENGTH = 120;
 /** Louder samples are compressed, so that simultaneous speakers do not clip. */
 const LIMITER_THRESHOLD = 0.8;
 
@@ -19,6 +21,8 @@ function limitSample(sample) {
 class MixerProcessor extends AudioWorkletProcessor {
   #rings = Array.from({ length: SLOT_COUNT }, () => new Float32Array(RING_LENGTH));
   #renderPosition = 0;
+  /** The end of the samples that were last written, by slot. */
+  #endPositions = new Array(SLOT_COUNT).fill(0);
   /** @type {MessagePort | null} */
   #workerPort = null;
 
@@ -33,9 +37,14 @@ class MixerProcessor extends AudioWorkletProcessor {
   /** @param {{slot: number, position: number, samples: Float32Array}} chunk */
   #writeSamples({ slot, position, samples }) {
     const end = Math.min(position + samples.length, this.#renderPosition + RING_LENGTH);
-    for (let index = Math.max(position, this.#renderPosition); index < end; index++) {
-      this.#rings[slot][index % RING_LENGTH] = samples[index - position];
+    const start = Math.max(position, this.#renderPosition);
+    const fadeLength = start === this.#endPositions[slot] ? 1 : CROSSFADE_LENGTH;
+    const ring = this.#rings[slot];
+    for (let index = start; index < end; index++) {
+      const weight = Math.min(1, (index - start + 1) / fadeLength);
+      ring[index % RING_LENGTH] += weight * (samples[index - position] - ring[index % RING_LENGTH]);
     }
+    this.#endPositions[slot] = end;
   }
 
   /**

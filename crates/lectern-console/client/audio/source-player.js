@@ -1,11 +1,10 @@
 /** @file Decodes one speaker's audio and conceals its losses. Runs in the audio worker. */
 
-import { openFrameSocket } from "../media/frame-socket.js";
 import { createConcealmentPacket, getSampleCount } from "./opus.js";
+import { resampleFrame } from "./resample.js";
 import { SAMPLE_RATE, SAMPLES_PER_MS, SourceTimeline } from "./timeline.js";
 
-/** A shorter gap between two frames comes from drift correction, not from loss. */
-const MIN_GAP = SAMPLES_PER_MS;
+/** @import { Span } from "./timeline.js" */
 
 /**
  * @typedef {object} Mixer
@@ -22,17 +21,17 @@ export class SourcePlayer {
   counts = { played: 0, concealed: 0 };
   /** The time that the newest frame spent in the console before rendering. */
   bufferMs = 0;
-  #slot;
+  grant;
   #mixer;
-  #socket;
   #timeline = new SourceTimeline();
   /** @type {AudioDecoder | null} */
   #decoder = null;
   /**
-   * The positions of the packets inside the decoder.
-   * @type {number[]}
+   * The spans of the packets inside the decoder.
+   * @type {Span[]}
    */
-  #pendingPositions = [];
+  #pendingSpans = [];
+  #lastSample = 0;
   #concealmentPacket = Uint8Array.of(0);
 
   /**
@@ -40,64 +39,64 @@ export class SourcePlayer {
    * @param {Mixer} mixer
    */
   constructor(grant, mixer) {
-    this.#slot = Number.parseInt(grant);
+    this.grant = grant;
     this.#mixer = mixer;
-    this.#socket = openFrameSocket(grant, "audio", (frame) => this.#playFrame(frame));
   }
 
   /** @param {number} position Concealment fills the timeline up to here. */
   concealUntil(position) {
     const sampleCount = getSampleCount(this.#concealmentPacket);
     for (const start of this.#timeline.takeConcealmentPositions(position, sampleCount)) {
-      this.#decodePacket(this.#concealmentPacket, start);
+      this.#decodePacket(this.#concealmentPacket, { position: start, length: sampleCount });
       this.counts.concealed++;
     }
   }
 
   close() {
-    this.#socket.close();
     if (this.#decoder?.state === "configured") this.#decoder.close();
   }
 
   /** @param {import("../media/frame-socket.js").Frame} frame */
-  #playFrame({ captureTime, rtpTimestamp, data }) {
+  playFrame({ captureTime, rtpTimestamp, data }) {
     const location = this.#mixer.locateFrame(captureTime);
     if (!location) return;
-    const position = this.#timeline.findPosition(rtpTimestamp, location.targetPosition, location.renderPosition);
-    if (position === null) return;
-    this.concealUntil(position - MIN_GAP);
-    this.#timeline.addFrame(rtpTimestamp, position, getSampleCount(data));
+    const frame = { rtpTimestamp, sampleCount: getSampleCount(data), captureTime: captureTime * SAMPLES_PER_MS };
+    const span = this.#timeline.scheduleFrame(frame, location.targetPosition, location.renderPosition);
+    if (!span) return;
+    this.concealUntil(span.position);
+    this.#timeline.addSpan(span);
     this.#concealmentPacket = createConcealmentPacket(data);
-    this.#decodePacket(data, position);
+    this.#decodePacket(data, span);
     this.counts.played++;
-    this.bufferMs = (position - location.renderPosition) / SAMPLES_PER_MS;
+    this.bufferMs = (span.position - location.renderPosition) / SAMPLES_PER_MS;
   }
 
   /**
    * Decodes a packet, with a new decoder if the previous one failed or was reclaimed.
    * @param {Uint8Array} data
-   * @param {number} position
+   * @param {Span} span
    */
-  #decodePacket(data, position) {
+  #decodePacket(data, span) {
     if (this.#decoder?.state !== "configured") {
-      this.#pendingPositions = [];
+      this.#pendingSpans = [];
       this.#decoder = new AudioDecoder({ output: (audio) => this.#writeAudio(audio), error: console.warn });
       this.#decoder.configure({ codec: "opus", sampleRate: SAMPLE_RATE, numberOfChannels: 1 });
     }
-    this.#pendingPositions.push(position);
-    const timestamp = (position / SAMPLES_PER_MS) * 1000;
+    this.#pendingSpans.push(span);
+    const timestamp = (span.position / SAMPLES_PER_MS) * 1000;
     this.#decoder.decode(new EncodedAudioChunk({ type: "key", timestamp, data }));
   }
 
   /** @param {AudioData} audio */
   #writeAudio(audio) {
-    // The last sample is repeated. It fills the gap when drift correction delays the next frame.
-    const samples = new Float32Array(audio.numberOfFrames + 1);
-    audio.copyTo(samples, { planeIndex: 0, format: "f32-planar" });
+    const decoded = new Float32Array(audio.numberOfFrames);
+    audio.copyTo(decoded, { planeIndex: 0, format: "f32-planar" });
     audio.close();
-    samples[samples.length - 1] = samples[samples.length - 2];
+    const span = this.#pendingSpans.shift();
+    if (!span || decoded.length === 0) return;
+    const samples = resampleFrame(decoded, span.length, this.#lastSample);
+    this.#lastSample = decoded[decoded.length - 1];
     this.peakLevel = samples.reduce((peak, sample) => Math.max(peak, Math.abs(sample)), this.peakLevel);
-    const position = this.#pendingPositions.shift() ?? 0;
-    if (this.isAudible) this.#mixer.writeSamples(this.#slot, position, samples);
+    if (this.isAudible) this.#mixer.writeSamples(Number.parseInt(this.grant), span.position, samples);
   }
 }

@@ -1,5 +1,6 @@
 /** @file Receives, decodes and schedules all audio, so that a busy main thread cannot delay it. */
 
+import { openAudioSocket } from "../media/frame-socket.js";
 import { reconcileMap } from "../reconcile.js";
 import { SourcePlayer } from "./source-player.js";
 import { SAMPLES_PER_MS } from "./timeline.js";
@@ -16,6 +17,11 @@ const CLOSE_DELAY_MS = 500;
 
 /** @type {Map<string, SourcePlayer>} */
 const players = new Map();
+/**
+ * The players of `players`, and those of the speakers that have just left.
+ * @type {Map<string, SourcePlayer>}
+ */
+const openPlayers = new Map();
 /** @type {MessagePort} */
 let mixerPort;
 /** The time from capture to rendering. */
@@ -47,7 +53,22 @@ function handleRenderProgress(position) {
   if (now - renderTime > RENDER_TIMEOUT_MS) clockOrigins = [];
   renderTime = now;
   if (clockOrigins.push(now - position / SAMPLES_PER_MS) > CLOCK_HISTORY_LENGTH) clockOrigins.shift();
-  for (const player of players.values()) player.concealUntil(position + CONCEALMENT_LEAD);
+  for (const player of openPlayers.values()) player.concealUntil(position + CONCEALMENT_LEAD);
+}
+
+/** @param {string} grant */
+function openPlayer(grant) {
+  const player = new SourcePlayer(grant, mixer);
+  openPlayers.set(grant, player);
+  return player;
+}
+
+/** @param {SourcePlayer} player */
+function closePlayerLater(player) {
+  setTimeout(() => {
+    player.close();
+    if (openPlayers.get(player.grant) === player) openPlayers.delete(player.grant);
+  }, CLOSE_DELAY_MS);
 }
 
 function sendReports() {
@@ -68,13 +89,9 @@ onmessage = (
     return;
   }
   delayMs = data.delayMs;
-  reconcileMap(
-    players,
-    data.grants,
-    (grant) => new SourcePlayer(grant, mixer),
-    (player) => setTimeout(() => player.close(), CLOSE_DELAY_MS),
-  );
+  reconcileMap(players, data.grants, openPlayer, closePlayerLater);
   for (const [grant, player] of players) player.isAudible = !data.ownGrants.includes(grant);
 };
 
+openAudioSocket((grant, frame) => openPlayers.get(grant)?.playFrame(frame));
 setInterval(sendReports, REPORT_INTERVAL_MS);

@@ -1,8 +1,10 @@
-/** @file Receives the encoded frames of one source, and converts their times to this thread's clock. */
+/** @file Receives the encoded frames of the sources, and converts their times to this thread's clock. */
 
 import { ReconnectingSocket } from "../socket.js";
 
 const HEADER_BYTES = 23;
+/** A slot index and a 64-bit nonce precede each frame of `/api/audio`. */
+const GRANT_BYTES = 9;
 const KEYFRAME_FLAG = 1;
 const SUPERSEDED_FLAG = 2;
 /** The largest rate difference between the station's clock and the browser's that is followed. */
@@ -27,13 +29,32 @@ const MAX_BACKLOG_MS = 1000;
  * @param {(frame: Frame) => void} onFrame
  */
 export function openFrameSocket(grant, kind, onFrame) {
+  return openSocket(`streams/${grant}/${kind}`, 0, onFrame);
+}
+
+/**
+ * Opens the audio of every speaker.
+ * @param {(grant: string, frame: Frame) => void} onFrame
+ */
+export function openAudioSocket(onFrame) {
+  return openSocket("audio", GRANT_BYTES, (frame, prefix) =>
+    onFrame(`${prefix.getUint8(0)}-${prefix.getBigUint64(1).toString(16).padStart(16, "0")}`, frame),
+  );
+}
+
+/**
+ * @param {string} path
+ * @param {number} prefixLength The number of bytes before each frame's header.
+ * @param {(frame: Frame, prefix: DataView) => void} onFrame
+ */
+function openSocket(path, prefixLength, onFrame) {
   // The smallest difference between arrival and send time is the offset between the two clocks.
   let clockOffset = Infinity;
   let previousArrivalTime = 0;
-  const socket = new ReconnectingSocket(`streams/${grant}/${kind}`, {
+  const socket = new ReconnectingSocket(path, {
     onOpen: () => (clockOffset = Infinity),
     onMessage: (/** @type {ArrayBuffer} */ message) => {
-      const header = new DataView(message);
+      const header = new DataView(message, prefixLength);
       const now = performance.now();
       const transitTime = now - Number(header.getBigInt64(0)) / 1000;
       clockOffset = Math.min(transitTime, clockOffset + (now - previousArrivalTime) * MAX_CLOCK_DRIFT);
@@ -42,14 +63,17 @@ export function openFrameSocket(grant, kind, onFrame) {
         socket.reconnect();
         return;
       }
-      onFrame({
-        captureTime: Number(header.getBigInt64(8)) / 1000 + clockOffset,
-        rtpTimestamp: header.getUint32(16),
-        scene: header.getUint16(20),
-        isKeyframe: Boolean(header.getUint8(22) & KEYFRAME_FLAG),
-        isSuperseded: Boolean(header.getUint8(22) & SUPERSEDED_FLAG),
-        data: new Uint8Array(message, HEADER_BYTES),
-      });
+      onFrame(
+        {
+          captureTime: Number(header.getBigInt64(8)) / 1000 + clockOffset,
+          rtpTimestamp: header.getUint32(16),
+          scene: header.getUint16(20),
+          isKeyframe: Boolean(header.getUint8(22) & KEYFRAME_FLAG),
+          isSuperseded: Boolean(header.getUint8(22) & SUPERSEDED_FLAG),
+          data: new Uint8Array(message, prefixLength + HEADER_BYTES),
+        },
+        new DataView(message, 0, prefixLength),
+      );
     },
   });
   return socket;

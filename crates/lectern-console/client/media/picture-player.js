@@ -18,6 +18,12 @@ export const DECODER_CONFIG = {
 /** A decoder that is this far behind skips to the next keyframe. */
 const MAX_DECODE_LAG_MS = 300;
 
+/**
+ * A decoder keeps the newest pictures of a stream that may reorder them, until further frames
+ * arrive. It is flushed once none has arrived for this long.
+ */
+const FLUSH_DELAY_MS = 250;
+
 export class PicturePlayer {
   #grant;
   #kind;
@@ -33,6 +39,18 @@ export class PicturePlayer {
    */
   #pendingFrames = new Map();
   #chunkCount = 0;
+  /**
+   * The frames since the newest keyframe. A flushed decoder needs them again.
+   * @type {Frame[]}
+   */
+  #chain = [];
+  #isFlushed = false;
+  #flushTimer = 0;
+  /**
+   * The newest frame that a flush brought out early. B-frames that precede it must not follow it.
+   * @type {Frame | null}
+   */
+  #flushedFrame = null;
   /** The last time at which the decoder had output the station's newest frame. */
   #upToDateTime = performance.now();
 
@@ -87,6 +105,7 @@ export class PicturePlayer {
     if (this.#decoder?.state === "configured") this.#decoder.close();
     this.#decoder = null;
     this.#pendingFrames.clear();
+    clearTimeout(this.#flushTimer);
   }
 
   /** Replaces a failed or reclaimed decoder. The new connection resends the reference chain. */
@@ -109,10 +128,28 @@ export class PicturePlayer {
       this.#recover();
       return;
     }
+    if (frame.isKeyframe) [this.#chain, this.#flushedFrame] = [[], null];
+    if (this.#isFlushed) for (const earlier of this.#chain) this.#submitFrame({ ...earlier, isSuperseded: true });
+    this.#isFlushed = false;
+    this.#chain.push({ ...frame });
+    this.#submitFrame(frame);
+    clearTimeout(this.#flushTimer);
+    this.#flushTimer = setTimeout(() => this.#flushDecoder(), FLUSH_DELAY_MS);
+  }
+
+  #flushDecoder() {
+    if (this.#pendingFrames.size === 0) return;
+    this.#isFlushed = true;
+    // A failure is also reported to the decoder's error callback.
+    this.#decoder?.flush().catch(() => {});
+  }
+
+  /** @param {Frame} frame */
+  #submitFrame(frame) {
     const timestamp = this.#chunkCount++;
     this.#pendingFrames.set(timestamp, { frame, submitTime: performance.now() });
     try {
-      this.#decoder.decode(
+      this.#decoder?.decode(
         new EncodedVideoChunk({ type: frame.isKeyframe ? "key" : "delta", timestamp, data: frame.data }),
       );
     } catch {
@@ -141,10 +178,12 @@ export class PicturePlayer {
   /** @param {VideoFrame} picture */
   #schedulePicture(picture) {
     const frame = this.#takePendingFrame(picture.timestamp);
-    if (!frame || frame.isSuperseded) {
+    const isOvertaken = frame && this.#flushedFrame && ((frame.rtpTimestamp - this.#flushedFrame.rtpTimestamp) | 0) < 0;
+    if (!frame || frame.isSuperseded || isOvertaken) {
       picture.close();
       return;
     }
+    this.#flushedFrame = this.#isFlushed ? frame : null;
     const dueTime = this.#getDelay ? frame.captureTime + this.#getDelay() : performance.now();
     this.#queue.addPicture(picture, frame, dueTime);
   }

@@ -1,0 +1,223 @@
+//! Sends the state and the media to the viewers of one listener.
+//!
+//! Viewers never lock the station: one hub per thread reads from it, whatever their number. Audio
+//! has its own thread and sockets, so that a keyframe for every viewer cannot delay it. See
+//! `journal/classroom-fanout.md`.
+
+mod media;
+mod socket;
+mod state;
+
+use std::io;
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use axum::extract::{FromRef, FromRequestParts, Path, State};
+use axum::http::StatusCode;
+use axum::http::request::Parts;
+use axum::response::Response;
+use axum::routing::get;
+use axum::{Extension, Json};
+use lectern_station::StationHandle;
+use lectern_types::MediaKind;
+use serde_json::{Value, json};
+use tokio::sync::mpsc;
+
+use self::media::{FeedRequest, Selection, run_media_hub, send_frames};
+use self::socket::{Handshake, ViewerSocket};
+pub(crate) use self::state::StateReader;
+use self::state::{StateRequest, run_state_hub, send_updates};
+use crate::api::GrantText;
+use crate::error::ApiError;
+use crate::limits::ConnectionLimits;
+use crate::listener::ClientAddress;
+use crate::pool::ConnectionPool;
+use crate::router::Routes;
+use crate::runtime::RuntimeThread;
+
+/// Pictures yield the processor to the station's encoders and to audio.
+const PICTURE_NICE_INCREMENT: i32 = 5;
+
+pub(crate) struct Fanout {
+    pub viewers: ConnectionPool,
+    station: StationHandle,
+    state_hub: mpsc::UnboundedSender<StateRequest>,
+    audio: MediaThread,
+    pictures: MediaThread,
+}
+
+struct MediaThread {
+    thread: RuntimeThread,
+    hub: mpsc::UnboundedSender<FeedRequest>,
+    streams: ConnectionPool,
+}
+
+impl MediaThread {
+    fn spawn(
+        station: &StationHandle,
+        name: String,
+        nice_increment: i32,
+        stream_count: usize,
+    ) -> io::Result<Self> {
+        let thread = RuntimeThread::spawn(name, nice_increment)?;
+        let (hub, requests) = mpsc::unbounded_channel();
+        thread
+            .handle
+            .spawn(run_media_hub(station.clone(), requests));
+        Ok(Self {
+            thread,
+            hub,
+            streams: ConnectionPool::new(stream_count),
+        })
+    }
+}
+
+impl Fanout {
+    /// Starts the threads, whose names begin with `name`. They sleep while there is no viewer.
+    pub fn start(
+        name: &str,
+        station: &StationHandle,
+        limits: ConnectionLimits,
+        read_state: StateReader,
+    ) -> io::Result<Arc<Self>> {
+        let audio = MediaThread::spawn(
+            station,
+            format!("{name}-audio"),
+            0,
+            limits.audio_stream_count,
+        )?;
+        let pictures = MediaThread::spawn(
+            station,
+            format!("{name}-video"),
+            PICTURE_NICE_INCREMENT,
+            limits.picture_stream_count,
+        )?;
+        let (state_hub, requests) = mpsc::unbounded_channel();
+        // This hub locks the station often, which a thread of low priority must not do.
+        audio
+            .thread
+            .handle
+            .spawn(run_state_hub(station.clone(), read_state, requests));
+        Ok(Arc::new(Self {
+            viewers: ConnectionPool::new(limits.viewer_count),
+            station: station.clone(),
+            state_hub,
+            audio,
+            pictures,
+        }))
+    }
+
+    fn describe_overload(&self) -> ApiError {
+        let message = format!(
+            "the station is at its limit of {} viewers; try again later",
+            self.viewers.capacity
+        );
+        ApiError::new(StatusCode::SERVICE_UNAVAILABLE, message)
+    }
+}
+
+/// A viewer's request for a WebSocket.
+pub(crate) struct ViewerRequest {
+    fanout: Arc<Fanout>,
+    address: IpAddr,
+    handshake: Handshake,
+}
+
+impl<S: Sync> FromRequestParts<S> for ViewerRequest
+where
+    Arc<Fanout>: FromRef<S>,
+{
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, ApiError> {
+        let ClientAddress(address) = *parts
+            .extensions
+            .get()
+            .expect("the listener adds the address");
+        Ok(Self {
+            fanout: Arc::from_ref(state),
+            address,
+            handshake: Handshake::from_request_parts(parts, state).await?,
+        })
+    }
+}
+
+impl ViewerRequest {
+    /// Serves `/api/events`. With `on_pong`, the client is pinged, and each of its answers is reported.
+    pub fn send_events(
+        self,
+        on_pong: Option<impl Fn() + Send + Sync + 'static>,
+    ) -> Result<Response, ApiError> {
+        let fanout = self.fanout.clone();
+        let hub = fanout.state_hub.clone();
+        self.accept(&fanout.viewers, &fanout.pictures.thread, |socket| {
+            send_updates(socket, hub, on_pong)
+        })
+    }
+
+    fn send_media(self, selection: Selection) -> Result<Response, ApiError> {
+        let fanout = self.fanout.clone();
+        let media = if selection.is_audio() {
+            &fanout.audio
+        } else {
+            &fanout.pictures
+        };
+        let (station, hub) = (fanout.station.clone(), media.hub.clone());
+        self.accept(&media.streams, &media.thread, move |socket| {
+            send_frames(socket, station, hub, selection)
+        })
+    }
+
+    fn accept<Connection: Future<Output = io::Result<()>> + Send>(
+        self,
+        pool: &ConnectionPool,
+        thread: &RuntimeThread,
+        serve_socket: impl FnOnce(ViewerSocket) -> Connection + Send + 'static,
+    ) -> Result<Response, ApiError> {
+        let permit = pool
+            .acquire_permit(self.address)
+            .ok_or_else(|| self.fanout.describe_overload())?;
+        let (response, socket) = self.handshake.accept();
+        thread.handle.spawn(permit.run_connection(async move {
+            if let Err(error) = async move { serve_socket(socket.await?).await }.await {
+                tracing::debug!(%error, "a viewer's connection ended");
+            }
+        }));
+        Ok(response)
+    }
+}
+
+/// Lists the routes of the media, which are the same on every listener.
+pub(crate) fn list_routes<S: Clone + Send + Sync + 'static>() -> Routes<S>
+where
+    Arc<Fanout>: FromRef<S>,
+{
+    vec![
+        ("/api/viewers", get(get_viewers)),
+        (
+            "/api/audio",
+            get(async |request: ViewerRequest| request.send_media(Selection::AllAudio)),
+        ),
+        ("/api/streams/{grant}/{kind}", get(open_stream)),
+    ]
+}
+
+async fn open_stream(
+    Path((grant, kind)): Path<(GrantText, MediaKind)>,
+    request: ViewerRequest,
+) -> Result<Response, ApiError> {
+    request.send_media(Selection::Stream(grant.0, kind))
+}
+
+/// Tells a page why its WebSocket failed, which browsers do not reveal.
+async fn get_viewers(
+    State(fanout): State<Arc<Fanout>>,
+    Extension(ClientAddress(address)): Extension<ClientAddress>,
+) -> Json<Value> {
+    let viewers = &fanout.viewers;
+    Json(json!({
+        "count": viewers.get_count(),
+        "limit": viewers.capacity,
+        "is_full": !viewers.has_room_for(address),
+    }))
+}

@@ -1,0 +1,103 @@
+//! Accepts HTTP connections within fixed limits of count, memory and idle time.
+
+use std::io::{self, Write};
+use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
+
+use axum::Router;
+use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use socket2::{Domain, SockRef, Socket, Type};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+
+use crate::pool::ConnectionPool;
+
+/// Fits a hall that connects at once.
+const LISTEN_BACKLOG: i32 = 4096;
+/// The kernel doubles this value. It bounds the memory of a stalled client.
+const SEND_BUFFER_BYTES: usize = 128 * 1024;
+/// The kernel resets a connection that accepts no data for this long, even after it was closed.
+const UNACKNOWLEDGED_DATA_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a connection may take to start its next request.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+const MAX_HEADER_BYTES: usize = 32 * 1024;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+const OVERLOAD_RESPONSE: &str = "HTTP/1.1 503 Service Unavailable\r\n\
+    content-type: application/json\r\nretry-after: 5\r\nconnection: close\r\n\r\n\
+    {\"error\":\"the station has too many open connections; try again in a few seconds\"}";
+
+/// The client's address, as an extension of every request.
+#[derive(Clone, Copy)]
+pub(crate) struct ClientAddress(pub IpAddr);
+
+/// Binds `address`, within a runtime. Accepted connections inherit the socket's options.
+pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = Socket::new(
+        Domain::for_address(address),
+        Type::STREAM.nonblocking(),
+        None,
+    )?;
+    socket.set_reuse_address(true)?;
+    socket.set_tcp_nodelay(true)?;
+    socket.set_send_buffer_size(SEND_BUFFER_BYTES)?;
+    socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_DATA_TIMEOUT))?;
+    socket.bind(&address.into())?;
+    socket.listen(LISTEN_BACKLOG)?;
+    TcpListener::from_std(socket.into())
+}
+
+/// Serves `router` on at most `max_count` connections, not counting those upgraded to WebSockets.
+pub(crate) async fn accept_connections(listener: TcpListener, router: Router, max_count: usize) {
+    let pool = ConnectionPool::new(max_count);
+    loop {
+        match listener.accept().await {
+            Ok((stream, client)) => match pool.acquire_permit(client.ip()) {
+                Some(permit) => {
+                    tokio::spawn(permit.run_connection(serve_http(
+                        stream,
+                        client.ip(),
+                        router.clone(),
+                    )));
+                }
+                None => refuse_connection(&stream),
+            },
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept an HTTP connection");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+            }
+        }
+        // Accepted connections finish their requests before more of a burst is accepted.
+        tokio::task::yield_now().await;
+    }
+}
+
+fn refuse_connection(stream: &TcpStream) {
+    let socket = SockRef::from(stream);
+    // Closing a socket with unread data would reset it, and the client could lose the response.
+    _ = io::Read::read(&mut &*socket, &mut [0; 4096]);
+    _ = (&*socket).write_all(OVERLOAD_RESPONSE.as_bytes());
+}
+
+async fn serve_http(
+    stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    address: IpAddr,
+    router: Router,
+) {
+    let router = TowerToHyperService::new(router);
+    let service = service_fn(|mut request: hyper::Request<_>| {
+        request.extensions_mut().insert(ClientAddress(address));
+        router.call(request)
+    });
+    let connection = http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(IDLE_TIMEOUT)
+        .max_buf_size(MAX_HEADER_BYTES)
+        .serve_connection(TokioIo::new(stream), service)
+        .with_upgrades();
+    if let Err(error) = connection.await {
+        tracing::debug!(%error, "an HTTP connection failed");
+    }
+}
