@@ -45,16 +45,25 @@ pub fn build_packet(
     send_time: Micros,
     wire_byte_count: u32,
 ) -> BusRecord {
+    build_grant_packet((sender, GRANT), kind, send_time, wire_byte_count)
+}
+
+fn build_grant_packet(
+    (sender, grant): (StationIndex, GrantId),
+    kind: PacketKind,
+    send_time: Micros,
+    wire_byte_count: u32,
+) -> BusRecord {
     let header = Header {
         kind,
-        grant: GRANT,
+        grant,
         source_id: SourceId(0),
         sequence: 0,
         send_time: WireTime(0),
     };
     BusRecord::Packet(PacketRecord {
         sender: Some(sender),
-        slot: GRANT.slot,
+        slot: grant.slot,
         send_time,
         queue_delay: 0,
         delivery_delay: 270 * MILLISECOND,
@@ -233,4 +242,63 @@ pub fn add_successor(records: &mut Records, kind: MediaKind) {
             }),
         );
     }
+}
+
+/// Applies `alter` to every view of `station` from `time_s` on.
+fn alter_views(
+    records: &mut Records,
+    station: StationIndex,
+    time_s: f64,
+    alter: impl Fn(&mut FloorView),
+) {
+    let log = records.get_log(station);
+    log.sort_by_key(|record| record.time);
+    let time = to_micros(time_s);
+    let current = log
+        .iter()
+        .rfind(|record| record.time <= time && matches!(record.event, StationEvent::Floor(_)));
+    let event = current.map_or(StationEvent::Floor(Box::default()), |record| {
+        record.event.clone()
+    });
+    log.push(StationRecord { time, event });
+    for record in log.iter_mut().filter(|record| record.time >= time) {
+        if let StationEvent::Floor(view) = &mut record.event {
+            alter(view);
+        }
+    }
+}
+
+/// `station` wins `grant` at `time_s` with no sources, and then sends a packet of `kind` every 100 ms.
+pub fn add_holder(
+    records: &mut Records,
+    station: StationIndex,
+    grant: GrantId,
+    time_s: f64,
+    kind: PacketKind,
+) {
+    records.add_command(
+        station,
+        time_s,
+        CommandSummary::RequestFloor(MediaSet::default()),
+    );
+    alter_views(records, station, time_s, |view| {
+        view.floor_status = FloorStatus::OnAir(grant)
+    });
+    let send_times = (to_micros(time_s)..END).step_by(100_000);
+    records
+        .bus
+        .extend(send_times.map(|time| build_grant_packet((station, grant), kind, time, 150)));
+}
+
+/// Makes `station` name the grant of the station `holder` from `time_s` on.
+pub fn name_holder(
+    records: &mut Records,
+    station: StationIndex,
+    (holder, grant): (StationIndex, GrantId),
+    time_s: f64,
+) {
+    alter_views(records, station, time_s, |view| {
+        let name = format!("station-{holder}").into();
+        view.slots[grant.slot.index()] = SlotState::Held(Holder { grant, name });
+    });
 }

@@ -1,11 +1,14 @@
 //! Each numeric limit of the promises, from both sides, on the idealized run.
 
 use lectern_trace::*;
-use lectern_types::{FloorStatus, FloorView, MediaKind, MediaSet, PresenterStatus};
+use lectern_types::{
+    FloorStatus, FloorView, GrantId, Holder, MediaKind, MediaSet, PresenterStatus,
+};
 use lectern_wire::PacketKind;
 
 use crate::ideal_run::{
-    GRANT, add_description, add_successor, build_ideal_run, build_packet, build_view,
+    GRANT, add_description, add_holder, add_successor, build_ideal_run, build_packet, build_view,
+    name_holder,
 };
 use crate::records::{Records, to_micros};
 
@@ -41,96 +44,8 @@ pub fn delay_naming(records: &mut Records, time_s: f64) {
     records.add_view(1, time_s, build_view(true, FloorStatus::Idle));
 }
 
-fn drop_holder(records: &mut Records, station: StationIndex, time_s: f64) {
+pub fn drop_holder(records: &mut Records, station: StationIndex, time_s: f64) {
     records.add_view(station, time_s, build_view(false, FloorStatus::Idle));
-}
-
-#[test]
-fn agreement_allows_3_s() {
-    assert_limit("agreement", [4.0, 4.001], delay_naming);
-}
-
-#[test]
-fn agreement_timer_restarts_only_for_a_fade_over_200_ms() {
-    assert_limit("agreement", [2.201, 2.2], |records, fade_end_s| {
-        delay_naming(records, 5.0);
-        records.add_impairment(1, ImpairmentKind::DownlinkFade, 2.0, fade_end_s);
-    });
-}
-
-#[test]
-fn random_loss_is_an_outage_only_above_5_percent() {
-    assert_limit("agreement", [5.1, 5.0], |records, percent| {
-        delay_naming(records, 5.0);
-        records.bus.push(BusRecord::LossRate {
-            station: 1,
-            time: 0,
-            percent,
-        });
-    });
-}
-
-#[test]
-fn silent_holder_is_gone_within_8_s_even_at_a_cut_station() {
-    assert_limit("agreement", [18.0, 18.01], |records, time_s| {
-        set_outcome(records, 10.0, 30.0, DeliveryOutcome::UplinkCut);
-        records.add_runner_event(10.0, RunnerEvent::Kill(0));
-        records.add_impairment(1, ImpairmentKind::DownlinkCut, 12.0, 30.0);
-        drop_holder(records, 1, time_s);
-        drop_holder(records, 2, 16.0);
-    });
-}
-
-#[test]
-fn silent_holder_is_gone_within_8_s_in_its_own_view() {
-    assert_limit("agreement", [18.0, 18.01], |records, time_s| {
-        set_outcome(records, 10.0, 30.0, DeliveryOutcome::UplinkCut);
-        records.add_impairment(0, ImpairmentKind::UplinkCut, 10.0, 30.0);
-        records.add_view(0, time_s, build_view(false, FloorStatus::Suspended(GRANT)));
-        drop_holder(records, 1, 16.0);
-        drop_holder(records, 2, 16.0);
-    });
-}
-
-#[test]
-fn known_silent_holder_must_be_named_however_much_an_outage_hid() {
-    // The last packet arrives at 10.27 s.
-    for cut_start_s in [6.0, 8.26, 8.28] {
-        assert_limit("agreement", [false, true], |records, is_forgotten| {
-            set_outcome(records, 10.0, 14.9, DeliveryOutcome::UplinkCut);
-            records.add_impairment(1, ImpairmentKind::DownlinkCut, cut_start_s, 10.5);
-            if is_forgotten {
-                records.add_view(1, 14.0, FloorView::default());
-                records.add_view(1, 15.2, build_view(true, FloorStatus::Idle));
-            }
-        });
-    }
-}
-
-#[test]
-fn outage_of_an_unestablished_holder_does_not_restart_the_timer() {
-    assert_limit("agreement", [4.0, 4.001], |records, time_s| {
-        records.add_impairment(0, ImpairmentKind::UplinkFade, 2.0, 2.25);
-        set_outcome(records, 2.0, 2.25, DeliveryOutcome::UplinkFade);
-        delay_naming(records, time_s);
-        remove_views(records, 2);
-        records.add_view(2, 4.0, build_view(true, FloorStatus::Idle));
-    });
-}
-
-#[test]
-fn uninformed_station_says_unknown_and_never_free() {
-    assert_limit(
-        "agreement",
-        [FloorView::default(), build_view(false, FloorStatus::Idle)],
-        |records, view| {
-            set_outcome(records, 10.0, 14.9, DeliveryOutcome::UplinkCut);
-            records.set_spawn_time(1, 11.0);
-            delay_naming(records, 15.2);
-            records.add_view(1, 11.5, view);
-            records.add_view(1, 12.0, FloorView::default());
-        },
-    );
 }
 
 #[test]
@@ -139,16 +54,6 @@ fn screen_may_be_2_s_old() {
     assert_limit("screen_freshness", [13.0, 13.001], |records, time_s| {
         records.remove_outputs(1, MediaKind::Screen, 11.0, 12.0);
         records.find_output(1, MediaKind::Screen, 12.0).time = to_micros(time_s);
-    });
-}
-
-#[test]
-fn suspension_is_an_outage_only_if_echoes_were_lost() {
-    assert_limit("screen_freshness", [0, 2], |records, cut_station| {
-        records.add_impairment(cut_station, ImpairmentKind::DownlinkCut, 5.0, 15.0);
-        records.add_view(0, 10.0, build_view(true, FloorStatus::Suspended(GRANT)));
-        records.add_view(0, 16.0, build_view(true, FloorStatus::OnAir(GRANT)));
-        records.remove_outputs(1, MediaKind::Screen, 10.0, 16.0);
     });
 }
 
@@ -260,12 +165,19 @@ fn floor_progress_allows_10_s_and_ignores_short_fades() {
 }
 
 #[test]
-fn description_gets_3_s_plus_1_s_per_4_kb() {
-    assert_limit("state_sync", [15.0, 15.001], |records, time_s| {
-        let description = Digest::from_text(&"x".repeat(8000));
-        records.add_command(0, 10.0, CommandSummary::SetDescription(description));
-        (0..3).for_each(|station| add_description(records, station, time_s, description));
-    });
+fn description_gets_3_s_plus_1_s_per_4_kb_and_more_in_a_smaller_slot() {
+    for (slot_rate_kbps, times_s) in [
+        (9000, [15.0, 15.001]),
+        (5000, [15.0, 15.001]),
+        (2500, [17.0, 17.001]),
+    ] {
+        assert_limit("state_sync", times_s, |records, time_s| {
+            records.get_run_info().slot_rate_kbps = slot_rate_kbps;
+            let description = Digest::from_text(&"x".repeat(8000));
+            records.add_command(0, 10.0, CommandSummary::SetDescription(description));
+            (0..3).for_each(|station| add_description(records, station, time_s, description));
+        });
+    }
 }
 
 #[test]
@@ -291,9 +203,12 @@ fn channel_budget_has_a_5_s_window_for_claims_and_1_s_otherwise() {
             kilobit_counts,
             |records, kilobit_count| {
                 records.get_run_info().slot_rate_kbps = 100;
+                records
+                    .iter_packets()
+                    .for_each(|packet| packet.byte_count = 0);
                 records.bus.extend(
                     (0..kilobit_count)
-                        .map(|index| build_packet(0, kind, to_micros(10.0) + index, 125)),
+                        .map(|index| build_packet(1, kind, to_micros(10.0) + index, 125)),
                 );
             },
         );
@@ -305,7 +220,10 @@ fn screen_is_stale_while_another_senders_frame_covers_it() {
     assert_limit(
         "screen_freshness",
         [MediaKind::Video, MediaKind::Screen],
-        add_successor,
+        |records, kind| {
+            add_successor(records, kind);
+            records.add_command(1, 21.0, CommandSummary::ReleaseFloor);
+        },
     );
 }
 
@@ -338,4 +256,34 @@ fn cold_deadline_uses_the_largest_size_during_the_wait() {
             (0..3).for_each(|station| add_description(records, station, time_s, description));
         });
     }
+}
+
+#[test]
+fn pointer_comes_only_from_the_presenter_that_the_station_names() {
+    assert_limit("state_sync", [true, false], |records, is_named| {
+        let mut view = build_view(true, FloorStatus::Idle);
+        view.presenter = is_named.then(|| Holder {
+            grant: GRANT,
+            name: "station-0".into(),
+        });
+        records.add_impairment(1, ImpairmentKind::DownlinkCut, 5.0, 30.0);
+        records.add_view(1, 10.0, view);
+        let state = StateSummary {
+            presenter: Some(GRANT),
+            rectangles: Digest::from_text("rectangles"),
+            ..Default::default()
+        };
+        records.add_station_event(1, 10 * SECOND, StationEvent::State(Box::new(state)));
+    });
+}
+
+#[test]
+fn nobody_can_pre_empt_an_established_grant() {
+    assert_limit("floor_stability", [false, true], |records, is_followed| {
+        let rival = GrantId { nonce: 2, ..GRANT };
+        add_holder(records, 1, rival, 10.0, PacketKind::Control);
+        if is_followed {
+            name_holder(records, 2, (1, rival), 10.3);
+        }
+    });
 }

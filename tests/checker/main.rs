@@ -1,13 +1,15 @@
-//! Tests that the checker catches breaches, and that its metrics match hand-computed values.
+//! Tests that the checker catches violations, and that its metrics match hand-computed values.
 
-mod breaches;
+mod agreement;
 mod command;
-mod excuses;
+mod exemptions;
 mod ideal_run;
 mod limits;
 mod metrics;
+mod outages;
 mod questions;
 mod records;
 #[path = "../support/mod.rs"]
 mod support;
 mod validity;
+mod violations;

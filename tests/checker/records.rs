@@ -1,6 +1,7 @@
 //! Evidence as editable records.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use lectern_check::{Report, check_evidence};
 use lectern_trace::scenario::Scenario;
@@ -200,6 +201,14 @@ impl Records {
                 None
             }
         })
+    }
+
+    /// Makes `station` lose the packets that are delivered during `span_s`.
+    pub fn lose_packets(&mut self, station: StationIndex, span_s: Range<f64>) {
+        let span = to_micros(span_s.start)..to_micros(span_s.end);
+        self.iter_packets()
+            .filter(|packet| span.contains(&(packet.send_time + packet.delivery_delay)))
+            .for_each(|packet| packet.lost_by.push(station));
     }
 
     /// Removes the frames of `kind` that `station` output from `start_s` until before `end_s`.

@@ -1,4 +1,4 @@
-//! The reasons why evidence cannot be judged.
+//! The reasons why evidence cannot be checked.
 
 use std::io;
 use std::path::PathBuf;

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::time_set::{Span, TimeSet};
 
-/// The length of continuously judged time that counts as one sample.
+/// The length of continuously checked time that counts as one sample.
 const SAMPLE_DURATION: Micros = 100 * MILLISECOND;
 /// The number of violations of one check whose evidence is retained. All are counted.
 pub const MAX_LISTED_VIOLATIONS: usize = 50;
@@ -19,6 +19,7 @@ pub enum Check {
     FrameIntegrity,
     ScreenFreshness,
     AudioPlayout,
+    MediaContinuity,
     LateJoin,
     SilentReceivers,
     FloorStability,
@@ -45,20 +46,20 @@ impl Check {
 /// The sample counts of one check.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tally {
-    /// Samples that were judged.
+    /// Samples that were checked.
     pub checked: u64,
     /// Samples that an outage or a running timer exempted.
     pub excused: u64,
-    /// Breaches. One that lasts counts once.
+    /// Violations. One that lasts counts once.
     pub violations: u64,
 }
 
-/// One breach and its evidence.
+/// One violation and its evidence.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Violation {
     /// The name of the promise or validity check.
     pub check: String,
-    /// The scenario time at which the breach began.
+    /// The scenario time at which the violation began.
     pub time_s: f64,
     /// What was expected and what the logs show.
     pub message: String,
@@ -97,7 +98,7 @@ impl Findings {
     }
 
     /// Counts one sample, which is a violation unless `is_valid`.
-    pub fn judge_sample(
+    pub fn check_sample(
         &mut self,
         check: Check,
         time: Micros,
@@ -110,26 +111,26 @@ impl Findings {
         }
     }
 
-    /// Counts the samples of `scope`, and returns the instants that `excused` leaves to be judged.
+    /// Counts the samples of `scope`, and returns the instants that `excused` leaves to be checked.
     pub fn count_time(&mut self, check: Check, scope: &TimeSet, excused: &TimeSet) -> TimeSet {
         let count_samples = |duration: Micros| (duration as u64).div_ceil(SAMPLE_DURATION as u64);
-        let judged = scope - excused;
-        self.add_checked(check, count_samples(judged.get_duration()));
+        let checked = scope - excused;
+        self.add_checked(check, count_samples(checked.get_duration()));
         self.add_excused(
             check,
-            count_samples(scope.get_duration() - judged.get_duration()),
+            count_samples(scope.get_duration() - checked.get_duration()),
         );
-        judged
+        checked
     }
 
-    /// Adds one violation for each span of `breaches`.
-    pub fn add_breaches(
+    /// Adds one violation for each span of `violations`.
+    pub fn add_violations(
         &mut self,
         check: Check,
-        breaches: &TimeSet,
+        violations: &TimeSet,
         describe: impl Fn(Micros) -> String,
     ) {
-        for span in breaches.iter() {
+        for span in violations.iter() {
             self.add_violation(check, span.start, || {
                 format!("From {}, {}", format_span(&span), describe(span.start))
             });

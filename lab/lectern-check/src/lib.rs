@@ -4,8 +4,8 @@
 //! senders' logs once, and then streams the log of each process past that index.
 
 mod error;
+mod evaluation;
 mod findings;
-mod judgement;
 mod lease;
 mod metrics;
 mod playback;
@@ -28,8 +28,8 @@ pub use crate::report::*;
 /// Judges `evidence` on the current rayon pool. Equal evidence gives an equal report.
 pub fn check_evidence(evidence: &Evidence) -> Result<Report, CheckError> {
     let truth = truth::Truth::read(evidence)?;
-    let judgement = judgement::judge_run(&truth, evidence)?;
-    Ok(report::build_report(&truth, judgement))
+    let evaluation = evaluation::evaluate_run(&truth, evidence)?;
+    Ok(report::build_report(&truth, evaluation))
 }
 
 /// Judges the evidence in `directory`, and writes `report.json` and `report.html` there.

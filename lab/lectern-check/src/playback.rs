@@ -10,7 +10,7 @@ use lectern_types::limits::SLOT_COUNT;
 use lectern_types::{FloorView, GrantId, MediaKind, Point};
 
 use crate::findings::{Check, Findings};
-use crate::terms::EXPIRY_LIMIT;
+use crate::terms::{CONVERGENCE_LIMIT, EXPIRY_LIMIT, find_agreement_exemptions};
 use crate::time_set::{FOREVER, Span, TimeSet};
 use crate::timeline::Timeline;
 use crate::truth::{Frame, Grant, GrantIndex, Process, Source, Truth};
@@ -183,7 +183,7 @@ impl<'a> Playback<'a> {
         } else {
             Check::FrameIntegrity
         };
-        findings.judge_sample(check, time, false, || {
+        findings.check_sample(check, time, false, || {
             let (id, kind) = (self.receiver.process.id, output.kind.as_str());
             format!(
                 "{id} output {kind} frame {} of grant {}, but {defect}.",
@@ -202,7 +202,9 @@ impl<'a> Playback<'a> {
                     grant_index,
                     grant,
                     source: &grant.sources[kind as usize],
-                    outages: self.receiver.combine_outages(grant),
+                    outages: self
+                        .receiver
+                        .combine_outages(grant, &grant.sources[kind as usize].outages),
                     outputs: Vec::new(),
                     switch_indices: Vec::new(),
                     displacement_times: Vec::new(),
@@ -213,12 +215,18 @@ impl<'a> Playback<'a> {
 }
 
 impl Receiver<'_> {
-    /// Returns the outages of this receiver and of the holder of `grant`, around the time it was held.
-    pub fn combine_outages(&self, grant: &Grant) -> TimeSet {
+    /// Returns the instants whose last 3 s were not clear for this receiver.
+    pub fn find_unclear_times(&self) -> TimeSet {
+        let start_up = self.span.start..self.span.start + CONVERGENCE_LIMIT;
+        &find_agreement_exemptions(&self.outages) | &start_up.into()
+    }
+
+    /// Returns the outages of this receiver and `sender_outages`, around the time that `grant` was held.
+    pub fn combine_outages(&self, grant: &Grant, sender_outages: &TimeSet) -> TimeSet {
         let window = grant.held.start - EXPIRY_LIMIT..grant.held.end + EXPIRY_LIMIT;
         self.outages
             .find_overlapping(&window)
-            .chain(grant.outages.find_overlapping(&window))
+            .chain(sender_outages.find_overlapping(&window))
             .collect()
     }
 }
@@ -228,6 +236,27 @@ impl Stream<'_> {
     pub fn split_outputs(&self, time: Micros) -> (&[Output<'_>], &[Output<'_>]) {
         self.outputs
             .split_at(self.outputs.partition_point(|output| output.time < time))
+    }
+
+    /// Iterates over the capture times in `span`, each with whether its frame was output within `limit`.
+    pub fn iter_deliveries(
+        &self,
+        span: &Span,
+        limit: Micros,
+    ) -> impl Iterator<Item = (Micros, bool)> {
+        let mut outputs = self.split_outputs(span.start).1.iter().peekable();
+        let capture_times = self.source.find_captures(span).iter();
+        capture_times.map(move |&capture_time| {
+            while outputs
+                .next_if(|output| output.frame.capture_time < capture_time)
+                .is_some()
+            {}
+            let output = outputs.next_if(|output| output.frame.capture_time == capture_time);
+            (
+                capture_time,
+                output.is_some_and(|output| output.time - capture_time <= limit),
+            )
+        })
     }
 
     /// Returns when another sender's frame first replaced `output`, or a later frame, in its slot.

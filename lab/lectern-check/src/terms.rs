@@ -16,12 +16,22 @@ pub const FRESHNESS_LIMIT: Micros = 2 * SECOND;
 pub const LEASE_DURATION: Micros = 5 * SECOND;
 /// The silence after which a grant must have ended.
 pub const EXPIRY_LIMIT: Micros = 8 * SECOND;
-/// The amount of cold state that extends its deadline by one second.
+/// The time that a sender has to adapt after its slot's capacity falls.
+pub const ADAPTATION_LIMIT: Micros = 2 * SECOND;
+/// The slot capacity for which the rates of the promises are stated.
+pub const STANDARD_SLOT_RATE_KBPS: u32 = 5000;
+/// The amount of cold state that extends its deadline by one second, in a standard slot.
 const COLD_BYTES_PER_SECOND: i64 = 4000;
 
 /// Returns the time that `byte_count` bytes of descriptions, labels and questions add to their deadline.
-pub fn get_cold_extension(byte_count: i64) -> Micros {
-    byte_count * SECOND / COLD_BYTES_PER_SECOND
+pub fn get_cold_extension(byte_count: i64, slot_rate_kbps: u32) -> Micros {
+    let standard_extension = byte_count * SECOND / COLD_BYTES_PER_SECOND;
+    (standard_extension as f64 / get_slot_scale(slot_rate_kbps)) as Micros
+}
+
+/// Returns the factor by which a holder's control rates shrink in a slot of `slot_rate_kbps`.
+pub fn get_slot_scale(slot_rate_kbps: u32) -> f64 {
+    (f64::from(slot_rate_kbps) / f64::from(STANDARD_SLOT_RATE_KBPS)).min(1.0)
 }
 
 /// Lists the instants whose last `window` held an outage, other than a single short one.
@@ -38,18 +48,18 @@ pub fn list_recovery_spans(outages: &TimeSet, window: Micros) -> impl Iterator<I
 }
 
 /// Returns the instants that `outages` excuse under the timing of `agreement`.
-pub fn find_agreement_excuses(outages: &TimeSet) -> TimeSet {
+pub fn find_agreement_exemptions(outages: &TimeSet) -> TimeSet {
     list_recovery_spans(outages, CONVERGENCE_LIMIT).collect()
 }
 
 /// Returns the instants that `outages` excuse for a transfer that may take `limit`. Only what
 /// restarts the timer of `agreement` restarts this one.
-pub fn find_transfer_excuses(outages: &TimeSet, limit: Micros) -> TimeSet {
-    find_agreement_excuses(outages).offset_bounds(0, limit - CONVERGENCE_LIMIT)
+pub fn find_transfer_exemptions(outages: &TimeSet, limit: Micros) -> TimeSet {
+    find_agreement_exemptions(outages).offset_bounds(0, limit - CONVERGENCE_LIMIT)
 }
 
 /// Returns the instants that `outages` excuse under the timing of `screen_freshness`.
-pub fn find_freshness_excuses(outages: &TimeSet) -> TimeSet {
+pub fn find_freshness_exemptions(outages: &TimeSet) -> TimeSet {
     let recovering: TimeSet = list_recovery_spans(outages, 2 * FRESHNESS_LIMIT).collect();
     &recovering & &outages.offset_bounds(0, FRESHNESS_LIMIT)
 }
@@ -66,18 +76,22 @@ mod tests {
     }
 
     #[test]
-    fn single_short_outage_excuses_nothing() {
+    fn single_short_outage_exemptions_nothing() {
         let outages = build_set(&[(0, 200), (4200, 4400)]);
-        assert_eq!(find_agreement_excuses(&outages), TimeSet::default());
-        assert_eq!(find_freshness_excuses(&outages), TimeSet::default());
+        assert_eq!(find_agreement_exemptions(&outages), TimeSet::default());
+        assert_eq!(find_freshness_exemptions(&outages), TimeSet::default());
     }
 
     #[test]
     fn transfer_timer_restarts_only_for_fades_within_3_s_of_each_other() {
-        let find_excuses = |spans_ms| find_transfer_excuses(&build_set(spans_ms), 15 * SECOND);
-        assert_eq!(find_excuses(&[(0, 200), (3200, 3400)]), TimeSet::default());
+        let find_exemptions =
+            |spans_ms| find_transfer_exemptions(&build_set(spans_ms), 15 * SECOND);
         assert_eq!(
-            find_excuses(&[(0, 200), (3100, 3300)]),
+            find_exemptions(&[(0, 200), (3200, 3400)]),
+            TimeSet::default()
+        );
+        assert_eq!(
+            find_exemptions(&[(0, 200), (3100, 3300)]),
             build_set(&[(3100, 15_200)])
         );
     }
@@ -85,14 +99,20 @@ mod tests {
     #[test]
     fn long_outage_restarts_both_timers() {
         let outages = build_set(&[(0, 201)]);
-        assert_eq!(find_agreement_excuses(&outages), build_set(&[(0, 3201)]));
-        assert_eq!(find_freshness_excuses(&outages), build_set(&[(0, 2201)]));
+        assert_eq!(find_agreement_exemptions(&outages), build_set(&[(0, 3201)]));
+        assert_eq!(find_freshness_exemptions(&outages), build_set(&[(0, 2201)]));
     }
 
     #[test]
     fn two_short_outages_excuse_only_while_both_are_in_the_window() {
         let outages = build_set(&[(0, 200), (2500, 2700)]);
-        assert_eq!(find_agreement_excuses(&outages), build_set(&[(2500, 3200)]));
-        assert_eq!(find_freshness_excuses(&outages), build_set(&[(2500, 4200)]));
+        assert_eq!(
+            find_agreement_exemptions(&outages),
+            build_set(&[(2500, 3200)])
+        );
+        assert_eq!(
+            find_freshness_exemptions(&outages),
+            build_set(&[(2500, 4200)])
+        );
     }
 }

@@ -1,4 +1,4 @@
-//! Sets of instants. Promises are judged at every instant by set algebra, not by sampling.
+//! Sets of instants. Promises are checked at every instant by set algebra, not by sampling.
 
 use std::ops::{BitAnd, BitOr, Range, Sub};
 

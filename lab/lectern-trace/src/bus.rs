@@ -19,7 +19,7 @@ pub type BusLogWriter<W> = LogWriter<BusRecord, W>;
 pub enum BusRecord {
     /// A packet and its outcome.
     Packet(PacketRecord),
-    /// A fade or a cut.
+    /// A fade, a cut or a change of capacity.
     Impairment(Impairment),
     /// The random downlink loss of a station: its initial rate, and every change.
     LossRate {
@@ -87,7 +87,7 @@ pub enum DeliveryOutcome {
     QueueOverflow,
 }
 
-/// A time during which one link of a station drops every packet.
+/// A time during which one link of a station drops every packet, or has another capacity.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Impairment {
     /// The station.
@@ -111,6 +111,8 @@ pub enum ImpairmentKind {
     DownlinkCut,
     /// A scripted cut of the uplink.
     UplinkCut,
+    /// A scripted capacity of the uplink, in kbit/s. Of two that overlap, the later one applies.
+    UplinkRate(u32),
 }
 
 /// A periodic sample of the emulator's health.

@@ -70,7 +70,7 @@ impl FloorAccess {
             .find_span(grant.held.start - 1)
             .map_or(grant.held.start, |wait| wait.start);
         let is_warm = truth
-            .channel_activity
+            .on_air_times
             .overlaps(&(start - ANNOUNCEMENT_INTERVAL..start));
         if is_warm {
             &mut self.warm
@@ -79,9 +79,9 @@ impl FloorAccess {
         }
         .add_samples(play_time - start, 1);
         let mut unreleased = truth
-            .iter_tenures(role)
-            .filter(|tenure| tenure.holding.span.end > start);
-        if unreleased.any(|tenure| tenure.occupied.iter().any(|span| span.end == start)) {
+            .iter_role_grants(role)
+            .filter(|role_grant| role_grant.period.span.end > start);
+        if unreleased.any(|role_grant| role_grant.leases.iter().any(|span| span.end == start)) {
             self.takeover
                 .add_samples(play_time - start + LEASE_DURATION, 1);
         }
@@ -108,6 +108,6 @@ pub fn count_grants(leases: &[Lease], end: Micros) -> usize {
     let established = leases
         .iter()
         .filter(|lease| lease.established.start < lease.established.end.min(end));
-    let slot_leases = established.filter(|lease| lease.tenure.role != Role::Presenter);
+    let slot_leases = established.filter(|lease| lease.role_grant.role != Role::Presenter);
     BTreeSet::from_iter(slot_leases.map(|lease| lease.grant.id)).len()
 }

@@ -2,7 +2,6 @@
 
 use lectern_trace::{MILLISECOND, Micros};
 use lectern_types::MediaKind;
-use lectern_types::limits::LIP_SYNC_LIMIT;
 
 use super::{Histogram, Mean, Metric, find_measured_times};
 use crate::playback::{Receiver, Stream};
@@ -60,7 +59,8 @@ impl Reception {
             faded_send_times.offset_bounds(-AUDIO_FRAME_DURATION, -last_send_offset);
         for span in measured.offset_bounds(0, -limit).iter() {
             let frame_count = stream.source.find_captures(&span).len() as f64;
-            let lost_count = iter_deliveries(stream, &span, limit)
+            let lost_count = stream
+                .iter_deliveries(&span, limit)
                 .filter(|(_, is_on_time)| !is_on_time)
                 .count();
             let floor_count: usize = unrecoverable
@@ -75,10 +75,10 @@ impl Reception {
     }
 
     fn add_video(&mut self, truth: &Truth, stream: &Stream, measured: &TimeSet) {
-        let limit = truth.run.info.playout_delay + LIP_SYNC_LIMIT.as_micros() as Micros;
+        let limit = stream.source.get_output_limit(&truth.run.info);
         for span in measured.offset_bounds(0, -limit).iter() {
             let mut freeze_start = None;
-            for (capture_time, is_on_time) in iter_deliveries(stream, &span, limit) {
+            for (capture_time, is_on_time) in stream.iter_deliveries(&span, limit) {
                 self.video_loss.add_total(f64::from(!is_on_time), 1.0);
                 if is_on_time {
                     self.video_freezes
@@ -168,28 +168,4 @@ impl Reception {
             ),
         ]
     }
-}
-
-/// Iterates over the capture times in `span`, each with whether its frame was output within `limit`.
-fn iter_deliveries<'a>(
-    stream: &'a Stream,
-    span: &Span,
-    limit: Micros,
-) -> impl Iterator<Item = (Micros, bool)> + use<'a> {
-    let mut outputs = stream.split_outputs(span.start).1.iter().peekable();
-    stream
-        .source
-        .find_captures(span)
-        .iter()
-        .map(move |&capture_time| {
-            while outputs
-                .next_if(|output| output.frame.capture_time < capture_time)
-                .is_some()
-            {}
-            let output = outputs.next_if(|output| output.frame.capture_time == capture_time);
-            (
-                capture_time,
-                output.is_some_and(|output| output.time - capture_time <= limit),
-            )
-        })
 }

@@ -1,17 +1,21 @@
-//! Within 3 s of a change or an outage, a station names the true holders and the true presenter.
+//! After 3 clear seconds a station names the holder of each role, and it never names a false one.
 
-use lectern_trace::Micros;
-use lectern_types::Holder;
+use lectern_trace::{MILLISECOND, Micros};
+use lectern_types::{FloorView, Holder};
 
-use crate::findings::{Check, Findings, describe_outages, format_time};
+use crate::findings::{Check, Findings, describe_outages, format_time, to_milliseconds};
 use crate::lease::Lease;
 use crate::playback::Receiver;
 use crate::terms::{ANNOUNCEMENT_INTERVAL, CONVERGENCE_LIMIT, EXPIRY_LIMIT, list_recovery_spans};
-use crate::time_set::{FOREVER, Span, TimeSet};
-use crate::truth::{Grant, Role, Tenure, Truth};
+use crate::time_set::{FOREVER, Span, TimeSet, intersect_spans};
+use crate::truth::{Grant, Role, RoleGrant, Truth};
 
-/// Appends the receiver's violations to `breaches`, and counts its samples in `findings`. Returns
-/// the longest time that it took to agree, or `None` if it was never judged.
+/// A named grant is live while its `silence_ms` is below this value.
+const LIVE_LIMIT_MS: u32 = 1000;
+/// The most by which `silence_ms` plus the channel delay may understate a silence.
+const MAX_UNDERSTATEMENT: Micros = 100 * MILLISECOND;
+
+/// Returns the longest time that the receiver took to agree, or `None` if it was never checked.
 pub fn check_receiver(
     truth: &Truth,
     leases: &[Lease],
@@ -19,127 +23,221 @@ pub fn check_receiver(
     findings: &mut Findings,
 ) -> Option<Micros> {
     let times = Role::iter_all().filter_map(|role| {
-        let leases = leases
-            .iter()
-            .filter(|lease| lease.tenure.role == role)
-            .collect();
-        RoleJudge {
+        let scope = receiver.span.clone().into();
+        let clear = findings.count_time(Check::Agreement, &scope, &receiver.find_unclear_times());
+        let checker = RoleChecker {
             truth,
             receiver,
             role,
-            leases,
-        }
-        .check_views(findings)
+            clear,
+        };
+        let role_leases = leases.iter().filter(|lease| lease.role_grant.role == role);
+        let delays = Vec::from_iter(role_leases.map(|lease| checker.check_lease(lease, findings)));
+        let delay = delays
+            .into_iter()
+            .fold(checker.check_names(findings), Micros::max);
+        (checker.clear.get_duration() > 0 || delay > 0).then_some(delay)
     });
     times.max()
 }
 
-/// Judges one receiver's view of one role, which has a timer of its own.
-struct RoleJudge<'a> {
+/// Returns the instants at which `receiver`, if its last 3 s were clear, must no longer name
+/// `grant` in `role`, because the grant gave the role up before them.
+pub fn find_released_times(
+    truth: &Truth,
+    receiver: &Receiver,
+    role: Role,
+    grant: &Grant,
+) -> TimeSet {
+    let periods = Vec::from_iter(iter_wins(truth, role, grant).map(|win| &win.period.span));
+    let next_starts = periods.iter().skip(1).map(|period| period.start);
+    let released = periods.iter().zip(next_starts.chain([FOREVER]));
+    released
+        .map(|(period, next_start)| {
+            let overdue = period.end + CONVERGENCE_LIMIT..next_start;
+            let receipt_time = find_receipt_time(receiver, role, grant, period);
+            let informed = receipt_time + CONVERGENCE_LIMIT..next_start;
+            &grant.unclear_times.complement_within(&overdue) | &informed.into()
+        })
+        .collect()
+}
+
+/// Iterates over the times that `grant` won `role`, in order.
+fn iter_wins<'a>(
+    truth: &'a Truth,
+    role: Role,
+    grant: &'a Grant,
+) -> impl Iterator<Item = &'a RoleGrant> {
+    truth
+        .iter_role_grants(role)
+        .filter(|win| truth.grants[win.grant].id == grant.id)
+}
+
+/// Returns when `receiver` first received the release that ended `period`, or [`FOREVER`].
+fn find_receipt_time(receiver: &Receiver, role: Role, grant: &Grant, period: &Span) -> Micros {
+    let process = receiver.process;
+    let receipt = grant.traffic.releases.iter().find(|release| {
+        (release.ends_slot || role == Role::Presenter)
+            && release.send_time >= period.start
+            && release.delivery_time >= period.end.max(receiver.ready_time)
+            && !release.lost_by.contains(&process.id.station)
+            && !process.pauses.contains(release.delivery_time)
+    });
+    receipt.map_or(FOREVER, |release| release.delivery_time)
+}
+
+/// Checks one receiver's view of one role.
+struct RoleChecker<'a> {
     truth: &'a Truth,
     receiver: &'a Receiver<'a>,
     role: Role,
-    leases: Vec<&'a Lease<'a>>,
+    /// The instants whose last 3 s were clear for the receiver.
+    clear: TimeSet,
 }
 
-impl RoleJudge<'_> {
-    fn check_views(&self, findings: &mut Findings) -> Option<Micros> {
-        let span = &self.receiver.span;
-        let timers = self.list_timers();
-        let running_timers = TimeSet::from_iter(timers.clone());
-        let start_up = TimeSet::from(span.start..span.start + CONVERGENCE_LIMIT);
-        let judged = findings.count_time(
-            Check::Agreement,
-            &span.clone().into(),
-            &(&running_timers | &start_up),
-        );
-
-        let (false_names, expired_names) = self.find_false_names();
-        let omissions = self.leases.iter().map(|lease| self.find_omissions(lease));
-        let disagreements: TimeSet = omissions.chain([false_names]).collect();
-        // A new station has 3 s to learn of a holder, but no time in which to deny a silent one.
-        let denials: TimeSet = self
-            .leases
-            .iter()
-            .map(|lease| self.find_denials(lease))
-            .collect();
-        let breach_times = TimeSet::from_iter([
-            &disagreements & &judged,
-            &(&denials & &disagreements) - &self.find_denial_excuses(&timers),
-            expired_names,
-        ]);
-        findings.add_breaches(Check::Agreement, &breach_times, |time| {
-            self.describe_breach(time)
+impl RoleChecker<'_> {
+    /// Checks clauses 1, 3 and 4. Returns the longest time that the receiver took to name the holder live.
+    fn check_lease(&self, lease: &Lease, findings: &mut Findings) -> Micros {
+        let (floor, grant) = (&self.receiver.floor, lease.grant);
+        let window = intersect_spans(&lease.span, &self.receiver.span);
+        if window.is_empty() {
+            return 0;
+        }
+        let not_live = floor.select_times(&window, |view| {
+            !lease.is_named_in(view) || view.silence_ms[grant.id.slot.index()] >= LIVE_LIMIT_MS
         });
-
-        let times = disagreements.iter().map(|disagreement| {
-            let started_timers = timers.iter().filter(|timer| timer.start < disagreement.end);
-            let restart_time = started_timers
-                .map(|timer| timer.end - CONVERGENCE_LIMIT)
-                .fold(disagreement.start, Micros::max);
-            (disagreement.end - restart_time).max(0)
-        });
-        times.max().or((judged.get_duration() > 0).then_some(0))
+        let unnamed = floor.select_times(&window, |view| !lease.is_named_in(view));
+        let free = floor.select_times(&window, |view| self.role.is_free(view));
+        let settled = lease.span.start + CONVERGENCE_LIMIT..lease.span.end;
+        let clauses = [
+            (
+                &not_live.clip(&settled) - &grant.unclear_times,
+                "its last 3 s were clear",
+            ),
+            (
+                &unnamed & &lease.relayed,
+                "the holder of another slot had named it for 3 s",
+            ),
+            (free.clip(&lease.established), "its grant was established"),
+        ];
+        let mut unreported = self.clear.clip(&window);
+        for (times, reason) in clauses {
+            self.add_violations(&(&times & &unreported), findings, |time| {
+                format!(
+                    "{} had held it since {}, {reason}, and {}",
+                    self.truth.describe_grant(grant),
+                    format_time(lease.span.start),
+                    lease.describe_silence(time)
+                )
+            });
+            unreported = &unreported - &times;
+        }
+        self.measure_delay(&not_live, grant)
     }
 
-    /// A view that predates a change or an outage may be stale. A process spawned later has no such view.
-    fn find_denial_excuses(&self, timers: &[Span]) -> TimeSet {
-        let spawn_time = self.receiver.span.start;
-        timers
-            .iter()
-            .filter(|timer| timer.start >= spawn_time)
-            .cloned()
-            .collect()
-    }
-
-    /// Lists one span for each change and outage. It ends 3 s after the timer restarts.
-    fn list_timers(&self) -> Vec<Span> {
-        let starts = self.leases.iter().map(|lease| lease.span.start);
-        let released = self
-            .leases
-            .iter()
-            .filter(|lease| lease.span.end == lease.tenure.holding.span.end);
-        let ends = released.map(|lease| lease.span.end);
-        let changes = starts
-            .chain(ends)
-            .map(|time| time..time + CONVERGENCE_LIMIT);
-        changes
-            .chain(list_recovery_spans(
-                &self.receiver.outages,
-                CONVERGENCE_LIMIT,
-            ))
-            .collect()
-    }
-
-    /// Returns when the receiver names a false holder, and when it names one silent for over 8 s.
-    fn find_false_names(&self) -> (TimeSet, TimeSet) {
+    /// Checks every grant that the receiver names. Returns the longest time that it took to drop
+    /// one that had given up the role.
+    fn check_names(&self, findings: &mut Findings) -> Micros {
         let receiver = self.receiver;
         let names = receiver
             .floor
             .map_values(&receiver.span, |view| self.role.get_holder(view).cloned());
-        let (mut false_names, mut expired_names) = (Vec::new(), Vec::new());
-        for (span, holder) in names.iter_segments(&receiver.span) {
-            let Some(holder) = holder else { continue };
-            let Some(grant) = self.find_named_grant(holder) else {
-                false_names.push(span.into());
-                continue;
-            };
-            let tenures = self
-                .truth
-                .iter_tenures(self.role)
-                .filter(|tenure| self.truth.grants[tenure.grant].id == grant.id);
-            let nameable: TimeSet = tenures.flat_map(|tenure| tenure.nameable.iter()).collect();
-            false_names.push(nameable.complement_within(&span));
-            expired_names.push(grant.activity.find_silences(EXPIRY_LIMIT).clip(&span));
-        }
-        let stopped = receiver
+        let paused = receiver
             .process
             .pauses
             .offset_bounds(0, ANNOUNCEMENT_INTERVAL);
-        (
-            TimeSet::from_iter(false_names),
-            &TimeSet::from_iter(expired_names) - &stopped,
-        )
+        let mut delay = 0;
+        for (span, holder) in names.iter_segments(&receiver.span) {
+            let Some(holder) = holder else { continue };
+            let running = paused.complement_within(&span);
+            let Some(grant) = self.find_named_grant(holder) else {
+                self.add_violations(&running, findings, |_| {
+                    "no process of that name held that grant".to_owned()
+                });
+                continue;
+            };
+            self.check_invariants(grant, &span, &running, findings);
+            delay = delay.max(self.check_release(grant, &span, findings));
+        }
+        delay
+    }
+
+    /// Checks what holds at every instant of `running`, the part of `span` outside pauses.
+    fn check_invariants(
+        &self,
+        grant: &Grant,
+        span: &Span,
+        running: &TimeSet,
+        findings: &mut Findings,
+    ) {
+        let first_win = iter_wins(self.truth, self.role, grant).next();
+        let win_time = first_win.map_or(FOREVER, |win| win.period.span.start);
+        self.add_violations(&running.clip(&(-FOREVER..win_time)), findings, |_| {
+            "that station had not won it".to_owned()
+        });
+        let expired = running & &grant.traffic.find_silences(EXPIRY_LIMIT);
+        self.add_violations(&expired, findings, |_| {
+            "that holder had been silent for 8 s".to_owned()
+        });
+        let silences = grant.traffic.find_silences(0);
+        let understated = &self.find_understated_times(grant, span, &silences) & running;
+        self.add_violations(&(&understated - &expired), findings, |time| {
+            let silence = silences.find_span(time).map_or(0, |span| time - span.start);
+            format!(
+                "that holder had been silent for {:.0} ms",
+                to_milliseconds(silence)
+            )
+        });
+    }
+
+    /// A logged `silence_ms` grows with time, and stays below its next step until the next record.
+    fn find_understated_times(&self, grant: &Grant, span: &Span, silences: &TimeSet) -> TimeSet {
+        let allowance = self.truth.run.info.channel_delay + MAX_UNDERSTATEMENT;
+        let mut understated = TimeSet::default();
+        for silence in silences.find_overlapping(span) {
+            let views = self.receiver.floor.iter_segments(span);
+            for (segment, view) in views.filter(|(segment, _)| segment.end > silence.start) {
+                let shown_ms = view.silence_ms[grant.id.slot.index()];
+                let step_ms = (shown_ms + 1).next_multiple_of(FloorView::SILENCE_STEP_MS);
+                let get_limit =
+                    |ms: u32| silence.start + Micros::from(ms) * MILLISECOND + allowance;
+                let start = if segment.start > get_limit(shown_ms) {
+                    segment.start
+                } else {
+                    get_limit(step_ms)
+                };
+                understated.push_span(start..segment.end.min(silence.end), 0);
+            }
+        }
+        understated
+    }
+
+    /// Checks clause 2 during `span`. Returns the longest time for which `grant` was named after its end.
+    fn check_release(&self, grant: &Grant, span: &Span, findings: &mut Findings) -> Micros {
+        let wins = iter_wins(self.truth, self.role, grant);
+        let periods: TimeSet = wins.map(|win| win.period.span.clone()).collect();
+        let released = find_released_times(self.truth, self.receiver, self.role, grant);
+        self.add_violations(&(&released.clip(span) & &self.clear), findings, |time| {
+            let period = periods.iter().rfind(|period| period.end <= time);
+            let end = period.map_or(time, |period| period.end);
+            format!("that holder gave it up at {}", format_time(end))
+        });
+        self.measure_delay(&periods.complement_within(span), grant)
+    }
+
+    /// Returns the longest of `disagreements`, each counted from the last outage that restarted its timer.
+    fn measure_delay(&self, disagreements: &TimeSet, grant: &Grant) -> Micros {
+        let delays = disagreements.iter().map(|disagreement| {
+            let timers = [&self.receiver.outages, &grant.outages]
+                .into_iter()
+                .flat_map(|outages| list_recovery_spans(outages, CONVERGENCE_LIMIT));
+            let restart_time = timers
+                .filter(|timer| timer.start < disagreement.end)
+                .map(|timer| timer.end - CONVERGENCE_LIMIT)
+                .fold(disagreement.start, Micros::max);
+            disagreement.end - restart_time
+        });
+        delays.fold(0, Micros::max)
     }
 
     fn find_named_grant(&self, holder: &Holder) -> Option<&Grant> {
@@ -147,120 +245,22 @@ impl RoleJudge<'_> {
         (*self.truth.get_holder(grant).name == *holder.name).then_some(grant)
     }
 
-    /// Returns when the receiver should name the holder of `lease` and does not.
-    fn find_omissions(&self, lease: &Lease) -> TimeSet {
-        let (receiver, span) = (self.receiver, &lease.span);
-        let omissions = lease
-            .find_naming_times(receiver, span)
-            .complement_within(span)
-            .clip(&receiver.span);
-        let expired = lease.find_expiries(receiver.process.id.station, CONVERGENCE_LIMIT);
-        let silences = lease.grant.activity.find_silences(0).clip(span);
-        let unknown = receiver
-            .floor
-            .select_times(span, |view| self.role.is_unknown(view));
-        let mut uninformed = &unknown & &silences.offset_bounds(0, CONVERGENCE_LIMIT);
-        if uninformed.overlaps(&receiver.span) {
-            uninformed = &uninformed - &self.find_informed_times(lease);
-        }
-        &omissions - &(&expired | &uninformed)
-    }
-
-    /// Returns when the holder of `lease` is established and silent, and the receiver does not say `unknown`.
-    fn find_denials(&self, lease: &Lease) -> TimeSet {
-        let statements = self
-            .receiver
-            .floor
-            .select_times(&lease.established, |view| !self.role.is_unknown(view));
-        &statements & &lease.grant.activity.find_silences(0)
-    }
-
-    /// Returns the instants from the first proof that the receiver knew the holder in its role.
-    fn find_informed_times(&self, lease: &Lease) -> TimeSet {
-        let (receiver, held) = (self.receiver, &lease.tenure.holding.span);
-        let channel_delay = self.truth.run.info.channel_delay;
-        let silences = lease.grant.activity.find_silences(0);
-        let earliest_time = receiver.ready_time.max(held.start);
-        let descriptions = lease.grant.activity.descriptions.iter();
-        // The socket of a paused process may overflow.
-        let delivery_times = descriptions
-            .filter(|description| {
-                description.delivery_time >= earliest_time
-                    && (description.is_presenting || self.role != Role::Presenter)
-                    && !description.lost_by.contains(&receiver.process.id.station)
-                    && !receiver.process.pauses.contains(description.delivery_time)
-            })
-            .map(|description| description.delivery_time);
-        // Only the last descriptions before a silence are retained. The view proves the earlier ones.
-        let namings = &lease.find_naming_times(receiver, held) - &silences;
-        let naming_times = namings.iter().map(|naming| naming.start + channel_delay);
-        let first_time = delivery_times.chain(naming_times).min();
-        first_time
-            .map(|time| time + ANNOUNCEMENT_INTERVAL..FOREVER)
-            .into_iter()
-            .collect()
-    }
-
-    /// Returns the true holder's lease if the receiver does not name it at `time`.
-    fn find_omitted_lease(&self, time: Micros) -> Option<&Lease<'_>> {
-        let view = self.receiver.floor.get_value(time);
-        let mut leases = self.leases.iter().copied();
-        leases.find(|lease| lease.span.contains(&time) && !lease.is_named_in(view))
-    }
-
-    /// Returns the last tenure of `grant` in this role that began by `time`.
-    fn find_last_tenure(&self, grant: &Grant, time: Micros) -> Option<&Tenure> {
-        self.truth
-            .iter_tenures(self.role)
-            .filter(|tenure| self.truth.grants[tenure.grant].id == grant.id)
-            .filter(|tenure| tenure.holding.span.start <= time)
-            .last()
-    }
-
-    fn describe_breach(&self, time: Micros) -> String {
-        let view = self.receiver.floor.get_value(time);
-        let expected = match self.find_omitted_lease(time) {
-            Some(lease) => format!(
-                "{} had held it since {} and {}{}",
-                self.truth.describe_grant(lease.grant),
-                format_time(lease.span.start),
-                lease.describe_silence(time),
-                self.describe_hidden_packets(lease, time)
-                    .unwrap_or_default()
-            ),
-            None => self.describe_false_name(self.role.get_holder(view), time),
-        };
-        format!(
-            "{} showed {} as {}, but {expected}. {}",
-            self.receiver.process.id,
-            self.role,
-            self.role.describe_view(view),
-            describe_outages(&self.receiver.outages, time)
-        )
-    }
-
-    /// Returns a clause if an outage of the receiver hid the start of the holder's silence at `time`.
-    fn describe_hidden_packets(&self, lease: &Lease, time: Micros) -> Option<String> {
-        let silence = lease.grant.activity.find_silences(0).find_span(time)?;
-        let last_arrival_time = silence.start + self.truth.run.info.channel_delay;
-        let outage = self.receiver.outages.find_span(last_arrival_time)?;
-        let hidden_duration = format_time(last_arrival_time - outage.start);
-        Some(format!(", and an outage hid its last {hidden_duration}"))
-    }
-
-    fn describe_false_name(&self, holder: Option<&Holder>, time: Micros) -> String {
-        let Some(grant) = holder.and_then(|holder| self.find_named_grant(holder)) else {
-            return "no process of that name held that grant".to_owned();
-        };
-        match self
-            .find_last_tenure(grant, time)
-            .map(|tenure| &tenure.holding.span)
-        {
-            Some(held) if held.end <= time => {
-                format!("that holder gave it up at {}", format_time(held.end))
-            }
-            Some(_) => "that holder had been silent for 8 s".to_owned(),
-            None => "that station had not won it".to_owned(),
-        }
+    /// `describe_truth` returns a clause that contradicts the view at the given time.
+    fn add_violations(
+        &self,
+        times: &TimeSet,
+        findings: &mut Findings,
+        describe_truth: impl Fn(Micros) -> String,
+    ) {
+        findings.add_violations(Check::Agreement, times, |time| {
+            format!(
+                "{} showed {} as {}, but {}. {}",
+                self.receiver.process.id,
+                self.role,
+                self.role.describe_view(self.receiver.floor.get_value(time)),
+                describe_truth(time),
+                describe_outages(&self.receiver.outages, time)
+            )
+        });
     }
 }

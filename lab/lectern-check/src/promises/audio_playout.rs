@@ -10,13 +10,13 @@ use crate::truth::{GrantIndex, Truth};
 
 /// Judges the frames of all sources at one station, as the station or an observer timed them.
 #[derive(Debug, Default)]
-pub struct PlayoutJudge {
+pub struct PlayoutChecker {
     last_indices: BTreeMap<GrantIndex, u32>,
     /// The start of each pause that has excused a frame.
     excused_pause_starts: BTreeSet<Micros>,
 }
 
-impl PlayoutJudge {
+impl PlayoutChecker {
     pub fn check_stream(
         &mut self,
         truth: &Truth,
@@ -56,10 +56,10 @@ impl PlayoutJudge {
         }
         let limit = truth.run.info.playout_delay;
         let age = output.time - output.frame.capture_time;
-        if age > limit && self.claim_pause_excuse(truth, receiver, output) {
+        if age > limit && self.claim_pause_exemption(truth, receiver, output) {
             return findings.add_excused(Check::AudioPlayout, 1);
         }
-        findings.judge_sample(Check::AudioPlayout, output.time, age <= limit, || {
+        findings.check_sample(Check::AudioPlayout, output.time, age <= limit, || {
             describe(format!(
                 "{} ms after its capture (limit: {} ms)",
                 to_milliseconds(age),
@@ -69,7 +69,12 @@ impl PlayoutJudge {
     }
 
     /// Returns whether `output` is the first late frame that could have arrived, and was still on time, when a pause began.
-    fn claim_pause_excuse(&mut self, truth: &Truth, receiver: &Receiver, output: &Output) -> bool {
+    fn claim_pause_exemption(
+        &mut self,
+        truth: &Truth,
+        receiver: &Receiver,
+        output: &Output,
+    ) -> bool {
         let (info, capture_time) = (&truth.run.info, output.frame.capture_time);
         let on_time = capture_time + info.channel_delay..capture_time + info.playout_delay;
         let pause = receiver

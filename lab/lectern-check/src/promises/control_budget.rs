@@ -1,11 +1,12 @@
-//! Control traffic stays under 5% of the channel, and under 178 kbit/s for each holder.
+//! Control traffic stays under 5% of the channel, and under 178 kbit/s for each holder of a standard slot.
 
 use lectern_trace::{Micros, SECOND};
 use lectern_types::limits::SLOT_COUNT;
 
 use crate::findings::{Check, Findings, to_milliseconds, to_seconds};
+use crate::terms::{STANDARD_SLOT_RATE_KBPS, get_slot_scale};
 use crate::time_set::TimeSet;
-use crate::truth::{ControlPacket, Truth};
+use crate::truth::{ControlPacket, Grant, Truth};
 
 const CHANNEL_LIMIT_PERCENT: f64 = 5.0;
 const HOLDER_LIMIT_KBPS: f64 = 178.0;
@@ -30,6 +31,9 @@ pub fn check_run(truth: &Truth, findings: &mut Findings) -> ControlShare {
             check_rate(&packets, SECOND, HOLDER_LIMIT_KBPS, &subject, findings);
         }
         all_packets.extend(packets);
+    }
+    for grant in &truth.grants {
+        check_scaled_share(truth, grant, findings);
     }
     all_packets.sort_by_key(|packet| packet.send_time);
     let kbps_per_percent = f64::from(truth.run.info.slot_rate_kbps) * SLOT_COUNT as f64 / 100.0;
@@ -60,6 +64,28 @@ pub fn check_run(truth: &Truth, findings: &mut Findings) -> ControlShare {
     share
 }
 
+/// Checks a holder's share in each period in which its slot is smaller than a standard one.
+fn check_scaled_share(truth: &Truth, grant: &Grant, findings: &mut Findings) {
+    let Some(traffic) = truth.channel.traffic.get(&Some(grant.holder)) else {
+        return;
+    };
+    let held = grant.held.start..grant.held.end.min(truth.run.end);
+    let periods = grant.slot_rates_kbps.iter_segments(&held);
+    for (span, &rate_kbps) in periods.filter(|&(_, &rate)| rate < STANDARD_SLOT_RATE_KBPS) {
+        let mut packets = traffic.control_packets.clone();
+        packets.retain(|packet| {
+            span.contains(&packet.send_time) && !grant.capacity_falls.contains(packet.send_time)
+        });
+        packets.sort_by_key(|packet| packet.send_time);
+        let subject = format!(
+            "the control traffic of {} in a slot of {rate_kbps} kbit/s",
+            truth.get_holder(grant).id
+        );
+        let limit_kbps = HOLDER_LIMIT_KBPS * get_slot_scale(rate_kbps);
+        check_rate(&packets, SECOND, limit_kbps, &subject, findings);
+    }
+}
+
 /// Returns the rate of `byte_count` bytes in `duration`.
 pub fn compute_kbps(byte_count: u64, duration: Micros) -> f64 {
     8.0 * byte_count as f64 / to_milliseconds(duration.max(1))
@@ -73,13 +99,14 @@ fn check_rate(
     findings: &mut Findings,
 ) {
     findings.add_checked(Check::ControlBudget, packets.len() as u64);
-    let mut breaches = TimeSet::default();
+    let mut violations = TimeSet::default();
     for (time, _) in iter_window_rates(packets, window).filter(|&(_, kbps)| kbps >= limit_kbps) {
-        breaches.push_span(time..time + 1, window);
+        violations.push_span(time..time + 1, window);
     }
-    findings.add_breaches(Check::ControlBudget, &breaches, |_| {
+    findings.add_violations(Check::ControlBudget, &violations, |_| {
         format!(
-            "{subject} was not under {limit_kbps} kbit/s over {} s. Its peak in the run is {:.1} kbit/s.",
+            "{subject} was not under {} kbit/s over {} s. Its peak is {:.1} kbit/s.",
+            (limit_kbps * 10.0).round() / 10.0,
             to_seconds(window),
             find_peak_kbps(packets, window)
         )

@@ -6,7 +6,7 @@ use crate::findings::{Check, Findings, format_span};
 use crate::terms::SHORT_OUTAGE;
 use crate::time_set::{TimeSet, get_length};
 use crate::timeline::Timeline;
-use crate::truth::{Process, ProcessIndex, Role, Tenure, Truth};
+use crate::truth::{Process, ProcessIndex, Role, RoleGrant, Truth};
 
 const PROGRESS_LIMIT: Micros = 10 * SECOND;
 const MAX_BACKOFF: Micros = 60 * SECOND;
@@ -23,9 +23,9 @@ pub fn check_run(truth: &Truth, findings: &mut Findings) {
     {
         let (outages, backoffs) = (find_outages(truth, process), find_backoffs(truth, process));
         let excused = &outages | &backoffs;
-        let holdings: TimeSet = iter_effective_tenures(truth)
-            .filter(|tenure| truth.grants[tenure.grant].holder == index)
-            .map(|tenure| tenure.holding.span.clone())
+        let holdings: TimeSet = iter_effective_role_grants(truth)
+            .filter(|role_grant| truth.grants[role_grant.grant].holder == index)
+            .map(|role_grant| role_grant.period.span.clone())
             .collect();
         let slot_requests = &process.find_floor_request_times() - &holdings;
         let presenter_requests = find_presenter_requests(truth, index);
@@ -48,7 +48,7 @@ pub fn check_run(truth: &Truth, findings: &mut Findings) {
             findings.add_checked(Check::FloorProgress, early_grant_count as u64);
             for wait in (&waits - &excused).iter() {
                 let deadline = wait.start + PROGRESS_LIMIT;
-                findings.judge_sample(Check::FloorProgress, deadline, wait.end <= deadline, || {
+                findings.check_sample(Check::FloorProgress, deadline, wait.end <= deadline, || {
                     format!(
                         "From {}, {role} was free and {} asked for it without an outage, but nobody got it. \
                          After 10 s the station's floor status was {:?}.",
@@ -63,20 +63,20 @@ pub fn check_run(truth: &Truth, findings: &mut Findings) {
 }
 
 fn find_granted_times(truth: &Truth, role: Role) -> TimeSet {
-    iter_effective_tenures(truth)
-        .filter(|tenure| tenure.role == role)
-        .flat_map(|tenure| tenure.occupied.iter())
+    iter_effective_role_grants(truth)
+        .filter(|role_grant| role_grant.role == role)
+        .flat_map(|role_grant| role_grant.leases.iter())
         .collect()
 }
 
 /// Omits each role that its holder reported, never used, and dropped without a release or an outage.
-fn iter_effective_tenures(truth: &Truth) -> impl Iterator<Item = &Tenure> {
-    truth.tenures.iter().filter(|tenure| {
-        let holding = &tenure.holding;
-        tenure.leases.overlaps(&holding.span)
-            || holding.release_time.is_some()
-            || holding.span.end >= truth.run.end
-            || truth.grants[tenure.grant].outages.overlaps(&holding.span)
+fn iter_effective_role_grants(truth: &Truth) -> impl Iterator<Item = &RoleGrant> {
+    truth.role_grants.iter().filter(|role_grant| {
+        let (period, grant) = (&role_grant.period, &truth.grants[role_grant.grant]);
+        grant.traffic.transmitting.overlaps(&period.span)
+            || period.release_time.is_some()
+            || period.span.end >= truth.run.end
+            || truth.find_sender_outages(grant).overlaps(&period.span)
     })
 }
 
@@ -88,7 +88,7 @@ fn find_backoffs(truth: &Truth, process: &Process) -> TimeSet {
         .iter()
         .map(|cut| cut.end..cut.end + get_length(&cut).min(MAX_BACKOFF))
         .collect();
-    &backoffs - &truth.channel_activity
+    &backoffs - &truth.on_air_times
 }
 
 /// Returns the requester's outages other than short fades.
@@ -101,7 +101,7 @@ fn find_outages(truth: &Truth, process: &Process) -> TimeSet {
     ])
 }
 
-/// Returns the instants at which the process asks for the presenter role and holds a working slot.
+/// Returns the instants at which the process asks for the presenter role and is the holder of a slot.
 fn find_presenter_requests(truth: &Truth, index: ProcessIndex) -> TimeSet {
     let process = &truth.run.processes[index];
     let changes = process
@@ -116,14 +116,11 @@ fn find_presenter_requests(truth: &Truth, index: ProcessIndex) -> TimeSet {
         });
     let requests =
         Timeline::from_iter(changes).select_times(&process.lifetime, |&is_requested| is_requested);
-    let grants = truth.grants.iter().filter(|grant| grant.holder == index);
-    let eligible: TimeSet = grants
-        .map(|grant| {
-            grant
-                .outages
-                .select_longer_than(SHORT_OUTAGE)
-                .complement_within(&grant.held)
-        })
+    let eligible: TimeSet = truth
+        .role_grants
+        .iter()
+        .filter(|other| other.role != Role::Presenter && truth.grants[other.grant].holder == index)
+        .flat_map(|other| other.leases.iter())
         .collect();
     &requests & &eligible
 }

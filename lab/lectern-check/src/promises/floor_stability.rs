@@ -13,9 +13,8 @@ const MAX_OUTAGE_DURATION: Micros = SECOND;
 
 pub fn check_lease(truth: &Truth, lease: &Lease, receivers: &[Receiver], findings: &mut Findings) {
     let end = lease
-        .span
-        .end
-        .min(lease.tenure.holding.release_time.unwrap_or(FOREVER));
+        .find_rightful_end()
+        .min(lease.role_grant.period.release_time.unwrap_or(FOREVER));
     let protected = lease.established.start..end.min(truth.run.end);
     if protected.is_empty() {
         return;
@@ -27,14 +26,14 @@ pub fn check_lease(truth: &Truth, lease: &Lease, receivers: &[Receiver], finding
 }
 
 fn check_holder(truth: &Truth, lease: &Lease, findings: &mut Findings) {
-    let (holding, time) = (&lease.tenure.holding, lease.span.end);
+    let (period, time) = (&lease.role_grant.period, lease.find_rightful_end());
     let is_dropped =
-        holding.release_time.is_none() && holding.span.end == time && time < truth.run.end;
+        period.release_time.is_none() && period.span.end == time && time < truth.run.end;
     let expiries = lease.find_expiries(
         truth.get_holder(lease.grant).id.station,
         truth.run.info.channel_delay,
     );
-    findings.judge_sample(
+    findings.check_sample(
         Check::FloorStability,
         time,
         !is_dropped || expiries.contains(time),
@@ -42,7 +41,7 @@ fn check_holder(truth: &Truth, lease: &Lease, findings: &mut Findings) {
             let holder = truth.describe_grant(lease.grant);
             format!(
                 "{holder} gave up {}. {}",
-                lease.tenure.role,
+                lease.role_grant.role,
                 describe_lease(lease, time)
             )
         },
@@ -71,8 +70,8 @@ fn check_receiver(
         {
             findings.add_excused(Check::FloorStability, 1);
         } else {
-            findings.judge_sample(Check::FloorStability, time, false, || {
-                let role = lease.tenure.role;
+            findings.check_sample(Check::FloorStability, time, false, || {
+                let role = lease.role_grant.role;
                 format!(
                     "{} changed {role} from {} to {}. {} {}",
                     receiver.process.id,

@@ -37,7 +37,7 @@ pub fn check_playback(truth: &Truth, playback: &Playback, findings: &mut Finding
                     continue;
                 }
                 let output_time = find_output_time(stream, &trigger);
-                findings.judge_sample(
+                findings.check_sample(
                     Check::LateJoin,
                     deadline,
                     output_time.is_some_and(|time| time <= deadline),

@@ -7,6 +7,7 @@ pub mod floor_progress;
 pub mod floor_stability;
 pub mod frame_integrity;
 pub mod late_join;
+pub mod media_continuity;
 pub mod questions;
 pub mod screen_freshness;
 pub mod silent_receivers;

@@ -6,9 +6,9 @@ use lectern_types::limits::MAX_QUESTION_COUNT;
 
 use crate::findings::{Check, Findings, describe_outages, format_time};
 use crate::playback::Playback;
-use crate::terms::{CONVERGENCE_LIMIT, find_transfer_excuses, get_cold_extension};
+use crate::terms::{CONVERGENCE_LIMIT, find_transfer_exemptions, get_cold_extension};
 use crate::time_set::{FOREVER, Span, TimeSet};
-use crate::truth::{Grant, Process, ProcessIndex, Role, Tenure, Truth};
+use crate::truth::{Grant, Process, ProcessIndex, Role, RoleGrant, Truth};
 
 /// A question that a user asked.
 #[derive(Debug)]
@@ -44,18 +44,21 @@ impl Delivery {
         is_withdrawal: bool,
         start: Micros,
         applied: &Span,
-        asker: &Tenure,
-        presenter: &Tenure,
+        asker: &RoleGrant,
+        presenter: &RoleGrant,
     ) -> Self {
         let submission_outages = find_submission_outages(truth, asker, presenter);
-        let byte_count = count_cold_bytes(truth, asker) + count_announced_bytes(truth, presenter)
-            - i64::from(entry.1.byte_count);
+        let relayed_byte_count =
+            count_announced_bytes(truth, presenter) - i64::from(entry.1.byte_count);
+        let wait = start..applied.start + CONVERGENCE_LIMIT;
+        let extension = find_extension(truth, asker, count_cold_bytes(truth, asker), &wait)
+            + find_extension(truth, presenter, relayed_byte_count, &wait);
         Self {
             entry,
             is_withdrawal,
             span: start..applied.end,
             queue_time: applied.start,
-            limit: CONVERGENCE_LIMIT + get_cold_extension(byte_count),
+            limit: CONVERGENCE_LIMIT + extension,
             outages: &submission_outages.clip(&(-FOREVER..applied.start))
                 | &truth.grants[presenter.grant].outages,
         }
@@ -112,7 +115,7 @@ pub fn check_playback(truth: &Truth, playback: &Playback, findings: &mut Finding
             .filter(|listed| !previous_queue.contains(*listed))
         {
             let ask_time = find_command_time(truth, CommandSummary::AskQuestion(text));
-            findings.judge_sample(Check::StateSync, span.start, ask_time <= span.start, || {
+            findings.check_sample(Check::StateSync, span.start, ask_time <= span.start, || {
                 format!(
                     "{} showed a question of {} bytes that no user had asked.",
                     playback.receiver.process.id, text.byte_count
@@ -136,9 +139,9 @@ pub fn check_deliveries(deliveries: &[Delivery], playback: &Playback, findings: 
             state.questions.contains(&delivery.entry) == delivery.is_withdrawal
         });
         let outages = &receiver.outages | &delivery.outages;
-        let excused = find_transfer_excuses(&outages, delivery.limit);
-        let judged = findings.count_time(Check::StateSync, &scope.into(), &excused);
-        findings.add_breaches(Check::StateSync, &(&judged & &omissions), |time| {
+        let excused = find_transfer_exemptions(&outages, delivery.limit);
+        let checked = findings.count_time(Check::StateSync, &scope.into(), &excused);
+        findings.add_violations(Check::StateSync, &(&checked & &omissions), |time| {
             format!(
                 "{} lacked {} that could be submitted from {} and reached the queue at {}. {}",
                 receiver.process.id,
@@ -160,12 +163,12 @@ pub fn check_deliveries(deliveries: &[Delivery], playback: &Playback, findings: 
 pub fn check_submissions(truth: &Truth, findings: &mut Findings) -> Vec<Delivery> {
     let mut deliveries = Vec::new();
     for asker in truth
-        .tenures
+        .role_grants
         .iter()
-        .filter(|tenure| tenure.role != Role::Presenter)
+        .filter(|role_grant| role_grant.role != Role::Presenter)
     {
         for question in list_asked_questions(truth, truth.grants[asker.grant].holder) {
-            for presenter in truth.iter_tenures(Role::Presenter) {
+            for presenter in truth.iter_role_grants(Role::Presenter) {
                 check_submission(truth, &question, asker, presenter, findings);
                 deliveries.extend(find_delivery(truth, &question, asker, presenter));
                 deliveries.extend(check_withdrawal(
@@ -181,15 +184,15 @@ pub fn check_submissions(truth: &Truth, findings: &mut Findings) -> Vec<Delivery
 fn find_delivery(
     truth: &Truth,
     question: &AskedQuestion,
-    asker: &Tenure,
-    presenter: &Tenure,
+    asker: &RoleGrant,
+    presenter: &RoleGrant,
 ) -> Option<Delivery> {
     let (entry, grant) = (
         (question.id?, question.text),
         &truth.grants[presenter.grant],
     );
     let queues = &truth.senders[grant.holder].questions;
-    let release_time = presenter.holding.release_time.unwrap_or(FOREVER);
+    let release_time = presenter.period.release_time.unwrap_or(FOREVER);
     let open = question.ask_time..question.dismissal_time.min(release_time);
     let listings = &queues.select_times(&open, |queue| queue.contains(&entry)) & &presenter.leases;
     let listing = listings
@@ -211,8 +214,8 @@ fn find_delivery(
 fn check_withdrawal(
     truth: &Truth,
     question: &AskedQuestion,
-    asker: &Tenure,
-    presenter: &Tenure,
+    asker: &RoleGrant,
+    presenter: &RoleGrant,
     findings: &mut Findings,
 ) -> Option<Delivery> {
     let entry = (question.id?, question.text);
@@ -221,15 +224,15 @@ fn check_withdrawal(
     let mut commands = truth.get_holder(asker_grant).commands.iter();
     let withdrawal =
         commands.find(|other| other.command == CommandSummary::DismissQuestion(entry.0))?;
-    let window = withdrawal.submit_time..presenter.holding.release_time.unwrap_or(truth.run.end);
+    let window = withdrawal.submit_time..presenter.period.release_time.unwrap_or(truth.run.end);
     let find_listings = |grant: &Grant| {
         let queues = &truth.senders[grant.holder].questions;
         queues.select_times(&window, |queue| queue.contains(&entry))
     };
     let submissions = &(&asker.leases & &presenter.leases) & &find_listings(asker_grant);
     let listings = find_listings(presenter_grant);
-    let judged = find_judged_times(truth, &submissions, asker, presenter, findings);
-    findings.add_breaches(Check::StateSync, &(&judged & &listings), |_| {
+    let checked = find_checked_times(truth, &submissions, asker, presenter, findings);
+    findings.add_violations(Check::StateSync, &(&checked & &listings), |_| {
         format!(
             "the queue of the presenter {} listed the question that {} withdrew at {}.",
             truth.describe_grant(presenter_grant),
@@ -247,57 +250,77 @@ fn check_withdrawal(
 }
 
 /// Counts and returns the instants of `submissions` by which the presenter must have applied them.
-fn find_judged_times(
+fn find_checked_times(
     truth: &Truth,
     submissions: &TimeSet,
-    asker: &Tenure,
-    presenter: &Tenure,
+    asker: &RoleGrant,
+    presenter: &RoleGrant,
     findings: &mut Findings,
 ) -> TimeSet {
     let outages =
         &find_submission_outages(truth, asker, presenter) | &truth.grants[presenter.grant].outages;
-    let limit = CONVERGENCE_LIMIT + get_cold_extension(count_cold_bytes(truth, asker));
+    let limit = CONVERGENCE_LIMIT
+        + find_extension(
+            truth,
+            asker,
+            count_cold_bytes(truth, asker),
+            &asker.period.span,
+        );
     findings.count_time(
         Check::StateSync,
         &submissions.offset_bounds(limit, 0),
-        &find_transfer_excuses(&outages, limit),
+        &find_transfer_exemptions(&outages, limit),
     )
 }
 
 /// Returns when `state_sync` requires `asker` to know of a presenter's dismissal at `time`.
 pub fn find_dismissal_deadline(truth: &Truth, asker: &Process, time: Micros) -> Micros {
     let deadlines = truth
-        .iter_tenures(Role::Presenter)
-        .filter(|presenter| presenter.holding.span.contains(&time))
+        .iter_role_grants(Role::Presenter)
+        .filter(|presenter| presenter.period.span.contains(&time))
         .map(|presenter| {
-            let limit =
-                CONVERGENCE_LIMIT + get_cold_extension(count_announced_bytes(truth, presenter));
+            let limit = CONVERGENCE_LIMIT
+                + find_extension(
+                    truth,
+                    presenter,
+                    count_announced_bytes(truth, presenter),
+                    &(time..time + CONVERGENCE_LIMIT),
+                );
             let outages = TimeSet::from_iter([
                 &truth.get_link(asker.id.station).downlink_outages | &asker.pauses,
                 &truth.grants[presenter.grant].outages
-                    | &(presenter.holding.span.end..truth.run.end).into(),
+                    | &(presenter.period.span.end..truth.run.end).into(),
             ]);
-            let timers = &find_transfer_excuses(&outages, limit) | &(time..time + limit).into();
+            let timers = &find_transfer_exemptions(&outages, limit) | &(time..time + limit).into();
             timers.find_span(time).map_or(time, |timer| timer.end)
         });
     deadlines.fold(time, Micros::max)
 }
 
-/// Returns the outages of the source `asker` and of the downlink of `presenter`.
-fn find_submission_outages(truth: &Truth, asker: &Tenure, presenter: &Tenure) -> TimeSet {
-    let station = truth.get_holder(&truth.grants[presenter.grant]).id.station;
-    &truth.grants[asker.grant].outages | &truth.get_link(station).downlink_outages
+/// Returns the time that `byte_count` bytes add to a transfer from `sender` during `window`.
+fn find_extension(truth: &Truth, sender: &RoleGrant, byte_count: i64, window: &Span) -> Micros {
+    get_cold_extension(
+        byte_count,
+        truth.grants[sender.grant].find_min_slot_rate_kbps(window),
+    )
 }
 
-/// Returns the sum of the largest sizes of the cold items that the grant of `tenure` announces.
-fn count_announced_bytes(truth: &Truth, tenure: &Tenure) -> i64 {
-    let states = truth.tenures.iter().zip(&truth.expected_states);
+/// Returns the outages of the requester `asker` and of the downlink of `presenter`.
+fn find_submission_outages(truth: &Truth, asker: &RoleGrant, presenter: &RoleGrant) -> TimeSet {
+    let station = truth.get_holder(&truth.grants[presenter.grant]).id.station;
+    &truth.find_sender_outages(&truth.grants[asker.grant])
+        | &truth.get_link(station).downlink_outages
+}
+
+/// Returns the sum of the largest sizes of the cold items that the grant of `role_grant` announces.
+fn count_announced_bytes(truth: &Truth, role_grant: &RoleGrant) -> i64 {
+    let states = truth.role_grants.iter().zip(&truth.expected_states);
     states
-        .filter(|(other, _)| other.grant == tenure.grant)
+        .filter(|(other, _)| other.grant == role_grant.grant)
         .flat_map(|(_, state)| &state.items)
         .filter(|(item, _)| item.is_cold())
         .filter_map(|(_, values)| {
-            let segments = values.iter_segments(&tenure.holding.span);
+            let segments = values.iter_segments(&role_grant.period.span);
             segments.map(|(_, value)| i64::from(value.byte_count)).max()
         })
         .sum()
@@ -306,15 +329,15 @@ fn count_announced_bytes(truth: &Truth, tenure: &Tenure) -> i64 {
 fn check_submission(
     truth: &Truth,
     question: &AskedQuestion,
-    asker: &Tenure,
-    presenter: &Tenure,
+    asker: &RoleGrant,
+    presenter: &RoleGrant,
     findings: &mut Findings,
 ) {
     let (asker_grant, presenter_grant) =
         (&truth.grants[asker.grant], &truth.grants[presenter.grant]);
     let open = question.ask_time..question.dismissal_time.min(truth.run.end);
     let submissions = (&asker.leases & &presenter.leases).clip(&open);
-    let judged = find_judged_times(truth, &submissions, asker, presenter, findings);
+    let checked = find_checked_times(truth, &submissions, asker, presenter, findings);
     let omissions = truth.senders[presenter_grant.holder]
         .questions
         .select_times(&open, |queue| {
@@ -323,7 +346,7 @@ fn check_submission(
                     text == question.text && question.id.is_none_or(|own_id| own_id == id)
                 })
         });
-    findings.add_breaches(Check::StateSync, &(&judged & &omissions), |_| {
+    findings.add_violations(Check::StateSync, &(&checked & &omissions), |_| {
         format!(
             "the queue of the presenter {} lacked the question that {} asked at {}.",
             truth.describe_grant(presenter_grant),
@@ -334,9 +357,9 @@ fn check_submission(
 }
 
 /// Returns the size of the holder's questions and of its largest description.
-fn count_cold_bytes(truth: &Truth, tenure: &Tenure) -> i64 {
+fn count_cold_bytes(truth: &Truth, role_grant: &RoleGrant) -> i64 {
     let (mut question_bytes, mut description_bytes) = (0, 0);
-    for entry in &truth.get_holder(&truth.grants[tenure.grant]).commands {
+    for entry in &truth.get_holder(&truth.grants[role_grant.grant]).commands {
         match entry.command {
             CommandSummary::AskQuestion(text) => question_bytes += text.byte_count,
             CommandSummary::SetDescription(text) => {

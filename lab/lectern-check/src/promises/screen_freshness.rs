@@ -4,7 +4,7 @@ use lectern_trace::Micros;
 
 use crate::findings::{Check, Findings, describe_outages, format_time};
 use crate::playback::{Receiver, Stream};
-use crate::terms::{CONVERGENCE_LIMIT, FRESHNESS_LIMIT, find_freshness_excuses};
+use crate::terms::{CONVERGENCE_LIMIT, FRESHNESS_LIMIT, find_freshness_exemptions};
 use crate::time_set::{FOREVER, TimeSet};
 use crate::truth::Truth;
 
@@ -14,14 +14,14 @@ pub fn check_stream(truth: &Truth, receiver: &Receiver, stream: &Stream, finding
         .active
         .clip(&receiver.span)
         .offset_bounds(CONVERGENCE_LIMIT, 0);
-    let judged = findings.count_time(
+    let checked = findings.count_time(
         Check::ScreenFreshness,
         &scope,
-        &find_freshness_excuses(&stream.outages),
+        &find_freshness_exemptions(&stream.outages),
     );
-    findings.add_breaches(
+    findings.add_violations(
         Check::ScreenFreshness,
-        &(&judged - &find_fresh_times(stream)),
+        &(&checked - &find_fresh_times(stream)),
         |time| {
             format!(
                 "{} was stale at {}, which showed {}. {}",

@@ -16,7 +16,7 @@ pub fn check_run(truth: &Truth, findings: &mut Findings) {
         findings.add_checked(Check::SilentReceivers, traffic.packet_count);
         let send_times = traffic.send_times.clip(&(-FOREVER..truth.run.end));
         let Some(index) = sender else {
-            findings.add_breaches(Check::SilentReceivers, &send_times, |_| {
+            findings.add_violations(Check::SilentReceivers, &send_times, |_| {
                 "the bus received packets from an address that belongs to no spawned station."
                     .to_owned()
             });
@@ -24,7 +24,7 @@ pub fn check_run(truth: &Truth, findings: &mut Findings) {
         };
         let process = &truth.run.processes[index];
         let requests = &process.find_floor_request_times() | &find_question_times(truth, index);
-        findings.add_breaches(
+        findings.add_violations(
             Check::SilentReceivers,
             &(&send_times - &requests.offset_bounds(0, RELEASE_LIMIT)),
             |time| match requests.iter().rfind(|request| request.end <= time) {

@@ -126,11 +126,15 @@ impl FollowedTimes {
                 .iter()
                 .filter(|(grant, _)| truth.grants[*grant].id.slot == slot)
             {
-                findings.add_breaches(Check::SingleSender, &(first_times & second_times), |time| {
-                    let [first, second] =
-                        [*first, *second].map(|grant| self.describe_follower(truth, grant, time));
-                    format!("two senders transmitted in slot {slot}: {first}, and {second}.")
-                });
+                findings.add_violations(
+                    Check::SingleSender,
+                    &(first_times & second_times),
+                    |time| {
+                        let [first, second] = [*first, *second]
+                            .map(|grant| self.describe_follower(truth, grant, time));
+                        format!("two senders transmitted in slot {slot}: {first}, and {second}.")
+                    },
+                );
             }
         }
     }

@@ -2,54 +2,57 @@
 
 use std::collections::BTreeMap;
 
-use lectern_trace::{Digest, Micros};
+use lectern_trace::{Digest, MILLISECOND, Micros};
 use lectern_types::QuestionId;
 
+use super::agreement::find_released_times;
 use crate::findings::{Check, Findings, describe_outages, format_time};
 use crate::playback::Playback;
-use crate::terms::{
-    CONVERGENCE_LIMIT, find_agreement_excuses, find_freshness_excuses, get_cold_extension,
-};
+use crate::terms::{CONVERGENCE_LIMIT, find_freshness_exemptions, get_cold_extension};
 use crate::time_set::{ALL_TIME, Span, TimeSet, intersect_spans};
 use crate::timeline::Timeline;
-use crate::truth::{ExpectedState, Grant, Role, StateItem, Tenure, Truth};
+use crate::truth::{ExpectedState, Grant, Role, RoleGrant, StateItem, Truth};
+
+/// The longest time between the floor record and the state record of one change of presenter.
+const MAX_RECORD_SKEW: Micros = 20 * MILLISECOND;
 
 pub fn check_playback(truth: &Truth, playback: &Playback, findings: &mut Findings) {
     let receiver = &playback.receiver;
-    for (tenure, expected) in truth.tenures.iter().zip(&truth.expected_states) {
-        let end = tenure
-            .holding
+    let unclear_times = receiver.find_unclear_times();
+    for (role_grant, expected) in truth.role_grants.iter().zip(&truth.expected_states) {
+        let end = role_grant
+            .period
             .release_time
             .map_or(receiver.span.end, |time| time.min(receiver.span.end));
-        for span in tenure.leases.clip(&(receiver.span.start..end)).iter() {
-            let grant = &truth.grants[tenure.grant];
-            let outages = receiver.combine_outages(grant);
+        for span in role_grant.leases.clip(&(receiver.span.start..end)).iter() {
+            let grant = &truth.grants[role_grant.grant];
+            let outages = receiver.combine_outages(grant, &grant.outages);
             let start_up = TimeSet::from(span.start..span.start + CONVERGENCE_LIMIT);
-            let excused = &find_agreement_excuses(&outages) | &start_up;
-            let judge = StateJudge {
+            let excused = &(&unclear_times | &grant.unclear_times) | &start_up;
+            let checker = StateChecker {
                 truth,
                 playback,
                 grant,
                 span,
                 outages,
                 excused,
-                cold_sizes: find_cold_sizes(truth, tenure),
+                cold_sizes: find_cold_sizes(truth, role_grant),
             };
             for (item, values) in &expected.items {
-                judge.check_item(*item, values, findings);
-                judge.check_integrity(*item, findings);
+                checker.check_item(*item, values, findings);
+                checker.check_integrity(*item, findings);
             }
-            if tenure.role == Role::Presenter {
-                judge.check_pointer(expected, findings);
-                judge.check_each_question(findings);
+            if role_grant.role == Role::Presenter {
+                checker.check_pointer(expected, findings);
+                checker.check_each_question(findings);
             }
         }
     }
-    check_earlier_presenters(truth, playback, findings);
+    check_authors(truth, playback, &unclear_times, findings);
 }
 
 /// Judges one receiver during one lease.
-struct StateJudge<'a> {
+struct StateChecker<'a> {
     truth: &'a Truth,
     playback: &'a Playback<'a>,
     grant: &'a Grant,
@@ -61,7 +64,7 @@ struct StateJudge<'a> {
     cold_sizes: Timeline<i64>,
 }
 
-impl StateJudge<'_> {
+impl StateChecker<'_> {
     fn check_item(&self, item: StateItem, values: &Timeline<Digest>, findings: &mut Findings) {
         let changes = values
             .iter_segments(&self.span)
@@ -70,13 +73,13 @@ impl StateJudge<'_> {
         if item.is_cold() {
             excused = self.extend_for_cold_state(&excused);
         }
-        let judged = findings.count_time(Check::StateSync, &self.span.clone().into(), &excused);
+        let checked = findings.count_time(Check::StateSync, &self.span.clone().into(), &excused);
         let state = &self.playback.state;
         for (span, expected) in values.iter_segments(&self.span) {
             let mismatches = state.select_times(&span, |state| {
                 item.get_shown_value(state, self.grant.id) != *expected
             });
-            findings.add_breaches(Check::StateSync, &(&mismatches & &judged), |time| {
+            findings.add_violations(Check::StateSync, &(&mismatches & &checked), |time| {
                 format!(
                     "{} showed the {item} of {} as {}, but the value since {} was {}. {}",
                     self.playback.receiver.process.id,
@@ -105,7 +108,7 @@ impl StateJudge<'_> {
             let timers = changes.map(|time| time..time + CONVERGENCE_LIMIT);
             let excused = self.extend_for_cold_state(&timers.chain(self.excused.iter()).collect());
             let mismatches = &(&listed - &shown) | &(&shown - &listed);
-            findings.add_breaches(Check::StateSync, &(&mismatches - &excused), |time| {
+            findings.add_violations(Check::StateSync, &(&mismatches - &excused), |time| {
                 format!(
                     "{} {} the question {id:016x}, unlike the queue of {}. {}",
                     self.playback.receiver.process.id,
@@ -141,7 +144,7 @@ impl StateJudge<'_> {
                 .take_while(|entry| entry.submit_time <= span.start);
             let is_entered =
                 earlier_commands.any(|entry| item.get_entered_value(entry.command) == Some(shown));
-            findings.judge_sample(Check::StateSync, span.start, is_entered, || {
+            findings.check_sample(Check::StateSync, span.start, is_entered, || {
                 format!(
                     "{} showed the {item} of {} as {}, which its user had not entered.",
                     self.playback.receiver.process.id,
@@ -161,18 +164,19 @@ impl StateJudge<'_> {
                     break;
                 }
                 let base_end = timer.end.min(span.end + CONVERGENCE_LIMIT);
-                end = end.max(base_end + get_cold_extension(*byte_count));
+                let rate_kbps = self.grant.find_min_slot_rate_kbps(&(timer.start..end));
+                end = end.max(base_end + get_cold_extension(*byte_count, rate_kbps));
             }
             timer.start..end
         });
         extended.collect()
     }
 
-    /// The pointer is judged wherever the timing of `agreement` or of `screen_freshness` applies.
+    /// The pointer is checked wherever the timing of `agreement` or of `screen_freshness` applies.
     fn check_pointer(&self, expected: &ExpectedState, findings: &mut Findings) {
         let scope = TimeSet::from(self.span.start + CONVERGENCE_LIMIT..self.span.end);
-        let excused = &self.excused & &find_freshness_excuses(&self.outages);
-        let judged = findings.count_time(Check::StateSync, &scope, &excused);
+        let excused = &self.excused & &find_freshness_exemptions(&self.outages);
+        let checked = findings.count_time(Check::StateSync, &scope, &excused);
         let mut fresh = TimeSet::default();
         for (shown, position) in self.playback.pointer.iter_segments(&self.span) {
             for span in expected
@@ -184,7 +188,7 @@ impl StateJudge<'_> {
                 fresh.push_span(intersect_spans(&span, &shown), 0);
             }
         }
-        findings.add_breaches(Check::StateSync, &(&judged - &fresh), |time| {
+        findings.add_violations(Check::StateSync, &(&checked - &fresh), |time| {
             let position = self.playback.pointer.get_value(time);
             format!(
                 "{} showed {}, which was not the pointer state of {} within the last 2 s. {}",
@@ -200,14 +204,14 @@ impl StateJudge<'_> {
     }
 }
 
-/// Returns the bytes of descriptions, labels and questions that the grant of `tenure` announces.
-fn find_cold_sizes(truth: &Truth, tenure: &Tenure) -> Timeline<i64> {
+/// Returns the bytes of descriptions, labels and questions that the grant of `role_grant` announces.
+fn find_cold_sizes(truth: &Truth, role_grant: &RoleGrant) -> Timeline<i64> {
     let mut size_changes: Vec<(Micros, i64)> = Vec::new();
-    let states = truth.tenures.iter().zip(&truth.expected_states);
-    for (tenure, state) in states.filter(|(other, _)| other.grant == tenure.grant) {
+    let states = truth.role_grants.iter().zip(&truth.expected_states);
+    for (role_grant, state) in states.filter(|(other, _)| other.grant == role_grant.grant) {
         let cold_items = state.items.iter().filter(|(item, _)| item.is_cold());
         for (span, value) in
-            cold_items.flat_map(|(_, values)| values.iter_segments(&tenure.holding.span))
+            cold_items.flat_map(|(_, values)| values.iter_segments(&role_grant.period.span))
         {
             size_changes.extend([
                 (span.start, value.byte_count.into()),
@@ -239,38 +243,53 @@ fn find_listing_times<'a>(
     listings
 }
 
-/// Checks that no pointer or focus area outlives the role of the presenter who set it.
-fn check_earlier_presenters(truth: &Truth, playback: &Playback, findings: &mut Findings) {
+/// Checks that pointer and focus areas come only from the presenter that the station names, and
+/// that they end with that presenter's role.
+fn check_authors(
+    truth: &Truth,
+    playback: &Playback,
+    unclear_times: &TimeSet,
+    findings: &mut Findings,
+) {
     let receiver = &playback.receiver;
-    let excused = find_agreement_excuses(&receiver.outages);
-    for (span, &author) in playback
+    let authors = playback
         .state
-        .map_values(&ALL_TIME, |state| state.presenter)
-        .iter_segments(&receiver.span)
-    {
+        .map_values(&ALL_TIME, |state| state.presenter);
+    for (span, &author) in authors.iter_segments(&receiver.span) {
         let shown = &playback.pointer.select_times(&span, Option::is_some)
             | &playback
                 .state
                 .select_times(&span, |state| state.rectangles != Digest::default());
-        let tenures = truth
-            .iter_tenures(Role::Presenter)
-            .filter(|tenure| Some(truth.grants[tenure.grant].id) == author);
-        let permitted: TimeSet = tenures
-            .map(|tenure| {
-                let held = &tenure.holding.span;
-                let is_own =
-                    truth.get_holder(&truth.grants[tenure.grant]).id == receiver.process.id;
-                let start = if is_own { held.start } else { held.end };
-                &tenure.nameable | &(start..held.end + CONVERGENCE_LIMIT).into()
-            })
-            .collect();
-        findings.add_breaches(Check::StateSync, &(&(&shown - &permitted) - &excused), |time| {
-            format!(
-                "{} showed a pointer or focus areas from {}, which did not hold the presenter role. {}",
-                receiver.process.id,
-                author.map_or("an unnamed grant".to_owned(), |grant| format!("grant {grant}")),
-                describe_outages(&receiver.outages, time)
-            )
+        let unnamed = receiver.floor.select_times(&span, |view| {
+            author.is_none() || view.presenter.as_ref().map(|holder| holder.grant) != author
         });
+        let released = author
+            .and_then(|id| truth.find_grant(id))
+            .map(|index| {
+                find_released_times(truth, receiver, Role::Presenter, &truth.grants[index])
+            })
+            .unwrap_or_default();
+        let violations = [
+            (
+                &(&shown & &unnamed).select_longer_than(MAX_RECORD_SKEW) - &receiver.process.pauses,
+                "it did not name as the presenter",
+            ),
+            (
+                &(&shown & &released) - unclear_times,
+                "did not hold the presenter role",
+            ),
+        ];
+        for (times, defect) in violations {
+            findings.add_violations(Check::StateSync, &times, |time| {
+                format!(
+                    "{} showed a pointer or focus areas from {}, which {defect}. {}",
+                    receiver.process.id,
+                    author.map_or("an unnamed grant".to_owned(), |grant| format!(
+                        "grant {grant}"
+                    )),
+                    describe_outages(&receiver.outages, time)
+                )
+            });
+        }
     }
 }

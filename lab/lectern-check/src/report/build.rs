@@ -4,29 +4,29 @@ use std::collections::BTreeMap;
 
 use strum::IntoEnumIterator;
 
-use super::{Distribution, FaultEntry, FaultKind, Metrics, Report, TenureEntry};
+use super::{Distribution, FaultEntry, FaultKind, HolderEntry, Metrics, Report};
+use crate::evaluation::Evaluation;
 use crate::findings::{Check, Findings, Tally, to_seconds};
-use crate::judgement::Judgement;
 use crate::metrics::{Histogram, Metric, Reception, encoding, resources};
 use crate::time_set::TimeSet;
 use crate::truth::{Role, Truth};
 
 const TAIL_PERCENTILES: [f64; 10] = [96.0, 97.0, 98.0, 98.5, 99.0, 99.3, 99.5, 99.7, 99.9, 100.0];
 
-pub fn build_report(truth: &Truth, judgement: Judgement) -> Report {
-    let Judgement {
+pub fn build_report(truth: &Truth, evaluation: Evaluation) -> Report {
+    let Evaluation {
         findings,
         join_times,
         ..
-    } = &judgement;
+    } = &evaluation;
     let mut reception = Reception::default();
-    judgement
+    evaluation
         .reception
         .iter()
         .for_each(|slot_reception| reception.merge(slot_reception));
-    let floor_access = judgement.first_audio_times.measure_access(truth);
+    let floor_access = evaluation.first_audio_times.measure_access(truth);
     let metrics = [
-        judgement.metrics.clone(),
+        evaluation.metrics.clone(),
         reception.list_metrics(),
         floor_access.list_metrics(),
         encoding::list_metrics(truth),
@@ -53,18 +53,18 @@ pub fn build_report(truth: &Truth, judgement: Judgement) -> Report {
         promises: collect_tallies(findings, Check::is_promise),
         checks: collect_tallies(findings, |check| !check.is_promise()),
         metrics: collect_metrics(metrics.concat()),
-        slot_metrics: judgement
+        slot_metrics: evaluation
             .reception
             .iter()
             .map(|reception| collect_metrics(reception.list_metrics()))
             .collect(),
         refused_actions: truth.run.refused_actions.clone(),
-        tenures: list_tenures(truth),
+        tenures: list_holders(truth),
         faults: list_faults(truth),
         distributions: histograms
             .map(|(name, histogram)| (name.to_owned(), summarize_histogram(histogram)))
             .into(),
-        violations: judgement.findings.into_violations(),
+        violations: evaluation.findings.into_violations(),
     }
 }
 
@@ -98,18 +98,18 @@ fn summarize_histogram(histogram: &Histogram) -> Distribution {
     }
 }
 
-fn list_tenures(truth: &Truth) -> Vec<TenureEntry> {
+fn list_holders(truth: &Truth) -> Vec<HolderEntry> {
     let mut entries = Vec::new();
-    for tenure in &truth.tenures {
-        let grant = &truth.grants[tenure.grant];
+    for role_grant in &truth.role_grants {
+        let grant = &truth.grants[role_grant.grant];
         let holder = truth.get_holder(grant);
         entries.extend(
-            tenure
+            role_grant
                 .leases
                 .clip(&(0..truth.run.end))
                 .iter()
-                .map(|span| TenureEntry {
-                    slot: (tenure.role != Role::Presenter).then_some(grant.id.slot),
+                .map(|span| HolderEntry {
+                    slot: (role_grant.role != Role::Presenter).then_some(grant.id.slot),
                     station: holder.id.station,
                     name: holder.name.clone(),
                     start_s: to_seconds(span.start),

@@ -7,7 +7,7 @@ use lectern_types::Slot;
 use maud::{Markup, html};
 use strum::IntoEnumIterator;
 
-use super::{Distribution, FaultEntry, FaultKind, Report, TenureEntry};
+use super::{Distribution, FaultEntry, FaultKind, HolderEntry, Report};
 use crate::findings::to_seconds;
 use crate::time_set::TimeSet;
 
@@ -103,8 +103,8 @@ fn list_timeline_rows(report: &Report, axis: Axis) -> Vec<(String, Markup)> {
 }
 
 /// Draws a holder, with its own faults as a strip along the lower edge.
-fn render_tenure(axis: Axis, tenure: &TenureEntry, faults: &[FaultEntry]) -> Markup {
-    let TenureEntry {
+fn render_tenure(axis: Axis, tenure: &HolderEntry, faults: &[FaultEntry]) -> Markup {
+    let HolderEntry {
         station,
         ref name,
         start_s,

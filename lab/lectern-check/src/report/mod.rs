@@ -33,7 +33,7 @@ pub struct Report {
     pub title: String,
     /// The seed in effect.
     pub seed: u64,
-    /// The judged time.
+    /// The checked time.
     pub duration_s: f64,
     /// Whether the run was in virtual time.
     pub is_simulated: bool,
@@ -52,7 +52,7 @@ pub struct Report {
     /// The actions that stations refused.
     pub refused_actions: Vec<RefusedAction>,
     /// The true holders of the slots and the presenter role, in time order.
-    pub tenures: Vec<TenureEntry>,
+    pub tenures: Vec<HolderEntry>,
     /// The scripted faults, in time order.
     pub faults: Vec<FaultEntry>,
     /// The distributions behind the percentile metrics.
@@ -76,7 +76,7 @@ pub struct RefusedAction {
 
 /// An unbroken time for which a station held a slot or the presenter role.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct TenureEntry {
+pub struct HolderEntry {
     /// The slot, or `None` for the presenter role.
     pub slot: Option<Slot>,
     /// The holder.

@@ -8,11 +8,12 @@ use lectern_trace::{
 };
 use lectern_types::GrantId;
 use lectern_types::limits::IP_UDP_HEADER_BYTES;
-use lectern_wire::control::Control;
+use lectern_wire::control::{Control, PresenterState};
 use lectern_wire::{Header, NetworkKey, Opener, PacketKind};
 
 use super::link::LinkRecords;
-use super::{Activity, Link, ProcessIndex, Run};
+use super::traffic::AnnouncedRole;
+use super::{GrantTraffic, Link, ProcessIndex, Run};
 use crate::time_set::TimeSet;
 
 /// The longest gap inside one span of [`Traffic::send_times`].
@@ -27,7 +28,7 @@ pub struct Channel {
     /// What each process sent. The key `None` stands for senders that the runner did not start.
     pub traffic: BTreeMap<Option<ProcessIndex>, Traffic>,
     /// The packets of each reported grant, until [`super::Grant`] takes them.
-    pub activities: BTreeMap<GrantId, Activity>,
+    pub grant_traffic: BTreeMap<GrantId, GrantTraffic>,
     pub health: Vec<BusHealth>,
 }
 
@@ -58,12 +59,12 @@ impl Channel {
         run: &Run,
         holders: &BTreeMap<GrantId, ProcessIndex>,
     ) -> Result<Self, LogError> {
-        let activities = holders
+        let grant_traffic = holders
             .keys()
-            .map(|&grant| (grant, Activity::default()))
+            .map(|&grant| (grant, GrantTraffic::default()))
             .collect();
         let mut channel = Self {
-            activities,
+            grant_traffic,
             ..Self::default()
         };
         let mut opener = Opener::new(key.into());
@@ -124,38 +125,30 @@ impl Channel {
         header: &Header,
         mut packet: PacketRecord,
     ) {
-        self.activities
-            .entry(header.grant)
-            .or_default()
-            .add_packet(&packet, header.kind);
+        let traffic = self.grant_traffic.entry(header.grant).or_default();
+        traffic.add_packet(&packet, header.kind);
         let mut bytes = std::mem::take(&mut packet.bytes);
         if packet.outcome == DeliveryOutcome::Broadcast
             && header.kind == PacketKind::Control
             && let Ok((_, body)) = opener.decrypt_packet(&mut bytes)
-            && let Ok(control) = Control::parse(body)
+            && let Some(role) = parse_announced_role(body)
         {
-            let activity = self.activities.entry(header.grant).or_default();
-            activity.add_control(packet.send_time, &control);
-            let Control::Announcement(announcement) = control else {
-                return;
-            };
-            let relayed = announcement.table.iter().filter_map(|entry| {
-                entry.grant.map(|grant| {
-                    (
-                        GrantId {
-                            slot: entry.slot,
-                            nonce: grant.nonce,
-                        },
-                        grant.description,
-                    )
-                })
-            });
-            for (grant, description) in relayed.chain([(header.grant, announcement.description)]) {
-                self.activities
-                    .entry(grant)
-                    .and_modify(|activity| activity.add_description(&packet, &description));
-            }
+            traffic.add_announcement(&packet, role);
         }
+    }
+}
+
+/// Returns what the control packet `body` says about the roles of its sender, if anything.
+fn parse_announced_role(body: &[u8]) -> Option<AnnouncedRole> {
+    match Control::parse(body) {
+        Ok(Control::Release) => Some(AnnouncedRole::None),
+        Ok(Control::Announcement(announcement)) => {
+            Some(match announcement.description.presenter_state {
+                PresenterState::Presenting { .. } => AnnouncedRole::Presenter,
+                _ => AnnouncedRole::Slot,
+            })
+        }
+        _ => None,
     }
 }
 

@@ -1,15 +1,17 @@
-//! A slot grant: its holder, its streams and its outages.
+//! A slot grant: its sender, its streams and their outages.
 
 use lectern_trace::{Micros, SECOND};
-use lectern_types::{FloorStatus, GrantId, MediaKind};
+use lectern_types::{GrantId, MediaKind};
 
-use super::{Activity, Link, Process, ProcessIndex, Sender, Source};
-use crate::time_set::{FOREVER, Span, TimeSet};
+use super::{GrantTraffic, Link, Process, ProcessIndex, Source};
+use crate::terms::{
+    ADAPTATION_LIMIT, LEASE_DURATION, STANDARD_SLOT_RATE_KBPS, find_agreement_exemptions,
+};
+use crate::time_set::{ALL_TIME, FOREVER, Span, TimeSet};
+use crate::timeline::Timeline;
 
-/// The time allowed for confirming a slot again after echoes return.
-const CONFIRMATION_LIMIT: Micros = 2 * SECOND;
-/// The same on a silent channel.
-const COLD_CONFIRMATION_LIMIT: Micros = 8 * SECOND;
+/// The time after echoes return for which video is still in an outage.
+const VIDEO_RECOVERY_LIMIT: Micros = 2 * SECOND;
 
 /// The index of a grant in [`super::Truth::grants`].
 pub type GrantIndex = usize;
@@ -18,58 +20,102 @@ pub type GrantIndex = usize;
 #[derive(Debug)]
 pub struct Grant {
     pub id: GrantId,
+    /// The process that won it.
     pub holder: ProcessIndex,
     /// From the win until the release, or until the holder gave it up. A kill does not end it.
     pub held: Span,
-    pub activity: Activity,
+    pub traffic: GrantTraffic,
     /// The streams by `MediaKind`.
     pub sources: [Source; MediaKind::ALL.len()],
-    /// The holder's uplink fades and cuts, pauses, death and justified suspensions.
+    /// The sender's uplink fades and cuts, pauses and death.
     pub outages: TimeSet,
+    /// The instants whose last 3 s were not clear for the grant.
+    pub unclear_times: TimeSet,
+    /// The capacity of the sender's uplink.
+    pub slot_rates_kbps: Timeline<u32>,
+    /// The first 2 s after each fall of the slot's capacity.
+    pub capacity_falls: TimeSet,
 }
 
 impl Grant {
-    /// Computes [`Self::outages`]. `channel_activity` has the instants at which any holder transmitted.
-    pub fn find_outages(
-        &self,
-        process: &Process,
-        sender: &Sender,
-        link: &Link,
-        channel_activity: &TimeSet,
-        channel_delay: Micros,
-    ) -> TimeSet {
-        let blocked = &link.uplink_outages | &process.pauses;
-        let lost_on_uplink = (&blocked | &self.activity.collisions).offset_bounds(0, channel_delay);
-        let justified: TimeSet = (&lost_on_uplink | &link.downlink_outages)
-            .find_overlapping(&self.held)
-            .map(|echo_loss| {
-                let warm_end = echo_loss.end + CONFIRMATION_LIMIT;
-                let is_warm = channel_activity
-                    .find_span(echo_loss.end)
-                    .is_some_and(|span| span.end >= warm_end);
-                echo_loss.start..if is_warm {
-                    warm_end
-                } else {
-                    echo_loss.end + COLD_CONFIRMATION_LIMIT
-                }
-            })
+    /// `channel_rate_kbps` is the capacity of a slot outside `set_slot_rate`.
+    pub fn new(
+        (id, holder): (GrantId, ProcessIndex),
+        held: Span,
+        traffic: GrantTraffic,
+        mut sources: [Source; MediaKind::ALL.len()],
+        (process, link): (&Process, &Link),
+        channel_rate_kbps: u32,
+    ) -> Self {
+        let outages = TimeSet::from_iter([
+            &link.uplink_outages | &process.pauses,
+            (process.lifetime.end..FOREVER).into(),
+        ]);
+        let slot_rates_kbps = link
+            .slot_rate_overrides
+            .map_values(&ALL_TIME, |rate| rate.unwrap_or(channel_rate_kbps));
+        // The slot's capacity also falls when a station with a slower uplink wins it.
+        let mut previous_rate = channel_rate_kbps;
+        let capacity_falls: TimeSet = slot_rates_kbps
+            .iter_segments(&held)
+            .filter(|&(_, &rate)| rate < std::mem::replace(&mut previous_rate, rate))
+            .map(|(span, _)| span.start..span.start + ADAPTATION_LIMIT)
             .collect();
-        let suspensions = sender.floor_status.select_times(&self.held, |&status| {
-            status == FloorStatus::Suspended(self.id)
-        });
-        let justified_suspensions = suspensions.iter().filter_map(|suspension| {
-            Some(
-                suspension.start
-                    ..suspension
-                        .end
-                        .min(justified.find_span(suspension.start)?.end),
-            )
-        });
-        let death = std::iter::once(process.lifetime.end..FOREVER);
-        blocked
-            .iter()
-            .chain(justified_suspensions)
-            .chain(death)
+        for source in &mut sources {
+            source.outages = &outages | &capacity_falls;
+        }
+        sources[MediaKind::Video as usize].add_outages(&find_blind_times(&traffic, &held, link));
+        Self {
+            id,
+            holder,
+            held,
+            traffic,
+            sources,
+            unclear_times: find_agreement_exemptions(&outages),
+            outages,
+            slot_rates_kbps,
+            capacity_falls,
+        }
+    }
+
+    /// Adds the outages that collisions cause during `interference`, the times at which a
+    /// predecessor transmitted while it received nothing.
+    pub fn add_collision_outages(&mut self, interference: &TimeSet) {
+        let collisions = &self.traffic.collisions & interference;
+        self.sources[MediaKind::Video as usize].add_outages(&collisions);
+        let screen = &mut self.sources[MediaKind::Screen as usize];
+        screen.add_outages(&(&collisions & &screen.find_motion_times()));
+    }
+
+    /// Returns the lowest capacity of the slot during `window`.
+    pub fn find_min_slot_rate_kbps(&self, window: &Span) -> u32 {
+        let rates = self.slot_rates_kbps.iter_segments(window);
+        let initial_rate = *self.slot_rates_kbps.get_value(window.start);
+        rates.map(|(_, &rate)| rate).fold(initial_rate, u32::min)
+    }
+
+    /// Returns the seconds in which the slot was smaller than a standard one and at least half full.
+    pub fn find_saturated_times(&self) -> TimeSet {
+        let seconds = self.traffic.byte_counts.iter();
+        seconds
+            .filter_map(|(&second, &byte_count)| {
+                let span = second * SECOND..(second + 1) * SECOND;
+                let rate_kbps = self.find_min_slot_rate_kbps(&span);
+                (rate_kbps < STANDARD_SLOT_RATE_KBPS
+                    && 2 * 8 * byte_count >= 1000 * u64::from(rate_kbps))
+                .then_some(span)
+            })
             .collect()
     }
+}
+
+/// Returns the times from 5 s after the last echo until 2 s after echoes return, if the holder's
+/// downlink had an outage in them.
+fn find_blind_times(traffic: &GrantTraffic, held: &Span, link: &Link) -> TimeSet {
+    let gaps = traffic.echoes.complement_within(held);
+    gaps.offset_bounds(LEASE_DURATION, 0)
+        .iter()
+        .filter(|span| link.downlink_outages.overlaps(span))
+        .map(|span| span.start..span.end + VIDEO_RECOVERY_LIMIT)
+        .collect()
 }

@@ -1,5 +1,7 @@
 //! The fades, cuts and loss rates of one station.
 
+use std::collections::BTreeSet;
+
 use lectern_trace::{Impairment, ImpairmentKind, Micros};
 
 use crate::time_set::{ALL_TIME, TimeSet};
@@ -21,6 +23,8 @@ pub struct Link {
     pub cuts: TimeSet,
     /// The instants under `set_loss`.
     pub loss_overrides: TimeSet,
+    /// The capacity of the uplink in kbit/s, while `set_slot_rate` applies.
+    pub slot_rate_overrides: Timeline<Option<u32>>,
 }
 
 /// The bus log's records about one station.
@@ -63,6 +67,28 @@ impl Link {
             loss_overrides: loss_rate.select_times(&ALL_TIME, |&percent| {
                 percent.is_some() && percent != base_percent
             }),
+            slot_rate_overrides: build_slot_rate_overrides(&records.impairments, origin),
         }
     }
+}
+
+fn build_slot_rate_overrides(impairments: &[Impairment], origin: Micros) -> Timeline<Option<u32>> {
+    let overrides = Vec::from_iter(impairments.iter().filter_map(|impairment| {
+        let ImpairmentKind::UplinkRate(rate_kbps) = impairment.kind else {
+            return None;
+        };
+        Some((
+            impairment.start - origin..impairment.end - origin,
+            rate_kbps,
+        ))
+    }));
+    let bounds = overrides
+        .iter()
+        .flat_map(|(span, _)| [span.start, span.end]);
+    let changes = BTreeSet::from_iter(bounds).into_iter().map(|time| {
+        let applicable = overrides.iter().filter(|(span, _)| span.contains(&time));
+        let latest = applicable.max_by_key(|(span, _)| span.start);
+        (time, latest.map(|&(_, rate_kbps)| rate_kbps))
+    });
+    changes.collect()
 }

@@ -1,32 +1,36 @@
-//! What really happened in a run. It is indexed once, and every station is then judged against it.
+//! What really happened in a run. It is indexed once, and every station is then checked against it.
 
-mod activity;
 mod channel;
+mod election;
 mod grant;
 mod link;
+mod role;
 mod run;
 mod sender;
 mod source;
 mod state;
-mod tenure;
+mod traffic;
 
 use std::collections::BTreeMap;
 
-use lectern_trace::{Evidence, StationIndex};
-use lectern_types::{GrantId, MediaKind};
+use lectern_trace::{Evidence, MILLISECOND, Micros, StationIndex};
+use lectern_types::{GrantId, MediaKind, Slot};
 use rayon::prelude::*;
 
-pub use self::activity::Activity;
 pub use self::channel::{Channel, ControlPacket};
 pub use self::grant::{Grant, GrantIndex};
 pub use self::link::Link;
+pub use self::role::{GrantPeriod, Role, RoleGrant};
 pub use self::run::{Process, ProcessIndex, Run, Usage};
 pub use self::sender::Sender;
 pub use self::source::{Frame, Source};
 pub use self::state::{ExpectedState, StateItem};
-pub use self::tenure::{Holding, Role, Tenure};
+pub use self::traffic::GrantTraffic;
 use crate::CheckError;
 use crate::time_set::{ALL_TIME, Span, TimeSet};
+
+/// The longest time between the starts of two packets that collide.
+const COLLISION_MARGIN: Micros = 10 * MILLISECOND;
 
 /// The runner's, the bus's and the senders' records of a run.
 #[derive(Debug, Default)]
@@ -37,11 +41,11 @@ pub struct Truth {
     pub senders: Vec<Sender>,
     /// The grants, sorted by ID.
     pub grants: Vec<Grant>,
-    pub tenures: Vec<Tenure>,
-    /// The soft state of each tenure, in the order of `tenures`.
+    pub role_grants: Vec<RoleGrant>,
+    /// The soft state of each entry of `role_grants`.
     pub expected_states: Vec<ExpectedState>,
     /// The instants at which any holder was transmitting.
-    pub channel_activity: TimeSet,
+    pub on_air_times: TimeSet,
     unimpaired_link: Link,
 }
 
@@ -78,21 +82,24 @@ impl Truth {
             &holders,
         )
         .map_err(CheckError::in_log("the bus"))?;
-        let channel_activity = channel
-            .activities
+        let on_air_times = channel
+            .grant_traffic
             .values()
-            .flat_map(|activity| activity.transmitting.iter())
+            .flat_map(|traffic| traffic.transmitting.iter())
             .collect();
         let mut truth = Self {
             run,
             channel,
             senders,
-            channel_activity,
+            on_air_times,
             ..Self::default()
         };
         for (id, (holder, reported)) in reported_grants {
             truth.add_grant(id, holder, reported);
         }
+        truth.elect_holders();
+        truth.add_collision_outages();
+        truth.add_expected_states();
         Ok(truth)
     }
 
@@ -116,16 +123,16 @@ impl Truth {
         format!("{} (grant {})", self.get_holder(grant).id, grant.id)
     }
 
-    pub fn iter_tenures(&self, role: Role) -> impl Iterator<Item = &Tenure> {
-        self.tenures
+    pub fn iter_role_grants(&self, role: Role) -> impl Iterator<Item = &RoleGrant> {
+        self.role_grants
             .iter()
-            .filter(move |tenure| tenure.role == role)
+            .filter(move |role_grant| role_grant.role == role)
     }
 
     /// Returns the instants at which `role` is not free.
     pub fn find_occupied_times(&self, role: Role) -> TimeSet {
-        self.iter_tenures(role)
-            .flat_map(|tenure| tenure.occupied.iter())
+        self.iter_role_grants(role)
+            .flat_map(|role_grant| role_grant.leases.iter())
             .collect()
     }
 
@@ -138,6 +145,14 @@ impl Truth {
             .collect()
     }
 
+    /// Returns the outages of `grant` and of its sender's downlink.
+    pub fn find_sender_outages(&self, grant: &Grant) -> TimeSet {
+        &grant.outages
+            | &self
+                .get_link(self.get_holder(grant).id.station)
+                .downlink_outages
+    }
+
     /// Returns the instants at which `process` is paused, cut or under `set_loss`.
     pub fn find_scripted_faults(&self, process: &Process) -> TimeSet {
         let link = self.get_link(process.id.station);
@@ -145,48 +160,86 @@ impl Truth {
     }
 
     fn add_grant(&mut self, id: GrantId, holder: ProcessIndex, reported: Span) {
-        let process = &self.run.processes[holder];
-        let slot_holding = Holding::new(Role::Slot(id.slot), reported, process);
-        let held = slot_holding.span.clone();
+        let (process, slot) = (&self.run.processes[holder], Role::Slot(id.slot));
+        let slot_period = GrantPeriod::new(slot, reported, process);
+        let held = slot_period.span.clone();
         let sources = MediaKind::ALL
             .map(|kind| Source::new(id, kind, &held, process, &mut self.senders[holder]));
-        let activity = self.channel.activities.remove(&id).unwrap_or_default();
-        let mut grant = Grant {
-            id,
-            holder,
+        let traffic = self.channel.grant_traffic.remove(&id).unwrap_or_default();
+        let mut grant = Grant::new(
+            (id, holder),
             held,
-            activity,
+            traffic,
             sources,
-            outages: TimeSet::default(),
-        };
-        let (sender, link) = (&self.senders[holder], self.get_link(process.id.station));
-        grant.outages = grant.find_outages(
-            process,
-            sender,
-            link,
-            &self.channel_activity,
-            self.run.info.channel_delay,
+            (process, self.get_link(process.id.station)),
+            self.run.info.slot_rate_kbps,
         );
-
-        let presenting = sender
+        grant.sources[MediaKind::Video as usize].saturated = grant.find_saturated_times();
+        let presenting = self.senders[holder]
             .presenting_grant
             .select_times(&grant.held, |&grant| grant == Some(id));
-        let presenter_holdings = presenting.iter().map(|span| {
+        let presenter_periods = presenting.iter().map(|span| {
             (
                 Role::Presenter,
-                Holding::new(Role::Presenter, span, process),
+                GrantPeriod::new(Role::Presenter, span, process),
             )
         });
-        for (role, holding) in [(Role::Slot(id.slot), slot_holding)]
-            .into_iter()
-            .chain(presenter_holdings)
-        {
-            let tenure = Tenure::new(role, self.grants.len(), &grant, holding);
-            self.expected_states
-                .push(ExpectedState::new(&tenure, &grant, process, sender));
-            self.tenures.push(tenure);
+        for (role, period) in [(slot, slot_period)].into_iter().chain(presenter_periods) {
+            self.role_grants
+                .push(RoleGrant::new(role, self.grants.len(), &grant, period));
         }
         self.grants.push(grant);
+    }
+
+    /// Finds the holder of each slot, and then the presenter among them.
+    fn elect_holders(&mut self) {
+        let mut slot_leases = vec![TimeSet::default(); self.grants.len()];
+        for slot in Slot::ALL.map(Role::Slot) {
+            election::elect_holders(slot, &mut self.role_grants, &self.grants);
+            let occupied = self.find_occupied_times(slot);
+            for winner in self.role_grants.iter().filter(|other| other.role == slot) {
+                let grant = &mut self.grants[winner.grant];
+                let superseded = &occupied.clip(&grant.held) - &winner.leases;
+                for source in &mut grant.sources {
+                    source.active = &source.active - &superseded;
+                }
+                slot_leases[winner.grant] = winner.leases.clone();
+            }
+        }
+        for winner in &mut self.role_grants {
+            if winner.role == Role::Presenter {
+                winner.eligible = &winner.eligible & &slot_leases[winner.grant];
+            }
+        }
+        election::elect_holders(Role::Presenter, &mut self.role_grants, &self.grants);
+    }
+
+    fn add_collision_outages(&mut self) {
+        let blind_transmissions = Vec::from_iter(self.grants.iter().map(|grant| {
+            let link = self.get_link(self.get_holder(grant).id.station);
+            let times = &grant.traffic.find_burst_times() & &link.downlink_outages;
+            let times = times.offset_bounds(-COLLISION_MARGIN, COLLISION_MARGIN);
+            (grant.id.slot, grant.held.start, times)
+        }));
+        for grant in &mut self.grants {
+            let interference = blind_transmissions
+                .iter()
+                .filter(|(slot, win_time, _)| {
+                    *slot == grant.id.slot && *win_time < grant.held.start
+                })
+                .flat_map(|(_, _, times)| times.find_overlapping(&grant.held))
+                .collect();
+            grant.add_collision_outages(&interference);
+        }
+    }
+
+    fn add_expected_states(&mut self) {
+        let states = self.role_grants.iter().map(|role_grant| {
+            let grant = &self.grants[role_grant.grant];
+            let (process, sender) = (self.get_holder(grant), &self.senders[grant.holder]);
+            ExpectedState::new(role_grant, grant, process, sender)
+        });
+        self.expected_states = states.collect();
     }
 }
 

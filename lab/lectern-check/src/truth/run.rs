@@ -109,7 +109,7 @@ impl Run {
         indices.rfind(|&index| self.processes[index].lifetime.start <= time)
     }
 
-    /// Iterates over the processes of this host, which are judged as receivers.
+    /// Iterates over the processes of this host, which are checked as receivers.
     pub fn iter_local_processes(&self) -> impl Iterator<Item = &Process> {
         self.processes
             .iter()

@@ -16,6 +16,7 @@ const PSNR_SEARCH_DEPTH: usize = 4096;
 /// What one process was fed, and what it reported about itself.
 #[derive(Debug, Default)]
 pub struct Sender {
+    pub floor: Timeline<FloorView>,
     pub floor_status: Timeline<FloorStatus>,
     /// The grant under which the process presents.
     pub presenting_grant: Timeline<Option<GrantId>>,
@@ -85,6 +86,7 @@ impl Sender {
                     .set_value(time, self.infer_floor_status(&view));
                 self.presenting_grant
                     .set_value(time, view.floor_status.grant().filter(|_| is_presenting));
+                self.floor.set_value(time, *view);
             }
             StationEvent::State(state) => {
                 self.questions.set_value(time, state.questions);

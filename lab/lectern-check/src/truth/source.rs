@@ -2,11 +2,15 @@
 
 use std::ops::Range;
 
-use lectern_trace::Micros;
+use lectern_trace::{MILLISECOND, Micros, RunInfo};
+use lectern_types::limits::LIP_SYNC_LIMIT;
 use lectern_types::{FrameIndex, GrantId, MediaKind};
 
 use super::{Process, Sender};
 use crate::time_set::{FOREVER, Span, TimeSet};
+
+/// The longest interval between the changes of a moving screen.
+const MAX_MOTION_INTERVAL: Micros = 250 * MILLISECOND;
 
 /// An encoded frame that a sender accepted.
 #[derive(Clone, Copy, Debug)]
@@ -26,8 +30,13 @@ pub struct Frame {
 #[derive(Debug)]
 pub struct Source {
     pub kind: MediaKind,
-    /// The instants at which the grant was held and its user had requested this stream.
+    /// The instants at which its user had requested it, while the grant was held and no other grant
+    /// was the slot's holder.
     pub active: TimeSet,
+    /// The outages at the sending end.
+    pub outages: TimeSet,
+    /// The instants at which the slot may have had no room for a frame. Only video has any.
+    pub saturated: TimeSet,
     /// The accepted frames in index order.
     pub frames: Vec<Frame>,
     /// The capture times of every audio or video frame, or of every screen change, sent or not.
@@ -55,7 +64,39 @@ impl Source {
             active: process.find_source_request_times(kind, held),
             capture_times: times[find_index_range(times, &(start..held.end))].to_vec(),
             frames,
+            outages: TimeSet::default(),
+            saturated: TimeSet::default(),
         }
+    }
+
+    pub fn add_outages(&mut self, outages: &TimeSet) {
+        self.outages = &self.outages | outages;
+    }
+
+    /// Returns the longest time from the capture of an audio or video frame to its output.
+    pub fn get_output_limit(&self, info: &RunInfo) -> Micros {
+        match self.kind {
+            MediaKind::Audio => info.playout_delay,
+            _ => info.playout_delay + LIP_SYNC_LIMIT.as_micros() as Micros,
+        }
+    }
+
+    /// Returns whether the sender left out the frame of `capture_time` while its slot was saturated.
+    pub fn is_over_capacity(&self, capture_time: Micros) -> bool {
+        let search = || {
+            self.frames
+                .binary_search_by_key(&capture_time, |frame| frame.capture_time)
+        };
+        self.saturated.contains(capture_time) && search().is_err()
+    }
+
+    /// Returns the instants at which a screen is moving.
+    pub fn find_motion_times(&self) -> TimeSet {
+        let mut changing = TimeSet::default();
+        for &time in &self.capture_times {
+            changing.push_span(time..time + 1, MAX_MOTION_INTERVAL);
+        }
+        changing.select_longer_than(1)
     }
 
     /// Returns the frame that the sender numbered `index`.

@@ -1,11 +1,11 @@
-//! The soft state that users entered during a tenure.
+//! The soft state that users entered while they held a role.
 
 use std::collections::{BTreeSet, HashMap};
 
 use lectern_trace::{CommandSummary, Digest, Micros, StateSummary};
 use lectern_types::{GrantId, MediaKind, MediaSet, Point, QuestionId};
 
-use super::{Grant, Process, Role, Sender, Tenure};
+use super::{Grant, Process, Role, RoleGrant, Sender};
 use crate::terms::FRESHNESS_LIMIT;
 use crate::time_set::{ALL_TIME, FOREVER, Span, TimeSet};
 use crate::timeline::Timeline;
@@ -66,7 +66,7 @@ impl StateItem {
     }
 }
 
-/// The state that the holder of a tenure must announce.
+/// The state that the holder of a role must announce.
 #[derive(Debug, Default)]
 pub struct ExpectedState {
     pub items: Vec<(StateItem, Timeline<Digest>)>,
@@ -75,10 +75,10 @@ pub struct ExpectedState {
 }
 
 impl ExpectedState {
-    pub fn new(tenure: &Tenure, grant: &Grant, process: &Process, sender: &Sender) -> Self {
-        match tenure.role {
+    pub fn new(role_grant: &RoleGrant, grant: &Grant, process: &Process, sender: &Sender) -> Self {
+        match role_grant.role {
             Role::Slot(_) => Self::for_holder(grant, process),
-            Role::Presenter => Self::for_presenter(&tenure.holding.span, process, sender),
+            Role::Presenter => Self::for_presenter(&role_grant.period.span, process, sender),
         }
     }
 

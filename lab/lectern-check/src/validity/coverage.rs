@@ -57,12 +57,30 @@ pub fn check_run(truth: &Truth, findings: &mut Findings) {
             .filter(|process| process.id != holder.id);
         others.any(|process| lasts(process, &held.clip(&process.lifetime), MIN_ACTIVE_DURATION))
     });
+    // Weather alone can leave no 3 s without an outage, so fades count here.
+    let has_clear_media = truth.grants.iter().any(|grant| {
+        let sources = grant.sources.iter();
+        sources
+            .filter(|source| source.kind != MediaKind::Screen)
+            .any(|source| {
+                let sent = &source.active - &source.outages;
+                truth.run.iter_local_processes().any(|process| {
+                    let received = &sent - &truth.get_link(process.id.station).downlink_outages;
+                    lasts(
+                        process,
+                        &received.clip(&process.lifetime),
+                        MIN_ACTIVE_DURATION,
+                    )
+                })
+            })
+    });
     let promises = [
         (Check::SingleSender, has_source),
         (Check::Agreement, has_station),
         (Check::FrameIntegrity, has_video || has_screen),
         (Check::ScreenFreshness, has_screen),
         (Check::AudioPlayout, has_audio),
+        (Check::MediaContinuity, has_clear_media),
         (Check::LateJoin, has_source),
         (Check::SilentReceivers, true),
         (Check::FloorStability, has_witness),
@@ -75,7 +93,7 @@ pub fn check_run(truth: &Truth, findings: &mut Findings) {
         .filter(|&(_, is_exercised)| is_exercised)
     {
         let tally = findings.get_tally(promise);
-        findings.judge_sample(Check::Coverage, truth.run.end, tally.checked > 0, || {
+        findings.check_sample(Check::Coverage, truth.run.end, tally.checked > 0, || {
             format!(
                 "The scenario exercises {promise}, but no sample was checked ({} were excused).",
                 tally.excused

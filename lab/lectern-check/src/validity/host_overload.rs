@@ -19,7 +19,7 @@ const MAX_SKIPPED_PERCENT: usize = 2;
 /// Checks the runner's, the senders' and the bus's records, and returns the bus's lateness.
 pub fn check_run(truth: &Truth, findings: &mut Findings) -> Histogram {
     for (time, reason) in &truth.run.overloads {
-        findings.judge_sample(Check::HostOverload, *time, false, || reason.clone());
+        findings.check_sample(Check::HostOverload, *time, false, || reason.clone());
     }
     for (process, sender) in truth.run.processes.iter().zip(&truth.senders) {
         check_encoders(process, sender, findings);
@@ -30,7 +30,7 @@ pub fn check_run(truth: &Truth, findings: &mut Findings) -> Histogram {
             .unplanned_drop_count
             .saturating_sub(previous_drop_count);
         previous_drop_count = health.unplanned_drop_count;
-        findings.judge_sample(Check::HostOverload, health.time, drop_count == 0, || {
+        findings.check_sample(Check::HostOverload, health.time, drop_count == 0, || {
             format!("The bus dropped {drop_count} packets that the scenario did not plan to lose.")
         });
         let counts = health
@@ -38,7 +38,7 @@ pub fn check_run(truth: &Truth, findings: &mut Findings) -> Histogram {
             .iter()
             .filter(|&&(_, count)| count > 0);
         let max_lateness = counts.clone().map(|&(value, _)| value).max().unwrap_or(0);
-        findings.judge_sample(
+        findings.check_sample(
             Check::HostOverload,
             health.time,
             max_lateness <= MAX_LATENESS,
@@ -53,7 +53,7 @@ pub fn check_run(truth: &Truth, findings: &mut Findings) -> Histogram {
     }
     if let Some(p99_ms) = lateness.get_percentile_ms(99.0) {
         let limit_ms = to_milliseconds(MAX_LATENESS_P99);
-        findings.judge_sample(Check::HostOverload, truth.run.end, p99_ms <= limit_ms, || {
+        findings.check_sample(Check::HostOverload, truth.run.end, p99_ms <= limit_ms, || {
             format!("The 99th percentile of the bus's lateness is {p99_ms} ms (limit: {limit_ms} ms).")
         });
     }
@@ -76,7 +76,7 @@ fn check_encoders(process: &Process, sender: &Sender, findings: &mut Findings) {
             skipped_times.len(),
             sender.capture_times[kind as usize].len(),
         );
-        findings.judge_sample(Check::HostOverload, time, 100 * skipped_count <= MAX_SKIPPED_PERCENT * capture_count, || {
+        findings.check_sample(Check::HostOverload, time, 100 * skipped_count <= MAX_SKIPPED_PERCENT * capture_count, || {
             format!("The {} encoder of {} fell behind and skipped {skipped_count} of {capture_count} frames.", kind.as_str(), process.id)
         });
     }
@@ -100,7 +100,7 @@ pub fn check_playback(playback: &Playback, findings: &mut Findings) {
             end - start - HEARTBEAT_INTERVAL,
             count.saturating_sub(previous_count),
         );
-        findings.judge_sample(Check::HostOverload, start, drop_count == 0 && lateness <= MAX_LATENESS, || {
+        findings.check_sample(Check::HostOverload, start, drop_count == 0 && lateness <= MAX_LATENESS, || {
             format!(
                 "From {}, the socket of {} dropped {drop_count} datagrams and its heartbeat was {} ms late.",
                 format_span(&(start..end)), process.id, to_milliseconds(lateness.max(0))

@@ -25,7 +25,7 @@ pub fn check_playback(playback: &Playback, findings: &mut Findings) {
     {
         let gap = previous_time..time;
         let running_time = process.pauses.complement_within(&gap).get_duration();
-        findings.judge_sample(Check::Reporting, gap.start, running_time <= limit, || {
+        findings.check_sample(Check::Reporting, gap.start, running_time <= limit, || {
             format!(
                 "From {}, {} was running and logged no heartbeat.",
                 format_span(&gap),
@@ -42,7 +42,7 @@ pub fn check_playback(playback: &Playback, findings: &mut Findings) {
 }
 
 pub fn check_run(truth: &Truth, findings: &mut Findings) {
-    findings.judge_sample(
+    findings.check_sample(
         Check::Reporting,
         truth.run.end,
         !truth.run.is_interrupted,
@@ -56,7 +56,7 @@ pub fn check_run(truth: &Truth, findings: &mut Findings) {
     }
     for (sender, traffic) in &truth.channel.traffic {
         if let Some(index) = *sender {
-            findings.add_breaches(
+            findings.add_violations(
                 Check::Reporting,
                 &traffic.unreported_media.clip(&(0..truth.run.end)),
                 |_| {
@@ -92,7 +92,7 @@ fn check_captures(truth: &Truth, grant: &Grant, source: &Source, findings: &mut 
                 .pauses
                 .complement_within(&(start..end))
                 .get_duration();
-            findings.judge_sample(Check::Reporting, start, running_time <= limit, || {
+            findings.check_sample(Check::Reporting, start, running_time <= limit, || {
                 format!(
                     "From {}, the {} source of {} was active and captured nothing new.",
                     format_span(&(start..end)),

@@ -8,7 +8,7 @@ use lectern_types::{FloorView, MediaKind, Slot, SlotState};
 use super::Observations;
 use crate::findings::{Check, Findings, to_milliseconds};
 use crate::playback::{Output, Playback, Stream};
-use crate::promises::audio_playout::PlayoutJudge;
+use crate::promises::audio_playout::PlayoutChecker;
 use crate::truth::{Role, Truth};
 
 /// The largest difference between a station's time for an event and an observer's.
@@ -28,7 +28,7 @@ pub struct Comparison<'a> {
     playback: &'a Playback<'a>,
     findings: &'a mut Findings,
     ports: BTreeMap<(Slot, MediaKind), Port>,
-    playout_judge: PlayoutJudge,
+    playout_checker: PlayoutChecker,
     screen_frame_count: usize,
     observations: Observations,
 }
@@ -61,7 +61,7 @@ impl<'a> Comparison<'a> {
             playback,
             findings,
             ports,
-            playout_judge: PlayoutJudge::default(),
+            playout_checker: PlayoutChecker::default(),
             screen_frame_count: 0,
             observations: Observations::default(),
         }
@@ -97,14 +97,14 @@ impl<'a> Comparison<'a> {
                     .iter_segments(&(start - TIME_TOLERANCE..time + latency + TIME_TOLERANCE));
                 let is_logged =
                     views.any(|(_, view)| is_same_state(view, &slots, presenter.as_deref()));
-                self.findings.judge_sample(Check::ObserverAgreement, time, is_logged, || {
+                self.findings.check_sample(Check::ObserverAgreement, time, is_logged, || {
                     let (id, view) = (receiver.process.id, receiver.floor.get_value(time));
                     format!("The HTTP API of {id} showed {slots:?} and presenter {presenter:?}, but its log has {view:?}.")
                 });
             }
             ObserverEvent::SocketDrops(count) => {
                 self.findings
-                    .judge_sample(Check::HostOverload, time, count == 0, || {
+                    .check_sample(Check::HostOverload, time, count == 0, || {
                         format!(
                             "The observer of {} dropped {count} datagrams.",
                             receiver.process.id
@@ -133,7 +133,7 @@ impl<'a> Comparison<'a> {
             let is_repetition = kind == MediaKind::Screen
                 && previous
                     .is_some_and(|frame| frame.hash == hash && frame.reference_distance == 0);
-            return self.findings.judge_sample(Check::ObserverAgreement, time, is_repetition, || {
+            return self.findings.check_sample(Check::ObserverAgreement, time, is_repetition, || {
                 format!("{id} sent a frame with hash {hash:08x} on the {} RTP port of slot {slot}, but its log has none.", kind.as_str())
             });
         };
@@ -148,13 +148,13 @@ impl<'a> Comparison<'a> {
         let lag = self.get_running_time(output.time, time);
         self.observations.lag.add_samples(lag, 1);
         self.screen_frame_count += usize::from(kind == MediaKind::Screen);
-        self.findings.judge_sample(Check::ObserverAgreement, time, lag <= TIME_TOLERANCE, || {
+        self.findings.check_sample(Check::ObserverAgreement, time, lag <= TIME_TOLERANCE, || {
             let (index, source) = (output.frame.index.0, stream.describe_source(self.truth));
             format!("{id} sent frame {index} of {source} on its RTP output {} ms after it logged it.", to_milliseconds(lag))
         });
         if kind == MediaKind::Audio {
             let observed = Output { time, ..*output };
-            self.playout_judge.check_output(
+            self.playout_checker.check_output(
                 self.truth,
                 &playback.receiver,
                 stream,
@@ -204,12 +204,12 @@ impl<'a> Comparison<'a> {
             }
             None => self
                 .findings
-                .judge_sample(Check::FrameIntegrity, time, false, || {
+                .check_sample(Check::FrameIntegrity, time, false, || {
                     format!("{} did not decode.", describe_frame())
                 }),
         }
         if let Some((observed, logged)) = psnr_db.zip(output.frame.psnr_db) {
-            self.findings.judge_sample(
+            self.findings.check_sample(
                 Check::ObserverAgreement,
                 time,
                 (observed - logged).abs() <= PSNR_TOLERANCE_DB,
@@ -226,7 +226,7 @@ impl<'a> Comparison<'a> {
     fn report_unobserved(&mut self, entry: (u32, u32)) {
         let (stream, output) = get_entry(self.playback, entry);
         self.findings
-            .judge_sample(Check::ObserverAgreement, output.time, false, || {
+            .check_sample(Check::ObserverAgreement, output.time, false, || {
                 let (id, source) = (
                     self.playback.receiver.process.id,
                     stream.describe_source(self.truth),
@@ -262,7 +262,7 @@ impl<'a> Comparison<'a> {
             }
         }
         let is_decoded = self.screen_frame_count == 0 || !self.observations.pictures.is_empty();
-        self.findings.judge_sample(
+        self.findings.check_sample(
             Check::ObserverAgreement,
             receiver.span.end,
             is_decoded,

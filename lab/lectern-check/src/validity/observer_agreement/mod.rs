@@ -60,7 +60,7 @@ impl Observations {
         self.stations.extend(other.stations);
         for (key, picture @ (hash, process, time)) in other.pictures {
             let (first_hash, first_process, _) = *self.pictures.entry(key).or_insert(picture);
-            findings.judge_sample(Check::FrameIntegrity, time, hash == first_hash, || {
+            findings.check_sample(Check::FrameIntegrity, time, hash == first_hash, || {
                 format!("Screen frame {} decoded to different pixels at {first_process} and at {process}.", key.1)
             });
         }
@@ -81,7 +81,7 @@ impl Observations {
         });
         let stations = BTreeSet::from_iter(observable.map(|process| process.id.station));
         let expected_count = stations.len().min(MIN_OBSERVED_STATION_COUNT);
-        findings.judge_sample(Check::ObserverAgreement, truth.run.end, self.stations.len() >= expected_count, || {
+        findings.check_sample(Check::ObserverAgreement, truth.run.end, self.stations.len() >= expected_count, || {
             format!("{} stations were observed from outside, but this run requires {expected_count}.", self.stations.len())
         });
     }

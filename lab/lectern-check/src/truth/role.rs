@@ -1,4 +1,4 @@
-//! Who truly held each slot and the presenter role, and when.
+//! The slots and the presenter role, and the grants that won them.
 
 use std::fmt;
 
@@ -6,7 +6,7 @@ use lectern_trace::{CommandSummary, Micros, SECOND};
 use lectern_types::{FloorView, Holder, Slot, SlotState};
 
 use super::{Grant, GrantIndex, Process};
-use crate::terms::{CONVERGENCE_LIMIT, EXPIRY_LIMIT, LEASE_DURATION, find_agreement_excuses};
+use crate::terms::LEASE_DURATION;
 use crate::time_set::{FOREVER, Span, TimeSet};
 
 /// The time without pauses after a hand-over command within which the end of the role is its effect.
@@ -38,21 +38,23 @@ impl Role {
         }
     }
 
-    /// Returns whether `view` makes no statement. An absent presenter is no statement.
-    pub fn is_unknown(self, view: &FloorView) -> bool {
-        match self {
-            Self::Slot(slot) => view.slots[slot.index()] == SlotState::Unknown,
-            Self::Presenter => view.presenter.is_none(),
-        }
+    /// Returns whether `view` shows the role as a free slot.
+    pub fn is_free(self, view: &FloorView) -> bool {
+        matches!(self, Self::Slot(slot) if view.slots[slot.index()] == SlotState::Free)
     }
 
     /// Returns what `view` says, for a violation message.
     pub fn describe_view(self, view: &FloorView) -> String {
         match self.get_holder(view) {
-            Some(holder) => format!("{:?} (grant {})", holder.name, holder.grant),
+            Some(holder) => format!(
+                "{:?} (grant {}, silence_ms {})",
+                holder.name,
+                holder.grant,
+                view.silence_ms[holder.grant.slot.index()]
+            ),
             None if self == Self::Presenter => "nobody".to_owned(),
-            None if self.is_unknown(view) => "unknown".to_owned(),
-            None => "free".to_owned(),
+            None if self.is_free(view) => "free".to_owned(),
+            None => "unknown".to_owned(),
         }
     }
 }
@@ -68,13 +70,13 @@ impl fmt::Display for Role {
 
 /// The time for which a holder reported a role, limited by its user's release.
 #[derive(Clone, Debug)]
-pub struct Holding {
+pub struct GrantPeriod {
     pub span: Span,
     /// When the user submitted the command that ended it.
     pub release_time: Option<Micros>,
 }
 
-impl Holding {
+impl GrantPeriod {
     pub fn new(role: Role, reported: Span, process: &Process) -> Self {
         let first_index = process
             .commands
@@ -110,57 +112,32 @@ impl Holding {
     }
 }
 
-/// One holder's time in one role.
+/// One win of one role.
 #[derive(Debug)]
-pub struct Tenure {
+pub struct RoleGrant {
     pub role: Role,
     pub grant: GrantIndex,
-    pub holding: Holding,
-    /// The instants at which it is the true holder. A span starts with a transmission and ends
-    /// with the holding or with 5 s of silence.
+    pub period: GrantPeriod,
+    /// The instants at which the winner has neither given up the role nor been silent for the last
+    /// 5 s. A presenter must also be the holder of its slot.
+    pub eligible: TimeSet,
+    /// The instants of `eligible` at which it is the holder.
     pub leases: TimeSet,
-    /// The instants at which the role is not free.
-    pub occupied: TimeSet,
-    /// The instants at which a station may name the holder.
-    pub nameable: TimeSet,
+    /// The times at which another station's win or resumed media ended a lease.
+    pub preemption_times: Vec<Micros>,
 }
 
-impl Tenure {
-    pub fn new(role: Role, grant_index: GrantIndex, grant: &Grant, holding: Holding) -> Self {
-        let held = &holding.span;
-        let occupied = grant
-            .activity
-            .find_silences(LEASE_DURATION)
-            .complement_within(held);
-        let leases = TimeSet::from_iter(occupied.iter().filter_map(|span| {
-            let transmission = grant.activity.transmitting.find_overlapping(&span).next()?;
-            Some(transmission.start.max(span.start)..span.end)
-        }));
-        // The end of a holding whose lease has expired is no change of holder, but it takes as long to spread.
-        let earliest_end = held.end
-            + if leases.contains(held.end - 1) {
-                0
-            } else {
-                CONVERGENCE_LIMIT
-            };
-        // An outage of the holder restarts the timer until the bus broadcasts the change.
-        let broadcast_time = grant.activity.find_end_broadcast_time(role, held);
-        let unannounced = held.end..broadcast_time.unwrap_or(FOREVER);
-        let recovery = find_agreement_excuses(&grant.outages.clip(&unannounced));
-        let end = recovery
-            .find_span(held.end + CONVERGENCE_LIMIT)
-            .map_or(earliest_end, |span| span.end);
-        let nameable = grant
-            .activity
-            .find_silences(EXPIRY_LIMIT)
-            .complement_within(&(held.start..end));
+impl RoleGrant {
+    /// [`super::election::elect_holders`] fills in the leases.
+    pub fn new(role: Role, grant_index: GrantIndex, grant: &Grant, period: GrantPeriod) -> Self {
+        let expiries = grant.traffic.find_silences(LEASE_DURATION);
         Self {
             role,
             grant: grant_index,
-            leases,
-            holding,
-            occupied,
-            nameable,
+            eligible: expiries.complement_within(&period.span),
+            period,
+            leases: TimeSet::default(),
+            preemption_times: Vec::new(),
         }
     }
 }

@@ -1,4 +1,4 @@
-//! A breach of each promise by the real protocol code.
+//! A violation of each promise by the real protocol code.
 //!
 //! Most tests provoke the behaviour with a fault or a command and then delete that cause from the
 //! evidence. What remains is the log of a station that misbehaved for no reason.
@@ -51,7 +51,7 @@ fn hide_commands(predicate: fn(StationIndex, CommandSummary) -> bool) -> Records
 #[test]
 fn control_run_has_samples_of_every_promise() {
     let report = CONTROL.assert_passes();
-    assert_eq!(report.promises.len(), 11);
+    assert_eq!(report.promises.len(), 12);
     assert!(
         report.promises.values().all(|tally| tally.checked > 0),
         "{report}"
@@ -220,13 +220,13 @@ fn agreement_catches_a_station_that_ignores_a_relayed_grant() {
     // Station 2 starts while station 0 is silent, and only station 1 can describe that grant.
     let mut records = Records::simulate_control(
         r#"
-        duration_s = 20
+        duration_s = 24
         station_count = 3
         channel = { profile = "clear" }
         event = [
             { at_s = 0, stations = "0-1", action = "request_floor", media = ["audio"] },
-            { at_s = 12, stations = 0, action = "pause", duration_s = 4.8 },
-            { at_s = 12.5, stations = 2, action = "start" },
+            { at_s = 16, stations = 0, action = "pause", duration_s = 4.8 },
+            { at_s = 16.5, stations = 2, action = "start" },
         ]
         "#,
     );
@@ -239,12 +239,11 @@ fn agreement_catches_a_station_that_ignores_a_relayed_grant() {
                 .for_each(|slot| *slot = SlotState::Unknown);
         }
     }
-    records.add_runner_event(16.5, RunnerEvent::Kill(2));
-    records.assert_violation("agreement", "as unknown, but station 0");
-    records
-        .iter_packets()
-        .for_each(|packet| packet.lost_by.push(2));
-    records.assert_passes();
+    records.add_runner_event(20.5, RunnerEvent::Kill(2));
+    records.assert_violation(
+        "agreement",
+        "the holder of another slot had named it for 3 s",
+    );
 }
 
 #[test]

@@ -15,7 +15,8 @@ use crate::promises::questions::Delivery;
 use crate::promises::single_sender::FollowedTimes;
 use crate::promises::{
     agreement, audio_playout, control_budget, floor_progress, floor_stability, frame_integrity,
-    late_join, questions, screen_freshness, silent_receivers, single_sender, state_sync,
+    late_join, media_continuity, questions, screen_freshness, silent_receivers, single_sender,
+    state_sync,
 };
 use crate::truth::{Process, Truth};
 use crate::validity::observer_agreement::{self, Observations};
@@ -28,7 +29,7 @@ const MAX_BATCH_SIZE: usize = 256;
 
 /// The findings and measurements of some processes, or of the whole run.
 #[derive(Debug, Default)]
-pub struct Judgement {
+pub struct Evaluation {
     pub findings: Findings,
     /// The reception of each slot.
     pub reception: [Reception; SLOT_COUNT],
@@ -40,7 +41,7 @@ pub struct Judgement {
     followed_times: FollowedTimes,
 }
 
-pub fn judge_run(truth: &Truth, evidence: &Evidence) -> Result<Judgement, CheckError> {
+pub fn evaluate_run(truth: &Truth, evidence: &Evidence) -> Result<Evaluation, CheckError> {
     let frame_count: usize = truth
         .grants
         .iter()
@@ -48,67 +49,70 @@ pub fn judge_run(truth: &Truth, evidence: &Evidence) -> Result<Judgement, CheckE
         .map(|source| source.frames.len())
         .sum();
     let batch_size = (MAX_BUFFERED_FRAME_COUNT / frame_count.max(1)).clamp(1, MAX_BATCH_SIZE);
-    let (mut judgement, mut receivers) = (Judgement::default(), Vec::new());
-    let deliveries = questions::check_submissions(truth, &mut judgement.findings);
+    let (mut evaluation, mut receivers) = (Evaluation::default(), Vec::new());
+    let deliveries = questions::check_submissions(truth, &mut evaluation.findings);
     for batch in Vec::from_iter(truth.run.iter_local_processes()).chunks(batch_size) {
         let results: Vec<_> = batch
             .par_iter()
-            .map(|process| judge_process(truth, evidence, &deliveries, process))
+            .map(|process| evaluate_process(truth, evidence, &deliveries, process))
             .collect();
         for result in results {
-            let (process_judgement, receiver) = result?;
-            judgement.merge(process_judgement);
+            let (process_evaluation, receiver) = result?;
+            evaluation.merge(process_evaluation);
             receivers.push(receiver);
         }
     }
-    judgement.check_floor(truth, &list_leases(truth, &receivers), &receivers);
-    judgement.check_channel(truth);
-    coverage::check_run(truth, &mut judgement.findings);
-    Ok(judgement)
+    evaluation.check_floor(truth, &list_leases(truth, &receivers), &receivers);
+    evaluation.check_channel(truth);
+    coverage::check_run(truth, &mut evaluation.findings);
+    Ok(evaluation)
 }
 
-fn judge_process<'a>(
+fn evaluate_process<'a>(
     truth: &'a Truth,
     evidence: &Evidence,
     deliveries: &[Delivery],
     process: &'a Process,
-) -> Result<(Judgement, Receiver<'a>), CheckError> {
-    let mut judgement = Judgement::default();
-    let findings = &mut judgement.findings;
+) -> Result<(Evaluation, Receiver<'a>), CheckError> {
+    let mut evaluation = Evaluation::default();
+    let findings = &mut evaluation.findings;
     let log = evidence.station_logs.get(&process.id);
     let playback =
         Playback::read(truth, process, log, findings).map_err(CheckError::in_log(process.id))?;
     let receiver = &playback.receiver;
-    let mut playout_judge = audio_playout::PlayoutJudge::default();
+    let mut playout_checker = audio_playout::PlayoutChecker::default();
     for stream in &playback.streams {
         match stream.source.kind {
-            MediaKind::Audio => playout_judge.check_stream(truth, receiver, stream, findings),
+            MediaKind::Audio => playout_checker.check_stream(truth, receiver, stream, findings),
             MediaKind::Video => frame_integrity::check_stream(truth, receiver, stream, findings),
             MediaKind::Screen => {
                 frame_integrity::check_stream(truth, receiver, stream, findings);
                 screen_freshness::check_stream(truth, receiver, stream, findings);
             }
         }
-        judgement.reception[stream.grant.id.slot.index()].add_stream(truth, receiver, stream);
+        if stream.source.kind != MediaKind::Screen {
+            media_continuity::check_stream(truth, receiver, stream, findings);
+        }
+        evaluation.reception[stream.grant.id.slot.index()].add_stream(truth, receiver, stream);
     }
     state_sync::check_playback(truth, &playback, findings);
     questions::check_playback(truth, &playback, findings);
     questions::check_deliveries(deliveries, &playback, findings);
     reporting::check_playback(&playback, findings);
     host_overload::check_playback(&playback, findings);
-    judgement
+    evaluation
         .join_times
         .extend(late_join::check_playback(truth, &playback, findings));
-    judgement.followed_times = single_sender::check_playback(truth, &playback, findings);
-    judgement.first_audio_times = FirstAudioTimes::new(&playback);
-    judgement.observations =
+    evaluation.followed_times = single_sender::check_playback(truth, &playback, findings);
+    evaluation.first_audio_times = FirstAudioTimes::new(&playback);
+    evaluation.observations =
         observer_agreement::check_playback(truth, evidence, &playback, findings).map_err(
             CheckError::in_log(format_args!("the observer of {}", process.id)),
         )?;
-    Ok((judgement, playback.receiver))
+    Ok((evaluation, playback.receiver))
 }
 
-impl Judgement {
+impl Evaluation {
     fn merge(&mut self, other: Self) {
         self.findings.merge(other.findings);
         self.reception

@@ -1,0 +1,111 @@
+//! In any 3 s without an outage, a station outputs 95% of a source's audio and half of its video.
+
+use lectern_trace::{Micros, SECOND};
+use lectern_types::MediaKind;
+
+use crate::findings::{Check, Findings, describe_outages};
+use crate::playback::{Receiver, Stream};
+use crate::time_set::{Span, TimeSet};
+use crate::truth::Truth;
+
+const WINDOW: Micros = 3 * SECOND;
+/// The time after an outage, or the start of a station or a source, before the first window.
+const RECOVERY_LIMIT: Micros = 2 * SECOND;
+/// The longest time between two captures of a running audio or video source.
+const MAX_CAPTURE_GAP: Micros = SECOND;
+const MIN_AUDIO_PERCENT: usize = 95;
+const MIN_VIDEO_PERCENT: usize = 50;
+
+/// A frame belongs to the windows that contain its deadline.
+struct DueFrame {
+    deadline: Micros,
+    /// The number of earlier frames that were output on time.
+    previous_output_count: usize,
+    is_output: bool,
+}
+
+/// Checks an audio or a video stream.
+pub fn check_stream(truth: &Truth, receiver: &Receiver, stream: &Stream, findings: &mut Findings) {
+    let scope = stream.source.active.clip(&receiver.span);
+    let clear =
+        &scope.offset_bounds(RECOVERY_LIMIT, 0) - &stream.outages.offset_bounds(0, RECOVERY_LIMIT);
+    let exempt = &scope - &clear.select_longer_than(WINDOW - 1);
+    let checked = findings.count_time(Check::MediaContinuity, &scope, &exempt);
+    let min_percent = match stream.source.kind {
+        MediaKind::Audio => MIN_AUDIO_PERCENT,
+        MediaKind::Video | MediaKind::Screen => MIN_VIDEO_PERCENT,
+    };
+    for span in checked.iter() {
+        let frames = list_due_frames(truth, stream, &span);
+        let failed: TimeSet = frames
+            .iter()
+            .filter(|frame| !frame.is_output)
+            .map(|frame| frame.deadline.min(span.end - WINDOW))
+            .filter(|&start| {
+                let (output_count, due_count) = count_frames(&frames, start);
+                100 * output_count < min_percent * due_count
+            })
+            .map(|start| start..start + WINDOW)
+            .collect();
+        findings.add_violations(Check::MediaContinuity, &failed, |time| {
+            let (output_count, due_count) = count_frames(&frames, time);
+            format!(
+                "{} output under {min_percent}% of {}: {output_count} of the {due_count} frames due in the first 3 s. {}",
+                receiver.process.id,
+                stream.describe_source(truth),
+                describe_outages(&stream.outages, time)
+            )
+        });
+        findings.add_violations(
+            Check::MediaContinuity,
+            &find_capture_gaps(stream, &span),
+            |_| {
+                format!(
+                    "{} had no frame of {}, because its sender took none from its input.",
+                    receiver.process.id,
+                    stream.describe_source(truth)
+                )
+            },
+        );
+    }
+}
+
+/// Lists the frames whose deadlines are in `span`, except video for which the slot had no room.
+fn list_due_frames(truth: &Truth, stream: &Stream, span: &Span) -> Vec<DueFrame> {
+    let source = stream.source;
+    let limit = source.get_output_limit(&truth.run.info);
+    let mut output_count = 0;
+    stream
+        .iter_deliveries(&(span.start - limit..span.end - limit), limit)
+        .filter(|&(time, is_output)| is_output || !source.is_over_capacity(time))
+        .map(|(capture_time, is_output)| {
+            let previous_output_count = output_count;
+            output_count += usize::from(is_output);
+            DueFrame {
+                deadline: capture_time + limit,
+                previous_output_count,
+                is_output,
+            }
+        })
+        .collect()
+}
+
+/// Returns the numbers of frames that were output and that were due in the window from `start`.
+fn count_frames(frames: &[DueFrame], start: Micros) -> (usize, usize) {
+    let find_index = |time| frames.partition_point(|frame| frame.deadline < time);
+    let due = &frames[find_index(start)..find_index(start + WINDOW)];
+    let output_count = due.first().zip(due.last()).map_or(0, |(first, last)| {
+        last.previous_output_count + usize::from(last.is_output) - first.previous_output_count
+    });
+    (output_count, due.len())
+}
+
+fn find_capture_gaps(stream: &Stream, span: &Span) -> TimeSet {
+    let mut capturing = TimeSet::default();
+    for &time in stream.source.find_captures(span) {
+        capturing.push_span(time..time + 1, MAX_CAPTURE_GAP);
+    }
+    capturing
+        .complement_within(span)
+        .select_longer_than(MAX_CAPTURE_GAP)
+}

@@ -1,0 +1,180 @@
+//! What the bus broadcast from one grant, and who received it.
+
+use std::collections::BTreeMap;
+
+use lectern_trace::{DeliveryOutcome, MILLISECOND, Micros, PacketRecord, SECOND, StationIndex};
+use lectern_types::limits::IP_UDP_HEADER_BYTES;
+use lectern_wire::PacketKind;
+
+use crate::terms::{ANNOUNCEMENT_INTERVAL, EXPIRY_LIMIT, LEASE_DURATION};
+use crate::time_set::{FOREVER, Span, TimeSet, get_length};
+
+/// The longest interval between two packets of one uninterrupted transmission.
+const MAX_PACKET_GAP: Micros = ANNOUNCEMENT_INTERVAL + 50 * MILLISECOND;
+
+/// The packets of one grant, reduced to what the promises need.
+/// Times are those at which a packet began to occupy the slot, unless stated otherwise.
+#[derive(Debug, Default)]
+pub struct GrantTraffic {
+    /// The instants at which the bus was repeating the grant's media or soft state.
+    pub transmitting: TimeSet,
+    /// The instants at which its packets collided.
+    pub collisions: TimeSet,
+    /// The delivery times at which its holder was receiving its own packets.
+    pub echoes: TimeSet,
+    /// The broadcast packets that announce the end of the grant or of its presenter role.
+    pub releases: Vec<Release>,
+    /// The bytes sent in each whole second of the run, with IP and UDP headers.
+    pub byte_counts: BTreeMap<i64, u64>,
+    last_presenting_time: Option<Micros>,
+    bursts: Vec<Burst>,
+}
+
+/// What a control packet says about the roles of its sender.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AnnouncedRole {
+    /// It has released its slot.
+    None,
+    Slot,
+    Presenter,
+}
+
+/// A broadcast packet from which a receiver learns that a role has ended.
+#[derive(Debug)]
+pub struct Release {
+    pub send_time: Micros,
+    pub delivery_time: Micros,
+    /// Whether it ends the slot grant as well as the presenter role.
+    pub ends_slot: bool,
+    pub lost_by: Vec<StationIndex>,
+}
+
+/// The packets between two silences.
+#[derive(Debug)]
+struct Burst {
+    span: Span,
+    /// The stations that received none of the packets, or `None` if all packets collided.
+    missed_by: Option<Vec<StationIndex>>,
+}
+
+impl GrantTraffic {
+    /// Adds a packet that the holder sent under this grant.
+    pub fn add_packet(&mut self, packet: &PacketRecord, kind: PacketKind) {
+        let time = packet.send_time + packet.queue_delay;
+        let instant = time..time + 1;
+        *self.byte_counts.entry(time / SECOND).or_default() +=
+            u64::from(packet.byte_count) + IP_UDP_HEADER_BYTES as u64;
+        match packet.outcome {
+            DeliveryOutcome::Broadcast => {
+                if !matches!(kind, PacketKind::Claim | PacketKind::Control) {
+                    self.transmitting.push_span(instant.clone(), MAX_PACKET_GAP);
+                }
+                if packet
+                    .sender
+                    .is_some_and(|station| !packet.lost_by.contains(&station))
+                {
+                    let echo_time = packet.send_time + packet.delivery_delay;
+                    self.echoes
+                        .push_span(echo_time..echo_time + 1, MAX_PACKET_GAP);
+                }
+                match &mut self.extend_burst(instant).missed_by {
+                    Some(stations) => stations.retain(|station| packet.lost_by.contains(station)),
+                    missed_by => *missed_by = Some(packet.lost_by.clone()),
+                }
+            }
+            DeliveryOutcome::Collided => {
+                self.collisions.push_span(instant.clone(), MAX_PACKET_GAP);
+                self.extend_burst(instant);
+            }
+            _ => {}
+        }
+    }
+
+    /// Adds a broadcast control packet in which the holder announces `role`.
+    pub fn add_announcement(&mut self, packet: &PacketRecord, role: AnnouncedRole) {
+        let send_time = packet.send_time;
+        let was_presenting = self
+            .last_presenting_time
+            .is_some_and(|time| send_time < time + EXPIRY_LIMIT);
+        if role == AnnouncedRole::Presenter {
+            self.last_presenting_time = Some(send_time);
+        } else if role == AnnouncedRole::None || was_presenting {
+            self.releases.push(Release {
+                send_time,
+                delivery_time: send_time + packet.delivery_delay,
+                ends_slot: role == AnnouncedRole::None,
+                lost_by: packet.lost_by.clone(),
+            });
+        }
+    }
+
+    /// Returns the instants at which the holder had been silent for at least `duration`.
+    pub fn find_silences(&self, duration: Micros) -> TimeSet {
+        self.iter_silences()
+            .map(|(_, silence)| silence.start + duration..silence.end)
+            .collect()
+    }
+
+    /// Returns the instants at which the grant's packets occupied the slot, collided or not.
+    pub fn find_burst_times(&self) -> TimeSet {
+        self.bursts.iter().map(|burst| burst.span.clone()).collect()
+    }
+
+    /// Lists the times at which the holder began to send media while it received its echo.
+    /// A holder that stops again within two announcement intervals has not resumed.
+    pub fn list_resume_times(&self) -> Vec<Micros> {
+        let confirmed = &self.transmitting & &self.echoes.offset_bounds(0, MAX_PACKET_GAP);
+        let spans = confirmed.select_longer_than(2 * ANNOUNCEMENT_INTERVAL);
+        spans.iter().map(|span| span.start).collect()
+    }
+
+    /// Returns the instants at which `station` may regard the lease as expired.
+    /// Silences add up if the station received nothing that was sent between them.
+    pub fn find_expiries(&self, station: StationIndex) -> TimeSet {
+        let mut earlier_silence = 0;
+        let expiries = self.iter_silences().map(|(burst, silence)| {
+            if burst
+                .missed_by
+                .as_ref()
+                .is_some_and(|stations| !stations.contains(&station))
+            {
+                earlier_silence = 0;
+            }
+            let remaining = LEASE_DURATION - earlier_silence;
+            earlier_silence += get_length(&silence);
+            if remaining > 0 {
+                silence.start + remaining..silence.end
+            } else {
+                burst.span.start..silence.end
+            }
+        });
+        expiries.collect()
+    }
+
+    /// Iterates over the bursts, each with the silence that follows it.
+    fn iter_silences(&self) -> impl Iterator<Item = (&Burst, Span)> {
+        let ends = self
+            .bursts
+            .iter()
+            .skip(1)
+            .map(|burst| burst.span.start)
+            .chain([FOREVER]);
+        self.bursts
+            .iter()
+            .zip(ends)
+            .map(|(burst, end)| (burst, burst.span.end..end))
+    }
+
+    fn extend_burst(&mut self, instant: Span) -> &mut Burst {
+        let last_burst = self.bursts.last();
+        if last_burst.is_none_or(|burst| instant.start > burst.span.end + MAX_PACKET_GAP) {
+            self.bursts.push(Burst {
+                span: instant.clone(),
+                missed_by: None,
+            });
+        }
+        let burst = self.bursts.last_mut().expect("`bursts` is not empty");
+        burst.span.end = burst.span.end.max(instant.end);
+        burst
+    }
+}
