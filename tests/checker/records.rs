@@ -175,11 +175,6 @@ impl Records {
         }));
     }
 
-    pub fn set_spawn_time(&mut self, station: StationIndex, time_s: f64) {
-        let is_spawn = |record: &&mut RunnerRecord| matches!(record.event, RunnerEvent::Spawn { process, .. } if process.station == station);
-        self.runner.iter_mut().find(is_spawn).unwrap().time = to_micros(time_s);
-    }
-
     pub fn get_run_info(&mut self) -> &mut RunInfo {
         let mut events = self.runner.iter_mut().map(|record| &mut record.event);
         events

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use lectern_trace::{MILLISECOND, Micros, RunInfo};
+use lectern_trace::{MILLISECOND, Micros, RunInfo, SECOND};
 use lectern_types::limits::LIP_SYNC_LIMIT;
 use lectern_types::{FrameIndex, GrantId, MediaKind};
 
@@ -90,13 +90,13 @@ impl Source {
         self.saturated.contains(capture_time) && search().is_err()
     }
 
-    /// Returns the instants at which a screen is moving.
+    /// Returns the instants at which a screen is moving, which it must do for over 1 s.
     pub fn find_motion_times(&self) -> TimeSet {
         let mut changing = TimeSet::default();
         for &time in &self.capture_times {
             changing.push_span(time..time + 1, MAX_MOTION_INTERVAL);
         }
-        changing.select_longer_than(1)
+        changing.select_longer_than(SECOND)
     }
 
     /// Returns the frame that the sender numbered `index`.
