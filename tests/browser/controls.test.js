@@ -85,12 +85,13 @@ describe("the console's controls", () => {
     assert.equal((await station.getState()).own.floor, "idle");
   });
 
-  it("keeps the text of a question that is too long", async () => {
+  it("says while a question is typed that it is too long, in characters, and keeps it", async () => {
     await page.keyboard.press("q");
-    await page.keyboard.insertText("é".repeat(251));
+    await page.keyboard.insertText("é".repeat(260));
+    await waitForText(page, "#question-form", "Too long by 10 characters");
     await page.keyboard.press("Enter");
-    await waitForText(page, "#messages", "limit of 500");
-    assert.equal(await page.locator("#question-text").inputValue(), "é".repeat(251));
+    assert.equal(await page.locator("#question-text").inputValue(), "é".repeat(260));
+    assert.deepEqual((await station.getState()).own.questions, []);
   });
 
   it("gives a page from another origin no access", async () => {

@@ -1,7 +1,6 @@
 /** @file What the console shows before a presenter is on air, and when a fault interrupts the presenter. */
 
 import assert from "node:assert/strict";
-import { once } from "node:events";
 import { after, afterEach, before, describe, it } from "node:test";
 
 import {
@@ -16,12 +15,6 @@ import { Network } from "./support/network.js";
 
 describe("an interrupted presenter", () => {
   let network, presenterStation, viewerStation, browser, presenter, viewer;
-
-  async function restartStation(station) {
-    station.process.kill("SIGKILL");
-    await once(station.process, "exit");
-    await station.start();
-  }
 
   before(async () => {
     network = await Network.start("clear");
@@ -87,7 +80,7 @@ describe("an interrupted presenter", () => {
   it("keeps an off-air notice in full screen after a restart, and requests nothing", async () => {
     await presenter.keyboard.press("f");
     await presenter.waitForFunction(() => document.fullscreenElement);
-    await restartStation(presenterStation);
+    await presenterStation.restart();
     await waitForText(presenter, "#floor-lost", "You are off air");
     await presenter.waitForFunction(() => window.getComputedStyle(document.querySelector("footer")).opacity === "0");
     assert.ok(

@@ -25,18 +25,21 @@ let previousCommand = Promise.resolve();
  * @param {string} method
  * @param {string} path The path after `/api/`.
  * @param {object} [body]
- * @returns {Promise<void>} Rejects with a message for the user.
+ * @returns {Promise<unknown>} Resolves to the response. Rejects with a message for the user.
  */
 export function sendCommand(method, path, body = {}) {
   const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
   const command = previousCommand.then(async () => {
-    const response = await fetch(`/api/${path}`, { method, body: JSON.stringify(body), signal }).catch((cause) => {
+    const response = await fetch(`/api/${path}`, {
+      method,
+      body: method === "GET" ? null : JSON.stringify(body),
+      signal,
+    }).catch((cause) => {
       throw new Error("The station is not responding.", { cause });
     });
-    if (!response.ok) {
-      const { error } = await response.json();
-      throw new RefusalError(`The station refused: ${error}.`, response.status);
-    }
+    const result = await response.json();
+    if (!response.ok) throw new RefusalError(`The station refused: ${result.error}.`, response.status);
+    return result;
   });
   previousCommand = command.catch(() => {});
   return command;

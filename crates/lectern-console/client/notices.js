@@ -1,14 +1,17 @@
-/** @file Shows errors to the user. */
+/** @file Shows errors and announcements to the user. */
 
 import { createElement, findElement } from "./ui/dom.js";
 
 const DISPLAY_DURATION_MS = 8000;
 
-/** @param {string} message */
-export function showNotice(message) {
+/**
+ * @param {string} message
+ * @param {"error" | "info"} level
+ */
+export function showNotice(message, level = "error") {
   const list = findElement("#messages");
   if ([...list.children].some((notice) => notice.textContent === message)) return;
-  const notice = list.appendChild(createElement("p", { onclick: () => notice.remove() }, message));
+  const notice = list.appendChild(createElement("p", { className: level }, message));
   setTimeout(() => notice.remove(), DISPLAY_DURATION_MS);
 }
 

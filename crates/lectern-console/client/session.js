@@ -14,12 +14,14 @@ const SPEAKER_RETENTION_MS = 5000;
  * @property {string} grant
  * @property {string} name
  * @property {MediaKind[]} sources
+ * @property {Partial<Record<MediaKind, number>>} sourceStartTimes When each of `sources` was first listed.
  * @property {string} description
  * @property {boolean} isOwn Whether this station holds or held the grant.
  * @property {boolean} isPresenter
  * @property {boolean} isHeard Whether the slot is known to be held now.
  * @property {number} joinTime When the grant first appeared.
- * @property {number} heardTime When the slot was last known to be held.
+ * @property {number} heldTime When the slot was last known to be held.
+ * @property {number} heardTime When the holder was last heard.
  */
 
 export class Session {
@@ -68,9 +70,16 @@ export class Session {
     return this.speakers.toSorted((first, second) => Number(second.isPresenter) - Number(first.isPresenter));
   }
 
-  /** The presenter's session description, or else another speaker's. */
+  /** The speakers that are waiting for this station to hand the presenter role over. */
+  get presenterCandidates() {
+    if (!this.isPresenting) return [];
+    return this.speakers.filter(({ slot, isOwn }) => !isOwn && this.state.slots[slot].presenter_requested);
+  }
+
+  /** The presenter's session description, or else the title that it inherited, or else another speaker's. */
   get description() {
-    return this.rankedSpeakers.find((speaker) => speaker.description)?.description ?? "";
+    const speaker = this.rankedSpeakers.find(({ description }) => description);
+    return (!speaker?.isPresenter && this.state.title) || (speaker?.description ?? "");
   }
 
   /**
@@ -82,24 +91,28 @@ export class Session {
     const previous = this.speakers.find((speaker) => speaker.slot === index);
     if (slot.grant === null) {
       const isRetained =
-        slot.state === "unknown" && previous && this.updateTime - previous.heardTime < SPEAKER_RETENTION_MS;
+        slot.state === "unknown" && previous && this.updateTime - previous.heldTime < SPEAKER_RETENTION_MS;
       return isRetained
         ? { ...previous, isHeard: false, isPresenter: previous.isPresenter && this.state.presenter === null }
         : null;
     }
     const known = previous?.grant === slot.grant ? previous : undefined;
+    const sources = slot.sources ?? known?.sources ?? [];
+    const startTimes = sources.map((kind) => [kind, known?.sourceStartTimes[kind] ?? this.updateTime]);
     return {
       slot: index,
       grant: slot.grant,
       name: slot.holder ?? "",
-      sources: slot.sources ?? known?.sources ?? [],
+      sources,
+      sourceStartTimes: Object.fromEntries(startTimes),
       description: slot.description ?? known?.description ?? "",
       // The echo of a released grant keeps arriving for one channel delay.
       isOwn: slot.grant === this.state.own.grant || Boolean(known?.isOwn),
       isPresenter: slot.grant === this.state.presenter_grant,
       isHeard: true,
       joinTime: known?.joinTime ?? this.updateTime,
-      heardTime: this.updateTime,
+      heldTime: this.updateTime,
+      heardTime: this.updateTime - (slot.silence_ms ?? 0),
     };
   }
 }

@@ -7,7 +7,9 @@ interface SlotState {
   holder: string | null;
   grant: string | null;
   sources: MediaKind[] | null;
+  silence_ms: number | null;
   screen_stalled: boolean;
+  presenter_requested: boolean;
   description: string | null;
 }
 
@@ -31,6 +33,8 @@ interface Question {
 
 interface OwnStatus {
   floor: "idle" | "waiting" | "on_air" | "suspended";
+  blind: boolean;
+  description: string;
   wait_reason: "listening" | "claiming" | "all_slots_held" | "no_echo" | null;
   requested_media: MediaKind[] | null;
   grant: string | null;
@@ -53,6 +57,7 @@ interface SlotStats {
 interface LinkStats {
   slots: SlotStats[];
   silence_ms: number | null;
+  was_slot_held: boolean;
   fade_count: number;
   last_fade_ms: number | null;
   echo_delay_ms: number | null;
@@ -61,6 +66,7 @@ interface LinkStats {
 interface StationState {
   name: string;
   slots: SlotState[];
+  title: string;
   presenter: string | null;
   presenter_grant: string | null;
   pointer: (ScreenPosition & { scene: number }) | null;
@@ -70,6 +76,10 @@ interface StationState {
   link: LinkStats;
   local_drop_count: number;
   problems: { kind: string; message: string }[];
+}
+
+interface Navigator {
+  keyboard?: { lock(keyCodes: string[]): Promise<void> };
 }
 
 // The globals of an audio worklet.

@@ -10,7 +10,7 @@ import { fileURLToPath } from "node:url";
 import { chromium } from "playwright-core";
 
 /** The timeout of steps whose duration no promise bounds. */
-const STEP_TIMEOUT_MS = 30_000;
+const STEP_TIMEOUT_MS = Number(process.env.STEP_TIMEOUT_MS ?? 30_000);
 
 /** Writes the fake microphone's signal: one second of a 1 kHz tone and one second of silence. */
 function writeToneFile(path) {

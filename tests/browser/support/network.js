@@ -8,7 +8,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { fileURLToPath } from "node:url";
 
-const LECTERN_PATH = fileURLToPath(new URL("../../../target/release/lectern", import.meta.url));
+const LECTERN_PATH = process.env.LECTERN ?? fileURLToPath(new URL("../../../target/release/lectern", import.meta.url));
 
 export class Network {
   directory = mkdtempSync(join(tmpdir(), "lectern-browser-"));
@@ -46,6 +46,11 @@ export class Network {
           console: `${this.host}:${9100 + index}`,
           ...options,
         });
+      },
+      restart: async () => {
+        station.process.kill("SIGKILL");
+        await once(station.process, "exit");
+        await station.start();
       },
       getState: () => station.sendRequest("GET", "state"),
       sendRequest: async (method, path, body) => {

@@ -1,5 +1,7 @@
 /** @file The main thread's handle on one capture worker. */
 
+import { readTrack } from "./track-reader.js";
+
 const CLOSE_TIMEOUT_MS = 2000;
 
 export class Capture {
@@ -9,20 +11,26 @@ export class Capture {
   track = null;
   /** When a shared screen last showed motion. */
   motionTime = -Infinity;
+  /** Resolves when `isOpen` becomes true. */
+  firstOpen;
+  #trackController = new AbortController();
   #worker = new Worker(new URL("worker.js", import.meta.url), { type: "module" });
 
   /**
    * @param {MediaKind} kind
    * @param {number} videoKbps
-   * @param {{onOpen: () => void, onError: (message: string) => void}} handlers `onOpen` also runs after a reconnection.
+   * @param {{onReconnect: () => void, onError: (message: string) => void}} handlers
    */
-  constructor(kind, videoKbps, { onOpen, onError }) {
+  constructor(kind, videoKbps, { onReconnect, onError }) {
+    let resolveFirstOpen = () => {};
+    this.firstOpen = new Promise((resolve) => (resolveFirstOpen = () => resolve(null)));
     this.#worker.onmessage = ({ data }) => {
       if (data.type === "error") onError(data.message);
       if (data.type === "motion") this.motionTime = performance.now();
       if (data.type === "opened") {
+        if (this.isOpen) onReconnect();
         this.isOpen = true;
-        onOpen();
+        resolveFirstOpen();
       }
     };
     this.#worker.onerror = (event) => {
@@ -35,7 +43,7 @@ export class Capture {
   /** @param {MediaStreamTrack} track Replaces the previous track or slide. */
   sendTrack(track) {
     this.#replaceTrack(track);
-    const stream = new MediaStreamTrackProcessor({ track: /** @type {MediaStreamVideoTrack} */ (track) }).readable;
+    const stream = readTrack(track, this.#trackController.signal);
     this.#sendRequest({ type: "stream", stream }, [stream]);
   }
 
@@ -59,6 +67,8 @@ export class Capture {
   /** @param {MediaStreamTrack | null} track */
   #replaceTrack(track) {
     this.track?.stop();
+    this.#trackController.abort();
+    this.#trackController = new AbortController();
     this.track = track;
   }
 

@@ -40,8 +40,9 @@ export function saveSelectedDevice(kind, deviceId) {
  * @returns {Promise<MediaStreamTrack | null>} Null if the user cancelled the screen picker.
  */
 export async function openTrack(kind, deviceId) {
-  if (!("MediaStreamTrackProcessor" in window)) {
-    throw new Error(`This browser cannot send a ${SOURCE_NAMES[kind]}. Use Chromium, Chrome or Edge.`);
+  const encoderName = { audio: "AudioEncoder", video: "VideoEncoder", screen: "VideoFrame" }[kind];
+  if (!(encoderName in window)) {
+    throw new Error(`This browser cannot send a ${SOURCE_NAMES[kind]}. Use a current Chrome, Edge or Firefox.`);
   }
   try {
     return (await requestStream(kind, deviceId)).getTracks()[0];

@@ -1,56 +1,67 @@
-/** @file The sources that this station sends, and the floor request that carries them. */
+/**
+ * @file Switches this station's sources on and off.
+ *
+ * Each command adds or removes the one source that the user switched, so that no tab can undo a mute.
+ */
 
-import { CLIENT_ID, RefusalError, sendCommand } from "../api.js";
+import { RefusalError, sendCommand } from "../api.js";
 import { showNotice } from "../notices.js";
 import { Capture } from "./capture.js";
 import { getSelectedDevice, openTrack, SOURCE_NAMES, STATION_INPUT } from "./devices.js";
+import { getSelection, saveSelection } from "./selection.js";
 
-/** Holds the sources of a floor request that this tab made, so that a reload can resume it. */
-const STORAGE_KEY = "floor.media";
+/** @import { SlideDeck } from "./slide-deck.js" */
+
+/** @type {MediaKind[]} */
+export const MEDIA_KINDS = ["audio", "video", "screen"];
 const HTTP_CONFLICT = 409;
 /** The presenter may still see motion this long after it has ended. */
 const MOTION_ECHO_MS = 1000;
 
 export class Sources {
-  /** @type {import("./slide-deck.js").SlideDeck | null} */
+  /** @type {SlideDeck | null} */
   deck = null;
-  /** Whether the floor request ended although the user did not release it. */
-  isFloorLost = false;
+  /** Whether this tab has sent a floor request, which the state may not show yet. */
+  isFloorExpected = false;
   #session;
   /** @type {Map<MediaKind, Capture>} */
   #captures = new Map();
   /**
-   * The kinds that are switched on and come from the station's own inputs.
-   * @type {Set<MediaKind>}
+   * Identifies the unfinished start of each source. A later start or a stop cancels it.
+   * @type {Map<MediaKind, symbol>}
    */
-  #stationInputs;
-  /** Whether the user switched the microphone off. Otherwise a floor request switches it on. */
-  #isMuted = false;
-  #previousMediaJson = "null";
-  /**
-   * The newest change of each source. A source's changes run one at a time.
-   * @type {Map<MediaKind, Promise<void>>}
-   */
-  #pendingChanges = new Map();
+  #starts = new Map();
+  /** Resolves when the station has withdrawn every closed capture. */
+  #withdrawals = Promise.resolve();
+  #previousMedia;
 
   /** @param {import("../session.js").Session} session */
   constructor(session) {
-    const { own } = session.state;
     this.#session = session;
-    this.#stationInputs = new Set(
-      own.configured_inputs.filter((kind) => getSelectedDevice(kind, own) === STATION_INPUT),
-    );
+    this.#previousMedia = session.state.own.requested_media;
   }
 
   /** @param {MediaKind} kind */
   isEnabled(kind) {
-    return this.#captures.has(kind) || this.#stationInputs.has(kind);
+    const media = this.#session.state.own.requested_media;
+    return this.isStarting(kind) || (media ?? this.listReadyMedia()).includes(kind);
+  }
+
+  /** @param {MediaKind} kind */
+  isStarting(kind) {
+    return this.#starts.has(kind);
+  }
+
+  /** The kinds that this tab captures or is starting. */
+  get capturedKinds() {
+    return MEDIA_KINDS.filter((kind) => this.#captures.has(kind) || this.isStarting(kind));
   }
 
   /** @returns {"station" | "slides" | "display" | null} */
   get screenMode() {
+    if (!this.isEnabled("screen")) return null;
     if (this.#captures.has("screen")) return this.deck ? "slides" : "display";
-    return this.#stationInputs.has("screen") ? "station" : null;
+    return this.isStarting("screen") ? null : "station";
   }
 
   get isScreenMoving() {
@@ -61,20 +72,34 @@ export class Sources {
     return this.#captures.get("video")?.track ?? null;
   }
 
-  /** Follows the changes that other clients or a restart of the station make to the floor request. */
+  /**
+   * Returns the sources of a new floor request. A capture counts only once it is open, or the
+   * station would send its configured input instead.
+   */
+  listReadyMedia() {
+    const { own } = this.#session.state;
+    return MEDIA_KINDS.filter((kind) => {
+      if (getSelection(kind) === "off") return false;
+      const isStationInput = getSelection(kind) === "station" && getSelectedDevice(kind, own) === STATION_INPUT;
+      return this.#captures.get(kind)?.isOpen ?? isStationInput;
+    });
+  }
+
+  /** Follows the changes that other tabs and clients make. */
   update() {
-    const { requested_media: media } = this.#session.state.own;
-    if (media && JSON.stringify(media) !== this.#previousMediaJson && this.#pendingChanges.size === 0) {
-      this.#stationInputs = new Set(media.filter((kind) => !this.#captures.has(kind)));
+    const media = this.#session.state.own.requested_media;
+    // After a reconnection, a missing capture was withdrawn by the station, and adds itself again.
+    const previousMedia = this.#session.isFirstState ? media : this.#previousMedia;
+    this.#previousMedia = media;
+    for (const kind of MEDIA_KINDS) {
+      if (!media) {
+        if (getSelection(kind) === "off") this.#closeCapture(kind);
+      } else if (media.includes(kind) && !previousMedia?.includes(kind)) {
+        if (getSelection(kind) === "off") saveSelection(kind, this.#captures.has(kind) ? "browser" : "station");
+      } else if (!media.includes(kind) && previousMedia?.includes(kind)) {
+        this.#followRemoval(kind).catch(console.debug);
+      }
     }
-    if (media && this.isFloorLost) {
-      // Another client has requested the floor.
-      this.isFloorLost = false;
-      sessionStorage.removeItem(STORAGE_KEY);
-    } else if (!media && this.#previousMediaJson !== "null") {
-      this.isFloorLost = sessionStorage.getItem(STORAGE_KEY) !== null || this.#session.isFirstState;
-    }
-    this.#previousMediaJson = JSON.stringify(media);
   }
 
   /**
@@ -83,112 +108,110 @@ export class Sources {
    * @param {string} deviceId
    */
   enable(kind, deviceId = getSelectedDevice(kind, this.#session.state.own)) {
-    return this.#changeSource(kind, async () => {
+    return this.#startSource(kind, async (isCancelled) => {
       if (deviceId === STATION_INPUT) {
-        await this.#closeCapture(kind);
-        this.#stationInputs.add(kind);
-        return;
+        saveSelection(kind, "station");
+        this.#closeCapture(kind);
+        await this.#withdrawals;
+        return true;
       }
       const track = await openTrack(kind, deviceId);
-      if (!track) return;
+      if (!track || isCancelled()) {
+        track?.stop();
+        return false;
+      }
       if (kind === "screen") this.deck = null;
       track.onended = () => this.disable(kind);
       this.#openCapture(kind).sendTrack(track);
+      return true;
     });
   }
 
   /** @param {MediaKind} kind */
   disable(kind) {
-    return this.#changeSource(kind, async () => {
-      this.#stationInputs.delete(kind);
-      await this.#closeCapture(kind);
-    });
+    saveSelection(kind, "off");
+    this.#starts.delete(kind);
+    this.#closeCapture(kind);
+    return this.#sendChange({ remove: [kind] });
   }
 
-  /** @param {"audio" | "video"} kind */
+  /** @param {MediaKind} kind */
   toggle(kind) {
-    if (kind === "audio") this.#isMuted = this.isEnabled(kind);
     return this.isEnabled(kind) ? this.disable(kind) : this.enable(kind);
   }
 
-  /** @param {import("./slide-deck.js").SlideDeck} deck Its current slide becomes the screen. */
-  showSlide(deck) {
-    const { index } = deck;
-    return this.#changeSource("screen", async () => {
-      if (deck.index !== index) return;
+  /** Stops this computer's devices, which does not count as muting them. */
+  closeCaptures() {
+    this.#starts.clear();
+    for (const kind of MEDIA_KINDS) this.#closeCapture(kind);
+  }
+
+  /** @param {SlideDeck} deck Its current slide becomes the screen. */
+  openDeck(deck) {
+    return this.#startSource("screen", async (isCancelled) => {
       const picture = await deck.decodeSlide();
+      if (isCancelled()) {
+        picture.close();
+        return false;
+      }
       this.#openCapture("screen").sendSlide(picture);
       this.deck = deck;
+      return true;
     });
   }
 
-  /** Requests the floor without waiting for the microphone, whose permission prompt may stay open. */
-  async requestFloor() {
-    await this.#sendFloorRequest();
-    if (!this.#isMuted && !this.isEnabled("audio")) this.enable("audio");
-  }
-
-  async releaseFloor() {
-    this.isFloorLost = false;
-    sessionStorage.removeItem(STORAGE_KEY);
-    await Promise.all([
-      sendCommand("DELETE", "floor"),
-      ...[...this.#captures.keys()].map((kind) => this.disable(kind)),
-    ]);
-  }
-
-  /** After a reload, takes over the floor request of the previous page before its lease expires. */
-  async resumeFloorRequest() {
-    /** @type {{captured: MediaKind[]} | null} */
-    const saved = JSON.parse(sessionStorage.getItem(STORAGE_KEY) ?? "null");
-    sessionStorage.removeItem(STORAGE_KEY);
-    if (!saved || !this.#session.isFloorRequested) return;
-    this.update();
-    for (const kind of saved.captured) this.#stationInputs.delete(kind);
-    await this.#sendFloorRequest();
-    if (saved.captured.includes("screen"))
-      showNotice("The reload stopped your screen. Share it or open your slides again.");
-    await Promise.all(saved.captured.filter((kind) => kind !== "screen").map((kind) => this.enable(kind)));
-  }
-
-  #sendFloorRequest() {
-    this.isFloorLost = false;
-    this.#saveFloorRequest();
-    return sendCommand("POST", `floor?client_id=${CLIENT_ID}`, { media: this.#listMedia() });
-  }
-
-  #saveFloorRequest() {
-    sessionStorage.setItem(STORAGE_KEY, JSON.stringify({ captured: [...this.#captures.keys()] }));
-  }
-
-  /** A capture counts only once it is open, or the station would send its configured input instead. */
-  #listMedia() {
-    return [
-      ...this.#stationInputs,
-      ...[...this.#captures].filter(([, capture]) => capture.isOpen).map(([kind]) => kind),
-    ];
-  }
-
-  /** Updates the sources of the floor request. The station answers 409 if there is none. */
-  async #announceMedia() {
-    if (sessionStorage.getItem(STORAGE_KEY)) this.#saveFloorRequest();
-    else if (!this.#session.isFloorRequested) return;
-    await sendCommand("PATCH", "floor", { media: this.#listMedia() }).catch((error) => {
-      if (!(error instanceof RefusalError && error.status === HTTP_CONFLICT)) throw error;
-    });
+  /** @param {number} offset The number of slides to move by. */
+  async changeSlide(offset) {
+    const { deck } = this;
+    if (!deck?.moveBy(offset)) return;
+    const { index } = deck;
+    const picture = await deck.decodeSlide();
+    if (this.deck === deck && deck.index === index) this.#captures.get("screen")?.sendSlide(picture);
+    else picture.close();
   }
 
   /**
+   * Returns whether the source started.
    * @param {MediaKind} kind
-   * @param {() => Promise<void>} applyChange
+   * @param {(isCancelled: () => boolean) => Promise<boolean>} openInput Resolves to false if there is no input.
    */
-  #changeSource(kind, applyChange) {
-    const change = (this.#pendingChanges.get(kind) ?? Promise.resolve())
-      .then(applyChange, applyChange)
-      .then(() => this.#announceMedia())
-      .finally(() => this.#pendingChanges.get(kind) === change && this.#pendingChanges.delete(kind));
-    this.#pendingChanges.set(kind, change);
-    return change;
+  async #startSource(kind, openInput) {
+    const start = Symbol(kind);
+    const isCancelled = () => this.#starts.get(kind) !== start;
+    this.#starts.set(kind, start);
+    try {
+      if (!(await openInput(isCancelled))) return false;
+      await this.#captures.get(kind)?.firstOpen;
+      if (!isCancelled()) await this.#sendChange({ add: [kind] });
+      return !isCancelled();
+    } finally {
+      if (!isCancelled()) this.#starts.delete(kind);
+    }
+  }
+
+  /**
+   * Switches off a source that has left the floor request.
+   * @param {MediaKind} kind
+   */
+  async #followRemoval(kind) {
+    if (this.isStarting(kind)) return;
+    // The pushed state can be older than this tab's last command.
+    const { requested_media: media } = /** @type {OwnStatus} */ (await sendCommand("GET", "floor"));
+    if (!media || media.includes(kind) || this.isStarting(kind)) return;
+    if (this.#captures.has(kind)) showNotice(`Another tab or client switched the ${SOURCE_NAMES[kind]} off.`, "info");
+    saveSelection(kind, "off");
+    this.#closeCapture(kind);
+  }
+
+  /**
+   * Changes the sources of the floor request. The station answers 409 if there is none.
+   * @param {{add?: MediaKind[], remove?: MediaKind[]}} change
+   */
+  async #sendChange(change) {
+    if (!this.isFloorExpected && !this.#session.isFloorRequested) return;
+    await sendCommand("PATCH", "floor", change).catch((error) => {
+      if (!(error instanceof RefusalError && error.status === HTTP_CONFLICT)) throw error;
+    });
   }
 
   /** @param {MediaKind} kind */
@@ -196,19 +219,20 @@ export class Sources {
     const capture =
       this.#captures.get(kind) ??
       new Capture(kind, this.#session.state.own.media_rates.video_kbps, {
-        onOpen: () => this.#announceMedia(),
+        onReconnect: () => getSelection(kind) !== "off" && this.#sendChange({ add: [kind] }),
         onError: (message) => showNotice(`The ${SOURCE_NAMES[kind]} is not being sent: ${message}.`),
       });
     this.#captures.set(kind, capture);
-    this.#stationInputs.delete(kind);
+    saveSelection(kind, "browser");
     return capture;
   }
 
   /** @param {MediaKind} kind */
-  async #closeCapture(kind) {
-    const capture = this.#captures.get(kind);
+  #closeCapture(kind) {
+    const withdrawal = this.#captures.get(kind)?.close();
+    if (!withdrawal) return;
     this.#captures.delete(kind);
     if (kind === "screen") this.deck = null;
-    await capture?.close();
+    this.#withdrawals = this.#withdrawals.then(() => withdrawal);
   }
 }

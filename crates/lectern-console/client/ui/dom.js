@@ -45,6 +45,16 @@ export function setPressed(selector, isPressed) {
   findElement(selector).ariaPressed = String(isPressed);
 }
 
+/**
+ * Makes `child` the child of `parent` at `index`, without moving it if it already is.
+ * @param {Element} parent
+ * @param {Element} child
+ * @param {number} index
+ */
+export function insertChildAt(parent, child, index) {
+  if (parent.children.item(index) !== child) parent.insertBefore(child, parent.children.item(index));
+}
+
 /** @type {WeakMap<Element, string>} */
 const renderedItems = new WeakMap();
 

@@ -1,7 +1,7 @@
 /** @file Loss, fades, audio delay and the age of each source. */
 
+import { getCurrentAge, getLinkSilence, getSourceSilence, hasSignal, isSignalLost } from "../freshness.js";
 import { createElement, findElement, formatDuration, renderList, setText } from "./dom.js";
-import { hasSignal } from "./explanations.js";
 import { LossHistory } from "./loss-history.js";
 
 const LOSS_WINDOW_S = 10;
@@ -31,7 +31,9 @@ export class LinkPanel {
   render() {
     if (performance.now() - this.#refreshTime < REFRESH_INTERVAL_MS) return;
     this.#refreshTime = performance.now();
-    const { link, problems, local_drop_count: localDropCount } = this.#app.session.state;
+    const { session } = this.#app;
+    const { link, problems, local_drop_count: localDropCount } = session.state;
+    const silenceMs = getLinkSilence(session);
     this.#history.update(link);
     const [level, summary] = this.#summarizeLink();
     findElement("#link-summary").dataset.level = level;
@@ -43,9 +45,9 @@ export class LinkPanel {
       "#fades",
       link.fade_count === 0 ? "0" : `${link.fade_count}, the last ${formatDuration(link.last_fade_ms)}`,
     );
-    setText("#last-packet", link.silence_ms === null ? "None yet" : `${formatDuration(link.silence_ms)} ago`);
+    setText("#last-packet", silenceMs === null ? "None yet" : `${formatDuration(silenceMs)} ago`);
     setText("#local-drops", String(localDropCount));
-    setText("#echo-delay", formatDuration(link.echo_delay_ms));
+    setText("#echo-delay", formatDuration(hasSignal(session) ? link.echo_delay_ms : null));
     this.#renderAudio();
     this.#renderSourceAges();
   }
@@ -53,15 +55,16 @@ export class LinkPanel {
   #summarizeLink() {
     const { session } = this.#app;
     if (!session.isConnected) return ["bad", "Link: disconnected"];
-    if (!hasSignal(session)) return [session.speakers.length > 0 ? "bad" : "idle", "Link: no signal"];
+    if (!hasSignal(session))
+      return [session.speakers.length > 0 || isSignalLost(session) ? "bad" : "idle", "Link: no signal"];
     const lossRatio = this.#history.getLossRatio(LOSS_WINDOW_S) || 0;
     const isPoor = lossRatio > POOR_LOSS_RATIO || session.state.problems.length > 0;
     return [isPoor ? "warning" : "good", `Link: ${Math.round(lossRatio * 100)}% loss`];
   }
 
   #renderAudio() {
-    const { audio } = this.#app;
-    const reports = [...audio.reports.values()].filter(({ played }) => played > 0);
+    const { session, audio } = this.#app;
+    const reports = [...audio.reports.values()].filter(({ played }) => played > 0 && session.isConnected);
     const concealedCount = reports.reduce((sum, { concealed }) => sum + concealed, 0);
     const playedCount = reports.reduce((sum, { played }) => sum + played, 0);
     setText("#audio-delay", formatDuration(playedCount > 0 ? audio.totalDelayMs : null));
@@ -74,13 +77,14 @@ export class LinkPanel {
 
   #renderSourceAges() {
     const { session, stage, audio } = this.#app;
-    const rows = session.rankedSpeakers.map(({ name, slot, grant, sources }) => {
+    const rows = session.rankedSpeakers.map((speaker) => {
+      const { name, slot, grant, sources } = speaker;
       const stats = session.state.link.slots[slot];
-      const audioSilence = stats.source_silence_ms[0];
+      const audioSilence = getSourceSilence(session, speaker, "audio");
       const ages = {
         audio: audioSilence === null ? null : audioSilence + audio.totalDelayMs,
         video: this.#tiles.getVideoAge(grant),
-        screen: grant === stage.speaker?.grant ? stage.getAge() : stats.screen_age_ms,
+        screen: grant === stage.speaker?.grant ? stage.getAge() : getCurrentAge(session, stats.screen_age_ms),
       };
       const kinds = /** @type {MediaKind[]} */ (Object.keys(ages));
       return [name, ...kinds.map((kind) => (sources.includes(kind) ? formatDuration(ages[kind]) : "off"))];

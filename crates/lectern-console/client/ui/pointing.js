@@ -1,9 +1,11 @@
 /** @file The presenter's pointer and focus input, by mouse, touch or keyboard. */
 
 import { sendCommand } from "../api.js";
+import { isTextField } from "../input/focus.js";
 import { showNotice } from "../notices.js";
 import { findElement } from "./dom.js";
-import { getVisibleAreas, positionElement } from "./overlay.js";
+import { FocusAreas } from "./focus-areas.js";
+import { positionElement } from "./overlay.js";
 
 /** A smaller drag is a click. */
 const MIN_AREA_SIDE = 0.01;
@@ -20,24 +22,20 @@ export class Pointing {
   #sources;
   #screen = findElement("#screen");
   #draft = findElement("#focus-draft");
-  #labelInput = findElement("#focus-label", HTMLInputElement);
+  #areas;
   #position = { x: 0.5, y: 0.5 };
   #isPointing = false;
   #isSending = false;
   #sentPointerJson = "null";
   /** @type {(ScreenPosition & {scene: number | undefined}) | null} */
   #dragStart = null;
-  /**
-   * The last areas sent. The station's state may not list them yet.
-   * @type {{grant: string, scene: number, areas: FocusArea[]} | null}
-   */
-  #sentFocus = null;
 
   /** @param {import("../main.js").App} app */
   constructor({ session, stage, sources }) {
     this.#sources = sources;
     this.#session = session;
     this.#stage = stage;
+    this.#areas = new FocusAreas(session);
     const screen = this.#screen;
     screen.onpointermove = (event) => this.#followEvent(event);
     screen.onpointerdown = (event) => {
@@ -47,26 +45,21 @@ export class Pointing {
       this.#startArea();
     };
     screen.onpointerup = () => this.#finishArea();
-    for (const type of ["pointerleave", "pointercancel", "blur"])
-      screen.addEventListener(type, () => this.#stopPointing());
+    // After a tap, the browser's mouse events would take the focus from the label field.
+    screen.ontouchend = (event) => this.#getEditableScene() && event.preventDefault();
+    for (const type of ["pointerleave", "pointercancel"]) screen.addEventListener(type, () => this.#stopPointing());
+    screen.onblur = () => !screen.matches(":hover") && this.#stopPointing();
     addEventListener("keydown", (event) => this.#handleKey(event));
-    findElement("#clear-focus").onclick = () => this.#sendAreas([]);
-    findElement("#focus-tools").onsubmit = (event) => {
-      event.preventDefault();
-      this.#labelNewestArea();
-    };
   }
 
   render() {
     const scene = this.#getEditableScene();
-    const hasAreas = this.#getAreas().length > 0;
+    this.#areas.render(scene);
     if (this.#dragStart?.scene !== scene?.scene) this.#dragStart = null;
     this.#screen.classList.toggle("editable", scene !== null);
-    this.#draft.hidden = !scene || !this.#dragStart;
-    if (this.#dragStart) positionElement(this.#draft, this.#getDraggedArea(this.#dragStart));
-    findElement("#focus-tools").hidden = !scene;
-    findElement("#focus-hint").hidden = hasAreas;
-    this.#labelInput.hidden = findElement("#clear-focus").hidden = !hasAreas;
+    const outlinedArea = this.#dragStart ? this.#getDraggedArea(this.#dragStart) : this.#areas.editedArea;
+    this.#draft.hidden = !scene || !outlinedArea;
+    if (outlinedArea) positionElement(this.#draft, outlinedArea);
     this.#sendPointer();
   }
 
@@ -74,14 +67,6 @@ export class Pointing {
   #getEditableScene() {
     const drawn = this.#stage.drawnScene;
     return this.#session.isPresenting && drawn?.grant === this.#session.state.own.grant ? drawn : null;
-  }
-
-  #getAreas() {
-    const drawn = this.#getEditableScene();
-    const sent = this.#sentFocus;
-    const isCurrent = sent && sent.grant === drawn?.grant && sent.scene === drawn.scene;
-    if (!isCurrent) this.#sentFocus = null;
-    return isCurrent ? sent.areas : getVisibleAreas(this.#session.state, drawn);
   }
 
   /** @param {PointerEvent} event */
@@ -92,7 +77,9 @@ export class Pointing {
 
   /** @param {KeyboardEvent} event */
   #handleKey(event) {
-    if (!this.#getEditableScene() || /** @type {Element} */ (event.target).closest("input, dialog[open]")) return;
+    const target = /** @type {Element} */ (event.target);
+    const isEditingText = isTextField(target) && target.value !== "";
+    if (!this.#getEditableScene() || event.defaultPrevented || isEditingText || target.closest("dialog[open]")) return;
     const direction = KEY_DIRECTIONS[event.key];
     if (direction && event.shiftKey) {
       event.preventDefault();
@@ -101,10 +88,12 @@ export class Pointing {
         this.#position.x + direction[0] * KEYBOARD_STEP,
         this.#position.y + direction[1] * KEYBOARD_STEP,
       );
-    } else if (event.key === "Enter" && event.target === this.#screen) {
+    } else if (event.key === "Enter" && target === this.#screen && !event.repeat) {
+      event.preventDefault();
       if (this.#dragStart) this.#finishArea();
       else this.#startArea();
-    } else if (event.key === "Escape") {
+    } else if (event.key === "Escape" && this.#isPointing) {
+      event.preventDefault();
       this.#stopPointing();
     }
   }
@@ -158,24 +147,10 @@ export class Pointing {
     this.render();
     const area = this.#dragStart && this.#getDraggedArea(this.#dragStart);
     this.#dragStart = null;
-    if (!area || Math.min(area.width, area.height) < MIN_AREA_SIDE) return;
+    if (!area) return;
+    if (Math.min(area.width, area.height) < MIN_AREA_SIDE) return this.#areas.selectAreaAt(this.#position);
     // The picture on which motion ends has the same scene, so the area would stay over it.
     if (this.#sources.isScreenMoving) showNotice("A focus area needs a still picture. Pause the shared content first.");
-    else this.#sendAreas([...this.#getAreas(), area]);
-  }
-
-  async #labelNewestArea() {
-    const areas = this.#getAreas();
-    await this.#sendAreas(areas.with(-1, { ...areas[areas.length - 1], label: this.#labelInput.value }));
-    this.#labelInput.value = "";
-    this.#labelInput.blur();
-  }
-
-  /** @param {FocusArea[]} areas */
-  async #sendAreas(areas) {
-    const drawn = this.#getEditableScene();
-    if (!drawn) return;
-    await sendCommand("PUT", "focus", { areas, scene: drawn.scene });
-    this.#sentFocus = { ...drawn, areas };
+    else this.#areas.addArea(area);
   }
 }

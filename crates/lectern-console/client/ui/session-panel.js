@@ -1,49 +1,80 @@
 /** @file The session description and the slot table. */
 
 import { sendCommand } from "../api.js";
-import { createElement, findElement, renderList, setText } from "./dom.js";
+import { getOutageDuration } from "../freshness.js";
+import { limitText } from "../input/text-limit.js";
+import { createElement, findElement, formatDuration, renderList, setText } from "./dom.js";
+
+const MAX_DESCRIPTION_BYTES = 65_536;
+/** Holds the description that this station announces or has saved, which a restart makes it forget. */
+const STORAGE_KEY = "description";
+
+/** @param {string} text */
+const sendDescription = (text) => sendCommand("PUT", "description", { text });
 
 export class SessionPanel {
   #session;
   #dialog = findElement("#description-dialog", HTMLDialogElement);
   #input = findElement("#description-text", HTMLTextAreaElement);
-  /** The last description that this page saved. It is not announced until the station is on air. */
-  #savedText = "";
+  #setInputText = limitText(this.#input, MAX_DESCRIPTION_BYTES);
+  #backupText = sessionStorage.getItem(STORAGE_KEY) ?? "";
+  #backupUpdateTime = -Infinity;
 
   /** @param {import("../session.js").Session} session */
   constructor(session) {
     this.#session = session;
     findElement("#edit-description").onclick = () => {
-      this.#input.value ||= session.speakers.find(({ isOwn }) => isOwn)?.description || session.description;
+      this.#setInputText(session.state.own.description || session.description);
       setText("#description-error", "");
       this.#dialog.showModal();
     };
     findElement("#save-description").onclick = (event) => {
       event.preventDefault();
-      this.#saveDescription().catch((error) => setText("#description-error", error.message));
+      if (!this.#input.reportValidity()) return;
+      sendDescription(this.#input.value.trim()).then(
+        () => this.#dialog.close(),
+        (error) => setText("#description-error", error.message),
+      );
     };
+    findElement("#discard-description").onclick = () => sendDescription("");
   }
 
   render() {
-    const { description, state } = this.#session;
-    const placeholder = this.#savedText
-      ? `To be announced when you are on air:\n${this.#savedText}`
-      : "No description has been announced.";
+    const session = this.#session;
+    const { description, state, isPresenting } = session;
+    this.#updateBackup();
+    const condition =
+      state.presenter === null || isPresenting
+        ? "It is announced while this station is on air."
+        : `${state.presenter} is presenting. It replaces the title only when this station becomes the presenter.`;
+    setText("#description-condition", condition);
+    setText("#description", description || "No description has been announced.");
     findElement("#edit-description").hidden = !state.own.can_transmit;
-    setText("#description", description || placeholder);
-    const slotLabels = state.slots.map((slot) => [
-      slot.state,
-      slot.holder ?? (slot.state === "free" ? "Free" : "Unknown"),
-    ]);
-    renderList("#slots", slotLabels, ([className, label]) =>
-      createElement("li", { className }, createElement("bdi", {}, label)),
+    findElement("#saved-description").hidden = ["", description].includes(state.own.description);
+    setText("#saved-description-text", state.own.description);
+    setText("#saved-description-condition", condition);
+    const slotLabels = state.slots.map((slot) => {
+      const speaker = session.speakers.find(({ grant }) => grant === slot.grant);
+      const outageMs = speaker ? getOutageDuration(session, speaker) : null;
+      const name = slot.holder ?? (slot.state === "free" ? "Free" : "Unknown");
+      return [slot.state, name, outageMs === null ? "" : `, no signal for ${formatDuration(outageMs)}`];
+    });
+    renderList("#slots", slotLabels, ([className, name, outage]) =>
+      createElement("li", { className }, createElement("bdi", {}, name), outage),
     );
   }
 
-  async #saveDescription() {
-    const text = this.#input.value.trim();
-    await sendCommand("PUT", "description", { text });
-    this.#savedText = text;
-    this.#dialog.close();
+  /** Gives a restarted station its description back, which transmits nothing by itself. */
+  #updateBackup() {
+    const { state, description, isPresenting, isFirstState, updateTime } = this.#session;
+    if (updateTime === this.#backupUpdateTime) return;
+    this.#backupUpdateTime = updateTime;
+    const text = isPresenting ? description : state.own.description;
+    if (isFirstState && !text && this.#backupText) {
+      sendDescription(this.#backupText);
+    } else if (text !== this.#backupText) {
+      this.#backupText = text;
+      sessionStorage.setItem(STORAGE_KEY, text);
+    }
   }
 }

@@ -3,13 +3,12 @@
 import { sendCommand } from "../api.js";
 import { PicturePlayer } from "../media/picture-player.js";
 import { reconcileMap } from "../reconcile.js";
-import { findElement, formatDuration, setText } from "./dom.js";
+import { findElement, insertChildAt, setText } from "./dom.js";
+import { explainTile } from "./explanations.js";
 
 /** @import { Speaker } from "../session.js" */
 /** @import { App } from "../main.js" */
 
-/** A fade and its repair stall video for less than this. */
-const FROZEN_VIDEO_LAG_MS = 1000;
 /** A station that only sends a question holds its slot for less than this, and gets no tile. */
 const QUESTION_GRANT_MS = 3000;
 const SPEAKING_PEAK_LEVEL = 0.04;
@@ -43,7 +42,6 @@ class SpeakerTile {
     const { session, audio, stage } = this.#app;
     this.#renderVideo(speaker);
     this.#renderFreshness(speaker);
-    this.element.style.order = String(speaker.isPresenter ? -1 : speaker.slot);
     this.element.classList.toggle("speaking", (audio.reports.get(speaker.grant)?.peakLevel ?? 0) > SPEAKING_PEAK_LEVEL);
     setText(this.#findPart(".avatar"), [...speaker.name].at(0)?.toUpperCase() ?? "");
     setText(this.#findPart(".name"), speaker.name);
@@ -53,6 +51,7 @@ class SpeakerTile {
       hidden: !speaker.sources.includes("screen") || speaker.grant === stage.speaker?.grant,
       onclick: () => (stage.pinnedGrant = speaker.grant),
     });
+    this.#findPart(".hand-over").classList.toggle("primary", session.presenterCandidates.includes(speaker));
     Object.assign(this.#findPart(".hand-over"), {
       hidden: !session.isPresenting || speaker.isOwn || !speaker.isHeard,
       onclick: () => sendCommand("DELETE", "presenter", { to_slot: speaker.slot }),
@@ -84,6 +83,8 @@ class SpeakerTile {
       this.#player?.close();
       this.#player = null;
     }
+    // Moving a tile in the document pauses its video.
+    if (track && this.#preview.paused) this.#preview.play().catch(console.debug);
     this.#preview.hidden = !track;
     this.#canvas.hidden = this.getAge() === null;
   }
@@ -92,8 +93,7 @@ class SpeakerTile {
   #renderFreshness(speaker) {
     const { session, audio } = this.#app;
     const age = this.getAge();
-    let label = speaker.isHeard && session.isConnected ? "" : "No signal";
-    if (age !== null && age - audio.totalDelayMs > FROZEN_VIDEO_LAG_MS) label = `Not live: ${formatDuration(age)} old`;
+    const label = explainTile(session, speaker, age === null ? null : age - audio.totalDelayMs);
     this.element.classList.toggle("frozen", label !== "");
     this.#findPart(".frozen-label").hidden = label === "";
     setText(this.#findPart(".frozen-label"), label);
@@ -116,19 +116,19 @@ export class SpeakerTiles {
   }
 
   render() {
-    const speakers = this.#app.session.speakers.filter(
+    const speakers = this.#app.session.rankedSpeakers.filter(
       ({ grant, sources, joinTime }) =>
         this.#tiles.has(grant) || sources.length > 0 || performance.now() - joinTime > QUESTION_GRANT_MS,
     );
     const list = findElement("#speakers");
-    const createTile = () => {
-      const tile = new SpeakerTile(this.#app);
-      list.append(tile.element);
-      return tile;
-    };
+    const createTile = () => new SpeakerTile(this.#app);
     const grants = speakers.map(({ grant }) => grant);
     reconcileMap(this.#tiles, grants, createTile, (tile) => tile.close());
-    for (const speaker of speakers) this.#tiles.get(speaker.grant)?.render(speaker);
+    for (const [index, speaker] of speakers.entries()) {
+      const tile = /** @type {SpeakerTile} */ (this.#tiles.get(speaker.grant));
+      insertChildAt(list, tile.element, index);
+      tile.render(speaker);
+    }
     list.dataset.count = String(speakers.length);
   }
 }

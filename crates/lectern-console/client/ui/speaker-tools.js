@@ -9,24 +9,23 @@ import { explainFloor } from "./explanations.js";
 export class SpeakerTools {
   #session;
   #sources;
-  /** Whether the last floor request included the presenter role. */
-  #wasPresenter = false;
+  #floor;
 
   /** @param {import("../main.js").App} app */
-  constructor({ session, sources }) {
+  constructor({ session, sources, floor }) {
     this.#session = session;
     this.#sources = sources;
+    this.#floor = floor;
     const fileInput = findElement("#slide-files", HTMLInputElement);
-    findElement("#floor").onclick = () => (session.isFloorRequested ? sources.releaseFloor() : sources.requestFloor());
-    findElement("#resume-floor").onclick = () =>
-      this.#wasPresenter ? this.#requestPresenter() : sources.requestFloor();
-    findElement("#leave-floor").onclick = () => sources.releaseFloor();
+    findElement("#floor").onclick = () => (session.isFloorRequested ? floor.release() : floor.request(false));
+    findElement("#resume-floor").onclick = () => floor.requestAgain();
+    findElement("#leave-floor").onclick = () => floor.release();
     findElement("#microphone").onclick = () => sources.toggle("audio");
     findElement("#camera").onclick = () => sources.toggle("video");
     findElement("#present").onclick = () =>
-      session.state.own.presenter === "idle" ? this.#requestPresenter() : sendCommand("DELETE", "presenter");
-    findElement("#previous-slide").onclick = () => this.#changeSlide(-1);
-    findElement("#next-slide").onclick = () => this.#changeSlide(1);
+      session.state.own.presenter === "idle" ? floor.request(true) : sendCommand("DELETE", "presenter");
+    findElement("#previous-slide").onclick = () => sources.changeSlide(-1);
+    findElement("#next-slide").onclick = () => sources.changeSlide(1);
     const screenActions = {
       display: () => this.#presentScreen(sources.enable("screen", DEFAULT_DEVICE)),
       station: () => sources.enable("screen", STATION_INPUT),
@@ -39,7 +38,7 @@ export class SpeakerTools {
     fileInput.onchange = () => {
       const files = [...(fileInput.files ?? [])];
       fileInput.value = "";
-      this.#presentScreen(sources.showSlide(new SlideDeck(files)));
+      if (files.length > 0) this.#presentScreen(sources.openDeck(new SlideDeck(files)));
     };
   }
 
@@ -47,12 +46,12 @@ export class SpeakerTools {
     const { isFloorRequested, state } = this.#session;
     const sources = this.#sources;
     const { level, phase, detail } = explainFloor(this.#session);
-    if (isFloorRequested) this.#wasPresenter = state.own.presenter !== "idle";
-    findElement("#floor-lost").hidden = !sources.isFloorLost;
+    findElement("#floor-lost").hidden = !this.#floor.isLost;
     findElement("#resume-floor").hidden = !this.#session.isConnected;
     findElement("#floor-phase").dataset.level = level;
     setText("#floor-phase", phase);
-    setText("#floor-detail", detail);
+    const isMicrophonePending = level === "live" && sources.isStarting("audio");
+    setText("#floor-detail", isMicrophonePending ? "Starting the microphone. Allow it if the browser asks." : detail);
     setText("#floor-label", !isFloorRequested ? "Request floor" : state.own.grant ? "Release floor" : "Cancel request");
     findElement("#floor").className = !isFloorRequested ? "primary" : state.own.grant ? "danger" : "";
     findElement("#speaker-tools").hidden = findElement("#open-devices").hidden = !state.own.can_transmit;
@@ -66,25 +65,14 @@ export class SpeakerTools {
     if (sources.deck) setText("#slide-position", `Slide ${sources.deck.index + 1} of ${sources.deck.files.length}`);
   }
 
-  async #requestPresenter() {
-    if (!this.#session.isFloorRequested) await this.#sources.requestFloor();
-    await sendCommand("POST", "presenter");
-  }
-
   /**
    * Requests the floor once the screen has started, and the presenter role if nobody holds it.
-   * @param {Promise<void>} screenStart
+   * @param {Promise<boolean>} screenStart
    */
   async #presentScreen(screenStart) {
-    await screenStart;
-    if (this.#sources.screenMode !== "display" && this.#sources.screenMode !== "slides") return;
-    if (this.#session.state.presenter === null) await this.#requestPresenter();
-    else if (!this.#session.isFloorRequested) await this.#sources.requestFloor();
-  }
-
-  /** @param {number} offset */
-  #changeSlide(offset) {
-    const { deck } = this.#sources;
-    if (deck?.moveBy(offset)) this.#sources.showSlide(deck);
+    if (!(await screenStart)) return;
+    // The next key belongs to the presentation, and not to the button that would end it.
+    findElement("#stage").focus();
+    await this.#floor.request(this.#session.state.presenter === null);
   }
 }

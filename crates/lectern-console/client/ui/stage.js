@@ -66,6 +66,9 @@ export class Stage {
     const [title, text] = explainEmptyStage(session, speaker);
     setText("#placeholder-title", title);
     setText("#placeholder-text", text);
+    findElement("#stage-caption").hidden = !speaker;
+    setText("#stage-speaker", speaker?.name ?? "");
+    setText("#stage-role", speaker?.isOwn ? "(you)" : speaker?.isPresenter ? "" : "(not the presenter)");
     this.#renderPicture();
   }
 

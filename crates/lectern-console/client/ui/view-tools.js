@@ -5,6 +5,13 @@ import { findElement, setPressed, setText } from "./dom.js";
 /** In full screen, the header and the toolbar disappear after this long without input. */
 const IDLE_TIMEOUT_MS = 3000;
 
+/** Asks for the Escape key, which would otherwise leave full screen instead of a text field or a panel. */
+async function enterFullscreen() {
+  // Firefox implements the option, and Chromium the Keyboard Lock API.
+  await document.documentElement.requestFullscreen(/** @type {FullscreenOptions} */ ({ keyboardLock: "browser" }));
+  await navigator.keyboard?.lock(["Escape"]).catch(console.debug);
+}
+
 export class ViewTools {
   #session;
   #audio;
@@ -21,7 +28,8 @@ export class ViewTools {
     this.#openPanel(null);
     findElement("#sound").onclick = () => audio.toggleMute();
     findElement("#fullscreen").onclick = () =>
-      document.fullscreenElement ? document.exitFullscreen() : document.documentElement.requestFullscreen();
+      document.fullscreenElement ? document.exitFullscreen() : enterFullscreen();
+    addEventListener("keydown", (event) => this.#handleEscape(event));
     for (const type of ["pointermove", "pointerdown", "focusin"]) {
       addEventListener(type, () => (this.#inputTime = performance.now()));
     }
@@ -39,9 +47,21 @@ export class ViewTools {
     setPressed("#fullscreen", document.fullscreenElement !== null);
     const hasAudio = speakers.some(({ isOwn, sources }) => !isOwn && sources.includes("audio"));
     findElement("#enable-sound").hidden = !(this.#audio.isBlocked && hasAudio);
+    findElement("#sound-off").hidden = !this.#audio.isMuted;
     const isIdle = performance.now() - this.#inputTime > IDLE_TIMEOUT_MS;
     document.body.classList.toggle("idle", isIdle);
     document.body.classList.toggle("on-air", isFloorRequested && state.own.grant !== null);
+  }
+
+  /**
+   * Closes the panel, or else leaves full screen, unless a text field, the pointer or a dialog used the key.
+   * @param {KeyboardEvent} event
+   */
+  #handleEscape(event) {
+    if (event.key !== "Escape" || event.defaultPrevented || event.repeat || document.querySelector("dialog[open]"))
+      return;
+    if (this.#panelButtons.some((button) => button.ariaExpanded === "true")) this.#openPanel(null);
+    else if (document.fullscreenElement) document.exitFullscreen();
   }
 
   /** @param {HTMLButtonElement | null} selectedButton */

@@ -1,0 +1,24 @@
+/**
+ * @file The last choice for each source, shared by all tabs and kept across reloads and restarts.
+ *
+ * It decides only what the next floor request sends. During a request, the station's
+ * `own.requested_media` is the one record of what is switched on, and this choice follows it.
+ */
+
+/** @typedef {"off" | "station" | "browser"} Selection Muted, the station's own input, or a capture. */
+
+/**
+ * @param {MediaKind} kind
+ * @returns {Selection}
+ */
+export function getSelection(kind) {
+  return /** @type {Selection | null} */ (localStorage.getItem(`source.${kind}`)) ?? "station";
+}
+
+/**
+ * @param {MediaKind} kind
+ * @param {Selection} selection
+ */
+export function saveSelection(kind, selection) {
+  localStorage.setItem(`source.${kind}`, selection);
+}

@@ -1,0 +1,66 @@
+/** @file Reads the raw frames of a track, also in browsers that have no `MediaStreamTrackProcessor`. */
+
+import { SAMPLE_RATE } from "../audio/timeline.js";
+
+/** The frames that may wait for the capture worker. Later ones are dropped. */
+const MAX_QUEUED_COUNT = 10;
+const DEFAULT_FRAME_RATE = 30;
+
+/**
+ * @callback FrameSource
+ * @param {MediaStreamTrack} track
+ * @param {(frame: AudioData | VideoFrame) => void} onFrame
+ * @param {AbortSignal} signal Stops the source.
+ * @returns {Promise<void>}
+ */
+
+/** @type {FrameSource} */
+async function readSamples(track, onFrame, signal) {
+  const context = new AudioContext({ sampleRate: SAMPLE_RATE });
+  signal.onabort = () => context.close();
+  await context.audioWorklet.addModule(new URL("microphone-worklet.js", import.meta.url));
+  if (signal.aborted) return;
+  const options = { numberOfOutputs: 0, channelCount: 1, channelCountMode: /** @type {const} */ ("explicit") };
+  const node = new AudioWorkletNode(context, "microphone", options);
+  let sampleCount = 0;
+  node.port.onmessage = (/** @type {MessageEvent<Float32Array<ArrayBuffer>>} */ { data }) => {
+    const timestamp = Math.round((sampleCount * 1e6) / SAMPLE_RATE);
+    sampleCount += data.length;
+    const layout = { sampleRate: SAMPLE_RATE, numberOfChannels: 1, numberOfFrames: data.length };
+    onFrame(new AudioData({ ...layout, format: "f32-planar", timestamp, data }));
+  };
+  context.createMediaStreamSource(new MediaStream([track])).connect(node);
+}
+
+/**
+ * Samples on a timer, because frame callbacks stop while the tab is hidden behind a shared window.
+ * @type {FrameSource}
+ */
+async function readPictures(track, onFrame, signal) {
+  const video = Object.assign(document.createElement("video"), { srcObject: new MediaStream([track]), muted: true });
+  await video.play();
+  if (signal.aborted) return;
+  const timer = setInterval(
+    () => onFrame(new VideoFrame(video, { timestamp: Math.round(performance.now() * 1000) })),
+    1000 / (track.getSettings().frameRate || DEFAULT_FRAME_RATE),
+  );
+  signal.onabort = () => clearInterval(timer);
+}
+
+/**
+ * @param {MediaStreamTrack} track
+ * @param {AbortSignal} signal Must be aborted when the track is stopped.
+ * @returns {ReadableStream<AudioData | VideoFrame>}
+ */
+export function readTrack(track, signal) {
+  if (typeof MediaStreamTrackProcessor !== "undefined") {
+    return new MediaStreamTrackProcessor({ track: /** @type {MediaStreamVideoTrack} */ (track) }).readable;
+  }
+  const readFrames = track.kind === "audio" ? readSamples : readPictures;
+  /** @type {UnderlyingDefaultSource<AudioData | VideoFrame>} */
+  const source = {
+    start: (controller) =>
+      readFrames(track, (frame) => (controller.desiredSize ? controller.enqueue(frame) : frame.close()), signal),
+  };
+  return new ReadableStream(source, { highWaterMark: MAX_QUEUED_COUNT });
+}

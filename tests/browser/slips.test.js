@@ -1,0 +1,270 @@
+/** @file No slip of a finger goes on air, goes off air, unmutes or discards. */
+
+import assert from "node:assert/strict";
+import { after, afterEach, before, describe, it } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { clickButton, dragMouse, launchBrowser, waitForText } from "./support/browser.js";
+import { Campus, pressTwice, waitForInputToSettle } from "./support/campus.js";
+import { Network } from "./support/network.js";
+
+const PHONE = { viewport: { width: 390, height: 844 }, hasTouch: true };
+const TYPING = { delay: 80 };
+
+describe("a slip of a finger", () => {
+  let network, browser, lecturer, guest, student;
+
+  async function assertStillPresenting() {
+    await waitForInputToSettle();
+    const { floor, presenter, requested_media: media, questions } = await lecturer.getOwnStatus();
+    assert.deepEqual([floor, presenter, media, questions], ["on_air", "presenting", ["audio", "screen"], []]);
+  }
+
+  const waitForLabels = (expected) =>
+    lecturer.waitForState(({ focus }) => focus.areas.map(({ label }) => label).join() === expected);
+
+  async function saveDescription(page, text) {
+    if (await page.locator("#session-panel").isHidden()) await clickButton(page, "Session");
+    await clickButton(page, "Edit description");
+    await page.locator("#description-text").fill(text);
+    await clickButton(page, "Save");
+  }
+
+  before(async () => {
+    network = await Network.start("clear");
+    browser = await launchBrowser(network);
+    const inputs = { "audio-input": "generated", "screen-input": "generated" };
+    lecturer = new Campus(await network.startStation("Namur"), browser);
+    guest = new Campus(await network.startStation("Liège", inputs), browser);
+    student = new Campus(await network.startStation("Mons", { "audio-input": "generated" }), browser);
+    await guest.station.sendRequest("POST", "floor");
+    await guest.waitForState(({ own }) => own.floor === "on_air");
+  });
+  afterEach(async () => {
+    const errors = [lecturer, student].flatMap(({ page }) => page?.errors ?? []);
+    await Promise.all([lecturer.closeConsole(), student.closeConsole()]);
+    await student.station.sendRequest("DELETE", "floor");
+    assert.deepEqual(errors, []);
+  });
+  after(async () => {
+    network.stop();
+    await browser?.close();
+  });
+
+  it("types a label straight after the drag, and still changes the slide by key", async () => {
+    const page = await lecturer.presentSlides();
+    await dragMouse(page, [0.1, 0.1], [0.3, 0.3]);
+    await page.keyboard.type("Theorem Rate\n", TYPING);
+    await assertStillPresenting();
+    await waitForLabels("Theorem Rate");
+    await dragMouse(page, [0.5, 0.5], [0.7, 0.7]);
+    await page.keyboard.press("Space");
+    await waitForText(page, "#slide-position", "Slide 2");
+  });
+
+  it("runs no shortcut for words typed outside a text field", async () => {
+    const page = await lecturer.presentSlides();
+    for (const text of ["Rate", "oh", "mmh so"]) {
+      await page.locator("h1").click();
+      await page.keyboard.type(text, TYPING);
+      await assertStillPresenting();
+    }
+    await waitForText(page, "#messages", "Typing was ignored");
+  });
+
+  it("gives each of several areas its own label", async () => {
+    const page = await lecturer.presentSlides();
+    await dragMouse(page, [0.1, 0.1], [0.3, 0.3]);
+    await dragMouse(page, [0.5, 0.5], [0.7, 0.7]);
+    for (const label of ["Second", "First"]) {
+      await page.locator("#focus-label").fill(label);
+      await page.keyboard.press("Enter");
+    }
+    await waitForLabels("First,Second");
+    // A click selects an area, and the next drag saves a label that lacks its Enter.
+    await dragMouse(page, [0.6, 0.6], [0.6, 0.6]);
+    await page.keyboard.type(" one");
+    await dragMouse(page, [0.8, 0.1], [0.9, 0.2]);
+    await waitForLabels("First,Second one,");
+  });
+
+  it("changes the slide with Space, whichever button was used last", async () => {
+    const page = await lecturer.presentSlides();
+    await page.keyboard.press("Space");
+    await waitForText(page, "#slide-position", "Slide 2");
+    await page.locator("#floor").focus();
+    await page.keyboard.press("Space");
+    await waitForText(page, "#slide-position", "Slide 3");
+    await clickButton(page, "Camera");
+    await lecturer.waitForMedia("audio,video,screen");
+    await waitForInputToSettle();
+    await clickButton(page, "Camera");
+    await waitForInputToSettle();
+    await page.keyboard.press("Enter");
+    await assertStillPresenting();
+  });
+
+  it("switches between screens with Enter and Tab, and stays off the air", async () => {
+    await lecturer.presentSlides();
+    const page = await student.openConsole();
+    const findShowButton = (name) => page.locator(".speaker", { hasText: name }).locator(".show-screen");
+    await findShowButton("Liège").waitFor();
+    await findShowButton("Liège").press("Enter");
+    await findShowButton("Namur").waitFor();
+    await page.keyboard.press("Tab");
+    await page.keyboard.press("Enter");
+    await waitForInputToSettle();
+    assert.equal((await student.getOwnStatus()).floor, "idle");
+    await findShowButton("Liège").waitFor();
+  });
+
+  it("stays off the air after a double tap on the sound prompt of a phone", async () => {
+    const page = await student.openConsole(PHONE);
+    await page.locator(".speaker").first().waitFor();
+    await page.waitForFunction(() => window.suspendAudio?.());
+    await page.locator("#enable-sound").waitFor();
+    const [prompt, footer] = [
+      await page.locator("#enable-sound").boundingBox(),
+      await page.locator("footer").boundingBox(),
+    ];
+    await pressTwice(page.locator("#enable-sound"), "touch");
+    assert.equal((await student.getOwnStatus()).floor, "idle");
+    assert.ok(prompt.y + prompt.height <= footer.y, "the prompt covers the toolbar");
+  });
+
+  it("mutes once for a double tap, and for a held key", async () => {
+    const page = await lecturer.presentSlides(PHONE);
+    await pressTwice(page.locator("#microphone"), "touch");
+    assert.deepEqual((await lecturer.getOwnStatus()).requested_media, ["screen"]);
+    await page.locator("#camera").focus();
+    for (let count = 0; count < 4; count++) {
+      await page.keyboard.down("Enter");
+      await sleep(300);
+    }
+    await page.keyboard.up("Enter");
+    await lecturer.waitForMedia("video,screen");
+  });
+
+  it("stays muted when another tab changes the slide", async () => {
+    const page = await lecturer.presentSlides();
+    const secondTab = await lecturer.openTab();
+    await clickButton(secondTab, "Mic");
+    await lecturer.waitForMedia("screen");
+    await page.keyboard.press("PageDown");
+    await waitForInputToSettle();
+    assert.deepEqual((await lecturer.getOwnStatus()).requested_media, ["screen"]);
+    assert.equal(await page.locator("#microphone").getAttribute("aria-pressed"), "false");
+    assert.ok(await page.evaluate(() => window.openedTracks.every((track) => track.readyState === "ended")));
+  });
+
+  it("closes one question for a double click, and keeps it readable", async () => {
+    const page = await lecturer.presentSlides();
+    for (const text of ["First?", "Second?"]) await guest.station.sendRequest("POST", "questions", { text });
+    await page.keyboard.press("q");
+    await waitForText(page, "#questions li", "Second?");
+    await pressTwice(page.locator("#questions button").first());
+    assert.deepEqual(
+      (await lecturer.station.getState()).questions.map(({ text }) => text),
+      ["Second?"],
+    );
+    await waitForText(page, "#closed-questions", "First?");
+  });
+
+  it("raises one hand for a double click", async () => {
+    const page = await student.openConsole();
+    await page.locator("#hand").dblclick();
+    await waitForInputToSettle();
+    const { questions } = await student.getOwnStatus();
+    for (const { id } of questions) await student.station.sendRequest("DELETE", `questions/${id}`);
+    assert.deepEqual(
+      questions.map(({ status }) => status !== "dismissed"),
+      [true],
+    );
+  });
+
+  it("ignores a click on a button that has just moved under the mouse", async () => {
+    const page = await lecturer.presentSlides();
+    await lecturer.clearQueue();
+    for (const text of ["Withdrawn?", "Next?"]) await guest.station.sendRequest("POST", "questions", { text });
+    await page.keyboard.press("q");
+    await waitForText(page, "#questions li", "Next?");
+    await page.locator("#questions button").first().hover();
+    await waitForInputToSettle();
+    const [{ id }] = (await lecturer.station.getState()).questions;
+    await guest.station.sendRequest("DELETE", `questions/${id}`);
+    await page.waitForFunction(() => document.querySelectorAll("#questions li").length === 1);
+    await page.mouse.down();
+    await page.mouse.up();
+    await waitForInputToSettle();
+    assert.equal((await lecturer.station.getState()).questions.length, 1);
+  });
+
+  it("gives the slot back if the microphone cannot be used and nothing else is sent", async () => {
+    await lecturer.station.sendRequest("DELETE", "floor");
+    const page = await lecturer.openConsole();
+    await page.evaluate(() => {
+      navigator.mediaDevices.getUserMedia = () => Promise.reject(new DOMException("", "NotFoundError"));
+    });
+    await clickButton(page, "Request floor");
+    await waitForText(page, "#messages", "none is connected");
+    await lecturer.waitForState(({ own }) => own.floor === "idle");
+    assert.deepEqual(page.errors.splice(0), ["Cannot use the microphone: none is connected."]);
+  });
+
+  it("shows a description that is saved while another station presents, and forgets a cancelled draft", async () => {
+    await saveDescription(await lecturer.presentSlides(), "Erasure codes");
+    const page = await student.openConsole();
+    await waitForText(page, "h1", "Erasure codes");
+    await saveDescription(page, "My talk");
+    await waitForText(page, "#session-panel", /My talk\s*Namur is presenting/);
+    await clickButton(page, "Edit description");
+    await page.locator("#description-text").fill("Draft");
+    await clickButton(page, "Cancel");
+    await waitForInputToSettle();
+    await clickButton(page, "Edit description");
+    assert.equal(await page.locator("#description-text").inputValue(), "My talk");
+    await page.keyboard.press("Escape");
+    await clickButton(page, "Discard");
+    await student.waitForState(({ own }) => own.description === "");
+  });
+
+  it("stays muted after a reload and a restart", async () => {
+    const page = await student.openConsole();
+    await clickButton(page, "Request floor");
+    await student.waitForMedia("audio");
+    await clickButton(page, "Mic");
+    await student.waitForMedia("");
+    await page.reload();
+    await page.locator("footer:not([inert])").waitFor();
+    await student.station.restart();
+    await clickButton(page, "Go on air again");
+    await student.waitForState(({ own }) => own.floor !== "idle");
+    await waitForInputToSettle();
+    assert.deepEqual((await student.getOwnStatus()).requested_media, []);
+  });
+
+  it("keeps the title after a restart", async () => {
+    const page = await lecturer.presentSlides();
+    await saveDescription(page, "Rain fades\nWeek 4");
+    await waitForText(page, "h1", "Rain fades");
+    await lecturer.station.restart();
+    await clickButton(page, "Go on air again");
+    await lecturer.waitForState(({ own }) => own.presenter === "presenting");
+    const { grant } = await lecturer.getOwnStatus();
+    await guest.waitForState(({ slots }) =>
+      slots.some((slot) => slot.grant === grant && slot.description === "Rain fades\nWeek 4"),
+    );
+  });
+
+  it("keeps the title when the presenter hands over and leaves", async () => {
+    const page = await lecturer.presentSlides();
+    await saveDescription(page, "Slot grants");
+    await guest.waitForState(({ slots }) => slots.some(({ description }) => description === "Slot grants"));
+    await page.locator(".speaker", { hasText: "Liège" }).locator(".hand-over").click();
+    await guest.waitForState(({ own }) => own.presenter === "presenting");
+    await clickButton(page, "Release floor");
+    await student.waitForState(({ slots }) => slots.every(({ holder }) => holder !== "Namur"));
+    await student.station.restart();
+    await waitForText(await student.openConsole(), "h1", "Slot grants");
+  });
+});
