@@ -264,15 +264,20 @@ fn supersede_holder(records: &mut Records) {
 }
 
 #[test]
-fn predecessor_is_the_holder_again_only_if_it_hears_its_echo() {
-    assert_limit("agreement", [false, true], |records, hears_echo| {
-        supersede_holder(records);
-        if hears_echo {
-            records
-                .iter_packets()
-                .for_each(|packet| packet.lost_by.clear());
-        }
-    });
+fn predecessor_is_the_holder_again_only_if_it_resumes_while_hearing_its_echo() {
+    for cases in [[(true, false), (true, true)], [(false, true), (true, true)]] {
+        assert_limit("agreement", cases, |records, (is_on_air, hears_echo)| {
+            supersede_holder(records);
+            if is_on_air {
+                records.add_view(0, 19.0, build_view(false, FloorStatus::OnAir(GRANT)));
+            }
+            if hears_echo {
+                records
+                    .iter_packets()
+                    .for_each(|packet| packet.lost_by.clear());
+            }
+        });
+    }
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Leases, and when each became established. That depends on the views of all stations.
 
 use lectern_trace::{Micros, SECOND, StationIndex};
-use lectern_types::{FloorStatus, FloorView};
+use lectern_types::FloorView;
 
 use crate::findings::format_time;
 use crate::playback::Receiver;
@@ -81,12 +81,7 @@ fn list_relays(truth: &Truth) -> Vec<(&Grant, TimeSet)> {
     slot_grants
         .map(|role_grant| {
             let grant = &truth.grants[role_grant.grant];
-            let on_air = truth.senders[grant.holder]
-                .floor_status
-                .select_times(&grant.held, |&status| {
-                    status == FloorStatus::OnAir(grant.id)
-                });
-            let steady = &(&on_air & &role_grant.leases) - &truth.find_sender_outages(grant);
+            let steady = &(&grant.on_air & &role_grant.leases) - &truth.find_sender_outages(grant);
             (grant, steady.offset_bounds(STEADY_DURATION, 0))
         })
         .collect()

@@ -11,7 +11,7 @@ struct RankTimes(Vec<Micros>);
 impl RankTimes {
     fn new(role_grant: &RoleGrant, grant: &Grant) -> Self {
         let period = &role_grant.period.span;
-        let mut times = grant.traffic.list_resume_times();
+        let mut times = grant.traffic.list_resume_times(&grant.on_air);
         times.retain(|time| period.contains(time));
         times.insert(0, period.start);
         Self(times)

@@ -24,6 +24,8 @@ pub struct Grant {
     pub holder: ProcessIndex,
     /// From the win until the release, or until the holder gave it up. A kill does not end it.
     pub held: Span,
+    /// The instants at which its sender reported that it may send all media.
+    pub on_air: TimeSet,
     pub traffic: GrantTraffic,
     /// The streams by `MediaKind`.
     pub sources: [Source; MediaKind::ALL.len()],
@@ -69,6 +71,7 @@ impl Grant {
             id,
             holder,
             held,
+            on_air: TimeSet::default(),
             traffic,
             sources,
             unclear_times: find_agreement_exemptions(&outages),

@@ -120,10 +120,11 @@ impl GrantTraffic {
         self.bursts.iter().map(|burst| burst.span.clone()).collect()
     }
 
-    /// Lists the times at which the holder began to send media while it received its echo.
+    /// Lists the times at which the holder began to send media during `on_air` while it received its echo.
     /// A holder that stops again within two announcement intervals has not resumed.
-    pub fn list_resume_times(&self) -> Vec<Micros> {
-        let confirmed = &self.transmitting & &self.echoes.offset_bounds(0, MAX_PACKET_GAP);
+    pub fn list_resume_times(&self, on_air: &TimeSet) -> Vec<Micros> {
+        let confirmed =
+            &(&self.transmitting & on_air) & &self.echoes.offset_bounds(0, MAX_PACKET_GAP);
         let spans = confirmed.select_longer_than(2 * ANNOUNCEMENT_INTERVAL);
         spans.iter().map(|span| span.start).collect()
     }
