@@ -4,6 +4,8 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use lectern_console::{Console, ConsoleConfig, ConsoleError, start_console};
+#[cfg(feature = "lab")]
+use lectern_harness::build_station_extensions;
 use lectern_station::{Daemon, OptionSources, StationHandle, StationOptions};
 
 use crate::output::{Log, QueuedStream};
@@ -13,8 +15,18 @@ pub type Arguments = OptionSources;
 pub fn run_command(arguments: Arguments, log: &Log) -> Result<ExitCode> {
     let options = arguments.load_options()?;
     log.install_subscriber(options.log_level);
-    Daemon::start(&options)?.run_until_signal(|handle| open_console(&options, handle))?;
+    Daemon::start(&options, build_station_extensions(&options)?)?
+        .run_until_signal(|handle| open_console(&options, handle))?;
     Ok(ExitCode::SUCCESS)
+}
+
+#[cfg(not(feature = "lab"))]
+fn build_station_extensions(options: &StationOptions) -> Result<lectern_station::Extensions> {
+    anyhow::ensure!(
+        options.trace_file.is_none(),
+        "this build has no --trace-file, which needs the feature `lab`"
+    );
+    Ok(Default::default())
 }
 
 fn open_console(options: &StationOptions, handle: StationHandle) -> Result<Option<Console>> {

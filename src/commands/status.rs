@@ -3,14 +3,16 @@
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use lectern_console::api::{Occupancy, SlotResponse, StateResponse};
-use lectern_harness::HttpClient;
 use lectern_station::read_config_file;
 use lectern_types::{MediaKind, SlotStats};
 
 use super::station::read_token_file;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -84,19 +86,22 @@ fn fetch_state(arguments: Arguments) -> Result<StateResponse> {
         Some(token_file) => format!("/api/state?token={}", read_token_file(&token_file)?),
         None => "/api/state".to_owned(),
     };
-    // The client's error names the URL, which holds the token.
-    let response = HttpClient::new(address)
-        .send_request("GET", &path, None)
-        .map_err(|error| {
-            anyhow::anyhow!("no station answers at {address}: {}", error.root_cause())
-        })?;
+    let config = ureq::Agent::config_builder()
+        .proxy(None)
+        .http_status_as_error(false)
+        .timeout_global(Some(REQUEST_TIMEOUT));
+    let mut response = ureq::Agent::from(config.build())
+        .get(format!("http://{address}{path}"))
+        .call()
+        .map_err(|error| anyhow!("no station answers at {address}: {error}"))?;
+    let body = response.body_mut().read_to_string()?;
     ensure!(
-        response.is_success(),
+        response.status().is_success(),
         "{address} answered with status {}: {}",
-        response.status,
-        escape_controls(&response.body)
+        response.status().as_u16(),
+        escape_controls(&body)
     );
-    response.parse_json()
+    serde_json::from_str(&body).with_context(|| format!("unexpected response {body:?}"))
 }
 
 fn describe_slot(slot: &SlotResponse) -> String {

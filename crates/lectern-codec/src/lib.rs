@@ -1,27 +1,26 @@
-//! H.264 and Opus encoding, image loading and generated media.
+//! Media sources, and the H.264 and Opus encoders that they feed.
 //!
-//! A [`Source`] reads no clock. It states when its next capture is due and its caller decides when
-//! that instant has come, so the daemon and the simulator run the same code.
+//! A [`MediaSource`] yields raw pictures or samples, and a [`Pipeline`] encodes them whatever their
+//! origin. Neither reads a clock: a pipeline states when its next capture is due and its caller
+//! decides when that instant has come, so the daemon and the simulator run the same code.
 
-mod content;
 mod encoding;
 mod error;
 mod h264;
-mod picture;
-mod quality;
-mod settings;
-mod slide_encoder;
+mod pipeline;
+mod slides;
 mod source;
 
-pub use content::{CameraScene, ContentDescriptor};
-pub use encoding::VideoReferences;
+pub use encoding::{VIDEO_FRAME_RATE, VideoReferences};
 pub use error::CodecError;
-pub use h264::{AccessUnit, EncoderConfig, H264Encoder, VideoDecoder};
-pub use lectern_types::ScreenContent;
-pub use picture::{Picture, PictureSize};
-pub use quality::{QualityMeter, compute_psnr};
-pub use settings::ScreenSettings;
-pub use source::{
-    AUDIO_FRAME_DURATION, AudioSource, Capture, ClipEntry, LiveScreenSource, ScreenSource, Source,
-    VideoSource, record_clip,
+pub use h264::{EncoderConfig, H264Encoder};
+pub use lectern_picture::{
+    AccessUnit, Picture, PictureSize, QualityMeter, VideoDecoder, compute_psnr,
 };
+pub use lectern_types::{ScreenContent, ScreenSettings};
+pub use pipeline::{
+    AudioPipeline, Capture, LiveScreenPipeline, Pipeline, ScreenPipeline, VideoPipeline,
+    create_pipeline,
+};
+pub use slides::{SlideDirectory, SlideDirectoryFactory, load_image};
+pub use source::*;

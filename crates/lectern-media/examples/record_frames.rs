@@ -5,7 +5,8 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use lectern_codec::{ScreenContent, ScreenSource, Source, VideoReferences, VideoSource};
+use lectern_codec::{Pipeline, ScreenContent, VideoReferences};
+use lectern_generator::{create_screen_pipeline, create_video_pipeline};
 use lectern_media::get_media_rates;
 use lectern_types::{LocalTime, MediaKind};
 
@@ -44,16 +45,14 @@ fn main() -> anyhow::Result<()> {
     } else {
         VideoReferences::TemporalLayers
     };
-    let (kind, mut source): (_, Box<dyn Source>) = match screen {
+    let (kind, mut source): (_, Box<dyn Pipeline>) = match screen {
         Some(content) => (
             MediaKind::Screen,
-            Box::new(ScreenSource::new(start, seed, rates, content.into())?),
+            Box::new(create_screen_pipeline(start, seed, rates, content.into())?),
         ),
         None => (
             MediaKind::Video,
-            Box::new(VideoSource::with_references(
-                start, seed, rates, references,
-            )?),
+            Box::new(create_video_pipeline(start, seed, rates, references)),
         ),
     };
     let end = start + Duration::from_secs(duration_s);

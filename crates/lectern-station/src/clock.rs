@@ -1,9 +1,15 @@
 //! The station's clock: the host's monotonic clock, optionally with an emulated drift and offset.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use lectern_trace::{Micros, read_observer_clock};
 use lectern_types::LocalTime;
+use nix::time::ClockId;
+
+/// An instant on the host's `CLOCK_MONOTONIC`, or a duration, in microseconds.
+pub type Micros = i64;
+
+pub(crate) const MILLISECOND: Micros = 1000;
+pub(crate) const SECOND: Micros = 1000 * MILLISECOND;
 
 /// Converts between host time, which is `CLOCK_MONOTONIC`, and [`LocalTime`].
 #[derive(Clone, Copy, Debug)]
@@ -25,7 +31,7 @@ impl Clock {
 
     /// Returns the current time.
     pub fn read_time(&self) -> LocalTime {
-        self.to_local_time(read_observer_clock())
+        self.to_local_time(read_host_clock())
     }
 
     /// Returns this clock's reading at `host_time`.
@@ -39,6 +45,14 @@ impl Clock {
         let elapsed_micros = (time.as_micros() - self.offset_micros) as f64 / self.rate;
         self.start_host_time + elapsed_micros.ceil() as i64
     }
+}
+
+/// Returns the host's `CLOCK_MONOTONIC`, which all of its processes share.
+pub(crate) fn read_host_clock() -> Micros {
+    let time = ClockId::CLOCK_MONOTONIC
+        .now()
+        .expect("the monotonic clock exists");
+    Duration::from(time).as_micros() as Micros
 }
 
 /// Returns the wall clock in microseconds since the Unix epoch. It may step at any time.

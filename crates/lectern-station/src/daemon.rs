@@ -14,7 +14,7 @@ use crate::config::read_key_file;
 use crate::driver::build_driver;
 use crate::priority::request_real_time_priority;
 use crate::shared::Shared;
-use crate::{ProblemKind, StationHandle, StationOptions};
+use crate::{Extensions, ProblemKind, StationHandle, StationOptions};
 
 /// A release has been announced once the uplink has been idle for this long.
 const RELEASE_IDLE_TIME: Duration = Duration::from_millis(300);
@@ -29,9 +29,9 @@ pub struct Daemon {
 }
 
 impl Daemon {
-    /// Binds the sockets and starts the protocol thread. The console options are left to the caller.
-    pub fn start(options: &StationOptions) -> Result<Self> {
-        let (info, driver) = build_driver(options)?;
+    /// Binds the sockets and starts the protocol thread. The options of the console and of `extensions` are left to the caller.
+    pub fn start(options: &StationOptions, extensions: Extensions) -> Result<Self> {
+        let (info, driver) = build_driver(options, extensions)?;
         let shared = Shared::new(info, driver)?;
         let thread_shared = shared.clone();
         let has_rtp_output = options.rtp_output.is_some();
@@ -67,7 +67,9 @@ impl Daemon {
         let signals_handle = signals.handle();
         let protocol_thread = self.protocol_thread.take();
         thread::scope(|scope| {
-            scope.spawn(|| self.handle_signals(&mut signals));
+            thread::Builder::new()
+                .spawn_scoped(scope, || self.handle_signals(&mut signals))
+                .context("cannot start the signal thread")?;
             let result = protocol_thread.and_then(|thread| thread.join().ok());
             signals_handle.close();
             result.context("the protocol thread panicked")?
@@ -122,14 +124,14 @@ impl Daemon {
         let files = self.shared.access_driver(|driver| {
             driver.is_stopped = true;
             driver.check_health(driver.clock.read_time());
-            (driver.trace.take(), driver.recorder.take())
+            (driver.event_sink.take(), driver.recorder.take())
         });
         // This waits for the disk, so it happens outside the lock.
         drop(files);
     }
 
     fn is_uplink_active(&self) -> bool {
-        let last_send_time = self.shared.lock_driver().last_send_time;
+        let last_send_time = self.shared.lock_driver().link.last_send_time;
         last_send_time.is_some_and(|time| self.shared.clock.read_time() - time < RELEASE_IDLE_TIME)
     }
 }

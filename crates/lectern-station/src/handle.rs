@@ -32,7 +32,7 @@ impl StationHandle {
 
     /// Returns the media of the pending or granted floor request.
     pub fn get_requested_media(&self) -> Option<MediaSet> {
-        self.0.lock_driver().inputs.requested_media
+        self.0.lock_driver().inputs.lifecycle.get_requested_media()
     }
 
     /// Returns the slots, the presenter and the state of this station's requests.

@@ -5,29 +5,33 @@
 //! so a frame or a command reaches the uplink with no thread switch. A receive-only station
 //! therefore has one busy thread.
 
+mod capture;
 mod clock;
 mod config;
 mod daemon;
 mod diagnosis;
 mod driver;
 mod error;
+mod extensions;
 mod handle;
 mod input;
+mod link;
 mod metrics;
 mod net;
 mod priority;
 mod rtp_output;
 mod shared;
 mod status;
-mod trace_file;
 mod views;
 
-pub use clock::Clock;
+pub use capture::CaptureInput;
+pub use clock::{Clock, Micros};
 pub use config::{InputSpec, OptionSources, StationOptions, generate_key_file, read_config_file};
 pub use daemon::Daemon;
 pub use error::StationError;
+pub use extensions::{EventSink, Extensions, Generator};
 pub use handle::StationHandle;
-pub use input::{CaptureInput, ScreenUpdate};
+pub use input::{ScreenUpdate, SourceAction, SourceLifecycle};
 pub use net::{DatagramReceiver, Interface};
 pub use status::{Problem, ProblemKind, RecordingStats, StationInfo, StationStatus};
 pub use views::{MediaUpdate, ReferenceChains, Subscription};

@@ -1,8 +1,9 @@
 //! The state that a station's threads share, and the protocol thread's loop.
 
 use std::os::fd::{AsFd, OwnedFd};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
+use lectern_codec::Capture;
 use nix::errno::Errno;
 use nix::poll::{PollFd, PollFlags, ppoll};
 use nix::sys::eventfd::EventFd;
@@ -10,6 +11,7 @@ use nix::sys::eventfd::EventFd;
 use crate::StationInfo;
 use crate::clock::Clock;
 use crate::driver::Driver;
+use crate::input::{CaptureSink, ProducerId};
 
 pub(crate) struct Shared {
     pub info: StationInfo,
@@ -19,11 +21,24 @@ pub(crate) struct Shared {
     waker: EventFd,
 }
 
+impl CaptureSink for Shared {
+    fn submit_capture(&self, producer: ProducerId, capture: &Capture) {
+        self.access_driver(|driver| driver.submit_capture(producer, capture));
+    }
+
+    fn report_problem(&self, producer: ProducerId, message: String) {
+        let mut driver = self.lock_driver();
+        if driver.inputs.is_current(producer) {
+            driver.report_input_incident(producer.kind, message);
+        }
+    }
+}
+
 impl Shared {
     pub fn new(info: StationInfo, mut driver: Driver) -> nix::Result<Arc<Self>> {
         let waker = EventFd::new()?;
-        Ok(Arc::new_cyclic(|shared| {
-            driver.shared = shared.clone();
+        Ok(Arc::new_cyclic(|shared: &Weak<Self>| {
+            driver.capture_sink = Some(shared.clone());
             Self {
                 info,
                 clock: driver.clock,
@@ -82,7 +97,7 @@ impl Shared {
                     return Ok(());
                 }
                 driver.run_step();
-                if std::mem::take(&mut driver.has_new_downlink) {
+                if std::mem::take(&mut driver.link.has_new_downlink) {
                     return Ok(());
                 }
                 let now = self.clock.read_time();

@@ -3,8 +3,52 @@
 use std::fmt;
 use std::path::PathBuf;
 use std::str::FromStr;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+
+use crate::{InvalidValue, PictureSize};
+
+const MAX_SLIDE_INTERVAL_S: f64 = 86_400.0;
+
+/// The settings of a screen that the station renders. As JSON it is the body of `PUT /api/screen`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ScreenSettings {
+    /// What the screen shows.
+    pub screen: ScreenContent,
+    /// The size of generated content. Larger image files are scaled down to fit inside it.
+    pub size: PictureSize,
+    /// The time between slides in seconds. Generated slides vary it by up to 20%.
+    pub slide_s: f64,
+}
+
+impl ScreenSettings {
+    /// Checks the size, and returns the time between slides.
+    pub fn validate(&self) -> Result<Duration, InvalidValue> {
+        self.size.validate()?;
+        let expected = "more than 0 and at most 86400 seconds";
+        Duration::try_from_secs_f64(self.slide_s)
+            .ok()
+            .filter(|interval| !interval.is_zero() && self.slide_s <= MAX_SLIDE_INTERVAL_S)
+            .ok_or_else(|| InvalidValue::new("slide_s", self.slide_s, expected))
+    }
+}
+
+impl Default for ScreenSettings {
+    fn default() -> Self {
+        ScreenContent::default().into()
+    }
+}
+
+impl From<ScreenContent> for ScreenSettings {
+    fn from(screen: ScreenContent) -> Self {
+        Self {
+            screen,
+            size: PictureSize::FULL_HD,
+            slide_s: 5.0,
+        }
+    }
+}
 
 /// Text that is not a [`ScreenContent`].
 #[derive(Debug, thiserror::Error)]
@@ -30,7 +74,7 @@ pub enum ScreenContent {
     Noise,
     /// No screen.
     Off,
-    /// The PNG and JPEG files of a directory, in a loop.
+    /// The image files of a directory, in a loop.
     Directory(PathBuf),
 }
 

@@ -6,9 +6,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use gst::prelude::*;
 use gst_app::AppSrc;
-use lectern_codec::{
-    AUDIO_FRAME_DURATION, AudioSource, CameraScene, Picture, ScreenSettings, ScreenSource, Source,
-};
+use lectern_codec::{AUDIO_FRAME_DURATION, Picture, ScreenSettings, Pipeline as _};
+use lectern_generator::{CameraScene, ContentDescriptor, create_audio_pipeline, create_screen_pipeline};
 use lectern_types::{LocalTime, MediaKind, MediaRates};
 
 use crate::configuration::StreamSettings;
@@ -39,7 +38,7 @@ pub fn generate_pictures(settings: StreamSettings, media_seed: u64) -> Result<Ca
         video_kbps: 0,
         screen_kbps: 0,
     };
-    let mut source = ScreenSource::new(
+    let mut source = create_screen_pipeline(
         LocalTime::default(),
         media_seed,
         rates,
@@ -49,7 +48,7 @@ pub fn generate_pictures(settings: StreamSettings, media_seed: u64) -> Result<Ca
         Ok(source
             .skip()
             .change
-            .map(|content| content.render())
+            .map(|id| id.parse::<ContentDescriptor>()?.render())
             .transpose()?)
     })))
 }
@@ -57,7 +56,7 @@ pub fn generate_pictures(settings: StreamSettings, media_seed: u64) -> Result<Ca
 /// Returns the input buffers of a stream: Opus frames, or raw pictures for GStreamer to encode.
 fn generate_buffers(settings: StreamSettings, media_seed: u64) -> Result<Captures<gst::Buffer>> {
     if settings.kind == MediaKind::Audio {
-        let mut source = AudioSource::new(LocalTime::default(), media_seed)?;
+        let mut source = create_audio_pipeline(LocalTime::default(), media_seed)?;
         return Ok(Box::new(std::iter::repeat_with(move || {
             Ok(source
                 .encode()?

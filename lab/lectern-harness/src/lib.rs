@@ -16,6 +16,7 @@ mod process;
 mod progress;
 mod run;
 mod scheduling;
+mod station_trace;
 mod stop;
 
 pub use address::{PortAllocator, draw_loopback_address};
@@ -30,3 +31,4 @@ pub use process::{ChildProcess, ProcessGroup, Signal};
 pub use progress::Progress;
 pub use run::{RunConfig, run_scenario, run_share};
 pub use scheduling::{Priority, Scheduling};
+pub use station_trace::build_station_extensions;

@@ -5,7 +5,10 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
-use lectern_codec::{AudioSource, ClipEntry, ScreenSource, Source, VideoSource};
+use lectern_codec::{Pipeline, VideoReferences};
+use lectern_generator::{
+    ClipEntry, create_audio_pipeline, create_screen_pipeline, create_video_pipeline,
+};
 use lectern_media::get_media_rates;
 use lectern_trace::scenario::{Scenario, ScreenContent, ScreenSettings, Step, TimedStep, Timeline};
 use lectern_types::{LocalTime, MediaKind, MediaRates, MediaSet};
@@ -53,33 +56,44 @@ impl ClipKey {
         }
     }
 
-    /// Returns the source and the time for which to record it.
-    fn create_source(&self) -> Result<(Box<dyn Source>, Duration)> {
+    /// Returns the pipeline and the time for which to record it.
+    fn create_pipeline(&self) -> Result<(Box<dyn Pipeline>, Duration)> {
         let start = LocalTime::default();
         let (rates, screen, seed) = match self {
-            Self::Audio => return Ok((Box::new(AudioSource::new(start, 0)?), CLIP_DURATION)),
+            Self::Audio => return Ok((Box::new(create_audio_pipeline(start, 0)?), CLIP_DURATION)),
             Self::Video(rates) => {
-                return Ok((Box::new(VideoSource::new(start, 0, *rates)?), CLIP_DURATION));
+                return Ok((
+                    Box::new(create_video_pipeline(
+                        start,
+                        0,
+                        *rates,
+                        VideoReferences::default(),
+                    )),
+                    CLIP_DURATION,
+                ));
             }
             Self::Screen(rates, screen, seed) => (*rates, screen, *seed),
         };
-        let settings = lectern_codec::ScreenSettings {
-            content: screen.screen.to_string().parse()?,
-            size: screen.size.to_string().parse()?,
-            slide_interval: Duration::from_secs_f64(screen.slide_s),
-        };
+        let slide_interval = screen.validate()?;
         let duration = match &screen.screen {
-            ScreenContent::Slides => settings.slide_interval.mul_f64(SLIDES_PER_CLIP),
+            ScreenContent::Slides => slide_interval.mul_f64(SLIDES_PER_CLIP),
             ScreenContent::Directory(path) => {
-                settings.slide_interval * (path.read_dir()?.count() as u32 + 1)
+                slide_interval * (path.read_dir()?.count() as u32 + 1)
             }
             _ => CLIP_DURATION,
         };
         Ok((
-            Box::new(ScreenSource::new(start, seed, rates, settings)?),
+            Box::new(create_screen_pipeline(start, seed, rates, screen.clone())?),
             duration,
         ))
     }
+}
+
+/// Returns the media that a simulated station with `screen` can send.
+pub(crate) fn get_available_media(screen: &ScreenSettings) -> MediaSet {
+    let is_on =
+        |&kind: &MediaKind| kind != MediaKind::Screen || screen.screen != ScreenContent::Off;
+    MediaKind::ALL.into_iter().filter(is_on).collect()
 }
 
 /// Recorded captures that start with a keyframe.
@@ -130,8 +144,8 @@ fn record_on_own_pool(key: &ClipKey) -> Result<Clip> {
 }
 
 fn record_clip(key: &ClipKey) -> Result<Clip> {
-    let (mut source, duration) = key.create_source()?;
-    let mut entries = lectern_codec::record_clip(source.as_mut(), duration)?;
+    let (mut pipeline, duration) = key.create_pipeline()?;
+    let mut entries = lectern_generator::record_clip(pipeline.as_mut(), duration)?;
     for index in 1..entries.len() {
         if entries[index].change.is_none() {
             entries[index].change = entries[index - 1].change.clone();
@@ -168,6 +182,7 @@ pub(crate) fn preload_clips(scenario: &Scenario) -> Result<()> {
         }
         for key in media
             .iter()
+            .filter(|&kind| get_available_media(screen).contains(kind))
             .map(|kind| ClipKey::new(kind, rates, screen, station_index))
         {
             if !keys.contains(&key) {

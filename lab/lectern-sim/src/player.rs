@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lectern_codec::{AUDIO_FRAME_DURATION, ContentDescriptor};
+use lectern_codec::AUDIO_FRAME_DURATION;
 use lectern_types::{InputFrame, LocalTime, MediaKind};
 
 use crate::clip::{Clip, is_keyframe};
@@ -21,7 +21,7 @@ fn get_encoding_delay(kind: MediaKind) -> Duration {
 pub(crate) struct ReplayedCapture {
     pub time: LocalTime,
     pub frame: Option<InputFrame>,
-    pub change: Option<ContentDescriptor>,
+    pub change: Option<String>,
     pub psnr_db: Option<f64>,
 }
 
@@ -32,7 +32,7 @@ pub(crate) struct ClipPlayer {
     /// The capture time of offset 0 in the current repetition of the clip.
     origin: LocalTime,
     media_seed: u64,
-    reported_content: Option<ContentDescriptor>,
+    reported_content: Option<String>,
 }
 
 impl ClipPlayer {

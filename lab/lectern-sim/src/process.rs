@@ -6,18 +6,16 @@ use anyhow::{Result, ensure};
 use lectern_bus::model::Broadcast;
 use lectern_media::get_media_rates;
 use lectern_proto::{Station, StationConfig};
-use lectern_station::Clock;
-use lectern_trace::scenario::{
-    Refusal, ScreenContent, ScreenSettings, StationSetup, build_removal_command,
-};
+use lectern_station::{Clock, SourceAction, SourceLifecycle};
+use lectern_trace::scenario::{Refusal, ScreenSettings, StationSetup, build_removal_command};
 use lectern_trace::{HEARTBEAT_INTERVAL, LogSource, Micros, ProcessId, StationLogWriter};
 use lectern_types::limits::DEFAULT_RECEIVE_BUFFER_BYTES;
 use lectern_types::{
-    Command, CommandError, Event, GrantId, LocalTime, MediaKind, MediaRates, MediaSet,
-    PresenterStatus, StateView, Transmit,
+    Command, CommandError, Event, GrantId, LocalTime, MediaKind, MediaRates, PresenterStatus,
+    StateView, Transmit,
 };
 
-use crate::clip::{ClipKey, load_clip};
+use crate::clip::{ClipKey, get_available_media, load_clip};
 use crate::log_output::LogOutput;
 use crate::player::{ClipPlayer, ReplayedCapture};
 
@@ -50,7 +48,7 @@ pub(crate) struct Process {
     socket_buffer: Option<SocketBuffer>,
     local_drop_count: u64,
     packet_buffer: Vec<u8>,
-    requested_media: Option<MediaSet>,
+    lifecycle: SourceLifecycle,
     screen: ScreenSettings,
     rates: MediaRates,
     media_seed: u64,
@@ -84,7 +82,7 @@ impl Process {
             socket_buffer: None,
             local_drop_count: 0,
             packet_buffer: Vec::new(),
-            requested_media: None,
+            lifecycle: SourceLifecycle::default(),
             screen: ScreenSettings::default(),
             media_seed: setup.media_seed,
             players: Default::default(),
@@ -125,16 +123,11 @@ impl Process {
     }
 
     /// The inner result is the station's answer to its user.
-    pub fn execute_command(&mut self, mut command: Command) -> Result<Result<(), CommandError>> {
-        match &mut command {
-            Command::RequestFloor(media) => {
-                self.requested_media = Some(*media);
-                *media = self.get_active_media();
-            }
-            Command::ReleaseFloor => self.requested_media = None,
-            _ => {}
-        }
-        let answer = self.station.handle_command(self.get_local_time(), command);
+    pub fn execute_command(&mut self, command: Command) -> Result<Result<(), CommandError>> {
+        let answer = match self.lifecycle.handle_command(command) {
+            Some(command) => self.station.handle_command(self.get_local_time(), command),
+            None => Ok(()),
+        };
         self.reconcile_players()?;
         self.flush_output().map(|()| answer)
     }
@@ -151,14 +144,9 @@ impl Process {
     }
 
     pub fn set_screen(&mut self, screen: ScreenSettings) -> Result<()> {
-        let previous_media = self.get_active_media();
         self.screen = screen;
         self.players[MediaKind::Screen as usize] = None;
-        let media = self.get_active_media();
-        if media != previous_media {
-            self.station
-                .handle_command(self.get_local_time(), Command::RequestFloor(media))?;
-        }
+        self.lifecycle.reset_source(MediaKind::Screen);
         self.reconcile_players()?;
         self.flush_output()
     }
@@ -169,17 +157,6 @@ impl Process {
 
     fn get_local_time(&self) -> LocalTime {
         self.clock.to_local_time(self.time)
-    }
-
-    fn get_active_media(&self) -> MediaSet {
-        let is_on = |&kind: &MediaKind| {
-            kind != MediaKind::Screen || self.screen.screen != ScreenContent::Off
-        };
-        self.requested_media
-            .unwrap_or_default()
-            .iter()
-            .filter(is_on)
-            .collect()
     }
 
     fn run_timers(&mut self, end: Micros) -> Result<()> {
@@ -241,7 +218,7 @@ impl Process {
         let capture_time = self.clock.to_host_time(capture.time);
         if let Some(descriptor) = capture.change {
             self.log
-                .record_screen_change(self.time, capture_time, &descriptor.to_string());
+                .record_screen_change(self.time, capture_time, &descriptor);
         }
         let Some(frame) = capture.frame else {
             return;
@@ -298,7 +275,6 @@ impl Process {
                 self.presenter_status = view.presenter_status;
                 if view.floor_status.grant() != self.grant.map(|(grant, _)| grant) {
                     self.grant = view.floor_status.grant().map(|grant| (grant, self.time));
-                    self.players = Default::default();
                     self.reconcile_players()?;
                 }
             }
@@ -313,20 +289,25 @@ impl Process {
         Ok(())
     }
 
-    /// Runs the requested sources while the station holds a grant, and no others.
     fn reconcile_players(&mut self) -> Result<()> {
-        let (now, media) = (self.get_local_time(), self.get_active_media());
-        for (kind, player) in MediaKind::ALL.into_iter().zip(&mut self.players) {
-            if self.grant.is_none() || !media.contains(kind) {
-                *player = None;
-            } else if player.is_none() {
-                let clip = load_clip(&ClipKey::new(
-                    kind,
-                    self.rates,
-                    &self.screen,
-                    self.id.station as usize,
-                ))?;
-                *player = Some(ClipPlayer::new(kind, clip, now, self.media_seed));
+        let (now, media) = (self.get_local_time(), get_available_media(&self.screen));
+        let grant = self.grant.map(|(grant, _)| grant);
+        while let Some(action) = self.lifecycle.poll_action(media, grant) {
+            match action {
+                SourceAction::Announce(media) => self
+                    .station
+                    .handle_command(now, Command::RequestFloor(media))?,
+                SourceAction::Start(kind) => {
+                    let key =
+                        ClipKey::new(kind, self.rates, &self.screen, self.id.station as usize);
+                    self.players[kind as usize] = Some(ClipPlayer::new(
+                        kind,
+                        load_clip(&key)?,
+                        now,
+                        self.media_seed,
+                    ));
+                }
+                SourceAction::Stop(kind) => self.players[kind as usize] = None,
             }
         }
         Ok(())

@@ -12,7 +12,6 @@ mod observer;
 mod runner;
 pub mod scenario;
 mod station;
-mod toml_error;
 
 pub use bus::*;
 pub use clock::*;
@@ -23,7 +22,6 @@ pub use log::*;
 pub use observer::*;
 pub use runner::*;
 pub use station::*;
-pub use toml_error::*;
 
 /// The index of a station in its scenario.
 pub type StationIndex = u32;

@@ -5,6 +5,6 @@ mod screen;
 mod still;
 mod video;
 
-pub(crate) use screen::{Activity, SCREEN_FRAME_RATE, ScreenEncoder};
-pub use video::VideoReferences;
-pub(crate) use video::{VIDEO_FRAME_RATE, VideoEncoder};
+pub(crate) use screen::{SCREEN_FRAME_RATE, ScreenEncoder};
+pub(crate) use video::VideoEncoder;
+pub use video::{VIDEO_FRAME_RATE, VideoReferences};

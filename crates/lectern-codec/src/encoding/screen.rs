@@ -6,9 +6,8 @@ use std::time::Duration;
 use lectern_types::{InputFrame, LocalTime};
 
 use super::rate_control::{RateController, get_quantizer_step};
-use super::still::{QualityLimit, StillEncoder};
-use crate::h264::AccessUnit;
-use crate::{CodecError, EncoderConfig, H264Encoder, Picture, PictureSize};
+use super::still::{PendingFrame, QualityLimit, StillEncoder};
+use crate::{AccessUnit, CodecError, EncoderConfig, H264Encoder, Picture, PictureSize, ScreenMode};
 
 /// Screen captures per second.
 pub(crate) const SCREEN_FRAME_RATE: u32 = 10;
@@ -36,18 +35,7 @@ const FILM_QUANTIZER_OFFSETS: [u8; 5] = [4, 2, 1, 0, 0];
 /// Gives a receiver two keyframes, instead of one, between a fade and the 2 s freshness limit.
 const SCROLLING_GROUP_LENGTH: u32 = 7;
 
-/// How screen content changes over time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Activity {
-    /// Unrelated pictures that each stay for a while.
-    Still,
-    /// Text that moves.
-    Scrolling,
-    /// Full-frame motion.
-    Film,
-}
-
-impl Activity {
+impl ScreenMode {
     /// Returns the captures from the start of a chain to the keyframe that replaces it. A film leaves
     /// little capacity for repair, so after a fade the next keyframe is the fastest recovery.
     fn get_group_length(self) -> u32 {
@@ -76,18 +64,10 @@ impl Activity {
     }
 }
 
-/// The reasons for which a frame is due. By default there are none.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(super) struct PendingFrame {
-    pub is_change: bool,
-    pub is_scene_change: bool,
-    pub is_keyframe: bool,
-}
-
 /// The encoder of one screen stream.
 pub(crate) struct ScreenEncoder {
     bytes_per_second: f64,
-    activity: Activity,
+    mode: ScreenMode,
     /// At most one of the two encoders has a reference picture: the one that made the last frame.
     motion_encoder: Option<H264Encoder>,
     still_encoder: StillEncoder,
@@ -104,14 +84,14 @@ pub(crate) struct ScreenEncoder {
 }
 
 impl ScreenEncoder {
-    pub fn new(start: LocalTime, screen_kbps: u32, activity: Activity) -> Self {
+    pub fn new(start: LocalTime, screen_kbps: u32, mode: ScreenMode) -> Self {
         let bytes_per_second = f64::from(screen_kbps.max(1)) * 125.0;
         Self {
             bytes_per_second,
-            activity,
+            mode,
             motion_encoder: None,
             still_encoder: StillEncoder::default(),
-            rate_controller: create_rate_controller(bytes_per_second, activity),
+            rate_controller: create_rate_controller(bytes_per_second, mode),
             halving_count: 0,
             drain_time: start,
             keyframe_time: start,
@@ -126,13 +106,13 @@ impl ScreenEncoder {
     }
 
     /// Prepares for unrelated content. The backlog of the previous content still counts.
-    pub fn reset_content(&mut self, activity: Activity) {
-        self.activity = activity;
+    pub fn reset_content(&mut self, mode: ScreenMode) {
+        self.mode = mode;
         self.set_halving_count(0);
     }
 
-    pub fn get_activity(&self) -> Activity {
-        self.activity
+    pub fn get_mode(&self) -> ScreenMode {
+        self.mode
     }
 
     /// Records that the picture has changed since the last frame.
@@ -152,7 +132,7 @@ impl ScreenEncoder {
 
     /// Returns when the backlog leaves room for the pending frame, if there is one.
     pub fn get_pending_time(&self) -> Option<LocalTime> {
-        let max_backlog_s = if self.activity == Activity::Still {
+        let max_backlog_s = if self.mode == ScreenMode::Still {
             0.1
         } else {
             MAX_BACKLOG_S
@@ -178,7 +158,7 @@ impl ScreenEncoder {
         if self.get_pending_time().is_none_or(|time| time > now) {
             return Ok(None);
         }
-        if self.activity == Activity::Still {
+        if self.mode == ScreenMode::Still {
             self.set_halving_count(0);
         } else if self.is_resolution_too_high(picture.get_size()) {
             self.set_halving_count(self.halving_count + 1);
@@ -186,8 +166,8 @@ impl ScreenEncoder {
         let unit = self.encode_within_limits(picture, self.get_frame_limit(now))?;
         // After a rest on a keyframe, the interval starts again at the first delta frame.
         if unit.is_keyframe || now >= self.keyframe_time {
-            self.keyframe_time = now
-                + Duration::from_secs(self.activity.get_group_length().into()) / SCREEN_FRAME_RATE;
+            self.keyframe_time =
+                now + Duration::from_secs(self.mode.get_group_length().into()) / SCREEN_FRAME_RATE;
         }
         if unit.is_keyframe {
             self.chain_bytes = 0;
@@ -216,7 +196,7 @@ impl ScreenEncoder {
 
     fn get_frame_limit(&self, now: LocalTime) -> f64 {
         let was_idle = self.chain_bytes == 0 || now - self.drain_time > Duration::from_millis(200);
-        let limit_s = if self.activity == Activity::Still && was_idle {
+        let limit_s = if self.mode == ScreenMode::Still && was_idle {
             MAX_STILL_FRAME_S
         } else {
             MAX_MOVING_FRAME_S
@@ -231,12 +211,12 @@ impl ScreenEncoder {
 
     fn set_halving_count(&mut self, halving_count: u8) {
         self.halving_count = halving_count;
-        self.rate_controller = create_rate_controller(self.bytes_per_second, self.activity);
+        self.rate_controller = create_rate_controller(self.bytes_per_second, self.mode);
     }
 
     fn get_quantizer(&self) -> u8 {
         (self.rate_controller.get_quantizer().round() as u8)
-            .clamp(self.activity.get_min_quantizer(), MAX_QUANTIZER)
+            .clamp(self.mode.get_min_quantizer(), MAX_QUANTIZER)
     }
 
     /// Encodes `picture` repeatedly, more coarsely each time, until it fits `limit_bytes` and its
@@ -244,7 +224,6 @@ impl ScreenEncoder {
     fn encode_within_limits(
         &mut self,
         picture: &Picture,
-
         limit_bytes: f64,
     ) -> Result<AccessUnit, CodecError> {
         let chain_room = MAX_CHAIN_S * self.bytes_per_second - self.chain_bytes as f64;
@@ -285,10 +264,10 @@ impl ScreenEncoder {
         } else {
             Cow::Owned(picture.resize(size))
         };
-        if self.activity == Activity::Still {
+        if self.mode == ScreenMode::Still {
             self.motion_encoder = None;
             let is_unconstrained =
-                quantizer == self.activity.get_min_quantizer() && self.halving_count == 0;
+                quantizer == self.mode.get_min_quantizer() && self.halving_count == 0;
             let refinement_s = if is_unconstrained {
                 MAX_REFINED_FRAME_S
             } else {
@@ -304,7 +283,7 @@ impl ScreenEncoder {
         }
         self.still_encoder = StillEncoder::default();
         let config = EncoderConfig {
-            is_screen_mode: self.activity == Activity::Scrolling,
+            is_screen_mode: self.mode == ScreenMode::Scrolling,
             has_cabac: true,
             slice_count: (size.height / 256).clamp(1, 4) as u8,
             ..EncoderConfig::new(size, SCREEN_FRAME_RATE)
@@ -322,7 +301,7 @@ impl ScreenEncoder {
         };
         let offset = FILM_QUANTIZER_OFFSETS
             .get(position)
-            .filter(|_| self.activity == Activity::Film)
+            .filter(|_| self.mode == ScreenMode::Film)
             .unwrap_or(&0);
         let unit = encoder.encode(&picture, quantizer + offset, is_keyframe)?;
         self.motion_encoder = Some(encoder);
@@ -330,10 +309,10 @@ impl ScreenEncoder {
     }
 }
 
-fn create_rate_controller(bytes_per_second: f64, activity: Activity) -> RateController {
+fn create_rate_controller(bytes_per_second: f64, mode: ScreenMode) -> RateController {
     RateController::new(
         bytes_per_second * RATE_FRACTION / f64::from(SCREEN_FRAME_RATE),
-        activity.get_group_length(),
-        activity.get_initial_quantizer(),
+        mode.get_group_length(),
+        mode.get_initial_quantizer(),
     )
 }

@@ -1,9 +1,8 @@
 //! Chooses the frame type and quantizer that send a new slide soonest at the target quality.
 
-use super::screen::PendingFrame;
-use crate::h264::AccessUnit;
-use crate::slide_encoder::{Analysis, FramePlan, SlideEncoder, SlideFrame};
-use crate::{CodecError, Picture};
+use lectern_slide_encoder::{Analysis, FramePlan, SlideEncoder, SlideFrame};
+
+use crate::{AccessUnit, CodecError, Picture};
 
 /// The mean luma PSNR that slides must have.
 const REQUIRED_PSNR_DB: f64 = 40.0;
@@ -32,6 +31,14 @@ const URGENT_SLICE_COUNT: usize = 16;
 /// For a picture that stations already show, bytes matter more than encoding time.
 const REFRESH_SLICE_COUNT: usize = 4;
 
+/// The reasons for which a frame is due. By default there are none.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct PendingFrame {
+    pub is_change: bool,
+    pub is_scene_change: bool,
+    pub is_keyframe: bool,
+}
+
 /// How fine the quantizer of a frame may be.
 #[derive(Clone, Copy)]
 pub(super) struct QualityLimit {
@@ -52,7 +59,7 @@ pub(super) struct StillEncoder {
 impl StillEncoder {
     /// Does the work for the next frame that does not depend on its picture.
     pub fn prepare_reference(&mut self) -> Result<(), CodecError> {
-        self.encoder.prepare_reference()
+        Ok(self.encoder.prepare_reference()?)
     }
 
     /// Encodes `picture` within `limit`.

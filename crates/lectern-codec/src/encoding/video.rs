@@ -6,7 +6,7 @@ use super::rate_control::RateController;
 use crate::{CodecError, EncoderConfig, H264Encoder, Picture, PictureSize};
 
 /// Camera frames per second.
-pub(crate) const VIDEO_FRAME_RATE: u32 = 30;
+pub const VIDEO_FRAME_RATE: u32 = 30;
 /// Frames from one keyframe to the next, in whole layer cycles. It bounds a late joiner's chain.
 const GROUP_LENGTH: u16 = 20;
 /// OpenH264 quantizes the base layer 4 steps finer than the top layer. These offsets undo part of
@@ -62,6 +62,10 @@ impl VideoEncoder {
             ),
             group_position: 0,
         })
+    }
+
+    pub fn get_size(&self) -> PictureSize {
+        self.encoder.get_config().size
     }
 
     pub fn request_keyframe(&mut self) {

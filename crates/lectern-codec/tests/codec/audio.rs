@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use lectern_codec::{AUDIO_FRAME_DURATION, AudioSource, Source, record_clip};
+use lectern_codec::{AUDIO_FRAME_DURATION, Pipeline};
+use lectern_generator::{create_audio_pipeline, record_clip};
 use lectern_types::InputFrame;
 use ogg::{PacketWriteEndInfo, PacketWriter};
 
@@ -11,7 +12,7 @@ use crate::support::*;
 fn record_audio(seed: u64) -> Vec<InputFrame> {
     get_frames(
         &record_clip(
-            &mut AudioSource::new(START, seed).unwrap(),
+            &mut create_audio_pipeline(START, seed).unwrap(),
             Duration::from_secs(5),
         )
         .unwrap(),
@@ -57,7 +58,7 @@ fn frames_are_10_ms_at_64_kbps_and_depend_on_the_seed() {
 
 #[test]
 fn a_frame_is_due_after_its_last_sample() {
-    let mut source = AudioSource::new(START, 1).unwrap();
+    let mut source = create_audio_pipeline(START, 1).unwrap();
     assert_eq!(
         source.get_next_capture_time(),
         Some(START + AUDIO_FRAME_DURATION)

@@ -2,11 +2,13 @@
 
 use std::fs::{self, File};
 use std::path::Path;
-use std::time::Duration;
 
 use image::codecs::jpeg::JpegEncoder;
 use image::{GrayImage, ImageBuffer, ImageEncoder, Luma, Rgb, RgbImage, Rgba, RgbaImage};
-use lectern_codec::{Picture, PictureSize, ScreenContent, ScreenSettings, Source, VideoDecoder};
+use lectern_codec::{
+    Picture, PictureSize, Pipeline, ScreenContent, ScreenSettings, SlideDirectory, VideoDecoder,
+};
+
 use rand::{Rng, SeedableRng};
 use tempfile::tempdir;
 
@@ -14,7 +16,7 @@ use crate::support::*;
 
 fn create_settings(directory: &Path) -> ScreenSettings {
     ScreenSettings {
-        slide_interval: Duration::from_secs(1),
+        slide_s: 1.0,
         ..ScreenContent::Directory(directory.into()).into()
     }
 }
@@ -109,9 +111,14 @@ fn an_incompressible_image_is_reduced_to_the_frame_limit() {
 #[test]
 fn errors_name_the_directory_or_file() {
     let directory = tempdir().unwrap();
-    let get_message = |path: &Path| create_settings(path).validate().unwrap_err().to_string();
+    let get_message = |path: &Path| {
+        SlideDirectory::open(path, &create_settings(path))
+            .err()
+            .unwrap()
+            .to_string()
+    };
     assert!(get_message(&directory.path().join("missing")).contains("missing"));
-    assert!(get_message(directory.path()).contains("no PNG or JPEG"));
+    assert!(get_message(directory.path()).contains("no PNG, JPEG"));
     fs::write(directory.path().join("broken.png"), "not an image").unwrap();
     assert!(get_message(directory.path()).contains("broken.png"));
 }
@@ -195,7 +202,7 @@ fn random_decks_decode_identically_in_two_decoders_and_resemble_their_source() {
         let clip = record_screen(
             ScreenSettings {
                 size: PictureSize::new(width, height),
-                slide_interval: Duration::from_millis(400),
+                slide_s: 0.4,
                 ..create_settings(directory.path())
             },
             3,

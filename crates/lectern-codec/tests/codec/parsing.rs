@@ -1,6 +1,7 @@
 //! The text forms of settings and descriptors.
 
-use lectern_codec::{ContentDescriptor, PictureSize, ScreenContent};
+use lectern_codec::{PictureSize, ScreenContent};
+use lectern_generator::ContentDescriptor;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 

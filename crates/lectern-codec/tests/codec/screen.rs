@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use lectern_codec::*;
+use lectern_generator::*;
 use lectern_types::InputFrame;
 
 use crate::support::*;
 
 fn create_slide_settings(interval_ms: u64) -> ScreenSettings {
     ScreenSettings {
-        slide_interval: Duration::from_millis(interval_ms),
+        slide_s: interval_ms as f64 / 1000.0,
         ..ScreenSettings::default()
     }
 }
@@ -71,7 +72,6 @@ fn new_slides_are_small_legible_frames_that_match_their_descriptors() {
         assert_eq!(frame.is_scene_change, entry.change.is_some());
         if let Some(change) = &entry.change {
             let source = change
-                .to_string()
                 .parse::<ContentDescriptor>()
                 .unwrap()
                 .render()
@@ -138,7 +138,7 @@ fn a_static_screen_emits_one_keyframe_and_another_only_on_request() {
     let mut source = create_screen(ScreenContent::Static);
     assert!(source.encode().unwrap().frame.is_some());
     assert!((0..100).all(|_| source.encode().unwrap().frame.is_none()));
-    source.request_keyframe();
+    source.request_keyframe(START);
     let capture = source.encode().unwrap();
     let frame = capture.frame.unwrap();
     assert!(capture.change.is_none() && !frame.is_scene_change && frame.reference_distance == 0);
@@ -165,7 +165,8 @@ fn scrolling_settles_on_a_keyframe() {
 #[test]
 fn motion_fills_the_screen_rate() {
     for rates in [FULL_RATES, REDUCED_RATES] {
-        let mut source = ScreenSource::new(START, 2, rates, ScreenContent::Motion.into()).unwrap();
+        let mut source =
+            create_screen_pipeline(START, 2, rates, ScreenContent::Motion.into()).unwrap();
         let frames = get_frames(&record_clip(&mut source, Duration::from_secs(10)).unwrap());
         assert_eq!(frames.len(), 100);
         assert_rate(&frames, 10, rates.screen_kbps);
@@ -204,8 +205,7 @@ fn a_skipped_change_is_reported_once_and_encoded_at_the_next_capture() {
 
 #[test]
 fn new_settings_apply_at_once_for_every_content_and_size() {
-    let mut source = create_screen(ScreenContent::Off);
-    assert_eq!(source.get_next_capture_time(), None);
+    let mut source = create_screen(ScreenContent::Static);
     let mut decoder = VideoDecoder::new().unwrap();
     let mut now = START;
     for content in ["slides", "static", "scroll", "motion", "noise"] {
@@ -216,11 +216,12 @@ fn new_settings_apply_at_once_for_every_content_and_size() {
         ] {
             now += Duration::from_millis(1234);
             let settings = ScreenSettings {
-                content: content.parse().unwrap(),
+                screen: content.parse().unwrap(),
                 size: size.parse().unwrap(),
                 ..ScreenSettings::default()
             };
-            source.set_settings(now, settings).unwrap();
+            let screen = MediaSource::Screen(open_screen(1, &settings).unwrap());
+            assert!(source.replace_source(now, screen).is_none());
             assert_eq!(source.get_next_capture_time(), Some(now));
             let capture = source.encode().unwrap();
             let frame = capture.frame.unwrap();
@@ -235,11 +236,7 @@ fn new_settings_apply_at_once_for_every_content_and_size() {
 }
 
 #[test]
-fn invalid_settings_are_refused_and_change_nothing() {
-    let mut source = create_screen(ScreenContent::Slides);
-    let error = source
-        .set_settings(START, create_slide_settings(0))
-        .unwrap_err();
+fn invalid_settings_are_refused() {
+    let error = open_screen(1, &create_slide_settings(0)).err().unwrap();
     assert!(error.to_string().contains("slide_s"), "{error}");
-    assert_eq!(source.get_settings(), &ScreenSettings::default());
 }

@@ -4,7 +4,8 @@ use std::io::Write;
 use std::process::Command;
 use std::time::Duration;
 
-use lectern_codec::{ClipEntry, ScreenSettings, ScreenSource, VideoDecoder, record_clip};
+use lectern_codec::{ScreenPipeline, ScreenSettings, VideoDecoder};
+use lectern_generator::{ClipEntry, create_screen_pipeline, record_clip};
 use lectern_types::{InputFrame, LocalTime, MediaRates};
 
 pub const START: LocalTime = LocalTime::from_micros(1_000_000);
@@ -17,8 +18,8 @@ pub const REDUCED_RATES: MediaRates = MediaRates {
     screen_kbps: 1100,
 };
 
-pub fn create_screen(settings: impl Into<ScreenSettings>) -> ScreenSource {
-    ScreenSource::new(START, 1, FULL_RATES, settings.into()).unwrap()
+pub fn create_screen(settings: impl Into<ScreenSettings>) -> ScreenPipeline {
+    create_screen_pipeline(START, 1, FULL_RATES, settings.into()).unwrap()
 }
 
 pub fn record_screen(settings: impl Into<ScreenSettings>, duration_s: u64) -> Vec<ClipEntry> {

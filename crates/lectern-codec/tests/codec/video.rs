@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use lectern_codec::{ClipEntry, Source, VideoReferences, VideoSource, record_clip};
+use lectern_codec::{Pipeline, VideoReferences};
+use lectern_generator::{ClipEntry, create_video_pipeline, record_clip};
 use lectern_types::{InputFrame, MediaRates};
 use rand::{Rng, SeedableRng};
 
@@ -10,7 +11,7 @@ use crate::support::*;
 
 fn record_video(seed: u64, rates: MediaRates, duration_s: u64) -> Vec<ClipEntry> {
     record_clip(
-        &mut VideoSource::new(START, seed, rates).unwrap(),
+        &mut create_video_pipeline(START, seed, rates, Default::default()),
         Duration::from_secs(duration_s),
     )
     .unwrap()
@@ -61,7 +62,7 @@ fn thinned_long_term_streams_decode_to_the_same_pictures() {
 }
 
 fn assert_thinned_streams_decode(references: VideoReferences, max_distance: u16) {
-    let mut source = VideoSource::with_references(START, 3, FULL_RATES, references).unwrap();
+    let mut source = create_video_pipeline(START, 3, FULL_RATES, references);
     let frames = get_frames(&record_clip(&mut source, Duration::from_secs(3)).unwrap());
     assert_eq!(
         frames.iter().map(|frame| frame.reference_distance).max(),
@@ -96,14 +97,14 @@ fn assert_thinned_streams_decode(references: VideoReferences, max_distance: u16)
 
 #[test]
 fn a_requested_keyframe_is_the_next_frame_and_declares_color_and_no_reordering() {
-    let mut source = VideoSource::new(START, 1, FULL_RATES).unwrap();
+    let mut source = create_video_pipeline(START, 1, FULL_RATES, Default::default());
     source.encode().unwrap();
     source.skip();
     assert_eq!(
         source.encode().unwrap().frame.unwrap().reference_distance,
         1
     );
-    source.request_keyframe();
+    source.request_keyframe(START);
     let frame = source.encode().unwrap().frame.unwrap();
     assert_eq!((frame.reference_distance, frame.rtp_timestamp), (0, 9000));
     let entries =

@@ -2,9 +2,11 @@
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpStream, UdpSocket};
+use std::sync::Arc;
 
 use lectern_console::{Console, ConsoleConfig, start_console};
-use lectern_station::{Daemon, StationOptions, generate_key_file};
+use lectern_generator::GeneratedSources;
+use lectern_station::{Daemon, Extensions, Generator, StationOptions, generate_key_file};
 use serde_json::Value;
 
 pub const TOKEN: &str = "0123456789abcdef+/=";
@@ -54,7 +56,11 @@ impl TestStation {
             frame_ancestor: None,
         };
         configure(&mut options, &mut config);
-        let daemon = Daemon::start(&options).unwrap();
+        let extensions = Extensions {
+            generator: Generator(Some(Arc::new(GeneratedSources { seed: 1 }))),
+            event_sink: None,
+        };
+        let daemon = Daemon::start(&options, extensions).unwrap();
         Self {
             console: start_console(daemon.get_handle(), config).unwrap(),
             _daemon: daemon,

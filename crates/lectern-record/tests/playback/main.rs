@@ -10,8 +10,9 @@ use std::process::Command;
 use std::time::Duration;
 
 use lectern_codec::{
-    AudioSource, PictureSize, ScreenContent, ScreenSettings, ScreenSource, Source,
+    MediaSource, PictureSize, Pipeline, ScreenContent, ScreenPipeline, ScreenSettings,
 };
+use lectern_generator::{create_audio_pipeline, create_screen_pipeline, open_screen};
 use lectern_record::Recorder;
 use lectern_types::*;
 use serde_json::Value;
@@ -31,18 +32,18 @@ fn convert_to_time(seconds: u64) -> LocalTime {
 
 fn build_settings(size: &str) -> ScreenSettings {
     ScreenSettings {
-        content: ScreenContent::Motion,
+        screen: ScreenContent::Motion,
         size: size.parse::<PictureSize>().unwrap(),
         ..Default::default()
     }
 }
 
-fn create_screen(start_s: u64, size: &str) -> ScreenSource {
-    ScreenSource::new(convert_to_time(start_s), 1, RATES, build_settings(size)).unwrap()
+fn create_screen(start_s: u64, size: &str) -> ScreenPipeline {
+    create_screen_pipeline(convert_to_time(start_s), 1, RATES, build_settings(size)).unwrap()
 }
 
 fn encode_until(
-    source: &mut dyn Source,
+    source: &mut dyn Pipeline,
     kind: MediaKind,
     end_s: u64,
     frames: &mut Vec<OutputFrame>,
@@ -71,20 +72,20 @@ fn encode_talk(screen_start_s: u64, end_s: u64) -> Vec<OutputFrame> {
 /// Returns audio and slides that change about every `slide_s`.
 fn encode_slides(slide_s: u64, end_s: u64) -> Vec<OutputFrame> {
     let settings = ScreenSettings {
-        content: ScreenContent::Slides,
-        slide_interval: Duration::from_secs(slide_s),
+        screen: ScreenContent::Slides,
+        slide_s: slide_s as f64,
         ..build_settings("640x368")
     };
     encode_with_audio(
-        ScreenSource::new(convert_to_time(0), 1, RATES, settings).unwrap(),
+        create_screen_pipeline(convert_to_time(0), 1, RATES, settings).unwrap(),
         end_s,
     )
 }
 
-fn encode_with_audio(mut screen: ScreenSource, end_s: u64) -> Vec<OutputFrame> {
+fn encode_with_audio(mut screen: ScreenPipeline, end_s: u64) -> Vec<OutputFrame> {
     let mut frames = Vec::new();
     encode_until(
-        &mut AudioSource::new(convert_to_time(0), 1).unwrap(),
+        &mut create_audio_pipeline(convert_to_time(0), 1).unwrap(),
         MediaKind::Audio,
         end_s,
         &mut frames,
@@ -183,9 +184,12 @@ fn resized_screen_keeps_every_frame_and_its_size() {
     let mut frames = Vec::new();
     let mut screen = create_screen(0, "1920x1080");
     for (start_s, size) in (0..).zip(["1920x1080", "801x1003", "1920x1080"]) {
-        screen
-            .set_settings(convert_to_time(start_s), build_settings(size))
-            .unwrap();
+        let source = MediaSource::Screen(open_screen(1 + start_s, &build_settings(size)).unwrap());
+        assert!(
+            screen
+                .replace_source(convert_to_time(start_s), source)
+                .is_none()
+        );
         encode_until(&mut screen, MediaKind::Screen, start_s + 1, &mut frames);
     }
     let directory = record_to_directory(&frames);

@@ -4,7 +4,8 @@ use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
-use lectern_codec::{ScreenContent, ScreenSettings, ScreenSource};
+use lectern_codec::{ScreenContent, ScreenSettings};
+use lectern_generator::create_screen_pipeline;
 use lectern_record::Recorder;
 use lectern_types::{MediaKind, OutputFrame};
 
@@ -78,10 +79,10 @@ fn static_slides_have_a_steady_frame_rate_and_keyframes_to_seek_to() {
 fn openh264_delta_frames_decode_after_repetitions() {
     for content in [ScreenContent::Motion, ScreenContent::Scroll] {
         let settings = ScreenSettings {
-            content,
+            screen: content,
             ..build_settings("320x180")
         };
-        let mut screen = ScreenSource::new(convert_to_time(0), 1, RATES, settings).unwrap();
+        let mut screen = create_screen_pipeline(convert_to_time(0), 1, RATES, settings).unwrap();
         let mut frames = Vec::new();
         encode_until(&mut screen, MediaKind::Screen, 3, &mut frames);
         for (index, frame) in (0..).zip(&mut frames) {

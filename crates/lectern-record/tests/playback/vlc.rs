@@ -7,7 +7,7 @@ use std::path::Path;
 use std::process::{Child, Command};
 use std::time::Instant;
 
-use lectern_codec::VideoSource;
+use lectern_generator::create_video_pipeline;
 use lectern_types::MediaKind;
 
 use crate::{RATES, convert_to_time, encode_slides, encode_until, list_files, record_to_directory};
@@ -89,7 +89,7 @@ fn vlc_selects_the_screen_and_shows_each_slide_at_its_time() {
         .collect();
     // Each slide after the first is a delta frame and, 1 s later, a sharper keyframe.
     assert_eq!(expected_s.len(), 7);
-    let mut camera = VideoSource::new(convert_to_time(0), 1, RATES).unwrap();
+    let mut camera = create_video_pipeline(convert_to_time(0), 1, RATES, Default::default());
     encode_until(&mut camera, MediaKind::Video, 1, &mut frames);
     frames.sort_by_key(|frame| frame.capture_time);
 

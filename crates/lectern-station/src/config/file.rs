@@ -8,7 +8,7 @@ use std::path::Path;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::error::{ContextKind, ErrorKind};
 use clap::{ArgMatches, Args, Command, FromArgMatches, Parser};
-use lectern_trace::describe_toml_error;
+use lectern_types::describe_toml_error;
 use toml::{Spanned, Value};
 
 use super::{InputSpec, StationOptions};
@@ -87,7 +87,7 @@ pub fn read_config_file(path: &Path) -> Result<StationOptions> {
 
 fn parse_config(text: &str) -> Result<StationOptions> {
     let entries: BTreeMap<Spanned<String>, Value> = toml::from_str(text).map_err(|error| {
-        let message = describe_toml_error(text, &error);
+        let message = describe_toml_error(text, error.span(), error.message());
         anyhow!(error.to_string().replace(error.message(), &message))
     })?;
     let mut options = StationOptions::default();

@@ -14,6 +14,7 @@ pub use file::{OptionSources, read_config_file};
 pub use keys::generate_key_file;
 pub(crate) use keys::read_key_file;
 pub use values::InputSpec;
+pub(crate) use values::require_option;
 use values::{
     create_path_parser, parse_address, parse_drift, parse_name, parse_offset, parse_output_address,
     parse_screen_input, parse_stream_input, parse_uplink_address,

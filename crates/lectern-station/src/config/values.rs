@@ -108,3 +108,12 @@ pub(super) fn parse_drift(text: &str) -> Result<f64> {
 pub(super) fn parse_offset(text: &str) -> Result<f64> {
     parse_bounded_number(text, 1e9)
 }
+
+pub(crate) fn require_option<'a, T>(value: &'a Option<T>, key: &str) -> Result<&'a T> {
+    value.as_ref().with_context(|| {
+        format!(
+            "--{} is required, or the key {key} in the --config file",
+            key.replace('_', "-")
+        )
+    })
+}

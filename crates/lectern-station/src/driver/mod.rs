@@ -1,7 +1,9 @@
 //! Connects the protocol state machine to the sockets, the clock, the inputs and the outputs.
 
 mod batching;
-mod link;
+mod health;
+mod inputs;
+mod rtp;
 mod setup;
 
 use std::io;
@@ -11,29 +13,25 @@ use std::time::Duration;
 
 use lectern_proto::Station;
 use lectern_record::Recorder;
-use lectern_trace::{HEARTBEAT_INTERVAL, StationLogWriter, read_observer_clock};
 use lectern_types::limits::LIP_SYNC_LIMIT;
 use lectern_types::{Command, Event, FloorStatus, FloorView, LocalTime, MediaKind, OutputFrame};
-use lectern_wire::Header;
-use lectern_wire::bundle::split_datagram;
 
-use batching::{BATCH_INTERVAL, MediaArrivals, UNATTENDED_BATCH_INTERVAL};
+use batching::{BATCH_INTERVAL, MediaArrivals, UNPACED_BATCH_INTERVAL};
 pub(crate) use setup::build_driver;
 
-use crate::clock::Clock;
-use crate::diagnosis::{Diagnosis, LinkSample};
-use crate::input::Inputs;
-use crate::net::{DatagramReceiver, DatagramSender, Interface};
+use crate::clock::{Clock, read_host_clock};
+use crate::diagnosis::Diagnosis;
+use crate::input::{CaptureSink, Inputs};
+use crate::link::Link;
 use crate::rtp_output::RtpOutput;
-use crate::shared::Shared;
-use crate::trace_file::TraceFile;
 use crate::views::Views;
-use crate::{ProblemKind, StationError, StationOptions, StationStatus};
+use crate::{EventSink, StationError};
 
-const HEALTH_CHECK_INTERVAL: Duration = Duration::from_micros(HEARTBEAT_INTERVAL as u64);
+const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(crate) struct Driver {
-    pub shared: Weak<Shared>,
+    /// Where encoder threads deliver their frames: the lock around this driver.
+    pub capture_sink: Option<Weak<dyn CaptureSink>>,
     pub clock: Clock,
     pub station: Station,
     pub inputs: Inputs,
@@ -41,24 +39,13 @@ pub(crate) struct Driver {
     pub diagnosis: Diagnosis,
     pub rtp_output: Option<RtpOutput>,
     pub recorder: Option<Recorder>,
-    pub trace: Option<StationLogWriter<TraceFile>>,
-    options: StationOptions,
-    interface: Option<Interface>,
-    downlink: DatagramReceiver,
-    uplink: Option<DatagramSender>,
-    /// Whether the result of [`Self::clone_receive_sockets`] is out of date.
-    pub has_new_downlink: bool,
-    /// Downlink datagrams that were dropped because their arrival time is unknown.
-    discarded_datagram_count: u64,
-    /// The drop count that came with the newest downlink datagram.
-    socket_drop_count: u32,
-    last_arrival_time: LocalTime,
+    pub event_sink: Option<Box<dyn EventSink>>,
+    pub link: Link,
     media_arrivals: MediaArrivals,
     playout_delay: Duration,
     next_health_check_time: LocalTime,
     /// The time until which the protocol thread waits.
     pub wake_time: LocalTime,
-    pub last_send_time: Option<LocalTime>,
     /// Whether commands are refused because the station is releasing the floor before it exits.
     pub is_stopping: bool,
     pub is_stopped: bool,
@@ -68,15 +55,21 @@ impl Driver {
     /// Reads the sockets, expires the timers and sends whatever is due.
     pub fn run_step(&mut self) {
         // Without pacing, a batch includes the audio that would otherwise wait for the next one.
-        self.station.set_audio_lookahead(if self.is_attended() {
-            Duration::ZERO
-        } else {
-            UNATTENDED_BATCH_INTERVAL
-        });
+        self.station
+            .set_audio_lookahead(if self.has_realtime_consumer() {
+                Duration::ZERO
+            } else {
+                UNPACED_BATCH_INTERVAL
+            });
         // Timers expire as of a time up to which all packets have been read, even if the process
         // is paused in between. Otherwise a pause would look like silence on the channel.
         let start_time = self.clock.read_time();
-        let now = self.receive_downlink().unwrap_or(start_time);
+        let now = self
+            .link
+            .receive_packets(self.clock, &mut self.station, |slot, time| {
+                self.media_arrivals.record_arrival(slot, time)
+            })
+            .unwrap_or(start_time);
         if self
             .station
             .poll_timeout()
@@ -92,56 +85,10 @@ impl Driver {
         }
     }
 
-    /// Returns the time at which the last datagram was handled.
-    fn receive_downlink(&mut self) -> Option<LocalTime> {
-        let mut last_read_time = None;
-        let previous_discard_count = self.discarded_datagram_count;
-        self.downlink.read_arrivals(|arrival, datagram| {
-            let now = *last_read_time.insert(self.clock.to_local_time(arrival.read_time));
-            let arrival_time = self.clock.to_local_time(arrival.time);
-            self.last_arrival_time = arrival_time;
-            // A guess would corrupt the mapping of the sender's clock, or revive stale media.
-            if arrival.is_time_unknown() {
-                self.discarded_datagram_count += 1;
-                return self.station.record_local_drop();
-            }
-            if arrival.socket_drop_count != self.socket_drop_count {
-                self.socket_drop_count = arrival.socket_drop_count;
-                self.station.record_local_drop();
-            }
-            for packet in split_datagram(datagram) {
-                if let Ok(header) = Header::parse(packet)
-                    && !header.kind.is_control()
-                {
-                    self.media_arrivals
-                        .record_arrival(header.grant.slot, arrival_time);
-                }
-                self.station.handle_datagram(now, arrival_time, packet);
-            }
-        });
-        if let count @ 1.. = self.discarded_datagram_count - previous_discard_count {
-            tracing::warn!(
-                "dropped {count} queued datagram(s) of unknown age: the wall clock stepped"
-            );
-        }
-        last_read_time
-    }
-
     /// Delivers the due events and sends the due packets.
     pub fn flush_output(&mut self) {
         self.deliver_events();
-        let Some(uplink) = &mut self.uplink else {
-            return;
-        };
-        // The lease is checked against a fresh clock reading for every packet.
-        let mut now = self.clock.read_time();
-        let previous_send_time = self.last_send_time;
-        while let Some(transmit) = self.station.poll_transmit(now) {
-            uplink.send_datagram(u8::from(transmit.slot).into(), &transmit.datagram);
-            now = self.clock.read_time();
-            self.last_send_time = Some(now);
-        }
-        if self.last_send_time != previous_send_time {
+        if self.link.send_packets(self.clock, &mut self.station) {
             self.deliver_events();
         }
     }
@@ -149,7 +96,7 @@ impl Driver {
     fn deliver_events(&mut self) {
         loop {
             // Each audio frame is checked against its deadline immediately before its hand-over.
-            let host_time = read_observer_clock();
+            let host_time = read_host_clock();
             let now = self.clock.to_local_time(host_time);
             let Some(event) = self.station.poll_event(now) else {
                 self.views
@@ -164,8 +111,8 @@ impl Driver {
             {
                 continue;
             }
-            if let Some(trace) = &mut self.trace {
-                trace.record_event(host_time, &event);
+            if let Some(sink) = &mut self.event_sink {
+                sink.record_event(host_time, &event);
             }
             self.apply_event(now, event);
         }
@@ -212,21 +159,15 @@ impl Driver {
 
     pub fn execute_command(&mut self, command: Command) -> Result<(), StationError> {
         let is_release = matches!(command, Command::ReleaseFloor | Command::ReleasePresenter);
-        if !is_release && self.uplink.is_none() {
+        if !is_release && self.link.uplink.is_none() {
             return Err(StationError::ReceiveOnly);
         }
         if !is_release && self.is_stopping {
             return Err(StationError::Stopping);
         }
-        match command {
-            Command::RequestFloor(media) => self.inputs.requested_media = Some(media),
-            command => {
-                if command == Command::ReleaseFloor {
-                    self.inputs.requested_media = None;
-                }
-                self.station
-                    .handle_command(self.clock.read_time(), command)?;
-            }
+        if let Some(command) = self.inputs.lifecycle.handle_command(command) {
+            self.station
+                .handle_command(self.clock.read_time(), command)?;
         }
         self.reconcile_inputs();
         Ok(())
@@ -250,16 +191,16 @@ impl Driver {
         let can_wait = self.media_arrivals.is_steady(now)
             && self.views.floor.floor_status == FloorStatus::Idle
             && !self.station.is_packet_urgent();
-        let interval = if self.is_attended() {
+        let interval = if self.has_realtime_consumer() {
             BATCH_INTERVAL
         } else {
-            UNATTENDED_BATCH_INTERVAL
+            UNPACED_BATCH_INTERVAL
         };
         can_wait.then(|| now + interval)
     }
 
     /// Returns whether an RTP output or a browser depends on the pacing of the output.
-    fn is_attended(&self) -> bool {
+    fn has_realtime_consumer(&self) -> bool {
         self.rtp_output.is_some() || self.views.has_subscribers()
     }
 
@@ -267,72 +208,9 @@ impl Driver {
     pub fn clone_receive_sockets(&self) -> io::Result<Vec<OwnedFd>> {
         self.inputs
             .get_sockets()
-            .chain([&self.downlink])
+            .chain([&self.link.downlink])
             .map(|socket| socket.as_fd().try_clone_to_owned())
             .collect()
-    }
-
-    pub fn get_status(&mut self) -> StationStatus {
-        StationStatus {
-            link: self.station.get_stats(self.clock.read_time()),
-            local_drop_count: self.downlink.get_drop_count() + self.discarded_datagram_count,
-            recording: self
-                .recorder
-                .as_ref()
-                .map(|recorder| recorder.get_status().into()),
-            problems: self.diagnosis.get_problems(),
-        }
-    }
-
-    pub fn check_health(&mut self, now: LocalTime) {
-        let sample = LinkSample {
-            stats: self.station.get_stats(now),
-            floor_status: self.views.floor.floor_status,
-            silence: now - self.last_arrival_time,
-            local_drop_count: self.downlink.get_drop_count(),
-        };
-        let link_error = self.restore_link(sample.silence).err();
-        let heartbeat = self
-            .trace
-            .as_mut()
-            .map(|trace| trace.record_heartbeat(read_observer_clock(), sample.local_drop_count));
-        let output_socket = self.rtp_output.as_mut().map(|output| &mut output.socket);
-        let failures = [
-            (
-                ProblemKind::Interface,
-                link_error.map(|error| format!("{error:#}")),
-            ),
-            (
-                ProblemKind::Uplink,
-                self.uplink.as_mut().and_then(DatagramSender::take_failure),
-            ),
-            (
-                ProblemKind::RtpOutput,
-                output_socket.and_then(DatagramSender::take_failure),
-            ),
-            (
-                ProblemKind::TraceFile,
-                heartbeat
-                    .and_then(Result::err)
-                    .map(|error| error.to_string()),
-            ),
-        ];
-        for (kind, message) in failures {
-            if let Some(message) = message {
-                self.diagnosis.report_incident(now, kind, message);
-            }
-        }
-        if let Some(recorder) = &self.recorder {
-            recorder.confirm_screens(now, &self.views.floor, &sample.stats);
-            self.diagnosis.check_recording(now, recorder.get_status());
-        }
-        self.check_inputs(now);
-        self.diagnosis.check_link(now, sample);
-        if let Some(channel_delay) = self.station.get_channel_delay() {
-            self.diagnosis
-                .check_playout_delay(now, self.playout_delay, channel_delay);
-        }
-        self.diagnosis.expire_problems(now);
     }
 }
 

@@ -1,49 +1,36 @@
 //! Builds a driver from the options: reads the keys, opens the files and binds the sockets.
 
-use std::net::SocketAddr;
-use std::sync::Weak;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use lectern_proto::{Station, StationConfig, get_media_rates};
 use lectern_record::Recorder;
-use lectern_trace::{StationLogWriter, read_observer_clock};
 
-use super::link::{open_downlink, open_uplink};
 use super::{Driver, MediaArrivals};
-use crate::clock::Clock;
-use crate::config::read_key_file;
+use crate::clock::{Clock, read_host_clock};
+use crate::config::{read_key_file, require_option};
 use crate::diagnosis::Diagnosis;
 use crate::input::Inputs;
-use crate::net::Interface;
+use crate::link::Link;
 use crate::rtp_output::RtpOutput;
-use crate::trace_file::TraceFile;
 use crate::views::Views;
-use crate::{StationInfo, StationOptions, draw_random_bytes};
+use crate::{Extensions, StationInfo, StationOptions, draw_random_bytes};
 
-pub(crate) fn build_driver(options: &StationOptions) -> Result<(StationInfo, Driver)> {
+pub(crate) fn build_driver(
+    options: &StationOptions,
+    extensions: Extensions,
+) -> Result<(StationInfo, Driver)> {
     let config = build_protocol_config(options)?;
     let clock = Clock::starting_at(
-        read_observer_clock(),
+        read_host_clock(),
         options.clock_drift_ppm.unwrap_or(0.0),
         options.clock_offset_s.unwrap_or(0.0),
     );
-    let interface = options
-        .interface
-        .as_deref()
-        .map(Interface::find)
-        .transpose()
-        .map_err(|error| options.locate_error(&["interface"], error))?;
-    let media_rates = get_media_rates(config.media.slot_rate_kbps);
-    let inputs = Inputs::open(options, media_rates)?;
-    let downlink = open_downlink(options, interface.as_ref())
-        .map_err(|error| options.locate_error(&["downlink"], error))?;
-    let downlink_address = *require_option(&options.downlink, "downlink")?;
-    let diagnosis = Diagnosis::new(
-        describe_downlink(downlink_address, interface.as_ref()),
-        downlink.get_buffer_bytes(),
-    );
     let now = clock.read_time();
+    let media_rates = get_media_rates(config.media.slot_rate_kbps);
+    let inputs = Inputs::open(options, media_rates, extensions.generator)?;
+    let link = Link::open(options, now)?;
+    let diagnosis = Diagnosis::new(link.describe_downlink()?, link.downlink.get_buffer_bytes());
     let info = StationInfo {
         name: config.name.clone(),
         can_transmit: options.uplink.is_some(),
@@ -51,25 +38,16 @@ pub(crate) fn build_driver(options: &StationOptions) -> Result<(StationInfo, Dri
         media_rates,
         playout_delay: config.media.playout_delay,
     };
-    let uplink = options.uplink.map(|address| {
-        open_uplink(address, options.uplink_source, interface.as_ref())
-            .map_err(|error| options.locate_error(&["uplink", "uplink_source"], error))
-    });
     let rtp_output = options.rtp_output.map(|address| {
         RtpOutput::open(address, clock, info.playout_delay)
             .with_context(|| format!("cannot open --rtp-output {address}"))
             .map_err(|error| options.locate_error(&["rtp_output"], error))
     });
-    let trace_file = options.trace_file.as_ref().map(|path| {
-        TraceFile::create(path)
-            .with_context(|| format!("cannot create --trace-file {}", path.display()))
-            .map_err(|error| options.locate_error(&["trace_file"], error))
-    });
     let recorder = options.record.as_deref().map(|directory| {
         Recorder::start(directory).map_err(|error| options.locate_error(&["record"], error))
     });
     let driver = Driver {
-        shared: Weak::new(),
+        capture_sink: None,
         clock,
         station: Station::new(config, now, draw_random_bytes()?),
         inputs,
@@ -77,33 +55,16 @@ pub(crate) fn build_driver(options: &StationOptions) -> Result<(StationInfo, Dri
         diagnosis,
         rtp_output: rtp_output.transpose()?,
         recorder: recorder.transpose()?,
-        trace: trace_file.transpose()?.map(StationLogWriter::new),
-        options: options.clone(),
-        interface,
-        downlink,
-        uplink: uplink.transpose()?,
-        has_new_downlink: false,
-        discarded_datagram_count: 0,
-        socket_drop_count: 0,
-        last_arrival_time: now,
+        event_sink: extensions.event_sink,
+        link,
         media_arrivals: MediaArrivals::default(),
         playout_delay: info.playout_delay,
         next_health_check_time: now,
         wake_time: now,
-        last_send_time: None,
         is_stopping: false,
         is_stopped: false,
     };
     Ok((info, driver))
-}
-
-pub(super) fn require_option<'a, T>(value: &'a Option<T>, key: &str) -> Result<&'a T> {
-    value.as_ref().with_context(|| {
-        format!(
-            "--{} is required, or the key {key} in the --config file",
-            key.replace('_', "-")
-        )
-    })
 }
 
 fn build_protocol_config(options: &StationOptions) -> Result<StationConfig> {
@@ -119,14 +80,4 @@ fn build_protocol_config(options: &StationOptions) -> Result<StationConfig> {
     config.source_id_bits = options.source_id_bits.unwrap_or(config.source_id_bits);
     config.source_id_seed = options.source_id_seed;
     Ok(config)
-}
-
-fn describe_downlink(address: SocketAddr, interface: Option<&Interface>) -> String {
-    match interface {
-        Some(interface) => format!("{address} on interface {}", interface.description),
-        None if address.ip().is_multicast() => {
-            format!("{address} on the default route's interface (set --interface)")
-        }
-        None => address.to_string(),
-    }
 }

@@ -1,243 +1,261 @@
 //! A thread that captures and encodes one source in real time.
 
+use std::any::Any;
+use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
-use std::thread;
+use std::task::{Wake, Waker};
+use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use anyhow::Result;
 use lectern_codec::{
-    AudioSource, Capture, CodecError, LiveScreenSource, Picture, ScreenSettings, ScreenSource,
-    Source, VideoSource,
+    Capture, CodecError, MediaSource, Pipeline, SourceFactory, SourceRequest, create_pipeline,
 };
-use lectern_trace::read_observer_clock;
-use lectern_types::{LocalTime, MediaKind};
+use lectern_types::{LocalTime, MediaKind, MediaRates, ScreenSettings};
+use rayon::ThreadPool;
 
-use super::ProducerId;
-use super::meter::MeterThread;
-use crate::driver::Driver;
+use super::thread_pool::get_thread_pool;
+use crate::clock::Clock;
 use crate::priority::drop_real_time_priority;
-use crate::shared::Shared;
 
 /// A capture that is later than this is skipped, so that a slow encoder builds no backlog.
 const MAX_CAPTURE_LATENESS: Duration = Duration::from_millis(100);
 
-pub(super) enum SourceSpec {
-    Audio { seed: u64 },
-    Video { seed: u64 },
-    Screen { seed: u64, settings: ScreenSettings },
-    LiveScreen,
+/// Identifies one producer of a medium. The late frames of a replaced producer are dropped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct ProducerId {
+    pub kind: MediaKind,
+    pub generation: u64,
 }
 
-pub(super) enum EncoderControl {
+/// The receiver of an encoder thread's results.
+pub(crate) trait CaptureSink: Send + Sync {
+    fn submit_capture(&self, producer: ProducerId, capture: &Capture);
+    fn report_problem(&self, producer: ProducerId, message: String);
+}
+
+/// A source that has not been opened.
+pub(crate) struct SourceConfig {
+    pub factory: Arc<dyn SourceFactory>,
+    pub screen: ScreenSettings,
+}
+
+/// What an encoder thread needs besides its source.
+pub(crate) struct EncoderContext {
+    pub sink: Arc<dyn CaptureSink>,
+    pub producer: ProducerId,
+    pub clock: Clock,
+    pub rates: MediaRates,
+}
+
+pub(crate) enum EncoderControl {
     RequestKeyframe(LocalTime),
-    SetPicture {
-        capture_time: LocalTime,
-        picture: Picture,
-        is_scene_change: bool,
-    },
-    SetSettings(LocalTime, ScreenSettings),
+    ReplaceSource(LocalTime, SourceConfig),
+    PollSource,
+    Stop,
 }
 
-/// The thread ends when this value is dropped.
-pub(super) struct EncoderThread(Sender<EncoderControl>);
+struct SourceWaker(Sender<EncoderControl>);
+
+impl Wake for SourceWaker {
+    fn wake(self: Arc<Self>) {
+        _ = self.0.send(EncoderControl::PollSource);
+    }
+}
+
+/// The thread ends when this value is dropped, or after it has reported a failure.
+pub(crate) struct EncoderThread {
+    controls: Sender<EncoderControl>,
+    thread: JoinHandle<()>,
+}
 
 impl EncoderThread {
-    pub fn spawn(shared: Arc<Shared>, producer: ProducerId, spec: SourceSpec) -> Self {
-        let (sender, controls) = mpsc::channel();
-        let run_thread = move || {
+    pub fn spawn(context: EncoderContext, source: SourceConfig) -> io::Result<Self> {
+        let (controls, receiver) = mpsc::channel();
+        let waker = Arc::new(SourceWaker(controls.clone())).into();
+        let name = context.producer.kind.as_str();
+        let thread = thread::Builder::new().name(name.into()).spawn(move || {
             drop_real_time_priority();
-            let is_metered =
-                producer.kind != MediaKind::Audio && shared.lock_driver().trace.is_some();
-            let meter = is_metered.then(|| MeterThread::spawn(shared.clone(), producer.kind));
-            let mut encoder = Encoder {
-                shared,
-                producer,
-                controls,
-                meter,
-                start_delay: Duration::ZERO,
+            let run_encoder = || Encoder::new(&context, waker)?.run_source(source, &receiver);
+            let cause = match catch_unwind(AssertUnwindSafe(run_encoder)) {
+                Ok(Ok(())) => return,
+                Ok(Err(error)) => format!("{error:#}"),
+                Err(payload) => format!("it panicked: {}", describe_panic(&*payload)),
             };
-            if let Err(error) = encoder.run_source(spec) {
-                encoder.report_error(error);
-            }
-        };
-        let builder = thread::Builder::new().name(producer.kind.as_str().into());
-        builder
-            .spawn(run_thread)
-            .expect("the host allows another thread");
-        Self(sender)
+            let message = format!("the {name} encoder stopped and is being restarted: {cause}");
+            context.sink.report_problem(context.producer, message);
+        })?;
+        Ok(Self { controls, thread })
+    }
+
+    pub fn is_running(&self) -> bool {
+        !self.thread.is_finished()
     }
 
     pub fn send_control(&self, control: EncoderControl) {
-        // A thread that has ended has already reported why.
-        _ = self.0.send(control);
+        // The successor of a thread that has ended starts with a keyframe of the current source.
+        _ = self.controls.send(control);
     }
 }
 
-struct Encoder {
-    shared: Arc<Shared>,
-    producer: ProducerId,
-    controls: Receiver<EncoderControl>,
-    meter: Option<MeterThread>,
-    /// Time that the source took to start. Its clock runs this far behind the station's.
+impl Drop for EncoderThread {
+    fn drop(&mut self) {
+        self.send_control(EncoderControl::Stop);
+    }
+}
+
+fn describe_panic(payload: &(dyn Any + Send)) -> &str {
+    let formatted_message = payload.downcast_ref::<String>().map(String::as_str);
+    formatted_message
+        .or(payload.downcast_ref().copied())
+        .unwrap_or("no message")
+}
+
+struct Encoder<'a> {
+    context: &'a EncoderContext,
+    waker: Waker,
+    /// `None` for a medium that is encoded on this thread alone.
+    thread_pool: Option<Arc<ThreadPool>>,
+    source_count: u64,
+    /// Time that a source which is not live took to start. Its clock runs this far behind.
     start_delay: Duration,
 }
 
-impl Encoder {
-    fn run_source(&mut self, spec: SourceSpec) -> Result<(), CodecError> {
-        let (start, rates) = (self.shared.clock.read_time(), self.shared.info.media_rates);
-        match spec {
-            SourceSpec::Audio { seed } => {
-                let source = self.prepare_source(start, AudioSource::new(start, seed)?);
-                self.run_loop(source, |_, _| Ok(()));
+impl<'a> Encoder<'a> {
+    fn new(context: &'a EncoderContext, waker: Waker) -> Result<Self> {
+        let is_screen = context.producer.kind == MediaKind::Screen;
+        Ok(Self {
+            context,
+            waker,
+            thread_pool: is_screen.then(get_thread_pool).transpose()?,
+            source_count: 0,
+            start_delay: Duration::ZERO,
+        })
+    }
+
+    /// Runs `source` and its replacements until the thread is stopped.
+    fn run_source(
+        &mut self,
+        source: SourceConfig,
+        controls: &Receiver<EncoderControl>,
+    ) -> Result<()> {
+        let start = self.context.clock.read_time();
+        let source = self.open_source(start, source)?;
+        let mut pipeline = self.start_pipeline(start, source)?;
+        loop {
+            let now = self.read_source_time();
+            let is_behind = pipeline
+                .get_next_capture_time()
+                .is_some_and(|time| now - time > MAX_CAPTURE_LATENESS);
+            if !is_behind {
+                self.render_capture(&mut *pipeline);
             }
-            SourceSpec::Video { seed } => {
-                let mut source = VideoSource::new(start, seed, rates)?;
-                // The first frame allocates the encoder's buffers, which can take several frame
-                // intervals. It is discarded, so that the stream does not start behind.
-                source.encode()?;
-                source.request_keyframe();
-                let source = self.prepare_source(start, source);
-                self.run_loop(source, |_, _| Ok(()));
-            }
-            SourceSpec::Screen { seed, settings } => {
-                let source =
-                    self.prepare_source(start, ScreenSource::new(start, seed, rates, settings)?);
-                let start_delay = self.start_delay;
-                self.run_loop(source, |source, control| match control {
-                    EncoderControl::SetSettings(time, settings) => {
-                        source.set_settings(time - start_delay, settings)
+            let capture_time = pipeline.get_next_capture_time();
+            let timeout = capture_time.map_or(Duration::MAX, |time| time - self.read_source_time());
+            match controls.recv_timeout(timeout) {
+                Ok(EncoderControl::RequestKeyframe(time)) => {
+                    pipeline.request_keyframe(time - self.start_delay)
+                }
+                Ok(EncoderControl::ReplaceSource(time, source)) => {
+                    let source = self.open_source(time, source)?;
+                    if let Some(source) = pipeline.replace_source(time - self.start_delay, source) {
+                        pipeline = self.start_pipeline(time, source)?;
                     }
-                    _ => Ok(()),
-                });
-            }
-            SourceSpec::LiveScreen => {
-                self.run_loop(LiveScreenSource::new(start, rates), apply_live_control)
+                }
+                Ok(EncoderControl::PollSource) => {}
+                Err(RecvTimeoutError::Timeout) => self.capture_frame(&mut *pipeline, is_behind),
+                Ok(EncoderControl::Stop) | Err(RecvTimeoutError::Disconnected) => return Ok(()),
             }
         }
-        Ok(())
     }
 
-    /// Renders the next capture and makes it due now, however long `source` took to start.
-    fn prepare_source<S: Source>(&mut self, start: LocalTime, mut source: S) -> S {
-        self.render_capture(&mut source);
+    fn open_source(
+        &mut self,
+        start: LocalTime,
+        source: SourceConfig,
+    ) -> Result<MediaSource, CodecError> {
+        let request = SourceRequest {
+            kind: self.context.producer.kind,
+            start,
+            screen: source.screen,
+            revision: self.source_count,
+            waker: self.waker.clone(),
+        };
+        self.source_count += 1;
+        source.factory.open_source(&request)
+    }
+
+    /// Unless `source` is live, makes its first capture due now, however long it took to start.
+    fn start_pipeline(
+        &mut self,
+        start: LocalTime,
+        source: MediaSource,
+    ) -> Result<Box<dyn Pipeline>, CodecError> {
+        let is_live = source.is_live();
+        let mut pipeline = create_pipeline(source, start, self.context.rates)?;
+        self.start_delay = Duration::ZERO;
+        if is_live {
+            return Ok(pipeline);
+        }
+        if self.context.producer.kind == MediaKind::Video {
+            // The first frame allocates the encoder's buffers, which can take several frame
+            // intervals. It is discarded, so that the stream does not start behind.
+            pipeline.encode()?;
+            pipeline.request_keyframe(start);
+        }
+        self.render_capture(&mut *pipeline);
         self.start_delay =
-            self.shared.clock.read_time() - source.get_next_capture_time().unwrap_or(start);
-        source
-    }
-
-    fn render_capture(&self, source: &mut impl Source) {
-        if let Err(error) = source.render() {
-            self.report_error(error);
-        }
+            self.context.clock.read_time() - pipeline.get_next_capture_time().unwrap_or(start);
+        Ok(pipeline)
     }
 
     fn read_source_time(&self) -> LocalTime {
-        self.shared.clock.read_time() - self.start_delay
+        self.context.clock.read_time() - self.start_delay
     }
 
-    /// Runs `source` until the control channel closes. `apply_control` handles its specific controls.
-    fn run_loop<S: Source>(
-        &mut self,
-        mut source: S,
-        apply_control: impl Fn(&mut S, EncoderControl) -> Result<(), CodecError>,
-    ) {
-        loop {
-            let is_behind = self.is_behind(&source);
-            if !is_behind {
-                self.render_capture(&mut source);
-            }
-            let capture_time = source.get_next_capture_time();
-            let timeout = capture_time.map_or(Duration::MAX, |time| time - self.read_source_time());
-            let result = match self.controls.recv_timeout(timeout) {
-                Ok(control) => {
-                    if let EncoderControl::RequestKeyframe(_) = control {
-                        source.request_keyframe();
-                    }
-                    apply_control(&mut source, control)
-                }
-                Err(RecvTimeoutError::Timeout) => self.capture_frame(&mut source, is_behind),
-                Err(RecvTimeoutError::Disconnected) => return,
-            };
-            if let Err(error) = result {
-                self.report_error(error);
-            }
-        }
+    fn render_capture(&self, pipeline: &mut dyn Pipeline) {
+        self.run_stage(|| pipeline.render());
     }
 
-    fn is_behind(&self, source: &impl Source) -> bool {
-        let now = self.read_source_time();
-        source
-            .get_next_capture_time()
-            .is_some_and(|time| now - time > MAX_CAPTURE_LATENESS)
-    }
-
-    fn capture_frame(
-        &mut self,
-        source: &mut impl Source,
-        is_behind: bool,
-    ) -> Result<(), CodecError> {
-        let mut capture = if is_behind {
-            source.skip()
+    fn capture_frame(&self, pipeline: &mut dyn Pipeline, is_behind: bool) {
+        let capture = if is_behind {
+            Some(pipeline.skip())
         } else {
-            source.encode()?
+            self.run_stage(|| pipeline.encode())
         };
-        capture.time += self.start_delay;
-        if let Some(frame) = &mut capture.frame {
-            frame.capture_time += self.start_delay;
-        }
-        self.shared
-            .access_driver(|driver| driver.submit_capture(self.producer, &capture));
-        if let (Some(meter), Some(frame), Some(picture)) =
-            (&mut self.meter, capture.frame, capture.picture)
-        {
-            meter.submit_frame(frame, picture);
-        }
-        Ok(())
-    }
-
-    fn report_error(&self, error: CodecError) {
-        self.shared
-            .lock_driver()
-            .report_input_incident(self.producer.kind, error);
-    }
-}
-
-fn apply_live_control(
-    source: &mut LiveScreenSource,
-    control: EncoderControl,
-) -> Result<(), CodecError> {
-    match control {
-        EncoderControl::RequestKeyframe(time) => source.confirm_picture(time),
-        EncoderControl::SetPicture {
-            capture_time,
-            picture,
-            is_scene_change,
-        } => source.set_picture(capture_time, picture, is_scene_change),
-        EncoderControl::SetSettings(..) => {}
-    }
-    Ok(())
-}
-
-impl Driver {
-    fn submit_capture(&mut self, producer: ProducerId, capture: &Capture) {
-        if !self.inputs.is_current(producer) {
-            return;
-        }
-        let kind = producer.kind;
-        if let Some(trace) = &mut self.trace {
-            let (now, capture_time) =
-                (read_observer_clock(), self.clock.to_host_time(capture.time));
-            if let Some(descriptor) = &capture.change {
-                trace.record_screen_change(now, capture_time, &descriptor.to_string());
+        if let Some(mut capture) = capture {
+            capture.time += self.start_delay;
+            if let Some(frame) = &mut capture.frame {
+                frame.capture_time += self.start_delay;
             }
-            if capture.frame.is_none() && kind != MediaKind::Screen {
-                trace.record_skipped_capture(now, kind, capture_time);
-            }
+            self.context
+                .sink
+                .submit_capture(self.context.producer, &capture);
         }
-        if let Some(frame) = capture.frame.clone()
-            && let Err(error) = self.submit_frame(kind, frame)
-        {
-            self.report_input_incident(kind, error);
+        if let Some(message) = pipeline.get_problem() {
+            self.report_problem(message);
         }
+    }
+
+    /// Runs `stage` with the worker threads, and reports its error.
+    fn run_stage<T: Send>(
+        &self,
+        stage: impl FnOnce() -> Result<T, CodecError> + Send,
+    ) -> Option<T> {
+        let result = match &self.thread_pool {
+            Some(pool) => pool.install(stage),
+            None => stage(),
+        };
+        result
+            .map_err(|error| self.report_problem(error.to_string()))
+            .ok()
+    }
+
+    fn report_problem(&self, message: String) {
+        self.context
+            .sink
+            .report_problem(self.context.producer, message);
     }
 }

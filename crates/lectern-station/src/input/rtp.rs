@@ -5,14 +5,11 @@ use std::time::Duration;
 
 use anyhow::Context;
 use lectern_rtp::{Depacketizer, H264Analyzer, H264Error, RtpFrame, get_clock_rate};
-use lectern_trace::SECOND;
 use lectern_types::limits::DEFAULT_RECEIVE_BUFFER_BYTES;
 use lectern_types::{GrantId, InputFrame, LocalTime, MediaKind, MediaRates};
 
 use super::admission::Admission;
-use crate::ProblemKind;
-use crate::clock::Clock;
-use crate::driver::Driver;
+use crate::clock::{Clock, SECOND};
 use crate::net::{Arrival, DatagramReceiver};
 
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -26,10 +23,10 @@ const AAC_FRAME_TICKS: u32 = 1024;
 /// Every Opus frame duration is a multiple of this.
 const MIN_OPUS_FRAME_TICKS: u32 = 120;
 
-pub(super) struct RtpInput {
+pub(crate) struct RtpInput {
     pub socket: DatagramReceiver,
     kind: MediaKind,
-    address: SocketAddr,
+    pub address: SocketAddr,
     depacketizer: Depacketizer,
     analyzer: H264Analyzer,
     admission: Admission,
@@ -39,7 +36,7 @@ pub(super) struct RtpInput {
     /// When the encoder counts as stopped unless another frame arrives.
     stall_time: Option<LocalTime>,
     /// The newest fault in a datagram or a frame since the last health check.
-    last_error: Option<String>,
+    pub last_error: Option<String>,
     /// A screen's frames since its newest keyframe. A static screen may never send another.
     screen_chain: Vec<InputFrame>,
     /// The grant that the frames were last offered to.
@@ -75,12 +72,16 @@ impl RtpInput {
         self.admission.is_refused()
     }
 
+    pub fn refuse_stream(&mut self, now: LocalTime, cause: String) {
+        self.admission.refuse_stream(now, cause);
+    }
+
     pub fn poll_timeout(&self) -> Option<LocalTime> {
         self.depacketizer.poll_timeout()
     }
 
     /// Reads the socket and returns the admitted frames for `grant`, the grant that is on air.
-    fn receive_frames(&mut self, clock: Clock, grant: Option<GrantId>) -> Vec<InputFrame> {
+    pub fn receive_frames(&mut self, clock: Clock, grant: Option<GrantId>) -> Vec<InputFrame> {
         let now = clock.read_time();
         let mut rtp_frames = Vec::new();
         let mut last_arrival = None;
@@ -218,14 +219,14 @@ impl RtpInput {
     }
 
     /// A stopped encoder looks like one that sends only changes, so its last picture stays on air.
-    fn is_screen_stalled(&self, now: LocalTime) -> bool {
+    pub fn is_screen_stalled(&self, now: LocalTime) -> bool {
         self.kind == MediaKind::Screen
             && self.grant.is_some()
             && self.stall_time.is_some_and(|time| time <= now)
     }
 
     /// Describes a refusal, or the absence of media that is on air.
-    fn describe_problem(&self, now: LocalTime) -> Option<String> {
+    pub fn describe_problem(&self, now: LocalTime) -> Option<String> {
         let is_silent = self.is_screen_stalled(now)
             || self.last_capture_time.max(Some(self.grant_start_time))
                 < Some(now - SILENCE_TIMEOUT);
@@ -261,75 +262,5 @@ fn correct_arrival_times(
         let offset = i64::from(ticks.max(0)) * SECOND / i64::from(get_clock_rate(kind));
         frame.first_arrival_time =
             clock.to_local_time(last_arrival.read_time.min(earliest_time + offset));
-    }
-}
-
-impl Driver {
-    pub fn receive_rtp_inputs(&mut self) {
-        for kind in MediaKind::ALL {
-            let is_selected = self
-                .inputs
-                .requested_media
-                .is_some_and(|media| media.contains(kind))
-                && !self.inputs.by_kind[kind as usize].is_captured;
-            let Some(input) = self.inputs.get_rtp_input(kind) else {
-                continue;
-            };
-            let grant = self
-                .views
-                .floor
-                .floor_status
-                .grant()
-                .filter(|_| is_selected);
-            let was_refused = input.is_refused();
-            let frames = input.receive_frames(self.clock, grant);
-            if input.is_refused() != was_refused {
-                self.reconcile_inputs();
-            }
-            let result = frames
-                .into_iter()
-                .try_for_each(|frame| self.submit_frame(kind, frame));
-            if let (Err(error), Some(input)) = (result, self.inputs.get_rtp_input(kind)) {
-                input
-                    .admission
-                    .refuse_stream(self.clock.read_time(), error.to_string());
-                self.reconcile_inputs();
-            }
-        }
-        self.announce_screen_stall();
-    }
-
-    fn announce_screen_stall(&mut self) {
-        let Some(input) = self.inputs.get_rtp_input(MediaKind::Screen) else {
-            return;
-        };
-        let now = self.clock.read_time();
-        let is_stalled = input.is_screen_stalled(now);
-        if std::mem::replace(&mut self.inputs.is_stall_announced, is_stalled) != is_stalled {
-            self.station.set_screen_stalled(now, is_stalled);
-        }
-    }
-
-    pub fn check_inputs(&mut self, now: LocalTime) {
-        for kind in MediaKind::ALL {
-            let Some(input) = self.inputs.get_rtp_input(kind) else {
-                continue;
-            };
-            let problem_kind = ProblemKind::from_input(kind);
-            let address = input.address;
-            if let Some(error) = input.last_error.take().filter(|_| !input.is_refused()) {
-                self.diagnosis.report_incident(
-                    now,
-                    problem_kind,
-                    format!("rtp://{address}: {error}"),
-                );
-            } else if let Some(problem) = input.describe_problem(now) {
-                self.diagnosis.report_problem(
-                    now,
-                    problem_kind,
-                    format!("rtp://{address}: {problem}"),
-                );
-            }
-        }
     }
 }

@@ -1,8 +1,6 @@
 //! Converts the kernel's receive timestamps, which are on the wall clock, to host time.
 
-use lectern_trace::{MILLISECOND, Micros, read_observer_clock};
-
-use crate::clock::read_wall_clock;
+use crate::clock::{MILLISECOND, Micros, read_host_clock, read_wall_clock};
 
 /// Time that a datagram may take from the kernel's timestamp to the socket's queue.
 pub(super) const QUEUEING_TOLERANCE: Micros = 5 * MILLISECOND;
@@ -55,9 +53,9 @@ impl ClockReading {
     pub fn read() -> Self {
         let mut attempt_count = 0;
         loop {
-            let start_time = read_observer_clock();
+            let start_time = read_host_clock();
             let wall_time = read_wall_clock();
-            let host_time = read_observer_clock();
+            let host_time = read_host_clock();
             attempt_count += 1;
             if host_time - start_time < MIN_STEP / 2 || attempt_count == MAX_READING_ATTEMPT_COUNT {
                 return Self {
@@ -156,9 +154,8 @@ fn convert_timestamp(wall_time: i64, before: ClockReading, after: ClockReading) 
 
 #[cfg(test)]
 mod tests {
-    use lectern_trace::SECOND;
-
     use super::*;
+    use crate::clock::SECOND;
 
     /// Returns the true time and the arrival of a datagram every 10 ms of a pause, with
     /// `steps_ms` as pairs of a time and a size.

@@ -4,12 +4,12 @@ use std::net::{IpAddr, SocketAddr};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::{io, mem, ptr};
 
-use lectern_trace::{Micros, SECOND, read_observer_clock};
 use nix::sys::socket::{setsockopt, sockopt};
 use socket2::{Domain, InterfaceIndexOrAddress, Socket, Type};
 
 use super::Interface;
 use super::arrival::{Arrival, Backlog, ClockReading, KernelMetadata, QUEUEING_TOLERANCE};
+use crate::clock::{Micros, SECOND, read_host_clock};
 
 const BATCH_LENGTH: usize = 12;
 /// Holds any UDP datagram. The extra cache lines keep the buffers in different cache sets.
@@ -88,7 +88,7 @@ impl DatagramReceiver {
         let mut drain_time = None;
         for _ in 0..MAX_BATCH_COUNT {
             let mut entries = [Default::default(); BATCH_LENGTH];
-            let start_time = read_observer_clock();
+            let start_time = read_host_clock();
             let count = self.receive_batch(&mut entries);
             let now = ClockReading::read();
             let buffers = self.buffers.chunks_exact_mut(BUFFER_BYTES);

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::Result;
-use lectern_codec::{ContentDescriptor, VideoDecoder, compute_psnr};
+use lectern_codec::{VideoDecoder, compute_psnr};
+use lectern_generator::ContentDescriptor;
 use lectern_trace::{
     CommandSummary, Evidence, Micros, ObserverEvent, ObserverRecord, RunnerEvent, RunnerRecord,
     StationEvent, StationIndex, StationLogReader, hash_content,

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use lectern_bus::{Bus, BusConfig, Delivery, Hub, HubConfig, RelayConfig};
-use lectern_codec::ScreenSettings;
+use lectern_codec::{ScreenContent, ScreenSettings, SlideDirectory};
 use lectern_trace::scenario::Scenario;
 use lectern_trace::{BUS_LOG_FILE_NAME, KEY_FILE_NAME, read_observer_clock};
 
@@ -115,13 +115,8 @@ pub fn run_share(config: &RunConfig, share: Option<&HostShare>) -> Result<()> {
 /// Fails on an unusable image directory, in place of which a station would show generated slides.
 fn validate_events(scenario: &Scenario) -> Result<()> {
     for event in &scenario.events {
-        if let Some(screen) = event.action.screen() {
-            let settings = ScreenSettings {
-                content: screen.to_string().parse()?,
-                ..ScreenSettings::default()
-            };
-            settings
-                .validate()
+        if let Some(ScreenContent::Directory(path)) = event.action.screen() {
+            SlideDirectory::open(path, &ScreenSettings::default())
                 .with_context(|| format!("invalid `screen` at {:?}", event.time))?;
         }
     }

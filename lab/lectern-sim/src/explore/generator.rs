@@ -7,8 +7,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use lectern_trace::scenario::{
-    Action, ChannelSettings, Collision, Link, Profile, Scenario, ScenarioEvent, ScreenContent,
-    ScreenSize, StationSet, StationSettings,
+    Action, ChannelSettings, Collision, Link, PictureSize, Profile, Scenario, ScenarioEvent,
+    ScreenContent, StationSet, StationSettings,
 };
 use lectern_types::limits::{
     MAX_DESCRIPTION_BYTES, MAX_FOCUS_AREA_COUNT, MAX_LABEL_BYTES, MAX_QUESTION_BYTES, SLOT_COUNT,
@@ -326,7 +326,8 @@ impl Generator {
     }
 
     fn draw_screen_change(&mut self) -> Action {
-        let sizes = [(1920, 1080), (801, 1003)].map(|(width, height)| ScreenSize { width, height });
+        let sizes =
+            [(1920, 1080), (801, 1003)].map(|(width, height)| PictureSize { width, height });
         Action::SetScreen {
             screen: self.draw_optional(0.8, Self::draw_screen_content),
             size: self.draw_optional(0.2, |generator| generator.choose_uniform(&sizes)),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use lectern_types::MediaSet;
 use serde::{Deserialize, Serialize};
 
-use super::{ScreenContent, ScreenSize, seconds};
+use super::{PictureSize, ScreenContent, seconds};
 
 /// One `[[event]]` table.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -78,7 +78,7 @@ pub enum Action {
         /// The content.
         screen: Option<ScreenContent>,
         /// The dimensions.
-        size: Option<ScreenSize>,
+        size: Option<PictureSize>,
         /// Mean time between slide changes.
         slide_s: Option<f64>,
     },

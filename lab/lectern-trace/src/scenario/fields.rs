@@ -47,7 +47,12 @@ impl<'a> Table<'a> {
     pub fn parse(text: &'a str) -> Result<Self> {
         let entries = DeTable::parse(text).map_err(|cause| {
             let offset = cause.span().map_or(0, |span| span.start);
-            let mut error = build_error(text, offset, "", crate::describe_toml_error(text, &cause));
+            let mut error = build_error(
+                text,
+                offset,
+                "",
+                lectern_types::describe_toml_error(text, cause.span(), cause.message()),
+            );
             let line = text.lines().nth(error.line_number - 1).unwrap_or_default();
             let key: String = line.chars().take_while(|&c| c != '=').take(40).collect();
             error.key = key.trim().into();

@@ -5,7 +5,6 @@ mod channel;
 mod content;
 mod fields;
 mod parse;
-mod screen;
 mod seconds;
 mod step;
 mod task;
@@ -25,7 +24,7 @@ pub use action::{Action, Link, ScenarioEvent, StationSet};
 pub use channel::{Bounds, ChannelSettings, Collision, Profile};
 pub use content::StationSetup;
 pub use fields::ScenarioError;
-pub use screen::{ScreenContent, ScreenSettings, ScreenSize};
+pub use lectern_types::{PictureSize, ScreenContent, ScreenSettings};
 pub use step::{Refusal, Step, TimedStep, build_removal_command};
 pub use timeline::Timeline;
 

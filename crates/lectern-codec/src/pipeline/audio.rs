@@ -1,0 +1,82 @@
+//! Sound, encoded as Opus.
+
+use bytes::Bytes;
+use lectern_types::{InputFrame, LocalTime};
+use opus_rs::{Application, OpusEncoder};
+
+use crate::{
+    AUDIO_FRAME_DURATION, AudioSamples, Capture, CodecError, Pipeline, SAMPLE_RATE, Source,
+};
+
+const FRAME_SAMPLE_COUNT: usize = size_of::<AudioSamples>() / size_of::<f32>();
+const BITRATE_BPS: i32 = 64_000;
+const MAX_OPUS_PACKET_BYTES: usize = 1276;
+
+/// Mono audio in 10 ms Opus frames at a constant 64 kbit/s.
+pub struct AudioPipeline {
+    source: Box<dyn Source<AudioSamples>>,
+    encoder: Box<OpusEncoder>,
+    rtp_timestamp: u32,
+}
+
+impl AudioPipeline {
+    /// Creates a pipeline whose RTP timestamps count the samples of `source`.
+    pub fn new(source: Box<dyn Source<AudioSamples>>) -> Result<Self, CodecError> {
+        let mut encoder = Box::new(
+            OpusEncoder::new(SAMPLE_RATE as i32, 1, Application::Audio).map_err(convert_error)?,
+        );
+        encoder.bitrate_bps = BITRATE_BPS;
+        encoder.use_cbr = true;
+        Ok(Self {
+            source,
+            encoder,
+            rtp_timestamp: 0,
+        })
+    }
+}
+
+impl Pipeline for AudioPipeline {
+    fn get_next_capture_time(&self) -> Option<LocalTime> {
+        Some(self.source.get_next_capture_time()? + AUDIO_FRAME_DURATION)
+    }
+
+    /// Does nothing, because reading a frame takes only microseconds.
+    fn render(&mut self) -> Result<(), CodecError> {
+        Ok(())
+    }
+
+    fn encode(&mut self) -> Result<Capture, CodecError> {
+        let (rtp_timestamp, samples) = (self.rtp_timestamp, self.source.read_media());
+        let capture = self.skip();
+        let mut packet = [0; MAX_OPUS_PACKET_BYTES];
+        let length = self
+            .encoder
+            .encode(&samples?, FRAME_SAMPLE_COUNT, &mut packet)
+            .map_err(convert_error)?;
+        let frame = InputFrame {
+            capture_time: capture.time,
+            rtp_timestamp,
+            data: Bytes::copy_from_slice(&packet[..length]),
+            is_discardable: true,
+            ..InputFrame::default()
+        };
+        Ok(Capture {
+            frame: Some(frame),
+            ..capture
+        })
+    }
+
+    fn skip(&mut self) -> Capture {
+        let time = self.source.get_next_capture_time().unwrap_or_default();
+        self.source.advance();
+        self.rtp_timestamp = self.rtp_timestamp.wrapping_add(FRAME_SAMPLE_COUNT as u32);
+        Capture::without_frame(time)
+    }
+
+    /// Does nothing, because every audio frame is usable alone.
+    fn request_keyframe(&mut self, _now: LocalTime) {}
+}
+
+fn convert_error(message: &str) -> CodecError {
+    CodecError::Encode(format!("Opus: {message}"))
+}

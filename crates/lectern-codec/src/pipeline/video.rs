@@ -1,0 +1,89 @@
+//! A camera, encoded as H.264.
+
+use std::sync::Arc;
+
+use lectern_types::{LocalTime, MediaRates};
+
+use crate::encoding::VideoEncoder;
+use crate::{Capture, CodecError, Picture, Pipeline, Source, VideoReferences};
+
+/// Camera video with temporal layers at the video rate.
+pub struct VideoPipeline {
+    source: Box<dyn Source<Arc<Picture>>>,
+    /// The encoder for the size of the last picture.
+    encoder: Option<VideoEncoder>,
+    start: LocalTime,
+    rates: MediaRates,
+    references: VideoReferences,
+    rendered_picture: Option<Result<Arc<Picture>, CodecError>>,
+}
+
+impl VideoPipeline {
+    /// Creates a pipeline whose RTP timestamps count from `start`.
+    pub fn new(
+        source: Box<dyn Source<Arc<Picture>>>,
+        start: LocalTime,
+        rates: MediaRates,
+        references: VideoReferences,
+    ) -> Self {
+        Self {
+            source,
+            encoder: None,
+            start,
+            rates,
+            references,
+            rendered_picture: None,
+        }
+    }
+}
+
+impl Pipeline for VideoPipeline {
+    fn get_next_capture_time(&self) -> Option<LocalTime> {
+        self.source.get_next_capture_time()
+    }
+
+    fn render(&mut self) -> Result<(), CodecError> {
+        if self.rendered_picture.is_none() && self.get_next_capture_time().is_some() {
+            self.rendered_picture = Some(self.source.read_media());
+        }
+        Ok(())
+    }
+
+    fn encode(&mut self) -> Result<Capture, CodecError> {
+        self.render()?;
+        let picture = self.rendered_picture.take();
+        let capture = self.skip();
+        let Some(picture) = picture.transpose()? else {
+            return Ok(capture);
+        };
+        let size = picture.get_size();
+        let encoder = match &mut self.encoder {
+            Some(encoder) if encoder.get_size() == size => encoder,
+            encoder => encoder.insert(VideoEncoder::new(
+                size,
+                self.rates.video_kbps,
+                self.references,
+            )?),
+        };
+        let frame = encoder.encode(&picture)?;
+        Ok(Capture::from_picture(
+            self.start,
+            capture.time - self.start,
+            frame,
+            picture,
+        ))
+    }
+
+    fn skip(&mut self) -> Capture {
+        let capture = Capture::without_frame(self.get_next_capture_time().unwrap_or(self.start));
+        self.source.advance();
+        self.rendered_picture = None;
+        capture
+    }
+
+    fn request_keyframe(&mut self, _now: LocalTime) {
+        if let Some(encoder) = &mut self.encoder {
+            encoder.request_keyframe();
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! Decodes one image file in bounded memory.
+
+use std::error::Error;
+use std::fs;
+use std::path::Path;
+
+use image::{DynamicImage, ImageDecoder, ImageFormat, ImageReader, RgbaImage};
+use lectern_picture::resize_rgba;
+use zune_jpeg::JpegDecoder;
+use zune_jpeg::zune_core::bytestream::ZCursor;
+use zune_jpeg::zune_core::options::DecoderOptions;
+
+use crate::{CodecError, Picture, PictureSize};
+
+/// The limit of a file's size, and of its pixels both as stored and as RGBA.
+const MAX_IMAGE_BYTES: u64 = 256 << 20;
+/// Bounds the resampling filters, whose size is proportional to a side.
+const MAX_SIDE: u32 = 32_768;
+
+type ImageResult<T> = Result<T, Box<dyn Error + Send + Sync>>;
+
+/// Loads an image upright and over white, scaled down in proportion if it exceeds `bounds`.
+pub fn load_image(path: &Path, bounds: PictureSize) -> Result<Picture, CodecError> {
+    let image = name_file(path, decode_upright(path))?;
+    let original_size = PictureSize::new(image.width(), image.height());
+    let size = original_size.scale_by(original_size.get_fit_factor(bounds).min(1.0));
+    let mut rgba = image.into_raw();
+    composite_over_white(&mut rgba);
+    Ok(Picture::from_rgba(
+        size,
+        &resize_rgba(&rgba, original_size, size),
+    ))
+}
+
+/// Checks the format and the size of an image without decoding it.
+pub(super) fn check_image_header(path: &Path) -> Result<(), CodecError> {
+    name_file(path, open_decoder(path).map(drop))
+}
+
+fn name_file<T>(path: &Path, result: ImageResult<T>) -> Result<T, CodecError> {
+    result.map_err(|cause| CodecError::Image {
+        path: path.to_owned(),
+        cause,
+    })
+}
+
+fn open_decoder(path: &Path) -> ImageResult<(impl ImageDecoder, Option<ImageFormat>)> {
+    let metadata = fs::metadata(path)?;
+    if !metadata.is_file() {
+        return Err("it is not a regular file".into());
+    }
+    if metadata.len() > MAX_IMAGE_BYTES {
+        return Err(format!("the file is larger than {} MiB", MAX_IMAGE_BYTES >> 20).into());
+    }
+    let reader = ImageReader::open(path)?.with_guessed_format()?;
+    let format = reader.format();
+    let decoder = reader.into_decoder()?;
+    let (width, height) = decoder.dimensions();
+    let max_pixel_count =
+        MAX_IMAGE_BYTES / u64::from(decoder.color_type().bytes_per_pixel().max(4));
+    if !(1..=max_pixel_count).contains(&(u64::from(width) * u64::from(height)))
+        || width.max(height) > MAX_SIDE
+    {
+        let megapixels = max_pixel_count / 1_000_000;
+        return Err(format!(
+            "it has {width}x{height} pixels, and the limit is {megapixels} megapixels and {MAX_SIDE} per side"
+        )
+        .into());
+    }
+    Ok((decoder, format))
+}
+
+fn decode_upright(path: &Path) -> ImageResult<RgbaImage> {
+    let (mut decoder, format) = open_decoder(path)?;
+    let describe_damage =
+        |cause: &dyn Error| format!("it is truncated or damaged ({})", cause.to_string().trim());
+    if format == Some(ImageFormat::Jpeg) {
+        check_jpeg_scans(&fs::read(path)?).map_err(|cause| describe_damage(&*cause))?;
+    }
+    let orientation = decoder.orientation()?;
+    let mut image = DynamicImage::from_decoder(decoder).map_err(|cause| describe_damage(&cause))?;
+    image.apply_orientation(orientation);
+    Ok(image.into_rgba8())
+}
+
+/// The `image` crate fills missing or corrupt JPEG data with gray, so a strict decoder reads the
+/// scans first. It is lenient about the headers, where padding bytes do no harm.
+fn check_jpeg_scans(data: &[u8]) -> ImageResult<()> {
+    let options = DecoderOptions::default()
+        .set_max_width(MAX_SIDE as usize)
+        .set_max_height(MAX_SIDE as usize);
+    let mut decoder =
+        JpegDecoder::new_with_options(ZCursor::new(data), options.set_strict_mode(false));
+    decoder.decode_headers()?;
+    decoder.set_options(decoder.options().set_strict_mode(true));
+    decoder.decode()?;
+    Ok(())
+}
+
+fn composite_over_white(rgba: &mut [u8]) {
+    for [color @ .., alpha] in rgba
+        .as_chunks_mut::<4>()
+        .0
+        .iter_mut()
+        .filter(|pixel| pixel[3] < 255)
+    {
+        for channel in color {
+            *channel = 255 - (u16::from(255 - *channel) * u16::from(*alpha) / 255) as u8;
+        }
+    }
+}

@@ -1,0 +1,7 @@
+//! Slides from image files.
+
+mod directory;
+mod image_file;
+
+pub use directory::{SlideDirectory, SlideDirectoryFactory};
+pub use image_file::load_image;

@@ -1,0 +1,216 @@
+//! The reference picture and motion compensation (H.264 clause 8.4.2.2).
+
+use rayon::prelude::*;
+
+use super::macroblock::{MotionVector, Partition, Samples};
+use super::patch_index::PatchIndex;
+use lectern_picture::Picture;
+use lectern_picture::Plane;
+
+/// The vector ranges that levels 3.1 and above allow, in quarter samples.
+const HORIZONTAL_RANGE: std::ops::Range<i16> = -8192..8192;
+const VERTICAL_RANGE: std::ops::Range<i16> = -2048..2048;
+/// The widths and heights, in blocks, of the partitions that have an index.
+const INDEXED_SHAPES: [(usize, usize); 3] = [(4, 4), (2, 4), (2, 2)];
+
+/// A decoded picture, prepared for motion search.
+pub(super) struct Reference {
+    picture: Picture,
+    /// Luma at half-sample offsets to the right, downward, and both.
+    half_sample_planes: [Plane; 3],
+    indexes: Vec<PatchIndex>,
+}
+
+/// A partition at its position in the picture.
+#[derive(Clone, Copy)]
+pub(super) struct Region {
+    /// The luma coordinates of the macroblock.
+    pub origin: (usize, usize),
+    pub partition: Partition,
+}
+
+impl Region {
+    /// Returns the region's top left corner displaced by `vector`, in quarter samples.
+    #[inline]
+    pub fn displace_by(self, vector: MotionVector) -> (isize, isize) {
+        let (x, y) = (
+            self.origin.0 + 4 * self.partition.x,
+            self.origin.1 + 4 * self.partition.y,
+        );
+        (
+            4 * x as isize + isize::from(vector.x),
+            4 * y as isize + isize::from(vector.y),
+        )
+    }
+}
+
+impl Reference {
+    /// Prepares `picture`, whose sides must be whole macroblocks.
+    pub fn new(picture: Picture) -> Self {
+        let luma = &picture.planes[0];
+        let (half_sample_planes, indexes) = rayon::join(
+            || interpolate_half_samples(luma),
+            || {
+                INDEXED_SHAPES
+                    .par_iter()
+                    .map(|&shape| PatchIndex::new(luma, shape))
+                    .collect()
+            },
+        );
+        Self {
+            picture,
+            half_sample_planes,
+            indexes,
+        }
+    }
+
+    /// Returns the index of patches with the shape of `partition`, if there is one.
+    pub fn get_index(&self, partition: Partition) -> Option<&PatchIndex> {
+        self.indexes
+            .iter()
+            .find(|index| index.get_shape() == (partition.width, partition.height))
+    }
+
+    /// Returns whether `vector` is legal and keeps `region` inside the picture.
+    #[inline]
+    pub fn is_reachable(&self, region: Region, vector: MotionVector) -> bool {
+        let (x, y) = region.displace_by(vector);
+        let size = self.picture.get_size();
+        HORIZONTAL_RANGE.contains(&vector.x)
+            && VERTICAL_RANGE.contains(&vector.y)
+            && (0..=4 * size.width as isize - 16 * region.partition.width as isize).contains(&x)
+            && (0..=4 * size.height as isize - 16 * region.partition.height as isize).contains(&y)
+    }
+
+    /// Writes the luma prediction of `region` at a reachable `vector` to rows `stride` apart.
+    #[inline]
+    pub fn predict_luma(
+        &self,
+        region: Region,
+        vector: MotionVector,
+        target: &mut [u8],
+        stride: usize,
+    ) {
+        let (x, y) = region.displace_by(vector);
+        let (x, y) = (x as usize, y as usize);
+        // A quarter sample is the mean of two half-grid samples. On a diagonal they are the two that
+        // lie between full samples in exactly one direction.
+        let (mut first, mut second) = ((x / 2, y / 2), (x.div_ceil(2), y.div_ceil(2)));
+        if (first.0 + first.1).is_multiple_of(2) {
+            std::mem::swap(&mut first.0, &mut second.0);
+        }
+        let sources = [
+            self.get_half_grid_samples(first),
+            self.get_half_grid_samples(second),
+        ];
+        let (source_stride, row_count) = (
+            self.picture.get_size().width as usize,
+            4 * region.partition.height,
+        );
+        match region.partition.width {
+            4 => average_rows::<16>(sources, source_stride, target, stride, row_count),
+            2 => average_rows::<8>(sources, source_stride, target, stride, row_count),
+            _ => average_rows::<4>(sources, source_stride, target, stride, row_count),
+        }
+    }
+
+    /// Returns the samples from position `(x, y)`, in half samples, to the end of their plane.
+    #[inline]
+    fn get_half_grid_samples(&self, (x, y): (usize, usize)) -> &[u8] {
+        let plane = match x % 2 + 2 * (y % 2) {
+            0 => &self.picture.planes[0],
+            phase => &self.half_sample_planes[phase - 1],
+        };
+        &plane.samples[y / 2 * plane.size.width as usize + x / 2..]
+    }
+
+    /// Writes the luma and chroma prediction of `region` at a reachable `vector` into `samples`.
+    pub fn predict_samples(&self, region: Region, vector: MotionVector, samples: &mut Samples) {
+        let partition = region.partition;
+        self.predict_luma(
+            region,
+            vector,
+            &mut samples.luma.as_flattened_mut()[64 * partition.y + 4 * partition.x..],
+            16,
+        );
+        let (x, y) = region.displace_by(vector);
+        let (x_fraction, y_fraction) = (x as u16 % 8, y as u16 % 8);
+        for (plane, square) in self.picture.planes[1..].iter().zip(&mut samples.chroma) {
+            for (row_index, row) in square[2 * partition.y..][..2 * partition.height]
+                .iter_mut()
+                .enumerate()
+            {
+                let [upper, lower] = [y as usize / 8, (y as usize).div_ceil(8)].map(|top| {
+                    let source = plane.get_row(top + row_index);
+                    let pairs = source[x as usize / 8..]
+                        .iter()
+                        .zip(&source[(x as usize).div_ceil(8)..]);
+                    pairs.map(|(&left, &right)| {
+                        (8 - x_fraction) * u16::from(left) + x_fraction * u16::from(right)
+                    })
+                });
+                for (sample, (upper, lower)) in row[2 * partition.x..][..2 * partition.width]
+                    .iter_mut()
+                    .zip(upper.zip(lower))
+                {
+                    *sample = (((8 - y_fraction) * upper + y_fraction * lower + 32) >> 6) as u8;
+                }
+            }
+        }
+    }
+}
+
+#[inline]
+fn average_rows<const WIDTH: usize>(
+    [first, second]: [&[u8]; 2],
+    source_stride: usize,
+    target: &mut [u8],
+    target_stride: usize,
+    row_count: usize,
+) {
+    for row in 0..row_count {
+        let (first, second) = (
+            &first[row * source_stride..][..WIDTH],
+            &second[row * source_stride..][..WIDTH],
+        );
+        let means: [u8; WIDTH] =
+            std::array::from_fn(|x| ((u16::from(first[x]) + u16::from(second[x]) + 1) >> 1) as u8);
+        target[row * target_stride..][..WIDTH].copy_from_slice(&means);
+    }
+}
+
+#[inline]
+fn apply_six_taps(get_tap: impl Fn(usize) -> i32) -> i32 {
+    get_tap(0) + get_tap(5) - 5 * (get_tap(1) + get_tap(4)) + 20 * (get_tap(2) + get_tap(3))
+}
+
+fn interpolate_half_samples(luma: &Plane) -> [Plane; 3] {
+    let (width, height) = (luma.size.width as usize, luma.size.height as usize);
+    let round_sample =
+        |value: i32, shift: u32| ((value + (1 << (shift - 1))) >> shift).clamp(0, 255) as u8;
+    let filter_row = |row: &[i32], shift, target: &mut Vec<u8>| {
+        let padded = [&[row[0]; 2], row, &[row[width - 1]; 3]].concat();
+        target.extend(
+            padded
+                .windows(6)
+                .map(|taps| round_sample(apply_six_taps(|index| taps[index]), shift)),
+        );
+    };
+    let [mut right, mut down, mut diagonal] = [(); 3].map(|()| Vec::with_capacity(width * height));
+    for y in 0..height {
+        let rows: [&[u8]; 6] = std::array::from_fn(|index| {
+            luma.get_row((y + index).saturating_sub(2).min(height - 1))
+        });
+        let full_row: Vec<i32> = rows[2].iter().map(|&sample| sample.into()).collect();
+        let half_row: Vec<i32> = (0..width)
+            .map(|x| apply_six_taps(|index| rows[index][x].into()))
+            .collect();
+        filter_row(&full_row, 5, &mut right);
+        filter_row(&half_row, 10, &mut diagonal);
+        down.extend(half_row.iter().map(|&value| round_sample(value, 5)));
+    }
+    [right, down, diagonal].map(|samples| Plane {
+        size: luma.size,
+        samples,
+    })
+}

@@ -1,0 +1,136 @@
+//! Media that a client, such as the browser console, captures and pushes.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lectern_codec::{LivePicture, Picture};
+use lectern_rtp::{H264Analyzer, H264Error};
+use lectern_types::{InputFrame, LocalTime, MediaKind};
+
+use crate::StationError;
+use crate::driver::Driver;
+use crate::input::ProducerId;
+use crate::shared::Shared;
+
+/// Replaces the configured input of one medium until it is dropped or another one is opened.
+pub struct CaptureInput {
+    shared: Arc<Shared>,
+    producer: ProducerId,
+    analyzer: H264Analyzer,
+}
+
+impl CaptureInput {
+    pub(crate) fn open(shared: Arc<Shared>, kind: MediaKind) -> Self {
+        let producer = shared.access_driver(|driver| {
+            driver.inputs.replace_producer(kind);
+            driver.inputs.lifecycle.reset_source(kind);
+            driver.inputs.by_kind[kind as usize].is_captured = true;
+            driver.reconcile_inputs();
+            driver.inputs.get_producer(kind)
+        });
+        Self {
+            shared,
+            producer,
+            analyzer: H264Analyzer::default(),
+        }
+    }
+
+    /// Sends one Opus packet or one Annex B access unit, if the station is on air with this medium.
+    pub fn push_encoded(
+        &mut self,
+        capture_time: LocalTime,
+        rtp_timestamp: u32,
+        data: &[u8],
+    ) -> Result<(), StationError> {
+        let kind = self.producer.kind;
+        let frame = if kind == MediaKind::Audio {
+            Ok(InputFrame {
+                capture_time,
+                rtp_timestamp,
+                data: Bytes::copy_from_slice(data),
+                ..InputFrame::default()
+            })
+        } else {
+            self.analyzer
+                .analyze_frame(data)
+                .map(|unit| unit.into_frame(capture_time, rtp_timestamp))
+        };
+        self.access_driver(|driver| match frame {
+            Ok(frame) => driver
+                .submit_frame(kind, frame)
+                .map(drop)
+                .map_err(StationError::from_cause),
+            Err(H264Error::MissingReference) => {
+                driver.request_keyframe(kind);
+                Ok(())
+            }
+            Err(error) => Err(StationError::from_cause(error)),
+        })
+    }
+
+    /// Replaces the picture of a shared screen. Another thread encodes it, again for each new grant.
+    pub fn push_picture(
+        &mut self,
+        capture_time: LocalTime,
+        picture: Picture,
+        is_scene_change: bool,
+    ) -> Result<(), StationError> {
+        self.access_driver(|driver| {
+            let kind = self.producer.kind;
+            let input = &mut driver.inputs.by_kind[kind as usize];
+            let is_first = input.pushed_screen.is_none();
+            input
+                .pushed_screen
+                .get_or_insert_default()
+                .push_picture(LivePicture {
+                    capture_time,
+                    picture: Arc::new(picture),
+                    is_scene_change,
+                });
+            if is_first {
+                driver.start_encoder(kind);
+            }
+            Ok(())
+        })
+    }
+
+    /// Applies `operation` unless a later capture has replaced this one.
+    fn access_driver(
+        &self,
+        operation: impl FnOnce(&mut Driver) -> Result<(), StationError>,
+    ) -> Result<(), StationError> {
+        self.shared.access_driver(|driver| {
+            if driver.inputs.is_current(self.producer) {
+                return operation(driver);
+            }
+            let kind = self.producer.kind.as_str();
+            Err(StationError::InvalidInput(format!(
+                "another client has taken over the {kind} input"
+            )))
+        })
+    }
+
+    /// Returns whether no later capture has replaced this one.
+    pub fn is_current(&self) -> bool {
+        self.shared.lock_driver().inputs.is_current(self.producer)
+    }
+
+    /// Returns whether the station has needed a keyframe since the last call.
+    pub fn take_keyframe_request(&mut self) -> bool {
+        let inputs = &mut self.shared.lock_driver().inputs;
+        inputs.is_current(self.producer)
+            && std::mem::take(&mut inputs.by_kind[self.producer.kind as usize].has_keyframe_request)
+    }
+}
+
+impl Drop for CaptureInput {
+    fn drop(&mut self) {
+        self.shared.access_driver(|driver| {
+            if driver.inputs.is_current(self.producer) {
+                driver.inputs.replace_producer(self.producer.kind);
+                driver.inputs.lifecycle.reset_source(self.producer.kind);
+                driver.reconcile_inputs();
+            }
+        });
+    }
+}

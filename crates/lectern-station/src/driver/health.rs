@@ -1,0 +1,81 @@
+//! The periodic health check: lists the problems, and restores sockets and encoders.
+
+use lectern_types::{LocalTime, MediaKind};
+
+use super::Driver;
+use crate::clock::read_host_clock;
+use crate::diagnosis::LinkSample;
+use crate::net::DatagramSender;
+use crate::{ProblemKind, StationStatus};
+
+impl Driver {
+    pub fn get_status(&mut self) -> StationStatus {
+        StationStatus {
+            link: self.station.get_stats(self.clock.read_time()),
+            local_drop_count: self.link.downlink.get_drop_count()
+                + self.link.discarded_datagram_count,
+            recording: self
+                .recorder
+                .as_ref()
+                .map(|recorder| recorder.get_status().into()),
+            problems: self.diagnosis.get_problems(),
+        }
+    }
+
+    pub fn check_health(&mut self, now: LocalTime) {
+        let sample = LinkSample {
+            stats: self.station.get_stats(now),
+            floor_status: self.views.floor.floor_status,
+            silence: now - self.link.last_arrival_time,
+            local_drop_count: self.link.downlink.get_drop_count(),
+        };
+        let link_error = self.link.restore_sockets(sample.silence).err();
+        let heartbeat = self
+            .event_sink
+            .as_mut()
+            .map(|sink| sink.record_heartbeat(read_host_clock(), sample.local_drop_count));
+        let output_socket = self.rtp_output.as_mut().map(|output| &mut output.socket);
+        let failures = [
+            (
+                ProblemKind::Interface,
+                link_error.map(|error| format!("{error:#}")),
+            ),
+            (
+                ProblemKind::Uplink,
+                self.link
+                    .uplink
+                    .as_mut()
+                    .and_then(DatagramSender::take_failure),
+            ),
+            (
+                ProblemKind::RtpOutput,
+                output_socket.and_then(DatagramSender::take_failure),
+            ),
+            (
+                ProblemKind::TraceFile,
+                heartbeat
+                    .and_then(Result::err)
+                    .map(|error| error.to_string()),
+            ),
+        ];
+        for (kind, message) in failures {
+            if let Some(message) = message {
+                self.diagnosis.report_incident(now, kind, message);
+            }
+        }
+        if let Some(recorder) = &self.recorder {
+            recorder.confirm_screens(now, &self.views.floor, &sample.stats);
+            self.diagnosis.check_recording(now, recorder.get_status());
+        }
+        self.check_inputs(now);
+        for kind in MediaKind::ALL {
+            self.start_encoder(kind);
+        }
+        self.diagnosis.check_link(now, sample);
+        if let Some(channel_delay) = self.station.get_channel_delay() {
+            self.diagnosis
+                .check_playout_delay(now, self.playout_delay, channel_delay);
+        }
+        self.diagnosis.expire_problems(now);
+    }
+}

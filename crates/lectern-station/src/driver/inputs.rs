@@ -1,0 +1,133 @@
+//! Runs the producers that are on air, and passes their frames to the protocol.
+
+use std::sync::Weak;
+
+use lectern_codec::Capture;
+use lectern_proto::FrameError;
+use lectern_types::{Command, InputFrame, MediaKind, ScreenSettings};
+
+use super::Driver;
+use crate::clock::read_host_clock;
+use crate::input::{
+    EncoderContext, EncoderControl, EncoderThread, Origin, ProducerId, SourceAction,
+};
+use crate::{ProblemKind, StationError};
+
+impl Driver {
+    /// Announces the requested media that are available, and runs exactly the encoders that are on air.
+    pub fn reconcile_inputs(&mut self) {
+        let available_media = self.inputs.get_available_media();
+        let grant = self.views.floor.floor_status.grant();
+        while let Some(action) = self.inputs.lifecycle.poll_action(available_media, grant) {
+            match action {
+                SourceAction::Announce(media) => self
+                    .station
+                    .handle_command(self.clock.read_time(), Command::RequestFloor(media))
+                    .expect("a floor request is never refused"),
+                SourceAction::Start(kind) | SourceAction::Stop(kind) => self.reset_producer(kind),
+            }
+        }
+    }
+
+    /// A capture or an RTP stream outlasts a grant. An encoder of a configured source does not.
+    fn reset_producer(&mut self, kind: MediaKind) {
+        let input = &self.inputs.by_kind[kind as usize];
+        if input.is_captured {
+            self.request_keyframe(kind);
+        } else if !matches!(input.origin, Origin::Rtp(_)) {
+            self.inputs.replace_producer(kind);
+            self.start_encoder(kind);
+        }
+    }
+
+    /// Starts the encoder of `kind` if it should run and does not, because it is new or has failed.
+    pub fn start_encoder(&mut self, kind: MediaKind) {
+        let encoder = self.inputs.by_kind[kind as usize].encoder.as_ref();
+        if encoder.is_some_and(EncoderThread::is_running) {
+            return;
+        }
+        let sink = self.capture_sink.as_ref().and_then(Weak::upgrade);
+        let Some((source, sink)) = self.inputs.find_source(kind).zip(sink) else {
+            return;
+        };
+        let context = EncoderContext {
+            sink,
+            producer: self.inputs.get_producer(kind),
+            clock: self.clock,
+            rates: self.inputs.rates,
+        };
+        match EncoderThread::spawn(context, source) {
+            Ok(encoder) => self.inputs.by_kind[kind as usize].encoder = Some(encoder),
+            Err(error) => {
+                let name = kind.as_str();
+                self.report_input_incident(
+                    kind,
+                    format!("cannot start a thread for the {name} encoder: {error}"),
+                );
+            }
+        }
+    }
+
+    pub fn set_screen_settings(&mut self, settings: ScreenSettings) -> Result<(), StationError> {
+        self.inputs
+            .set_screen_settings(self.clock.read_time(), settings)
+            .map_err(StationError::from_cause)?;
+        self.reconcile_inputs();
+        Ok(())
+    }
+
+    pub fn submit_capture(&mut self, producer: ProducerId, capture: &Capture) {
+        if !self.inputs.is_current(producer) {
+            return;
+        }
+        let kind = producer.kind;
+        if let Some(sink) = &mut self.event_sink {
+            sink.record_capture(
+                read_host_clock(),
+                kind,
+                self.clock.to_host_time(capture.time),
+                capture,
+            );
+        }
+        if let Some(frame) = capture.frame.clone()
+            && let Err(error) = self.submit_frame(kind, frame)
+        {
+            self.report_input_incident(kind, error);
+        }
+    }
+
+    pub fn request_keyframe(&mut self, kind: MediaKind) {
+        let input = &mut self.inputs.by_kind[kind as usize];
+        input.has_keyframe_request = true;
+        if let Some(encoder) = &input.encoder {
+            encoder.send_control(EncoderControl::RequestKeyframe(self.clock.read_time()));
+        }
+    }
+
+    /// Passes the next frame of the current producer to the protocol.
+    pub fn submit_frame(&mut self, kind: MediaKind, frame: InputFrame) -> Result<(), FrameError> {
+        let input = &mut self.inputs.by_kind[kind as usize];
+        input.has_keyframe |= frame.reference_distance == 0;
+        if !input.has_keyframe {
+            return Ok(());
+        }
+        let result = self
+            .station
+            .handle_frame(self.clock.read_time(), kind, frame.clone());
+        if let Some(sink) = &mut self.event_sink {
+            let capture_time = self.clock.to_host_time(frame.capture_time);
+            let assignment = result.as_ref().ok().copied().flatten();
+            sink.record_input(read_host_clock(), kind, capture_time, &frame, assignment);
+        }
+        match result {
+            Err(FrameError::MissingReference) => Ok(()),
+            result => result.map(drop),
+        }
+    }
+
+    pub fn report_input_incident(&mut self, kind: MediaKind, cause: impl std::fmt::Display) {
+        let now = self.clock.read_time();
+        self.diagnosis
+            .report_incident(now, ProblemKind::from_input(kind), cause.to_string());
+    }
+}

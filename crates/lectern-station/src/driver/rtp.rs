@@ -1,0 +1,75 @@
+//! Passes the frames of RTP inputs to the protocol, and reports their problems.
+
+use lectern_types::{LocalTime, MediaKind};
+
+use super::Driver;
+use crate::ProblemKind;
+
+impl Driver {
+    pub fn receive_rtp_inputs(&mut self) {
+        for kind in MediaKind::ALL {
+            let is_selected = self
+                .inputs
+                .lifecycle
+                .get_requested_media()
+                .is_some_and(|media| media.contains(kind))
+                && !self.inputs.by_kind[kind as usize].is_captured;
+            let Some(input) = self.inputs.get_rtp_input(kind) else {
+                continue;
+            };
+            let grant = self
+                .views
+                .floor
+                .floor_status
+                .grant()
+                .filter(|_| is_selected);
+            let was_refused = input.is_refused();
+            let frames = input.receive_frames(self.clock, grant);
+            if input.is_refused() != was_refused {
+                self.reconcile_inputs();
+            }
+            let result = frames
+                .into_iter()
+                .try_for_each(|frame| self.submit_frame(kind, frame));
+            if let (Err(error), Some(input)) = (result, self.inputs.get_rtp_input(kind)) {
+                input.refuse_stream(self.clock.read_time(), error.to_string());
+                self.reconcile_inputs();
+            }
+        }
+        self.announce_screen_stall();
+    }
+
+    fn announce_screen_stall(&mut self) {
+        let Some(input) = self.inputs.get_rtp_input(MediaKind::Screen) else {
+            return;
+        };
+        let now = self.clock.read_time();
+        let is_stalled = input.is_screen_stalled(now);
+        if std::mem::replace(&mut self.inputs.is_stall_announced, is_stalled) != is_stalled {
+            self.station.set_screen_stalled(now, is_stalled);
+        }
+    }
+
+    pub fn check_inputs(&mut self, now: LocalTime) {
+        for kind in MediaKind::ALL {
+            let Some(input) = self.inputs.get_rtp_input(kind) else {
+                continue;
+            };
+            let problem_kind = ProblemKind::from_input(kind);
+            let address = input.address;
+            if let Some(error) = input.last_error.take().filter(|_| !input.is_refused()) {
+                self.diagnosis.report_incident(
+                    now,
+                    problem_kind,
+                    format!("rtp://{address}: {error}"),
+                );
+            } else if let Some(problem) = input.describe_problem(now) {
+                self.diagnosis.report_problem(
+                    now,
+                    problem_kind,
+                    format!("rtp://{address}: {problem}"),
+                );
+            }
+        }
+    }
+}

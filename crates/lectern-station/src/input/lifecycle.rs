@@ -1,0 +1,114 @@
+//! Decides which sources are announced and which run. The daemon and the simulator share it.
+
+use lectern_types::{Command, GrantId, MediaKind, MediaSet};
+
+/// What the owner of a [`SourceLifecycle`] must do next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SourceAction {
+    /// Request the floor with these media.
+    Announce(MediaSet),
+    /// Start the source, or restart it if it runs, with a keyframe.
+    Start(MediaKind),
+    /// Stop the source.
+    Stop(MediaKind),
+}
+
+/// A source runs while it is requested and available and the station holds a grant. It starts
+/// again for each grant.
+#[derive(Debug, Default)]
+pub struct SourceLifecycle {
+    requested_media: Option<MediaSet>,
+    /// The requested media that are available, as last given to the protocol.
+    announced_media: Option<MediaSet>,
+    /// The grant under which each source runs.
+    grants: [Option<GrantId>; MediaKind::ALL.len()],
+}
+
+impl SourceLifecycle {
+    /// Applies a user's `command`, and returns it if the protocol must execute it too.
+    pub fn handle_command(&mut self, command: Command) -> Option<Command> {
+        match command {
+            Command::RequestFloor(media) => {
+                self.requested_media = Some(media);
+                return None;
+            }
+            Command::ReleaseFloor => self.requested_media = None,
+            _ => {}
+        }
+        Some(command)
+    }
+
+    /// Returns the media that the user asked to send, while a floor request stands.
+    pub fn get_requested_media(&self) -> Option<MediaSet> {
+        self.requested_media
+    }
+
+    /// Returns whether the source of `kind` has been started and not stopped.
+    pub fn is_running(&self, kind: MediaKind) -> bool {
+        self.grants[kind as usize].is_some()
+    }
+
+    /// Records that the source of `kind` was replaced by one that has not been started.
+    pub fn reset_source(&mut self, kind: MediaKind) {
+        self.grants[kind as usize] = None;
+    }
+
+    /// Returns the next action. Call it until `None` after a command or a change of an argument.
+    pub fn poll_action(
+        &mut self,
+        available_media: MediaSet,
+        grant: Option<GrantId>,
+    ) -> Option<SourceAction> {
+        let media = self
+            .requested_media
+            .map(|media| MediaSet::from_bits(media.to_bits() & available_media.to_bits()));
+        if std::mem::replace(&mut self.announced_media, media) != media
+            && let Some(media) = media
+        {
+            return Some(SourceAction::Announce(media));
+        }
+        MediaKind::ALL.into_iter().find_map(|kind| {
+            let grant = grant.filter(|_| media.is_some_and(|media| media.contains(kind)));
+            let previous_grant = std::mem::replace(&mut self.grants[kind as usize], grant);
+            (previous_grant != grant).then_some(match grant {
+                Some(_) => SourceAction::Start(kind),
+                None => SourceAction::Stop(kind),
+            })
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lectern_types::Slot;
+
+    use super::SourceAction::*;
+    use super::*;
+
+    #[test]
+    fn available_sources_run_once_for_each_grant() {
+        let mut lifecycle = SourceLifecycle::default();
+        let (kind, no_media) = (MediaKind::Audio, MediaSet::default());
+        let media = MediaSet::from_iter([kind]);
+        assert_eq!(
+            lifecycle.handle_command(Command::RequestFloor(MediaSet::ALL)),
+            None
+        );
+        for (available_media, nonce, expected) in [
+            (media, None, vec![Announce(media)]),
+            (media, Some(1), vec![Start(kind)]),
+            (media, Some(1), vec![]),
+            (media, Some(2), vec![Start(kind)]),
+            (no_media, Some(2), vec![Announce(no_media), Stop(kind)]),
+            (media, Some(2), vec![Announce(media), Start(kind)]),
+            (media, None, vec![Stop(kind)]),
+        ] {
+            let grant = nonce.map(|nonce| GrantId {
+                slot: Slot::ALL[0],
+                nonce,
+            });
+            let actions = std::iter::from_fn(|| lifecycle.poll_action(available_media, grant));
+            assert_eq!(actions.collect::<Vec<_>>(), expected);
+        }
+    }
+}

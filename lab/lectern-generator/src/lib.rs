@@ -1,0 +1,41 @@
+//! Generated pictures and sound for tests, benchmarks and the demo.
+
+mod camera;
+mod canvas;
+mod clip;
+mod descriptor;
+mod document;
+mod figure;
+mod film;
+mod layer;
+mod prose;
+mod room;
+mod screen;
+mod slide;
+mod sources;
+mod speaker;
+mod speech;
+mod text;
+mod texture;
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+pub use camera::CameraScene;
+pub use clip::{ClipEntry, record_clip};
+pub use descriptor::ContentDescriptor;
+pub use sources::*;
+
+/// Returns an independent generator for each `seed`, `purpose` (at most 16 bytes) and `index`.
+pub(crate) fn create_rng(seed: u64, purpose: &str, index: u64) -> ChaCha8Rng {
+    let mut key = [0; 32];
+    key[..8].copy_from_slice(&seed.to_le_bytes());
+    key[8..16].copy_from_slice(&index.to_le_bytes());
+    key[16..][..purpose.len()].copy_from_slice(purpose.as_bytes());
+    ChaCha8Rng::from_seed(key)
+}
+
+/// Returns a random element of `items`, which must not be empty.
+fn choose_item<T: Copy>(rng: &mut ChaCha8Rng, items: &[T]) -> T {
+    *rand::seq::IndexedRandom::choose(items, rng).expect("items is not empty")
+}

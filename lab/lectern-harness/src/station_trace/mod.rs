@@ -1,0 +1,110 @@
+//! What the lab plugs into a station process: generated media, and the log behind `--trace-file`.
+
+mod file;
+mod meter;
+
+use std::io;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use lectern_codec::Capture;
+use lectern_generator::GeneratedSources;
+use lectern_station::{EventSink, Extensions, Generator, StationOptions};
+use lectern_trace::{Micros, StationLogWriter};
+use lectern_types::{Event, FrameIndex, GrantId, InputFrame, MediaKind};
+use rand::TryRngCore;
+use rand::rngs::OsRng;
+
+use file::TraceFile;
+use meter::MeterThread;
+
+/// Returns the extensions that `--media-seed` and `--trace-file` in `options` select.
+pub fn build_station_extensions(options: &StationOptions) -> Result<Extensions> {
+    let seed = options
+        .media_seed
+        .map_or_else(|| OsRng.try_next_u64(), Ok)?;
+    let mut extensions = Extensions {
+        generator: Generator(Some(Arc::new(GeneratedSources { seed }))),
+        event_sink: None,
+    };
+    if let Some(path) = &options.trace_file {
+        let file = TraceFile::create(path)
+            .with_context(|| format!("cannot create --trace-file {}", path.display()))
+            .map_err(|error| options.locate_error(&["trace_file"], error))?;
+        extensions.event_sink = Some(Box::new(TraceSink {
+            log: StationLogWriter::new(file),
+            meters: Default::default(),
+        }));
+    }
+    Ok(extensions)
+}
+
+struct TraceSink {
+    log: StationLogWriter<TraceFile>,
+    meters: [Option<MeterThread>; MediaKind::ALL.len()],
+}
+
+impl TraceSink {
+    fn record_measurements(&mut self, now: Micros) {
+        for (kind, meter) in MediaKind::ALL.into_iter().zip(&self.meters) {
+            for (rtp_timestamp, psnr_db) in meter.iter().flat_map(MeterThread::iter_results) {
+                self.log.record_psnr(now, kind, rtp_timestamp, psnr_db);
+            }
+        }
+    }
+
+    fn measure_frame(&mut self, kind: MediaKind, capture: &Capture) {
+        let (Some(frame), Some(picture)) = (&capture.frame, &capture.picture) else {
+            return;
+        };
+        let meter = &mut self.meters[kind as usize];
+        if meter.is_none() && frame.reference_distance == 0 {
+            *meter = MeterThread::spawn(kind)
+                .inspect_err(|error| tracing::error!("cannot start the PSNR meter: {error}"))
+                .ok();
+        }
+        if let Some(meter) = meter {
+            meter.submit_frame(frame.clone(), picture.clone());
+        }
+    }
+}
+
+impl EventSink for TraceSink {
+    fn record_event(&mut self, now: Micros, event: &Event) {
+        self.log.record_event(now, event);
+    }
+
+    fn record_capture(
+        &mut self,
+        now: Micros,
+        kind: MediaKind,
+        capture_time: Micros,
+        capture: &Capture,
+    ) {
+        self.record_measurements(now);
+        if let Some(content_id) = &capture.change {
+            self.log.record_screen_change(now, capture_time, content_id);
+        }
+        if capture.frame.is_none() && kind != MediaKind::Screen {
+            self.log.record_skipped_capture(now, kind, capture_time);
+        }
+        self.measure_frame(kind, capture);
+    }
+
+    fn record_input(
+        &mut self,
+        now: Micros,
+        kind: MediaKind,
+        capture_time: Micros,
+        frame: &InputFrame,
+        assignment: Option<(GrantId, FrameIndex)>,
+    ) {
+        self.log
+            .record_input(now, kind, capture_time, frame, assignment);
+    }
+
+    fn record_heartbeat(&mut self, now: Micros, local_drop_count: u64) -> io::Result<()> {
+        self.record_measurements(now);
+        self.log.record_heartbeat(now, local_drop_count)
+    }
+}
