@@ -2,6 +2,8 @@
 
 use std::fs::File;
 use std::io::Write;
+use std::path::PathBuf;
+use std::process::Command;
 use std::thread::sleep;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -19,12 +21,39 @@ const STEP_INTERVAL: Duration = Duration::from_millis(700);
 /// A receiver needs only new packets. A corrupt clock mapping takes 3 s from the step to recover.
 const RECOVERY_LIMITS: [Duration; 2] = [JOIN_LIMIT, Duration::from_millis(1500)];
 
+/// The wall clock of the stations that run with `clock_steps_shim.c`.
+struct SteppedClock {
+    shim_path: PathBuf,
+    step_path: PathBuf,
+    step_file: File,
+}
+
+impl SteppedClock {
+    fn new(network: &TestNetwork) -> Self {
+        let step_path = network.get_path("steps");
+        Self {
+            shim_path: network.build_shim(include_str!("clock_steps_shim.c")),
+            step_file: File::create(&step_path).unwrap(),
+            step_path,
+        }
+    }
+
+    fn attach_to(&self, command: &mut Command) {
+        command.env("LD_PRELOAD", &self.shim_path);
+        command.env("CLOCK_STEP_FILE", &self.step_path);
+    }
+
+    fn apply_step(&mut self, step_ms: i64) {
+        let wall_time = UNIX_EPOCH.elapsed().unwrap().as_micros() as i64;
+        let entry = [wall_time, 1000 * step_ms].map(i64::to_ne_bytes).concat();
+        self.step_file.write_all(&entry).unwrap();
+    }
+}
+
 /// Pauses station `paused_index` once for each list of steps, and checks the audio that follows.
 fn check_steps_in_pauses(paused_index: usize, pauses: &[&[i64]]) {
     let mut network = TestNetwork::start(Profile::Clear, 1);
-    let shim = network.build_shim(include_str!("clock_steps_shim.c"));
-    let step_path = network.get_path("steps");
-    let mut step_file = File::create(&step_path).unwrap();
+    let mut clock = SteppedClock::new(&network);
     let clip = encode_clip(
         &network,
         "testsrc2=s=1280x720:r=30:d=1",
@@ -38,8 +67,7 @@ fn check_steps_in_pauses(paused_index: usize, pauses: &[&[i64]]) {
     let mut stations = [SENDER, RECEIVER].map(|index| {
         let (mut command, console) = network.create_station_command(index, &options[index]);
         if index == paused_index {
-            command.env("LD_PRELOAD", &shim);
-            command.env("CLOCK_STEP_FILE", &step_path);
+            clock.attach_to(&mut command);
         }
         TestStation::start(command, console, &network.get_path(&format!("{index}.log")))
     });
@@ -54,9 +82,7 @@ fn check_steps_in_pauses(paused_index: usize, pauses: &[&[i64]]) {
         station.process.send_signal(Signal::SIGSTOP);
         for step_ms in *steps_ms {
             sleep(STEP_INTERVAL);
-            let wall_time = UNIX_EPOCH.elapsed().unwrap().as_micros() as i64;
-            let entry = [wall_time, 1000 * step_ms].map(i64::to_ne_bytes).concat();
-            step_file.write_all(&entry).unwrap();
+            clock.apply_step(*step_ms);
         }
         sleep(STEP_INTERVAL / 2);
         let resume_time = read_time();
@@ -92,4 +118,35 @@ fn steps_in_a_pause_of_the_receiver_do_not_delay_its_recovery() {
         RECEIVER,
         &[&[-500, 900], &[-10_000, 1000], &[-500, 500], &[500, -500]],
     );
+}
+
+#[test]
+fn wall_clock_steps_interrupt_neither_audio_nor_the_grant() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let mut clock = SteppedClock::new(&network);
+    let input = network.allocate_address();
+    let options = [
+        format!("--audio-input rtp://{input}"),
+        format!("--rtp-output {}", network.rtp_output),
+    ];
+    let stations = [0, 1].map(|index| {
+        let (mut command, console) = network.create_station_command(index, &options[index]);
+        clock.attach_to(&mut command);
+        command.env("CLOCK_STEP_SKIPS_SOCKETS", "1");
+        TestStation::start(command, console, &network.get_path(&format!("{index}.log")))
+    });
+    let grant = stations[0].acquire_floor();
+    let probe = network.start_probe(grant.slot, MediaKind::Audio);
+    let _source = start_timestamped_audio(input);
+    probe.wait_for_frames(read_time(), 100);
+
+    let start_time = read_time();
+    for step_ms in [10_000, -10_000, -10_000] {
+        clock.apply_step(step_ms);
+        sleep(Duration::from_millis(1500));
+    }
+    assert_eq!(check_playout(&probe.wait_for_frames(start_time, 450)), 0);
+    for station in &stations {
+        assert_eq!(station.find_grant("station-0"), Some(grant));
+    }
 }

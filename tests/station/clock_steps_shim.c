@@ -1,5 +1,6 @@
 /* Steps the wall clock of one process and the receive timestamps of its sockets. The file
  * CLOCK_STEP_FILE holds pairs of int64 microseconds: the true wall time of a step, and its size.
+ * If CLOCK_STEP_SKIPS_SOCKETS is set, the timestamps keep the true time.
  */
 
 #define _GNU_SOURCE
@@ -39,7 +40,7 @@ int recvmmsg(int descriptor, struct mmsghdr *messages, unsigned capacity, int fl
     int count = syscall(SYS_recvmmsg, descriptor, messages, capacity, flags, timeout);
     for (int index = 0; index < count; index++) {
         struct cmsghdr *header = CMSG_FIRSTHDR(&messages[index].msg_hdr);
-        if (header && header->cmsg_type == SCM_TIMESTAMPNS) {
+        if (header && header->cmsg_type == SCM_TIMESTAMPNS && !getenv("CLOCK_STEP_SKIPS_SOCKETS")) {
             apply_steps((struct timespec *)CMSG_DATA(header));
         }
     }

@@ -1,6 +1,5 @@
 //! Faults of the host: pauses, wall-clock steps and a small receive buffer.
 
-use std::fs;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::thread::{self, sleep};
@@ -87,38 +86,6 @@ fn no_queued_audio_is_played_after_a_receiver_or_a_sender_was_stopped() {
         let frames = &probe.wait_for_frames(resume_time, 300)[1..];
         assert!(frames[0].last_arrival_time - resume_time <= JOIN_LIMIT);
         assert_eq!(check_playout(frames), 0);
-        assert_eq!(station.find_grant("station-0"), Some(grant));
-    }
-}
-
-#[test]
-fn wall_clock_steps_interrupt_neither_audio_nor_the_grant() {
-    let mut network = TestNetwork::start(Profile::Clear, 1);
-    let shim = network.build_shim(include_str!("wall_clock_shim.c"));
-    let offset_file = fs::File::create(network.get_path("wall-clock-offset")).unwrap();
-    offset_file.set_len(10).unwrap();
-    let input = network.allocate_address();
-    let options = [
-        format!("--audio-input rtp://{input}"),
-        format!("--rtp-output {}", network.rtp_output),
-    ];
-    let stations = [0, 1].map(|index| {
-        let (mut command, console) = network.create_station_command(index, &options[index]);
-        command.env("LD_PRELOAD", &shim);
-        TestStation::start(command, console, &network.get_path(&format!("{index}.log")))
-    });
-    let grant = stations[0].acquire_floor();
-    let probe = network.start_probe(grant.slot, MediaKind::Audio);
-    let _source = start_timestamped_audio(input);
-    probe.wait_for_frames(read_time(), 100);
-
-    let start_time = read_time();
-    for offset_s in [10, 0, -10] {
-        offset_file.set_len((10 + offset_s) as u64).unwrap();
-        sleep(Duration::from_millis(1500));
-    }
-    assert_eq!(check_playout(&probe.wait_for_frames(start_time, 450)), 0);
-    for station in &stations {
         assert_eq!(station.find_grant("station-0"), Some(grant));
     }
 }

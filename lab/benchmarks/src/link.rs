@@ -15,7 +15,7 @@ use lectern_types::{MediaKind, Slot};
 use crate::configuration::Configuration;
 use crate::receiver::StreamReceiver;
 use crate::score::Recording;
-use crate::sender::StreamSender;
+use crate::sender::{Packet, StreamSender};
 
 const POLL_INTERVAL: Duration = Duration::from_micros(200);
 /// A packet enters the uplink this long before the slot is free, so that the slot never idles.
@@ -27,15 +27,6 @@ const SETUP_TIME: Duration = Duration::from_secs(1);
 const DRAIN_TIME: Duration = Duration::from_secs(5);
 /// Every flow has SSRC 0, so on the channel that field carries the stream and flow indices.
 const SSRC_BYTES: Range<usize> = 8..12;
-
-/// An RTP packet from a sender pipeline.
-pub struct Packet {
-    /// The slot index times three, plus the media kind.
-    pub stream_index: u8,
-    pub flow: u8,
-    pub priority: u8,
-    pub data: Vec<u8>,
-}
 
 /// A packet that is due at one station.
 struct Delivery {

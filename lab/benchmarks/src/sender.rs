@@ -11,8 +11,16 @@ use lectern_generator::{CameraScene, ContentDescriptor, create_audio_pipeline, c
 use lectern_types::{LocalTime, MediaKind, MediaRates};
 
 use crate::configuration::StreamSettings;
-use crate::link::Packet;
 use crate::pipeline::{Pipeline, copy_buffer};
+
+/// An RTP packet from a sender pipeline.
+pub struct Packet {
+    /// The slot index times three, plus the media kind.
+    pub stream_index: u8,
+    pub flow: u8,
+    pub priority: u8,
+    pub data: Vec<u8>,
+}
 
 /// A frame as it left the encoder.
 pub struct SentFrame {

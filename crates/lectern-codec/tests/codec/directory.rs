@@ -4,7 +4,9 @@ use std::fs::{self, File};
 use std::path::Path;
 
 use image::codecs::jpeg::JpegEncoder;
-use image::{GrayImage, ImageBuffer, ImageEncoder, Luma, Rgb, RgbImage, Rgba, RgbaImage};
+use image::{
+    GrayImage, ImageBuffer, ImageEncoder, ImageFormat, Luma, Rgb, RgbImage, Rgba, RgbaImage,
+};
 use lectern_codec::{
     Picture, PictureSize, Pipeline, ScreenContent, ScreenSettings, SlideDirectory, VideoDecoder,
 };
@@ -149,6 +151,104 @@ fn a_file_that_becomes_unreadable_is_reported_once_and_the_previous_slide_stays(
         .collect();
     assert_eq!(changes.len(), 2);
     assert!(changes.iter().all(|capture| capture.frame.is_some()));
+}
+
+#[test]
+fn every_ordinary_format_is_shown_whatever_its_extension_claims() {
+    let directory = tempdir().unwrap();
+    let files = [
+        ("1.webp", ImageFormat::WebP),
+        ("2.jfif", ImageFormat::Jpeg),
+        ("3.gif", ImageFormat::Gif),
+        ("4.bmp", ImageFormat::Bmp),
+        ("5.tif", ImageFormat::Tiff),
+        ("6.jpg", ImageFormat::WebP),
+    ];
+    for (index, (name, format)) in (1..).zip(files) {
+        RgbImage::new(16 * index, 32)
+            .save_with_format(directory.path().join(name), format)
+            .unwrap();
+    }
+    let slides = decode_slides(directory.path(), 6);
+    let widths: Vec<u32> = slides.iter().map(|slide| slide.get_size().width).collect();
+    assert_eq!(widths, [16, 32, 48, 64, 80, 96]);
+}
+
+#[test]
+fn an_unsupported_image_is_a_problem_and_the_others_are_shown() {
+    let directory = tempdir().unwrap();
+    GrayImage::new(32, 32)
+        .save(directory.path().join("1.png"))
+        .unwrap();
+    fs::write(directory.path().join("2.HEIC"), "photo").unwrap();
+    let mut pipeline = create_screen(create_settings(directory.path()));
+    assert!(pipeline.encode().unwrap().frame.is_some());
+    let problem = pipeline.get_problem().unwrap();
+    assert!(
+        problem.contains("2.HEIC") && problem.contains("not supported"),
+        "{problem}"
+    );
+}
+
+#[test]
+fn a_truncated_image_of_any_format_stays_off_the_air_and_is_a_problem_meanwhile() {
+    let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(4);
+    let image = draw_random_image(&mut rng, 320, 240);
+    for name in ["a.jpg", "a.png", "a.webp", "a.gif", "a.bmp", "a.tif"] {
+        for percent in [30, 60, 95] {
+            let directory = tempdir().unwrap();
+            let path = directory.path().join(name);
+            image.save(&path).unwrap();
+            let mut pipeline = create_screen(create_settings(directory.path()));
+            let data = fs::read(&path).unwrap();
+            fs::write(&path, &data[..data.len() * percent / 100]).unwrap();
+            assert!(pipeline.encode().is_err(), "{percent}% of {name}");
+            assert!((0..30).all(|_| pipeline.encode().unwrap().frame.is_none()));
+            assert!(pipeline.get_problem().unwrap().contains(name));
+        }
+    }
+}
+
+#[test]
+fn a_jpeg_with_padding_or_a_trailer_is_shown() {
+    let directory = tempdir().unwrap();
+    let path = directory.path().join("1.jpg");
+    RgbImage::new(32, 32).save(&path).unwrap();
+    let mut data = fs::read(&path).unwrap();
+    let table_index = data
+        .windows(2)
+        .position(|marker| marker == [0xff, 0xdb])
+        .unwrap();
+    data.splice(table_index..table_index, [0; 8]);
+    data.extend(b"the video of a motion photo");
+    fs::write(&path, data).unwrap();
+    assert_eq!(decode_slides(directory.path(), 1).len(), 1);
+}
+
+#[test]
+fn an_image_of_too_many_pixels_is_refused_from_its_header() {
+    for (width, height) in [(23_000, 23_000), (40_000, 8)] {
+        let directory = tempdir().unwrap();
+        let file = File::create(directory.path().join("huge.png")).unwrap();
+        let mut encoder = png::Encoder::new(file, width, height);
+        encoder.set_depth(png::BitDepth::One);
+        encoder.set_compression(png::Compression::Fastest);
+        let rows = vec![0; (width / 8 * height) as usize];
+        encoder
+            .write_header()
+            .unwrap()
+            .write_image_data(&rows)
+            .unwrap();
+        let settings = create_settings(directory.path());
+        let message = SlideDirectory::open(directory.path(), &settings)
+            .err()
+            .unwrap()
+            .to_string();
+        assert!(
+            message.contains("huge.png") && message.contains(&format!("{width}x{height}")),
+            "{message}"
+        );
+    }
 }
 
 /// Draws rectangles of flat color, gradients, stripes and noise, to exercise every prediction mode.

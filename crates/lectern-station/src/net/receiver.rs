@@ -17,15 +17,8 @@ const BUFFER_BYTES: usize = 65_536 + 1_472;
 /// Bounds one call, so that a flood cannot starve the timers.
 const MAX_BATCH_COUNT: usize = 1024;
 
-/// The control messages that the socket enables, in the kernel's order.
-#[repr(C)]
-struct ControlMessages {
-    time_header: libc::cmsghdr,
-    time: libc::timespec,
-    /// The kernel omits the second message while its count is zero.
-    drop_count_header: libc::cmsghdr,
-    drop_count: u32,
-}
+/// Room for a timestamp and a drop count with their headers, aligned as a `cmsghdr` must be.
+type ControlBuffer = [libc::cmsghdr; 4];
 
 /// A non-blocking UDP socket with kernel receive timestamps.
 pub struct DatagramReceiver {
@@ -120,7 +113,7 @@ impl DatagramReceiver {
             mem::zeroed::<(
                 Batch<libc::mmsghdr>,
                 Batch<libc::iovec>,
-                Batch<ControlMessages>,
+                Batch<ControlBuffer>,
             )>()
         };
         for (index, buffer) in self.buffers.chunks_exact_mut(BUFFER_BYTES).enumerate() {
@@ -130,7 +123,7 @@ impl DatagramReceiver {
             header.msg_iov = &raw mut vectors[index];
             header.msg_iovlen = 1;
             header.msg_control = (&raw mut messages[index]).cast();
-            header.msg_controllen = size_of::<ControlMessages>() as _;
+            header.msg_controllen = size_of::<ControlBuffer>() as _;
         }
         // SAFETY: Each header points to its own live buffers of the stated lengths.
         let result = unsafe {
@@ -146,13 +139,11 @@ impl DatagramReceiver {
         // An unconnected, non-blocking socket fails only when its queue is empty.
         let count = usize::try_from(result).unwrap_or(0);
         for (index, entry) in entries[..count].iter_mut().enumerate() {
-            let time = messages[index].time;
-            let wall_time = time.tv_sec as Micros * SECOND + time.tv_nsec as Micros / 1000;
-            let metadata = KernelMetadata {
-                wall_time,
-                drop_count: messages[index].drop_count,
-            };
-            *entry = (headers[index].msg_len as usize, metadata);
+            let header = &headers[index];
+            // SAFETY: The kernel has filled the header's control buffer, which is still alive.
+            *entry = (header.msg_len as usize, unsafe {
+                read_metadata(&header.msg_hdr)
+            });
         }
         count
     }
@@ -179,6 +170,35 @@ impl DatagramReceiver {
     pub fn get_buffer_bytes(&self) -> usize {
         self.socket.recv_buffer_size().unwrap_or(0)
     }
+}
+
+/// Reads the control messages of a received datagram. The kernel omits a drop count of zero.
+///
+/// # Safety
+///
+/// `header` must describe a live control buffer that the kernel has filled.
+unsafe fn read_metadata(header: &libc::msghdr) -> KernelMetadata {
+    let mut metadata = KernelMetadata::default();
+    // SAFETY: The macros stay inside the buffer, and each payload has the type that its header names.
+    unsafe {
+        let mut next_message = libc::CMSG_FIRSTHDR(header);
+        while let Some(message) = next_message.as_ref() {
+            let data = libc::CMSG_DATA(next_message);
+            match (message.cmsg_level, message.cmsg_type) {
+                (libc::SOL_SOCKET, libc::SCM_TIMESTAMPNS) => {
+                    let time = data.cast::<libc::timespec>().read_unaligned();
+                    metadata.wall_time =
+                        time.tv_sec as Micros * SECOND + time.tv_nsec as Micros / 1000;
+                }
+                (libc::SOL_SOCKET, libc::SO_RXQ_OVFL) => {
+                    metadata.drop_count = data.cast::<u32>().read_unaligned()
+                }
+                _ => {}
+            }
+            next_message = libc::CMSG_NXTHDR(header, next_message);
+        }
+    }
+    metadata
 }
 
 impl AsFd for DatagramReceiver {

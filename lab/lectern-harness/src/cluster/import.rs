@@ -10,7 +10,7 @@ use lectern_trace::{
     StationLogReader, StationLogWriter, get_station_log_path,
 };
 
-use crate::run::RunnerLog;
+use crate::runner_log::RunnerLog;
 
 pub fn import_evidence(
     mirror_directory: &Path,

@@ -22,7 +22,7 @@ use lectern_trace::{
 use serde::{Deserialize, Serialize};
 
 use crate::RunConfig;
-use crate::run::RunnerLog;
+use crate::runner_log::RunnerLog;
 use clock::{ClockSample, HostClock};
 use mirror::{Chunk, LogTail};
 

@@ -7,7 +7,6 @@ mod worker;
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::path::PathBuf;
 use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
@@ -22,31 +21,18 @@ use crate::cluster::{Cluster, JOIN_TIMEOUT};
 use crate::host::{StealMeter, raise_open_file_limit};
 use crate::observer::Observers;
 use crate::prefault::PrefaultedMemory;
+use crate::runner_log::RunnerLog;
 use crate::stop::StopSignal;
 use crate::{
-    HostRequirement, HostShare, Interrupt, PortAllocator, Priority, ProcessGroup, Scheduling,
-    StationLauncher, StationPorts, claim_output_directory,
+    HostRequirement, HostShare, Interrupt, PortAllocator, Priority, ProcessGroup, RunConfig,
+    Scheduling, StationLauncher, StationPorts, claim_output_directory,
 };
 use context::RunContext;
-pub use context::RunnerLog;
 use scheduler::Scheduler;
 use worker::Notice;
 
 const STEAL_WARNING_PERCENT: u64 = 5;
 const FLUSH_INTERVAL: Duration = Duration::from_millis(250);
-
-/// The parameters of [`run_scenario`].
-#[derive(Clone, Debug)]
-pub struct RunConfig {
-    /// The `lectern` binary that runs the stations.
-    pub program: PathBuf,
-    /// The file from which `scenario` was read.
-    pub scenario_path: PathBuf,
-    /// The scenario, with the seed in effect.
-    pub scenario: Scenario,
-    /// Where the evidence is written.
-    pub output_directory: PathBuf,
-}
 
 /// Plays the scenario and writes the evidence. No station outlives the call.
 pub fn run_scenario(config: &RunConfig) -> Result<()> {
