@@ -412,7 +412,10 @@ impl Station {
 
     /// Returns when the next state or media packet is due.
     fn get_next_send_time(&self) -> Option<LocalTime> {
-        let is_on_air = matches!(self.floor_view.floor_status, FloorStatus::OnAir(_));
+        let is_on_air = matches!(
+            self.floor_view.floor_status,
+            FloorStatus::OnAir(_) | FloorStatus::Blind(_)
+        );
         let (_, sender) = self.sender.as_ref().filter(|_| is_on_air)?;
         let due_time = sender
             .poll_timeout()
@@ -433,9 +436,13 @@ impl Station {
         let permit = self
             .floor
             .get_send_permit(now)
-            .filter(|permit| !permit.is_blind && now >= self.uplink.get_next_send_time())?;
+            .filter(|_| now >= self.uplink.get_next_send_time())?;
         let grant = permit.grant;
-        if let Some(body) = self.state.poll_body(now) {
+        sender.set_thinned(now, permit.is_blind);
+        let state_time = self.state.get_next_send_time().max(now);
+        if state_time <= sender.poll_send_horizon(now)
+            && let Some(body) = self.state.poll_body(state_time)
+        {
             self.body_buffer = body;
             return Some((grant, PacketKind::State));
         }

@@ -72,14 +72,30 @@ impl AudioQueue {
             .min()
     }
 
-    /// Appends an audio body if a copy is due, and returns whether it did.
+    /// Returns the last useful send time of the oldest frame.
+    pub fn get_deadline(&self) -> Option<LocalTime> {
+        let frames = self.frames.iter();
+        frames
+            .map(|queued| queued.copy_times[COPY_TOLERANCES.len() - 1])
+            .min()
+    }
+
+    /// Makes the remaining copies of every queued frame due at `now`.
+    pub fn start_burst(&mut self, now: LocalTime) {
+        for queued in &mut self.frames {
+            queued.copy_times.fill(now);
+        }
+    }
+
+    /// Appends an audio body if a copy was due by `due_time`, and returns whether it did.
     pub fn write_packet(
         &mut self,
         now: LocalTime,
+        due_time: LocalTime,
         header: AudioHeader,
         body: &mut Vec<u8>,
     ) -> bool {
-        if self.get_due_time().is_none_or(|due_time| now < due_time) {
+        if self.get_due_time().is_none_or(|time| due_time < time) {
             return false;
         }
         self.remove_finished_frames(now);
@@ -93,8 +109,8 @@ impl AudioQueue {
                 age: now - queued.frame.capture_time,
                 data: &queued.frame.data,
             };
-            let is_due =
-                queued.copy_times[queued.sent_count] <= now + COPY_TOLERANCES[queued.sent_count];
+            let is_due = queued.copy_times[queued.sent_count]
+                <= due_time + COPY_TOLERANCES[queued.sent_count];
             if is_due && body.len() + entry.get_encoded_length() <= body_start + MAX_BODY_BYTES {
                 entry.write(body);
                 queued.sent_count += 1;

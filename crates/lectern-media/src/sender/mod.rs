@@ -7,6 +7,7 @@ mod protection;
 mod repair;
 mod scheduler;
 mod stream;
+mod thinning;
 
 use std::time::Duration;
 
@@ -20,6 +21,7 @@ use self::activity::{ActivityTracker, ScreenActivity};
 use self::audio::AudioQueue;
 use self::scheduler::{Scheduler, Selection};
 use self::stream::StreamQueue;
+use self::thinning::{MAX_BURST_INTERVAL, ThinScheduler};
 use crate::config::DEFAULT_CHANNEL_DELAY;
 use crate::{FrameError, LinkEstimate, MediaConfig};
 
@@ -28,6 +30,11 @@ const SCREEN: usize = 1;
 
 /// Time without sending after which receivers may have output another grant's frames.
 const MAX_SUSPENSION: Duration = Duration::from_secs(3);
+
+/// Time of thinning after which a keyframe is cheaper than the frames that were not sent.
+const MAX_THINNED_BACKLOG: Duration = Duration::from_millis(500);
+/// Time that a burst's audio packets take. It adds to the margin of a single packet.
+const BURST_AUDIO_DURATION: Duration = Duration::from_millis(6);
 
 type Streams = [StreamQueue; STREAM_COUNT];
 
@@ -43,6 +50,8 @@ pub struct MediaSender {
     streams: Streams,
     activity: ActivityTracker,
     scheduler: Scheduler,
+    /// Replaces `scheduler` while the stream is thinned.
+    thin_scheduler: Option<ThinScheduler>,
     repair_seed: u16,
     /// When the newest video or screen packet was sent.
     symbol_time: Option<LocalTime>,
@@ -62,6 +71,7 @@ impl MediaSender {
             streams: SYMBOL_STREAMS.map(|_| StreamQueue::new(seed >> 32)),
             activity: ActivityTracker::new(config.slot_rate_kbps, now),
             scheduler: Scheduler::new(config.slot_rate_kbps),
+            thin_scheduler: None,
             repair_seed: 0,
             symbol_time: None,
         }
@@ -75,6 +85,27 @@ impl MediaSender {
     /// Sets what the station measured on its downlink.
     pub fn set_link_estimate(&mut self, link: LinkEstimate) {
         self.link = link;
+    }
+
+    /// Switches between the full stream and a thinned one, which has only audio and the screen.
+    pub fn set_thinned(&mut self, now: LocalTime, is_thinned: bool) {
+        if is_thinned {
+            let packet_interval = self.scheduler.packet_interval;
+            self.thin_scheduler
+                .get_or_insert_with(|| ThinScheduler::new(now, packet_interval));
+        } else if let Some(scheduler) = self.thin_scheduler.take() {
+            self.streams[SCREEN].pinned_index = None;
+            if now - scheduler.start_time > MAX_THINNED_BACKLOG {
+                self.request_keyframes(now);
+            }
+        }
+    }
+
+    /// Returns the due time up to which other packets may be sent at `now`. A thinned stream takes
+    /// those into its current burst that would otherwise fall between two bursts.
+    pub fn poll_send_horizon(&mut self, now: LocalTime) -> LocalTime {
+        let burst_time = self.update_burst(now);
+        burst_time.map_or(now, |time| time + MAX_BURST_INTERVAL)
     }
 
     /// Returns the scene of the newest screen frame.
@@ -146,23 +177,29 @@ impl MediaSender {
     }
 
     /// Appends the most urgent packet body to `body`. Call it whenever the slot has room, and give
-    /// the packet the send time `now`. It always yields a packet while video or a screen is active.
+    /// the packet the send time `now`. It always yields a packet while video or a screen is active,
+    /// unless the stream is thinned.
     pub fn poll_packet(&mut self, now: LocalTime, body: &mut Vec<u8>) -> Option<PacketKind> {
         let header = AudioHeader {
             codec: Codec::OPUS,
             max_delay: self.link.get_max_delay(),
         };
-        if self.audio.write_packet(now, header, body) {
+        let audio_due_time = self.update_burst(now).unwrap_or(now);
+        if self.audio.write_packet(now, audio_due_time, header, body) {
             return Some(PacketKind::Audio);
         }
         for stream in &mut self.streams {
             stream.remove_superseded_frames(now);
         }
-        let activity = self.activity.get_activity(now);
-        let stream = match self
-            .scheduler
-            .select_packet(now, activity, &mut self.streams)?
-        {
+        let selection = match &mut self.thin_scheduler {
+            Some(scheduler) => scheduler.select_packet(&mut self.streams),
+            None => {
+                let activity = self.activity.get_activity(now);
+                self.scheduler
+                    .select_packet(now, activity, &mut self.streams)
+            }
+        };
+        let stream = match selection? {
             Selection::Source { stream, position } => {
                 self.streams[stream].frames[position].write_next_source(now, body);
                 stream
@@ -181,16 +218,41 @@ impl MediaSender {
     fn detect_suspension(&mut self, now: LocalTime) {
         let previous_time = self.symbol_time.replace(now);
         if previous_time.is_some_and(|time| now - time > MAX_SUSPENSION) {
-            let streams = self.streams.iter_mut();
-            for stream in streams.filter(|stream| !stream.frames.is_empty()) {
-                stream.request_keyframe(now);
-            }
+            self.request_keyframes(now);
         }
     }
 
-    /// Returns when the next audio packet is due. The time may be in the past.
+    fn request_keyframes(&mut self, now: LocalTime) {
+        let streams = self.streams.iter_mut();
+        for stream in streams.filter(|stream| !stream.frames.is_empty()) {
+            stream.request_keyframe(now);
+        }
+    }
+
+    /// Starts a thinned stream's next burst if it is due, and returns when the current one began.
+    fn update_burst(&mut self, now: LocalTime) -> Option<LocalTime> {
+        let is_due = self.get_burst_due_time()? <= now;
+        let scheduler = self.thin_scheduler.as_mut()?;
+        if is_due {
+            self.audio.start_burst(now);
+            scheduler.start_burst(now, &mut self.streams[SCREEN]);
+        }
+        Some(scheduler.burst_time)
+    }
+
+    /// No earlier copy backs up a burst's audio, so its margin covers the jitter and the equal
+    /// uncertainty of a receiver's clock.
+    fn get_burst_due_time(&self) -> Option<LocalTime> {
+        let scheduler = self.thin_scheduler.as_ref()?;
+        let jitter = self.link.get_max_delay().saturating_sub(self.channel_delay);
+        let margin = 2 * jitter + BURST_AUDIO_DURATION;
+        Some(scheduler.get_burst_due_time(self.audio.get_deadline().map(|time| time - margin)))
+    }
+
+    /// Returns when the next audio packet or burst is due. The time may be in the past.
     pub fn poll_timeout(&self) -> Option<LocalTime> {
-        self.audio.get_due_time()
+        self.get_burst_due_time()
+            .or_else(|| self.audio.get_due_time())
     }
 
     /// Returns a kind whose source must supply a keyframe.

@@ -48,7 +48,7 @@ pub(super) enum Selection {
 #[derive(Debug)]
 pub(super) struct Scheduler {
     /// Mean time between symbol packets.
-    packet_interval: Duration,
+    pub packet_interval: Duration,
     fill_count: u64,
 }
 

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use lectern_fec::MAX_WINDOW_SPAN;
-use lectern_types::LocalTime;
+use lectern_types::{FrameIndex, LocalTime};
 use lectern_wire::media::FrameHeader;
 
 use super::activity::ScreenActivity;
@@ -28,6 +28,8 @@ const KEYFRAME_REQUEST_INTERVAL: Duration = Duration::from_millis(300);
 #[derive(Debug)]
 pub(super) struct StreamQueue {
     pub frames: VecDeque<QueuedFrame>,
+    /// A frame that is retained with its chain although it may be superseded.
+    pub pinned_index: Option<FrameIndex>,
     /// The sequence number at which the source started.
     start_sequence: u64,
     next_sequence: u64,
@@ -39,6 +41,7 @@ impl StreamQueue {
     pub fn new(first_sequence: u64) -> Self {
         Self {
             frames: VecDeque::new(),
+            pinned_index: None,
             start_sequence: first_sequence,
             next_sequence: first_sequence,
             has_keyframe_request: false,
@@ -97,7 +100,7 @@ impl StreamQueue {
         if frame.is_keyframe() {
             return Ok(());
         }
-        let keyframe_position = self.frames.iter().rposition(QueuedFrame::is_keyframe);
+        let keyframe_position = self.find_newest_keyframe();
         let reference_position = self.find_reference(&frame.header, self.frames.len());
         let positions = keyframe_position.zip(reference_position);
         let Some((keyframe_position, _)) = positions.filter(|&(keyframe, reference)| {
@@ -136,9 +139,19 @@ impl StreamQueue {
         let is_boundary = |&position: &usize| {
             self.frames[position].is_keyframe() && self.frames[position - 1].send_deadline < now
         };
-        if let Some(position) = (1..self.frames.len()).rfind(is_boundary) {
+        let pinned_position = self.pinned_index.and_then(|index| {
+            self.frames
+                .iter()
+                .position(|frame| frame.header.index == index)
+        });
+        let end = pinned_position.map_or(self.frames.len(), |position| position + 1);
+        if let Some(position) = (1..end).rfind(is_boundary) {
             self.frames.drain(..position);
         }
+    }
+
+    pub fn find_newest_keyframe(&self) -> Option<usize> {
+        self.frames.iter().rposition(QueuedFrame::is_keyframe)
     }
 
     /// Returns the position, before `end`, of the frame that `header` references.
@@ -149,10 +162,15 @@ impl StreamQueue {
 
     /// Iterates from the frame at `position` back through its references to the keyframe.
     pub fn get_chain(&self, position: usize) -> impl Iterator<Item = &QueuedFrame> {
+        self.get_chain_positions(position)
+            .map(|position| &self.frames[position])
+    }
+
+    /// Iterates over the positions of the frames of [`Self::get_chain`].
+    pub fn get_chain_positions(&self, position: usize) -> impl Iterator<Item = usize> {
         iter::successors(Some(position), |&position| {
             self.find_reference(&self.frames[position].header, position)
         })
-        .map(|position| &self.frames[position])
     }
 
     /// Iterates over the source symbols in `sequences`, which starts at the start of a frame.

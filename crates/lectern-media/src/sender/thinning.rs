@@ -1,0 +1,174 @@
+//! Sends audio and the screen in few packets, for a holder that may collide with a successor.
+//!
+//! A packet destroys the successor's packets at both of its ends, so all packets go back to back
+//! in short bursts. `journal/blind-stream.md` compares this with other schedules.
+
+use std::time::Duration;
+
+use lectern_types::{FrameIndex, LocalTime};
+
+use super::repair::RepairWindow;
+use super::scheduler::Selection;
+use super::stream::StreamQueue;
+use super::{SCREEN, Streams};
+use crate::link::DESIGN_LOSS_RATE;
+
+/// The longest time between two bursts.
+pub(super) const MAX_BURST_INTERVAL: Duration = Duration::from_millis(100);
+/// The shortest one, for audio that has no time to spare.
+const MIN_BURST_INTERVAL: Duration = Duration::from_millis(30);
+/// Bursts are advanced by these times in turn, so that they don't keep hitting a successor's
+/// periodic packets.
+const BURST_ADVANCES_MS: [u64; 7] = [0, 9, 3, 14, 5, 0, 11];
+/// The largest share of the slot that the screen takes.
+const MAX_SCREEN_SHARE: f64 = 0.3;
+/// The time in which a new picture is sent. A receiver may lose one of three within the 2 s limit.
+const TRANSFER_DURATION: Duration = Duration::from_millis(500);
+/// The time in which repair delivers a whole picture to a station that joins.
+const JOIN_DURATION: Duration = Duration::from_millis(1500);
+/// Repair beyond a transfer's mean loss, in standard deviations.
+const DEVIATION_COUNT: f64 = 3.0;
+/// Time before the end of a transfer at which the next one's keyframe is requested.
+const KEYFRAME_LEAD_TIME: Duration = Duration::from_millis(150);
+
+/// Returns the packets that deliver `symbol_count` symbols through random loss.
+fn count_transfer_packets(symbol_count: usize) -> usize {
+    let loss_count = symbol_count as f64 * DESIGN_LOSS_RATE;
+    symbol_count + (loss_count + DEVIATION_COUNT * loss_count.sqrt()).ceil() as usize
+}
+
+/// The schedule of a thinned stream.
+#[derive(Debug)]
+pub(super) struct ThinScheduler {
+    /// When thinning began.
+    pub start_time: LocalTime,
+    /// When the newest burst began.
+    pub burst_time: LocalTime,
+    burst_count: usize,
+    /// The highest rate of screen packets, per second.
+    max_packet_rate: f64,
+    /// The screen packets that the current burst may still take.
+    packet_credit: f64,
+    /// The screen frame whose chain is being sent or repaired.
+    target_index: Option<FrameIndex>,
+    /// The packets that are left in the target's transfer, and its rate per second.
+    transfer_packet_count: usize,
+    transfer_packet_rate: f64,
+}
+
+impl ThinScheduler {
+    pub fn new(now: LocalTime, packet_interval: Duration) -> Self {
+        Self {
+            start_time: now,
+            burst_time: now - MAX_BURST_INTERVAL,
+            burst_count: 0,
+            max_packet_rate: MAX_SCREEN_SHARE / packet_interval.as_secs_f64(),
+            packet_credit: 0.0,
+            target_index: None,
+            transfer_packet_count: 0,
+            transfer_packet_rate: 0.0,
+        }
+    }
+
+    /// Returns when the next burst starts, given the last useful send time of the queued audio.
+    pub fn get_burst_due_time(&self, audio_deadline: Option<LocalTime>) -> LocalTime {
+        let latest_time = self.burst_time + MAX_BURST_INTERVAL;
+        let advance_ms = BURST_ADVANCES_MS[self.burst_count % BURST_ADVANCES_MS.len()];
+        let due_time = audio_deadline.map_or(latest_time, |deadline| deadline.min(latest_time));
+        (due_time - Duration::from_millis(advance_ms)).max(self.burst_time + MIN_BURST_INTERVAL)
+    }
+
+    /// Starts a burst and sets the number of its screen packets.
+    pub fn start_burst(&mut self, now: LocalTime, screen: &mut StreamQueue) {
+        let interval = (now - self.burst_time).min(MAX_BURST_INTERVAL);
+        self.burst_time = now;
+        self.burst_count += 1;
+        let Some(position) = self.update_target(screen) else {
+            self.packet_credit = 0.0;
+            return;
+        };
+        let chain_count = screen
+            .get_chain(position)
+            .map(|frame| frame.get_symbol_count());
+        let mut rate =
+            count_transfer_packets(chain_count.sum()) as f64 / JOIN_DURATION.as_secs_f64();
+        if self.transfer_packet_count > 0 {
+            rate = rate.max(self.transfer_packet_rate);
+        }
+        rate = rate.min(self.max_packet_rate);
+        self.packet_credit = self.packet_credit.fract() + rate * interval.as_secs_f64();
+        let lead_count = self.packet_credit + rate * KEYFRAME_LEAD_TIME.as_secs_f64();
+        let newest = screen.frames.len() - 1;
+        if self.transfer_packet_count as f64 <= lead_count
+            && newest != position
+            && !screen.frames[newest].is_keyframe()
+            && !self.is_affordable(screen, newest)
+        {
+            screen.request_keyframe(now);
+        }
+    }
+
+    /// Returns the next screen packet of the current burst.
+    pub fn select_packet(&mut self, streams: &mut Streams) -> Option<Selection> {
+        if self.packet_credit < 1.0 {
+            return None;
+        }
+        self.packet_credit -= 1.0;
+        let stream = SCREEN;
+        let target = self.update_target(&mut streams[stream])?;
+        self.transfer_packet_count = self.transfer_packet_count.saturating_sub(1);
+        let is_unsent = |&position: &usize| !streams[stream].frames[position].is_sent();
+        let chain = streams[stream].get_chain_positions(target);
+        if let Some(position) = chain.filter(is_unsent).last() {
+            return Some(Selection::Source { stream, position });
+        }
+        let mut window = RepairWindow::default();
+        window.add_chain(streams, stream, target);
+        Some(Selection::Repair { stream, window })
+    }
+
+    /// Starts the next transfer if the current one is complete, and returns the target's position.
+    fn update_target(&mut self, screen: &mut StreamQueue) -> Option<usize> {
+        let mut frames = screen.frames.iter();
+        let current = frames.rposition(|frame| Some(frame.header.index) == self.target_index);
+        if current.is_some() && self.transfer_packet_count > 0 {
+            return current;
+        }
+        let position = self.select_target(screen, current)?;
+        if Some(position) != current {
+            self.target_index = Some(screen.frames[position].header.index);
+            screen.pinned_index = self.target_index;
+            self.transfer_packet_count = count_transfer_packets(count_unsent(screen, position));
+            self.transfer_packet_rate =
+                self.transfer_packet_count as f64 / TRANSFER_DURATION.as_secs_f64();
+        }
+        Some(position)
+    }
+
+    /// Returns the newest frame if one transfer can carry it. Otherwise it skips to the newest
+    /// keyframe, or continues from the `current` target as far as one transfer reaches.
+    fn select_target(&self, screen: &StreamQueue, current: Option<usize>) -> Option<usize> {
+        let newest = screen.frames.len().checked_sub(1)?;
+        let keyframe = screen.find_newest_keyframe()?;
+        Some(match current {
+            _ if self.is_affordable(screen, newest) => newest,
+            Some(current) if current >= keyframe => (current + 1..=newest)
+                .rfind(|&position| self.is_affordable(screen, position))
+                .unwrap_or(newest.min(current + 1)),
+            _ => keyframe,
+        })
+    }
+
+    fn is_affordable(&self, screen: &StreamQueue, position: usize) -> bool {
+        let packet_count = count_transfer_packets(count_unsent(screen, position));
+        packet_count as f64 <= self.max_packet_rate * TRANSFER_DURATION.as_secs_f64()
+    }
+}
+
+/// Returns the number of source symbols that the chain of the frame at `position` still lacks.
+fn count_unsent(screen: &StreamQueue, position: usize) -> usize {
+    let chain = screen.get_chain(position);
+    chain
+        .map(|frame| frame.get_symbol_count() - frame.sent_count)
+        .sum()
+}
