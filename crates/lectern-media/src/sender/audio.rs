@@ -7,7 +7,6 @@ use lectern_types::{FrameIndex, InputFrame, LocalTime};
 use lectern_wire::MAX_BODY_BYTES;
 use lectern_wire::media::{AudioEntry, AudioHeader, MAX_AUDIO_FRAME_BYTES};
 
-use super::thinning::{THINNING, Thinning};
 use crate::FrameError;
 
 const MAX_QUEUED_FRAME_COUNT: usize = 1024;
@@ -77,28 +76,14 @@ impl AudioQueue {
     pub fn get_deadline(&self) -> Option<LocalTime> {
         let frames = self.frames.iter();
         frames
-            .map(|queued| {
-                queued.copy_times
-                    [2 - usize::from(THINNING == Thinning::Overlap && queued.sent_count == 0)]
-            })
+            .map(|queued| queued.copy_times[COPY_TOLERANCES.len() - 1])
             .min()
     }
 
     /// Makes the remaining copies of every queued frame due at `now`.
     pub fn start_burst(&mut self, now: LocalTime) {
         for queued in &mut self.frames {
-            match THINNING {
-                Thinning::Bursts => queued.copy_times.fill(now),
-                Thinning::Overlap if queued.sent_count == 0 => {
-                    queued.sent_count = 1;
-                    queued.copy_times[1] = now;
-                }
-                Thinning::Overlap => {
-                    queued.sent_count = 2;
-                    queued.copy_times[2] = now;
-                }
-                Thinning::Spread => {}
-            }
+            queued.copy_times.fill(now);
         }
     }
 

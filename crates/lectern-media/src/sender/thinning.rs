@@ -13,24 +13,8 @@ use super::stream::StreamQueue;
 use super::{SCREEN, Streams};
 use crate::link::DESIGN_LOSS_RATE;
 
-/// The ways of thinning that `journal/blind-stream.md` compares.
-#[derive(PartialEq)]
-#[allow(dead_code)]
-pub(super) enum Thinning {
-    /// One burst per audio deadline, with three copies of each frame.
-    Bursts,
-    /// Two bursts per audio deadline, with one copy of each frame in each.
-    Overlap,
-    /// The usual audio schedule, and evenly spaced screen packets.
-    Spread,
-}
-pub(super) const THINNING: Thinning = Thinning::Bursts;
-
 /// The longest time between two bursts.
-pub(super) const MAX_BURST_INTERVAL: Duration = Duration::from_millis(match THINNING {
-    Thinning::Spread => 5,
-    _ => 100,
-});
+pub(super) const MAX_BURST_INTERVAL: Duration = Duration::from_millis(100);
 /// The shortest one, for audio that has no time to spare.
 const MIN_BURST_INTERVAL: Duration = Duration::from_millis(30);
 /// Bursts are advanced by these times in turn, so that they don't keep hitting a successor's
@@ -89,9 +73,6 @@ impl ThinScheduler {
     /// Returns when the next burst starts, given the last useful send time of the queued audio.
     pub fn get_burst_due_time(&self, audio_deadline: Option<LocalTime>) -> LocalTime {
         let latest_time = self.burst_time + MAX_BURST_INTERVAL;
-        if THINNING == Thinning::Spread {
-            return latest_time;
-        }
         let advance_ms = BURST_ADVANCES_MS[self.burst_count % BURST_ADVANCES_MS.len()];
         let due_time = audio_deadline.map_or(latest_time, |deadline| deadline.min(latest_time));
         (due_time - Duration::from_millis(advance_ms)).max(self.burst_time + MIN_BURST_INTERVAL)
