@@ -9,3 +9,4 @@ mod packets;
 mod scheduling;
 #[path = "../simulation/mod.rs"]
 mod simulation;
+mod thinning;

@@ -11,12 +11,12 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::input::{create_frame, create_sender};
 
-const GRANT: GrantId = GrantId {
+pub const GRANT: GrantId = GrantId {
     slot: Slot::ALL[0],
     nonce: 1,
 };
 
-fn poll_packet(sender: &mut MediaSender, now: LocalTime) -> Option<(Header, Vec<u8>)> {
+pub fn poll_packet(sender: &mut MediaSender, now: LocalTime) -> Option<(Header, Vec<u8>)> {
     let mut body = Vec::new();
     let header = Header {
         kind: sender.poll_packet(now, &mut body)?,
