@@ -30,7 +30,8 @@ The last row's offsets lower video loss beside a film by 0.2 points. It is 0.39 
 ## Temporal layers against long-term references
 
 Both use row e and the real encoder. With long-term references every fourth frame depends only on the
-keyframe. The switch is `VideoReferences::LongTerm`, or `--long-term-references` in the `measure_source`
+keyframe. No station could select it, so it is kept only in commit 95ca4c7, where the switch is
+`VideoReferences::LongTerm`, or `--long-term-references` in the `measure_source`
 and `record_frames` examples. Loss figures are from the `evaluate` example of `lectern-media`, in rain.
 
 | | PSNR | Slides: loss | Freeze p99 | Join p99 | Film: loss | Freeze p99 | Join p99 |

@@ -30,8 +30,6 @@ pub struct EncoderConfig {
     pub has_cabac: bool,
     /// The number of slices, each encoded on its own thread: 1 to 4.
     pub slice_count: u8,
-    /// Keeps each keyframe as a long-term reference, for [`H264Encoder::predict_from_keyframe`].
-    pub has_long_term_reference: bool,
 }
 
 impl EncoderConfig {
@@ -44,7 +42,6 @@ impl EncoderConfig {
             temporal_layer_count: 1,
             has_cabac: false,
             slice_count: 1,
-            has_long_term_reference: false,
         }
     }
 }
@@ -54,8 +51,6 @@ pub struct H264Encoder {
     handle: *mut sys::ISVCEncoder,
     config: EncoderConfig,
     parameters: sys::SEncParamExt,
-    /// The wrapping count of keyframes, which OpenH264 uses as the `idr_pic_id`.
-    keyframe_id: u16,
 }
 
 // SAFETY: the encoder instance has no thread affinity, and every call to it requires `&mut self`.
@@ -83,7 +78,6 @@ impl H264Encoder {
             handle,
             config,
             parameters: sys::SEncParamExt::default(),
-            keyframe_id: 0,
         };
         let mut log_level = sys::WELS_LOG_QUIET;
         // SAFETY: `handle` is a live instance, and each pointer has the type that its call expects.
@@ -155,53 +149,7 @@ impl H264Encoder {
             call_encoder!(self.handle, EncodeFrame, &source, &mut output)?;
             copy_access_unit(&output)
         };
-        if unit.is_keyframe && self.config.has_long_term_reference {
-            self.confirm_keyframe()?;
-        }
         Ok(unit)
-    }
-
-    /// Makes the next base-layer frame depend only on the last keyframe. At least one base-layer frame
-    /// must lie between them.
-    ///
-    /// OpenH264 offers this only as a reaction to receiver feedback, so it is told of a lost frame.
-    pub fn predict_from_keyframe(&mut self) -> Result<(), CodecError> {
-        let mut request = sys::SLTRRecoverRequest {
-            uiFeedbackType: sys::LTR_RECOVERY_REQUEST as _,
-            uiIDRPicId: self.keyframe_id.into(),
-            iLastCorrectFrameNum: 0,
-            iCurrentFrameNum: -1,
-            iLayerId: 0,
-        };
-        // SAFETY: `handle` is a live instance, and `request` has the type that the option expects.
-        unsafe {
-            call_encoder!(
-                self.handle,
-                SetOption,
-                sys::ENCODER_LTR_RECOVERY_REQUEST,
-                (&raw mut request).cast()
-            )
-        }
-    }
-
-    /// Reports the new keyframe as received, which makes it usable as a long-term reference.
-    fn confirm_keyframe(&mut self) -> Result<(), CodecError> {
-        self.keyframe_id = self.keyframe_id.wrapping_add(1);
-        let mut feedback = sys::SLTRMarkingFeedback {
-            uiFeedbackType: sys::LTR_MARKING_SUCCESS as _,
-            uiIDRPicId: self.keyframe_id.into(),
-            iLTRFrameNum: 0,
-            iLayerId: 0,
-        };
-        // SAFETY: `handle` is a live instance, and `feedback` has the type that the option expects.
-        unsafe {
-            call_encoder!(
-                self.handle,
-                SetOption,
-                sys::ENCODER_LTR_MARKING_FEEDBACK,
-                (&raw mut feedback).cast()
-            )
-        }
     }
 }
 
@@ -236,8 +184,7 @@ fn apply_config(parameters: &mut sys::SEncParamExt, config: EncoderConfig) {
     parameters.iMultipleThreadIdc = config.slice_count.into();
     // Load balancing moves slice boundaries by measured time, which makes the output nondeterministic.
     parameters.bUseLoadBalancing = false;
-    parameters.bEnableLongTermReference = config.has_long_term_reference;
-    parameters.iLtrMarkPeriod = u16::MAX.into();
+    parameters.bEnableLongTermReference = false;
     parameters.iEntropyCodingModeFlag = config.has_cabac.into();
     parameters.bEnableFrameSkip = false;
     parameters.bEnableAdaptiveQuant = false;

@@ -11,7 +11,7 @@ mod pipeline;
 mod slides;
 mod source;
 
-pub use encoding::{VIDEO_FRAME_RATE, VideoReferences};
+pub use encoding::VIDEO_FRAME_RATE;
 pub use error::CodecError;
 pub use h264::{EncoderConfig, H264Encoder};
 pub use lectern_picture::{

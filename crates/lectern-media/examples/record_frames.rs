@@ -5,7 +5,7 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use lectern_codec::{Pipeline, ScreenContent, VideoReferences};
+use lectern_codec::{Pipeline, ScreenContent};
 use lectern_generator::{create_screen_pipeline, create_video_pipeline};
 use lectern_media::get_media_rates;
 use lectern_types::{LocalTime, MediaKind};
@@ -20,9 +20,6 @@ struct Arguments {
     /// The screen content to encode. Without it, the camera is encoded.
     #[arg(long)]
     screen: Option<ScreenContent>,
-    /// Predicts the camera's base layer from the keyframe.
-    #[arg(long)]
-    long_term_references: bool,
     #[arg(long, default_value_t = 60)]
     duration_s: u64,
     #[arg(long, default_value_t = 5000)]
@@ -34,17 +31,11 @@ struct Arguments {
 fn main() -> anyhow::Result<()> {
     let Arguments {
         screen,
-        long_term_references,
         duration_s,
         slot_rate_kbps,
         seed,
     } = Arguments::parse();
     let (start, rates) = (LocalTime::default(), get_media_rates(slot_rate_kbps));
-    let references = if long_term_references {
-        VideoReferences::LongTerm
-    } else {
-        VideoReferences::TemporalLayers
-    };
     let (kind, mut source): (_, Box<dyn Pipeline>) = match screen {
         Some(content) => (
             MediaKind::Screen,
@@ -52,7 +43,7 @@ fn main() -> anyhow::Result<()> {
         ),
         None => (
             MediaKind::Video,
-            Box::new(create_video_pipeline(start, seed, rates, references)),
+            Box::new(create_video_pipeline(start, seed, rates)),
         ),
     };
     let end = start + Duration::from_secs(duration_s);

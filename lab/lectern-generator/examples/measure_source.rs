@@ -6,9 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use clap::Parser;
-use lectern_codec::{
-    PictureSize, Pipeline, ScreenSettings, VideoDecoder, VideoReferences, compute_psnr,
-};
+use lectern_codec::{PictureSize, Pipeline, ScreenSettings, VideoDecoder, compute_psnr};
 use lectern_generator::{create_screen_pipeline, create_video_pipeline};
 use lectern_types::{LocalTime, MediaRates};
 
@@ -22,9 +20,6 @@ struct Arguments {
     seed: u64,
     #[arg(long, default_value_t)]
     size: PictureSize,
-    /// Predicts base-layer video frames from the keyframe.
-    #[arg(long)]
-    long_term_references: bool,
     /// Saves the last decoded picture that was not a refresh to this PNG file.
     #[arg(long)]
     png_file: Option<PathBuf>,
@@ -42,16 +37,10 @@ fn create_source(arguments: &Arguments) -> Result<Box<dyn Pipeline>> {
         },
     );
     if arguments.content == "video" {
-        let references = if arguments.long_term_references {
-            VideoReferences::LongTerm
-        } else {
-            VideoReferences::TemporalLayers
-        };
         return Ok(Box::new(create_video_pipeline(
             start,
             arguments.seed,
             rates,
-            references,
         )));
     }
     let settings = ScreenSettings {

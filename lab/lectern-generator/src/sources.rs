@@ -6,7 +6,7 @@ use std::time::Duration;
 use lectern_codec::{
     AUDIO_FRAME_DURATION, AudioPipeline, AudioSamples, CodecError, MediaSource, Picture,
     ScreenPipeline, ScreenSource, SlideDirectory, Source, SourceFactory, SourceRequest,
-    VIDEO_FRAME_RATE, VideoPipeline, VideoReferences,
+    VIDEO_FRAME_RATE, VideoPipeline,
 };
 use lectern_types::{LocalTime, MediaKind, MediaRates, ScreenContent, ScreenSettings};
 
@@ -41,13 +41,8 @@ pub fn create_audio_pipeline(start: LocalTime, seed: u64) -> Result<AudioPipelin
 }
 
 /// Returns an encoded speaker in a room, at 1280x720, whose first capture is at `start`.
-pub fn create_video_pipeline(
-    start: LocalTime,
-    seed: u64,
-    rates: MediaRates,
-    references: VideoReferences,
-) -> VideoPipeline {
-    VideoPipeline::new(create_camera(start, seed), start, rates, references)
+pub fn create_video_pipeline(start: LocalTime, seed: u64, rates: MediaRates) -> VideoPipeline {
+    VideoPipeline::new(create_camera(start, seed), start, rates)
 }
 
 /// Returns the encoded screen of `settings`, whose first capture is at `start`.

@@ -5,7 +5,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
-use lectern_codec::{Pipeline, VideoReferences};
+use lectern_codec::Pipeline;
 use lectern_generator::{
     ClipEntry, create_audio_pipeline, create_screen_pipeline, create_video_pipeline,
 };
@@ -63,12 +63,7 @@ impl ClipKey {
             Self::Audio => return Ok((Box::new(create_audio_pipeline(start, 0)?), CLIP_DURATION)),
             Self::Video(rates) => {
                 return Ok((
-                    Box::new(create_video_pipeline(
-                        start,
-                        0,
-                        *rates,
-                        VideoReferences::default(),
-                    )),
+                    Box::new(create_video_pipeline(start, 0, *rates)),
                     CLIP_DURATION,
                 ));
             }

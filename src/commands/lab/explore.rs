@@ -90,7 +90,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         shrink_count: arguments.shrink_count.unwrap_or(usize::from(!real)),
         output_directory: output,
     };
-    let summary = exploration.play_seeds()?;
+    let summary = exploration.run_seeds()?;
     println!("{summary}");
     Ok(ExitCode::from(u8::from(summary.failure_count > 0)))
 }

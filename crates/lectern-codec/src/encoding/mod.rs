@@ -6,5 +6,5 @@ mod still;
 mod video;
 
 pub(crate) use screen::{SCREEN_FRAME_RATE, ScreenEncoder};
+pub use video::VIDEO_FRAME_RATE;
 pub(crate) use video::VideoEncoder;
-pub use video::{VIDEO_FRAME_RATE, VideoReferences};

@@ -19,18 +19,6 @@ const BASE_LAYER_DISTANCE: u16 = 1 << (TEMPORAL_LAYER_COUNT - 1);
 const RATE_FRACTION: f64 = 0.958;
 const INITIAL_QUANTIZER: u8 = 30;
 
-/// What the base-layer frames of camera video are predicted from.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum VideoReferences {
-    /// The previous base-layer frame.
-    #[default]
-    TemporalLayers,
-    /// The keyframe, as a long-term reference. Beside a film in rain it lowers video loss by 0.7
-    /// points, and beside slides it gains nothing. It is off because it costs 0.6 dB. Use it where
-    /// the slot is always full. See `journal/video-references.md`.
-    LongTerm,
-}
-
 /// The encoder of one camera stream.
 pub(crate) struct VideoEncoder {
     encoder: H264Encoder,
@@ -40,17 +28,12 @@ pub(crate) struct VideoEncoder {
 }
 
 impl VideoEncoder {
-    pub fn new(
-        size: PictureSize,
-        nominal_kbps: u32,
-        references: VideoReferences,
-    ) -> Result<Self, CodecError> {
+    pub fn new(size: PictureSize, nominal_kbps: u32) -> Result<Self, CodecError> {
         let frame_bytes =
             f64::from(nominal_kbps) * 125.0 * RATE_FRACTION / f64::from(VIDEO_FRAME_RATE);
         let config = EncoderConfig {
             temporal_layer_count: TEMPORAL_LAYER_COUNT,
             has_cabac: true,
-            has_long_term_reference: references == VideoReferences::LongTerm,
             ..EncoderConfig::new(size, VIDEO_FRAME_RATE)
         };
         Ok(Self {
@@ -76,14 +59,7 @@ impl VideoEncoder {
     pub fn encode(&mut self, picture: &Picture) -> Result<InputFrame, CodecError> {
         let position = self.group_position;
         let layer_distance = 1 << (position | BASE_LAYER_DISTANCE).trailing_zeros();
-        let mut reference_distance = position.min(layer_distance);
-        if self.encoder.get_config().has_long_term_reference
-            && layer_distance == BASE_LAYER_DISTANCE
-            && position > BASE_LAYER_DISTANCE
-        {
-            self.encoder.predict_from_keyframe()?;
-            reference_distance = position;
-        }
+        let reference_distance = position.min(layer_distance);
         let quantizer = self
             .rate_controller
             .get_quantizer()

@@ -15,7 +15,7 @@ pub use live_screen::LiveScreenPipeline;
 pub use screen::ScreenPipeline;
 pub use video::VideoPipeline;
 
-use crate::{CodecError, MediaSource, Picture, VideoReferences};
+use crate::{CodecError, MediaSource, Picture};
 
 /// Joins `source` to the encoder of its medium. `start` is the origin of RTP timestamps.
 pub fn create_pipeline(
@@ -25,12 +25,7 @@ pub fn create_pipeline(
 ) -> Result<Box<dyn Pipeline>, CodecError> {
     Ok(match source {
         MediaSource::Audio(source) => Box::new(AudioPipeline::new(source)?),
-        MediaSource::Video(source) => Box::new(VideoPipeline::new(
-            source,
-            start,
-            rates,
-            VideoReferences::default(),
-        )),
+        MediaSource::Video(source) => Box::new(VideoPipeline::new(source, start, rates)),
         MediaSource::Screen(source) => Box::new(ScreenPipeline::new(source, start, rates)),
         MediaSource::LiveScreen(source) => Box::new(LiveScreenPipeline::new(source, start, rates)),
     })

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use lectern_types::{LocalTime, MediaRates};
 
 use crate::encoding::VideoEncoder;
-use crate::{Capture, CodecError, Picture, Pipeline, Source, VideoReferences};
+use crate::{Capture, CodecError, Picture, Pipeline, Source};
 
 /// Camera video with temporal layers at the video rate.
 pub struct VideoPipeline {
@@ -14,24 +14,17 @@ pub struct VideoPipeline {
     encoder: Option<VideoEncoder>,
     start: LocalTime,
     rates: MediaRates,
-    references: VideoReferences,
     rendered_picture: Option<Result<Arc<Picture>, CodecError>>,
 }
 
 impl VideoPipeline {
     /// Creates a pipeline whose RTP timestamps count from `start`.
-    pub fn new(
-        source: Box<dyn Source<Arc<Picture>>>,
-        start: LocalTime,
-        rates: MediaRates,
-        references: VideoReferences,
-    ) -> Self {
+    pub fn new(source: Box<dyn Source<Arc<Picture>>>, start: LocalTime, rates: MediaRates) -> Self {
         Self {
             source,
             encoder: None,
             start,
             rates,
-            references,
             rendered_picture: None,
         }
     }
@@ -59,11 +52,7 @@ impl Pipeline for VideoPipeline {
         let size = picture.get_size();
         let encoder = match &mut self.encoder {
             Some(encoder) if encoder.get_size() == size => encoder,
-            encoder => encoder.insert(VideoEncoder::new(
-                size,
-                self.rates.video_kbps,
-                self.references,
-            )?),
+            encoder => encoder.insert(VideoEncoder::new(size, self.rates.video_kbps)?),
         };
         let frame = encoder.encode(&picture)?;
         Ok(Capture::from_picture(

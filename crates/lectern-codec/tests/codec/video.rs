@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lectern_codec::{Pipeline, VideoReferences};
+use lectern_codec::Pipeline;
 use lectern_generator::{ClipEntry, create_video_pipeline, record_clip};
 use lectern_types::{InputFrame, MediaRates};
 use rand::{Rng, SeedableRng};
@@ -11,7 +11,7 @@ use crate::support::*;
 
 fn record_video(seed: u64, rates: MediaRates, duration_s: u64) -> Vec<ClipEntry> {
     record_clip(
-        &mut create_video_pipeline(START, seed, rates, Default::default()),
+        &mut create_video_pipeline(START, seed, rates),
         Duration::from_secs(duration_s),
     )
     .unwrap()
@@ -53,20 +53,11 @@ fn select_decodable(
 
 #[test]
 fn thinned_temporal_layers_decode_to_the_same_pictures() {
-    assert_thinned_streams_decode(VideoReferences::TemporalLayers, 4);
-}
-
-#[test]
-fn thinned_long_term_streams_decode_to_the_same_pictures() {
-    assert_thinned_streams_decode(VideoReferences::LongTerm, 16);
-}
-
-fn assert_thinned_streams_decode(references: VideoReferences, max_distance: u16) {
-    let mut source = create_video_pipeline(START, 3, FULL_RATES, references);
+    let mut source = create_video_pipeline(START, 3, FULL_RATES);
     let frames = get_frames(&record_clip(&mut source, Duration::from_secs(3)).unwrap());
     assert_eq!(
         frames.iter().map(|frame| frame.reference_distance).max(),
-        Some(max_distance)
+        Some(4)
     );
     let pictures = decode_frames(&frames);
     let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
@@ -97,7 +88,7 @@ fn assert_thinned_streams_decode(references: VideoReferences, max_distance: u16)
 
 #[test]
 fn a_requested_keyframe_is_the_next_frame_and_declares_color_and_no_reordering() {
-    let mut source = create_video_pipeline(START, 1, FULL_RATES, Default::default());
+    let mut source = create_video_pipeline(START, 1, FULL_RATES);
     source.encode().unwrap();
     source.skip();
     assert_eq!(

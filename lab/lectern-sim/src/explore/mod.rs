@@ -96,7 +96,7 @@ pub struct Exploration<'a> {
 
 impl Exploration<'_> {
     /// Plays every seed and saves the scenarios that fail.
-    pub fn play_seeds(&self) -> Result<Summary> {
+    pub fn run_seeds(&self) -> Result<Summary> {
         let (seeds, summary) = (Mutex::new(self.seeds.clone()), Mutex::default());
         let lock_seeds = || seeds.lock().unwrap_or_else(PoisonError::into_inner);
         let play_remaining = || {
