@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::thread::sleep;
 use std::time::Duration;
 
-use lectern_rtp::split_nal_units;
+use lectern_rtp::{renumber_keyframe, split_nal_units};
 use lectern_station::ProblemKind;
 use lectern_trace::scenario::Profile;
 use lectern_types::{MediaKind, MediaSet, Slot};
@@ -286,7 +286,14 @@ fn assert_withdrawn_slide_does_not_return(output_station_index: usize) {
         let start_time = read_time();
         sender.send_command("PATCH", "/api/floor", json!({ "media": ["screen"] }));
         let frames = probe.wait_for_frames(start_time, 3);
-        assert!(frames.iter().all(|frame| frame.data == slides[index + 1]));
+        let slide = &slides[index + 1];
+        assert!(frames[0].data == slide);
+        let repetitions = [0, 1].map(|index| renumber_keyframe(slide, index).unwrap());
+        assert!(
+            frames[1..]
+                .iter()
+                .all(|frame| repetitions.contains(&frame.data))
+        );
     }
 }
 

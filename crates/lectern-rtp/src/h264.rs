@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use h264_reader::nal::sei::{HeaderType, SeiReader};
 use h264_reader::rbsp::{BitRead, BitReader, ByteReader};
 use lectern_types::{InputFrame, LocalTime};
 use memchr::memmem;
@@ -19,6 +20,7 @@ const SPS_PREFIX_BITS: u32 = 24;
 pub(crate) mod nal_type {
     pub const SLICE: u8 = 1;
     pub const IDR_SLICE: u8 = 5;
+    pub const SEI: u8 = 6;
     pub const SPS: u8 = 7;
     pub const PPS: u8 = 8;
     pub const DELIMITER: u8 = 9;
@@ -36,11 +38,11 @@ pub fn split_nal_units(data: &[u8]) -> impl Iterator<Item = &[u8]> {
     .filter_map(|padded| Some(&padded[..=padded.iter().rposition(|&byte| byte != 0)?]))
 }
 
-fn get_nal_type(nal_unit: &[u8]) -> u8 {
+pub(crate) fn get_nal_type(nal_unit: &[u8]) -> u8 {
     nal_unit[0] & NAL_TYPE_MASK
 }
 
-fn is_slice(nal_unit: &&[u8]) -> bool {
+pub(crate) fn is_slice(nal_unit: &&[u8]) -> bool {
     matches!(
         get_nal_type(nal_unit),
         nal_type::SLICE | nal_type::IDR_SLICE
@@ -52,17 +54,30 @@ fn is_parameter_set(nal_unit: &&[u8]) -> bool {
 }
 
 /// Iterates over the Exp-Golomb fields that follow the first `skipped_bits` of the payload.
-fn read_fields(nal_unit: &[u8], skipped_bits: u32) -> impl Iterator<Item = u32> {
+pub(crate) fn read_fields(nal_unit: &[u8], skipped_bits: u32) -> impl Iterator<Item = u32> {
     let mut reader = BitReader::new(ByteReader::skipping_h264_header(nal_unit));
     let is_readable = reader.skip(skipped_bits, "prefix").is_ok();
     std::iter::from_fn(move || is_readable.then(|| reader.read_ue("field").ok())?)
 }
 
-/// Returns whether the first slice in `data` starts after the first macroblock.
-pub(crate) fn lacks_first_slice(data: &[u8]) -> bool {
+/// Returns whether the access unit `data` has a recovery point SEI message.
+pub(crate) fn has_recovery_point(data: &[u8]) -> bool {
+    let mut buffer = Vec::new();
     split_nal_units(data)
-        .find(is_slice)
-        .is_some_and(|slice| read_fields(slice, 0).next() != Some(0))
+        .take_while(|nal_unit| !is_slice(nal_unit))
+        .filter(|nal_unit| get_nal_type(nal_unit) == nal_type::SEI)
+        .any(|nal_unit| {
+            let payload = ByteReader::skipping_h264_header(nal_unit);
+            let mut reader = SeiReader::from_rbsp_bytes(payload, &mut buffer);
+            std::iter::from_fn(|| Some(reader.next().ok()??.payload_type))
+                .any(|payload_type| payload_type == HeaderType::RecoveryPoint)
+        })
+}
+
+/// Returns the profile, the constraint flags and the level of the first SPS in `keyframe`.
+pub(crate) fn read_profile_level_id(keyframe: &[u8]) -> Option<[u8; 3]> {
+    let sps = split_nal_units(keyframe).find(|nal_unit| get_nal_type(nal_unit) == nal_type::SPS)?;
+    sps[1..].first_chunk().copied()
 }
 
 /// An access unit whose reference chain is complete.

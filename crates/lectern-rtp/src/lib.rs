@@ -1,24 +1,43 @@
 //! Plain RTP, RTCP and SDP for studio equipment: Opus by RFC 7587 and H.264 by RFC 6184.
 //!
-//! The crate has no I/O and no clock. [`Depacketizer`] turns packets into frames, [`H264Analyzer`]
-//! finds their dependencies, and [`OutputStream`] turns a slot's frames back into paced packets.
+//! The crate has no I/O and no clock. [`SourceSelector`] turns the datagrams on an input port into
+//! frames, [`CaptureClock`] evens out their capture times, and [`OutputStream`] turns a slot's frames
+//! back into paced packets.
 
+mod assembler;
+mod audio_stream;
+mod capture_clock;
 mod depacketizer;
+mod fault;
 mod h264;
+mod opus;
 mod output;
+mod packet;
 mod packetizer;
+mod payload;
+mod picture_stream;
 mod reorder;
+mod repetition;
 mod sdp;
+mod selector;
+mod source;
 mod sps;
 mod timeline;
 
+use std::time::Duration;
+
 use lectern_types::MediaKind;
 
-pub use depacketizer::{Depacketizer, MAX_FRAME_BYTES, RtpError, RtpFrame};
+pub use capture_clock::CaptureClock;
+pub use depacketizer::{Depacketizer, MAX_FRAME_BYTES, RtpFrame};
+pub use fault::InputFault;
 pub use h264::{AccessUnit, H264Analyzer, H264Error, split_nal_units};
+pub use opus::read_opus_duration;
 pub use output::{OutputConfig, OutputPacket, OutputStream};
 pub use packetizer::Packetizer;
+pub use repetition::renumber_keyframe;
 pub use sdp::{OUTPUT_PORT_COUNT, format_sdp, get_port_offset};
+pub use selector::{ACTIVITY_TIMEOUT, SelectedFrame, SourceSelector};
 pub use sps::{find_nal_units, read_sps};
 pub use timeline::{Position, Timeline};
 
@@ -41,4 +60,14 @@ pub const fn get_payload_type(kind: MediaKind) -> u8 {
 /// Converts `micros` to wrapping ticks of the RTP clock of `kind`.
 pub fn convert_to_ticks(kind: MediaKind, micros: i64) -> u32 {
     (i128::from(micros) * i128::from(get_clock_rate(kind)) / 1_000_000) as u32
+}
+
+/// Returns the time from one wrapping timestamp of `kind` to another, or zero if that is earlier.
+pub fn measure_interval(kind: MediaKind, start_timestamp: u32, end_timestamp: u32) -> Duration {
+    let ticks = end_timestamp.wrapping_sub(start_timestamp) as i32;
+    convert_to_duration(kind, ticks.max(0) as u32)
+}
+
+fn convert_to_duration(kind: MediaKind, ticks: u32) -> Duration {
+    Duration::from_secs(ticks.into()) / get_clock_rate(kind)
 }

@@ -4,12 +4,13 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lectern_types::{LocalTime, MediaKind, OutputFrame};
+use lectern_types::{FrameIndex, GrantId, LocalTime, MediaKind, OutputFrame};
 use rtcp_types::prelude::*;
 use rtcp_types::{Compound, Sdes, SdesChunk, SdesItem, SenderReport};
 
-use crate::Packetizer;
+use crate::h264::read_profile_level_id;
 use crate::timeline::{Position, Timeline};
+use crate::{Packetizer, renumber_keyframe};
 
 /// Sustained packet interval: about 23 Mbit/s, so that a reference chain catches up quickly.
 const PACKET_INTERVAL: Duration = Duration::from_micros(500);
@@ -21,6 +22,8 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 const STATIC_SCREEN_TIMEOUT: Duration = Duration::from_millis(2500);
 /// With default options, ffmpeg probes a stream's frame rate on dozens of frames before it shows one.
 const REPEAT_INTERVAL: Duration = Duration::from_millis(100);
+/// The largest gap in the sequence numbers. Players take a much larger one for a restart.
+const MAX_SKIPPED_PACKET_COUNT: u32 = 500;
 /// Seconds from the NTP epoch (1900) to the Unix epoch.
 const NTP_UNIX_OFFSET_S: i128 = 2_208_988_800;
 
@@ -53,8 +56,11 @@ pub struct OutputStream {
     next_send_time: Option<LocalTime>,
     next_report_time: Option<LocalTime>,
     last_frame_time: Option<LocalTime>,
+    last_frame_id: Option<(GrantId, FrameIndex)>,
     /// The screen's current frame if it is a keyframe, and the time of its next repetition.
     repetition: Option<(Bytes, LocalTime)>,
+    repetition_count: u32,
+    profile_level_id: Option<[u8; 3]>,
     is_source_active: bool,
 }
 
@@ -69,7 +75,10 @@ impl OutputStream {
             next_send_time: None,
             next_report_time: None,
             last_frame_time: None,
+            last_frame_id: None,
             repetition: None,
+            repetition_count: 0,
+            profile_level_id: None,
             is_source_active: true,
         }
     }
@@ -83,11 +92,31 @@ impl OutputStream {
         let position = self
             .timeline
             .append_frame(frame.grant, frame.rtp_timestamp, time);
+        if frame.kind == MediaKind::Audio {
+            self.skip_lost_audio(frame);
+        } else if frame.reference_distance == 0 {
+            self.profile_level_id = read_profile_level_id(&frame.data);
+        }
         self.enqueue_frame(now, position, &frame.data);
 
         let static_time = self.last_frame_time.replace(now).unwrap_or(time) + STATIC_SCREEN_TIMEOUT;
         self.repetition = (frame.kind == MediaKind::Screen && frame.reference_distance == 0)
             .then(|| (frame.data.clone(), static_time.max(now + REPEAT_INTERVAL)));
+    }
+
+    fn skip_lost_audio(&mut self, frame: &OutputFrame) {
+        if let Some((grant, index)) = self.last_frame_id.replace((frame.grant, frame.index))
+            && grant == frame.grant
+        {
+            let lost_count = frame.index.0.wrapping_sub(index.0).saturating_sub(1);
+            self.packetizer
+                .skip_packets(lost_count.min(MAX_SKIPPED_PACKET_COUNT) as u16);
+        }
+    }
+
+    /// Returns the `profile-level-id` (RFC 6184, section 8.1) of the source that is on air.
+    pub fn get_profile_level_id(&self) -> Option<[u8; 3]> {
+        self.profile_level_id.filter(|_| self.is_source_active)
     }
 
     /// Sets whether the current frame's source is still on air. Otherwise the frame is not repeated.
@@ -102,8 +131,10 @@ impl OutputStream {
         }
         if self.queue.is_empty() {
             let (keyframe, _) = self.repetition.take()?;
+            let data = renumber_keyframe(&keyframe, self.repetition_count)?;
+            self.repetition_count = self.repetition_count.wrapping_add(1);
             let position = self.timeline.splice_at(now - self.config.playout_delay);
-            self.enqueue_frame(now, position, &keyframe);
+            self.enqueue_frame(now, position, &data);
             self.repetition = Some((keyframe, now + REPEAT_INTERVAL));
         }
         self.next_send_time = self.next_send_time.map(|time| time + PACKET_INTERVAL);

@@ -3,8 +3,8 @@
 use lectern_types::MediaKind;
 use rtp_types::RtpPacketBuilder;
 
-use crate::get_payload_type;
 use crate::h264::{FRAGMENT_END, FRAGMENT_START, NAL_TYPE_MASK, nal_type, split_nal_units};
+use crate::{get_payload_type, read_opus_duration};
 
 /// Largest H.264 payload: with the RTP, UDP and IP headers it fits a 1,500-byte MTU.
 const MAX_PAYLOAD_BYTES: usize = 1400;
@@ -15,6 +15,8 @@ pub struct Packetizer {
     kind: MediaKind,
     pub(crate) ssrc: u32,
     next_sequence: u16,
+    /// The timestamp at which the previous Opus packet ends, unless frames were lost after it.
+    audio_end_timestamp: Option<u32>,
     /// Wrapping count of packets, for sender reports.
     pub(crate) packet_count: u32,
     /// Wrapping count of payload bytes, for sender reports.
@@ -28,15 +30,29 @@ impl Packetizer {
             kind,
             ssrc,
             next_sequence: first_sequence,
+            audio_end_timestamp: None,
             packet_count: 0,
             octet_count: 0,
         }
     }
 
+    /// Leaves a gap in the sequence numbers, by which a player tells lost audio from DTX and
+    /// conceals it (RFC 7587, section 3.1.3).
+    pub fn skip_packets(&mut self, packet_count: u16) {
+        self.next_sequence = self.next_sequence.wrapping_add(packet_count);
+        self.audio_end_timestamp.take_if(|_| packet_count > 0);
+    }
+
     /// Returns the packets of `data`, which is one Opus packet or one Annex B access unit.
     pub fn packetize_frame(&mut self, rtp_timestamp: u32, data: &[u8]) -> Vec<Vec<u8>> {
         if self.kind == MediaKind::Audio {
-            return vec![self.build_packet(rtp_timestamp, false, &[], data)];
+            // The marker shows the first packet after a silence (RFC 3551, section 4.1).
+            let has_marker = self
+                .audio_end_timestamp
+                .is_some_and(|end| end != rtp_timestamp);
+            self.audio_end_timestamp =
+                read_opus_duration(data).map(|ticks| rtp_timestamp.wrapping_add(ticks));
+            return vec![self.build_packet(rtp_timestamp, has_marker, &[], data)];
         }
         let mut packets = Vec::new();
         let mut nal_units = split_nal_units(data).peekable();

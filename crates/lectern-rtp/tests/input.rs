@@ -1,6 +1,6 @@
 //! Depacketization and H.264 analysis.
 
-use lectern_rtp::{Depacketizer, H264Analyzer, H264Error, Packetizer, RtpError, RtpFrame};
+use lectern_rtp::{Depacketizer, H264Analyzer, H264Error, Packetizer, RtpFrame};
 use lectern_types::{LocalTime, MediaKind};
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -153,38 +153,6 @@ fn aggregate_without_a_marker_ends_at_the_next_timestamp() {
         join_nal_units(&[REFERENCE_SLICE]),
     ];
     assert_eq!(get_data(&receive_packets(&packets)), expected);
-}
-
-#[test]
-fn new_ssrc_replaces_an_encoder_that_is_still_running() {
-    let frames: Vec<_> = (0..100).map(|index| create_frame(index, 10)).collect();
-    let [old, new] = [1, 2].map(|ssrc| packetize_frames(ssrc, &frames).concat());
-    let interleaved = new
-        .iter()
-        .zip(&old[100..])
-        .flat_map(|(new, old)| [new, old]);
-    let ssrcs: Vec<_> = receive_packets(old[..100].iter().chain(interleaved))
-        .iter()
-        .map(|frame| frame.ssrc)
-        .collect();
-    assert_eq!(ssrcs, [[1; 50], [2; 50]].concat());
-}
-
-#[test]
-fn rtcp_is_ignored_and_other_formats_are_named() {
-    let handle_packet = |datagram: &[u8]| {
-        Depacketizer::new(MediaKind::Video).handle_packet(LocalTime::default(), datagram)
-    };
-    assert_eq!(handle_packet(&[0x80, 200, 0, 6]), Ok(()));
-    assert_eq!(handle_packet(&[0x47; 188]), Err(RtpError::NotRtp));
-    assert_eq!(
-        handle_packet(&[0x80; 20]),
-        Err(RtpError::StaticPayloadType(0))
-    );
-    assert_eq!(
-        handle_packet(&build_packet(0, true, 0, &[0, 0, 1, 0xb6])),
-        Err(RtpError::NotH264)
-    );
 }
 
 #[test]

@@ -7,6 +7,8 @@ use lectern_types::{GrantId, LocalTime, MediaKind, OutputFrame, Slot};
 use rtp_types::RtpPacket;
 
 const DELAY_MS: i64 = 400;
+/// A start code and the SPS of a Main profile stream at level 1.
+const SPS: &[u8] = &[0, 0, 0, 1, 0x67, 0x4d, 0x40, 0x0a, 0xd9, 0x04, 0x26, 0x40];
 
 fn to_time(time_ms: i64) -> LocalTime {
     LocalTime::from_micros(1000 * time_ms)
@@ -135,16 +137,18 @@ fn large_frame_is_paced_after_a_burst_that_fits_a_default_socket_buffer() {
 #[test]
 fn static_keyframe_repeats_only_while_it_is_current() {
     let mut fixture = Fixture::new(MediaKind::Screen, 100);
+    fixture.frame.data = [SPS, &[0, 0, 0, 1, 0x65, 0x88, 0x84, 0x0a]].concat().into();
     fixture.output_frame(0, 0);
     (0..5000).for_each(|now_ms| fixture.poll_packets(now_ms));
-    assert_eq!(fixture.packets.len(), 1 + 25);
+    assert_eq!(fixture.packets.len(), 2 * (1 + 25));
 
     fixture.output_frame(4600, 90 * 4600);
     assert!(
         fixture
             .get_steps()
             .iter()
-            .all(|&(sequence, ticks)| sequence == 1 && ticks > 0)
+            .zip([false, true].into_iter().cycle())
+            .all(|(&(sequence, ticks), is_new_frame)| sequence == 1 && (ticks > 0) == is_new_frame)
     );
     assert_eq!(fixture.stream.poll_timeout(), Some(to_time(5100)));
     fixture.stream.set_source_active(false);

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use lectern_rtp::format_sdp;
 use lectern_types::{Command, FloorView, LocalTime, MediaKind, MediaSet, Slot, StateView};
 
 use crate::metrics::render_metrics;
@@ -75,11 +74,7 @@ impl StationHandle {
         let media = media
             .or(sources)
             .filter(|&media| media != MediaSet::default());
-        Ok(format_sdp(
-            output.socket.base_address,
-            slot,
-            media.unwrap_or(MediaSet::ALL),
-        ))
+        Ok(output.format_sdp(slot, media.unwrap_or(MediaSet::ALL)))
     }
 
     /// Changes the content of the screen source. A directory is checked before anything changes.

@@ -13,7 +13,7 @@ use lectern_wire::bundle::split_datagram;
 use crate::StationOptions;
 use crate::clock::Clock;
 use crate::config::require_option;
-use crate::net::{DatagramReceiver, DatagramSender, Interface};
+use crate::net::{DatagramReceiver, DatagramSender, Interface, IpHeader};
 
 /// A multicast group is joined again after this long without a datagram.
 const REJOIN_TIMEOUT: Duration = Duration::from_millis(500);
@@ -45,7 +45,7 @@ impl Link {
             .map_err(|error| options.locate_error(&["downlink"], error))?;
         let uplink = options
             .uplink
-            .map(|address| open_uplink(address, options.uplink_source, interface.as_ref()))
+            .map(|address| open_uplink(address, options, interface.as_ref()))
             .transpose()
             .map_err(|error| options.locate_error(&["uplink", "uplink_source"], error))?;
         Ok(Self {
@@ -146,7 +146,7 @@ impl Link {
         let uplink = options
             .uplink
             .filter(|address| interface.is_used_for(address.ip()))
-            .map(|address| open_uplink(address, options.uplink_source, Some(&interface)))
+            .map(|address| open_uplink(address, options, Some(&interface)))
             .transpose()?;
         if interface.is_used_for(downlink_ip) {
             let mut downlink = open_downlink(options, Some(&interface))?;
@@ -179,15 +179,22 @@ fn open_downlink(
 
 fn open_uplink(
     address: SocketAddr,
-    source_address: Option<SocketAddr>,
+    options: &StationOptions,
     interface: Option<&Interface>,
 ) -> Result<DatagramSender> {
+    let source_address = options.uplink_source;
     ensure!(
         source_address.is_none_or(|source| source.is_ipv4() == address.is_ipv4()),
         "--uplink and --uplink-source have different IP versions"
     );
     let source = source_address.map(|source| format!(" from --uplink-source {source}"));
-    DatagramSender::open(address, source_address, interface).with_context(|| {
+    DatagramSender::open(
+        address,
+        source_address,
+        interface,
+        IpHeader::from_options(options),
+    )
+    .with_context(|| {
         format!(
             "cannot open --uplink {address}{}",
             source.unwrap_or_default()

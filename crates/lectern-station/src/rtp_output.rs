@@ -3,12 +3,12 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use lectern_rtp::{OutputConfig, OutputPacket, OutputStream, get_port_offset};
-use lectern_types::{GrantId, LocalTime, MediaKind, OutputFrame, Slot};
+use lectern_rtp::{OutputConfig, OutputPacket, OutputStream, format_sdp, get_port_offset};
+use lectern_types::{GrantId, LocalTime, MediaKind, MediaSet, OutputFrame, Slot};
 
 use crate::clock::{Clock, read_wall_clock};
 use crate::draw_random_bytes;
-use crate::net::DatagramSender;
+use crate::net::{DatagramSender, IpHeader};
 use crate::views::Views;
 
 /// Allowance for the system call and for the error of the estimated capture time.
@@ -18,6 +18,7 @@ pub(crate) struct RtpOutput {
     clock: Clock,
     playout_delay: Duration,
     pub socket: DatagramSender,
+    multicast_ttl: u8,
     /// Streams by slot and media kind.
     ports: Vec<[OutputPort; MediaKind::ALL.len()]>,
 }
@@ -32,6 +33,7 @@ struct OutputPort {
 impl RtpOutput {
     pub fn open(
         base_address: SocketAddr,
+        ip_header: IpHeader,
         clock: Clock,
         playout_delay: Duration,
     ) -> anyhow::Result<Self> {
@@ -57,11 +59,21 @@ impl RtpOutput {
         Ok(Self {
             clock,
             playout_delay,
-            socket: DatagramSender::open(base_address, None, None)?,
+            socket: DatagramSender::open(base_address, None, None, ip_header)?,
+            multicast_ttl: ip_header.multicast_ttl,
             ports: Slot::ALL
                 .map(|slot| MediaKind::ALL.map(|kind| create_port(slot, kind)))
                 .into(),
         })
+    }
+
+    /// Returns the SDP file for `media` of `slot`.
+    pub fn format_sdp(&self, slot: Slot, media: MediaSet) -> String {
+        let ports = &self.ports[slot.index()];
+        let streams = media
+            .iter()
+            .map(|kind| (kind, ports[kind as usize].stream.get_profile_level_id()));
+        format_sdp(self.socket.base_address, self.multicast_ttl, slot, streams)
     }
 
     /// Returns `false` if `frame` is audio that missed its deadline since `now` and was dropped.

@@ -45,6 +45,12 @@ pub struct StationOptions {
     /// Source address of uplink packets
     #[arg(long, value_name = "IP:PORT")]
     pub uplink_source: Option<SocketAddr>,
+    /// TTL of multicast packets on the uplink and the RTP output; 1 crosses no router [default: 16]
+    #[arg(long, value_name = "N")]
+    pub multicast_ttl: Option<u8>,
+    /// DSCP of the packets on the uplink and the RTP output [default: 34, which is AF41]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u8).range(0..=63))]
+    pub dscp: Option<u8>,
     /// Capacity of one slot [default: 5000]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1000..=100_000))]
     pub slot_rate_kbps: Option<u32>,

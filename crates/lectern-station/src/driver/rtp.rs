@@ -3,10 +3,11 @@
 use lectern_types::{LocalTime, MediaKind};
 
 use super::Driver;
-use crate::ProblemKind;
 
 impl Driver {
     pub fn receive_rtp_inputs(&mut self) {
+        let channel_delay = self.station.get_channel_delay();
+        let playout_margin = channel_delay.map(|delay| self.playout_delay.saturating_sub(delay));
         for kind in MediaKind::ALL {
             let is_selected = self
                 .inputs
@@ -24,7 +25,7 @@ impl Driver {
                 .grant()
                 .filter(|_| is_selected);
             let was_refused = input.is_refused();
-            let frames = input.receive_frames(self.clock, grant);
+            let frames = input.receive_frames(self.clock, grant, playout_margin);
             if input.is_refused() != was_refused {
                 self.reconcile_inputs();
             }
@@ -52,23 +53,8 @@ impl Driver {
 
     pub fn check_inputs(&mut self, now: LocalTime) {
         for kind in MediaKind::ALL {
-            let Some(input) = self.inputs.get_rtp_input(kind) else {
-                continue;
-            };
-            let problem_kind = ProblemKind::from_input(kind);
-            let address = input.address;
-            if let Some(error) = input.last_error.take().filter(|_| !input.is_refused()) {
-                self.diagnosis.report_incident(
-                    now,
-                    problem_kind,
-                    format!("rtp://{address}: {error}"),
-                );
-            } else if let Some(problem) = input.describe_problem(now) {
-                self.diagnosis.report_problem(
-                    now,
-                    problem_kind,
-                    format!("rtp://{address}: {problem}"),
-                );
+            if let Some(input) = self.inputs.get_rtp_input(kind) {
+                input.report_problems(now, &mut self.diagnosis);
             }
         }
     }

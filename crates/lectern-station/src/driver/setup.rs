@@ -12,6 +12,7 @@ use crate::config::{read_key_file, require_option};
 use crate::diagnosis::Diagnosis;
 use crate::input::Inputs;
 use crate::link::Link;
+use crate::net::IpHeader;
 use crate::rtp_output::RtpOutput;
 use crate::views::Views;
 use crate::{Extensions, StationInfo, StationOptions, draw_random_bytes};
@@ -39,9 +40,14 @@ pub(crate) fn build_driver(
         playout_delay: config.media.playout_delay,
     };
     let rtp_output = options.rtp_output.map(|address| {
-        RtpOutput::open(address, clock, info.playout_delay)
-            .with_context(|| format!("cannot open --rtp-output {address}"))
-            .map_err(|error| options.locate_error(&["rtp_output"], error))
+        RtpOutput::open(
+            address,
+            IpHeader::from_options(options),
+            clock,
+            info.playout_delay,
+        )
+        .with_context(|| format!("cannot open --rtp-output {address}"))
+        .map_err(|error| options.locate_error(&["rtp_output"], error))
     });
     let recorder = options.record.as_deref().map(|directory| {
         Recorder::start(directory).map_err(|error| options.locate_error(&["record"], error))

@@ -1,7 +1,8 @@
-//! Decides whether an external encoder's stream lets the station keep its promises.
+//! Decides whether an external encoder's stream fits the slot.
 
 use std::time::Duration;
 
+use lectern_rtp::ACTIVITY_TIMEOUT;
 use lectern_types::{InputFrame, LocalTime, MediaKind, MediaRates};
 
 /// Each audio frame is sent three times, so this takes about an eighth of a slot.
@@ -10,11 +11,6 @@ const AUDIO_KBPS: u32 = 160;
 const RATE_TOLERANCE: f64 = 1.25;
 /// Size of the burst that is admitted above the rate.
 const BURST_DURATION_S: f64 = 1.5;
-/// A reference chain is refused once it exceeds both limits. A sparse stream may have a long one.
-const MAX_CHAIN_DURATION: Duration = Duration::from_millis(2200);
-const SPARSE_CHAIN_FRAME_COUNT: u32 = 10;
-/// Bounds a reference chain whose timestamps do not advance.
-const MAX_CHAIN_FRAME_COUNT: u32 = 300;
 /// A refused stream is admitted again at the first keyframe after this time without a violation.
 const RECOVERY_TIME: Duration = Duration::from_secs(2);
 
@@ -24,8 +20,6 @@ pub(super) struct Admission {
     /// Level of a leaky bucket that drains at the tolerated rate.
     backlog_bytes: f64,
     last_frame_time: LocalTime,
-    keyframe_timestamp: u32,
-    chain_frame_count: u32,
     /// The reason for the current refusal, and the time of the newest violation.
     refusal: Option<(String, LocalTime)>,
 }
@@ -37,19 +31,17 @@ impl Admission {
             rate_kbps: [AUDIO_KBPS, rates.video_kbps, rates.screen_kbps][kind as usize],
             backlog_bytes: 0.0,
             last_frame_time: LocalTime::default(),
-            keyframe_timestamp: 0,
-            chain_frame_count: 0,
             refusal: None,
         }
     }
 
     /// Forgets the stream, because another encoder has replaced it.
     pub fn reset_stream(&mut self) {
-        (self.backlog_bytes, self.chain_frame_count, self.refusal) = (0.0, 0, None);
+        (self.backlog_bytes, self.refusal) = (0.0, None);
     }
 
-    /// Accounts for a frame of the stream, whether or not it can be decoded.
-    pub fn check_frame(&mut self, frame: &InputFrame) {
+    /// Accounts for a frame of the stream, and returns whether it is admitted.
+    pub fn check_frame(&mut self, frame: &InputFrame) -> bool {
         let now = frame.capture_time;
         let bytes_per_second = f64::from(self.rate_kbps) * 125.0 * RATE_TOLERANCE;
         let burst_bytes = bytes_per_second * BURST_DURATION_S;
@@ -57,57 +49,43 @@ impl Admission {
         let backlog_bytes = (self.backlog_bytes - drained_bytes).max(0.0) + frame.data.len() as f64;
         (self.backlog_bytes, self.last_frame_time) = (backlog_bytes.min(burst_bytes), now);
 
-        let is_keyframe = frame.reference_distance == 0;
-        if is_keyframe || self.chain_frame_count == 0 {
-            (self.keyframe_timestamp, self.chain_frame_count) = (frame.rtp_timestamp, 0);
-        }
-        self.chain_frame_count = self.chain_frame_count.saturating_add(1);
-        let chain_ticks = frame.rtp_timestamp.wrapping_sub(self.keyframe_timestamp) as i32;
-        let max_ticks =
-            lectern_rtp::convert_to_ticks(self.kind, MAX_CHAIN_DURATION.as_micros() as i64);
-        let max_frame_count = if chain_ticks > max_ticks as i32 {
-            SPARSE_CHAIN_FRAME_COUNT
-        } else {
-            MAX_CHAIN_FRAME_COUNT
-        };
-
         if backlog_bytes > burst_bytes {
             self.refuse_stream(
                 now,
                 format!("its bit rate exceeds {} kbit/s", self.rate_kbps),
             );
-        } else if self.chain_frame_count > max_frame_count {
-            self.refuse_stream(now, "its keyframe interval exceeds 2 s".into());
-        } else if is_keyframe {
+        } else if frame.reference_distance == 0 {
             self.refusal
                 .take_if(|&mut (_, violation_time)| now - violation_time >= RECOVERY_TIME);
         }
+        self.refusal.is_none()
     }
 
-    /// Refuses the stream, or prolongs its refusal under the first reason.
+    /// Refuses the stream, or prolongs its refusal.
     pub fn refuse_stream(&mut self, now: LocalTime, reason: String) {
-        self.refusal.get_or_insert((reason, now)).1 = now;
+        self.refusal = Some((reason, now));
     }
 
-    pub fn is_refused(&self) -> bool {
-        self.refusal.is_some()
+    /// Returns the reason for the refusal and the settings that end it, while frames are arriving.
+    pub fn describe_refusal(&self, now: LocalTime) -> Option<String> {
+        let (reason, violation_time) = self.refusal.as_ref()?;
+        (now - self.last_frame_time.max(*violation_time) < ACTIVITY_TIMEOUT)
+            .then(|| format!("{reason}; {}", self.describe_limits()))
     }
 
-    /// Returns the reason for the refusal and the encoder settings that end it.
-    pub fn describe_refusal(&self) -> Option<String> {
-        let (reason, _) = self.refusal.as_ref()?;
+    /// Returns encoder settings that meet the limits.
+    pub fn describe_limits(&self) -> String {
         let rate = self.rate_kbps;
-        Some(match self.kind {
-            MediaKind::Audio => format!(
-                "refused because {reason}; send Opus at 64 kbit/s \
+        match self.kind {
+            MediaKind::Audio => "send Opus at 64 kbit/s \
                  (ffmpeg: -re before -i, and -c:a libopus -b:a 64k; GStreamer: opusenc bitrate=64000)"
-            ),
+                .into(),
             MediaKind::Video | MediaKind::Screen => format!(
-                "refused because {reason}; send a keyframe every second, no B-frames and at most \
+                "send a keyframe every second, no B-frames and at most \
                  {rate} kbit/s (ffmpeg at 30 frames/s: -re before -i, and -g 30 -bf 0 -maxrate {rate}k \
                  -bufsize {rate}k; x264: --keyint 30; GStreamer: x264enc key-int-max=30 bframes=0 bitrate={rate})"
             ),
-        })
+        }
     }
 }
 
@@ -123,14 +101,13 @@ mod tests {
         rate_kbps: usize,
     ) -> usize {
         let is_refused = |&index: &u32| {
-            admission.check_frame(&InputFrame {
+            !admission.check_frame(&InputFrame {
                 capture_time: LocalTime::from_micros(i64::from(index) * 33_333),
                 rtp_timestamp: (index * 3000).wrapping_sub(90_000),
                 reference_distance: (index % keyframe_period).min(1) as u16,
                 data: vec![0; rate_kbps * 125 / 30].into(),
                 ..InputFrame::default()
-            });
-            admission.is_refused()
+            })
         };
         indices.filter(is_refused).count()
     }
@@ -148,18 +125,14 @@ mod tests {
     }
 
     #[test]
-    fn long_keyframe_interval_stays_refused_across_keyframes() {
+    fn refusal_is_not_listed_after_the_encoder_stops_and_ends_only_at_a_keyframe() {
         let mut admission = create_admission();
+        count_refused_frames(&mut admission, 0..300, 30, 6000);
         assert_eq!(
-            count_refused_frames(&mut admission, 0..1000, 250, 500),
-            1000 - 67
+            admission.describe_refusal(LocalTime::from_micros(12_000_000)),
+            None
         );
-        assert!(
-            admission
-                .describe_refusal()
-                .unwrap()
-                .contains("keyframe interval")
-        );
+        assert_eq!(count_refused_frames(&mut admission, 410..450, 30, 1500), 10);
     }
 
     #[test]
@@ -168,7 +141,7 @@ mod tests {
         assert!(count_refused_frames(&mut admission, 0..300, 30, 6000) > 270);
         assert!(
             admission
-                .describe_refusal()
+                .describe_refusal(LocalTime::from_micros(10_000_000))
                 .unwrap()
                 .contains("-maxrate 1500k")
         );

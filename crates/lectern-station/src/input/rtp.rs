@@ -4,12 +4,14 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::Context;
-use lectern_rtp::{Depacketizer, H264Analyzer, H264Error, RtpFrame, get_clock_rate};
+use lectern_rtp::{CaptureClock, InputFault, SelectedFrame, SourceSelector, measure_interval};
 use lectern_types::limits::DEFAULT_RECEIVE_BUFFER_BYTES;
 use lectern_types::{GrantId, InputFrame, LocalTime, MediaKind, MediaRates};
 
 use super::admission::Admission;
-use crate::clock::{Clock, SECOND};
+use crate::ProblemKind;
+use crate::clock::Clock;
+use crate::diagnosis::Diagnosis;
 use crate::net::{Arrival, DatagramReceiver};
 
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -19,24 +21,19 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_FRAME_INTERVAL: Duration = Duration::from_millis(1500);
 /// How long a new grant waits for a screen keyframe before it sends the stored chain.
 const KEYFRAME_TIMEOUT: Duration = Duration::from_secs(2);
-const AAC_FRAME_TICKS: u32 = 1024;
-/// Every Opus frame duration is a multiple of this.
-const MIN_OPUS_FRAME_TICKS: u32 = 120;
 
 pub(crate) struct RtpInput {
     pub socket: DatagramReceiver,
     kind: MediaKind,
-    pub address: SocketAddr,
-    depacketizer: Depacketizer,
-    analyzer: H264Analyzer,
+    address: SocketAddr,
+    selector: SourceSelector,
+    audio_clock: CaptureClock,
     admission: Admission,
-    ssrc: Option<u32>,
-    last_rtp_timestamp: u32,
+    /// The reason why the input is withdrawn from the source list.
+    refusal: Option<String>,
     last_capture_time: Option<LocalTime>,
     /// When the encoder counts as stopped unless another frame arrives.
     stall_time: Option<LocalTime>,
-    /// The newest fault in a datagram or a frame since the last health check.
-    pub last_error: Option<String>,
     /// A screen's frames since its newest keyframe. A static screen may never send another.
     screen_chain: Vec<InputFrame>,
     /// The grant that the frames were last offered to.
@@ -53,14 +50,12 @@ impl RtpInput {
             socket: socket.with_context(|| format!("rtp://{address}"))?,
             kind,
             address,
-            depacketizer: Depacketizer::new(kind),
-            analyzer: H264Analyzer::default(),
+            selector: SourceSelector::new(kind),
+            audio_clock: CaptureClock::new(kind),
             admission: Admission::new(kind, rates),
-            ssrc: None,
-            last_rtp_timestamp: 0,
+            refusal: None,
             last_capture_time: None,
             stall_time: None,
-            last_error: None,
             screen_chain: Vec::new(),
             grant: None,
             grant_start_time: LocalTime::default(),
@@ -69,40 +64,31 @@ impl RtpInput {
     }
 
     pub fn is_refused(&self) -> bool {
-        self.admission.is_refused()
-    }
-
-    pub fn refuse_stream(&mut self, now: LocalTime, cause: String) {
-        self.admission.refuse_stream(now, cause);
+        self.refusal.is_some()
     }
 
     pub fn poll_timeout(&self) -> Option<LocalTime> {
-        self.depacketizer.poll_timeout()
+        self.selector.poll_timeout()
     }
 
     /// Reads the socket and returns the admitted frames for `grant`, the grant that is on air.
-    pub fn receive_frames(&mut self, clock: Clock, grant: Option<GrantId>) -> Vec<InputFrame> {
+    /// `playout_margin` is the playout delay less the channel delay, if that is known.
+    pub fn receive_frames(
+        &mut self,
+        clock: Clock,
+        grant: Option<GrantId>,
+        playout_margin: Option<Duration>,
+    ) -> Vec<InputFrame> {
         let now = clock.read_time();
-        let mut rtp_frames = Vec::new();
-        let mut last_arrival = None;
-        self.socket.read_arrivals(|arrival, datagram| {
-            last_arrival = Some(arrival);
-            let arrival_time = clock.to_local_time(arrival.time);
-            if let Err(error) = self.depacketizer.handle_packet(arrival_time, datagram) {
-                self.last_error = Some(error.to_string());
-            }
-            rtp_frames.extend(std::iter::from_fn(|| {
-                self.depacketizer.poll_frame(arrival_time)
-            }));
+        let max_lag = playout_margin.map_or(CaptureClock::DEFAULT_MAX_LAG, |margin| {
+            CaptureClock::DEFAULT_MAX_LAG.min(margin / 2)
         });
-        rtp_frames.extend(std::iter::from_fn(|| self.depacketizer.poll_frame(now)));
-        if let Some(arrival) = last_arrival {
-            correct_arrival_times(self.kind, &mut rtp_frames, arrival, clock);
-        }
-        let frames: Vec<_> = rtp_frames
+        let frames: Vec<_> = self
+            .read_socket(clock, now)
             .into_iter()
-            .filter_map(|frame| self.admit_frame(frame))
+            .filter_map(|frame| self.admit_frame(frame, max_lag))
             .collect();
+        self.update_refusal(now);
         let is_new_grant = std::mem::replace(&mut self.grant, grant) != grant;
         if is_new_grant {
             self.grant_start_time = now;
@@ -125,6 +111,23 @@ impl RtpInput {
         }
     }
 
+    fn read_socket(&mut self, clock: Clock, now: LocalTime) -> Vec<SelectedFrame> {
+        let selector = &mut self.selector;
+        let mut frames = Vec::new();
+        let mut last_arrival = None;
+        self.socket.read_arrivals(|arrival, datagram| {
+            last_arrival = Some(arrival);
+            let arrival_time = clock.to_local_time(arrival.time);
+            selector.handle_datagram(arrival_time, datagram);
+            frames.extend(std::iter::from_fn(|| selector.poll_frame(arrival_time)));
+        });
+        frames.extend(std::iter::from_fn(|| selector.poll_frame(now)));
+        if let Some(arrival) = last_arrival {
+            correct_arrival_times(self.kind, &mut frames, arrival, clock);
+        }
+        frames
+    }
+
     /// The chain can hold pictures from before the grant, so it is sent only if no keyframe follows.
     fn is_stored_chain_due(&self, now: LocalTime) -> bool {
         self.needs_keyframe
@@ -133,89 +136,56 @@ impl RtpInput {
                 || now - self.grant_start_time >= KEYFRAME_TIMEOUT)
     }
 
-    fn admit_frame(&mut self, rtp_frame: RtpFrame) -> Option<InputFrame> {
-        if self.ssrc.replace(rtp_frame.ssrc) != Some(rtp_frame.ssrc) {
+    fn admit_frame(&mut self, selected: SelectedFrame, max_lag: Duration) -> Option<InputFrame> {
+        if selected.is_new_source {
             self.admission.reset_stream();
-        } else if let Some(anomaly) = self.find_anomaly(&rtp_frame) {
-            self.last_error = Some(anomaly.into());
         }
-        self.last_rtp_timestamp = rtp_frame.rtp_timestamp;
-        let arrival_time = rtp_frame.first_arrival_time;
+        let mut frame = selected.frame;
+        let arrival_time = frame.capture_time;
         let frame_interval = self
             .last_capture_time
             .map_or(MAX_FRAME_INTERVAL, |time| arrival_time - time);
         self.stall_time =
             Some(arrival_time + frame_interval.min(MAX_FRAME_INTERVAL) + STALL_TIMEOUT);
+        if self.kind == MediaKind::Audio {
+            let clock = &mut self.audio_clock;
+            frame.capture_time =
+                clock.assign_capture_time(frame.rtp_timestamp, arrival_time, max_lag);
+        }
         // Reordered packets must not make capture times go backwards.
-        self.last_capture_time = self
-            .last_capture_time
-            .max(Some(rtp_frame.first_arrival_time));
-        let (frame, is_decodable) = self.analyze_frame(self.last_capture_time?, rtp_frame);
-        self.admission.check_frame(&frame);
-        if self.is_refused() || frame.reference_distance == 0 {
+        self.last_capture_time = self.last_capture_time.max(Some(frame.capture_time));
+        frame.capture_time = self.last_capture_time?;
+        let is_admitted = self.admission.check_frame(&frame);
+        if !is_admitted || frame.reference_distance == 0 {
             self.screen_chain.clear();
         }
-        let frame = (is_decodable && !self.is_refused()).then_some(frame)?;
-        if self.kind == MediaKind::Screen {
+        if is_admitted && self.kind == MediaKind::Screen {
             self.screen_chain.push(frame.clone());
         }
-        Some(frame)
+        is_admitted.then_some(frame)
     }
 
-    /// Compares `frame` with the previous frame of the same encoder.
-    fn find_anomaly(&self, frame: &RtpFrame) -> Option<&'static str> {
-        let ticks = frame.rtp_timestamp.wrapping_sub(self.last_rtp_timestamp);
-        let is_aac_step =
-            ticks.is_multiple_of(AAC_FRAME_TICKS) && !ticks.is_multiple_of(MIN_OPUS_FRAME_TICKS);
-        if frame.follows_gap {
-            Some("packets are lost between the encoder and this station")
-        } else if self.kind == MediaKind::Audio && is_aac_step {
-            Some(
-                "the timestamps are those of AAC, which receivers cannot play (ffmpeg: -c:a libopus)",
-            )
-        } else {
-            None
-        }
+    /// Refuses the stream because the protocol has rejected one of its frames for `reason`.
+    pub fn refuse_stream(&mut self, now: LocalTime, reason: String) {
+        self.admission.refuse_stream(now, reason);
+        self.screen_chain.clear();
+        self.update_refusal(now);
     }
 
-    /// Returns the frame, and whether its reference chain and its parameter sets have arrived.
-    fn analyze_frame(
-        &mut self,
-        capture_time: LocalTime,
-        rtp_frame: RtpFrame,
-    ) -> (InputFrame, bool) {
-        let RtpFrame {
-            rtp_timestamp,
-            data,
-            follows_gap,
-            ..
-        } = rtp_frame;
-        let frame = InputFrame {
-            capture_time,
-            rtp_timestamp,
-            data,
-            ..InputFrame::default()
-        };
-        if self.kind == MediaKind::Audio {
-            return (frame, true);
+    fn update_refusal(&mut self, now: LocalTime) {
+        if !self.selector.has_valid_source() {
+            self.screen_chain.clear();
         }
-        if follows_gap {
-            self.analyzer.handle_gap();
-        }
-        match self.analyzer.analyze_frame(&frame.data) {
-            Ok(unit) => return (unit.into_frame(capture_time, rtp_timestamp), true),
-            Err(error @ H264Error::MissingParameterSets) => {
-                self.last_error = Some(error.to_string())
+        // Other traffic on the port does not withdraw a static screen, and noise withdraws nothing.
+        let fault = (self.selector.get_fault(now))
+            .filter(|&fault| fault != InputFault::NotRtp && self.screen_chain.is_empty());
+        self.refusal = match fault {
+            Some(fault @ InputFault::LongKeyframeInterval) => {
+                Some(format!("{fault}; {}", self.admission.describe_limits()))
             }
-            Err(H264Error::NoSlice | H264Error::MissingReference) => {}
-        }
-        (
-            InputFrame {
-                reference_distance: 1,
-                ..frame
-            },
-            false,
-        )
+            Some(fault) => Some(fault.to_string()),
+            None => self.admission.describe_refusal(now),
+        };
     }
 
     /// A stopped encoder looks like one that sends only changes, so its last picture stays on air.
@@ -225,14 +195,44 @@ impl RtpInput {
             && self.stall_time.is_some_and(|time| time <= now)
     }
 
-    /// Describes a refusal, or the absence of media that is on air.
-    pub fn describe_problem(&self, now: LocalTime) -> Option<String> {
-        let is_silent = self.is_screen_stalled(now)
-            || self.last_capture_time.max(Some(self.grant_start_time))
-                < Some(now - SILENCE_TIMEOUT);
-        let silence =
-            || (self.grant.is_some() && is_silent).then(|| "no frames are arriving".to_owned());
-        self.admission.describe_refusal().or_else(silence)
+    /// Lists the input's current problem, or else any loss since the last call.
+    pub fn report_problems(&mut self, now: LocalTime, diagnosis: &mut Diagnosis) {
+        let kind = ProblemKind::from_input(self.kind);
+        let has_loss = self.selector.take_loss();
+        let locate = |problem: &str| format!("rtp://{}: {problem}", self.address);
+        if let Some(problem) = self.describe_rejected_traffic(now) {
+            diagnosis.report_problem(now, kind, locate(&problem));
+        } else if has_loss {
+            let problem = "packets are lost between the encoder and this station";
+            diagnosis.report_incident(now, kind, locate(problem));
+        } else if self.is_silent_on_air(now) {
+            diagnosis.report_problem(now, kind, locate("no frames are arriving"));
+        }
+    }
+
+    fn describe_rejected_traffic(&self, now: LocalTime) -> Option<String> {
+        if let Some(reason) = &self.refusal {
+            return Some(format!("refused because {reason}"));
+        }
+        if let Some(fault) = self.selector.get_fault(now) {
+            return Some(fault.to_string());
+        }
+        let ssrcs = self.selector.list_competing_ssrcs(now);
+        let names: Vec<_> = ssrcs.iter().map(|ssrc| format!("{ssrc:#010x}")).collect();
+        (!ssrcs.is_empty()).then(|| {
+            format!(
+                "{} encoders are sending to this port; stop all but one (the first is used; \
+                 ignored SSRC: {})",
+                ssrcs.len() + 1,
+                names.join(", ")
+            )
+        })
+    }
+
+    fn is_silent_on_air(&self, now: LocalTime) -> bool {
+        let last_time = self.last_capture_time.max(Some(self.grant_start_time));
+        self.grant.is_some()
+            && (self.is_screen_stalled(now) || last_time < Some(now - SILENCE_TIMEOUT))
     }
 }
 
@@ -240,7 +240,7 @@ impl RtpInput {
 /// while they were queued. `last_arrival` is that of the newest datagram.
 fn correct_arrival_times(
     kind: MediaKind,
-    frames: &mut Vec<RtpFrame>,
+    frames: &mut Vec<SelectedFrame>,
     last_arrival: Arrival,
     clock: Clock,
 ) {
@@ -248,19 +248,18 @@ fn correct_arrival_times(
     else {
         return;
     };
-    let first_timestamp = first_frame.rtp_timestamp;
+    let first_timestamp = first_frame.frame.rtp_timestamp;
     if kind == MediaKind::Audio && last_arrival.is_time_unknown() {
         return frames.clear();
     }
     // Pictures are kept, since a static screen may never be sent again. They are spaced by their
     // RTP timestamps, or the backlog would be refused as a burst.
-    for frame in frames {
-        let ticks = match kind {
+    for SelectedFrame { frame, .. } in frames {
+        let offset = match kind {
             MediaKind::Audio => 0,
-            _ => frame.rtp_timestamp.wrapping_sub(first_timestamp) as i32,
+            _ => measure_interval(kind, first_timestamp, frame.rtp_timestamp).as_micros() as i64,
         };
-        let offset = i64::from(ticks.max(0)) * SECOND / i64::from(get_clock_rate(kind));
-        frame.first_arrival_time =
+        frame.capture_time =
             clock.to_local_time(last_arrival.read_time.min(earliest_time + offset));
     }
 }

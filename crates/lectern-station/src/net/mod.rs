@@ -8,4 +8,4 @@ mod sender;
 pub(crate) use arrival::Arrival;
 pub use interface::Interface;
 pub use receiver::DatagramReceiver;
-pub(crate) use sender::DatagramSender;
+pub(crate) use sender::{DatagramSender, IpHeader};

@@ -6,6 +6,40 @@ use std::net::{SocketAddr, UdpSocket};
 use socket2::{Domain, Socket, Type};
 
 use super::Interface;
+use crate::StationOptions;
+
+/// Crosses a campus's routers, and stays below 32, the conventional boundary of a site.
+const DEFAULT_MULTICAST_TTL: u8 = 16;
+/// AF41, the class of multimedia conferencing in RFC 4594.
+const DEFAULT_DSCP: u8 = 34;
+
+/// The IP header fields of the packets that a station sends.
+#[derive(Clone, Copy)]
+pub(crate) struct IpHeader {
+    pub multicast_ttl: u8,
+    pub dscp: u8,
+}
+
+impl IpHeader {
+    pub fn from_options(options: &StationOptions) -> Self {
+        Self {
+            multicast_ttl: options.multicast_ttl.unwrap_or(DEFAULT_MULTICAST_TTL),
+            dscp: options.dscp.unwrap_or(DEFAULT_DSCP),
+        }
+    }
+
+    fn apply_to(self, socket: &Socket, destination: SocketAddr) -> io::Result<()> {
+        // The two low bits of the traffic class are for congestion notification.
+        let traffic_class = u32::from(self.dscp) << 2;
+        if destination.is_ipv4() {
+            socket.set_multicast_ttl_v4(self.multicast_ttl.into())?;
+            socket.set_tos_v4(traffic_class)
+        } else {
+            socket.set_multicast_hops_v6(self.multicast_ttl.into())?;
+            socket.set_tclass_v6(traffic_class)
+        }
+    }
+}
 
 pub(crate) struct DatagramSender {
     socket: UdpSocket,
@@ -18,12 +52,14 @@ impl DatagramSender {
         base_address: SocketAddr,
         source_address: Option<SocketAddr>,
         interface: Option<&Interface>,
+        ip_header: IpHeader,
     ) -> io::Result<Self> {
         let socket = Socket::new(
             Domain::for_address(base_address),
             Type::DGRAM.nonblocking(),
             None,
         )?;
+        ip_header.apply_to(&socket, base_address)?;
         if let Some(interface) = interface {
             interface.restrict_socket(&socket, base_address.ip())?;
         }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use lectern_rtp::{Depacketizer, RtpFrame, get_port_offset};
+use lectern_rtp::{Depacketizer, RtpFrame, get_port_offset, renumber_keyframe};
 use lectern_station::DatagramReceiver;
 use lectern_trace::{ObserverEvent, ObserverRecord, hash_content, read_observer_clock};
 use lectern_types::{LocalTime, MediaKind, Slot};
@@ -126,6 +126,8 @@ struct Stream {
     kind: MediaKind,
     receiver: DatagramReceiver,
     depacketizer: Depacketizer,
+    /// The newest screen frame that is no repetition, and the two forms in which it is repeated.
+    screen_frame: (Bytes, [Option<Bytes>; 2]),
 }
 
 impl Stream {
@@ -141,6 +143,7 @@ impl Stream {
             kind,
             receiver,
             depacketizer: Depacketizer::new(kind),
+            screen_frame: Default::default(),
         })
     }
 
@@ -158,7 +161,27 @@ impl Stream {
         frames.extend(std::iter::from_fn(|| {
             self.depacketizer.poll_frame(drain_time)
         }));
+        if self.kind == MediaKind::Screen {
+            frames
+                .iter_mut()
+                .for_each(|frame| self.restore_repetition(&mut frame.data));
+        }
         frames
+    }
+
+    /// Replaces a repetition of the previous keyframe, which differs only in `idr_pic_id`, with it.
+    fn restore_repetition(&mut self, data: &mut Bytes) {
+        let (original, repetitions) = &self.screen_frame;
+        if repetitions
+            .iter()
+            .flatten()
+            .any(|repetition| repetition == data)
+        {
+            data.clone_from(original);
+        } else {
+            let repetitions = [0, 1].map(|index| renumber_keyframe(data, index));
+            self.screen_frame = (data.clone(), repetitions);
+        }
     }
 }
 
