@@ -4,7 +4,8 @@ import assert from "node:assert/strict";
 import { execSync } from "node:child_process";
 import { test } from "node:test";
 
-import { firefox } from "playwright-core";
+// Playwright drives only its own build of Firefox.
+import puppeteer from "puppeteer-core";
 
 import { launchBrowser, openConsole, waitForText } from "./support/browser.js";
 import { Network } from "./support/network.js";
@@ -13,10 +14,10 @@ test("Firefox sends its microphone and its camera", async (context) => {
   const network = await Network.start("clear");
   context.after(() => network.stop());
   const [speakerStation, viewerStation] = [await network.startStation("Namur"), await network.startStation("Mons")];
-  const speakerBrowser = await firefox.launch({
-    channel: "moz-firefox",
+  const speakerBrowser = await puppeteer.launch({
+    browser: "firefox",
     executablePath: execSync("command -v firefox-esr || command -v firefox").toString().trim(),
-    firefoxUserPrefs: { "media.navigator.streams.fake": true, "media.navigator.permission.disabled": true },
+    extraPrefsFirefox: { "media.navigator.streams.fake": true, "media.navigator.permission.disabled": true },
   });
   context.after(() => speakerBrowser.close());
   const viewerBrowser = await launchBrowser(network);
@@ -28,5 +29,5 @@ test("Firefox sends its microphone and its camera", async (context) => {
   await speaker.locator("#camera").click();
   await waitForText(viewer, ".speaking", "Namur");
   await viewer.waitForFunction(() => window.videoSamples.length > 15);
-  assert.equal(await speaker.locator("#messages").textContent(), "");
+  assert.equal(await speaker.$eval("#messages", (list) => list.textContent), "");
 });

@@ -9,6 +9,7 @@ import { Campus, pressTwice, waitForInputToSettle } from "./support/campus.js";
 import { Network } from "./support/network.js";
 
 const PHONE = { viewport: { width: 390, height: 844 }, hasTouch: true };
+const LEASE_TIMEOUT_MS = 7000;
 const TYPING = { delay: 80 };
 
 describe("a slip of a finger", () => {
@@ -110,12 +111,14 @@ describe("a slip of a finger", () => {
     const findShowButton = (name) => page.locator(".speaker", { hasText: name }).locator(".show-screen");
     await findShowButton("Liège").waitFor();
     await findShowButton("Liège").press("Enter");
-    await findShowButton("Namur").waitFor();
-    await page.keyboard.press("Tab");
-    await page.keyboard.press("Enter");
-    await waitForInputToSettle();
-    assert.equal((await student.getOwnStatus()).floor, "idle");
-    await findShowButton("Liège").waitFor();
+    for (const name of ["Namur", "Liège"]) {
+      await findShowButton(name).waitFor();
+      await page.keyboard.press("Tab");
+      await page.keyboard.press("Enter");
+      await waitForInputToSettle();
+      assert.equal((await student.getOwnStatus()).floor, "idle");
+      assert.ok(await findShowButton(name).isHidden());
+    }
   });
 
   it("stays off the air after a double tap on the sound prompt of a phone", async () => {
@@ -155,6 +158,15 @@ describe("a slip of a finger", () => {
     assert.deepEqual((await lecturer.getOwnStatus()).requested_media, ["screen"]);
     assert.equal(await page.locator("#microphone").getAttribute("aria-pressed"), "false");
     assert.ok(await page.evaluate(() => window.openedTracks.every((track) => track.readyState === "ended")));
+  });
+
+  it("stays on air from a new tab when the lease of a closed one expires", async () => {
+    await lecturer.station.sendRequest("DELETE", "floor");
+    await lecturer.presentSlides();
+    const closeTime = Date.now();
+    await lecturer.presentSlides();
+    await sleep(closeTime + LEASE_TIMEOUT_MS - Date.now());
+    await assertStillPresenting();
   });
 
   it("closes one question for a double click, and keeps it readable", async () => {

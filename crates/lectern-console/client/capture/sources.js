@@ -4,7 +4,7 @@
  * Each command adds or removes the one source that the user switched, so that no tab can undo a mute.
  */
 
-import { RefusalError, sendCommand } from "../api.js";
+import { CLIENT_ID, RefusalError, sendCommand } from "../api.js";
 import { showNotice } from "../notices.js";
 import { Capture } from "./capture.js";
 import { getSelectedDevice, openTrack, SOURCE_NAMES, STATION_INPUT } from "./devices.js";
@@ -21,7 +21,7 @@ const MOTION_ECHO_MS = 1000;
 export class Sources {
   /** @type {SlideDeck | null} */
   deck = null;
-  /** Whether this tab has sent a floor request, which the state may not show yet. */
+  /** Whether this tab is an owner of the floor request, which the state may not show yet. */
   isFloorExpected = false;
   #session;
   /** @type {Map<MediaKind, Capture>} */
@@ -204,14 +204,19 @@ export class Sources {
   }
 
   /**
-   * Changes the sources of the floor request. The station answers 409 if there is none.
+   * Changes the sources of the floor request. The station answers 409 if there is none. A tab that
+   * adds a source becomes an owner of the request, so that closing another tab does not end it.
    * @param {{add?: MediaKind[], remove?: MediaKind[]}} change
    */
   async #sendChange(change) {
     if (!this.isFloorExpected && !this.#session.isFloorRequested) return;
-    await sendCommand("PATCH", "floor", change).catch((error) => {
+    const wasFloorExpected = this.isFloorExpected;
+    try {
+      await sendCommand("PATCH", change.add ? `floor?client_id=${CLIENT_ID}` : "floor", change);
+      if (change.add && !wasFloorExpected) this.isFloorExpected = true;
+    } catch (error) {
       if (!(error instanceof RefusalError && error.status === HTTP_CONFLICT)) throw error;
-    });
+    }
   }
 
   /** @param {MediaKind} kind */

@@ -15,6 +15,7 @@ use crate::api::{FloorRequest, SourceChange, StateResponse};
 use crate::body::{JsonBody, NoFields};
 use crate::context::{CommandResult, Context, Routes, Station, execute_command};
 use crate::error::ApiError;
+use crate::lease::FloorLease;
 
 /// How long `GET /api/floor?wait=grant` waits.
 const GRANT_WAIT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -35,7 +36,7 @@ pub(super) fn list_routes() -> Routes {
 struct FloorQuery {
     /// For `GET`: `grant` delays the response until this station holds a slot.
     wait: Option<String>,
-    /// For `POST`: the `/api/events` connection whose end releases the floor.
+    /// For `POST` and `PATCH`: the `/api/events` connection whose end releases the floor.
     client_id: Option<String>,
 }
 
@@ -75,19 +76,24 @@ async fn request_floor(
         .media
         .unwrap_or(station.get_info().configured_inputs);
     let response = execute_command(&station, Command::RequestFloor(media))?;
-    lease.add_owner(query.client_id, move || {
+    add_lease_owner(station, &lease, query.client_id);
+    Ok(response)
+}
+
+fn add_lease_owner(station: StationHandle, lease: &FloorLease, client_id: Option<String>) {
+    lease.add_owner(client_id, move || {
         let result = station.execute_command(Command::ReleaseFloor);
         tracing::info!(
             ?result,
             "releasing the floor: every browser tab that requested it is gone"
         );
     });
-    Ok(response)
 }
 
-/// Changes the sources of the current request and leaves its lease alone.
+/// Changes the sources of the current request. Only a client that gives its ID becomes an owner.
 async fn change_sources(
-    station: Station,
+    State(Context { station, lease, .. }): State<Context>,
+    Query(query): Query<FloorQuery>,
     JsonBody(change): JsonBody<SourceChange>,
 ) -> CommandResult {
     let current = station.get_requested_media().ok_or_else(|| {
@@ -97,7 +103,11 @@ async fn change_sources(
         )
     })?;
     let media = change.apply(current, station.get_info().configured_inputs);
-    execute_command(&station, Command::RequestFloor(media))
+    let response = execute_command(&station, Command::RequestFloor(media))?;
+    if query.client_id.is_some() {
+        add_lease_owner(station, &lease, query.client_id);
+    }
+    Ok(response)
 }
 
 async fn release_floor(
