@@ -17,7 +17,12 @@ test("Firefox sends its microphone and its camera", async (context) => {
   const speakerBrowser = await puppeteer.launch({
     browser: "firefox",
     executablePath: execSync("command -v firefox-esr || command -v firefox").toString().trim(),
-    extraPrefsFirefox: { "media.navigator.streams.fake": true, "media.navigator.permission.disabled": true },
+    extraPrefsFirefox: {
+      "media.navigator.streams.fake": true,
+      "media.navigator.permission.disabled": true,
+      // An AudioContext needs a sound card, which a test host lacks.
+      "media.cubeb.force_mock_context": true,
+    },
   });
   context.after(() => speakerBrowser.close());
   const viewerBrowser = await launchBrowser(network);

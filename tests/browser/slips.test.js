@@ -121,6 +121,19 @@ describe("a slip of a finger", () => {
     }
   });
 
+  it("keeps the presenter role while switching between screens by keyboard", async () => {
+    await student.station.sendRequest("POST", "floor");
+    const page = await lecturer.presentSlides();
+    await page.locator(".hand-over:visible").nth(1).waitFor();
+    await page.locator(".show-screen:visible").press("Enter");
+    for (const name of ["Namur", "Liège"]) {
+      await page.keyboard.press("Tab");
+      await page.keyboard.press("Enter");
+      await assertStillPresenting();
+      await waitForText(page, "#stage-speaker", name);
+    }
+  });
+
   it("stays off the air after a double tap on the sound prompt of a phone", async () => {
     const page = await student.openConsole(PHONE);
     await page.locator(".speaker").first().waitFor();

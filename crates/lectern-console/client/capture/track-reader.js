@@ -5,6 +5,7 @@ import { SAMPLE_RATE } from "../audio/timeline.js";
 /** The frames that may wait for the capture worker. Later ones are dropped. */
 const MAX_QUEUED_COUNT = 10;
 const DEFAULT_FRAME_RATE = 30;
+const AUDIO_START_TIMEOUT_MS = 5000;
 
 /**
  * @callback FrameSource
@@ -30,6 +31,8 @@ async function readSamples(track, onFrame, signal) {
     onFrame(new AudioData({ ...layout, format: "f32-planar", timestamp, data }));
   };
   context.createMediaStreamSource(new MediaStream([track])).connect(node);
+  await new Promise((resolve) => setTimeout(resolve, AUDIO_START_TIMEOUT_MS));
+  if (context.state === "suspended") throw new Error("the browser has no sound device, or blocks sound on this page");
 }
 
 /**
@@ -59,8 +62,11 @@ export function readTrack(track, signal) {
   const readFrames = track.kind === "audio" ? readSamples : readPictures;
   /** @type {UnderlyingDefaultSource<AudioData | VideoFrame>} */
   const source = {
-    start: (controller) =>
-      readFrames(track, (frame) => (controller.desiredSize ? controller.enqueue(frame) : frame.close()), signal),
+    start(controller) {
+      /** @param {AudioData | VideoFrame} frame */
+      const enqueueFrame = (frame) => (controller.desiredSize ? controller.enqueue(frame) : frame.close());
+      readFrames(track, enqueueFrame, signal).catch((error) => controller.error(error));
+    },
   };
   return new ReadableStream(source, { highWaterMark: MAX_QUEUED_COUNT });
 }

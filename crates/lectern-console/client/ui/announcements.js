@@ -32,7 +32,8 @@ export class Announcements {
     }
     const { speaker, pinnedGrant } = this.#stage;
     const isReplaced = speaker && this.#stageSpeaker && speaker.grant !== this.#stageSpeaker.grant;
-    if (isReplaced && speaker.grant !== pinnedGrant) showNotice(`Now showing the screen of ${speaker.name}.`, "info");
+    if (isReplaced && !speaker.isOwn && speaker.grant !== pinnedGrant)
+      showNotice(`Now showing the screen of ${speaker.name}.`, "info");
 
     this.#silentSpeakers = speakers.filter((other) => !other.isOwn && getOutageDuration(session, other) !== null);
     // An outage of this page's connection says nothing about how a speaker left.

@@ -129,6 +129,8 @@ export function explainEmptyStage(session, speaker) {
     return [`The screen of ${speaker.name} is not arriving`, `${explainFreeze(session, speaker)}.`];
   if (speaker)
     return [`Receiving the screen of ${speaker.name}…`, "It appears as soon as a whole picture has arrived."];
+  if (own.floor === "on_air" && isSignalLost(session))
+    return ["You are on air, but nothing is received", "Your screen and the other speakers return with the signal."];
   const problem = problems.find(({ kind }) => kind !== "nothing_arriving");
   if (problem) return ["The station reports a problem", problem.message];
   if (session.isFloorRequested)

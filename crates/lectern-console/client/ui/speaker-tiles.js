@@ -42,6 +42,7 @@ class SpeakerTile {
     const { session, audio, stage } = this.#app;
     this.#renderVideo(speaker);
     this.#renderFreshness(speaker);
+    this.element.classList.toggle("on-stage", speaker.grant === stage.speaker?.grant);
     this.element.classList.toggle("speaking", (audio.reports.get(speaker.grant)?.peakLevel ?? 0) > SPEAKING_PEAK_LEVEL);
     setText(this.#findPart(".avatar"), [...speaker.name].at(0)?.toUpperCase() ?? "");
     setText(this.#findPart(".name"), speaker.name);
@@ -49,7 +50,11 @@ class SpeakerTile {
     findElement(".muted", SVGElement, this.element).toggleAttribute("hidden", speaker.sources.includes("audio"));
     Object.assign(this.#findPart(".show-screen"), {
       hidden: !speaker.sources.includes("screen") || speaker.grant === stage.speaker?.grant,
-      onclick: () => (stage.pinnedGrant = speaker.grant),
+      onclick: () => {
+        // Tab then reaches the button that switches back, and not one that hands the role over.
+        this.element.parentElement?.querySelector(/** @type {"li"} */ (".on-stage"))?.focus();
+        stage.pinnedGrant = speaker.grant;
+      },
     });
     this.#findPart(".hand-over").classList.toggle("primary", session.presenterCandidates.includes(speaker));
     Object.assign(this.#findPart(".hand-over"), {

@@ -1,5 +1,6 @@
 /** @file The heading, the panel switches, sound and full screen. */
 
+import { isSignalLost } from "../freshness.js";
 import { findElement, setPressed, setText } from "./dom.js";
 
 /** In full screen, the header and the toolbar disappear after this long without input. */
@@ -41,7 +42,10 @@ export class ViewTools {
     const title = description.split("\n", 1)[0].slice(0, 200) || (speakers.length > 0 ? "Live seminar" : "Lectern");
     setText("#title", title);
     setText("title", `${isFloorRequested && state.own.floor === "on_air" ? "On air · " : ""}${title} · ${state.name}`);
-    setText("#subtitle", state.presenter === null ? "No presenter" : `Presented by ${state.presenter}`);
+    // A presenter that receives nothing keeps its role, although it no longer hears itself named.
+    const presenter = this.#session.isPresenting ? state.name : state.presenter;
+    const absence = isSignalLost(this.#session) ? "No signal" : "No presenter";
+    setText("#subtitle", presenter === null ? absence : `Presented by ${presenter}`);
     setText("#station-name", state.name);
     setPressed("#sound", !this.#audio.isMuted && !this.#audio.isBlocked);
     setPressed("#fullscreen", document.fullscreenElement !== null);
