@@ -14,3 +14,4 @@ mod network;
 mod operation;
 mod players;
 mod recording;
+mod viewers;

@@ -25,7 +25,7 @@ pub use address::{PortAllocator, draw_loopback_address};
 pub use capacity::HostRequirement;
 pub use client::StationClient;
 pub use cluster::HostShare;
-pub use host::Interrupt;
+pub use host::{Interrupt, raise_open_file_limit};
 pub use http::{HttpClient, HttpResponse};
 pub use launcher::{StationLauncher, StationPorts};
 pub use output_directory::claim_output_directory;

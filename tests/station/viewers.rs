@@ -1,0 +1,161 @@
+//! No number of viewers, stalled or not, stops a station.
+
+use std::fs;
+use std::net::{SocketAddr, TcpStream};
+use std::os::unix::process::CommandExt;
+use std::time::{Duration, Instant};
+
+use lectern_trace::scenario::Profile;
+use lectern_types::{GrantId, MediaKind};
+use serde_json::json;
+use tungstenite::{HandshakeError, WebSocket};
+
+use crate::media::read_time;
+use crate::network::{TIMEOUT, TestNetwork, TestStation, run_to_success};
+use crate::support::wait_until;
+
+const DESCRIPTOR_LIMIT: u64 = 1024;
+
+/// Returns the WebSocket, or the status code of the refusal.
+fn open_socket(console: SocketAddr, path: &str) -> Result<WebSocket<TcpStream>, u16> {
+    let stream = TcpStream::connect(console).unwrap();
+    stream
+        .set_read_timeout(Some(Duration::from_secs(5)))
+        .unwrap();
+    match tungstenite::client(format!("ws://{console}/api/{path}"), stream) {
+        Ok((socket, _)) => Ok(socket),
+        Err(HandshakeError::Failure(tungstenite::Error::Http(response))) => {
+            Err(response.status().as_u16())
+        }
+        Err(error) => panic!("{path} was neither accepted nor refused: {error}"),
+    }
+}
+
+fn count_descriptors(station: &TestStation) -> usize {
+    fs::read_dir(format!("/proc/{}/fd", station.process.id()))
+        .unwrap()
+        .count()
+}
+
+fn format_stream_path(grant: GrantId, kind: MediaKind) -> String {
+    format!("streams/{grant}/{}", kind.as_str())
+}
+
+#[test]
+fn viewers_past_the_descriptor_limit_are_refused_and_slides_and_recording_continue() {
+    let mut network = TestNetwork::start(Profile::Clear, 2);
+    let (mut command, console) = network.create_station_command(0, "--record recordings");
+    let limit = libc::rlimit {
+        rlim_cur: DESCRIPTOR_LIMIT,
+        rlim_max: DESCRIPTOR_LIMIT,
+    };
+    // SAFETY: `setrlimit` is async-signal-safe, and `limit` is a valid `rlimit`.
+    unsafe {
+        command.pre_exec(move || {
+            libc::setrlimit(libc::RLIMIT_NOFILE, &limit);
+            Ok(())
+        });
+    }
+    let presenter = TestStation::start(command, console, &network.get_path("0.log"));
+    let _receiver = network.start_receiver(1);
+
+    lectern_harness::raise_open_file_limit().unwrap();
+    let stream_paths = MediaKind::ALL.map(|kind| format!("streams/3-01/{}", kind.as_str()));
+    let paths = stream_paths.iter().map(String::as_str).chain(["events"]);
+    let sockets: Vec<_> = paths
+        .cycle()
+        .take(1200)
+        .map(|path| open_socket(console, path))
+        .collect();
+    assert!(sockets[..300].iter().all(Result::is_ok));
+    assert!(
+        sockets[1100..]
+            .iter()
+            .all(|socket| matches!(socket, Err(503)))
+    );
+    let idle_connections: Vec<_> = (0..300)
+        .map(|_| TcpStream::connect(console).unwrap())
+        .collect();
+    assert_eq!(open_socket(console, "events").err(), Some(503));
+    assert!(count_descriptors(&presenter) < DESCRIPTOR_LIMIT as usize - 200);
+    drop(idle_connections);
+    let viewers = wait_until("the API answers", TIMEOUT, || {
+        presenter.client.get_text("/api/viewers").ok()
+    });
+    assert!(viewers.contains(r#""is_full":true"#), "{viewers}");
+
+    fs::create_dir(network.get_path("slides")).unwrap();
+    let render =
+        "ffmpeg -v error -f lavfi -i testsrc=size=640x360:rate=1 -frames:v 20 slides/%02d.png";
+    run_to_success(&mut network.create_command(render));
+    presenter.send_command(
+        "PUT",
+        "/api/screen",
+        json!({"screen": "./slides", "slide_s": 1}),
+    );
+    presenter.send_command("POST", "/api/floor", json!({"media": ["screen"]}));
+    let grant = wait_until("the floor is granted", TIMEOUT, || {
+        presenter.find_grant("station-0")
+    });
+    let probe = network.start_probe(grant.slot, MediaKind::Screen);
+    probe.wait_for_frames(read_time(), 10);
+    wait_until("the turn is recorded", TIMEOUT, || {
+        fs::read_dir(network.get_path("recordings"))
+            .ok()?
+            .next()?
+            .ok()
+    });
+    assert_eq!(presenter.get_state().problems, []);
+}
+
+#[test]
+fn stalled_viewers_are_disconnected_and_a_reading_viewer_misses_nothing() {
+    let mut network = TestNetwork::start(Profile::Clear, 2);
+    let (command, console) =
+        network.create_station_command(0, "--audio-input generated --video-input generated");
+    let station = TestStation::start(command, console, &network.get_path("0.log"));
+    let grant = station.acquire_floor();
+    let mut reader = open_socket(console, &format_stream_path(grant, MediaKind::Audio)).unwrap();
+    let descriptor_count = count_descriptors(&station);
+    let _stalled: Vec<_> = (0..30)
+        .map(|_| open_socket(console, &format_stream_path(grant, MediaKind::Video)).unwrap())
+        .collect();
+
+    let (start_time, mut previous_timestamp) = (Instant::now(), None);
+    while count_descriptors(&station) > descriptor_count {
+        assert!(
+            start_time.elapsed() < Duration::from_secs(15),
+            "stalled viewers are still connected"
+        );
+        let message = reader.read().unwrap().into_data();
+        let timestamp = u32::from_be_bytes(message[16..20].try_into().unwrap());
+        assert!(
+            previous_timestamp
+                .replace(timestamp)
+                .is_none_or(|previous| timestamp.wrapping_sub(previous) == 480)
+        );
+    }
+}
+
+#[test]
+fn second_client_that_requests_the_floor_and_closes_leaves_the_first_on_air() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let (command, console) = network.create_station_command(0, "--audio-input generated");
+    let station = TestStation::start(command, console, &network.get_path("0.log"));
+    let mut first_client = open_socket(console, "events?client_id=first").unwrap();
+    for client_id in ["first", "second"] {
+        let path = format!("/api/floor?client_id={client_id}");
+        assert!(
+            station
+                .client
+                .send_request("POST", &path, None)
+                .unwrap()
+                .is_success()
+        );
+    }
+    let start_time = Instant::now();
+    while start_time.elapsed() < Duration::from_secs(8) {
+        first_client.read().unwrap();
+    }
+    assert!(station.get_state().own.grant.is_some());
+}
