@@ -42,11 +42,12 @@ fn open_console(options: &StationOptions, handle: StationHandle) -> Result<Optio
             .transpose()
             .map_err(|error| options.locate_error(&["console_token_file"], error))?,
         frame_ancestor: options.console_frame_ancestor.clone(),
+        classroom: None,
     };
     let console = start_console(handle, config).map_err(|error| {
         let key = match error {
             ConsoleError::TokenRequired(_) | ConsoleError::Listen { .. } => "console",
-            ConsoleError::InvalidToken => "console_token_file",
+            ConsoleError::InvalidToken | ConsoleError::SharedToken => "console_token_file",
             ConsoleError::InvalidFrameAncestor(_) => "console_frame_ancestor",
         };
         options.locate_error(&[key], error)

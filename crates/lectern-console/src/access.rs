@@ -6,13 +6,15 @@ use std::sync::Arc;
 use axum::Router;
 use axum::extract::{Query, Request, State};
 use axum::http::uri::Authority;
-use axum::http::{HeaderValue, Method, StatusCode, header};
+use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::Response;
 use serde::Deserialize;
 use subtle::ConstantTimeEq;
 
 use crate::error::{ApiError, ConsoleError, MIN_TOKEN_LENGTH};
+
+const MISSING_TOKEN_MESSAGE: &str = "the token is missing or wrong: open /?token=TOKEN or send the header \"Authorization: Bearer TOKEN\"";
 
 /// Refuses requests from other origins, with a forged `Host` header, or without the token.
 ///
@@ -22,6 +24,7 @@ pub struct AccessGuard {
     token: Option<String>,
     /// Includes the port, because browsers share cookies between the ports of one host.
     cookie_name: String,
+    missing_token_message: &'static str,
 }
 
 #[derive(Deserialize)]
@@ -38,7 +41,15 @@ impl AccessGuard {
             _ => Ok(Self {
                 token,
                 cookie_name: format!("lectern_token_{}", address.port()),
+                missing_token_message: MISSING_TOKEN_MESSAGE,
             }),
+        }
+    }
+
+    pub(crate) fn with_missing_token_message(self, missing_token_message: &'static str) -> Self {
+        Self {
+            missing_token_message,
+            ..self
         }
     }
 
@@ -65,17 +76,13 @@ impl AccessGuard {
         }
         let bearer_token =
             get_header(request, "authorization").and_then(|value| value.strip_prefix("Bearer "));
-        let cookie_tokens = get_header(request, "cookie")
-            .into_iter()
-            .flat_map(|cookies| cookies.split(';'))
-            .filter_map(|cookie| cookie.trim().split_once('='))
-            .filter_map(|(name, value)| (name == self.cookie_name).then_some(value));
+        let cookie_tokens = list_cookie_values(request.headers(), &self.cookie_name);
         if cookie_tokens.chain(bearer_token).any(is_token) {
             return Ok(None);
         }
         Err(ApiError::new(
             StatusCode::UNAUTHORIZED,
-            "the token is missing or wrong: open /?token=TOKEN or send the header \"Authorization: Bearer TOKEN\"",
+            self.missing_token_message,
         ))
     }
 }
@@ -121,6 +128,19 @@ async fn check_request(
 /// Returns the value of a header. A value that is not ASCII reads as empty, so it matches nothing.
 fn get_header<'a>(request: &'a Request, name: &str) -> Option<&'a str> {
     Some(request.headers().get(name)?.to_str().unwrap_or_default())
+}
+
+pub(crate) fn list_cookie_values<'a>(
+    headers: &'a HeaderMap,
+    name: &'a str,
+) -> impl Iterator<Item = &'a str> {
+    let cookies = headers
+        .get(header::COOKIE)
+        .and_then(|value| value.to_str().ok());
+    cookies
+        .unwrap_or_default()
+        .split(';')
+        .filter_map(move |cookie| cookie.trim().strip_prefix(name)?.strip_prefix('='))
 }
 
 fn is_valid_token(token: &str) -> bool {

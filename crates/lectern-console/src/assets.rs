@@ -9,15 +9,18 @@ use crate::error::{ApiError, ConsoleError};
 
 static CLIENT_FILES: Dir<'_> = include_dir!("$CARGO_MANIFEST_DIR/client");
 
-/// Serves the client at every path that has no route. Only `frame_ancestor` may embed it.
-pub(crate) fn build_asset_router(frame_ancestor: Option<&str>) -> Result<Router, ConsoleError> {
+/// Serves `page` at `/`, and the client's other files at their paths. Only `frame_ancestor` may embed it.
+pub(crate) fn build_asset_router(
+    page: &'static str,
+    frame_ancestor: Option<&str>,
+) -> Result<Router, ConsoleError> {
     let ancestor = frame_ancestor.map(parse_origin).transpose()?;
     let policy = format!(
         "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors {}",
         ancestor.as_deref().unwrap_or("'none'")
     );
     let policy = HeaderValue::try_from(policy).expect("a parsed origin is visible ASCII");
-    Ok(Router::new().fallback(move |method, uri| get_asset(method, uri, policy.clone())))
+    Ok(Router::new().fallback(move |method, uri| get_asset(method, uri, page, policy.clone())))
 }
 
 fn parse_origin(text: &str) -> Result<String, ConsoleError> {
@@ -31,14 +34,16 @@ fn parse_origin(text: &str) -> Result<String, ConsoleError> {
 async fn get_asset(
     method: Method,
     uri: Uri,
+    page: &str,
     policy: HeaderValue,
 ) -> Result<impl IntoResponse, ApiError> {
     let path = match uri.path().trim_start_matches('/') {
-        "" => "index.html",
+        "" => page,
         path => path,
     };
     let file = CLIENT_FILES
         .get_file(path)
+        .filter(|_| path == page || !path.ends_with(".html"))
         .filter(|_| matches!(method, Method::GET | Method::HEAD))
         .ok_or_else(|| {
             ApiError::new(

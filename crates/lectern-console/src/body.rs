@@ -9,6 +9,10 @@ use crate::error::ApiError;
 /// Fits the largest description with every byte written as a six-character escape.
 pub(crate) const MAX_BODY_BYTES: usize = 512 * 1024;
 
+/// The limit of the listener, as an extension of every request.
+#[derive(Clone, Copy)]
+pub(crate) struct BodyLimit(pub usize);
+
 /// The body of a command without parameters.
 #[derive(serde::Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -21,10 +25,18 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for JsonBody<T> {
     type Rejection = ApiError;
 
     async fn from_request(request: Request, state: &S) -> Result<Self, ApiError> {
-        let body = Bytes::from_request(request, state).await.map_err(|rejection| {
-            let message = format!("cannot read the request body, whose limit is {MAX_BODY_BYTES} bytes: {rejection}");
-            ApiError::new(rejection.status(), message)
-        })?;
+        let BodyLimit(limit) = *request
+            .extensions()
+            .get()
+            .expect("the router adds the limit");
+        let body = Bytes::from_request(request, state)
+            .await
+            .map_err(|rejection| {
+                let message = format!(
+                    "cannot read the request body, whose limit is {limit} bytes: {rejection}"
+                );
+                ApiError::new(rejection.status(), message)
+            })?;
         let json = match body
             .strip_prefix("\u{feff}".as_bytes())
             .unwrap_or(&body)

@@ -8,6 +8,7 @@ use lectern_station::StationHandle;
 use lectern_types::Command;
 use serde_json::{Value, json};
 
+use crate::classroom::Classroom;
 use crate::error::ApiError;
 use crate::fanout::Fanout;
 use crate::lease::FloorLease;
@@ -18,6 +19,7 @@ pub(crate) struct Context {
     pub station: StationHandle,
     pub lease: FloorLease,
     pub fanout: Arc<Fanout>,
+    pub classroom: Option<Arc<Classroom>>,
     /// Whether requests may name files of the host, which only a console without a token allows.
     pub allows_host_paths: bool,
 }

@@ -27,11 +27,35 @@ pub enum ConsoleError {
         "the console token must have at least {MIN_TOKEN_LENGTH} characters, each an ASCII letter, a digit or one of -._~+/="
     )]
     InvalidToken,
+    /// Students would have the operator's rights.
+    #[error("the console token must differ from the classroom token, which every student knows")]
+    SharedToken,
     /// The frame ancestor is not an origin.
     #[error("the console frame ancestor {0:?} is not an origin such as http://127.0.0.1:8000")]
     InvalidFrameAncestor(String),
     /// The socket or the thread could not be created.
     #[error("cannot start the console on {address}: {cause}")]
+    Listen {
+        /// The configured address.
+        address: SocketAddr,
+        /// The error of the operating system.
+        cause: io::Error,
+    },
+}
+
+/// The reason why the classroom did not start.
+#[derive(Debug, thiserror::Error)]
+pub enum ClassroomError {
+    /// The token is too short or cannot be sent in a header.
+    #[error(
+        "the classroom token must have at least {MIN_TOKEN_LENGTH} characters, each an ASCII letter, a digit or one of -._~+/="
+    )]
+    InvalidToken,
+    /// The certificate could not be loaded or generated.
+    #[error("{0}")]
+    Certificate(String),
+    /// The socket or a thread could not be created.
+    #[error("cannot start the classroom on {address}: {cause}")]
     Listen {
         /// The configured address.
         address: SocketAddr,

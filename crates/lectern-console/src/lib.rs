@@ -1,9 +1,10 @@
-//! A station's HTTP API and its embedded browser console.
+//! A station's HTTP API with its embedded pages for the operator and for students.
 
 mod access;
 pub mod api;
 mod assets;
 mod body;
+mod classroom;
 mod context;
 mod error;
 mod fanout;
@@ -12,11 +13,15 @@ mod limits;
 mod listener;
 mod live;
 mod pool;
+mod rate_limit;
 mod router;
 mod routes;
 mod runtime;
 mod server;
 
 pub use access::AccessGuard;
-pub use error::ConsoleError;
-pub use server::{Console, ConsoleConfig, start_console};
+pub use classroom::{
+    CertificateSource, Classroom, ClassroomConfig, list_student_paths, start_classroom,
+};
+pub use error::{ClassroomError, ConsoleError};
+pub use server::{Console, ConsoleConfig, list_operator_paths, start_console};

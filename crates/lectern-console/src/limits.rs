@@ -23,8 +23,21 @@ pub(crate) struct ConnectionLimits {
 }
 
 impl ConnectionLimits {
+    /// A student shows the screen and one camera. The classroom gets three quarters of the descriptors.
+    pub fn for_classroom() -> Self {
+        Self::new(acquire_descriptor_budget() / 4 * 3, 2)
+    }
+
+    /// A console shows the screen and four cameras.
+    pub fn for_console(has_classroom: bool) -> Self {
+        Self::new(
+            acquire_descriptor_budget() / if has_classroom { 4 } else { 1 },
+            5,
+        )
+    }
+
     /// Divides `descriptor_count` between viewers that each show `pictures_per_viewer` streams.
-    pub fn new(descriptor_count: usize, pictures_per_viewer: usize) -> Self {
+    fn new(descriptor_count: usize, pictures_per_viewer: usize) -> Self {
         let http_count =
             (descriptor_count / 5).clamp(MIN_HTTP_CONNECTION_COUNT, MAX_HTTP_CONNECTION_COUNT);
         let socket_count = descriptor_count.saturating_sub(http_count);
@@ -42,7 +55,7 @@ impl ConnectionLimits {
 }
 
 /// Raises the soft descriptor limit to the hard one, and returns how many descriptors clients may use.
-pub(crate) fn acquire_descriptor_budget() -> usize {
+fn acquire_descriptor_budget() -> usize {
     let maximum = getrlimit(Resource::Nofile).maximum;
     if let Err(error) = setrlimit(
         Resource::Nofile,

@@ -5,6 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use axum::Router;
+use axum::http::request::Parts;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -12,8 +13,11 @@ use hyper_util::service::TowerToHyperService;
 use socket2::{Domain, SockRef, Socket, Type};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::time::timeout;
+use tokio_rustls::TlsAcceptor;
 
 use crate::pool::ConnectionPool;
+use crate::runtime::RuntimeThread;
 
 /// Fits a hall that connects at once.
 const LISTEN_BACKLOG: i32 = 4096;
@@ -23,6 +27,8 @@ const SEND_BUFFER_BYTES: usize = 128 * 1024;
 const UNACKNOWLEDGED_DATA_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a connection may take to start its next request.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// The first byte of a TLS connection. No HTTP method starts with it.
+const TLS_HANDSHAKE_RECORD: u8 = 22;
 const MAX_HEADER_BYTES: usize = 32 * 1024;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const OVERLOAD_RESPONSE: &str = "HTTP/1.1 503 Service Unavailable\r\n\
@@ -33,8 +39,53 @@ const OVERLOAD_RESPONSE: &str = "HTTP/1.1 503 Service Unavailable\r\n\
 #[derive(Clone, Copy)]
 pub(crate) struct ClientAddress(pub IpAddr);
 
-/// Binds `address`, within a runtime. Accepted connections inherit the socket's options.
-pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+impl ClientAddress {
+    pub fn read(request: &Parts) -> IpAddr {
+        request
+            .extensions
+            .get::<Self>()
+            .expect("the listener adds the address")
+            .0
+    }
+}
+
+/// A TCP port and the thread that serves it. Dropping it closes the port and its HTTP connections.
+pub(crate) struct Listener {
+    pub local_address: SocketAddr,
+    socket: Option<TcpListener>,
+    thread: RuntimeThread,
+}
+
+impl Listener {
+    pub fn bind(thread_name: &str, address: SocketAddr, nice_increment: i32) -> io::Result<Self> {
+        let thread = RuntimeThread::spawn(thread_name.into(), nice_increment)?;
+        let _runtime = thread.handle.enter();
+        let socket = bind_socket(address)?;
+        Ok(Self {
+            local_address: socket.local_addr()?,
+            socket: Some(socket),
+            thread,
+        })
+    }
+
+    /// Serves `router` on at most `max_count` connections, not counting those upgraded to WebSockets.
+    ///
+    /// With an `acceptor`, the port serves both HTTPS and plain HTTP.
+    pub fn serve_router(
+        &mut self,
+        router: Router,
+        max_count: usize,
+        acceptor: Option<TlsAcceptor>,
+    ) {
+        let socket = self.socket.take().expect("a listener serves one router");
+        self.thread
+            .handle
+            .spawn(accept_connections(socket, router, max_count, acceptor));
+    }
+}
+
+/// Accepted connections inherit the socket's options.
+fn bind_socket(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = Socket::new(
         Domain::for_address(address),
         Type::STREAM.nonblocking(),
@@ -49,18 +100,24 @@ pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     TcpListener::from_std(socket.into())
 }
 
-/// Serves `router` on at most `max_count` connections, not counting those upgraded to WebSockets.
-pub(crate) async fn accept_connections(listener: TcpListener, router: Router, max_count: usize) {
+async fn accept_connections(
+    listener: TcpListener,
+    router: Router,
+    max_count: usize,
+    acceptor: Option<TlsAcceptor>,
+) {
     let pool = ConnectionPool::new(max_count);
     loop {
         match listener.accept().await {
             Ok((stream, client)) => match pool.acquire_permit(client.ip()) {
                 Some(permit) => {
-                    tokio::spawn(permit.run_connection(serve_http(
-                        stream,
-                        client.ip(),
-                        router.clone(),
-                    )));
+                    let connection =
+                        serve_connection(stream, client.ip(), router.clone(), acceptor.clone());
+                    tokio::spawn(permit.run_connection(async {
+                        if let Err(error) = connection.await {
+                            tracing::debug!(%error, "an HTTP connection failed");
+                        }
+                    }));
                 }
                 None => refuse_connection(&stream),
             },
@@ -81,11 +138,28 @@ fn refuse_connection(stream: &TcpStream) {
     _ = (&*socket).write_all(OVERLOAD_RESPONSE.as_bytes());
 }
 
+async fn serve_connection(
+    stream: TcpStream,
+    address: IpAddr,
+    router: Router,
+    acceptor: Option<TlsAcceptor>,
+) -> io::Result<()> {
+    if let Some(acceptor) = acceptor {
+        let mut first_byte = [0];
+        timeout(IDLE_TIMEOUT, stream.peek(&mut first_byte)).await??;
+        if first_byte == [TLS_HANDSHAKE_RECORD] {
+            let stream = timeout(IDLE_TIMEOUT, acceptor.accept(stream)).await??;
+            return serve_http(stream, address, router).await;
+        }
+    }
+    serve_http(stream, address, router).await
+}
+
 async fn serve_http(
     stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
     address: IpAddr,
     router: Router,
-) {
+) -> io::Result<()> {
     let router = TowerToHyperService::new(router);
     let service = service_fn(|mut request: hyper::Request<_>| {
         request.extensions_mut().insert(ClientAddress(address));
@@ -97,7 +171,5 @@ async fn serve_http(
         .max_buf_size(MAX_HEADER_BYTES)
         .serve_connection(TokioIo::new(stream), service)
         .with_upgrades();
-    if let Err(error) = connection.await {
-        tracing::debug!(%error, "an HTTP connection failed");
-    }
+    connection.await.map_err(io::Error::other)
 }

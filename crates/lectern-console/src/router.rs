@@ -1,11 +1,11 @@
 //! Builds a router from a list of routes.
 
-use axum::Router;
 use axum::extract::DefaultBodyLimit;
 use axum::http::StatusCode;
 use axum::routing::MethodRouter;
+use axum::{Extension, Router};
 
-use crate::body::MAX_BODY_BYTES;
+use crate::body::BodyLimit;
 use crate::error::ApiError;
 
 /// Paths and their handlers. Unlike a `Router`, the list can be enumerated by the access tests.
@@ -15,6 +15,7 @@ pub(crate) type Routes<S> = Vec<(&'static str, MethodRouter<S>)>;
 pub(crate) fn build_router<S: Clone + Send + Sync + 'static>(
     routes: Routes<S>,
     state: S,
+    max_body_bytes: usize,
 ) -> Router {
     routes
         .into_iter()
@@ -27,6 +28,7 @@ pub(crate) fn build_router<S: Clone + Send + Sync + 'static>(
                 "this path does not support the method",
             )
         })
-        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+        .layer(DefaultBodyLimit::max(max_body_bytes))
+        .layer(Extension(BodyLimit(max_body_bytes)))
         .with_state(state)
 }

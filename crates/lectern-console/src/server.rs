@@ -1,6 +1,7 @@
 //! The console's socket and thread.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use lectern_station::StationHandle;
 use serde_json::json;
@@ -8,18 +9,16 @@ use serde_json::json;
 use crate::access::AccessGuard;
 use crate::api::StateResponse;
 use crate::assets::build_asset_router;
+use crate::body::MAX_BODY_BYTES;
+use crate::classroom::Classroom;
 use crate::context::Context;
 use crate::error::ConsoleError;
 use crate::fanout::Fanout;
 use crate::lease::FloorLease;
-use crate::limits::{ConnectionLimits, acquire_descriptor_budget};
-use crate::listener::{accept_connections, bind_listener};
+use crate::limits::ConnectionLimits;
+use crate::listener::Listener;
 use crate::router::build_router;
 use crate::routes::list_routes;
-use crate::runtime::RuntimeThread;
-
-/// The console shows the screen and four cameras.
-const PICTURES_PER_VIEWER: usize = 5;
 
 /// The settings of a station's console.
 #[derive(Clone)]
@@ -30,18 +29,17 @@ pub struct ConsoleConfig {
     pub token: Option<String>,
     /// The origin of a page that may embed the console in a frame.
     pub frame_ancestor: Option<String>,
+    /// The classroom that this console's operator moderates.
+    pub classroom: Option<Arc<Classroom>>,
 }
 
 /// A running console. Dropping it closes the socket and every connection.
-pub struct Console {
-    local_address: SocketAddr,
-    _thread: RuntimeThread,
-}
+pub struct Console(Listener);
 
 impl Console {
     /// Returns the bound address.
     pub fn local_address(&self) -> SocketAddr {
-        self.local_address
+        self.0.local_address
     }
 }
 
@@ -54,24 +52,33 @@ pub fn start_console(
         address: config.address,
         cause,
     };
-    let thread = RuntimeThread::spawn("console".into(), 0).map_err(to_listen_error)?;
-    let _runtime = thread.handle.enter();
-    let listener = bind_listener(config.address).map_err(to_listen_error)?;
-    let local_address = listener.local_addr().map_err(to_listen_error)?;
-    let limits = ConnectionLimits::new(acquire_descriptor_budget(), PICTURES_PER_VIEWER);
+    let mut listener = Listener::bind("console", config.address, 0).map_err(to_listen_error)?;
+    if config
+        .classroom
+        .as_ref()
+        .is_some_and(|classroom| Some(&classroom.links.token) == config.token.as_ref())
+    {
+        return Err(ConsoleError::SharedToken);
+    }
+    let limits = ConnectionLimits::for_console(config.classroom.is_some());
     let read_state = Box::new(|station: &_| json!(StateResponse::read(station)));
     let context = Context {
         fanout: Fanout::start("console", &station, limits, read_state).map_err(to_listen_error)?,
         station,
         lease: FloorLease::default(),
         allows_host_paths: config.token.is_none(),
+        classroom: config.classroom,
     };
-    let router = build_router(list_routes(), context)
-        .merge(build_asset_router(config.frame_ancestor.as_deref())?);
-    let router = AccessGuard::new(local_address, config.token)?.protect(router);
-    tokio::spawn(accept_connections(listener, router, limits.http_count));
-    Ok(Console {
-        local_address,
-        _thread: thread,
-    })
+    let router = build_router(list_routes(), context, MAX_BODY_BYTES).merge(build_asset_router(
+        "index.html",
+        config.frame_ancestor.as_deref(),
+    )?);
+    let router = AccessGuard::new(listener.local_address, config.token)?.protect(router);
+    listener.serve_router(router, limits.http_count, None);
+    Ok(Console(listener))
+}
+
+/// Lists the path patterns of the operator's API.
+pub fn list_operator_paths() -> Vec<&'static str> {
+    list_routes().into_iter().map(|(path, _)| path).collect()
 }

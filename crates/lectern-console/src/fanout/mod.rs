@@ -11,6 +11,7 @@ mod state;
 use std::io;
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::{FromRef, FromRequestParts, Path, State};
 use axum::http::StatusCode;
@@ -18,6 +19,7 @@ use axum::http::request::Parts;
 use axum::response::Response;
 use axum::routing::get;
 use axum::{Extension, Json};
+use bytes::Bytes;
 use lectern_station::StationHandle;
 use lectern_types::MediaKind;
 use serde_json::{Value, json};
@@ -26,17 +28,22 @@ use tokio::sync::mpsc;
 use self::media::{FeedRequest, Selection, run_media_hub, send_frames};
 use self::socket::{Handshake, ViewerSocket};
 pub(crate) use self::state::StateReader;
-use self::state::{StateRequest, run_state_hub, send_updates};
+use self::state::{StateRequest, request_state, run_state_hub, send_updates};
 use crate::api::GrantText;
 use crate::error::ApiError;
 use crate::limits::ConnectionLimits;
 use crate::listener::ClientAddress;
 use crate::pool::ConnectionPool;
+use crate::rate_limit::RateLimiter;
 use crate::router::Routes;
 use crate::runtime::RuntimeThread;
 
 /// Pictures yield the processor to the station's encoders and to audio.
 const PICTURE_NICE_INCREMENT: i32 = 5;
+/// Each new connection is sent a reference chain or the whole state, so an address may open a whole
+/// hall's connections at once, and then one per this interval.
+const CONNECTION_INTERVAL: Duration = Duration::from_millis(5);
+const CONNECTION_BURST_COUNT: u32 = 6000;
 
 pub(crate) struct Fanout {
     pub viewers: ConnectionPool,
@@ -44,6 +51,7 @@ pub(crate) struct Fanout {
     state_hub: mpsc::UnboundedSender<StateRequest>,
     audio: MediaThread,
     pictures: MediaThread,
+    connection_limiter: RateLimiter<IpAddr>,
 }
 
 struct MediaThread {
@@ -104,7 +112,16 @@ impl Fanout {
             state_hub,
             audio,
             pictures,
+            connection_limiter: RateLimiter::new(CONNECTION_BURST_COUNT, CONNECTION_INTERVAL),
         }))
+    }
+
+    /// Returns the JSON of the state that the viewers have, without locking the station.
+    pub async fn read_state(&self) -> Result<Bytes, ApiError> {
+        let result = request_state(&self.state_hub).await;
+        result
+            .map(|(state, _)| state)
+            .map_err(|error| ApiError::new(StatusCode::SERVICE_UNAVAILABLE, error))
     }
 
     fn describe_overload(&self) -> ApiError {
@@ -130,13 +147,9 @@ where
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, ApiError> {
-        let ClientAddress(address) = *parts
-            .extensions
-            .get()
-            .expect("the listener adds the address");
         Ok(Self {
             fanout: Arc::from_ref(state),
-            address,
+            address: ClientAddress::read(parts),
             handshake: Handshake::from_request_parts(parts, state).await?,
         })
     }
@@ -174,6 +187,12 @@ impl ViewerRequest {
         thread: &RuntimeThread,
         serve_socket: impl FnOnce(ViewerSocket) -> Connection + Send + 'static,
     ) -> Result<Response, ApiError> {
+        if !self.fanout.connection_limiter.try_acquire(self.address) {
+            return Err(ApiError::new(
+                StatusCode::TOO_MANY_REQUESTS,
+                "this address opens connections too often",
+            ));
+        }
         let permit = pool
             .acquire_permit(self.address)
             .ok_or_else(|| self.fanout.describe_overload())?;

@@ -71,15 +71,21 @@ fn read_views(station: &StationHandle) -> (FloorView, StateView, Option<MediaSet
     )
 }
 
+pub(super) async fn request_state(
+    hub: &mpsc::UnboundedSender<StateRequest>,
+) -> io::Result<(Bytes, broadcast::Receiver<Bytes>)> {
+    let (request, reply) = oneshot::channel();
+    _ = hub.send(request);
+    reply.await.map_err(io::Error::other)
+}
+
 /// Sends the state and its changes. If there is an `on_pong`, each update is followed by a ping.
 pub(super) async fn send_updates(
     mut socket: ViewerSocket,
     hub: mpsc::UnboundedSender<StateRequest>,
     on_pong: Option<impl Fn()>,
 ) -> io::Result<()> {
-    let (request, reply) = oneshot::channel();
-    _ = hub.send(request);
-    let (state, updates) = reply.await.map_err(io::Error::other)?;
+    let (state, updates) = request_state(&hub).await?;
     let has_pings = on_pong.is_some();
     let queue_update = |socket: &mut ViewerSocket, text| {
         socket.queue_message(OpCode::Data(Data::Text), &[], text);

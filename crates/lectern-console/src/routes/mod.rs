@@ -1,5 +1,6 @@
 //! The operator's HTTP API, with one module per subject.
 
+mod classroom;
 mod events;
 mod floor;
 mod presenter;
@@ -12,6 +13,7 @@ use crate::context::Routes;
 /// Lists every route of the operator's API.
 pub(crate) fn list_routes() -> Routes {
     [
+        classroom::list_routes(),
         events::list_routes(),
         floor::list_routes(),
         presenter::list_routes(),

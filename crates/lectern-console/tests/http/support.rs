@@ -54,6 +54,7 @@ impl TestStation {
             address: "127.0.0.1:0".parse().unwrap(),
             token: None,
             frame_ancestor: None,
+            classroom: None,
         };
         configure(&mut options, &mut config);
         let extensions = Extensions {

@@ -1,0 +1,121 @@
+//! Everything that a student can request. A route that is not listed here does not exist for students.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::{FromRef, Path, State};
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{delete, get};
+use lectern_station::StationHandle;
+use serde_json::{Value, json};
+
+use super::questions::{QuestionInbox, StudentQuestion, StudentQuestionRequest, parse_question_id};
+use super::student::{Student, StudentId};
+use crate::body::JsonBody;
+use crate::error::ApiError;
+use crate::fanout::{Fanout, ViewerRequest};
+use crate::rate_limit::RateLimiter;
+use crate::router::Routes;
+
+/// Fits the longest question and name with every byte written as a six-character escape.
+pub(super) const MAX_BODY_BYTES: usize = 4096;
+
+#[derive(Clone)]
+pub(crate) struct StudentContext {
+    pub station: StationHandle,
+    pub fanout: Arc<Fanout>,
+    pub questions: Arc<QuestionInbox>,
+    limiters: Arc<(RateLimiter<IpAddr>, RateLimiter<StudentId>)>,
+}
+
+impl FromRef<StudentContext> for Arc<Fanout> {
+    fn from_ref(context: &StudentContext) -> Self {
+        context.fanout.clone()
+    }
+}
+
+impl StudentContext {
+    pub(super) fn new(
+        station: StationHandle,
+        fanout: Arc<Fanout>,
+        questions: Arc<QuestionInbox>,
+    ) -> Self {
+        // An address may be a whole hall that answers a poll at once.
+        let by_address = RateLimiter::new(1200, Duration::from_millis(50));
+        let by_student = RateLimiter::new(10, Duration::from_secs(2));
+        Self {
+            station,
+            fanout,
+            questions,
+            limiters: Arc::new((by_address, by_student)),
+        }
+    }
+
+    /// Counts a command of `student`, and refuses it if the student or its address sends too many.
+    fn check_command_rate(&self, student: Student) -> Result<(), ApiError> {
+        let (by_address, by_student) = &*self.limiters;
+        // One student's refused commands must not use up the allowance of a shared address.
+        if by_student.try_acquire(student.id) && by_address.try_acquire(student.address) {
+            return Ok(());
+        }
+        Err(ApiError::new(
+            StatusCode::TOO_MANY_REQUESTS,
+            "too many commands; wait a few seconds",
+        ))
+    }
+}
+
+type Context = State<StudentContext>;
+
+pub(crate) fn list_routes() -> Routes<StudentContext> {
+    let routes = vec![
+        ("/api/state", get(get_state)),
+        ("/api/events", get(open_events)),
+        ("/api/questions", get(list_questions).post(ask_question)),
+        ("/api/questions/{id}", delete(withdraw_question)),
+    ];
+    [routes, crate::fanout::list_routes()].concat()
+}
+
+async fn get_state(context: Context) -> Result<impl IntoResponse, ApiError> {
+    Ok((
+        [(header::CONTENT_TYPE, "application/json")],
+        context.fanout.read_state().await?,
+    ))
+}
+
+async fn open_events(request: ViewerRequest) -> Result<Response, ApiError> {
+    request.send_events(None::<fn()>)
+}
+
+async fn list_questions(context: Context, student: Student) -> Result<Json<Value>, ApiError> {
+    // Reading the state also updates the statuses.
+    context.fanout.read_state().await?;
+    Ok(Json(
+        json!({"questions": context.questions.list_own_questions(student.id)}),
+    ))
+}
+
+async fn ask_question(
+    context: Context,
+    student: Student,
+    JsonBody(request): JsonBody<StudentQuestionRequest>,
+) -> Result<Json<StudentQuestion>, ApiError> {
+    context.check_command_rate(student)?;
+    Ok(Json(context.questions.add_question(student, request)?))
+}
+
+async fn withdraw_question(
+    context: Context,
+    student: Student,
+    Path(id): Path<String>,
+) -> Result<Json<Value>, ApiError> {
+    context.check_command_rate(student)?;
+    context
+        .questions
+        .withdraw_question(&context.station, student.id, parse_question_id(&id)?)?;
+    Ok(Json(json!({})))
+}

@@ -1,0 +1,121 @@
+//! The operator's side of the classroom: its link, and the students' questions.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{FromRequestParts, Path, Query};
+use axum::http::request::Parts;
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use axum::routing::{delete, get, post};
+use qrcode::QrCode;
+use qrcode::render::svg;
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use crate::body::{JsonBody, NoFields};
+use crate::classroom::{Classroom, parse_question_id};
+use crate::context::{CommandResult, Context, Routes};
+use crate::error::ApiError;
+
+pub(super) fn list_routes() -> Routes {
+    vec![
+        ("/api/classroom", get(get_classroom)),
+        ("/api/classroom/qr", get(get_qr_code)),
+        ("/api/classroom/questions", delete(decline_all_questions)),
+        (
+            "/api/classroom/questions/{id}",
+            post(send_question).delete(decline_question),
+        ),
+    ]
+}
+
+/// The station's classroom. Extracting it refuses the request if there is none.
+struct OpenClassroom(Arc<Classroom>);
+
+impl FromRequestParts<Context> for OpenClassroom {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(_: &mut Parts, context: &Context) -> Result<Self, ApiError> {
+        let classroom = context.classroom.clone().map(Self);
+        classroom.ok_or_else(|| {
+            ApiError::new(
+                StatusCode::CONFLICT,
+                "this station has no classroom (--classroom)",
+            )
+        })
+    }
+}
+
+async fn get_classroom(OpenClassroom(classroom): OpenClassroom) -> Json<Value> {
+    let viewers = &classroom.context.fanout.viewers;
+    Json(json!({
+        "links": classroom.links.list_urls(),
+        "is_self_signed": classroom.is_self_signed,
+        "student_count": viewers.get_count(),
+        "student_limit": viewers.capacity,
+        "questions": classroom.context.questions.list_waiting_questions(),
+    }))
+}
+
+#[derive(Deserialize)]
+struct QrQuery {
+    /// An index into `links`.
+    #[serde(default)]
+    index: usize,
+}
+
+async fn get_qr_code(
+    OpenClassroom(classroom): OpenClassroom,
+    Query(QrQuery { index }): Query<QrQuery>,
+) -> Result<impl IntoResponse, ApiError> {
+    let url = classroom.links.list_urls().into_iter().nth(index);
+    let url = url.ok_or_else(|| {
+        ApiError::new(
+            StatusCode::NOT_FOUND,
+            format!("no link has the index {index}"),
+        )
+    })?;
+    let code = QrCode::new(url).map_err(|error| {
+        ApiError::new(
+            StatusCode::CONFLICT,
+            format!("cannot encode the link: {error}"),
+        )
+    })?;
+    Ok((
+        [(header::CONTENT_TYPE, "image/svg+xml")],
+        code.render::<svg::Color>().build(),
+    ))
+}
+
+async fn send_question(
+    OpenClassroom(classroom): OpenClassroom,
+    Path(id): Path<String>,
+    _: JsonBody<NoFields>,
+) -> CommandResult {
+    let context = &classroom.context;
+    context
+        .questions
+        .send_question(&context.station, parse_question_id(&id)?)?;
+    Ok(Json(json!({})))
+}
+
+async fn decline_question(
+    OpenClassroom(classroom): OpenClassroom,
+    Path(id): Path<String>,
+    _: JsonBody<NoFields>,
+) -> CommandResult {
+    classroom
+        .context
+        .questions
+        .decline_question(parse_question_id(&id)?)?;
+    Ok(Json(json!({})))
+}
+
+async fn decline_all_questions(
+    OpenClassroom(classroom): OpenClassroom,
+    _: JsonBody<NoFields>,
+) -> Json<Value> {
+    classroom.context.questions.decline_all_questions();
+    Json(json!({}))
+}
