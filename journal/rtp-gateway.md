@@ -29,10 +29,53 @@ it. Time until ffmpeg 5.1 decodes its first picture (one run each, on a busy 32-
 ffmpeg counts frames, not time, while it probes the frame rate and fills its decoder threads. Repeating a
 longer chain would show old pictures again, so only a lone keyframe is repeated, and the screen encoder
 ends every burst of motion with one. A source with more than one frame in 2.5 s gets no repetitions, so its
-output stays identical to its input. The cost is 6 Mbit/s per static screen on the local network. A
+output stays identical to its input. Repetitions alternate between two values of `idr_pic_id` above 4,094, so the next
+real keyframe differs from both. The new code is longer by whole bytes, so CABAC data needs no re-alignment. The cost is 6 Mbit/s per static screen on the local network. A
 receiver of four senders with an RTP output took 5.2 to 5.8% of a core, against 1.8 to 2.4% without one
 (both before batched reads). UDP segmentation offload would cut that, and was not tried: captures on the
 station would show oversized datagrams that no longer parse as RTP.
+
+## One source per port
+
+Version 0.2.0 followed whichever SSRC sent last. One stray packet a second cost a fifth of the video or more, three
+encoders cancelled each other, and AAC was diagnosed but broadcast.
+
+| Option | Result |
+|---|---|
+| The probation of RFC 3550 A.1 alone: two consecutive sequence numbers | Not built. AAC, H.265 and a retransmission stream all pass it, and a slide in one packet does not. |
+| A whole pipeline per candidate (SSRC, payload type, sequence range), selected when it has valid frames | Chosen. Parameter sets belong to their encoder, a same-SSRC restart is just another candidate, and a candidate's stored chain makes a restart lose no frame. |
+
+Opus framing proves little: an AAC payload begins with a zero byte, which is a valid 10 ms Opus packet. The test is
+whether the declared durations match the timestamps or the arrival rate. Of 35 runs with ffmpeg 5.1 and GStreamer,
+the 14 with another codec on an audio port sent nothing. Two wrong guesses showed on video ports: VP9 and AAC headers
+parse as filler or reserved NAL units, so they were not named until a stream without slices became a fault; and
+any `-flags NAME` without `+` switches off ffmpeg's closed GOP, so the message names `+cgop`.
+
+Open GOPs and intra refresh stay refused. A recovery point could stand in for a keyframe, but the pictures after it
+reference earlier ones, so a late joiner's output would not be whole.
+
+## The end of a frame
+
+| Option | Wait at 25 frames/s | Marker after each slice |
+|---|---|---|
+| Trust the marker (0.2.0) | 0 | 5 of 150 frames, all partial |
+| Wait for the next timestamp | 40 ms, and for ever after a last slide | whole |
+| Trust an indication that has been right so far: the marker, else the offset of the last slice (chosen) | 0 from the third frame, unless markers are wrong and slices vary | 150 of 150 |
+
+One case remains: an encoder that marks every slice, and whose first keyframe has a single slice, gets one partial
+frame out before its marker loses the trust. Only decoding the slice could tell.
+
+## The audio timeline
+
+ffmpeg decodes a file's AAC in blocks of 23 ms, so its 10 ms Opus packets leave in bursts. Capture times are now the
+lower envelope of the arrivals. The upper envelope would cost no repair time, but would play the early packets more
+than 400 ms after their arrival. The envelope is at most 65 ms before an arrival, or half the playout margin if
+that is less. With that change and the console's new player, 190 clicks in 10 s became 0.
+
+A stall with contiguous timestamps looks like a delay until the backlog fails to arrive. Inserting the gap at once
+would leave audio late after every delay that is caught up, and a timeline cannot step back. So the gap is inserted
+once a lag of 80 ms has not fallen for 200 ms. Three seconds after a stall of 800 ms, recorded audio was 740 ms
+early; now it is 0 ms early.
 
 ## Smaller findings
 

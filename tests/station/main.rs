@@ -14,4 +14,5 @@ mod network;
 mod operation;
 mod players;
 mod recording;
+mod rtp_streams;
 mod viewers;

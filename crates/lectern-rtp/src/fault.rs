@@ -38,7 +38,7 @@ pub enum InputFault {
     /// The stream has recovery points in place of IDR pictures.
     #[error(
         "the encoder sends recovery points (intra refresh or an open GOP) and no IDR keyframe \
-         in 2 s (ffmpeg: -x264-params intra-refresh=0:open-gop=0)"
+         in 2 s (ffmpeg: -flags +cgop -intra-refresh 0; x264: no --open-gop or --intra-refresh)"
     )]
     RecoveryPoints,
     /// A reference chain is too long for a station that joins late.

@@ -27,6 +27,13 @@ impl<'a> Fragment<'a> {
         })
     }
 
+    pub fn is_slice_or_sps(&self) -> bool {
+        matches!(
+            self.get_nal_type(),
+            nal_type::SLICE | nal_type::IDR_SLICE | nal_type::SPS
+        )
+    }
+
     pub fn get_nal_type(&self) -> u8 {
         self.header & NAL_TYPE_MASK
     }

@@ -8,13 +8,14 @@ use lectern_types::{InputFrame, LocalTime, MediaKind};
 use crate::audio_stream::AudioStream;
 use crate::fault::FormatCheck;
 use crate::packet::Packet;
-use crate::payload::parse_payload;
+use crate::payload::{Fragment, parse_payload};
 use crate::picture_stream::PictureStream;
 use crate::{Depacketizer, InputFault};
 
 /// Highest payload type that RFC 3551 assigns to a codec. Opus and H.264 have none.
 const LAST_STATIC_PAYLOAD_TYPE: u8 = 34;
 const TRANSPORT_STREAM_PAYLOAD_TYPE: u8 = 33;
+const FIRST_SLICE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Older audio of a source that is not on air would miss the playout delay.
 const MAX_AUDIO_BACKLOG: Duration = Duration::from_millis(150);
 const MAX_AUDIO_BACKLOG_FRAME_COUNT: usize = 64;
@@ -38,6 +39,7 @@ pub(crate) struct Source {
     /// Whether packets were lost after the first frame. The reader resets it.
     pub has_loss: bool,
     has_frame: bool,
+    has_slice_or_sps: bool,
     depacketizer: Depacketizer,
     format: FormatCheck,
     codec: Codec,
@@ -56,6 +58,7 @@ impl Source {
             packet_interval: Duration::ZERO,
             has_loss: false,
             has_frame: false,
+            has_slice_or_sps: false,
             depacketizer: Depacketizer::new(kind),
             format: FormatCheck::default(),
             codec: match kind {
@@ -91,10 +94,21 @@ impl Source {
             return self.skip_packet(&packet);
         }
         if matches!(self.codec, Codec::H264(_)) {
-            self.format
-                .add_result(parse_payload(&packet.payload).map(drop));
+            let result = self.check_h264_payload(&packet);
+            self.format.add_result(result);
         }
         self.depacketizer.insert_packet(packet);
+    }
+
+    /// The payload headers of some codecs are also valid NAL unit headers, but never those of slices.
+    fn check_h264_payload(&mut self, packet: &Packet) -> Result<(), InputFault> {
+        let fragments = parse_payload(&packet.payload)?;
+        self.has_slice_or_sps |= fragments.iter().any(Fragment::is_slice_or_sps);
+        let is_overdue = packet.arrival_time - self.first_arrival_time > FIRST_SLICE_TIMEOUT;
+        if is_overdue && !self.has_slice_or_sps && !packet.payload.is_empty() {
+            return Err(InputFault::NotH264);
+        }
+        Ok(())
     }
 
     /// Moves the frames that are complete at `now` to `frames`.

@@ -380,6 +380,23 @@ fn lost_keyframes_are_reported_as_loss_and_not_as_a_long_interval() {
 }
 
 #[test]
+fn other_codecs_on_a_video_port_are_named() {
+    for (payload, expected) in [
+        (&[0x62, 1, 0x93, 7][..], InputFault::H265),
+        (&[0x90, 0x80, 1, 7], InputFault::NotH264),
+        (&[0x0c, 0x82, 0x49, 7], InputFault::NotH264),
+        (&[0, 16, 0, 8, 7], InputFault::NotH264),
+    ] {
+        let encoder = Encoder::new(1).send_frames(0..40, |_| vec![payload.to_vec()], is_last);
+        let reception = Reception::run(MediaKind::Video, [encoder]);
+        assert_eq!(
+            (reception.frames.len(), reception.get_fault()),
+            (0, Some(expected))
+        );
+    }
+}
+
+#[test]
 fn opus_framing_rules_are_checked() {
     for (packet, expected) in [
         (&[0x80][..], Some(120)),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lectern_codec::{LivePicture, Picture};
-use lectern_rtp::{H264Analyzer, H264Error};
+use lectern_rtp::{CaptureClock, H264Analyzer, H264Error};
 use lectern_types::{InputFrame, LocalTime, MediaKind};
 
 use crate::StationError;
@@ -17,6 +17,7 @@ pub struct CaptureInput {
     shared: Arc<Shared>,
     producer: ProducerId,
     analyzer: H264Analyzer,
+    capture_clock: CaptureClock,
 }
 
 impl CaptureInput {
@@ -32,17 +33,18 @@ impl CaptureInput {
             shared,
             producer,
             analyzer: H264Analyzer::default(),
+            capture_clock: CaptureClock::new(kind),
         }
     }
 
     /// Sends one Opus packet or one Annex B access unit, if the station is on air with this medium.
-    pub fn push_encoded(
-        &mut self,
-        capture_time: LocalTime,
-        rtp_timestamp: u32,
-        data: &[u8],
-    ) -> Result<(), StationError> {
+    pub fn push_encoded(&mut self, rtp_timestamp: u32, data: &[u8]) -> Result<(), StationError> {
         let kind = self.producer.kind;
+        let capture_time = self.capture_clock.assign_capture_time(
+            rtp_timestamp,
+            self.shared.clock.read_time(),
+            CaptureClock::DEFAULT_MAX_LAG,
+        );
         let frame = if kind == MediaKind::Audio {
             Ok(InputFrame {
                 capture_time,

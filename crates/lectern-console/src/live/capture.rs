@@ -14,7 +14,6 @@ use lectern_station::{CaptureInput, StationHandle};
 use lectern_types::{Command, MediaKind};
 use serde_json::json;
 
-use super::capture_clock::CaptureClock;
 use crate::error::ApiError;
 
 /// Fits a 1920x1080 RGBA picture and its header.
@@ -29,11 +28,6 @@ pub(super) async fn upgrade_connection(
 ) -> Result<Response, ApiError> {
     let mut capture = Capture {
         input: station.open_capture(kind)?,
-        clock: CaptureClock::new(if kind == MediaKind::Audio {
-            48_000
-        } else {
-            90_000
-        }),
         station,
         kind,
     };
@@ -51,7 +45,6 @@ struct Capture {
     station: StationHandle,
     kind: MediaKind,
     input: CaptureInput,
-    clock: CaptureClock,
 }
 
 impl Capture {
@@ -88,10 +81,7 @@ impl Capture {
             .split_first_chunk()
             .ok_or_else(|| ApiError::bad_request("the frame has no timestamp"))?;
         let rtp_timestamp = u32::from_be_bytes(*timestamp);
-        let capture_time = self
-            .clock
-            .assign_capture_time(rtp_timestamp, self.station.get_time());
-        Ok(self.input.push_encoded(capture_time, rtp_timestamp, data)?)
+        Ok(self.input.push_encoded(rtp_timestamp, data)?)
     }
 
     async fn push_picture(&mut self, message: Bytes) -> Result<(), ApiError> {

@@ -1,7 +1,6 @@
 //! The WebSockets on which a browser sends its microphone, camera and screen.
 
 mod capture;
-mod capture_clock;
 
 use axum::routing::get;
 

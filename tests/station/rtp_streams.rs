@@ -1,0 +1,209 @@
+//! Real encoders on the RTP inputs, and the conformance of the RTP output.
+
+use std::fs;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use lectern_rtp::{RtpFrame, split_nal_units};
+use lectern_station::ProblemKind;
+use lectern_trace::scenario::{Link, Profile};
+use lectern_types::{MediaKind, MediaSet};
+
+use crate::media::{RtpSource, encode_clip, read_time};
+use crate::network::{TIMEOUT, TestNetwork, TestStation, run_to_success};
+use crate::support::{ChildProcess, spawn_process, wait_until};
+
+const PATTERN: &str = "testsrc2=s=160x120:r=30";
+/// The 2 s after which a silent encoder counts as stopped, two health checks, and slack.
+const PROBLEM_EXPIRY_LIMIT: Duration = Duration::from_secs(6);
+
+/// Starts a station whose RTP output carries its own media, and returns its three input addresses.
+fn start_station(network: &mut TestNetwork) -> (TestStation, [SocketAddr; 3]) {
+    let inputs @ [audio, video, screen] = [(); 3].map(|()| network.allocate_address());
+    let options = format!(
+        "--audio-input rtp://{audio} --video-input rtp://{video} --screen-input rtp://{screen} --rtp-output {}",
+        network.rtp_output
+    );
+    (network.start_station(0, &options), inputs)
+}
+
+fn spawn_ffmpeg(network: &TestNetwork, options: &str, input: SocketAddr) -> ChildProcess {
+    spawn_process(&mut network.create_command(&format!(
+        "ffmpeg -v error -re {options} -sdp_file {}.sdp -f rtp rtp://{input}",
+        input.port()
+    )))
+}
+
+#[track_caller]
+fn wait_for_cause(station: &TestStation, kind: ProblemKind, cause: &str) {
+    wait_until(&format!("{kind} names {cause:?}"), TIMEOUT, || {
+        station.find_problem(kind)?.find(cause)
+    });
+}
+
+#[test]
+fn other_codecs_stay_off_the_air_and_are_named_until_they_stop() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let (station, inputs) = start_station(&mut network);
+    let slot = station.acquire_floor().slot;
+    let probes = MediaKind::ALL.map(|kind| network.start_probe(slot, kind));
+    let start_time = read_time();
+    let encoders = [
+        ("sine", "aac", ProblemKind::AudioInput, "AAC"),
+        (
+            PATTERN,
+            "libx265 -tune zerolatency -g 30 -x265-params log-level=none:pools=1",
+            ProblemKind::VideoInput,
+            "H.265",
+        ),
+        (
+            PATTERN,
+            "libx264 -tune zerolatency -g 30 -flags +global_header",
+            ProblemKind::ScreenInput,
+            "SPS",
+        ),
+    ];
+    let processes: Vec<_> = encoders
+        .iter()
+        .zip(inputs)
+        .map(|((source, codec, ..), input)| {
+            spawn_ffmpeg(&network, &format!("-f lavfi -i {source} -c {codec}"), input)
+        })
+        .collect();
+    wait_until("all sources are withdrawn", TIMEOUT, || {
+        (station.get_state().slots[slot.index()].sources == Some(MediaSet::default())).then_some(())
+    });
+    for (.., kind, cause) in encoders {
+        wait_for_cause(&station, kind, cause);
+    }
+    assert!(
+        probes
+            .iter()
+            .all(|probe| probe.get_frames_since(start_time).is_empty())
+    );
+
+    drop(processes);
+    wait_until("the refusals end", PROBLEM_EXPIRY_LIMIT, || {
+        let problems = station.get_state().problems;
+        problems
+            .iter()
+            .all(|problem| !problem.message.contains("refused"))
+            .then_some(())
+    });
+}
+
+#[test]
+fn first_of_three_encoders_stays_on_air_and_intra_refresh_is_named() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let clips = ["160x120", "176x144"]
+        .map(|size| encode_clip(&network, &format!("testsrc2=s={size}:r=30:d=1"), "-bf 0"));
+    let (station, [_, video, screen]) = start_station(&mut network);
+    let options =
+        format!("-f lavfi -i {PATTERN} -c libx264 -tune zerolatency -g 30 -intra-refresh 1");
+    let _encoder = spawn_ffmpeg(&network, &options, screen);
+    let start_source =
+        |ssrc, clip: &Vec<_>| RtpSource::start(video, ssrc, clip.clone().into_iter().cycle());
+    let _first_source = start_source(1, &clips[0]);
+    let probe = network.start_probe(station.acquire_floor().slot, MediaKind::Video);
+    probe.wait_for_frames(read_time(), 1);
+
+    let _other_sources = [2, 3].map(|ssrc| start_source(ssrc, &clips[1]));
+    let frames = probe.wait_for_frames(read_time(), 60);
+    assert!(
+        frames
+            .iter()
+            .all(|frame| clips[0].contains(&frame.data.to_vec()))
+    );
+    wait_for_cause(&station, ProblemKind::VideoInput, "3 encoders");
+    wait_for_cause(&station, ProblemKind::ScreenInput, "intra refresh");
+}
+
+#[test]
+fn bursts_of_audio_from_a_file_are_output_evenly_and_a_fade_leaves_a_sequence_gap() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    run_to_success(&mut network.create_command("ffmpeg -f lavfi -i sine=r=22050:d=60 talk.mp4"));
+    let input = network.allocate_address();
+    let sender = network.start_station(0, &format!("--audio-input rtp://{input}"));
+    let _receiver = network.start_receiver(1);
+    let _encoder = spawn_ffmpeg(
+        &network,
+        "-i talk.mp4 -c:a libopus -b:a 64k -frame_duration 10",
+        input,
+    );
+    let slot = sender.acquire_floor().slot;
+    let probe = network.start_probe(slot, MediaKind::Audio);
+
+    // Each AAC frame of this file releases four or five Opus packets at once.
+    let frames = probe.wait_for_frames(read_time(), 250);
+    let is_even = |pair: &&[RtpFrame]| {
+        (5..15).contains(&(pair[1].last_arrival_time - pair[0].last_arrival_time).as_millis())
+    };
+    let even_count = frames[49..].windows(2).filter(is_even).count();
+    assert!(even_count >= 150, "{even_count} of 200 intervals are even");
+
+    let start_time = read_time();
+    network.bus.fade(1, Link::Down, Duration::from_millis(300));
+    let frames = probe.wait_for_frames(start_time, 100);
+    let mut gaps = frames
+        .windows(2)
+        .filter(|pair| pair[1].rtp_timestamp.wrapping_sub(pair[0].rtp_timestamp) != 480)
+        .peekable();
+    assert!(gaps.peek().is_some());
+    assert!(gaps.all(|pair| pair[1].follows_gap));
+}
+
+#[test]
+fn repetitions_of_a_slide_differ_in_idr_pic_id_and_the_sdp_has_their_profile() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let (station, [.., screen]) = start_station(&mut network);
+    let slot = station.acquire_floor().slot;
+    let probe = network.start_probe(slot, MediaKind::Screen);
+    for (ssrc, options) in [(1, "-profile:v baseline"), (2, "-flags +ildct -slices 3")] {
+        let slide = encode_clip(&network, PATTERN, &format!("-frames:v 1 {options}")).remove(0);
+        let start_time = read_time();
+        let _source = RtpSource::start(screen, ssrc, [slide.clone()].into_iter());
+        let frames = wait_until("the slide is repeated", TIMEOUT, || {
+            let frames = probe.get_frames_since(start_time).into_iter();
+            let frames: Vec<_> = frames
+                .map(|frame| frame.data)
+                .skip_while(|data| *data != slide)
+                .collect();
+            (frames.len() >= 5).then_some(frames)
+        });
+        fs::write(network.get_path("output.h264"), frames.concat()).unwrap();
+        let trace = network
+            .create_command("ffmpeg -i output.h264 -c copy -bsf:v trace_headers -f null -")
+            .output();
+        let trace = String::from_utf8(trace.unwrap().stderr).unwrap();
+        let mut picture_ids: Vec<_> = trace
+            .lines()
+            .filter(|line| line.contains("idr_pic_id"))
+            .map(|line| line.rsplit(' ').next())
+            .collect();
+        picture_ids.dedup();
+        assert_eq!(picture_ids.len(), frames.len(), "{picture_ids:?}");
+        let hashes =
+            run_to_success(&mut network.create_command(
+                "ffmpeg -xerror -i output.h264 -fps_mode passthrough -f framemd5 -",
+            ));
+        let hashes: Vec<_> = hashes
+            .lines()
+            .filter(|line| !line.starts_with('#'))
+            .map(|line| line.rsplit(' ').next())
+            .collect();
+        assert_eq!(hashes, vec![hashes[0]; frames.len()]);
+
+        let sps = split_nal_units(&slide)
+            .find(|unit| unit[0] & 0x1f == 7)
+            .unwrap();
+        let expected = format!(
+            "profile-level-id={:02x}{:02x}{:02x}",
+            sps[1], sps[2], sps[3]
+        );
+        let sdp = station
+            .client
+            .get_text(&format!("/api/slots/{slot}/sdp?media=screen"))
+            .unwrap();
+        assert!(sdp.contains(&expected), "{sdp}");
+    }
+}
