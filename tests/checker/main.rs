@@ -9,6 +9,7 @@ mod metrics;
 mod outages;
 mod questions;
 mod records;
+mod report;
 #[path = "../support/mod.rs"]
 mod support;
 mod validity;
