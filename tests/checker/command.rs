@@ -17,7 +17,7 @@ const REQUIRED_METRICS: &str = "screen_delay_p50_ms screen_delay_p99_ms screen_d
     video_psnr_db audio_kbps video_kbps screen_kbps join_p99_ms join_max_ms agreement_max_ms \
     floor_access_p50_ms floor_access_p99_ms floor_access_cold_max_ms grant_count control_percent_mean \
     control_percent_max station_cpu_percent station_rss_mib bus_cpu_cores bus_lateness_p99_ms \
-    unplanned_drop_count";
+    unplanned_drop_count question_delay_p50_ms question_delay_max_ms";
 
 fn save_records(records: &Records) -> TempDir {
     let directory = tempfile::tempdir().unwrap();

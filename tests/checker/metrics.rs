@@ -11,7 +11,7 @@ use crate::ideal_run::{add_successor, build_ideal_run, build_packet};
 use crate::records::{Records, to_micros};
 
 #[track_caller]
-fn assert_metrics(records: &Records, expected_values: &[(&str, f64)]) {
+pub fn assert_metrics(records: &Records, expected_values: &[(&str, f64)]) {
     let report = records.build_report();
     for &(name, expected) in expected_values {
         let actual = report.get_metric(name);

@@ -6,8 +6,9 @@ use lectern_trace::*;
 use lectern_types::{MediaSet, PresenterStatus, QuestionId};
 use lectern_wire::PacketKind;
 
-use crate::ideal_run::{GRANT, build_packet};
+use crate::ideal_run::{GRANT, build_ideal_run, build_packet};
 use crate::limits::assert_limit;
+use crate::metrics::assert_metrics;
 use crate::records::{Records, to_micros};
 
 const ID: QuestionId = QuestionId(7);
@@ -259,4 +260,22 @@ fn one_timer_covers_both_hops_of_a_withdrawal() {
         show_queue(records, &[0, 1], 17.0, None);
         show_queue(records, &[2], time_s, None);
     });
+}
+
+#[test]
+fn question_delay_runs_until_the_presenter_shows_the_question() {
+    let mut records = build_ideal_run();
+    ask_question(&mut records, 1);
+    show_queue(&mut records, &[2], 11.0, Some(TEXT));
+    assert_metrics(&records, &[("question_delay_max_ms", 20_000.0)]);
+    show_queue(&mut records, &[0], 12.5, Some(TEXT));
+    assert_metrics(&records, &[("question_delay_max_ms", 2500.0)]);
+    records.add_command(2, 23.0, CommandSummary::AskQuestion(Digest::default()));
+    assert_metrics(
+        &records,
+        &[
+            ("question_delay_p50_ms", 2500.0),
+            ("question_delay_max_ms", 7000.0),
+        ],
+    );
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use crate::support::{create_command, reserve_cores, wait_until};
+use crate::support::{Signal, create_command, reserve_cores, spawn_process, wait_until};
 
 const EMPTY_SEMINAR: &str = "duration_s = 5\nstation_count = 2\n";
 
@@ -48,7 +48,11 @@ impl Run {
 }
 
 fn run_lectern(name: &str, paths: &[&Path], options: &[&str]) -> (i32, String) {
-    let output = create_command(name).args(paths).args(options).output().unwrap();
+    let output = create_command(name)
+        .args(paths)
+        .args(options)
+        .output()
+        .unwrap();
     let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
     (output.status.code().unwrap(), text)
 }
@@ -59,10 +63,24 @@ fn run_with_nobody_on_air_names_the_promises_that_it_did_not_exercise() {
     let summary = run.simulate();
     assert!(!summary.contains("every promise held"), "{summary}");
     let verdict = summary.lines().last().unwrap();
-    assert!(verdict.starts_with("PASSED: 2 of 12 promises held"), "{summary}");
+    assert!(
+        verdict.starts_with("PASSED: 2 of 12 promises held"),
+        "{summary}"
+    );
     assert!(verdict.contains("media_continuity") && !verdict.contains("agreement"));
-    assert_eq!(run.read_json()["unexercised_promises"].as_array().unwrap().len(), 10);
-    assert_eq!(run.read_file("report.html").matches(">Not exercised<").count(), 10);
+    assert_eq!(
+        run.read_json()["unexercised_promises"]
+            .as_array()
+            .unwrap()
+            .len(),
+        10
+    );
+    assert_eq!(
+        run.read_file("report.html")
+            .matches(">Not exercised<")
+            .count(),
+        10
+    );
 }
 
 #[test]
@@ -91,6 +109,7 @@ fn every_scripted_fault_is_listed_with_its_station_direction_and_times() {
             { at_s = 7, stations = 3, action = "set_loss", loss_percent = 5, duration_s = 1 },
             { at_s = 8, stations = 0, action = "pause", duration_s = 1 },
             { at_s = 9, stations = 3, action = "kill", restart_after_s = 1 },
+            { at_s = 10, stations = 0, action = "set_slot_rate", slot_rate_kbps = 2500, duration_s = 1 },
         ]
         "#,
     );
@@ -108,6 +127,7 @@ fn every_scripted_fault_is_listed_with_its_station_direction_and_times() {
             ["set_loss", 3, "down", 7.0, 8.0],
             ["pause", 0, null, 8.0, 9.0],
             ["kill", 3, null, 9.0, 10.0],
+            ["set_slot_rate", 0, "up", 10.0, 11.0],
         ])
     );
     for title in [
@@ -125,18 +145,23 @@ fn interrupted_run_fails_and_says_so() {
     let _cores = reserve_cores(1);
     let run = Run::new("duration_s = 600\nstation_count = 2\n");
     let mut command = run.create_command("run");
-    let mut runner = command.stderr(Stdio::null()).spawn().unwrap();
+    let mut runner = spawn_process(command.stderr(Stdio::null()));
     let directory = run.get_output_directory();
     wait_until("the run starts", Duration::from_secs(30), || {
         let (_, log) = run_lectern("check", &[&directory], &["--dump", "runner.trace"]);
         log.contains("\"Start\"").then_some(())
     });
-    let process_id = runner.id().to_string();
-    Command::new("kill").args(["-INT", &process_id]).status().unwrap();
+    runner.send_signal(Signal::SIGINT);
     assert_eq!(runner.wait().unwrap().code(), Some(2));
     let (status, summary) = run_lectern("check", &[&directory], &[]);
-    assert!(summary.lines().last().unwrap().contains("interrupted"), "{summary}");
+    assert!(
+        summary.lines().last().unwrap().contains("interrupted"),
+        "{summary}"
+    );
     assert_eq!(status, 1);
     assert_eq!(run.read_json()["is_interrupted"], true);
-    assert!(run.read_file("report.html").contains("The run was interrupted"));
+    assert!(
+        run.read_file("report.html")
+            .contains("The run was interrupted")
+    );
 }

@@ -1,11 +1,12 @@
 //! Operation from a terminal: faults typed on standard input, and termination by signal.
 
 use std::io;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
 
+use lectern_trace::UPLINK_RATE_RANGE_KBPS;
 use lectern_trace::scenario::{Link, StationSet};
 use nix::sys::signal::{SigSet, Signal};
 
@@ -18,6 +19,7 @@ Commands on standard input, with STATIONS such as 2 or 0-3,7:
   cut STATIONS SECONDS [down|up|both]
   fade STATIONS SECONDS [down|up|both]
   loss STATIONS SECONDS PERCENT
+  rate STATIONS SECONDS KBPS
   stats";
 
 const MAX_FAULT_SECONDS: f64 = 86_400.0;
@@ -101,14 +103,17 @@ fn parse_fault(
     let fault = match words {
         ["cut", _, _, link @ ..] => Fault::Cut(parse_link(link)?),
         ["fade", _, _, link @ ..] => Fault::Fade(parse_link(link)?),
-        ["loss", _, _, percent] => Fault::Loss(parse_number("PERCENT", percent, 100.0)?),
+        ["loss", _, _, percent] => Fault::Loss(parse_number("PERCENT", percent, 0.0..=100.0)?),
+        ["rate", _, _, kbps] => {
+            Fault::SlotRate(parse_number("KBPS", kbps, UPLINK_RATE_RANGE_KBPS)? as u32)
+        }
         _ => return Err(format!("{:?} is not a command\n{USAGE}", words.join(" "))),
     };
     let targets = StationSet::parse(words[1], stations.end)?;
     if let Some(index) = targets.iter().find(|index| !stations.contains(index)) {
         return Err(format!("station {index} is on another host"));
     }
-    let seconds = parse_number("SECONDS", words[2], MAX_FAULT_SECONDS)?;
+    let seconds = parse_number("SECONDS", words[2], 0.0..=MAX_FAULT_SECONDS)?;
     Ok((targets, fault, Duration::from_secs_f64(seconds)))
 }
 
@@ -124,10 +129,8 @@ fn parse_link(words: &[&str]) -> Result<Link, String> {
     }
 }
 
-fn parse_number(name: &str, text: &str, max: f64) -> Result<f64, String> {
-    let number = text
-        .parse()
-        .ok()
-        .filter(|number| (0.0..=max).contains(number));
-    number.ok_or_else(|| format!("{name} must be a number from 0 to {max}, found {text:?}"))
+fn parse_number(name: &str, text: &str, range: RangeInclusive<f64>) -> Result<f64, String> {
+    let number = text.parse().ok().filter(|number| range.contains(number));
+    let (min, max) = range.into_inner();
+    number.ok_or_else(|| format!("{name} must be a number from {min} to {max}, found {text:?}"))
 }

@@ -333,3 +333,72 @@ fn log_lists_exactly_the_stations_without_an_intact_copy() {
         }
     }
 }
+
+#[test]
+fn slot_rate_fault_slows_one_uplink_and_the_newest_one_applies() {
+    let mut fixture = Fixture::new(create_exact_settings(), 1, 2);
+    fixture.apply_fault(0, 0, Fault::SlotRate(2500), 300);
+    fixture.send_packet(0, 0, 0);
+    fixture.send_packet(50 * MILLISECOND, 1, 0);
+    fixture.apply_fault(100 * MILLISECOND, 0, Fault::SlotRate(1000), 100);
+    for time_ms in [100, 200, 300] {
+        fixture.send_packet(time_ms * MILLISECOND, 0, 0);
+    }
+    fixture.advance_time(SECOND);
+    let packets = fixture.list_packets();
+    let air_times = packets.iter().map(|packet| packet.delivery_delay - DELAY);
+    assert_eq!(
+        Vec::from_iter(air_times),
+        [2, 1, 5, 2, 1].map(|factor| factor * AIR_TIME)
+    );
+    assert_eq!(
+        fixture
+            .list_impairments(0, ImpairmentKind::UplinkRate(2500))
+            .len(),
+        1
+    );
+}
+
+#[test]
+fn downlink_delivers_once_per_burst_period() {
+    let settings = ChannelSettings {
+        burst_ms: 40.0,
+        reorder_percent: 10.0,
+        ..create_exact_settings()
+    };
+    let mut fixture = Fixture::new(settings, 1, 1);
+    fixture.fill_slot(0..SECOND);
+    fixture.advance_time(2 * SECOND);
+    assert_eq!(fixture.received[0].len(), 500);
+    assert!(
+        fixture.received[0]
+            .iter()
+            .all(|(time, _)| time % (40 * MILLISECOND) == 0)
+    );
+    let delays = DELAY + AIR_TIME..DELAY + AIR_TIME + 40 * MILLISECOND;
+    let packets = fixture.list_packets();
+    assert!(
+        packets
+            .iter()
+            .all(|packet| delays.contains(&packet.delivery_delay))
+    );
+}
+
+#[test]
+fn packet_over_the_mtu_vanishes_and_collides_with_nothing() {
+    let settings = ChannelSettings {
+        mtu_bytes: 1250,
+        ..create_exact_settings()
+    };
+    let mut fixture = Fixture::new(settings, 1, 2);
+    fixture
+        .channel
+        .send_packet(0, 1, Slot::ALL[0], vec![0; PACKET_BYTES + 1]);
+    fixture.send_packet(1, 0, 0);
+    fixture.advance_time(SECOND);
+    assert_eq!(
+        fixture.list_outcomes(),
+        [DeliveryOutcome::Oversized, DeliveryOutcome::Broadcast]
+    );
+    assert_eq!(fixture.received[1].len(), 1);
+}

@@ -23,6 +23,9 @@ pub enum CheckError {
     /// The report cannot be saved.
     #[error("cannot write the report to {}", .0.display())]
     Report(PathBuf, #[source] io::Error),
+    /// A saved report is missing, or was not written by this release.
+    #[error("cannot read the report {}; `lectern check` writes one from a run's evidence", .0.display())]
+    SavedReport(PathBuf, #[source] std::io::Error),
 }
 
 impl CheckError {

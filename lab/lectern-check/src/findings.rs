@@ -41,6 +41,46 @@ impl Check {
             Self::Reporting | Self::ObserverAgreement | Self::HostOverload | Self::Coverage
         )
     }
+
+    /// Returns one sentence that tells a reader of the report what the check requires.
+    pub fn get_explanation(self) -> &'static str {
+        match self {
+            Self::SingleSender => "All stations play at most one sender in each slot at a time.",
+            Self::Agreement => {
+                "Within 3 s of loss clearing, each station shows who holds each slot and who presents."
+            }
+            Self::FrameIntegrity => {
+                "Every picture shown is exactly one that its sender encoded, and none is torn or out of order."
+            }
+            Self::ScreenFreshness => "The shared screen that a station shows is at most 2 s old.",
+            Self::AudioPlayout => {
+                "Audio plays in order, once, and within the playout delay of its capture."
+            }
+            Self::MediaContinuity => {
+                "Without an outage, a station plays at least 95% of the audio and half of the video in any 3 s."
+            }
+            Self::LateJoin => {
+                "A station plays every source within 3 s of a start or the end of an outage."
+            }
+            Self::SilentReceivers => "A station transmits only when its user has asked it to.",
+            Self::FloorStability => {
+                "A slot or the presenter role ends only by its release or by 5 s of silence."
+            }
+            Self::FloorProgress => {
+                "A free slot or presenter role goes to a station that asks within 10 s."
+            }
+            Self::StateSync => {
+                "Pointer, focus areas, source lists, descriptions and questions reach every station in time."
+            }
+            Self::ControlBudget => "Control traffic takes under 5% of the channel.",
+            Self::Reporting => "The run reached its end, and every running station kept its log.",
+            Self::ObserverAgreement => {
+                "What stations logged is what an outside observer saw them output."
+            }
+            Self::HostOverload => "The host that ran the test added no loss or delay of its own.",
+            Self::Coverage => "Every promise that the scenario exercises has a checked sample.",
+        }
+    }
 }
 
 /// The sample counts of one check.

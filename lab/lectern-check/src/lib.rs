@@ -23,6 +23,7 @@ use lectern_trace::Evidence;
 
 pub use crate::error::CheckError;
 pub use crate::findings::{Tally, Violation};
+pub use crate::metrics::Samples;
 pub use crate::report::*;
 
 /// Judges `evidence` on the current rayon pool. Equal evidence gives an equal report.

@@ -8,7 +8,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use lectern_bus::model::{Channel, Fault};
+use lectern_bus::model::Channel;
 use lectern_proto::StationConfig;
 use lectern_trace::scenario::{Scenario, StationSetup, Step, TimedStep, Timeline};
 use lectern_trace::{
@@ -200,17 +200,9 @@ impl<'a> Simulation<'a> {
     fn apply_step(&mut self, index: usize, step: Step) -> Result<Option<String>> {
         let (time, station) = (self.time, index as StationIndex);
         match step {
-            Step::Cut(link, duration) => {
-                self.channel
-                    .apply_fault(time, station, Fault::Cut(link), duration)
-            }
-            Step::Fade(link, duration) => {
-                self.channel
-                    .apply_fault(time, station, Fault::Fade(link), duration)
-            }
-            Step::SetLoss(percent, duration) => {
-                self.channel
-                    .apply_fault(time, station, Fault::Loss(percent), duration)
+            Step::LinkFault(fault, duration) => {
+                self.log_event(RunnerEvent::from_link_fault(station, fault, duration));
+                self.channel.apply_fault(time, station, fault, duration);
             }
             Step::Start(setup) => self.start_process(index, &setup)?,
             Step::Kill => {

@@ -1,5 +1,7 @@
 //! The bus log: what was sent, what was broadcast and who lost it.
 
+use std::ops::RangeInclusive;
+
 use lectern_types::Slot;
 use serde::{Deserialize, Serialize};
 
@@ -9,6 +11,9 @@ use crate::{LogRecord, LogWriter, Micros, StationIndex};
 pub const MAX_WHOLE_PACKET_BYTES: usize = 640;
 /// The number of leading bytes that are logged of a larger packet.
 pub const PACKET_PREFIX_BYTES: usize = 32;
+
+/// The capacities that a fault may give to an uplink.
+pub const UPLINK_RATE_RANGE_KBPS: RangeInclusive<f64> = 100.0..=100_000.0;
 
 /// Writes a bus log.
 pub type BusLogWriter<W> = LogWriter<BusRecord, W>;
@@ -85,6 +90,8 @@ pub enum DeliveryOutcome {
     UplinkCut,
     /// The sender had exceeded the slot rate and its queue was full.
     QueueOverflow,
+    /// With its IP and UDP headers it was larger than the channel's MTU.
+    Oversized,
 }
 
 /// A time during which one link of a station drops every packet, or has another capacity.

@@ -1,11 +1,12 @@
 //! The runner log: the run's parameters, process lifetimes, user actions and resource use.
 
 use std::fmt;
+use std::time::Duration;
 
 use lectern_types::{Command, MediaSet, Point, QuestionId, Slot};
 use serde::{Deserialize, Serialize};
 
-use crate::scenario::ScreenSettings;
+use crate::scenario::{Link, ScreenSettings};
 use crate::{Digest, LogRecord, LogWriter, Micros, StationIndex};
 
 /// Writes a runner log.
@@ -114,9 +115,42 @@ pub enum RunnerEvent {
     /// The station runs on another host. Its records, shifted to this host's clock, are the truth
     /// about what it sent. It is not judged as a receiver.
     RemoteStation(StationIndex),
+    /// A scripted fault of a link is about to begin. The bus log has its exact times.
+    LinkFault {
+        /// The station.
+        station: StationIndex,
+        /// The fault.
+        fault: LinkFault,
+        /// Its scripted length.
+        duration: Micros,
+    },
+    /// The run is about to end before its scenario does.
+    Interruption,
+}
+
+/// A scripted change to one station's link.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum LinkFault {
+    /// Drops all traffic, and is logged as a fault.
+    Cut(Link),
+    /// Drops all traffic, and is logged as weather.
+    Fade(Link),
+    /// Overrides the random downlink loss with this percentage.
+    Loss(f64),
+    /// Overrides the capacity of the uplink with this rate in kbit/s.
+    SlotRate(u32),
 }
 
 impl RunnerEvent {
+    /// Returns the event for `fault`, which lasts for `duration`.
+    pub fn from_link_fault(station: StationIndex, fault: LinkFault, duration: Duration) -> Self {
+        Self::LinkFault {
+            station,
+            fault,
+            duration: duration.as_micros() as Micros,
+        }
+    }
+
     /// Returns the event for a `set_screen` action that `station` accepted.
     pub fn from_screen_settings(station: StationIndex, settings: &ScreenSettings) -> Self {
         Self::SetScreen {

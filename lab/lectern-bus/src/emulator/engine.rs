@@ -131,7 +131,7 @@ impl Engine {
     pub fn apply_fault(&mut self, station: StationIndex, fault: Fault, duration: Duration) {
         let now = read_observer_clock();
         let mut inputs = self.ingress.receive_packets();
-        inputs.extend(fault.to_uplink_input(now, station, duration));
+        inputs.extend(UplinkInput::from_fault(now, station, fault, duration));
         inputs.sort_by_key(|input| input.time);
         self.advance_model(now, inputs);
         self.downlinks

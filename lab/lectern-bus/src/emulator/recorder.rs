@@ -83,7 +83,9 @@ impl Recorder {
                 DeliveryOutcome::Broadcast => self.stats.broadcast_count += 1,
                 DeliveryOutcome::Collided => self.stats.collision_count += 1,
                 DeliveryOutcome::QueueOverflow => self.stats.queue_overflow_count += 1,
-                DeliveryOutcome::UplinkFade | DeliveryOutcome::UplinkCut => {}
+                DeliveryOutcome::UplinkFade
+                | DeliveryOutcome::UplinkCut
+                | DeliveryOutcome::Oversized => {}
             }
         }
         if let Some(log) = &mut self.log {

@@ -14,7 +14,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 
 use super::reception::Reception;
 use super::weather::FadeSchedule;
-use super::{Broadcast, Fault, REORDER_DELAY, Stream, UplinkEvent, create_rng};
+use super::{Broadcast, Fault, REORDER_DELAY, Stream, UplinkEvent, create_rng, round_up_to_burst};
 
 struct Receiver {
     rng: Xoshiro256PlusPlus,
@@ -143,7 +143,7 @@ impl Downlinks {
         let kind = match fault {
             Fault::Cut(link) if link.includes_downlink() => ImpairmentKind::DownlinkCut,
             Fault::Fade(link) if link.includes_downlink() => ImpairmentKind::DownlinkFade,
-            Fault::Cut(_) | Fault::Fade(_) => return,
+            Fault::Cut(_) | Fault::Fade(_) | Fault::SlotRate(_) => return,
             Fault::Loss(percent) => {
                 self.get_receiver(station)
                     .loss_overrides
@@ -206,7 +206,9 @@ impl Downlinks {
                     .push(self.first_station + index as StationIndex);
             }
             let target = if receiver.draw_bernoulli(self.settings.reorder_percent) {
-                reordered.get_or_insert_with(|| create_broadcast(time + REORDER_DELAY))
+                reordered.get_or_insert_with(|| {
+                    create_broadcast(time + round_up_to_burst(REORDER_DELAY, &self.settings))
+                })
             } else {
                 &mut broadcast
             };

@@ -1,12 +1,15 @@
 //! The inputs and outputs of the uplink model.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use lectern_trace::{
     DeliveryOutcome, Impairment, ImpairmentKind, Micros, PacketRecord, StationIndex,
 };
 use lectern_types::Slot;
 use serde::{Deserialize, Serialize};
+
+use super::Fault;
 
 /// The identity of a transmitter. Packets of one sender queue; those of different senders collide.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +51,28 @@ pub enum UplinkAction {
 }
 
 impl UplinkInput {
+    /// Returns the effect of `fault` on the uplink, if any.
+    pub fn from_fault(
+        time: Micros,
+        station: StationIndex,
+        fault: Fault,
+        duration: Duration,
+    ) -> Option<Self> {
+        let kind = match fault {
+            Fault::Cut(link) if link.includes_uplink() => ImpairmentKind::UplinkCut,
+            Fault::Fade(link) if link.includes_uplink() => ImpairmentKind::UplinkFade,
+            Fault::SlotRate(rate_kbps) => ImpairmentKind::UplinkRate(rate_kbps),
+            Fault::Cut(_) | Fault::Fade(_) | Fault::Loss(_) => return None,
+        };
+        let duration = duration.as_micros() as Micros;
+        let action = UplinkAction::Impair {
+            station,
+            kind,
+            duration,
+        };
+        Some(Self { time, action })
+    }
+
     pub fn get_sender(&self) -> Sender {
         match self.action {
             UplinkAction::Send { sender, .. } => sender,
@@ -92,6 +117,6 @@ impl UplinkInput {
 pub enum UplinkEvent {
     /// A packet whose outcome is final. `bytes` is the whole packet and `lost_by` is empty.
     Packet(PacketRecord),
-    /// A fade or a cut, for the log.
+    /// A fade, a cut or a change of capacity, for the log.
     Impairment(Impairment),
 }

@@ -11,8 +11,8 @@ mod weather;
 
 use std::time::Duration;
 
-use lectern_trace::scenario::{ChannelSettings, Link};
-use lectern_trace::{BusRecord, ImpairmentKind, MILLISECOND, Micros, StationIndex};
+use lectern_trace::scenario::ChannelSettings;
+use lectern_trace::{BusRecord, MILLISECOND, Micros, StationIndex};
 use lectern_types::Slot;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -20,44 +20,9 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 
 pub(crate) use downlink::Downlinks;
 pub(crate) use input::{Sender, UplinkAction, UplinkEvent, UplinkInput};
+pub use lectern_trace::LinkFault as Fault;
 pub use reception::{Broadcast, REORDER_DELAY};
 pub(crate) use uplink::Uplinks;
-
-/// A scripted change to one station's link.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Fault {
-    /// Drops all traffic, and is logged as a fault.
-    Cut(Link),
-    /// Drops all traffic, and is logged as weather.
-    Fade(Link),
-    /// Overrides the random downlink loss with this percentage.
-    Loss(f64),
-}
-
-impl Fault {
-    /// Returns the effect on the uplink, if any.
-    pub(crate) fn to_uplink_input(
-        self,
-        time: Micros,
-        station: StationIndex,
-        duration: Duration,
-    ) -> Option<UplinkInput> {
-        let kind = match self {
-            Self::Cut(link) if link.includes_uplink() => ImpairmentKind::UplinkCut,
-            Self::Fade(link) if link.includes_uplink() => ImpairmentKind::UplinkFade,
-            _ => return None,
-        };
-        let duration = duration.as_micros() as Micros;
-        Some(UplinkInput {
-            time,
-            action: UplinkAction::Impair {
-                station,
-                kind,
-                duration,
-            },
-        })
-    }
-}
 
 /// The uplinks and downlinks of all stations, joined for a driver with one clock.
 pub struct Channel {
@@ -93,7 +58,7 @@ impl Channel {
         fault: Fault,
         duration: Duration,
     ) {
-        if let Some(input) = fault.to_uplink_input(now, station, duration) {
+        if let Some(input) = UplinkInput::from_fault(now, station, fault, duration) {
             self.uplinks.handle_input(input);
         }
         self.downlinks.apply_fault(now, station, fault, duration);
@@ -145,4 +110,10 @@ fn create_rng(seed: u64, stream: Stream, station: StationIndex) -> Xoshiro256Plu
 
 pub(crate) fn convert_millis(milliseconds: f64) -> Micros {
     (milliseconds * MILLISECOND as f64).round() as Micros
+}
+
+/// Rounds `duration` up to a whole number of the downlink's `burst_ms`.
+fn round_up_to_burst(duration: Micros, settings: &ChannelSettings) -> Micros {
+    let period = convert_millis(settings.burst_ms).max(1);
+    (duration + period - 1).div_euclid(period) * period
 }

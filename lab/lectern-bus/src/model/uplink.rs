@@ -11,7 +11,9 @@ use rand::Rng;
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use super::weather::FadeSchedule;
-use super::{Sender, Stream, UplinkEvent, UplinkInput, convert_millis, create_rng};
+use super::{
+    Sender, Stream, UplinkEvent, UplinkInput, convert_millis, create_rng, round_up_to_burst,
+};
 
 /// The longest time that a packet waits behind its sender's earlier packets.
 const MAX_QUEUE_DELAY: Micros = 100 * MILLISECOND;
@@ -53,15 +55,19 @@ struct SlotState {
     last_delivery_time: Option<Micros>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct LinkState {
     fade_end: Micros,
     cut_end: Micros,
+    /// The end and the kbit/s of each `set_slot_rate`. The last one still in force applies.
+    rate_overrides: Vec<(Micros, u32)>,
 }
 
 /// The four slots and the uplinks of all stations. A `now` earlier than a previous one counts as equal to it.
 pub struct Uplinks {
     settings: ChannelSettings,
+    /// The time from which the periods of `burst_ms` count.
+    start_time: Micros,
     time: Micros,
     rng: Xoshiro256PlusPlus,
     fades: FadeSchedule,
@@ -76,13 +82,15 @@ impl Uplinks {
         let stations = 0..station_count as StationIndex;
         Self {
             settings: *settings,
+            start_time: now,
             time: now,
             rng: create_rng(seed, Stream::Satellite, 0),
             fades: FadeSchedule::new(settings, seed, ImpairmentKind::UplinkFade, stations, now),
             links: vec![
                 LinkState {
                     fade_end: now,
-                    cut_end: now
+                    cut_end: now,
+                    rate_overrides: Vec::new(),
                 };
                 station_count
             ],
@@ -130,13 +138,18 @@ impl Uplinks {
         let previous = transmissions.rfind(|other| other.sender == sender);
         let start = previous.map_or(self.time * NANOS_PER_MICRO, |previous| previous.end);
         record.send_time = self.time;
+        let byte_count = record.bytes.len() + IP_UDP_HEADER_BYTES;
+        if byte_count > self.settings.mtu_bytes.into() {
+            record.outcome = DeliveryOutcome::Oversized;
+            return self.events.push_back(UplinkEvent::Packet(record));
+        }
         record.queue_delay = start.div_euclid(NANOS_PER_MICRO) - self.time;
         if record.queue_delay > MAX_QUEUE_DELAY {
             record.outcome = DeliveryOutcome::QueueOverflow;
             return self.events.push_back(UplinkEvent::Packet(record));
         }
         let (end, power) = (
-            start + self.compute_air_time(record.bytes.len()),
+            start + self.compute_air_time(sender, byte_count),
             self.rng.random(),
         );
         self.insert_transmission(Transmission {
@@ -148,13 +161,17 @@ impl Uplinks {
         });
     }
 
-    fn compute_air_time(&self, byte_count: usize) -> Nanos {
-        let bit_count = 8 * (byte_count + IP_UDP_HEADER_BYTES) as i64;
-        bit_count * 1_000_000 / i64::from(self.settings.slot_rate_kbps)
+    fn compute_air_time(&self, sender: Sender, byte_count: usize) -> Nanos {
+        let rate_override = sender.get_station().and_then(|station| {
+            let mut overrides = self.links[station as usize].rate_overrides.iter();
+            overrides.rfind(|&&(end, _)| self.time < end)
+        });
+        let rate_kbps = rate_override.map_or(self.settings.slot_rate_kbps, |&(_, rate)| rate);
+        8 * byte_count as i64 * 1_000_000 / i64::from(rate_kbps)
     }
 
     fn get_link_outcome(&self, station: StationIndex) -> DeliveryOutcome {
-        match self.links[station as usize] {
+        match &self.links[station as usize] {
             link if self.time < link.cut_end => DeliveryOutcome::UplinkCut,
             link if self.time < link.fade_end => DeliveryOutcome::UplinkFade,
             _ => DeliveryOutcome::Broadcast,
@@ -182,11 +199,14 @@ impl Uplinks {
 
     fn start_impairment(&mut self, impairment: Impairment) {
         let link = &mut self.links[impairment.station as usize];
-        let end = match impairment.kind {
-            ImpairmentKind::UplinkCut => &mut link.cut_end,
-            _ => &mut link.fade_end,
-        };
-        *end = impairment.end.max(*end);
+        match impairment.kind {
+            ImpairmentKind::UplinkRate(rate_kbps) => {
+                link.rate_overrides.retain(|&(end, _)| end > impairment.end);
+                link.rate_overrides.push((impairment.end, rate_kbps));
+            }
+            ImpairmentKind::UplinkCut => link.cut_end = link.cut_end.max(impairment.end),
+            _ => link.fade_end = link.fade_end.max(impairment.end),
+        }
         self.events.push_back(UplinkEvent::Impairment(impairment));
     }
 
@@ -217,6 +237,7 @@ impl Uplinks {
                 .rng
                 .random_range(0..=convert_millis(self.settings.jitter_ms));
             let time = round_up_to_micros(end) + convert_millis(self.settings.delay_ms) + jitter;
+            let time = self.start_time + round_up_to_burst(time - self.start_time, &self.settings);
             let last_time = &mut self.slots[record.slot.index()].last_delivery_time;
             let time = *last_time.insert(time.max(last_time.unwrap_or(time)));
             record.delivery_delay = time - record.send_time;

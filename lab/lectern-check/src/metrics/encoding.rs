@@ -2,22 +2,20 @@
 
 use lectern_types::MediaKind;
 
-use super::{Mean, Metric, find_measured_times};
+use super::{Mean, Samples, find_measured_times};
 use crate::findings::to_milliseconds;
 use crate::truth::Truth;
 
-pub fn list_metrics(truth: &Truth) -> Vec<Metric> {
+pub fn add_samples(truth: &Truth, samples: &mut Samples) {
     let [
         (audio_kbps, _),
         (video_kbps, video_psnr_db),
         (screen_kbps, _),
     ] = MediaKind::ALL.map(|kind| measure_sources(truth, kind));
-    vec![
-        ("audio_kbps", audio_kbps.get_value()),
-        ("video_kbps", video_kbps.get_value()),
-        ("screen_kbps", screen_kbps.get_value()),
-        ("video_psnr_db", video_psnr_db.get_value()),
-    ]
+    samples.add_mean("audio_kbps", audio_kbps);
+    samples.add_mean("video_kbps", video_kbps);
+    samples.add_mean("screen_kbps", screen_kbps);
+    samples.add_mean("video_psnr_db", video_psnr_db);
 }
 
 /// Returns the payload rate in kbit/s and the PSNR of the sources of `kind`.

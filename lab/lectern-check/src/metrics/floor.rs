@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use lectern_trace::Micros;
 use lectern_types::MediaKind;
 
-use super::{Histogram, Metric, find_median};
+use super::{Histogram, Samples, find_median};
 use crate::lease::Lease;
 use crate::playback::Playback;
 use crate::terms::{ANNOUNCEMENT_INTERVAL, LEASE_DURATION};
@@ -19,7 +19,7 @@ pub struct FirstAudioTimes(BTreeMap<GrantIndex, Vec<Micros>>);
 /// The times from a request, or a slot becoming free, until the median station plays the winner.
 #[derive(Debug, Default)]
 pub struct FloorAccess {
-    pub warm: Histogram,
+    warm: Histogram,
     cold: Histogram,
     /// The time from a holder's last packet until its waiting successor is played.
     takeover: Histogram,
@@ -87,19 +87,10 @@ impl FloorAccess {
         }
     }
 
-    pub fn list_metrics(&self) -> Vec<Metric> {
-        vec![
-            ("floor_access_p50_ms", self.warm.get_percentile_ms(50.0)),
-            ("floor_access_p99_ms", self.warm.get_percentile_ms(99.0)),
-            (
-                "floor_access_cold_max_ms",
-                self.cold.get_percentile_ms(100.0),
-            ),
-            (
-                "floor_takeover_max_ms",
-                self.takeover.get_percentile_ms(100.0),
-            ),
-        ]
+    pub fn add_samples(&self, samples: &mut Samples) {
+        samples.add_durations("floor_access", &self.warm);
+        samples.add_durations("floor_access_cold", &self.cold);
+        samples.add_durations("floor_takeover", &self.takeover);
     }
 }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use lectern_trace::Micros;
+use serde::{Deserialize, Serialize};
 
 use crate::findings::to_milliseconds;
 
@@ -10,7 +11,7 @@ use crate::findings::to_milliseconds;
 const BUCKET_WIDTH: u64 = 100;
 
 /// Sample counts by duration, with a resolution of 0.1 ms.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Histogram(BTreeMap<Micros, u64>);
 
 impl Histogram {

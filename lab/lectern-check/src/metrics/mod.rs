@@ -3,11 +3,16 @@
 pub mod encoding;
 pub mod floor;
 mod histogram;
+pub mod questions;
 mod reception;
 pub mod resources;
+mod samples;
+
+use serde::{Deserialize, Serialize};
 
 pub use self::histogram::Histogram;
 pub use self::reception::Reception;
+pub use self::samples::Samples;
 use crate::terms::CONVERGENCE_LIMIT;
 use crate::time_set::TimeSet;
 use crate::truth::{Grant, Source, Truth};
@@ -16,7 +21,7 @@ use crate::truth::{Grant, Source, Truth};
 pub type Metric = (&'static str, Option<f64>);
 
 /// A weighted mean.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Mean {
     total: f64,
     weight: f64,
@@ -30,6 +35,13 @@ impl Mean {
 
     fn merge(&mut self, other: Self) {
         self.add_total(other.total, other.weight);
+    }
+
+    fn to_percent(self) -> Self {
+        Self {
+            total: 100.0 * self.total,
+            ..self
+        }
     }
 
     fn get_value(self) -> Option<f64> {

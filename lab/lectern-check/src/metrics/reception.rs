@@ -3,8 +3,9 @@
 use lectern_trace::{MILLISECOND, Micros};
 use lectern_types::MediaKind;
 
-use super::{Histogram, Mean, Metric, find_measured_times};
+use super::{Histogram, Mean, Samples, find_measured_times};
 use crate::playback::{Receiver, Stream};
+use crate::report::Metrics;
 use crate::terms::{CONVERGENCE_LIMIT, FRESHNESS_LIMIT};
 use crate::time_set::{Span, TimeSet};
 use crate::truth::Truth;
@@ -16,8 +17,8 @@ const LOSS_FLOOR_MARGIN: Micros = 10 * MILLISECOND;
 /// The reception of some sources at some stations.
 #[derive(Clone, Debug, Default)]
 pub struct Reception {
-    pub screen_delay: Histogram,
-    pub video_freezes: Histogram,
+    screen_delay: Histogram,
+    video_freezes: Histogram,
     screen_psnr_db: Mean,
     screen_psnr_min_db: Option<f64>,
     audio_loss: Mean,
@@ -133,39 +134,29 @@ impl Reception {
         self.video_loss.merge(other.video_loss);
     }
 
-    pub fn list_metrics(&self) -> Vec<Metric> {
-        let to_percent = |mean: Mean| mean.get_value().map(|fraction| 100.0 * fraction);
+    pub fn to_samples(&self) -> Samples {
         let psnr_coverage = Mean {
             total: self.screen_psnr_db.weight,
             weight: self.screen_delay.count_samples() as f64,
         };
-        let no_freeze = self.video_loss.get_value().map(|_| 0.0);
-        vec![
-            (
-                "screen_delay_p50_ms",
-                self.screen_delay.get_percentile_ms(50.0),
-            ),
-            (
-                "screen_delay_p99_ms",
-                self.screen_delay.get_percentile_ms(99.0),
-            ),
-            (
-                "screen_delay_max_ms",
-                self.screen_delay.get_percentile_ms(100.0),
-            ),
-            ("screen_psnr_db", self.screen_psnr_db.get_value()),
-            ("screen_psnr_coverage_percent", to_percent(psnr_coverage)),
-            ("screen_psnr_min_db", self.screen_psnr_min_db),
-            ("audio_loss_percent", to_percent(self.audio_loss)),
-            (
-                "audio_loss_floor_percent",
-                to_percent(self.audio_loss_floor),
-            ),
-            ("video_loss_percent", to_percent(self.video_loss)),
-            (
-                "video_freeze_p99_ms",
-                self.video_freezes.get_percentile_ms(99.0).or(no_freeze),
-            ),
-        ]
+        let mut samples = Samples::default();
+        samples.add_durations("screen_delay", &self.screen_delay);
+        samples.add_durations("video_freeze", &self.video_freezes);
+        samples.add_mean("screen_psnr_db", self.screen_psnr_db);
+        for (name, share) in [
+            ("screen_psnr_coverage_percent", psnr_coverage),
+            ("audio_loss_percent", self.audio_loss),
+            ("audio_loss_floor_percent", self.audio_loss_floor),
+            ("video_loss_percent", self.video_loss),
+        ] {
+            samples.add_mean(name, share.to_percent());
+        }
+        samples
+    }
+
+    pub fn compute_metrics(&self) -> Metrics {
+        let mut metrics = self.to_samples().compute_metrics();
+        metrics.insert("screen_psnr_min_db".to_owned(), self.screen_psnr_min_db);
+        metrics
     }
 }

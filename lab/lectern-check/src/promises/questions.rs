@@ -14,7 +14,7 @@ use crate::truth::{Grant, Process, ProcessIndex, Role, RoleGrant, Truth};
 #[derive(Debug)]
 pub struct AskedQuestion {
     pub ask_time: Micros,
-    text: Digest,
+    pub text: Digest,
     /// The ID that its station gave it, unless the station's log ends first.
     pub id: Option<QuestionId>,
     /// When its asker withdrew it or a presenter removed it, or [`FOREVER`].

@@ -1,16 +1,14 @@
 //! The SVG charts of the HTML report.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use lectern_trace::{Micros, SECOND, StationIndex};
+use lectern_trace::StationIndex;
 use lectern_types::Slot;
 use maud::{Markup, html};
-use strum::IntoEnumIterator;
 
-use super::{Distribution, FaultEntry, FaultKind, HolderEntry, Report};
-use crate::findings::to_seconds;
-use crate::time_set::TimeSet;
+use super::{Distribution, FaultEntry, HolderEntry, Report};
 
+const MAX_FAULT_ROW_COUNT: usize = 12;
 const TIMELINE_WIDTH: f64 = 1100.0;
 const ROW_LABEL_WIDTH: f64 = 120.0;
 const ROW_HEIGHT: f64 = 34.0;
@@ -82,17 +80,14 @@ pub fn render_timeline(report: &Report) -> Markup {
 
 fn list_timeline_rows(report: &Report, axis: Axis) -> Vec<(String, Markup)> {
     let role_rows = Slot::ALL.map(Some).into_iter().chain([None]).map(|slot| {
-        let tenures = report.tenures.iter().filter(|tenure| tenure.slot == slot);
+        let holders = report.tenures.iter().filter(|holder| holder.slot == slot);
         let label = slot.map_or("Presenter".to_owned(), |slot| format!("Slot {slot}"));
         (
             label,
-            html! { @for tenure in tenures { (render_tenure(axis, tenure, &report.faults)) } },
+            html! { @for holder in holders { (render_holder(axis, holder, &report.faults)) } },
         )
     });
-    let fault_rows = FaultKind::iter().filter_map(|kind| {
-        let faults = Vec::from_iter(report.faults.iter().filter(|fault| fault.kind == kind));
-        (!faults.is_empty()).then(|| (format!("Fault: {kind}"), render_faults(axis, kind, &faults)))
-    });
+    let fault_rows = list_fault_rows(report, axis);
     let markers = html! {
         @for violation in &report.violations {
             (render_bar(axis, (violation.time_s, violation.time_s), "violation", BAR_HEIGHT, &violation.message))
@@ -103,14 +98,14 @@ fn list_timeline_rows(report: &Report, axis: Axis) -> Vec<(String, Markup)> {
 }
 
 /// Draws a holder, with its own faults as a strip along the lower edge.
-fn render_tenure(axis: Axis, tenure: &HolderEntry, faults: &[FaultEntry]) -> Markup {
+fn render_holder(axis: Axis, holder: &HolderEntry, faults: &[FaultEntry]) -> Markup {
     let HolderEntry {
         station,
         ref name,
         start_s,
         end_s,
         ..
-    } = *tenure;
+    } = *holder;
     let width = axis.project(end_s) - axis.project(start_s);
     let label = [name.clone(), station.to_string()]
         .into_iter()
@@ -120,11 +115,9 @@ fn render_tenure(axis: Axis, tenure: &HolderEntry, faults: &[FaultEntry]) -> Mar
         .filter(|fault| fault.station == station && fault.start_s < end_s && fault.end_s > start_s);
     html! {
         g style={ "--hue:" (choose_hue(station)) } {
-            (render_bar(axis, (start_s, end_s), "tenure", BAR_HEIGHT, &format!("{name}: {start_s:.2} to {end_s:.2} s")))
+            (render_bar(axis, (start_s, end_s), "grant", BAR_HEIGHT, &format!("{name}: {start_s:.2} to {end_s:.2} s")))
             @for fault in own_faults {
-                @let title = format!("{} of {name}: {:.2} to {:.2} s", fault.kind, fault.start_s, fault.end_s);
-                @let span = (fault.start_s.max(start_s), fault.end_s.min(end_s));
-                (render_bar(axis, span, &fault.kind.to_string(), FAULT_STRIP_HEIGHT, &title))
+                (render_fault(axis, fault, (fault.start_s.max(start_s), fault.end_s.min(end_s)), FAULT_STRIP_HEIGHT))
             }
             @if let Some(label) = label { text.holder x=(axis.project(start_s) + 4.0) y="16" { (label) } }
         }
@@ -136,24 +129,54 @@ fn choose_hue(station: StationIndex) -> u32 {
     130 + (80 + station % 150 * 57) % 150
 }
 
-/// Draws one bar for each group of overlapping faults.
-fn render_faults(axis: Axis, kind: FaultKind, faults: &[&FaultEntry]) -> Markup {
-    let to_span = |fault: &&FaultEntry| {
-        (fault.start_s * SECOND as f64) as Micros..(fault.end_s * SECOND as f64) as Micros
-    };
-    let groups: TimeSet = faults.iter().map(to_span).collect();
-    html! {
-        @for group in groups.iter() {
-            @let members = faults.iter().filter(|fault| group.contains(&to_span(fault).start));
-            @let stations = Vec::from_iter(BTreeSet::from_iter(members.map(|fault| fault.station)));
-            @let label = if let [station] = stations[..] { format!("station {station}") } else { format!("{} stations", stations.len()) };
-            @let (start_s, end_s) = (to_seconds(group.start), to_seconds(group.end));
-            (render_bar(axis, (start_s, end_s), &kind.to_string(), BAR_HEIGHT, &format!("{kind} of {label}: {start_s:.2} to {end_s:.2} s")))
-            @if axis.project(end_s) - axis.project(start_s) > label.len() as f64 * CHARACTER_WIDTH {
-                text.fault x=(axis.project(start_s) + 4.0) y="17" { (label) }
-            }
+/// Returns one row for each station with faults, and more where its faults overlap.
+/// Holders come first. The last row has the faults for which there is no room.
+fn list_fault_rows(report: &Report, axis: Axis) -> Vec<(String, Markup)> {
+    let holders = BTreeSet::from_iter(report.tenures.iter().map(|holder| holder.station));
+    let mut lanes = BTreeMap::<_, Vec<Vec<&FaultEntry>>>::new();
+    for fault in &report.faults {
+        let key = (!holders.contains(&fault.station), fault.station);
+        let station_lanes = lanes.entry(key).or_default();
+        let has_room = |lane: &&mut Vec<&FaultEntry>| lane[lane.len() - 1].end_s <= fault.start_s;
+        match station_lanes.iter_mut().find(has_room) {
+            Some(lane) => lane.push(fault),
+            None => station_lanes.push(vec![fault]),
         }
     }
+    let mut lanes = lanes.into_values().flatten();
+    let mut rows = Vec::from_iter(lanes.by_ref().take(MAX_FAULT_ROW_COUNT).map(|lane| {
+        let bars = html! {
+            @for fault in &lane {
+                (render_fault(axis, fault, (fault.start_s, fault.end_s), BAR_HEIGHT))
+                @let (x, label) = (axis.project(fault.start_s), &fault.description);
+                @if axis.project(fault.end_s) - x > label.len() as f64 * CHARACTER_WIDTH {
+                    text.fault x=(x + 4.0) y="17" { (label) }
+                }
+            }
+        };
+        (format!("Station {}", lane[0].station), bars)
+    }));
+    let others = Vec::from_iter(lanes.flatten());
+    if !others.is_empty() {
+        let bars = html! {
+            @for fault in &others { (render_fault(axis, fault, (fault.start_s, fault.end_s), BAR_HEIGHT)) }
+        };
+        rows.push((format!("{} more faults", others.len()), bars));
+    }
+    rows
+}
+
+/// Draws the part `span_s` of `fault`.
+fn render_fault(axis: Axis, fault: &FaultEntry, span_s: (f64, f64), height: f64) -> Markup {
+    let FaultEntry {
+        station,
+        description,
+        start_s,
+        end_s,
+        ..
+    } = fault;
+    let title = format!("station {station}, {description}: {start_s:.2} to {end_s:.2} s");
+    render_bar(axis, span_s, &fault.kind.to_string(), height, &title)
 }
 
 fn render_bar(

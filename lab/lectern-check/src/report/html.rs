@@ -6,7 +6,7 @@ use maud::{DOCTYPE, Markup, PreEscaped, html};
 
 use super::chart::{render_distribution, render_timeline};
 use super::text::format_metric;
-use super::{RefusedAction, Report};
+use super::{FaultEntry, RefusedAction, Report};
 use crate::Tally;
 
 const HEADLINE_METRICS: [(&str, &str, &str); 6] = [
@@ -17,11 +17,12 @@ const HEADLINE_METRICS: [(&str, &str, &str); 6] = [
     ("join_p99_ms", "Join p99", "ms"),
     ("control_percent_mean", "Control traffic", "%"),
 ];
-const DISTRIBUTION_TITLES: [(&str, &str); 4] = [
+const DISTRIBUTION_TITLES: [(&str, &str); 5] = [
     ("screen_delay", "Screen delay"),
     ("join", "Join time"),
     ("video_freeze", "Video freeze length"),
     ("floor_access", "Floor access time"),
+    ("question_delay", "Question delay"),
 ];
 
 pub fn render_page(report: &Report) -> Markup {
@@ -43,18 +44,18 @@ pub fn render_page(report: &Report) -> Markup {
                         "Lectern run report · " (report.station_count) " stations · " (report.duration_s.round()) " s · seed " (report.seed)
                         @if report.is_simulated { " · virtual time" } @else { " · real processes" }
                     }
+                    p.summary.failed[!report.passed] { (report.describe_verdict()) "." }
                 }
                 (render_headlines(report))
                 section { h2 { "Slots and faults" } (render_timeline(report)) }
                 @if !report.passed { (render_violations(report)) }
+                (render_tallies(report, "Promises", &report.promises))
+                @if !report.faults.is_empty() { (render_faults(&report.faults)) }
                 (render_distributions(report))
+                (render_tallies(report, "Validity of the evidence", &report.checks))
                 div.columns {
-                    div {
-                        (render_tallies("Promises", &report.promises))
-                        (render_tallies("Validity of the evidence", &report.checks))
-                        (render_slot_metrics(report))
-                    }
                     (render_metrics(report))
+                    div { (render_slot_metrics(report)) }
                 }
                 @if !report.refused_actions.is_empty() { (render_refusals(&report.refused_actions)) }
             }
@@ -87,6 +88,7 @@ fn render_violations(report: &Report) -> Markup {
                 @let violations = Vec::from_iter(report.violations.iter().filter(|violation| violation.check == *check));
                 details open {
                     summary { code.failed { (check) } " " small { (violations.len()) " of " (tally.violations) " listed" } }
+                    p.explanation { (report.explanations[check]) }
                     div.scroll { table {
                         @for violation in violations {
                             tr { td { (format!("{:.3} s", violation.time_s)) } td.text { (violation.message) } }
@@ -113,18 +115,41 @@ fn render_distributions(report: &Report) -> Markup {
     }
 }
 
-fn render_tallies(title: &str, tallies: &BTreeMap<String, Tally>) -> Markup {
+fn render_tallies(report: &Report, title: &str, tallies: &BTreeMap<String, Tally>) -> Markup {
     html! {
         section {
             h2 { (title) }
-            table {
-                tr { th {} th { "Checked" } th { "Excused" } th { "Violations" } }
+            div.wide { table {
+                tr { th {} th {} th { "Result" } th { "Checked" } th { "Excused" } th { "Violations" } }
                 @for (name, tally) in tallies {
                     tr.failed[tally.violations > 0] {
-                        td.text { code { (name) } } td { (tally.checked) } td { (tally.excused) } td { (tally.violations) }
+                        td.name { code { (name) } }
+                        td.text.explanation { (report.explanations[name]) }
+                        @if tally.violations > 0 { td { "Violated" } }
+                        @else if tally.checked > 0 { td { "Held" } }
+                        @else if report.promises.contains_key(name) { td.unexercised { "Not exercised" } }
+                        @else { td { "–" } }
+                        td { (tally.checked) } td { (tally.excused) } td { (tally.violations) }
                     }
                 }
-            }
+            } }
+        }
+    }
+}
+
+fn render_faults(faults: &[FaultEntry]) -> Markup {
+    html! {
+        section {
+            h2 { "Scripted faults " small { (faults.len()) } }
+            div.scroll { table {
+                tr { th { "From" } th { "Until" } th { "Station" } th.text { "Fault" } }
+                @for fault in faults {
+                    tr {
+                        td { (format!("{:.2} s", fault.start_s)) } td { (format!("{:.2} s", fault.end_s)) }
+                        td { (fault.station) } td.text { (fault.description) }
+                    }
+                }
+            } }
         }
     }
 }

@@ -2,7 +2,9 @@
 
 mod build;
 mod chart;
+mod faults;
 mod html;
+mod pool;
 mod text;
 
 use std::collections::BTreeMap;
@@ -14,7 +16,9 @@ use lectern_types::Slot;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::build::build_report;
-use crate::{CheckError, Tally, Violation};
+pub use self::faults::{FaultEntry, FaultKind};
+pub use self::pool::{Pool, PooledRun};
+use crate::{CheckError, Samples, Tally, Violation};
 
 /// The name of the JSON report in an output directory.
 pub const JSON_REPORT_FILE_NAME: &str = "report.json";
@@ -39,6 +43,12 @@ pub struct Report {
     pub is_simulated: bool,
     /// The number of stations in the scenario.
     pub station_count: u32,
+    /// Whether the run ended before its scenario did.
+    pub is_interrupted: bool,
+    /// The promises that have no checked sample, and about which the run therefore says nothing.
+    pub unexercised_promises: Vec<String>,
+    /// One sentence for each promise and validity check.
+    pub explanations: BTreeMap<String, String>,
     /// The sample counts of each promise.
     pub promises: BTreeMap<String, Tally>,
     /// The sample counts of each validity check.
@@ -51,12 +61,14 @@ pub struct Report {
     pub violations: Vec<Violation>,
     /// The actions that stations refused.
     pub refused_actions: Vec<RefusedAction>,
-    /// The true holders of the slots and the presenter role, in time order.
+    /// The holders of the slots and the presenter role, in time order.
     pub tenures: Vec<HolderEntry>,
     /// The scripted faults, in time order.
     pub faults: Vec<FaultEntry>,
     /// The distributions behind the percentile metrics.
     pub distributions: BTreeMap<String, Distribution>,
+    /// The samples that [`Pool`] combines.
+    pub samples: Samples,
 }
 
 /// An action that did not fit the state of its station.
@@ -83,40 +95,10 @@ pub struct HolderEntry {
     pub station: StationIndex,
     /// The holder's display name.
     pub name: String,
-    /// The first transmission.
+    /// When it became the holder.
     pub start_s: f64,
     /// The release, the end of the run, or 5 s into the holder's silence.
     pub end_s: f64,
-}
-
-/// A scripted fault of one station.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct FaultEntry {
-    /// The scenario action.
-    pub kind: FaultKind,
-    /// The station.
-    pub station: StationIndex,
-    /// The start.
-    pub start_s: f64,
-    /// The end. A kill lasts until the restart.
-    pub end_s: f64,
-}
-
-/// The scenario action that caused a fault.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display, strum::EnumIter,
-)]
-#[serde(rename_all = "snake_case")]
-#[strum(serialize_all = "snake_case")]
-pub enum FaultKind {
-    /// The process was killed.
-    Kill,
-    /// The process was stopped.
-    Pause,
-    /// A link was cut.
-    Cut,
-    /// The random loss was overridden.
-    SetLoss,
 }
 
 /// A distribution of durations.
@@ -143,6 +125,25 @@ impl Report {
             .collect()
     }
 
+    /// Returns the verdict in one line.
+    pub fn describe_verdict(&self) -> String {
+        let mut verdict = match (self.passed, self.unexercised_promises.len()) {
+            (false, _) => format!("FAILED: {}", self.get_failed_checks().join(", ")),
+            (true, 0) => "PASSED: every promise held".to_owned(),
+            (true, count) => {
+                let total = self.promises.len();
+                format!("PASSED: {} of {total} promises held", total - count)
+            }
+        };
+        if self.is_interrupted {
+            verdict += &format!(". The run was interrupted after {:.1} s", self.duration_s);
+        }
+        if !self.unexercised_promises.is_empty() {
+            verdict += &format!(". Not exercised: {}", self.unexercised_promises.join(", "));
+        }
+        verdict
+    }
+
     /// Writes `report.json` and `report.html` to `directory`.
     pub fn save(&self, directory: &Path) -> Result<(), CheckError> {
         self.write_files(directory)
@@ -159,4 +160,12 @@ impl Report {
             html::render_page(self).into_string(),
         )
     }
+}
+
+/// Rounds each value to four decimal places.
+fn round_metrics(mut metrics: Metrics) -> Metrics {
+    for value in metrics.values_mut().flatten() {
+        *value = (*value * 1e4).round() / 1e4;
+    }
+    metrics
 }

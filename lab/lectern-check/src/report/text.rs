@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use super::Report;
+use super::{Metrics, Report};
 
 /// The number of violations of each check that the summary quotes.
 const QUOTED_VIOLATION_COUNT: usize = 3;
@@ -26,12 +26,17 @@ impl fmt::Display for Report {
                 )?;
             }
         }
-        writeln!(formatter, "Metric")?;
-        for (name, value) in self.metrics.iter().filter(|(_, value)| value.is_some()) {
-            writeln!(formatter, "  {name:<26}{:>10}", format_metric(name, *value))?;
+        write_metrics(formatter, "Metric", &self.metrics)?;
+        for name in &self.unexercised_promises {
+            writeln!(
+                formatter,
+                "Not exercised: {name}. {}",
+                self.explanations[name]
+            )?;
         }
         let failed_checks = self.get_failed_checks();
         for &check in &failed_checks {
+            writeln!(formatter, "Violated: {check}. {}", self.explanations[check])?;
             for violation in self
                 .violations
                 .iter()
@@ -45,12 +50,21 @@ impl fmt::Display for Report {
                 )?;
             }
         }
-        if self.passed {
-            write!(formatter, "PASSED: every promise held")
-        } else {
-            write!(formatter, "FAILED: {}", failed_checks.join(", "))
-        }
+        formatter.write_str(&self.describe_verdict())
     }
+}
+
+/// Writes the metrics that have a value, one in each line.
+pub(super) fn write_metrics(
+    formatter: &mut fmt::Formatter<'_>,
+    heading: &str,
+    metrics: &Metrics,
+) -> fmt::Result {
+    writeln!(formatter, "{heading}")?;
+    for (name, value) in metrics.iter().filter(|(_, value)| value.is_some()) {
+        writeln!(formatter, "  {name:<30}{:>10}", format_metric(name, *value))?;
+    }
+    Ok(())
 }
 
 /// Formats `value` with the precision that suits the unit at the end of `name`.
@@ -58,6 +72,7 @@ pub(super) fn format_metric(name: &str, value: Option<f64>) -> String {
     let precision = match name.rsplit('_').next() {
         Some("count") => 0,
         Some("ms" | "kbps") => 1,
+        _ if name.starts_with("audio_loss") => 3,
         _ => 2,
     };
     value.map_or("–".to_owned(), |value| format!("{value:.precision$}"))

@@ -19,6 +19,8 @@ pub struct Link {
     pub downlink_outages: TimeSet,
     /// Uplink fades and cuts.
     pub uplink_outages: TimeSet,
+    pub downlink_cuts: TimeSet,
+    pub uplink_cuts: TimeSet,
     /// Cuts of either link.
     pub cuts: TimeSet,
     /// The instants under `set_loss`.
@@ -63,6 +65,8 @@ impl Link {
                 ImpairmentKind::DownlinkCut,
             ]) | &heavy_loss,
             uplink_outages: select_kinds(&[ImpairmentKind::UplinkFade, ImpairmentKind::UplinkCut]),
+            downlink_cuts: select_kinds(&[ImpairmentKind::DownlinkCut]),
+            uplink_cuts: select_kinds(&[ImpairmentKind::UplinkCut]),
             cuts: select_kinds(&[ImpairmentKind::DownlinkCut, ImpairmentKind::UplinkCut]),
             loss_overrides: loss_rate.select_times(&ALL_TIME, |&percent| {
                 percent.is_some() && percent != base_percent

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lectern_trace::scenario::{ScreenContent, ScreenSettings};
 use lectern_trace::{
-    CommandSummary, LogSource, Micros, ProcessId, RunInfo, RunnerEvent, RunnerRecord, SECOND,
-    StationIndex,
+    CommandSummary, LinkFault, LogSource, Micros, ProcessId, RunInfo, RunnerEvent, RunnerRecord,
+    SECOND, StationIndex,
 };
 use lectern_types::{MediaKind, MediaSet};
 
@@ -28,8 +28,10 @@ pub struct Run {
     /// Time 0 on the observer clock. Every other time in the checker is relative to it.
     pub origin: Micros,
     pub end: Micros,
-    /// Whether the runner died without logging the end.
+    /// Whether the run ended before its scenario did.
     pub is_interrupted: bool,
+    /// The scripted faults of each station's link.
+    pub link_faults: BTreeMap<StationIndex, Vec<(Span, LinkFault)>>,
     /// The processes in spawn order.
     pub processes: Vec<Process>,
     pub refused_actions: Vec<RefusedAction>,
@@ -200,6 +202,15 @@ impl Run {
                     peak_rss_kib,
                 });
             }
+            RunnerEvent::LinkFault {
+                station,
+                fault,
+                duration,
+            } => {
+                let faults = self.link_faults.entry(station).or_default();
+                faults.push((time..time + duration, fault));
+            }
+            RunnerEvent::Interruption => self.is_interrupted = true,
             RunnerEvent::HostOverload(reason) => self.overloads.push((time, reason)),
             RunnerEvent::RemoteStation(station) => {
                 self.remote_stations.insert(station);

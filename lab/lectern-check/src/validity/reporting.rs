@@ -46,7 +46,7 @@ pub fn check_run(truth: &Truth, findings: &mut Findings) {
         Check::Reporting,
         truth.run.end,
         !truth.run.is_interrupted,
-        || "The run was interrupted: the runner log has no end record.".to_owned(),
+        || "The run was interrupted before the end of its scenario.".to_owned(),
     );
     for grant in &truth.grants {
         grant

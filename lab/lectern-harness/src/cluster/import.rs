@@ -51,6 +51,7 @@ fn get_acting_station(event: &RunnerEvent) -> Option<StationIndex> {
         | RunnerEvent::Resume(station)
         | RunnerEvent::UnexpectedExit { station, .. }
         | RunnerEvent::Command { station, .. }
+        | RunnerEvent::LinkFault { station, .. }
         | RunnerEvent::SetScreen { station, .. } => Some(station),
         _ => None,
     }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use lectern_trace::scenario::{Step, TimedStep, Timeline};
-use lectern_trace::{Micros, RunnerEvent, read_observer_clock};
+use lectern_trace::{Micros, RunnerEvent, StationIndex, read_observer_clock};
 
 use super::context::RunContext;
 use super::worker::{Job, Notice};
@@ -58,6 +58,9 @@ impl<'a> Scheduler<'a> {
             config.scenario.to_run_info(title.into(), false),
         ));
         let result = self.play_steps(Instant::now());
+        if result.is_err() {
+            log.record_event(RunnerEvent::Interruption);
+        }
         log.record_event(RunnerEvent::End);
         std::thread::sleep(config.scenario.stations.playout_delay() + DRAIN_MARGIN);
         result
@@ -134,9 +137,11 @@ impl<'a> Scheduler<'a> {
         let (bus, index) = (&self.context.bus, timed_step.station_index);
         match timed_step.step {
             _ if !self.workers.contains_key(&index) => {}
-            Step::Cut(link, duration) => bus.cut(index, link, duration),
-            Step::Fade(link, duration) => bus.fade(index, link, duration),
-            Step::SetLoss(percent, duration) => bus.set_loss(index, percent, duration),
+            Step::LinkFault(fault, duration) => {
+                let event = RunnerEvent::from_link_fault(index as StationIndex, fault, duration);
+                self.context.log.record_event(event);
+                bus.apply_fault(index, fault, duration);
+            }
             Step::RequestFloor(_) => {
                 self.send_job(index, Job::Execute(timed_step));
                 self.send_job(index, Job::WatchGrant);

@@ -151,6 +151,14 @@ pub enum Action {
         #[serde(rename = "duration_s", with = "seconds")]
         duration: Duration,
     },
+    /// Overrides the capacity of the station's uplink. The station is not told.
+    SetSlotRate {
+        /// The capacity, including IP and UDP headers.
+        slot_rate_kbps: u32,
+        /// Length of the override.
+        #[serde(rename = "duration_s", with = "seconds")]
+        duration: Duration,
+    },
 }
 
 impl Action {
@@ -164,14 +172,18 @@ impl Action {
 
     /// Returns whether the station's user performs the action, which requires a responsive process.
     pub fn is_user_action(&self) -> bool {
-        !matches!(
+        let is_process_fault = matches!(
             self,
-            Self::Kill { .. }
-                | Self::Start { .. }
-                | Self::Pause { .. }
-                | Self::Cut { .. }
-                | Self::Fade { .. }
-                | Self::SetLoss { .. }
+            Self::Kill { .. } | Self::Start { .. } | Self::Pause { .. }
+        );
+        !is_process_fault && !self.is_link_fault()
+    }
+
+    /// Returns whether the action applies to the station's link, whether or not the station runs.
+    pub fn is_link_fault(&self) -> bool {
+        matches!(
+            self,
+            Self::Cut { .. } | Self::Fade { .. } | Self::SetLoss { .. } | Self::SetSlotRate { .. }
         )
     }
 }

@@ -27,7 +27,7 @@ impl std::str::FromStr for Profile {
     }
 }
 
-/// The fate of packets of different stations that overlap in one slot.
+/// The outcome for packets of different stations that overlap in one slot.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Collision {
@@ -76,6 +76,10 @@ pub struct ChannelSettings {
     pub delay_ms: f64,
     /// Upper bound of the uniform extra delay, which preserves order.
     pub jitter_ms: f64,
+    /// Period at which the downlink delivers the packets that are due. 0 delivers each at once.
+    pub burst_ms: f64,
+    /// Size of the largest IP packet that the channel carries.
+    pub mtu_bytes: u16,
     /// Range from which each receiver draws its random loss rate.
     pub loss_percent: Bounds,
     /// Range from which each fade draws its length.
@@ -106,6 +110,8 @@ impl From<Profile> for ChannelSettings {
             slot_rate_kbps: DEFAULT_SLOT_RATE_KBPS,
             delay_ms: 270.0,
             jitter_ms: 2.0,
+            burst_ms: 0.0,
+            mtu_bytes: u16::MAX,
             loss_percent: loss_percent.into(),
             fade_ms: fade_ms.into(),
             fade_gap_s,

@@ -13,6 +13,7 @@ use super::{
     Action, ChannelSettings, MAX_STATION_COUNT, Profile, Scenario, ScenarioEvent, ScreenContent,
     StationSet, StationSettings,
 };
+use crate::UPLINK_RATE_RANGE_KBPS;
 
 const ROOT_KEYS: &[&str] = &[
     "seed",
@@ -27,6 +28,8 @@ const CHANNEL_KEYS: &[&str] = &[
     "slot_rate_kbps",
     "delay_ms",
     "jitter_ms",
+    "burst_ms",
+    "mtu_bytes",
     "loss_percent",
     "fade_ms",
     "fade_gap_s",
@@ -43,7 +46,7 @@ const STATION_KEYS: &[&str] = &[
     "playout_delay_ms",
 ];
 const EVENT_KEYS: &[&str] = &["at_s", "stations", "spread_s", "action"];
-const ACTION_KEYS: [(&str, &[&str]); 16] = [
+const ACTION_KEYS: [(&str, &[&str]); 17] = [
     ("request_floor", &["media", "screen", "hold_s"]),
     ("release_floor", &[]),
     ("request_presenter", &[]),
@@ -60,6 +63,7 @@ const ACTION_KEYS: [(&str, &[&str]); 16] = [
     ("cut", &["duration_s", "link"]),
     ("fade", &["duration_s", "link"]),
     ("set_loss", &["loss_percent", "duration_s"]),
+    ("set_slot_rate", &["slot_rate_kbps", "duration_s"]),
 ];
 
 /// Parses `text`, resolving image directories against `base_directory` if it is given.
@@ -103,9 +107,13 @@ fn parse_channel(field: &Field) -> Result<ChannelSettings> {
     table.read_into("slot_rate_kbps", &mut channel.slot_rate_kbps, |field| {
         Ok(field.to_number(1000.0..=100_000.0)? as u32)
     })?;
+    table.read_into("mtu_bytes", &mut channel.mtu_bytes, |field| {
+        Ok(field.to_integer(68..=u16::MAX.into())? as u16)
+    })?;
     for (key, target, max) in [
         ("delay_ms", &mut channel.delay_ms, 10_000.0),
         ("jitter_ms", &mut channel.jitter_ms, 1000.0),
+        ("burst_ms", &mut channel.burst_ms, 1000.0),
         ("fade_gap_s", &mut channel.fade_gap_s, MAX_SECONDS),
         (
             "uplink_fade_gap_s",
@@ -240,6 +248,12 @@ impl EventParser<'_> {
             },
             "set_loss" => Action::SetLoss {
                 loss_percent: table.read_required("loss_percent", Field::to_percent)?,
+                duration: read_duration(table)?,
+            },
+            "set_slot_rate" => Action::SetSlotRate {
+                slot_rate_kbps: table.read_required("slot_rate_kbps", |field| {
+                    field.to_number(UPLINK_RATE_RANGE_KBPS)
+                })? as u32,
                 duration: read_duration(table)?,
             },
             _ => unreachable!("action {name} is in ACTION_KEYS but has no parser"),

@@ -7,7 +7,8 @@ use lectern_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Link, ScreenSettings, StationSetup};
+use super::{ScreenSettings, StationSetup};
+use crate::LinkFault;
 
 /// One operation on one station, with all generated content filled in.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -43,12 +44,8 @@ pub enum Step {
     AskQuestion(String),
     /// Removes the question that [`build_removal_command`] selects from the station's view.
     RemoveQuestion,
-    /// Cuts the link for the given time.
-    Cut(Link, Duration),
-    /// Fades the link for the given time.
-    Fade(Link, Duration),
-    /// Overrides the downlink's loss percentage for the given time.
-    SetLoss(f64, Duration),
+    /// Applies a fault to the link for the given time.
+    LinkFault(LinkFault, Duration),
 }
 
 impl Step {
@@ -68,9 +65,10 @@ impl Step {
             Self::SetDescription(_) => "set_description",
             Self::AskQuestion(_) => "ask_question",
             Self::RemoveQuestion => "remove_question",
-            Self::Cut(..) => "cut",
-            Self::Fade(..) => "fade",
-            Self::SetLoss(..) => "set_loss",
+            Self::LinkFault(LinkFault::Cut(_), _) => "cut",
+            Self::LinkFault(LinkFault::Fade(_), _) => "fade",
+            Self::LinkFault(LinkFault::Loss(_), _) => "set_loss",
+            Self::LinkFault(LinkFault::SlotRate(_), _) => "set_slot_rate",
         }
     }
 

@@ -18,6 +18,7 @@ const EVERY_ACTION: &str = r#"event = [
 { at_s = 9, stations = 1, action = "cut", duration_s = 1 },
 { at_s = 9, stations = 1, action = "fade", duration_s = 0.2, link = "up" },
 { at_s = 9, stations = 1, action = "set_loss", duration_s = 1, loss_percent = 40 },
+{ at_s = 9, stations = 1, action = "set_slot_rate", duration_s = 1, slot_rate_kbps = 2500 },
 ]"#;
 
 fn parse_body(body: &str) -> Result<Scenario, ScenarioError> {

@@ -9,6 +9,7 @@ use rand_chacha::ChaCha8Rng;
 use super::content::{self, Stream};
 use super::task::{StationState, Task, Trigger};
 use super::{Action, Refusal, Scenario, ScreenSettings, StationSetup, Step, TimedStep};
+use crate::LinkFault;
 
 const DESCRIPTION_LINE_BYTES: usize = 56;
 
@@ -189,7 +190,7 @@ impl Timeline {
     fn find_refusal(&self, task: &Task) -> Option<Refusal> {
         let station = &self.stations[task.station_index];
         match (&task.action, task.trigger) {
-            (Action::Cut { .. } | Action::Fade { .. } | Action::SetLoss { .. }, _) => None,
+            (action, _) if action.is_link_fault() => None,
             (Action::Start { .. }, _) => station.is_running.then_some(Refusal::AlreadyRunning),
             _ if !station.is_running => Some(Refusal::NotRunning),
             (Action::Pause { .. }, Trigger::Scripted) => {
@@ -246,12 +247,16 @@ impl Timeline {
             }
             Action::Pause { .. } if matches!(task.trigger, Trigger::PauseEnd(_)) => Step::Resume,
             Action::Pause { .. } => Step::Pause,
-            Action::Cut { duration, link } => Step::Cut(link, duration),
-            Action::Fade { duration, link } => Step::Fade(link, duration),
+            Action::Cut { duration, link } => Step::LinkFault(LinkFault::Cut(link), duration),
+            Action::Fade { duration, link } => Step::LinkFault(LinkFault::Fade(link), duration),
             Action::SetLoss {
                 loss_percent,
                 duration,
-            } => Step::SetLoss(loss_percent, duration),
+            } => Step::LinkFault(LinkFault::Loss(loss_percent), duration),
+            Action::SetSlotRate {
+                slot_rate_kbps,
+                duration,
+            } => Step::LinkFault(LinkFault::SlotRate(slot_rate_kbps), duration),
         }
     }
 

@@ -1,0 +1,44 @@
+//! The time from asking a question until the presenter shows it.
+
+use std::collections::HashMap;
+
+use lectern_trace::{Digest, Micros};
+use lectern_types::QuestionId;
+
+use super::Histogram;
+use crate::promises::questions::list_asked_questions;
+use crate::truth::{Role, Truth};
+
+/// A question that never arrives counts with its age at its withdrawal or at the end of the run.
+pub fn measure_delays(truth: &Truth) -> Histogram {
+    let arrival_times = find_arrival_times(truth);
+    let questions =
+        (0..truth.run.processes.len()).flat_map(|index| list_asked_questions(truth, index));
+    let mut delays = Histogram::default();
+    delays.extend(questions.map(|question| {
+        let arrival = question.id.and_then(|id| arrival_times.get(&id));
+        let end = arrival
+            .filter(|(text, _)| *text == question.text)
+            .map_or(question.dismissal_time.min(truth.run.end), |&(_, time)| {
+                time
+            });
+        end - question.ask_time
+    }));
+    delays
+}
+
+/// Returns the text of each question that a presenter showed, and when one first did.
+fn find_arrival_times(truth: &Truth) -> HashMap<QuestionId, (Digest, Micros)> {
+    let mut arrivals = HashMap::<_, (Digest, Micros)>::new();
+    for presenter in truth.iter_role_grants(Role::Presenter) {
+        let queues = &truth.senders[truth.grants[presenter.grant].holder].questions;
+        let leases = presenter.leases.iter();
+        for (span, queue) in leases.flat_map(|lease| queues.iter_segments(&lease)) {
+            for &(id, text) in queue {
+                let (_, time) = arrivals.entry(id).or_insert((text, span.start));
+                *time = span.start.min(*time);
+            }
+        }
+    }
+    arrivals
+}

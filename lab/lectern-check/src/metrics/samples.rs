@@ -1,0 +1,71 @@
+//! The samples behind the metrics, in a form that can be pooled over stations and over runs.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Histogram, Mean};
+use crate::report::Metrics;
+
+/// The name of each percentile metric, of its distribution, and its percentile.
+const PERCENTILE_METRICS: [(&str, &str, f64); 12] = [
+    ("screen_delay_p50_ms", "screen_delay", 50.0),
+    ("screen_delay_p99_ms", "screen_delay", 99.0),
+    ("screen_delay_max_ms", "screen_delay", 100.0),
+    ("video_freeze_p99_ms", "video_freeze", 99.0),
+    ("join_p99_ms", "join", 99.0),
+    ("join_max_ms", "join", 100.0),
+    ("floor_access_p50_ms", "floor_access", 50.0),
+    ("floor_access_p99_ms", "floor_access", 99.0),
+    ("floor_access_cold_max_ms", "floor_access_cold", 100.0),
+    ("floor_takeover_max_ms", "floor_takeover", 100.0),
+    ("question_delay_p50_ms", "question_delay", 50.0),
+    ("question_delay_max_ms", "question_delay", 100.0),
+];
+
+/// Distributions of durations by name, and means by the name of their metric.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Samples {
+    pub(crate) durations_us: BTreeMap<String, Histogram>,
+    means: BTreeMap<String, Mean>,
+}
+
+impl Samples {
+    pub(crate) fn add_durations(&mut self, name: &str, histogram: &Histogram) {
+        let entry = self.durations_us.entry(name.to_owned());
+        entry.or_default().merge(histogram);
+    }
+
+    pub(super) fn add_mean(&mut self, name: &str, mean: Mean) {
+        self.means.entry(name.to_owned()).or_default().merge(mean);
+    }
+
+    /// Adds the samples of `other`.
+    pub fn merge(&mut self, other: &Self) {
+        for (name, histogram) in &other.durations_us {
+            self.add_durations(name, histogram);
+        }
+        for (name, &mean) in &other.means {
+            self.add_mean(name, mean);
+        }
+    }
+
+    /// Returns every metric that follows from the samples, without rounding.
+    pub fn compute_metrics(&self) -> Metrics {
+        let means = self.means.iter();
+        let mut metrics: Metrics = means
+            .map(|(name, mean)| (name.clone(), mean.get_value()))
+            .collect();
+        for (name, distribution, percent) in PERCENTILE_METRICS {
+            if let Some(histogram) = self.durations_us.get(distribution) {
+                metrics.insert(name.to_owned(), histogram.get_percentile_ms(percent));
+            }
+        }
+        // Video that lost no frame has freezes of length 0.
+        if let Some(Some(_)) = metrics.get("video_loss_percent") {
+            let freeze = metrics.entry("video_freeze_p99_ms".to_owned()).or_default();
+            freeze.get_or_insert(0.0);
+        }
+        metrics
+    }
+}
