@@ -1,6 +1,7 @@
 //! One module per subcommand, each with its `Arguments` and `run_command`.
 
 mod completions;
+mod export;
 mod keygen;
 #[cfg(feature = "lab")]
 mod lab;
@@ -20,6 +21,8 @@ pub enum Command {
     Station(Box<station::Arguments>),
     /// Show the state of a running station and diagnose its link
     Status(Box<status::Arguments>),
+    /// Make one MP4 video of a recorded seminar
+    Export(Box<export::Arguments>),
     #[cfg(feature = "lab")]
     #[command(flatten)]
     Lab(lab::Command),
@@ -49,6 +52,7 @@ impl Command {
             Self::Keygen(arguments) => keygen::run_command(*arguments),
             Self::Station(arguments) => station::run_command(*arguments, log),
             Self::Status(arguments) => status::run_command(*arguments),
+            Self::Export(arguments) => export::run_command(*arguments),
             #[cfg(feature = "lab")]
             Self::Lab(command) => command.run(log),
             Self::Completions(arguments) => completions::run_command(arguments),

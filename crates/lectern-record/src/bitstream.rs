@@ -1,7 +1,5 @@
 //! Converts Opus and Annex B H.264 to and from the forms that Matroska stores.
 
-use std::time::Duration;
-
 use bytes::BufMut;
 use h264_reader::nal::UnitType;
 use lectern_rtp::{find_nal_units, get_clock_rate, read_sps, split_nal_units};
@@ -22,22 +20,6 @@ pub(crate) fn build_opus_header() -> Vec<u8> {
     header.put_i16_le(0); // Output gain
     header.put_u8(0); // Channel mapping family
     header
-}
-
-/// Returns the duration of an Opus packet.
-pub fn read_opus_duration(packet: &[u8]) -> Option<Duration> {
-    let configuration = usize::from(packet.first()? >> 3);
-    let frame_micros = match configuration {
-        0..12 => [10_000, 20_000, 40_000, 60_000][configuration % 4],
-        12..16 => [10_000, 20_000][configuration % 2],
-        _ => 2500 << (configuration % 4),
-    };
-    let frame_count = match packet[0] & 3 {
-        0 => 1,
-        1 | 2 => 2,
-        _ => u64::from(packet.get(1)? & 63),
-    };
-    Some(Duration::from_micros(frame_micros * frame_count))
 }
 
 /// The picture size and the `AVCDecoderConfigurationRecord` of a stream.

@@ -10,7 +10,7 @@ use lectern_types::{
 use crate::event::{Change, Speaker};
 
 /// A longer time without a frame or a screen confirmation is an outage.
-pub(crate) const MIN_OUTAGE: Duration = Duration::from_millis(1500);
+pub const MIN_OUTAGE: Duration = Duration::from_millis(1500);
 
 /// A change and the capture time of the media that was playing when it happened.
 pub(crate) type TimedChange = (LocalTime, Change);

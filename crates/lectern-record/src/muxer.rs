@@ -6,10 +6,10 @@
 use std::io;
 use std::time::SystemTime;
 
+use lectern_rtp::{get_clock_rate, read_opus_duration};
 use lectern_types::{MediaKind, MediaSet};
 use webm_iterable::matroska_spec::{Master, MatroskaSpec as Element};
 
-use crate::bitstream::read_opus_duration;
 use crate::element::{
     Block, SegmentInfo, build_cue_point, build_info, build_seek_head, build_simple_block,
     build_track_entry, element_id, serialize_ebml_header, serialize_element,
@@ -154,11 +154,10 @@ impl Muxer {
         if block.time_ms == 0 {
             block.time_ms = decode_ms;
         }
-        let audio_duration =
-            (block.kind == MediaKind::Audio).then(|| read_opus_duration(block.data));
-        let block_ms = audio_duration
-            .flatten()
-            .map_or(1, |duration| duration.as_millis() as u64);
+        let audio_ticks = (block.kind == MediaKind::Audio).then(|| read_opus_duration(block.data));
+        let block_ms = audio_ticks.flatten().map_or(1, |ticks| {
+            u64::from(1000 * ticks / get_clock_rate(block.kind))
+        });
         self.duration_ms = self.duration_ms.max(decode_ms + block_ms);
         (decode_ms, block)
     }

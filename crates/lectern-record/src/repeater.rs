@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use lectern_rtp::renumber_keyframe;
 use lectern_types::{FrameIndex, LocalTime, OutputFrame};
 
 use crate::skip_frame::SkipFrameBuilder;
@@ -85,7 +86,11 @@ struct Repetition {
 impl Repetition {
     fn new(keyframe: &OutputFrame) -> Option<Self> {
         Some(Self {
-            keyframe: keyframe.clone(),
+            // The next received keyframe may follow a copy, and must have another `idr_pic_id`.
+            keyframe: OutputFrame {
+                data: renumber_keyframe(&keyframe.data, 0)?,
+                ..keyframe.clone()
+            },
             skip_frame_builder: SkipFrameBuilder::new(&keyframe.data)?,
             keyframe_distance: 0,
             next_time: keyframe.capture_time + FRAME_INTERVAL,

@@ -16,6 +16,16 @@ const PPS_ID: u32 = 255;
 
 type PayloadWriter<'a> = BitWriter<ByteWriter<&'a mut Vec<u8>>>;
 
+/// Returns whether the recorder inserted the Annex B `access_unit` to repeat a static screen.
+///
+/// Only other skip frames depend on it, and a keyframe precedes the next received frame.
+pub fn is_skip_frame(access_unit: &[u8]) -> bool {
+    const MAX_SKIP_FRAME_BYTES: usize = 32;
+    // The Exp-Golomb code of `PPS_ID` starts with these two bytes.
+    access_unit.starts_with(&[0, 0, 0, 1, PPS_NAL_HEADER, 0, 0x80])
+        && access_unit.len() <= MAX_SKIP_FRAME_BYTES
+}
+
 /// Builds the skip frames that may follow one keyframe.
 pub(crate) struct SkipFrameBuilder {
     sps: SeqParameterSet,

@@ -2,11 +2,12 @@
 
 use std::io::{self, BufReader, Read, Seek, SeekFrom};
 
+use lectern_rtp::read_opus_duration;
 use lectern_types::MediaKind;
 use webm_iterable::matroska_spec::SimpleBlock;
 
 use super::{FileContents, MAX_TIME_MS, StoredFrame};
-use crate::bitstream::{convert_to_annex_b, read_opus_duration, read_picture_format};
+use crate::bitstream::{convert_to_annex_b, read_picture_format};
 use crate::element::{element_id, get_track_number};
 use crate::event::parse_events;
 
@@ -139,7 +140,11 @@ impl<R: Read + Seek> Scanner<R> {
         let data = &mut self.data[header_length..];
         let mut picture_size = (0, 0);
         if kind == MediaKind::Audio {
-            read_opus_duration(data)?;
+            // Release 0.2.0 recorded any codec as Opus. The other tracks of such a file are valid.
+            if read_opus_duration(data).is_none() {
+                self.contents.damaged_byte_count += length as u64;
+                return Some(());
+            }
         } else {
             convert_to_annex_b(data)?;
             if is_keyframe {

@@ -2,67 +2,26 @@
 
 use std::fs::{self, File};
 use std::path::Path;
-use std::process::Command;
 use std::time::Duration;
 
-use lectern_record::Recorder;
+use lectern_record::{Recorder, read_contents};
 use lectern_rtp::split_nal_units;
-use lectern_types::{FrameIndex, MediaKind, OutputFrame};
+use lectern_types::{MediaKind, OutputFrame};
 use webm_iterable::WebmIterator;
 use webm_iterable::matroska_spec::{Master, MatroskaSpec as Element};
 
+use crate::encoding::encode_with_ffmpeg;
 use crate::{
-    convert_to_time, decode_frames, encode_slides, encode_talk, get_time_s, list_files,
-    record_frames, record_to_directory, wait_until,
+    GRANT, decode_frames, encode_slides, encode_talk, get_time_s, list_files, record_frames,
+    record_to_directory, wait_until,
 };
 
 const SPS_HEADER: u8 = 0x67;
 
 /// Encodes `frame_count` pictures at 25 frames/s with x264 and returns them in decoding order.
 fn encode_with_x264(frame_count: u32, options: &str) -> Vec<OutputFrame> {
-    let file = tempfile::NamedTempFile::with_suffix(".ts").unwrap();
-    let arguments = format!(
-        "-v error -y -f lavfi -i testsrc2=s=320x240 -frames:v {frame_count} -c:v libx264 {options}"
-    );
-    let run_ffmpeg = |command: &mut Command| {
-        let output = command.output().expect("ffmpeg must be installed");
-        assert!(output.status.success(), "{output:?}");
-        output.stdout
-    };
-    run_ffmpeg(
-        Command::new("ffmpeg")
-            .args(arguments.split_whitespace())
-            .arg(file.path()),
-    );
-    let copy_stream = |format| {
-        let mut command = Command::new("ffmpeg");
-        run_ffmpeg(
-            command
-                .arg("-i")
-                .arg(file.path())
-                .args(["-c", "copy", "-f", format, "-"]),
-        )
-    };
-    let mut stream = bytes::Bytes::from(copy_stream("h264"));
-    let packets = String::from_utf8(copy_stream("framecrc")).unwrap();
-    let template = encode_talk(1, 1).remove(0);
-    (0..)
-        .zip(packets.lines().filter(|line| !line.starts_with('#')))
-        .map(|(index, line)| {
-            let fields: Vec<_> = line.split(',').map(str::trim).collect();
-            let rtp_timestamp: u32 = fields[2].parse().unwrap();
-            OutputFrame {
-                kind: MediaKind::Video,
-                index: FrameIndex(index),
-                capture_time: convert_to_time(0)
-                    + Duration::from_secs(rtp_timestamp.into()) / 90_000,
-                rtp_timestamp,
-                reference_distance: line.contains("F=0x0").into(),
-                data: stream.split_to(fields[4].parse().unwrap()),
-                ..template.clone()
-            }
-        })
-        .collect()
+    let options = format!("-frames:v {frame_count} {options}");
+    encode_with_ffmpeg(GRANT, MediaKind::Video, "testsrc2=s=320x240", &options)
 }
 
 fn modify_sps(frames: &mut [OutputFrame], modify_unit: impl Fn(&mut Vec<u8>)) {
@@ -283,4 +242,29 @@ fn single_slide_with_the_defaults_of_x264_is_repeated() {
     let frames = decode_frames(&list_files(directory.path())[0], "v");
     assert!(frames.len() > 60, "{} frames", frames.len());
     assert!(frames.is_sorted_by(|first, second| get_time_s(first) < get_time_s(second)));
+}
+
+#[test]
+fn repeated_keyframe_differs_from_the_received_keyframe_that_follows_it() {
+    let mut frames = encode_with_x264(1, "");
+    frames[0].kind = MediaKind::Screen;
+    // The fiftieth repetition, at 5 s, is the keyframe itself.
+    frames.push(OutputFrame {
+        capture_time: frames[0].capture_time + Duration::from_millis(5150),
+        ..frames[0].clone()
+    });
+    let directory = record_to_directory(&frames);
+    let path = &list_files(directory.path())[0];
+    assert_eq!(decode_frames(path, "v").len(), 52);
+    let file = File::open(path).unwrap();
+    let contents = read_contents(&file).unwrap();
+    let [.., repetition, received] = contents.frames[MediaKind::Screen as usize][..] else {
+        panic!("expected two frames")
+    };
+    assert!(repetition.is_keyframe && received.is_keyframe);
+    // Only `idr_pic_id` can differ, and consecutive IDR pictures must not share it.
+    assert_ne!(
+        repetition.read_data(&file).unwrap(),
+        received.read_data(&file).unwrap()
+    );
 }

@@ -1,5 +1,8 @@
 //! Records encoded media and decodes the files with ffprobe.
 
+#[path = "../support/encoding.rs"]
+mod encoding;
+
 mod closing;
 mod conformance;
 mod repetition;

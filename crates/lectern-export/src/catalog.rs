@@ -1,0 +1,120 @@
+//! Finds the recordings in a directory.
+
+use std::cmp::Reverse;
+use std::collections::HashMap;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use lectern_record::{FileSummary, read_summary};
+
+use crate::ExportError;
+use crate::seminar::{Seminar, SeminarFile, group_files};
+
+/// The contents of a recording directory.
+#[derive(Clone, Debug, Default)]
+pub struct Listing {
+    /// The seminars, oldest first.
+    pub seminars: Vec<Seminar>,
+    /// One sentence for each Matroska file that is left out, with its name and the cause.
+    pub warnings: Vec<String>,
+}
+
+/// Lists one directory, and remembers the summary of each file until that file changes.
+pub struct Catalog {
+    directory: PathBuf,
+    /// By path, length and modification time.
+    summaries: HashMap<(PathBuf, u64, SystemTime), FileSummary>,
+}
+
+impl Catalog {
+    /// Creates a catalog without reading `directory`.
+    pub fn new(directory: impl Into<PathBuf>) -> Self {
+        Self {
+            directory: directory.into(),
+            summaries: HashMap::new(),
+        }
+    }
+
+    /// Lists the seminars. This blocks: a new or changed file that has no index is read whole.
+    pub fn list_seminars(&mut self) -> Result<Listing, ExportError> {
+        let mut paths = (self.directory.read_dir())
+            .and_then(|entries| {
+                entries
+                    .map(|entry| Ok(entry?.path()))
+                    .collect::<io::Result<Vec<_>>>()
+            })
+            .map_err(ExportError::from_read(&self.directory))?;
+        paths.retain(|path| has_extension(path, "mkv"));
+        paths.sort();
+
+        let mut cache = std::mem::take(&mut self.summaries);
+        let (mut candidates, mut warnings) = (Vec::new(), Vec::new());
+        for path in paths {
+            match self.read_file(&path, &mut cache) {
+                Ok(file) => candidates.push(file),
+                Err(error) => warnings.push(format!("skipped {path:?}: {error}")),
+            }
+        }
+        // A copy may lack the end of its original, and usually has a longer name.
+        candidates.sort_by_key(|file| (Reverse(file.byte_count), file.path.as_os_str().len()));
+        let mut files: Vec<SeminarFile> = Vec::new();
+        for file in candidates {
+            match files.iter().find(|original| is_copy(&file, original)) {
+                Some(original) => warnings.push(format!(
+                    "skipped {:?}: it is a copy of {:?}",
+                    file.path, original.path
+                )),
+                None => files.push(file),
+            }
+        }
+        Ok(Listing {
+            seminars: group_files(files),
+            warnings,
+        })
+    }
+
+    fn read_file(
+        &mut self,
+        path: &Path,
+        cache: &mut HashMap<(PathBuf, u64, SystemTime), FileSummary>,
+    ) -> io::Result<SeminarFile> {
+        let metadata = path.metadata()?;
+        if !metadata.is_file() {
+            return Err(io::Error::other("it is not a regular file"));
+        }
+        let key = (path.to_owned(), metadata.len(), metadata.modified()?);
+        let summary = cache.remove(&key).map_or_else(|| read_summary(path), Ok)?;
+        self.summaries.insert(key, summary.clone());
+        Ok(SeminarFile {
+            path: path.into(),
+            byte_count: metadata.len(),
+            summary,
+        })
+    }
+}
+
+pub(crate) fn has_extension(path: &Path, expected: &str) -> bool {
+    path.extension()
+        .is_some_and(|extension| extension.eq_ignore_ascii_case(expected))
+}
+
+/// A copy would double the speaker's voice. That of a file of 0.2.0 is known by its length and name.
+fn is_copy(file: &SeminarFile, original: &SeminarFile) -> bool {
+    let get_stem = |file: &SeminarFile| {
+        file.path
+            .file_stem()
+            .unwrap_or_default()
+            .to_string_lossy()
+            .into_owned()
+    };
+    let (summary, original_summary) = (&file.summary, &original.summary);
+    summary.turn_id == original_summary.turn_id
+        && match summary.turn_id {
+            Some(_) => summary.start_time == original_summary.start_time,
+            None => {
+                file.byte_count == original.byte_count
+                    && get_stem(file).contains(&get_stem(original))
+            }
+        }
+}

@@ -1,0 +1,23 @@
+//! Lists recorded seminars and makes one MP4 video of each.
+//!
+//! A [`Catalog`] groups the files of a directory into [`Seminar`]s, and an [`ExportJob`] renders one
+//! in the background. The job plans the layout and mixes the voices; ffmpeg decodes, draws and encodes.
+
+mod audio;
+mod catalog;
+mod chapters;
+mod error;
+mod ffmpeg;
+mod job;
+mod layout;
+mod overlay;
+mod plan;
+mod render;
+mod seminar;
+mod turn;
+mod video;
+
+pub use catalog::{Catalog, Listing};
+pub use error::ExportError;
+pub use job::{ExportJob, ExportOptions, ExportReport};
+pub use seminar::{Outage, Seminar, SeminarFile, format_duration};

@@ -1,0 +1,300 @@
+//! Groups files into seminars, and finds what their outages cost.
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+use lectern_record::{FileSummary, MIN_OUTAGE};
+
+/// A turn that starts this long after all earlier ones ended begins a new seminar.
+const MAX_BREAK: Duration = Duration::from_secs(20 * 60);
+/// The same, if the title changes. A hand-over may change the title within a seminar.
+const MAX_BREAK_WITH_NEW_TITLE: Duration = Duration::from_secs(30);
+/// A longer time without any media is shortened to `SHORTENED_GAP_MS` in the video.
+const MAX_GAP_MS: u64 = 60_000;
+const SHORTENED_GAP_MS: u64 = 5000;
+/// The resolution of the video's layout and cuts: three frames.
+pub(crate) const TICK_MS: u64 = 200;
+
+/// One recording.
+#[derive(Clone, Debug)]
+pub struct SeminarFile {
+    /// Its location.
+    pub path: PathBuf,
+    /// Its length.
+    pub byte_count: u64,
+    /// Its speaker, times and outages.
+    pub summary: FileSummary,
+}
+
+/// A time during which media was lost.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Outage {
+    /// The time from the start of the seminar.
+    pub range_ms: Range<u64>,
+    /// The speaker that was lost while others were received, or `None` if everything was lost.
+    pub speaker_name: Option<String>,
+}
+
+/// Turns that belong together. Times in ms count from `start_time`.
+#[derive(Clone, Debug)]
+pub struct Seminar {
+    /// The start of the first turn.
+    pub start_time: SystemTime,
+    /// The time until the end of the last turn.
+    pub duration_ms: u64,
+    /// The first presenter's title, or else any speaker's. It may be empty.
+    pub title: String,
+    /// The files, in the order of their starts.
+    pub files: Vec<SeminarFile>,
+    /// The outages, in the order of their starts.
+    pub outages: Vec<Outage>,
+    /// The times without any media: breaks and total outages.
+    pub(crate) gaps_ms: Vec<Range<u64>>,
+}
+
+impl Seminar {
+    fn new(files: Vec<SeminarFile>) -> Self {
+        let mut seminar = Self {
+            start_time: files[0].summary.start_time,
+            duration_ms: 0,
+            title: select_title(&files).into(),
+            files,
+            outages: Vec::new(),
+            gaps_ms: Vec::new(),
+        };
+        let spans = seminar.files.iter().map(|file| seminar.get_span_ms(file));
+        seminar.duration_ms = spans.map(|span| span.end).max().unwrap_or(0);
+        let received = seminar.files.iter().flat_map(|file| {
+            subtract_ranges(seminar.get_span_ms(file), seminar.list_outages_ms(file))
+        });
+        seminar.gaps_ms = subtract_ranges(0..seminar.duration_ms, received.collect());
+        seminar.outages = seminar.find_outages();
+        seminar
+    }
+
+    /// Returns an identifier that is safe in a URL and a file name, such as `2027-01-08T09-30-00Z`.
+    pub fn get_id(&self) -> String {
+        humantime::format_rfc3339_seconds(self.start_time)
+            .to_string()
+            .replace(':', "-")
+    }
+
+    /// Returns each speaker's name once, in the order of their first turns.
+    pub fn list_speakers(&self) -> Vec<&str> {
+        let mut names = Vec::new();
+        for file in &self.files {
+            if !names.contains(&&*file.summary.speaker_name) {
+                names.push(&*file.summary.speaker_name);
+            }
+        }
+        names
+    }
+
+    /// Returns the time during which everything was lost.
+    pub fn compute_lost_ms(&self) -> u64 {
+        let outages = self
+            .outages
+            .iter()
+            .filter(|outage| outage.speaker_name.is_none());
+        outages.map(|outage| get_length(&outage.range_ms)).sum()
+    }
+
+    /// Returns the position of `time_ms` in the exported video, which shortens long gaps.
+    pub fn convert_to_video_ms(&self, time_ms: u64) -> u64 {
+        let removed_ms = self
+            .list_cuts_ms()
+            .map(|cut| cut.end.min(time_ms).saturating_sub(cut.start));
+        time_ms - removed_ms.sum::<u64>()
+    }
+
+    /// Returns the times that the video omits. They are whole ticks.
+    pub(crate) fn list_cuts_ms(&self) -> impl Iterator<Item = Range<u64>> {
+        let long_gaps = self
+            .gaps_ms
+            .iter()
+            .filter(|gap| get_length(gap) > MAX_GAP_MS);
+        long_gaps.map(|gap| {
+            (gap.start + SHORTENED_GAP_MS).next_multiple_of(TICK_MS)..gap.end / TICK_MS * TICK_MS
+        })
+    }
+
+    pub(crate) fn get_span_ms(&self, file: &SeminarFile) -> Range<u64> {
+        let offset = file.summary.start_time.duration_since(self.start_time);
+        let start_ms = offset.unwrap_or_default().as_millis() as u64;
+        start_ms..start_ms + file.summary.duration_ms
+    }
+
+    /// Returns the outages of `file`, without overlaps.
+    pub(crate) fn list_outages_ms(&self, file: &SeminarFile) -> Vec<Range<u64>> {
+        let span = self.get_span_ms(file);
+        let outages = file.summary.outages_ms.iter();
+        let outages = outages.map(|range| span.start + range.start..span.start + range.end);
+        subtract_ranges(
+            span.clone(),
+            subtract_ranges(span.clone(), outages.collect()),
+        )
+    }
+
+    fn find_outages(&self) -> Vec<Outage> {
+        let is_long = |length_ms| Duration::from_millis(length_ms) > MIN_OUTAGE;
+        // A gap is a break unless a speaker was lost during it.
+        let is_outage = |gap: &&Range<u64>| {
+            self.files.iter().any(|file| {
+                let is_cut_off =
+                    file.summary.is_cut_off && gap.contains(&self.get_span_ms(file).end);
+                let mut outages = self.list_outages_ms(file).into_iter();
+                is_cut_off || outages.any(|range| range.start < gap.end && gap.start < range.end)
+            })
+        };
+        let total_outages = self
+            .gaps_ms
+            .iter()
+            .filter(|gap| is_long(get_length(gap)))
+            .filter(is_outage);
+        let mut outages: Vec<_> = total_outages
+            .map(|gap| Outage {
+                range_ms: gap.clone(),
+                speaker_name: None,
+            })
+            .collect();
+        for file in &self.files {
+            let ranges = self.list_outages_ms(file).into_iter();
+            let ranges = ranges.flat_map(|range| subtract_ranges(range, self.gaps_ms.clone()));
+            outages.extend(
+                ranges
+                    .filter(|range| is_long(get_length(range)))
+                    .map(|range_ms| Outage {
+                        range_ms,
+                        speaker_name: Some(file.summary.speaker_name.clone()),
+                    }),
+            );
+        }
+        outages.sort_by_key(|outage| outage.range_ms.start);
+        outages
+    }
+}
+
+/// Returns the seminars of `files`, oldest first.
+pub(crate) fn group_files(mut files: Vec<SeminarFile>) -> Vec<Seminar> {
+    files.sort_by_key(|file| file.summary.start_time);
+    // Each run of turns is followed by a break that may end its seminar.
+    let mut runs: Vec<(Duration, Vec<SeminarFile>)> = Vec::new();
+    let mut end_time = SystemTime::UNIX_EPOCH;
+    for file in files {
+        let summary = &file.summary;
+        let preceding_break = summary
+            .start_time
+            .duration_since(end_time)
+            .unwrap_or_default();
+        end_time = end_time.max(summary.start_time + Duration::from_millis(summary.duration_ms));
+        match runs.last_mut() {
+            Some((_, run)) if preceding_break < MAX_BREAK_WITH_NEW_TITLE => run.push(file),
+            _ => runs.push((preceding_break, vec![file])),
+        }
+    }
+    let mut groups: Vec<Vec<SeminarFile>> = Vec::new();
+    for (preceding_break, run) in runs {
+        let is_continuation = |group: &[SeminarFile]| {
+            let title = select_title(&run);
+            let has_title = |file: &SeminarFile| file.summary.title == title;
+            title.is_empty() || select_title(group).is_empty() || group.iter().any(has_title)
+        };
+        match groups.last_mut() {
+            Some(group) if preceding_break < MAX_BREAK && is_continuation(group) => {
+                group.extend(run)
+            }
+            _ => groups.push(run),
+        }
+    }
+    groups.into_iter().map(Seminar::new).collect()
+}
+
+fn select_title(files: &[SeminarFile]) -> &str {
+    let summaries = files.iter().map(|file| &file.summary);
+    summaries
+        .filter(|summary| !summary.title.is_empty())
+        .min_by_key(|summary| !summary.was_presenter)
+        .map_or("", |summary| &summary.title)
+}
+
+/// Returns the parts of `range` that are in none of `holes`.
+fn subtract_ranges(range: Range<u64>, mut holes: Vec<Range<u64>>) -> Vec<Range<u64>> {
+    holes.retain(|hole| !hole.is_empty());
+    holes.sort_by_key(|hole| hole.start);
+    let mut parts = Vec::new();
+    let mut start = range.start;
+    for hole in holes {
+        parts.push(start..hole.start.min(range.end));
+        start = start.max(hole.end);
+    }
+    parts.push(start..range.end);
+    parts.retain(|part| !part.is_empty());
+    parts
+}
+
+pub(crate) fn get_length(range: &Range<u64>) -> u64 {
+    range.end - range.start
+}
+
+/// Formats a duration with its two largest units, such as `10 min 3 s`.
+pub fn format_duration(duration_ms: u64) -> String {
+    match (duration_ms + 500) / 1000 {
+        seconds @ ..60 => format!("{seconds} s"),
+        seconds @ ..3600 => format!("{} min {} s", seconds / 60, seconds % 60),
+        seconds => format!("{} h {} min", seconds / 3600, seconds / 60 % 60),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_file(start_s: u64, duration_s: u64, title: &str, is_cut_off: bool) -> SeminarFile {
+        SeminarFile {
+            path: PathBuf::new(),
+            byte_count: 0,
+            summary: FileSummary {
+                speaker_name: "Namur".into(),
+                title: title.into(),
+                was_presenter: true,
+                turn_id: None,
+                start_time: SystemTime::UNIX_EPOCH + Duration::from_secs(start_s),
+                duration_ms: 1000 * duration_s,
+                outages_ms: Vec::new(),
+                is_cut_off,
+            },
+        }
+    }
+
+    #[test]
+    fn long_break_or_a_new_title_after_a_short_one_starts_a_seminar() {
+        let seminars = group_files(vec![
+            build_file(9000, 100, "", false),
+            build_file(0, 100, "", false),
+            build_file(200, 1000, "Optics", false),
+            build_file(1205, 1000, "Title of a guest", false),
+            build_file(3000, 1000, "Optics", false),
+            build_file(4060, 10, "", false),
+            build_file(4080, 1000, "Algebra", false),
+        ]);
+        let actual = seminars
+            .iter()
+            .map(|seminar| (&*seminar.title, seminar.files.len()));
+        assert_eq!(
+            Vec::from_iter(actual),
+            [("Optics", 4), ("Algebra", 2), ("", 1)]
+        );
+        assert_eq!(seminars[0].outages, []);
+    }
+
+    #[test]
+    fn gap_after_a_turn_that_was_cut_off_is_an_outage() {
+        let seminars = group_files(vec![
+            build_file(0, 100, "", true),
+            build_file(700, 100, "", true),
+        ]);
+        assert_eq!(seminars[0].compute_lost_ms(), 600_000);
+        assert_eq!(seminars[0].convert_to_video_ms(800_000), 205_000);
+    }
+}

@@ -1,0 +1,175 @@
+//! One recording on the timeline of its seminar.
+
+use std::fs::File;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use lectern_record::{Change, RecordedEvent, Speaker, StoredFrame, read_contents};
+use lectern_types::{Focus, MediaKind, Pointer, SceneId};
+
+use crate::error::{ExportError, Result};
+use crate::seminar::{Seminar, SeminarFile};
+
+/// The first picture is shown from this long before its time, so that a turn starts in one layout.
+const PICTURE_LOOKAHEAD_MS: u64 = 3000;
+/// A camera without a frame for this long is off.
+const CAMERA_TIMEOUT_MS: u64 = 2000;
+/// The longest overlap of two files of one turn.
+const MAX_FILE_OVERLAP_MS: u64 = 3000;
+/// The furthest that a B-frame precedes the frames on which it depends.
+const MAX_REORDER_MS: u64 = 500;
+
+/// What a viewer knew of a turn.
+#[derive(Clone, Default)]
+pub(crate) struct TurnState {
+    /// A file of 0.2.0 has none.
+    pub speaker: Option<Arc<Speaker>>,
+    pub scene: Option<SceneId>,
+    pub pointer: Option<Pointer>,
+    pub focus: Focus,
+}
+
+/// All times are in ms from the start of the seminar.
+pub(crate) struct Turn {
+    pub path: PathBuf,
+    pub speaker_name: String,
+    /// The time during which the turn is shown.
+    pub span_ms: Range<u64>,
+    /// The start of the first file of this turn.
+    pub first_start_ms: u64,
+    pub outages_ms: Vec<Range<u64>>,
+    pub frames: [Vec<StoredFrame>; MediaKind::ALL.len()],
+    /// Each state and its start, the first at 0.
+    pub states: Vec<(u64, TurnState)>,
+    pub damaged_byte_count: u64,
+    id: Option<u64>,
+}
+
+impl Turn {
+    /// Indexes `file`, and ends the one among `earlier_turns` that it continues.
+    pub(crate) fn load(
+        seminar: &Seminar,
+        file: &SeminarFile,
+        earlier_turns: &mut [Turn],
+    ) -> Result<Self> {
+        let mut contents = File::open(&file.path)
+            .and_then(read_contents)
+            .map_err(ExportError::from_read(&file.path))?;
+        let span_ms = seminar.get_span_ms(file);
+        for frame in contents.frames.iter_mut().flatten() {
+            frame.time_ms += span_ms.start;
+        }
+        let summary = &file.summary;
+        let predecessor = earlier_turns.iter_mut().rfind(|turn| {
+            (turn.id, &turn.speaker_name) == (summary.turn_id, &summary.speaker_name)
+                && turn.span_ms.end.abs_diff(span_ms.start) < MAX_FILE_OVERLAP_MS
+        });
+        Ok(Self {
+            path: file.path.clone(),
+            speaker_name: summary.speaker_name.clone(),
+            first_start_ms: predecessor.map_or(span_ms.start, |turn| {
+                turn.span_ms.end = span_ms.start;
+                turn.first_start_ms
+            }),
+            outages_ms: seminar.list_outages_ms(file),
+            frames: contents.frames,
+            states: replay_events(contents.events, span_ms.start),
+            damaged_byte_count: contents.damaged_byte_count,
+            id: summary.turn_id,
+            span_ms,
+        })
+    }
+
+    /// Returns the states from the one at `time_ms` on.
+    pub(crate) fn get_states_from(&self, time_ms: u64) -> &[(u64, TurnState)] {
+        &self.states[self
+            .states
+            .partition_point(|(start_ms, _)| *start_ms <= time_ms)
+            - 1..]
+    }
+
+    pub(crate) fn get_speaker(&self, time_ms: u64) -> Option<&Speaker> {
+        self.get_states_from(time_ms)[0].1.speaker.as_deref()
+    }
+
+    pub(crate) fn is_in_outage(&self, time_ms: u64) -> bool {
+        self.outages_ms.iter().any(|range| range.contains(&time_ms))
+    }
+
+    /// Returns whether the screen marks its scenes. An RTP input and a file of 0.2.0 do not.
+    pub(crate) fn has_scene_changes(&self) -> bool {
+        self.list_scene_changes_ms(&self.span_ms).next().is_some()
+    }
+
+    pub(crate) fn list_scene_changes_ms(&self, range_ms: &Range<u64>) -> impl Iterator<Item = u64> {
+        let pairs = self
+            .get_states_from(range_ms.start.saturating_sub(1))
+            .windows(2);
+        pairs
+            .take_while(|pair| pair[1].0 < range_ms.end)
+            .filter(|pair| pair[0].1.scene.is_some() && pair[0].1.scene != pair[1].1.scene)
+            .map(|pair| pair[1].0)
+    }
+
+    /// Returns the size of the picture that a viewer saw at `time_ms`, if any.
+    pub(crate) fn find_picture_size(&self, kind: MediaKind, time_ms: u64) -> Option<(u16, u16)> {
+        let frames = &self.frames[kind as usize];
+        let index = find_frame_index(frames, time_ms);
+        let frame_ms = frames.get(index)?.time_ms;
+        let is_current = kind == MediaKind::Screen
+            || time_ms < frame_ms + CAMERA_TIMEOUT_MS
+            || self.is_in_outage(time_ms);
+        let is_visible = is_current
+            && frame_ms <= time_ms + PICTURE_LOOKAHEAD_MS
+            && self
+                .get_speaker(time_ms)
+                .is_none_or(|speaker| speaker.sources.contains(kind));
+        is_visible.then(|| frames[find_keyframe_index(frames, time_ms)].picture_size)
+    }
+
+    /// Returns the frames that a decoder needs for the pictures of `range_ms`.
+    pub(crate) fn select_frames(&self, kind: MediaKind, range_ms: &Range<u64>) -> &[StoredFrame] {
+        let frames = &self.frames[kind as usize];
+        let first_index = find_keyframe_index(frames, range_ms.start);
+        let last_index = find_frame_index(frames, range_ms.end + MAX_REORDER_MS);
+        &frames[first_index..=last_index.max(first_index)]
+    }
+
+    pub(crate) fn read_frames(&self, frames: &[StoredFrame]) -> Result<Vec<Vec<u8>>> {
+        File::open(&self.path)
+            .and_then(|file| frames.iter().map(|frame| frame.read_data(&file)).collect())
+            .map_err(ExportError::from_read(&self.path))
+    }
+}
+
+/// Returns the index of the last frame up to `time_ms`, give or take the reordering, or else 0.
+fn find_frame_index(frames: &[StoredFrame], time_ms: u64) -> usize {
+    frames
+        .partition_point(|frame| frame.time_ms <= time_ms)
+        .saturating_sub(1)
+}
+
+fn find_keyframe_index(frames: &[StoredFrame], time_ms: u64) -> usize {
+    frames[..=find_frame_index(frames, time_ms)]
+        .iter()
+        .rposition(|frame| frame.is_keyframe && frame.time_ms <= time_ms)
+        .unwrap_or(0)
+}
+
+fn replay_events(mut events: Vec<RecordedEvent>, start_ms: u64) -> Vec<(u64, TurnState)> {
+    events.sort_by_key(|event| event.time_ms);
+    let mut state = TurnState::default();
+    let mut states = vec![(0, state.clone())];
+    for event in events {
+        match event.change {
+            Change::Speaker(speaker) => state.speaker = Some(speaker.into()),
+            Change::Scene(scene) => state.scene = Some(scene),
+            Change::Pointer(pointer) => state.pointer = pointer,
+            Change::Focus(focus) => state.focus = focus,
+            Change::Outage { .. } | Change::End { .. } => continue,
+        }
+        states.push((start_ms + event.time_ms, state.clone()));
+    }
+    states
+}

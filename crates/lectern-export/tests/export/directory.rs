@@ -1,0 +1,142 @@
+//! Damaged, growing, copied and foreign files, and the life of a job.
+
+use std::ffi::OsStr;
+use std::fs;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+use std::time::Duration;
+
+use lectern_export::{Catalog, ExportError, ExportJob, ExportOptions};
+use lectern_record::{read_contents, read_summary};
+use lectern_types::MediaKind;
+use tempfile::TempDir;
+
+use crate::support::{Script, Video, assert_times, build_options, find_only_seminar, format_beeps};
+
+/// Returns an empty directory and a recording of three clusters: 0 to 5 s, 5 to 10 s and the rest.
+fn record_talk() -> (TempDir, Vec<u8>) {
+    let mut script = Script::default();
+    script.add_media(
+        0,
+        MediaKind::Audio,
+        0,
+        &format_beeps(0, 14),
+        "-b:a 32k -vbr off",
+    );
+    script.add_media(
+        0,
+        MediaKind::Video,
+        0,
+        "color=lime:s=64x36:r=10:d=14",
+        "-g 20",
+    );
+    script.start_turn(0, 0);
+    script.end_turn(14_000, 0);
+    let directory = tempfile::tempdir().unwrap();
+    script.record_to(directory.path());
+    let path = &find_only_seminar(directory.path()).files[0].path;
+    let bytes = fs::read(path).unwrap();
+    fs::remove_file(path).unwrap();
+    (directory, bytes)
+}
+
+fn count_entries(directory: &Path) -> usize {
+    directory.read_dir().unwrap().count()
+}
+
+#[test]
+fn damaged_and_truncated_file_is_exported_beside_copies_and_foreign_files() {
+    let (directory, mut bytes) = record_talk();
+    let length = bytes.len();
+    // This damages the first cluster from 2 s on, and ends the file after 12 s.
+    bytes[length * 15 / 100..length * 20 / 100].fill(0);
+    bytes.truncate(length * 88 / 100);
+    let write_file = |name: &[u8], data: &[u8]| {
+        fs::write(directory.path().join(OsStr::from_bytes(name)), data).unwrap()
+    };
+    write_file(b"-odd \xff'name.MKV", &bytes);
+    write_file(b"older copy.mkv", &bytes[..length / 10]);
+    write_file(b"empty.mkv", b"");
+    write_file(b"notes.txt", b"ignored");
+    fs::create_dir(directory.path().join("directory.mkv")).unwrap();
+
+    let warnings = Catalog::new(directory.path())
+        .list_seminars()
+        .unwrap()
+        .warnings;
+    assert_eq!(warnings.len(), 3, "{warnings:?}");
+    assert!(
+        warnings
+            .iter()
+            .any(|warning| warning.contains("older copy.mkv\": it is a copy"))
+    );
+    let (video, report) = Video::export_directory(directory.path());
+    assert!(
+        matches!(&report.warnings[..], [warning] if warning.contains("damaged bytes")),
+        "{report:?}"
+    );
+    assert_times(&video.find_onsets_s(0), &[1.0, 5.0, 7.0, 9.0, 11.0], 0.03);
+    assert_eq!(video.read_color(11.0, (960, 540)), "lime");
+}
+
+#[test]
+fn every_prefix_and_every_changed_header_byte_is_read_without_a_panic() {
+    let (directory, bytes) = record_talk();
+    let path = directory.path().join("talk.mkv");
+    let mut frame_count = 0;
+    for length in (0..bytes.len()).step_by(211).chain([bytes.len()]) {
+        let contents = read_contents(std::io::Cursor::new(&bytes[..length])).unwrap();
+        assert!(
+            contents.frames[0].len()
+                >= std::mem::replace(&mut frame_count, contents.frames[0].len())
+        );
+        assert_eq!(contents.damaged_byte_count, 0);
+    }
+    assert!(frame_count >= 700);
+    for (index, value) in (0..700).flat_map(|index| [(index, 0x01), (index, 0xfe)]) {
+        let mut bytes = bytes[..3000].to_vec();
+        bytes[index] = value;
+        fs::write(&path, bytes).unwrap();
+        if let Ok(summary) = read_summary(&path) {
+            assert!(summary.duration_ms < 100_000, "byte {index}: {summary:?}");
+        }
+    }
+}
+
+#[test]
+fn catalog_follows_a_growing_file() {
+    let (directory, bytes) = record_talk();
+    let mut catalog = Catalog::new(directory.path());
+    let durations_s = [bytes.len() / 2, bytes.len()].map(|length| {
+        fs::write(directory.path().join("talk.mkv"), &bytes[..length]).unwrap();
+        catalog.list_seminars().unwrap().seminars[0].duration_ms as f64 / 1e3
+    });
+    assert_times(&durations_s, &[7.0, 14.0], 0.3);
+}
+
+#[test]
+fn job_has_idle_priority_reports_progress_and_leaves_nothing_when_cancelled() {
+    let (directory, bytes) = record_talk();
+    fs::write(directory.path().join("talk.mkv"), bytes).unwrap();
+    let options = ExportOptions {
+        is_low_priority: true,
+        ..build_options(directory.path())
+    };
+    let job = ExportJob::start(find_only_seminar(directory.path()), options).unwrap();
+    while job.get_progress() == 0.0 {
+        assert!(!job.is_finished());
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    let has_idle_thread = fs::read_dir("/proc/self/task")
+        .unwrap()
+        .flatten()
+        .any(|entry| {
+            let thread_id = entry.file_name().to_str().unwrap().parse().unwrap();
+            // SAFETY: The call has no preconditions.
+            unsafe { libc::sched_getscheduler(thread_id) == libc::SCHED_IDLE }
+        });
+    job.cancel_export();
+    assert!(has_idle_thread && job.get_progress() < 1.0);
+    assert!(matches!(job.wait_for_result(), Err(ExportError::Cancelled)));
+    assert_eq!(count_entries(directory.path()), 1);
+}

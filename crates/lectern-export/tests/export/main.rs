@@ -1,0 +1,8 @@
+//! Records seminars with known contents, exports them, and decodes the videos.
+
+#[path = "../../../lectern-record/tests/support/encoding.rs"]
+mod encoding;
+
+mod directory;
+mod support;
+mod video;

@@ -1,0 +1,206 @@
+//! The video shows and plays what a live viewer saw and heard.
+
+use lectern_export::Outage;
+use lectern_types::*;
+
+use crate::support::{
+    NAMES, Script, Video, assert_times, find_only_seminar, format_beeps, get_grant,
+};
+
+const STAGE_CENTER: (u32, u32) = (768, 540);
+/// Inside a 16:9 screen, and beside a 4:3 one.
+const STAGE_EDGE: (u32, u32) = (20, 540);
+const SECOND_TILE: (u32, u32) = (1728, 480);
+const AUDIO_TOLERANCE_S: f64 = 0.03;
+const TITLE: &str = "Waves; #1 = {x}\\";
+
+fn announce_sources(grant: GrantId, sources: MediaSet) -> Option<HolderState> {
+    Some(HolderState {
+        grant,
+        sources,
+        stalled_sources: MediaSet::default(),
+        is_presenter_requested: false,
+        description: format!("{TITLE}\nDetails").into(),
+    })
+}
+
+#[test]
+fn voices_slides_camera_pointer_and_focus_are_in_sync() {
+    let mut script = Script::default();
+    script.add_media(
+        0,
+        MediaKind::Audio,
+        0,
+        &format_beeps(0, 8),
+        "-frame_duration 10",
+    );
+    script.frames.retain(|frame| frame.index.0 % 10 != 7);
+    script.add_media(
+        1,
+        MediaKind::Audio,
+        2370,
+        &format_beeps(1, 4),
+        "-frame_duration 60",
+    );
+    let flash = "color=black:s=320x180:r=30:d=4,drawbox=c=white:t=fill:enable='gte(t,1)'";
+    script.add_media(
+        1,
+        MediaKind::Video,
+        2370,
+        flash,
+        "-bf 3 -g 45 -sc_threshold 0",
+    );
+    script.add_slide(0, 0, "blue", "320x240");
+    script.add_slide(3000, 1, "white", "320x240");
+    script.add_slide(3300, 2, "lime", "320x240");
+    script.add_slide(5500, 3, "blue", "640x360");
+    script.start_turn(0, 0);
+    let point = |x, y| Point { x, y };
+    script.change_views(1000, |floor, state| {
+        let grant = get_grant(0);
+        floor.presenter = Some(Holder {
+            grant,
+            name: NAMES[0].into(),
+        });
+        state.presenter = Some(grant);
+        state.holders[0] = announce_sources(grant, MediaSet::ALL);
+        state.pointer = Some(Pointer {
+            position: point(1024, 3072),
+            scene: SceneId(0),
+        });
+        state.focus = Focus {
+            rectangles: [Rectangle {
+                top_left: point(2048, 1024),
+                bottom_right: point(3072, 2048),
+            }]
+            .into(),
+            labels: ["{\\alpha&HFF&}\nProof".into()].into(),
+            scene: SceneId(0),
+        };
+    });
+    script.start_turn(2370, 1);
+    script.end_turn(6400, 1);
+    script.end_turn(8000, 0);
+    let directory = tempfile::tempdir().unwrap();
+    script.record_to(directory.path());
+
+    assert_eq!(find_only_seminar(directory.path()).outages, []);
+    let (video, report) = Video::export_directory(directory.path());
+    assert_eq!(report.warnings, [""; 0]);
+    let info = video.probe_file();
+    assert_eq!(
+        info["format"]["tags"]["title"].as_str().unwrap().trim(),
+        TITLE
+    );
+    assert_eq!(info["streams"][0]["pix_fmt"], "yuv420p");
+    assert_times(&[report.video_ms as f64 / 1e3], &[8.0], 0.05);
+    assert_times(
+        &video.find_onsets_s(0),
+        &[1.0, 3.0, 5.0, 7.0],
+        AUDIO_TOLERANCE_S,
+    );
+    assert_times(&video.find_onsets_s(1), &[3.37, 5.37], AUDIO_TOLERANCE_S);
+    let camera_colors = video.read_colors(3.0, 15, SECOND_TILE);
+    let flash_index = camera_colors.iter().position(|&color| color == "white");
+    assert_times(&[3.0 + flash_index.unwrap() as f64 / 15.0], &[3.37], 0.04);
+
+    let chapter_times_s = video.list_chapter_times_s();
+    assert_times(&chapter_times_s, &[0.0, 3.3, 5.5], 0.1);
+    for (time_s, expected) in chapter_times_s.into_iter().zip(["blue", "lime", "blue"]) {
+        assert_eq!(video.read_color(time_s, (400, 540)), expected);
+    }
+    assert_eq!(video.read_color(4.0, STAGE_EDGE), "black");
+    assert_eq!(video.read_color(7.9, STAGE_EDGE), "blue");
+    // The pointer, the top edge of the focus area, and its label, which is text and not a tag.
+    for (position, expected) in [
+        ((408, 810), "red"),
+        ((900, 266), "yellow"),
+        ((774, 246), "yellow"),
+    ] {
+        let colors = [0.5, 2.0, 4.0].map(|time_s| video.read_color(time_s, position));
+        assert_eq!(colors, ["blue", expected, "lime"], "{position:?}");
+    }
+}
+
+#[test]
+fn outages_are_listed_and_a_long_one_is_shortened() {
+    let mut script = Script::default();
+    for (start_ms, duration_s) in [(0, 4), (604_000, 2)] {
+        script.add_media(
+            0,
+            MediaKind::Audio,
+            start_ms,
+            &format_beeps(0, duration_s),
+            "",
+        );
+    }
+    script.add_media(1, MediaKind::Audio, 0, &format_beeps(1, 2), "");
+    script.add_slide(0, 0, "blue", "320x180");
+    script.add_slide(604_000, 0, "lime", "320x180");
+    script.start_turn(0, 0);
+    script.start_turn(0, 1);
+    script.end_turn(8800, 1);
+    script.end_turn(10_800, 0);
+    script.start_turn(604_000, 0);
+    script.end_turn(606_000, 0);
+    let directory = tempfile::tempdir().unwrap();
+    script.record_to(directory.path());
+
+    let seminar = find_only_seminar(directory.path());
+    let outage = |range_ms, name: Option<&str>| Outage {
+        range_ms,
+        speaker_name: name.map(Into::into),
+    };
+    assert_eq!(
+        seminar.outages,
+        [
+            outage(2000..4000, Some(NAMES[1])),
+            outage(4000..604_000, None)
+        ]
+    );
+    assert_eq!(seminar.compute_lost_ms(), 600_000);
+    assert_eq!(seminar.convert_to_video_ms(605_000), 10_000);
+    let (video, _) = Video::export_directory(directory.path());
+    assert_times(
+        &video.find_onsets_s(0),
+        &[1.0, 3.0, 10.0],
+        AUDIO_TOLERANCE_S,
+    );
+    assert_eq!(video.read_color(8.5, STAGE_EDGE), "blue");
+    // The slides mark no scenes, so their pixels give the chapters.
+    assert_times(&video.list_chapter_times_s(), &[0.0, 9.0], 0.3);
+    assert_eq!(video.read_color(9.3, STAGE_CENTER), "lime");
+    let has_notice = |time_s| video.read_color(time_s, (768, 504)) == "black";
+    assert_eq!([3.5, 6.0, 10.0].map(has_notice), [false, true, false]);
+}
+
+#[test]
+fn presenter_has_the_stage_and_a_withdrawn_screen_leaves_it() {
+    let mut script = Script::default();
+    script.add_media(0, MediaKind::Audio, 0, &format_beeps(0, 3), "");
+    script.add_slide(0, 0, "blue", "320x180");
+    script.add_media(
+        1,
+        MediaKind::Screen,
+        200,
+        "color=lime:s=320x180:r=10:d=2.8",
+        "",
+    );
+    script.start_turn(0, 0);
+    script.start_turn(200, 1);
+    let grant = get_grant(1);
+    script.change_views(1000, |floor, _| {
+        floor.presenter = Some(Holder {
+            grant,
+            name: NAMES[1].into(),
+        })
+    });
+    script.change_views(2000, |_, state| {
+        state.holders[1] = announce_sources(grant, MediaSet::default());
+    });
+    let directory = tempfile::tempdir().unwrap();
+    script.record_to(directory.path());
+    let (video, _) = Video::export_directory(directory.path());
+    let colors = [0.6, 1.5, 2.5].map(|time_s| video.read_color(time_s, STAGE_CENTER));
+    assert_eq!(colors, ["blue", "lime", "blue"]);
+}
