@@ -5,13 +5,9 @@
 
 mod support;
 
-use std::ops::Range;
-
 use lectern_check::Report;
-use lectern_sim::SimulationConfig;
 use lectern_sim::explore::simulate_and_check;
 use lectern_trace::scenario::{Action, Scenario};
-use lectern_trace::{BusRecord, DeliveryOutcome, MILLISECOND, Micros, StationIndex};
 use support::run::load_scenario;
 
 /// Simulates `scenario` and asserts that every action was accepted and every promise held.
@@ -147,188 +143,44 @@ fn simulate_seeds(name: &str, seeds: impl IntoIterator<Item = u64>) {
     }
 }
 
-#[test]
-fn interrupted_reservations_fill_every_slot_within_10_s() {
-    simulate_seeds("arbitration/interrupted-reservations", 1..=200);
-}
-
-#[test]
-fn presenter_request_that_loses_its_echoes_does_not_block_the_role() {
-    simulate_seeds("arbitration/lossy-presenter-request", 1..=50);
-}
-
-#[test]
-fn presenter_request_outlives_the_slot_of_a_question() {
-    simulate_seeds("arbitration/presenter-request-after-question", 1..=1);
-}
-
-#[test]
-fn question_arrives_while_the_queue_changes_beside_a_description() {
-    simulate_seeds("arbitration/changing-queue", 1..=20);
-}
-
-#[test]
-fn changing_queue_does_not_delay_a_large_description() {
-    simulate_seeds("arbitration/question-stream", 1..=6);
-}
-
-#[test]
-fn holder_that_returns_after_an_observed_silence_is_not_named_over_its_successor() {
-    simulate_seeds("arbitration/returned-holder", 1..=50);
-}
-
-#[test]
-fn holder_with_heavy_loss_does_not_relay_an_outdated_age() {
-    simulate_seeds("arbitration/lossy-relay-age", 1..=100);
-}
-
-#[test]
-fn holder_that_missed_a_win_does_not_relay_the_slot_as_free() {
-    simulate_seeds("arbitration/lossy-relay-winner", 1..=100);
-}
-
-#[test]
-fn holder_is_named_for_5_s_after_an_outage_hid_its_last_2700_ms() {
-    simulate_seeds("arbitration/hidden-last-packets", 1..=50);
-}
-
-#[test]
-fn new_station_names_an_isolated_presenter_that_cannot_have_had_a_successor() {
-    simulate_seeds("arbitration/isolated-presenter", 1..=50);
-}
-
-#[test]
-fn holder_reports_the_age_of_a_grant_that_its_table_omits() {
-    simulate_seeds("arbitration/age-from-holder", 1..=50);
-}
-
-#[test]
-fn reserver_reports_the_age_of_a_silent_grant() {
-    simulate_seeds("arbitration/age-from-reserver", 1..=50);
-}
-
-#[test]
-fn holder_does_not_relay_a_grant_whose_release_a_fade_may_have_hidden() {
-    simulate_seeds("arbitration/relay-after-hidden-release", 1..=50);
-}
-
-#[test]
-fn repeated_releases_fit_into_a_holders_control_share() {
-    simulate_seeds("arbitration/repeated-releases", 1..=10);
-}
-
-#[test]
-fn holder_that_was_told_of_a_possible_winner_does_not_relay_the_slot_as_free() {
-    simulate_scenario(&load_scenario("arbitration/relayed-winner"));
-}
-
-/// A known failure. A longer naming delay passes it, and fails more runs that have no successor.
-#[test]
-fn new_station_names_a_returned_predecessor_for_under_1800_ms() {
-    let mut scenario = load_scenario("arbitration/returned-predecessor");
-    for seed in 1..=50 {
-        scenario.seed = seed;
-        let report = simulate_and_check(&scenario).unwrap();
-        assert_eq!(report.get_failed_checks(), ["agreement"]);
-        let [violation] = &report.violations[..] else {
-            panic!("seed {seed}: {:#?}", report.violations);
-        };
-        let (_, end_text) = violation.message.split_once(" to ").unwrap();
-        let (end_s, description) = end_text.split_once(" s, ").unwrap();
-        assert!(description.starts_with("station 3 (restart 1) showed slot"));
-        assert!(end_s.parse::<f64>().unwrap() - violation.time_s < 1.8);
-    }
-}
-
-/// Each of these seeds fails if only holders' packets measure the loss.
-#[test]
-fn requesters_measure_their_loss_from_reservations() {
-    simulate_seeds(
-        "arbitration/lossy-requesters",
-        [122, 273, 278, 306, 360, 403],
-    );
-}
-
-#[test]
-fn requesters_with_heavy_loss_do_not_block_a_slot() {
-    simulate_seeds("arbitration/lossy-requesters", 1..=50);
-}
-
-/// Simulates the scenarios `NAME-a` and `NAME-b`, and returns the failed checks of each.
-///
-/// Asserts that `station` receives the same bytes at the same times in both during `window_ms`,
-/// which is the premise of an argument in `journal/arbitration.md`.
-fn simulate_indistinguishable_pair(
-    name: &str,
-    station: StationIndex,
-    window_ms: Range<i64>,
-) -> [Vec<String>; 2] {
-    let [first, second] = ["a", "b"].map(|suffix| {
-        let scenario = load_scenario(&format!("arbitration/indistinguishable/{name}-{suffix}"));
-        let evidence =
-            lectern_sim::simulate_scenario(&scenario, SimulationConfig::default(), drop).unwrap();
-        let mut packets: Vec<(Micros, Vec<u8>)> = Vec::new();
-        for record in evidence.bus_log.read_records().unwrap() {
-            if let BusRecord::Packet(packet) = record.unwrap()
-                && packet.outcome == DeliveryOutcome::Broadcast
-                && !packet.lost_by.contains(&station)
-            {
-                packets.push((packet.send_time + packet.delivery_delay, packet.bytes));
-            }
+/// Defines one test for each file of `scenarios/arbitration`, with its number of seeds.
+macro_rules! define_seeded_tests {
+    ($($test_name:ident: $file_name:literal => $seed_count:literal,)*) => {$(
+        #[test]
+        fn $test_name() {
+            simulate_seeds(concat!("arbitration/", $file_name), 1..=$seed_count);
         }
-        packets.retain(|(time, _)| window_ms.contains(&(time / MILLISECOND)));
-        packets.sort();
-        let report = lectern_check::check_evidence(&evidence).unwrap();
-        (
-            packets,
-            Vec::from_iter(report.get_failed_checks().into_iter().map(String::from)),
-        )
-    });
-    assert!(!first.0.is_empty(), "station {station} received no packet");
-    assert!(
-        first.0 == second.0,
-        "station {station} received different packets"
-    );
-    [first.1, second.1]
+    )*};
+}
+
+define_seeded_tests! {
+    changing_queue_passes: "changing-queue" => 20,
+    cut_listener_and_relay_passes: "cut-listener-and-relay" => 50,
+    cut_listener_and_reserver_passes: "cut-listener-and-reserver" => 50,
+    hidden_hand_over_passes: "hidden-hand-over" => 20,
+    hidden_last_packets_passes: "hidden-last-packets" => 50,
+    interrupted_reservations_passes: "interrupted-reservations" => 200,
+    isolated_presenter_passes: "isolated-presenter" => 50,
+    lossy_presenter_request_passes: "lossy-presenter-request" => 50,
+    lossy_relay_age_passes: "lossy-relay-age" => 100,
+    lossy_relay_winner_passes: "lossy-relay-winner" => 100,
+    lossy_requesters_passes: "lossy-requesters" => 200,
+    presenter_request_after_question_passes: "presenter-request-after-question" => 1,
+    question_stream_passes: "question-stream" => 6,
+    relay_after_hidden_release_passes: "relay-after-hidden-release" => 50,
+    relayed_winner_passes: "relayed-winner" => 1,
+    repeated_releases_passes: "repeated-releases" => 10,
+    return_during_cut_passes: "return-during-cut" => 20,
+    returned_holder_passes: "returned-holder" => 50,
+    returned_predecessor_passes: "returned-predecessor" => 50,
+    silence_starts_in_cut_passes: "silence-starts-in-cut" => 20,
+    silent_presenter_requests_passes: "silent-presenter-requests" => 1,
+    superseded_blind_holder_passes: "superseded-blind-holder" => 20,
+    superseded_blind_presenter_passes: "superseded-blind-presenter" => 20,
+    superseded_presenter_cut_passes: "superseded-presenter-cut" => 50,
 }
 
 #[test]
-fn new_station_cannot_distinguish_a_superseded_presenter_from_one_with_a_cut_downlink() {
-    assert_eq!(
-        simulate_indistinguishable_pair("presenter", 2, 28_300..34_000),
-        [vec![], vec!["agreement"]]
-    );
-}
-
-#[test]
-fn new_station_cannot_distinguish_a_superseded_slot_holder_from_one_with_a_cut_downlink() {
-    assert_eq!(
-        simulate_indistinguishable_pair("slot", 5, 28_300..34_000),
-        [vec![], vec!["agreement"]]
-    );
-}
-
-#[test]
-fn receiver_cannot_distinguish_a_hidden_hand_over_from_a_silent_holder() {
-    assert_eq!(
-        simulate_indistinguishable_pair("hidden-change", 2, 0..16_000),
-        [vec![], vec!["agreement"]]
-    );
-}
-
-#[test]
-fn receiver_cannot_time_a_silence_that_starts_during_its_outage() {
-    assert_eq!(
-        simulate_indistinguishable_pair("silence-start", 1, 0..20_000),
-        [vec![], vec!["agreement"]]
-    );
-}
-
-/// Run b is a known failure: the protocol lets nobody pre-empt a winner that it has not heard.
-#[test]
-fn holder_cannot_distinguish_a_paused_presenter_request_from_an_unheard_win() {
-    assert_eq!(
-        simulate_indistinguishable_pair("silent-request", 0, 0..23_500),
-        [vec![], vec!["floor_progress"]]
-    );
+fn lecturer_that_receives_nothing_stays_on_air() {
+    simulate_seeds("arbitration/lone-blind-lecturer", 1..=3);
 }

@@ -4,6 +4,7 @@
 
 mod config;
 mod link_monitor;
+mod loss;
 mod slot_receiver;
 mod station;
 mod uplink;

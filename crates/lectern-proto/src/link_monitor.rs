@@ -8,6 +8,8 @@ use lectern_types::limits::SLOT_COUNT;
 use lectern_types::{FloorView, GrantId, LinkStats, LocalTime, MediaKind, SlotState, SourceId};
 use lectern_wire::{FORMAT_VERSION, Header, OpenError, PacketKind, ParseError, WireTime};
 
+use crate::loss::{HeavyLossDetector, NewestPacket, SequenceGap};
+
 /// The shortest gap in reception that counts as a fade.
 const MIN_FADE_DURATION: Duration = Duration::from_millis(80);
 
@@ -24,7 +26,7 @@ const OWN_GRANT_CAPACITY: usize = 32;
 #[derive(Clone, Copy, Debug)]
 struct GrantStreams {
     grant: GrantId,
-    newest_packets: [Option<(u64, LocalTime)>; PacketKind::COUNT],
+    newest_packets: [Option<NewestPacket>; PacketKind::COUNT],
     control_source_id: Option<SourceId>,
 }
 
@@ -34,6 +36,9 @@ pub(crate) struct LinkMonitor {
     counters: LinkStats,
     estimate: LinkEstimate,
     streams: [Option<GrantStreams>; SLOT_COUNT],
+    /// The last claimant of each slot. Without a holder, only its claims show the loss.
+    claim_streams: [(u64, Option<NewestPacket>); SLOT_COUNT],
+    heavy_loss: HeavyLossDetector,
     /// The grants that this station sent under, newest first.
     own_grants: VecDeque<GrantId>,
     last_arrival_time: Option<LocalTime>,
@@ -145,6 +150,14 @@ impl LinkMonitor {
             && arrival_time - previous_time >= MIN_FADE_DURATION
         {
             self.unclassified_gap = Some((arrival_time, arrival_time - previous_time));
+            self.heavy_loss.fade_end_time = Some(arrival_time);
+        }
+        if header.kind == PacketKind::Claim {
+            let (nonce, stream) = &mut self.claim_streams[slot.index()];
+            if std::mem::replace(nonce, header.grant.nonce) != header.grant.nonce {
+                *stream = None;
+            }
+            count_gap(stream, &mut self.heavy_loss, arrival_time, header);
         }
     }
 
@@ -161,36 +174,28 @@ impl LinkMonitor {
         if header.kind == PacketKind::Control {
             streams.control_source_id = Some(header.source_id);
         }
-        let newest_packet = &mut streams.newest_packets[header.kind.index()];
+        let stream = &mut streams.newest_packets[header.kind.index()];
+        let Some(gap) = count_gap(stream, &mut self.heavy_loss, arrival_time, header) else {
+            return;
+        };
         let stats = &mut self.counters.slots[grant.slot.index()];
-
-        match *newest_packet {
-            Some((sequence, _)) if header.sequence < sequence => {
-                // A reordered packet was counted as lost when its successor arrived.
-                stats.lost_packet_count = stats.lost_packet_count.saturating_sub(1);
-                return;
-            }
-            Some((sequence, previous_time)) if header.sequence > sequence + 1 => {
-                let lost_count = header.sequence - sequence - 1;
-                stats.lost_packet_count += lost_count;
-                if self.local_drop_end_time > Some(previous_time) {
-                    stats.locally_lost_packet_count += lost_count;
-                }
-                if let Some((_, duration)) = self
-                    .unclassified_gap
-                    .take_if(|(end_time, _)| *end_time > previous_time)
-                {
-                    self.counters.fade_count += 1;
-                    self.counters.last_fade_ms = Some(duration.as_millis() as u64);
-                }
-            }
-            _ => {}
+        stats.lost_packet_count = stats
+            .lost_packet_count
+            .saturating_add_signed(gap.missing_count);
+        let Ok(lost_count) = u64::try_from(gap.missing_count) else {
+            return;
+        };
+        self.estimate.record_sequence_gap(lost_count);
+        if self.local_drop_end_time > Some(gap.start_time) {
+            stats.locally_lost_packet_count += lost_count;
         }
-        if let Some((sequence, _)) = *newest_packet {
-            self.estimate
-                .record_sequence_gap((header.sequence - sequence).saturating_sub(1));
+        if let Some((_, duration)) = self
+            .unclassified_gap
+            .take_if(|(end_time, _)| lost_count > 0 && *end_time > gap.start_time)
+        {
+            self.counters.fade_count += 1;
+            self.counters.last_fade_ms = Some(duration.as_millis() as u64);
         }
-        *newest_packet = Some((header.sequence, arrival_time));
     }
 
     /// Records the sequence number of a packet of a grant that is not followed. If it repeats the
@@ -199,12 +204,18 @@ impl LinkMonitor {
         for streams in self.streams.iter_mut().flatten() {
             if streams.control_source_id == Some(header.source_id)
                 && header.kind == PacketKind::Control
-                && let Some((sequence, _)) = &mut streams.newest_packets[header.kind.index()]
+                && let Some(NewestPacket { sequence, .. }) =
+                    &mut streams.newest_packets[header.kind.index()]
                 && header.sequence == *sequence + 1
             {
                 *sequence = header.sequence;
             }
         }
+    }
+
+    /// Returns whether more than half of the recent packets were lost, outside fades.
+    pub(crate) fn is_downlink_lossy(&self, now: LocalTime) -> bool {
+        self.heavy_loss.is_lossy(now)
     }
 
     pub(crate) fn get_estimate(&self) -> LinkEstimate {
@@ -229,9 +240,55 @@ impl LinkMonitor {
             stats.slots[streams.grant.slot.index()].source_silence_ms =
                 MediaKind::ALL.map(|kind| {
                     streams.newest_packets[PacketKind::from(kind).index()]
-                        .map(|(_, time)| get_age_ms(time))
+                        .map(|packet| get_age_ms(packet.arrival_time))
                 });
         }
         stats
+    }
+}
+
+/// Adds a packet to `stream`, and the gap before it to `heavy_loss`.
+fn count_gap(
+    stream: &mut Option<NewestPacket>,
+    heavy_loss: &mut HeavyLossDetector,
+    arrival_time: LocalTime,
+    header: &Header,
+) -> Option<SequenceGap> {
+    let packet = NewestPacket {
+        sequence: header.sequence,
+        arrival_time,
+    };
+    let gap = packet.add_to_stream(stream)?;
+    heavy_loss.add_gap(arrival_time, gap);
+    Some(gap)
+}
+
+#[cfg(test)]
+mod tests {
+    use lectern_types::Slot;
+
+    use super::*;
+
+    #[test]
+    fn claims_show_heavy_loss_only_within_one_attempt() {
+        for (nonce_step, expected) in [(0, true), (1, false)] {
+            let mut monitor = LinkMonitor::default();
+            let mut now = LocalTime::default();
+            for index in 0..30 {
+                now += Duration::from_millis(60);
+                let header = Header {
+                    kind: PacketKind::Claim,
+                    grant: GrantId {
+                        slot: Slot::ALL[0],
+                        nonce: index * nonce_step,
+                    },
+                    source_id: SourceId(0),
+                    sequence: 5 * index,
+                    send_time: now.into(),
+                };
+                monitor.record_packet(now, &header, None);
+            }
+            assert_eq!(monitor.is_downlink_lossy(now), expected);
+        }
     }
 }

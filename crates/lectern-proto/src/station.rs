@@ -9,7 +9,7 @@ use lectern_state::SoftState;
 use lectern_types::limits::SLOT_COUNT;
 use lectern_types::{
     Command, CommandError, Event, FloorStatus, FloorView, FrameIndex, GrantId, InputFrame,
-    LinkStats, LocalTime, MediaKind, MediaSet, Pointer, SceneId, Slot, SlotState, Transmit,
+    LinkStats, LocalTime, MediaKind, MediaSet, Pointer, SceneId, Slot, Transmit,
 };
 use lectern_wire::state::StateBody;
 use lectern_wire::{Header, KeyRing, OpenError, Opener, PacketKind, ParseError};
@@ -174,6 +174,8 @@ impl Station {
 
     /// Handles every deadline up to `now`.
     pub fn handle_timeout(&mut self, now: LocalTime) {
+        self.floor
+            .set_downlink_lossy(self.monitor.is_downlink_lossy(now));
         self.floor.handle_timeout(now);
         self.state.handle_timeout(now);
         self.propagate_changes(now);
@@ -280,7 +282,16 @@ impl Station {
             header,
             self.sender.as_ref().map(|(grant, _)| *grant),
         );
+        self.floor
+            .set_downlink_lossy(self.monitor.is_downlink_lossy(arrival_time));
         let result = self.floor.handle_packet(now, arrival_time, header, body);
+        if matches!(header.kind, PacketKind::Claim | PacketKind::Control) {
+            for (slot, receiver) in Slot::ALL.into_iter().zip(&mut self.receivers) {
+                if let Some(grant) = self.floor.get_valid_grant(slot) {
+                    receiver.stop_other_grant(grant);
+                }
+            }
+        }
         self.propagate_changes(now);
 
         let Some(followed) = self.get_followed(header.grant) else {
@@ -316,12 +327,8 @@ impl Station {
         Ok(())
     }
 
-    /// Returns `grant` if it is followed and the reported view names no other holder.
+    /// Returns `grant` if it is followed.
     fn get_followed(&self, grant: GrantId) -> Option<FollowedGrant> {
-        let slot = &self.floor_view.slots[grant.slot.index()];
-        if matches!(slot, SlotState::Held(holder) if holder.grant != grant) {
-            return None;
-        }
         self.floor
             .get_followed_grant(grant.slot)
             .filter(|followed| followed.grant == grant)
@@ -350,7 +357,7 @@ impl Station {
         self.requested_sources = requested_sources;
         self.state.set_sources(now, sources);
         if self.state.needs_slot() {
-            self.queue_floor_event();
+            self.queue_floor_event(now);
         }
     }
 
@@ -389,20 +396,16 @@ impl Station {
                 )
             });
         }
-        for (slot, receiver) in view.slots.iter().zip(&mut self.receivers) {
-            if let SlotState::Held(holder) = slot {
-                receiver.stop_other_grant(holder.grant);
-            }
-        }
         self.monitor.record_floor_view(now, &view);
         self.state.handle_floor_view(now, view.clone());
         self.floor_view = view;
-        self.queue_floor_event();
+        self.queue_floor_event(now);
     }
 
     /// A slot that is only needed for a question does not put the user on air.
-    fn queue_floor_event(&mut self) {
+    fn queue_floor_event(&mut self, now: LocalTime) {
         let mut view = Box::new(self.floor_view.clone());
+        view.silence_ms = self.floor.get_silence_ms(now);
         if self.requested_sources.is_none() {
             view.question_slot_status =
                 std::mem::replace(&mut view.floor_status, FloorStatus::Idle);

@@ -2,23 +2,22 @@
 //!
 //! [`Floor`] is one station's state machine. It has no I/O, clock or hidden randomness.
 //! `docs/protocol-arbitration.md` specifies the protocol and explains why it is safe.
+//!
+//! | Module | Decides | Reads |
+//! |---|---|---|
+//! | `lease` | Who may send in a slot, and whose media is output | |
+//! | `contention` | Who gets a free slot | `lease` |
+//! | `presenter` | Which holder presents | `lease` |
+//! | `view` | What the user is shown | All three; none of them reads it |
 
-mod age_reporter;
-mod channel;
-mod echo;
+mod contention;
 mod floor;
-mod grant_record;
-mod loss;
-mod naming;
+mod lease;
 mod presenter;
-mod probe;
-mod queue;
 mod random;
-mod release;
-mod request;
-mod slot_record;
-mod tenure;
+mod timer;
 mod timing;
+mod view;
 
 use std::time::Duration;
 

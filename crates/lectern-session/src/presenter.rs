@@ -3,21 +3,13 @@
 //! A holder announces a request, waits until echoes show that the request was broadcast, and
 //! takes the role once every other holder is known to neither have nor request it.
 
-use std::time::Duration;
-
 use lectern_types::{GrantId, LocalTime, PresenterStatus, Slot};
 use lectern_wire::control::PresenterState;
 
-use crate::channel::Channel;
-use crate::echo::EchoRun;
-use crate::grant_record::GrantRecord;
-use crate::tenure::Tenure;
-use crate::timing::{DISTANT_PAST, GRANT_TIMEOUT, MEDIUM_RUN};
+use crate::lease::{Channel, Echo, EchoRun, GrantRecord, HolderState};
+use crate::timer::Timer;
+use crate::timing::{GRANT_TIMEOUT, MEDIUM_GAP, MEDIUM_RUN, PRESENTER_TIMEOUT, SHORT_GAP};
 
-/// How long a presenter offers the role before keeping it.
-const OFFER_DURATION: Duration = Duration::from_secs(2);
-/// The time after which a request whose echoes keep getting lost stops blocking the others.
-const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The priority of a request that answers an offer.
 const ACCEPTANCE_PRIORITY: u32 = u32::MAX;
 
@@ -27,15 +19,20 @@ struct Offer {
     deadline: LocalTime,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 enum Role {
+    #[default]
     Idle,
-    Requesting { priority: u32 },
-    Presenting { offer: Option<Offer> },
+    Requesting {
+        priority: u32,
+    },
+    Presenting {
+        offer: Option<Offer>,
+    },
 }
 
 /// This station's side of presenter arbitration.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Presenter {
     role: Role,
     /// A wrapping count of the changes of `role`.
@@ -43,7 +40,7 @@ pub struct Presenter {
     /// The echoes of announcements with the current `version`.
     run: EchoRun,
     /// When this station last verified that no other station has the role.
-    verified_time: LocalTime,
+    verified_time: Option<LocalTime>,
     /// When the user asked for the role. The request outlives the loss of a slot.
     request_time: Option<LocalTime>,
     /// Whether the user asked for the role after the last offer. That request outlives the hand-over.
@@ -53,26 +50,13 @@ pub struct Presenter {
     priority: u32,
     /// Since when the request has lacked a complete run without being outranked.
     stall_start_time: Option<LocalTime>,
-    /// Whether that lasted [`STALL_TIMEOUT`] in this election. The request then ranks last.
+    /// Whether that lasted [`PRESENTER_TIMEOUT`] in this election. The request then ranks last.
     is_stalled: bool,
     /// Until when this station pursues the role because it was offered.
-    acceptance_deadline: LocalTime,
+    acceptance_deadline: Option<LocalTime>,
 }
 
 impl Presenter {
-    pub const IDLE: Self = Self {
-        role: Role::Idle,
-        version: 0,
-        run: EchoRun::EMPTY,
-        verified_time: DISTANT_PAST,
-        request_time: None,
-        is_requested_after_offer: false,
-        priority: 0,
-        stall_start_time: None,
-        is_stalled: false,
-        acceptance_deadline: DISTANT_PAST,
-    };
-
     pub fn request_role(&mut self, now: LocalTime) {
         self.request_time.get_or_insert(now);
         self.is_requested_after_offer = true;
@@ -87,7 +71,7 @@ impl Presenter {
 
     /// Gives up the role but not the user's request.
     pub fn yield_role(&mut self) {
-        self.acceptance_deadline = DISTANT_PAST;
+        self.acceptance_deadline = None;
         self.stall_start_time = None;
         self.is_stalled = false;
         self.set_role(Role::Idle);
@@ -98,7 +82,7 @@ impl Presenter {
         self.is_requested_after_offer = false;
         let offer = Some(Offer {
             target,
-            deadline: now + OFFER_DURATION,
+            deadline: now + PRESENTER_TIMEOUT,
         });
         self.set_role(Role::Presenting { offer });
     }
@@ -117,7 +101,7 @@ impl Presenter {
             Role::Idle => PresenterState::Idle,
             Role::Requesting { priority } => PresenterState::Requesting { priority },
             Role::Presenting { offer } => PresenterState::Presenting {
-                verified_age: now - self.verified_time,
+                verified_age: now - self.verified_time.unwrap_or(now),
                 offered_slot: offer.map(|offer| offer.target.slot),
             },
         }
@@ -126,7 +110,8 @@ impl Presenter {
     /// Handles the echo of an own announcement that carried `version`.
     pub fn handle_echo(
         &mut self,
-        arrival_time: LocalTime,
+        now: LocalTime,
+        echo: Echo,
         version: u16,
         own_slot: Slot,
         channel: &Channel,
@@ -134,61 +119,60 @@ impl Presenter {
         if self.role == Role::Idle || version != self.version {
             return;
         }
-        self.run.add_echo(arrival_time);
+        self.run.add_echo(echo);
+        let arrival = &Timer::new(echo.nominal_time);
         if self.run.has_lasted(MEDIUM_RUN)
-            && are_other_holders_idle(arrival_time, own_slot, channel)
+            && echo.is_fresh(now)
+            && are_other_holders_idle(arrival, own_slot, channel)
         {
-            self.verified_time = arrival_time;
+            self.verified_time = Some(arrival.time);
             if let Role::Requesting { .. } = self.role {
                 self.set_role(Role::Presenting { offer: None });
             }
         }
     }
 
-    /// Applies timeouts and the other holders' states. Only a holder with a lease may request.
-    pub fn update_role(&mut self, now: LocalTime, tenure: &Tenure, channel: &Channel) {
-        let own_slot = tenure.grant.slot;
+    /// Applies timeouts and the other holders' states. Only a holder with recent echoes may request.
+    pub fn update_role(&mut self, now: &Timer, holder: &HolderState, channel: &Channel) {
+        let own_slot = holder.grant.slot;
         let Role::Presenting { offer } = self.role else {
             let priority = self.select_priority(now, own_slot, channel);
             if priority.is_none() || self.run.has_lasted(MEDIUM_RUN) {
                 self.stall_start_time = None;
             } else {
-                self.is_stalled |= now - *self.stall_start_time.get_or_insert(now) >= STALL_TIMEOUT;
+                let start_time = *self.stall_start_time.get_or_insert(now.time);
+                self.is_stalled |= !now.is_within(PRESENTER_TIMEOUT, start_time);
             }
-            let priority = priority.filter(|_| tenure.has_lease(now));
+            let priority = priority.filter(|_| holder.has_fresh_lease(now));
             self.set_role(priority.map_or(Role::Idle, |priority| Role::Requesting { priority }));
             return;
         };
-        let rival = channel.find_presenter(now, own_slot);
+        let rival = channel.find_presenter(now, Some(holder.grant));
         if rival.is_some_and(|rival| {
-            rival.presenter_verified_time > Some(self.verified_time) || tenure.is_unheard(now)
+            rival.is_protected(now)
+                && (rival.presenter_verified_time > self.verified_time || holder.is_unheard(now))
         }) {
             self.yield_role();
         } else if let Some(offer) = offer {
             let acceptance = PresenterState::Requesting {
                 priority: ACCEPTANCE_PRIORITY,
             };
-            if list_other_holders(now, own_slot, channel).any(|other| {
+            if !now.is_before(offer.deadline) {
+                self.set_role(Role::Presenting { offer: None });
+            } else if list_other_holders(now, own_slot, channel).any(|other| {
                 other.holder.grant == offer.target && other.presenter_state == acceptance
             }) {
                 self.release_role();
-                self.request_time = self.is_requested_after_offer.then_some(now);
-            } else if now >= offer.deadline {
-                self.set_role(Role::Presenting { offer: None });
+                self.request_time = self.is_requested_after_offer.then_some(now.time);
             }
         }
     }
 
     /// Returns the priority with which to request the role now, if this station should.
-    fn select_priority(
-        &mut self,
-        now: LocalTime,
-        own_slot: Slot,
-        channel: &Channel,
-    ) -> Option<u32> {
+    fn select_priority(&mut self, now: &Timer, own_slot: Slot, channel: &Channel) -> Option<u32> {
         let mut best_rival = None;
         for other in list_other_holders(now, own_slot, channel) {
-            match other.get_effective_presenter_state(now) {
+            match get_effective_state(now, other) {
                 PresenterState::Idle => {}
                 PresenterState::Requesting { priority } => {
                     best_rival = best_rival.max(Some((priority, other.holder.grant.slot)));
@@ -196,19 +180,21 @@ impl Presenter {
                 PresenterState::Presenting { offered_slot, .. }
                     if offered_slot == Some(own_slot) =>
                 {
-                    self.acceptance_deadline = other.last_announcement_time + GRANT_TIMEOUT;
+                    self.acceptance_deadline = other
+                        .last_announcement_time
+                        .map(|time| time + GRANT_TIMEOUT);
                 }
                 PresenterState::Presenting { .. } => {
-                    let wait = now - self.request_time.unwrap_or(now);
+                    let wait = now.time - self.request_time.unwrap_or(now.time);
                     self.priority =
                         wait.as_millis().min(u128::from(ACCEPTANCE_PRIORITY - 1)) as u32;
-                    self.acceptance_deadline = DISTANT_PAST;
+                    self.acceptance_deadline = None;
                     self.is_stalled = false;
                     return None;
                 }
             }
         }
-        let priority = if now < self.acceptance_deadline {
+        let priority = if now.is_before(self.acceptance_deadline) {
             ACCEPTANCE_PRIORITY
         } else {
             self.request_time?;
@@ -225,30 +211,43 @@ impl Presenter {
         if role != self.role {
             self.role = role;
             self.version = self.version.wrapping_add(1);
-            self.run = EchoRun::EMPTY;
+            self.run = EchoRun::default();
         }
     }
 }
 
 /// Returns the other holders, except those that have been silent long enough to lose the role.
-fn list_other_holders(
-    now: LocalTime,
+fn list_other_holders<'a>(
+    now: &Timer,
     own_slot: Slot,
-    channel: &Channel,
-) -> impl Iterator<Item = &GrantRecord> {
-    channel
-        .list_other_slots(own_slot)
-        .filter_map(move |record| record.get_live_grant(now))
-        .filter(move |grant| now < grant.get_takeover_time())
+    channel: &'a Channel,
+) -> impl Iterator<Item = &'a GrantRecord> {
+    let records = channel.list_other_slots(own_slot);
+    records.filter_map(|record| record.get_protected_grant(now))
+}
+
+/// Returns the state of `grant`, without a request that fell silent too early to have won.
+fn get_effective_state(now: &Timer, grant: &GrantRecord) -> PresenterState {
+    let silence_start_time = grant.silence_start_time;
+    let is_too_short = |time| silence_start_time - time < MEDIUM_RUN - SHORT_GAP;
+    match grant.presenter_state {
+        PresenterState::Requesting { .. }
+            if grant.earliest_version_time.is_some_and(is_too_short)
+                && !now.is_within(MEDIUM_GAP, silence_start_time) =>
+        {
+            PresenterState::Idle
+        }
+        state => state,
+    }
 }
 
 /// Returns whether no other holder has or requests the role, even after a reception gap.
-fn are_other_holders_idle(now: LocalTime, own_slot: Slot, channel: &Channel) -> bool {
+fn are_other_holders_idle(now: &Timer, own_slot: Slot, channel: &Channel) -> bool {
     channel
         .list_other_slots(own_slot)
         .all(|record| record.is_certain(now))
         && list_other_holders(now, own_slot, channel).all(|other| {
-            other.get_effective_presenter_state(now) == PresenterState::Idle
+            get_effective_state(now, other) == PresenterState::Idle
                 && other.last_announcement_time >= channel.last_gap_end_time
         })
 }

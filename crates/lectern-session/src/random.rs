@@ -5,6 +5,8 @@ use std::time::Duration;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::timing::PACKET_INTERVAL;
+
 /// Draws each value from a new ChaCha stream of one seed.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Random {
@@ -30,6 +32,11 @@ impl Random {
 
     pub fn draw_nonce(&mut self) -> u64 {
         self.fork_generator().random()
+    }
+
+    /// Returns an addition to a packet interval, so that two senders don't collide repeatedly.
+    pub fn draw_dither(&mut self) -> Duration {
+        self.draw_duration(PACKET_INTERVAL / 5)
     }
 
     /// Returns a uniform duration from zero to `limit`.

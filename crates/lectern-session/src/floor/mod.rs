@@ -3,34 +3,26 @@
 mod receive;
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use lectern_types::limits::MAX_NAME_BYTES;
+use lectern_types::limits::{MAX_NAME_BYTES, SLOT_COUNT};
 use lectern_types::{
-    CommandError, FloorStatus, FloorView, GrantId, Holder, LocalTime, PresenterStatus, Slot,
-    SlotState,
+    CommandError, FloorStatus, FloorView, GrantId, LocalTime, PresenterStatus, Slot,
 };
 use lectern_wire::PacketKind;
 use lectern_wire::control::{Announcement, Control, GrantDescription};
 
-use crate::age_reporter::AgeReporter;
-use crate::channel::Channel;
-use crate::echo::DelayFilter;
+use crate::contention::Request;
+use crate::lease::{Channel, DelayFilter, HolderState, Releases};
 use crate::presenter::Presenter;
 use crate::random::Random;
-use crate::release::Releases;
-use crate::request::Request;
-use crate::tenure::Tenure;
-use crate::{ControlPacket, FollowedGrant, SendPermit};
-
-/// The longest time between two evaluations of the timeouts.
-const UPDATE_INTERVAL: Duration = Duration::from_millis(100);
+use crate::timer::Timer;
+use crate::{ControlPacket, FollowedGrant, SendPermit, view};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-enum Activity {
+enum SlotRole {
     Idle,
     Requesting(Request),
-    Holding(Tenure),
+    Holding(HolderState),
 }
 
 /// Slot and presenter arbitration for one station.
@@ -45,13 +37,13 @@ pub struct Floor {
     delay_filter: DelayFilter,
     /// The identity of the last claim sent. Its echo measures the delay even after a withdrawal.
     last_claim_grant: Option<GrantId>,
-    activity: Activity,
+    slot_role: SlotRole,
     presenter: Presenter,
     releases: Releases,
-    age_reporter: AgeReporter,
     view: FloorView,
     has_view_changed: bool,
     last_update_time: LocalTime,
+    next_update_time: Option<LocalTime>,
 }
 
 impl Floor {
@@ -69,22 +61,22 @@ impl Floor {
         Self {
             name,
             random: Random::new(seed),
-            channel: Channel::new(now),
-            delay_filter: DelayFilter::EMPTY,
+            channel: Channel::default(),
+            delay_filter: DelayFilter::default(),
             last_claim_grant: None,
-            activity: Activity::Idle,
-            presenter: Presenter::IDLE,
+            slot_role: SlotRole::Idle,
+            presenter: Presenter::default(),
             releases: Releases::default(),
-            age_reporter: AgeReporter::IDLE,
             view: FloorView::default(),
             has_view_changed: true,
             last_update_time: now,
+            next_update_time: None,
         }
     }
 
     /// Asks for a slot, unless the station already holds or requests one.
     pub fn request_floor(&mut self, now: LocalTime) {
-        if self.activity == Activity::Idle {
+        if self.slot_role == SlotRole::Idle {
             self.start_request(now);
         }
         self.handle_timeout(now);
@@ -92,13 +84,13 @@ impl Floor {
 
     /// Releases the slot and the presenter role, or cancels the requests for them.
     pub fn release_floor(&mut self, now: LocalTime) {
-        self.stop_activity(now);
+        self.give_up_slot(now);
         self.release_presenter(now);
     }
 
     /// Like [`Self::release_floor`], but a request for the presenter role waits for the next slot.
     pub fn release_slot(&mut self, now: LocalTime) {
-        self.stop_activity(now);
+        self.give_up_slot(now);
         self.handle_timeout(now);
     }
 
@@ -121,48 +113,61 @@ impl Floor {
             return Err(CommandError::NotPresenter);
         }
         let is_own_slot = self
-            .get_tenure()
-            .is_some_and(|tenure| tenure.grant.slot == slot);
-        let target = self.channel.get_slot(slot).get_live_grant(now);
+            .get_holder()
+            .is_some_and(|holder| holder.grant.slot == slot);
+        let target = self
+            .channel
+            .get_slot(slot)
+            .get_current_grant(&Timer::new(now));
         let target = target
             .filter(|_| !is_own_slot)
             .ok_or(CommandError::NoSuchHolder(slot))?;
         self.presenter.offer_role(now, target.holder.grant);
+        self.handle_timeout(now);
         Ok(())
+    }
+
+    /// Tells whether random loss takes more than half of the packets. A requester then ranks last.
+    pub fn set_downlink_lossy(&mut self, is_lossy: bool) {
+        self.channel.is_lossy = is_lossy;
     }
 
     /// Applies every timeout that has elapsed, and updates the view. An early call is harmless.
     pub fn handle_timeout(&mut self, now: LocalTime) {
-        self.last_update_time = now;
+        let timer = &Timer::new(now);
         if self
-            .get_tenure()
-            .is_some_and(|tenure| tenure.is_lost(now, &self.channel))
+            .get_holder()
+            .is_some_and(|holder| holder.has_lost_grant(timer, &self.channel))
         {
-            self.stop_activity(now);
+            self.give_up_slot(now);
             self.start_request(now);
         }
-        match &mut self.activity {
-            Activity::Idle => {}
-            Activity::Requesting(request) => {
-                request.update_phase(now, &self.channel, &mut self.random)
+        let floor_status = match &mut self.slot_role {
+            SlotRole::Idle => FloorStatus::Idle,
+            SlotRole::Requesting(request) => {
+                request.update_phase(timer, &self.channel, &mut self.random);
+                FloorStatus::Waiting(request.get_wait_reason(timer, &self.channel))
             }
-            Activity::Holding(tenure) => {
-                self.presenter.update_role(now, tenure, &self.channel);
+            SlotRole::Holding(holder) => {
+                self.presenter.update_role(timer, holder, &self.channel);
+                match holder.is_on_air(timer) {
+                    true => FloorStatus::OnAir(holder.grant),
+                    false => FloorStatus::Blind(holder.grant),
+                }
             }
-        }
-        let view = self.build_view(now);
+        };
+        let presenter_status = self.presenter.get_status();
+        let view = view::build_view(timer, &self.channel, floor_status, presenter_status);
         self.has_view_changed |= !view.is_equivalent(&self.view);
         self.view = view;
+        self.last_update_time = now;
+        self.next_update_time = timer.get_next_deadline();
     }
 
     /// Returns when to call [`Self::handle_timeout`] and [`Self::poll_transmit`] next.
     pub fn poll_timeout(&self) -> Option<LocalTime> {
-        let update_time = self.last_update_time + UPDATE_INTERVAL;
-        self.get_next_send_time()
-            .into_iter()
-            .chain(self.channel.find_naming_deadline(self.last_update_time))
-            .chain([update_time])
-            .min()
+        let times = [self.get_next_send_time(), self.next_update_time];
+        times.into_iter().flatten().min()
     }
 
     /// Returns a packet that is due. It contains ages, so send it without delay.
@@ -170,21 +175,22 @@ impl Floor {
         if now < self.get_next_send_time()? {
             return None;
         }
-        if let Some(report) = self.age_reporter.poll_transmit(now) {
-            return Some(report);
-        }
         self.handle_timeout(now);
-        let packet = match &mut self.activity {
-            Activity::Requesting(request) => request
-                .poll_transmit(now, &self.channel, &mut self.random)
-                .inspect(|claim| self.last_claim_grant = Some(claim.grant)),
-            _ => self.poll_announcement(now),
+        let timer = &Timer::new(now);
+        let packet = if let SlotRole::Requesting(request) = &mut self.slot_role {
+            let claim = request.poll_transmit(timer, &self.channel, &mut self.random);
+            self.last_claim_grant = request.get_grant().or(self.last_claim_grant);
+            // An attempt may have started, and with it a deadline.
+            self.handle_timeout(now);
+            claim
+        } else {
+            self.poll_announcement(timer)
         };
-        if packet.is_some() {
-            self.schedule_age_report(now);
-        }
-        let is_holding = self.get_tenure().is_some();
-        packet.or_else(|| self.releases.poll_transmit(now, &self.channel, is_holding))
+        let is_holding = self.get_holder().is_some();
+        packet.or_else(|| {
+            self.releases
+                .poll_transmit(timer, &self.channel, is_holding)
+        })
     }
 
     /// Returns the view on the first call, and afterwards whenever it has changed.
@@ -197,73 +203,65 @@ impl Floor {
         self.channel.pending_releases.pop()
     }
 
-    /// Returns this station's grant if its lease allows a media or state packet at `now`.
-    pub fn get_sending_grant(&self, now: LocalTime) -> Option<GrantId> {
-        let tenure = self.get_tenure()?;
-        tenure.has_lease(now).then_some(tenure.grant)
-    }
-
     /// Returns what this station may send at `now`, apart from [`Self::poll_transmit`]'s packets.
     pub fn get_send_permit(&self, now: LocalTime) -> Option<SendPermit> {
-        let tenure = self.get_tenure()?;
-        let is_blind = !tenure.has_lease(now);
-        let is_receiving = now - self.channel.last_arrival_time < Duration::from_secs(1);
-        (!is_blind || !is_receiving).then_some(SendPermit {
-            grant: tenure.grant,
-            is_blind,
+        self.get_holder().map(|holder| SendPermit {
+            grant: holder.grant,
+            is_blind: !holder.is_on_air(&Timer::new(now)),
         })
+    }
+
+    /// Returns whether this station has a lease. No two stations have one on a slot at once.
+    pub fn has_lease(&self, now: LocalTime) -> bool {
+        let holder = self.get_holder();
+        holder.is_some_and(|holder| holder.has_lease(&Timer::new(now)))
     }
 
     /// Returns [`FloorView::silence_ms`] at `now`.
-    pub fn get_silence_ms(&self, now: LocalTime) -> [u32; 4] {
-        self.build_view(now).silence_ms
+    pub fn get_silence_ms(&self, now: LocalTime) -> [u32; SLOT_COUNT] {
+        view::measure_silences(&Timer::new(now), &self.channel, &self.view.slots)
     }
 
-    /// Returns the only grant in `slot` whose media may be output.
+    /// Returns the only grant in `slot` whose packets may be passed to the media receiver.
     pub fn get_followed_grant(&self, slot: Slot) -> Option<FollowedGrant> {
-        let record = self
-            .channel
-            .get_slot(slot)
-            .get_live_grant(self.last_update_time)?;
-        // A holder names itself until it yields, so it must not output a rival's media before that.
-        let is_named = matches!(&self.view.slots[slot.index()], SlotState::Held(holder) if holder.grant == record.holder.grant);
-        is_named.then_some(FollowedGrant {
-            grant: record.holder.grant,
-            channel_delay: record.channel_delay,
-        })
+        let now = Timer::new(self.last_update_time);
+        self.channel.get_followed_grant(&now, slot)
     }
 
-    fn get_tenure(&self) -> Option<&Tenure> {
-        match &self.activity {
-            Activity::Holding(tenure) => Some(tenure),
-            Activity::Idle | Activity::Requesting(_) => None,
+    /// Returns the valid grant of `slot`. The buffered media of any other must not be output.
+    pub fn get_valid_grant(&self, slot: Slot) -> Option<GrantId> {
+        Some(self.channel.get_slot(slot).grant.as_ref()?.holder.grant)
+    }
+
+    fn get_holder(&self) -> Option<&HolderState> {
+        match &self.slot_role {
+            SlotRole::Holding(holder) => Some(holder),
+            SlotRole::Idle | SlotRole::Requesting(_) => None,
         }
     }
 
     fn get_next_send_time(&self) -> Option<LocalTime> {
-        let send_time = match &self.activity {
-            Activity::Idle => None,
-            Activity::Requesting(request) => request.get_next_send_time(),
-            Activity::Holding(tenure) => Some(tenure.next_send_time),
+        let send_time = match &self.slot_role {
+            SlotRole::Idle => None,
+            SlotRole::Requesting(request) => request.get_next_send_time(),
+            SlotRole::Holding(holder) => Some(holder.next_send_time),
         };
-        send_time
-            .into_iter()
-            .chain(self.releases.get_next_send_time())
-            .chain(self.age_reporter.get_next_send_time())
-            .min()
+        let times = [send_time, self.releases.get_next_send_time()];
+        times.into_iter().flatten().min()
     }
 
     fn start_request(&mut self, now: LocalTime) {
-        self.activity = Activity::Requesting(Request::new(now, &self.channel, &mut self.random));
+        let request = Request::new(&Timer::new(now), &self.channel, &mut self.random);
+        self.slot_role = SlotRole::Requesting(request);
     }
 
-    /// Ends the request or the tenure, and with it the presenter role.
-    fn stop_activity(&mut self, now: LocalTime) {
-        let grant = match std::mem::replace(&mut self.activity, Activity::Idle) {
-            Activity::Idle => None,
+    /// Ends the request or the grant, and with it the presenter role.
+    fn give_up_slot(&mut self, now: LocalTime) {
+        let grant = match std::mem::replace(&mut self.slot_role, SlotRole::Idle) {
+            SlotRole::Idle => None,
             // A reservation that just stopped would look like a win hidden by a gap.
-            Activity::Requesting(request) => request.get_confirmed_grant(),
-            Activity::Holding(tenure) => Some(tenure.grant),
+            SlotRole::Requesting(request) => request.get_confirmed_grant(),
+            SlotRole::Holding(holder) => Some(holder.grant),
         };
         if let Some(grant) = grant {
             self.channel.handle_release(now, grant);
@@ -272,90 +270,33 @@ impl Floor {
         }
     }
 
-    /// Only a holder and a reserver report, so that 1,000 bidders stay within the control budget.
-    fn schedule_age_report(&mut self, now: LocalTime) {
-        let grant = match &self.activity {
-            Activity::Idle => None,
-            Activity::Requesting(request) => request.get_reserved_grant(),
-            Activity::Holding(tenure) => Some(tenure.grant),
-        };
-        if let Some(grant) = grant {
-            self.age_reporter.schedule_report(now, grant, &self.channel);
+    fn describe_grant(&self, now: LocalTime, holder: &HolderState) -> GrantDescription<'_> {
+        GrantDescription {
+            verified_age: now - holder.verified_time,
+            channel_delay: self.delay_filter.get_delay(),
+            presenter_version: self.presenter.version,
+            presenter_state: self.presenter.get_state(now),
+            name: &self.name,
         }
     }
 
-    fn poll_announcement(&mut self, now: LocalTime) -> Option<ControlPacket> {
-        let tenure = match &mut self.activity {
-            Activity::Holding(tenure) if now >= tenure.next_send_time => tenure,
+    fn poll_announcement(&mut self, now: &Timer) -> Option<ControlPacket> {
+        let holder = match &mut self.slot_role {
+            SlotRole::Holding(holder) if !now.is_before(holder.next_send_time) => holder,
             _ => return None,
         };
-        let is_table_due =
-            tenure.schedule_announcement(now, &self.name, &self.channel, &mut self.random);
+        let (grant, phase) = (holder.grant, holder.get_phase(now, &self.channel));
+        let is_table_due = holder.schedule_announcement(now, phase, &self.name, &mut self.random);
+        let table = is_table_due.then(|| self.channel.build_table(now, grant.slot));
         let announcement = Announcement {
-            phase: tenure.get_phase(now, &self.channel),
-            description: GrantDescription {
-                verified_age: now - tenure.verified_time,
-                channel_delay: self.delay_filter.get_delay(),
-                presenter_version: self.presenter.version,
-                presenter_state: self.presenter.get_state(now),
-                name: &self.name,
-            },
-            table: if is_table_due {
-                self.channel.build_table(now, tenure.grant.slot)
-            } else {
-                Vec::new()
-            },
+            phase,
+            description: self.describe_grant(now.time, self.get_holder()?),
+            table: table.unwrap_or_default(),
         };
         Some(ControlPacket {
-            grant: tenure.grant,
+            grant,
             kind: PacketKind::Control,
             body: Control::Announcement(announcement).to_bytes(),
         })
-    }
-
-    fn build_view(&self, now: LocalTime) -> FloorView {
-        let floor_status = match &self.activity {
-            Activity::Idle => FloorStatus::Idle,
-            Activity::Requesting(request) => {
-                FloorStatus::Waiting(request.get_wait_reason(now, &self.channel))
-            }
-            Activity::Holding(tenure) if tenure.has_lease(now) => FloorStatus::OnAir(tenure.grant),
-            Activity::Holding(tenure) if self.get_send_permit(now).is_some() => {
-                FloorStatus::Blind(tenure.grant)
-            }
-            Activity::Holding(tenure) => FloorStatus::Suspended(tenure.grant),
-        };
-        let own_grant = floor_status.grant();
-        let other_presenter = self
-            .channel
-            .find_named_presenter(now, own_grant.map(|grant| grant.slot));
-        let mut view = FloorView {
-            question_slot_status: FloorStatus::Idle,
-            slots: Slot::ALL.map(|slot| self.channel.get_slot_state(now, slot)),
-            silence_ms: [0; 4],
-            presenter: other_presenter.map(|record| record.holder.clone()),
-            floor_status,
-            presenter_status: self.presenter.get_status(),
-        };
-        if let Some(tenure) = self.get_tenure() {
-            let holder = (!tenure.may_have_expired(now, &self.channel)).then(|| Holder {
-                grant: tenure.grant,
-                name: self.name.clone(),
-            });
-            if view.presenter_status == PresenterStatus::Presenting {
-                view.presenter.clone_from(&holder);
-            }
-            view.slots[tenure.grant.slot.index()] =
-                holder.map_or(SlotState::Unknown, SlotState::Held);
-        }
-        for slot in Slot::ALL {
-            if let SlotState::Held(holder) = &view.slots[slot.index()]
-                && let Some(record) = self.channel.get_slot(slot).get_unreleased_grant()
-                && record.holder.grant == holder.grant
-            {
-                view.silence_ms[slot.index()] = (now - record.last_packet_time).as_millis() as u32;
-            }
-        }
-        view
     }
 }

@@ -1,18 +1,19 @@
-//! Dispatches received packets to the slot records and to this station's own activity.
+//! Dispatches received packets to the slot records and to this station's own request or grant.
 
-use lectern_types::{GrantId, LocalTime, Slot};
-use lectern_wire::control::{Announcement, Claim, ClaimStage, Control, HolderPhase};
+use lectern_types::{GrantId, LocalTime};
+use lectern_wire::control::{Announcement, Claim, ClaimStage, Control};
 use lectern_wire::{Header, PacketKind, ParseError};
 
-use super::{Activity, Floor};
-use crate::tenure::Tenure;
-use crate::timing::SHORT_LEASE;
+use super::{Floor, SlotRole};
+use crate::lease::{GrantRecord, HolderState};
+use crate::timer::Timer;
+use crate::timing::SHORT_GAP;
 
 /// A parsed packet body.
 enum Body<'a> {
     Claim(Claim),
     Control(Control<'a>),
-    /// Media or soft state, which only a holder with a lease sends.
+    /// Any other packet, which only a holder sends.
     Payload,
 }
 
@@ -20,7 +21,8 @@ impl Floor {
     /// Handles an authenticated packet of any kind, including this station's own echoes.
     ///
     /// `arrival_time` is when the packet reached the host. After a pause it is long before `now`.
-    /// A packet that fails to parse changes nothing.
+    /// A packet that fails to parse changes nothing, unless the error is
+    /// [`ParseError::Unsupported`]: that packet still shows that its slot is in use.
     pub fn handle_packet(
         &mut self,
         now: LocalTime,
@@ -29,139 +31,136 @@ impl Floor {
         body: &[u8],
     ) -> Result<(), ParseError> {
         let body = match header.kind {
-            PacketKind::Claim => Body::Claim(Claim::parse(body)?),
-            PacketKind::Control => Body::Control(Control::parse(body)?),
-            _ => Body::Payload,
+            PacketKind::Claim => Claim::parse(body).map(Body::Claim),
+            PacketKind::Control => Control::parse(body).map(Body::Control),
+            _ => Ok(Body::Payload),
         };
-        let arrival_time = self.channel.handle_arrival(arrival_time);
-        let grant = header.grant;
-        if self.channel.get_slot(grant.slot).is_released(grant.nonce) {
-            return Ok(());
-        }
-        if matches!(body, Body::Claim(_)) && self.last_claim_grant == Some(grant) {
-            self.channel.delay = self.delay_filter.add_echo(header.send_time, arrival_time);
-        }
-        if matches!(body, Body::Claim(claim) if claim.stage == ClaimStage::Reservation) {
-            self.channel.loss.add_packet(arrival_time, header);
-        }
-        let is_payload = matches!(body, Body::Payload);
-        if let Activity::Holding(tenure) = &mut self.activity
-            && !is_payload
-            && tenure.grant != grant
-        {
-            tenure.count_other_packet();
-        }
-        let previous_sending_grant = self.get_sending_grant(now);
-        match &body {
-            Body::Claim(claim) if self.get_own_grant() == Some(grant) => {
-                self.handle_claim_echo(now, arrival_time, header, claim.stage);
-            }
-            Body::Claim(claim) => self.handle_rival_claim(arrival_time, grant, *claim),
-            Body::Control(Control::Release) => self.channel.handle_release(arrival_time, grant),
-            Body::Control(Control::Announcement(announcement)) => {
-                self.handle_announcement(now, arrival_time, header, announcement);
-            }
-            Body::Control(Control::AgeReport(ages)) => {
-                self.channel.handle_age_report(arrival_time, grant, ages);
-            }
-            Body::Payload => self.handle_holder_packet(arrival_time, header, HolderPhase::OnAir),
-        }
-        if !is_payload || self.get_sending_grant(now) != previous_sending_grant {
-            self.handle_timeout(now);
-        }
-        Ok(())
+        let (body, result) = match body {
+            Ok(body) => (body, Ok(())),
+            Err(error @ ParseError::Unsupported(_)) => (Body::Payload, Err(error)),
+            Err(error) => return Err(error),
+        };
+        self.handle_body(now, arrival_time, header, body);
+        result
     }
 
-    fn get_own_grant(&self) -> Option<GrantId> {
-        match &self.activity {
-            Activity::Idle => None,
-            Activity::Requesting(request) => request.get_grant(),
-            Activity::Holding(tenure) => Some(tenure.grant),
+    fn handle_body(
+        &mut self,
+        now: LocalTime,
+        arrival_time: LocalTime,
+        header: &Header,
+        body: Body<'_>,
+    ) {
+        let arrival = &Timer::new(self.channel.handle_arrival(arrival_time));
+        let grant = header.grant;
+        let is_payload = matches!(body, Body::Payload);
+        // Most packets are media of a holder that is already heard, and move no deadline forward.
+        let record = self.channel.get_slot(grant.slot).grant.as_ref();
+        let is_routine = is_payload
+            && record.is_some_and(|record| {
+                record.holder.grant == grant
+                    && arrival.is_within(SHORT_GAP, record.last_direct_time)
+            });
+        if let SlotRole::Holding(holder) = &mut self.slot_role
+            && !is_payload
+            && holder.grant != grant
+        {
+            holder.count_other_packet();
+        }
+        let previous_permit = self.get_send_permit(now);
+        match body {
+            _ if self.channel.get_slot(grant.slot).is_released(grant.nonce) => {}
+            Body::Claim(claim) if self.last_claim_grant == Some(grant) => {
+                self.handle_claim_echo(now, arrival, header, claim.stage);
+            }
+            Body::Claim(claim) => self.handle_rival_claim(arrival, grant, claim),
+            Body::Control(Control::Release) => self.channel.handle_release(arrival.time, grant),
+            Body::Control(Control::Announcement(announcement)) => {
+                self.channel
+                    .handle_announcement(arrival, header, &announcement);
+                self.handle_holder_packet(now, arrival, header, Some(&announcement));
+            }
+            Body::Payload => {
+                let record = self.channel.get_slot_mut(grant.slot);
+                record.handle_holder_packet(arrival, grant.nonce);
+                self.handle_holder_packet(now, arrival, header, None);
+            }
+        }
+        if !is_routine || self.get_send_permit(now) != previous_permit {
+            self.handle_timeout(now);
         }
     }
 
     fn handle_claim_echo(
         &mut self,
         now: LocalTime,
-        arrival_time: LocalTime,
+        arrival: &Timer,
         header: &Header,
         stage: ClaimStage,
     ) {
-        match &mut self.activity {
-            Activity::Requesting(request) => {
-                let has_won =
-                    request.handle_echo(arrival_time, stage, &self.channel, &mut self.random);
-                if has_won && is_fresh(now, arrival_time) {
-                    self.activity = Activity::Holding(Tenure::new(header.grant, arrival_time));
+        let (grant, echo) = (
+            header.grant,
+            self.delay_filter.add_echo(header.send_time, arrival.time),
+        );
+        self.channel.delay = Some(self.delay_filter.get_delay());
+        match &mut self.slot_role {
+            SlotRole::Requesting(request) if request.get_grant() == Some(grant) => {
+                let run =
+                    request.handle_echo(arrival, echo, stage, &self.channel, &mut self.random);
+                if let Some(run) = run.filter(|_| echo.is_fresh(now)) {
+                    let holder = HolderState::new(grant, run, echo);
+                    let description = self.describe_grant(now, &holder);
+                    let record = GrantRecord::new(grant, &description, now, arrival.time);
+                    self.channel.get_slot_mut(grant.slot).handle_win(record);
+                    self.slot_role = SlotRole::Holding(holder);
                 }
             }
-            Activity::Holding(tenure) if stage == ClaimStage::Reservation => {
-                tenure.handle_reservation_echo(arrival_time, &self.channel);
+            SlotRole::Holding(holder) if stage == ClaimStage::Reservation => {
+                holder.handle_reservation_echo(echo, &self.channel);
             }
             _ => {}
         }
     }
 
-    fn handle_rival_claim(&mut self, arrival_time: LocalTime, grant: GrantId, claim: Claim) {
-        for slot in Slot::ALL {
-            self.channel
-                .get_slot_mut(slot)
-                .handle_claim(arrival_time, grant.slot, claim);
-        }
-        match &mut self.activity {
-            Activity::Requesting(request) => request.handle_claim(arrival_time, grant, claim),
-            Activity::Holding(tenure)
-                if tenure.grant.slot == grant.slot && claim.stage == ClaimStage::Reservation =>
+    fn handle_rival_claim(&mut self, arrival: &Timer, grant: GrantId, claim: Claim) {
+        self.channel.handle_claim(arrival, grant.slot, claim);
+        match &mut self.slot_role {
+            SlotRole::Requesting(request) => request.handle_claim(arrival, grant, claim),
+            SlotRole::Holding(holder)
+                if holder.grant.slot == grant.slot && claim.stage == ClaimStage::Reservation =>
             {
-                tenure.handle_rival_reservation(arrival_time);
+                holder.handle_rival_reservation(arrival);
             }
             _ => {}
-        }
-    }
-
-    fn handle_announcement(
-        &mut self,
-        now: LocalTime,
-        arrival_time: LocalTime,
-        header: &Header,
-        announcement: &Announcement<'_>,
-    ) {
-        self.channel
-            .handle_announcement(arrival_time, header, announcement);
-        self.handle_holder_packet(arrival_time, header, announcement.phase);
-        if self.get_sending_grant(now) == Some(header.grant) && is_fresh(now, arrival_time) {
-            let version = announcement.description.presenter_version;
-            self.presenter
-                .handle_echo(arrival_time, version, header.grant.slot, &self.channel);
         }
     }
 
     fn handle_holder_packet(
         &mut self,
-        arrival_time: LocalTime,
+        now: LocalTime,
+        arrival: &Timer,
         header: &Header,
-        phase: HolderPhase,
+        announcement: Option<&Announcement<'_>>,
     ) {
-        let GrantId { slot, nonce } = header.grant;
-        self.channel.loss.add_packet(arrival_time, header);
-        self.channel
-            .get_slot_mut(slot)
-            .handle_holder_packet(arrival_time, nonce);
-        match &mut self.activity {
-            Activity::Requesting(request) => request.handle_holder_packet(slot),
-            Activity::Holding(tenure) if tenure.grant == header.grant => {
-                self.delay_filter.add_echo(header.send_time, arrival_time);
-                tenure.handle_echo(arrival_time, phase, &self.channel);
+        let slot = header.grant.slot;
+        let phase = announcement.map(|announcement| announcement.phase);
+        match &mut self.slot_role {
+            SlotRole::Requesting(request) => request.handle_holder_packet(slot),
+            SlotRole::Holding(holder) if holder.grant == header.grant => {
+                let echo = self.delay_filter.add_echo(header.send_time, arrival.time);
+                holder.handle_echo(echo, phase, &self.channel);
+                if let Some(announcement) = announcement
+                    && holder.has_fresh_lease(&Timer::new(now))
+                {
+                    let version = announcement.description.presenter_version;
+                    self.presenter
+                        .handle_echo(now, echo, version, slot, &self.channel);
+                }
             }
-            Activity::Holding(tenure) if tenure.grant.slot == slot => {
-                tenure.handle_rival_holder(arrival_time, phase)
+            SlotRole::Holding(holder) if holder.grant.slot == slot => {
+                holder.handle_rival_packet(arrival, phase);
             }
             _ => {}
         }
     }
-}
-
-/// Returns whether an echo is recent enough to win with. One that was queued in a pause is not.
-fn is_fresh(now: LocalTime, arrival_time: LocalTime) -> bool {
-    now - arrival_time < SHORT_LEASE
 }

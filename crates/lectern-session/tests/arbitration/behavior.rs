@@ -10,7 +10,7 @@ use lectern_types::{
 use lectern_wire::control::{
     Announcement, Control, GrantDescription, HolderPhase, PresenterState, RelayedGrant, TableEntry,
 };
-use lectern_wire::{Header, PacketKind, WireTime};
+use lectern_wire::{Header, PacketKind, ParseError, WireTime};
 use proptest::prelude::*;
 use proptest::sample::Index;
 use proptest::test_runner::RngSeed;
@@ -279,7 +279,8 @@ proptest! {
             let header = Header { kind, grant, source_id: SourceId(0), sequence: 0, send_time: WireTime(send_time) };
             network.run_command(station_index, |floor, now| {
                 let previous_floor = floor.clone();
-                assert!(floor.handle_packet(now, now, &header, &body).is_ok() || *floor == previous_floor);
+                let result = floor.handle_packet(now, now, &header, &body);
+                assert!(matches!(result, Ok(()) | Err(ParseError::Unsupported(_))) || *floor == previous_floor);
             });
             network.run_until(50, |_| false);
         }

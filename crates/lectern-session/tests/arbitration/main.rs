@@ -1,7 +1,9 @@
 //! Tests of the real `Floor` on a scripted channel in virtual time.
 
 mod behavior;
+mod blind_holder;
 mod counterexamples;
+mod jitter;
 mod model_check;
 mod monitor;
 mod network;

@@ -1,6 +1,6 @@
 //! A bounded model check of the real `Floor`.
 //!
-//! A state is a whole network at a decision point: the start, a change of any station's view, or
+//! A state is a whole network at a decision point: the start, a change of any station's view other than its silences, or
 //! the end of a fault. At each one, the checker either starts any fault of the alphabet on a
 //! target station or continues to the next. The monitor checks every event in between.
 //! `docs/protocol-arbitration.md` lists the bounds.
@@ -111,18 +111,16 @@ impl Arbitration {
             }
             return;
         }
-        let views: Vec<_> = network
-            .stations
-            .iter()
-            .map(|station| station.view.clone())
-            .collect();
+        let views = Vec::from_iter(network.stations.iter().map(|station| station.view.clone()));
         let timeout_ms = (next_fault_end.unwrap_or(deadline) - network.now) / MILLISECOND + 1;
         network.run_until(timeout_ms.min(self.max_step_ms), |network| {
-            network
-                .stations
-                .iter()
-                .map(|station| &station.view)
-                .ne(&views)
+            let mut pairs = network.stations.iter().zip(&views);
+            pairs.any(|(station, view)| {
+                station.view.slots != view.slots
+                    || station.view.presenter != view.presenter
+                    || station.view.floor_status != view.floor_status
+                    || station.view.presenter_status != view.presenter_status
+            })
         });
     }
 }
@@ -172,6 +170,12 @@ impl Model for Arbitration {
         vec![
             Property::always("one sender per slot", |_, state| {
                 !has_violation(state, Violation::TwoSenders)
+            }),
+            Property::always("one full-rate sender per slot", |_, state: &State| {
+                !state.network.monitor.has_full_rate_overlap()
+            }),
+            Property::always("one followed sender per slot", |_, state| {
+                !has_violation(state, Violation::TwoFollowed)
             }),
             Property::always("one presenter", |_, state| {
                 !has_violation(state, Violation::TwoPresenters)

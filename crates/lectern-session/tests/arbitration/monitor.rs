@@ -2,9 +2,9 @@
 
 use std::ops::Range;
 
-use lectern_types::{GrantId, PresenterStatus};
+use lectern_types::{GrantId, PresenterStatus, Slot};
 
-use crate::station::{Fault, MILLISECOND, Micros, SECOND, Station};
+use crate::station::{Fault, MEDIA_INTERVAL, MILLISECOND, Micros, SECOND, Station};
 
 /// The time from being named by another station until a grant or role must be stable.
 const ESTABLISHMENT_DELAY: Micros = 500 * MILLISECOND;
@@ -19,6 +19,8 @@ const OUTAGE_WINDOW: Micros = 7 * SECOND;
 pub enum Violation {
     /// Two stations had a lease on one slot at once.
     TwoSenders,
+    /// Stations output media that two senders sent in one slot within one packet interval.
+    TwoFollowed,
     /// Two stations presented at once, and neither had been silent for 5 s.
     TwoPresenters,
     /// A holder lost an established grant or role without a release or 5 s of silence.
@@ -28,7 +30,7 @@ pub enum Violation {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-struct Tenure {
+struct HeldGrant {
     holder_index: usize,
     grant: GrantId,
     first_named_time: Option<Micros>,
@@ -43,7 +45,11 @@ struct Tenure {
 pub struct Monitor {
     /// The first violation and its time.
     pub violation: Option<(Violation, Micros)>,
-    tenures: Vec<Tenure>,
+    /// The first and the last time at which the media of two stations filled one slot.
+    pub full_rate_overlap: Option<Range<Micros>>,
+    held_grants: Vec<HeldGrant>,
+    /// The grant and the send time of the last media that any station output, by slot index.
+    last_outputs: [Option<(GrantId, Micros)>; 4],
     outages: Vec<Vec<Range<Micros>>>,
 }
 
@@ -51,30 +57,47 @@ impl Monitor {
     pub fn new(station_count: usize) -> Self {
         Self {
             violation: None,
-            tenures: Vec::new(),
+            full_rate_overlap: None,
+            held_grants: Vec::new(),
+            last_outputs: [None; 4],
             outages: vec![Vec::new(); station_count],
         }
     }
 
     /// Accepts whatever a user's command or a crash ended.
     pub fn handle_command(&mut self, index: usize, station: &Station) {
-        self.tenures.retain_mut(|tenure| {
-            if tenure.holder_index == index
+        self.held_grants.retain_mut(|held| {
+            if held.holder_index == index
                 && station.view.presenter_status != PresenterStatus::Presenting
             {
-                tenure.first_presenter_time = None;
+                held.first_presenter_time = None;
             }
-            tenure.holder_index != index || station.get_grant() == Some(tenure.grant)
+            held.holder_index != index || station.get_grant() == Some(held.grant)
         });
     }
 
-    pub fn handle_offer(&mut self, now: Micros, index: usize) {
-        for tenure in self
-            .tenures
-            .iter_mut()
-            .filter(|tenure| tenure.holder_index == index)
+    /// A holder that resumes from a pause may send until the next packet of its successor arrives.
+    pub fn has_full_rate_overlap(&self) -> bool {
+        let overlap = self.full_rate_overlap.as_ref();
+        overlap.is_some_and(|overlap| overlap.end - overlap.start > MEDIA_INTERVAL)
+    }
+
+    pub fn handle_output(&mut self, grant: GrantId, send_time: Micros) {
+        let previous = self.last_outputs[grant.slot.index()].replace((grant, send_time));
+        if previous.is_some_and(|(other, time)| other != grant && send_time - time < MEDIA_INTERVAL)
         {
-            tenure.offer_deadline = now + 2100 * MILLISECOND;
+            self.violation
+                .get_or_insert((Violation::TwoFollowed, send_time));
+        }
+    }
+
+    pub fn handle_offer(&mut self, now: Micros, index: usize) {
+        for held in self
+            .held_grants
+            .iter_mut()
+            .filter(|held| held.holder_index == index)
+        {
+            held.offer_deadline = now + 2100 * MILLISECOND;
         }
     }
 
@@ -87,6 +110,18 @@ impl Monitor {
     }
 
     pub fn check_stations(&mut self, now: Micros, stations: &[Station]) {
+        let count_senders = |slot| {
+            let holders = self
+                .held_grants
+                .iter()
+                .map(|held| &stations[held.holder_index]);
+            holders
+                .filter(|holder| holder.is_filling_slot(now, slot))
+                .count()
+        };
+        if Slot::ALL.into_iter().any(|slot| count_senders(slot) > 1) {
+            self.full_rate_overlap.get_or_insert(now..now).end = now;
+        }
         if self.violation.is_none() {
             self.violation = self
                 .find_violation(now, stations)
@@ -96,27 +131,27 @@ impl Monitor {
 
     fn find_violation(&mut self, now: Micros, stations: &[Station]) -> Option<Violation> {
         let violation = self
-            .tenures
+            .held_grants
             .iter_mut()
-            .find_map(|tenure| tenure.check_stability(now, stations, &self.outages));
-        self.update_tenures(stations);
+            .find_map(|held| held.check_stability(now, stations, &self.outages));
+        self.update_held_grants(stations);
         violation.or_else(|| {
-            let mut pairs = (1..self.tenures.len())
+            let mut pairs = (1..self.held_grants.len())
                 .flat_map(|second| (0..second).map(move |first| [first, second]));
             pairs.find_map(|pair| {
-                check_exclusion(now, stations, pair.map(|index| &self.tenures[index]))
+                check_exclusion(now, stations, pair.map(|index| &self.held_grants[index]))
             })
         })
     }
 
-    fn update_tenures(&mut self, stations: &[Station]) {
-        self.tenures
-            .retain(|tenure| stations[tenure.holder_index].get_grant() == Some(tenure.grant));
+    fn update_held_grants(&mut self, stations: &[Station]) {
+        self.held_grants
+            .retain(|held| stations[held.holder_index].get_grant() == Some(held.grant));
         for (holder_index, station) in stations.iter().enumerate() {
             if let Some(grant) = station.get_grant()
-                && self.tenures.iter().all(|tenure| tenure.grant != grant)
+                && self.held_grants.iter().all(|held| held.grant != grant)
             {
-                self.tenures.push(Tenure {
+                self.held_grants.push(HeldGrant {
                     holder_index,
                     grant,
                     first_named_time: None,
@@ -130,15 +165,11 @@ impl Monitor {
     }
 }
 
-fn check_exclusion(now: Micros, stations: &[Station], pair: [&Tenure; 2]) -> Option<Violation> {
-    let is_sending = |tenure: &Tenure| {
-        stations[tenure.holder_index]
-            .get_sending_grant(now)
-            .is_some()
-    };
+fn check_exclusion(now: Micros, stations: &[Station], pair: [&HeldGrant; 2]) -> Option<Violation> {
+    let has_lease = |held: &HeldGrant| stations[held.holder_index].has_lease(now);
     let is_presenting =
-        |tenure: &Tenure| tenure.is_presenting(stations) && tenure.long_silence_time.is_none();
-    if pair[0].grant.slot == pair[1].grant.slot && pair.into_iter().all(is_sending) {
+        |held: &HeldGrant| held.is_presenting(stations) && held.long_silence_time.is_none();
+    if pair[0].grant.slot == pair[1].grant.slot && pair.into_iter().all(has_lease) {
         return Some(Violation::TwoSenders);
     }
     pair.into_iter()
@@ -146,7 +177,7 @@ fn check_exclusion(now: Micros, stations: &[Station], pair: [&Tenure; 2]) -> Opt
         .then_some(Violation::TwoPresenters)
 }
 
-impl Tenure {
+impl HeldGrant {
     fn is_presenting(&self, stations: &[Station]) -> bool {
         let holder = &stations[self.holder_index];
         holder.get_grant() == Some(self.grant)

@@ -18,6 +18,7 @@ const CLAIM_DURATION: Micros = 117;
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Transmission {
     send_time: Micros,
+    arrival_time: Micros,
     sender_index: usize,
     is_destroyed: bool,
     packet: Arc<Packet>,
@@ -29,6 +30,10 @@ pub struct Network {
     pub stations: Vec<Station>,
     pub monitor: Monitor,
     pub delay_ms: i64,
+    /// The downlink delivers once per this period, unless it is 0.
+    pub burst_ms: i64,
+    /// The largest random addition to the delay. It does not reorder packets.
+    pub jitter_ms: i64,
     /// Whether overlapping packets are destroyed. Otherwise they all survive.
     pub has_collisions: bool,
     in_flight: VecDeque<Transmission>,
@@ -45,6 +50,8 @@ impl Network {
                 .collect(),
             monitor: Monitor::new(station_count),
             delay_ms: 270,
+            burst_ms: 0,
+            jitter_ms: 0,
             has_collisions: true,
             in_flight: VecDeque::new(),
             random_state: seed,
@@ -55,7 +62,9 @@ impl Network {
     pub fn with_holders(mut self, holder_count: usize) -> Self {
         for index in 0..holder_count {
             self.run_command(index, Floor::request_floor);
-            self.wait_until(7000, |network| network.is_on_air(index));
+            self.wait_until(7000 + 10 * (self.burst_ms + self.jitter_ms), |network| {
+                network.is_on_air(index)
+            });
         }
         self.run_for(2000);
         self
@@ -139,7 +148,13 @@ impl Network {
     #[track_caller]
     pub fn run_for(&mut self, duration_ms: i64) {
         self.run_until(duration_ms, |_| false);
+        self.assert_no_violation();
+    }
+
+    #[track_caller]
+    fn assert_no_violation(&self) {
         assert_eq!(self.monitor.violation, None);
+        assert!(!self.monitor.has_full_rate_overlap());
     }
 
     /// Returns the milliseconds until `condition` holds. Panics on a violation or timeout.
@@ -147,7 +162,7 @@ impl Network {
     pub fn wait_until(&mut self, timeout_ms: i64, condition: impl FnMut(&Self) -> bool) -> i64 {
         let start_time = self.now;
         let is_met = self.run_until(timeout_ms, condition);
-        assert_eq!(self.monitor.violation, None);
+        self.assert_no_violation();
         assert!(is_met, "the condition is false after {timeout_ms} ms");
         (self.now - start_time) / MILLISECOND
     }
@@ -158,9 +173,10 @@ impl Network {
         while !condition(self) {
             let wake_times = self.stations.iter().map(|station| station.wake_time);
             let (wake_time, index) = wake_times.zip(0..).min().unwrap();
-            let arrival_time = self.in_flight.front().map_or(Micros::MAX, |first| {
-                first.send_time + self.delay_ms * MILLISECOND
-            });
+            let arrival_time = self
+                .in_flight
+                .front()
+                .map_or(Micros::MAX, |first| first.arrival_time);
             self.now = deadline.min(wake_time).min(arrival_time);
             if self.now == deadline {
                 return false;
@@ -189,13 +205,10 @@ impl Network {
         }
         sender.last_broadcast_time = now;
         // Real media fills the slot, so it overlaps every packet of another station.
-        let mut is_destroyed = self.stations.iter().enumerate().any(|(index, station)| {
-            index != sender_index
-                && now >= station.uplink_cut_end.max(station.pause_end)
-                && station
-                    .get_sending_grant(now)
-                    .is_some_and(|grant| grant.slot == slot)
-        });
+        let mut is_destroyed =
+            self.stations.iter().enumerate().any(|(index, station)| {
+                index != sender_index && station.is_filling_slot(now, slot)
+            });
         let recent = self.in_flight.iter_mut().rev();
         for other in recent.take_while(|other| now - other.send_time < CLAIM_DURATION) {
             if other.sender_index != sender_index && other.packet.header.grant.slot == slot {
@@ -203,8 +216,16 @@ impl Network {
                 is_destroyed = true;
             }
         }
+        let jitter = match self.jitter_ms {
+            0 => 0,
+            limit_ms => draw_random(&mut self.random_state) as Micros % (limit_ms * MILLISECOND),
+        };
+        let period = (self.burst_ms * MILLISECOND).max(1) as u64;
+        let due_time = (now + self.delay_ms * MILLISECOND + jitter) as u64;
+        let previous_time = self.in_flight.back().map_or(0, |last| last.arrival_time);
         self.in_flight.push_back(Transmission {
             send_time: now,
+            arrival_time: previous_time.max(due_time.next_multiple_of(period) as Micros),
             sender_index,
             is_destroyed,
             packet: Arc::new(packet),
@@ -217,16 +238,20 @@ impl Network {
             return;
         }
         for (index, station) in self.stations.iter_mut().enumerate() {
-            self.random_state = self
-                .random_state
-                .wrapping_mul(6_364_136_223_846_793_005)
-                .wrapping_add(1);
-            let is_lost = (self.random_state >> 32) % 100 < station.loss_percent
+            let is_lost = draw_random(&mut self.random_state) % 100 < station.loss_percent
                 || self.now < station.downlink_cut_end
                 || (self.now < station.partition_end && index != transmission.sender_index);
-            if !is_lost {
-                station.deliver_packet(self.now, &transmission.packet);
+            if !is_lost && station.deliver_packet(self.now, &transmission.packet) {
+                let grant = transmission.packet.header.grant;
+                self.monitor.handle_output(grant, transmission.send_time);
             }
         }
     }
+}
+
+fn draw_random(state: &mut u64) -> u64 {
+    *state = state
+        .wrapping_mul(6_364_136_223_846_793_005)
+        .wrapping_add(1);
+    *state >> 32
 }

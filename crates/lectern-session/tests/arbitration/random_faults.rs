@@ -66,6 +66,9 @@ fn run_seed(seed: u64) -> Result<(), String> {
     let mut network = Network::new(STATION_COUNT, seed);
     network.delay_ms = *[0, 240, 270, 300, 350].choose(&mut generator).unwrap();
     network.has_collisions = generator.random_ratio(3, 4);
+    (network.burst_ms, network.jitter_ms) = *[(0, 0), (0, 0), (0, 0), (100, 0), (125, 0), (0, 100)]
+        .choose(&mut generator)
+        .unwrap();
     for station in &mut network.stations {
         station.loss_percent = 5;
     }

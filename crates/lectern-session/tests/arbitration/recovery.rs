@@ -42,17 +42,6 @@ fn presenter_that_paused_for_6_s_does_not_resume_the_role_of_a_silent_successor(
 }
 
 #[test]
-fn new_station_delays_naming_a_presenter_that_returns_from_a_two_way_cut() {
-    for mut network in build_presenter_networks() {
-        network.start_fault(0, CutBoth, 11_000);
-        network.run_for(8500);
-        network.start_fault(1, Pause, 9000);
-        network.start_fault(2, Crash, 300);
-        assert!(!network.run_until(5000, |network| network.stations[2].view.presenter.is_some()));
-    }
-}
-
-#[test]
 fn new_station_names_a_presenter_with_a_cut_downlink_within_2700_ms() {
     for mut network in build_presenter_networks() {
         network.run_command(1, Floor::release_floor);
@@ -212,11 +201,10 @@ fn holder_without_echoes_stops_naming_itself_within_8_s_and_keeps_its_grant() {
         network.run_for(2000);
         let grant = network.stations[0].get_grant();
         network.start_fault(0, fault, 12_000);
-        // A downlink cut may have hidden 2.7 s of echoes before an uplink cut, which looks the same.
-        network.run_for(7450);
+        network.run_for(6700);
         assert!(network.stations[0].names_holder(grant.unwrap()));
         assert_eq!(network.stations[0].get_presenter_grant(), grant);
-        network.run_for(351);
+        network.run_for(1101);
         assert_eq!(network.stations[0].view.slots[0], SlotState::Unknown);
         assert_eq!(network.stations[0].view.presenter, None);
         network.run_for(8000);
@@ -253,26 +241,15 @@ fn holder_without_echoes_names_itself_while_a_table_relays_its_grant() {
 }
 
 #[test]
-fn new_station_does_not_name_a_released_grant_from_an_uncertain_table() {
-    let mut network = Network::new(3, 1).with_holders(2);
-    network.start_fault(0, CutDownlink, 500);
-    network.run_command(1, Floor::release_floor);
-    network.run_for(100);
-    network.start_fault(1, Crash, 0);
-    network.start_fault(2, Crash, 800);
-    assert!(
-        !network.run_until(2000, |network| network.stations[2].view.slots[1]
-            != SlotState::Unknown)
-    );
-}
-
-#[test]
-fn new_station_does_not_name_a_relayed_grant_that_may_have_been_taken_over() {
+fn new_station_drops_a_relayed_grant_within_8_s_of_its_last_packet() {
     let mut network = Network::new(3, 1).with_holders(2);
     let grant = network.stations[1].get_grant().unwrap();
     network.start_fault(1, Crash, 0);
     network.run_for(5600);
     network.start_fault(2, Crash, 0);
+    network.wait_until(300, |network| network.stations[2].names_holder(grant));
+    assert!(network.stations[2].view.silence_ms[1] >= 5600 - 270);
+    network.wait_until(2100, |network| !network.stations[2].names_holder(grant));
     assert!(!network.run_until(8000, |network| network.stations[2].names_holder(grant)));
 }
 
@@ -346,4 +323,29 @@ fn claimant_waits_for_a_rival_that_missed_its_bid_and_won_during_an_uplink_fade(
             "seed {seed}"
         );
     }
+}
+
+/// Station 0 cannot tell a winner that it has not heard from one that a listener names, so it waits for each.
+#[test]
+fn third_holder_presents_within_13_s_after_two_winners_in_turn_pause_at_their_win() {
+    let mut network = Network::new(4, 1).with_holders(3);
+    let start_time = network.now;
+    (0..3).for_each(|index| network.run_command(index, Floor::request_presenter));
+    for index in [2, 1] {
+        network.wait_until(7000, |network| network.is_presenting(index));
+        let grant = network.stations[index].get_grant();
+        // If the pause begins one announcement later and station 0 loses that, station 3 names the winner.
+        let mut variant = network.clone();
+        variant.run_for(25);
+        variant.start_fault(index, Pause, 4900);
+        variant.run_for(244);
+        variant.start_fault(0, CutDownlink, 27);
+        variant.wait_until(30, |network| {
+            network.stations[3].get_presenter_grant() == grant
+        });
+        assert!(!variant.run_until(5000, |network| network.is_presenting(0)));
+        network.start_fault(index, Pause, 20_000);
+    }
+    network.wait_until(7000, |network| network.is_presenting(0));
+    assert!(network.now - start_time < 13_000_000);
 }

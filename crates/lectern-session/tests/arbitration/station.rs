@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use lectern_session::{ControlPacket, Floor};
-use lectern_types::{FloorView, GrantId, LocalTime, SlotState, SourceId};
+use lectern_session::{ControlPacket, Floor, SendPermit};
+use lectern_types::{FloorView, GrantId, LocalTime, Slot, SlotState, SourceId};
 use lectern_wire::{Header, PacketKind};
 
 /// Virtual time, in microseconds.
@@ -11,7 +11,8 @@ pub type Micros = i64;
 pub const MILLISECOND: Micros = 1000;
 pub const SECOND: Micros = 1000 * MILLISECOND;
 
-const MEDIA_INTERVAL: Micros = 20 * MILLISECOND;
+pub const MEDIA_INTERVAL: Micros = 20 * MILLISECOND;
+const BLIND_MEDIA_INTERVAL: Micros = 30 * MILLISECOND;
 /// The packets that a paused station's socket keeps.
 const SOCKET_PACKET_COUNT: usize = 100;
 
@@ -44,6 +45,8 @@ pub struct Station {
     pub partition_end: Micros,
     pub sent_packet_count: usize,
     pub sent_control_bytes: usize,
+    /// The media packets that the station has output.
+    pub output_count: usize,
     pub last_broadcast_time: Micros,
     /// When a holder's packet last reached the host, by slot index.
     pub last_delivery_times: [Micros; 4],
@@ -75,6 +78,7 @@ impl Station {
             partition_end: 0,
             sent_packet_count: 0,
             sent_control_bytes: 0,
+            output_count: 0,
             last_broadcast_time: 0,
             last_delivery_times: [0; 4],
             wake_time: now,
@@ -92,8 +96,22 @@ impl Station {
         self.view.floor_status.grant()
     }
 
+    /// Returns the grant under which the station may send all media.
     pub fn get_sending_grant(&self, now: Micros) -> Option<GrantId> {
-        self.floor.get_sending_grant(self.get_local_time(now))
+        let permit = self.floor.get_send_permit(self.get_local_time(now))?;
+        (!permit.is_blind).then_some(permit.grant)
+    }
+
+    pub fn has_lease(&self, now: Micros) -> bool {
+        self.floor.has_lease(self.get_local_time(now))
+    }
+
+    /// Returns whether the station's media fills `slot`.
+    pub fn is_filling_slot(&self, now: Micros, slot: Slot) -> bool {
+        now >= self.uplink_cut_end.max(self.pause_end)
+            && self
+                .get_sending_grant(now)
+                .is_some_and(|grant| grant.slot == slot)
     }
 
     pub fn names_holder(&self, grant: GrantId) -> bool {
@@ -126,9 +144,11 @@ impl Station {
         self.wake_time = self.wake_time.max(self.pause_end);
     }
 
-    pub fn deliver_packet(&mut self, now: Micros, packet: &Arc<Packet>) {
-        if packet.header.kind != PacketKind::Claim {
-            self.last_delivery_times[packet.header.grant.slot.index()] = now;
+    /// Returns whether the packet is media that the station outputs at once.
+    pub fn deliver_packet(&mut self, now: Micros, packet: &Arc<Packet>) -> bool {
+        let Header { kind, grant, .. } = packet.header;
+        if kind != PacketKind::Claim {
+            self.last_delivery_times[grant.slot.index()] = now;
         }
         if now >= self.pause_end {
             self.drain_socket(now);
@@ -137,9 +157,15 @@ impl Station {
         } else if self.socket.len() < SOCKET_PACKET_COUNT {
             self.socket.push((now, packet.clone()));
         }
+        let followed = self.floor.get_followed_grant(grant.slot);
+        let is_output = kind == PacketKind::Audio
+            && now >= self.pause_end
+            && followed.is_some_and(|followed| followed.grant == grant);
+        self.output_count += usize::from(is_output);
+        is_output
     }
 
-    /// Returns a control packet, or an empty media packet while the station has a lease.
+    /// Returns a control packet, or an empty media packet while the station holds a slot.
     pub fn poll_packet(&mut self, now: Micros) -> Option<Packet> {
         let local_time = self.get_local_time(now);
         if self
@@ -150,10 +176,14 @@ impl Station {
             self.floor.handle_timeout(local_time);
         }
         let packet = self.floor.poll_transmit(local_time).or_else(|| {
-            let grant = self
-                .get_sending_grant(now)
-                .filter(|_| now >= self.next_media_time)?;
-            self.next_media_time = now + MEDIA_INTERVAL;
+            let permit = self.floor.get_send_permit(local_time);
+            let SendPermit { grant, is_blind } = permit.filter(|_| now >= self.next_media_time)?;
+            self.next_media_time = now
+                + if is_blind {
+                    BLIND_MEDIA_INTERVAL
+                } else {
+                    MEDIA_INTERVAL
+                };
             Some(ControlPacket {
                 grant,
                 kind: PacketKind::Audio,
@@ -179,9 +209,10 @@ impl Station {
         if let Some(view) = self.floor.poll_view() {
             self.view = view;
         }
-        let timeout = self.floor.poll_timeout().unwrap().as_micros() - self.clock_offset;
+        let timeout = self.floor.poll_timeout();
+        let timeout = timeout.map_or(Micros::MAX, |time| time.as_micros() - self.clock_offset);
         let media_time = self
-            .get_sending_grant(now)
+            .get_grant()
             .map_or(Micros::MAX, |_| self.next_media_time);
         self.wake_time = timeout.min(media_time).max(now).max(self.pause_end);
     }

@@ -4,22 +4,26 @@ use std::time::Duration;
 
 use bytes::BufMut;
 use lectern_types::Slot;
-use lectern_types::limits::{MAX_NAME_BYTES, SLOT_COUNT};
+use lectern_types::limits::MAX_NAME_BYTES;
 
 use super::{TableEntry, read_variant};
+use crate::field::{write_block, write_field};
 use crate::{ParseError, Reader};
 
 const MAX_U24: u128 = (1 << 24) - 1;
+const TABLE_ENTRY_FIELD: u8 = 1;
+/// The offered slot of a presenter that offers the role to nobody.
+const NO_SLOT: u8 = u8::MAX;
 
-/// Whether a holder has, or may soon have, a lease to send media.
+/// What a holder sends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum HolderPhase {
-    /// The holder has a lease.
+    /// All media.
     OnAir,
-    /// The lease has expired, and the echo of this packet counts towards a new one.
+    /// The blind stream. The echo of this packet counts towards a lease.
     Confirming,
-    /// The lease has expired and the holder receives nothing. The echo of this packet doesn't count.
-    Isolated,
+    /// The blind stream, while the holder receives nothing. The echo of this packet doesn't count.
+    Blind,
 }
 
 /// A holder's relation to the presenter role.
@@ -59,7 +63,7 @@ pub struct GrantDescription<'a> {
 /// A holder's periodic control packet.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Announcement<'a> {
-    /// The state of the sender's lease.
+    /// What the sender sends.
     pub phase: HolderPhase,
     /// The sender's grant.
     pub description: GrantDescription<'a>,
@@ -72,13 +76,15 @@ impl<'a> Announcement<'a> {
         const PHASES: [HolderPhase; 3] = [
             HolderPhase::OnAir,
             HolderPhase::Confirming,
-            HolderPhase::Isolated,
+            HolderPhase::Blind,
         ];
         let phase = read_variant(reader, &PHASES, "holder phase")?;
         let description = GrantDescription::read(reader)?;
         let mut table = Vec::new();
-        while !reader.is_empty() && table.len() < SLOT_COUNT - 1 {
-            table.push(TableEntry::read(reader)?);
+        while let Some((field_type, mut value)) = reader.read_field()? {
+            if field_type == TABLE_ENTRY_FIELD {
+                table.extend(TableEntry::read(&mut value)?);
+            }
         }
         Ok(Self {
             phase,
@@ -91,13 +97,14 @@ impl<'a> Announcement<'a> {
         body.put_u8(self.phase as u8);
         self.description.write(body);
         for entry in &self.table {
-            entry.write(body);
+            write_field(body, TABLE_ENTRY_FIELD, |value| entry.write(value));
         }
     }
 }
 
 impl<'a> GrantDescription<'a> {
     pub(super) fn read(reader: &mut Reader<'a>) -> Result<Self, ParseError> {
+        let reader = &mut reader.read_block()?;
         let verified_age = read_age(reader)?;
         let channel_delay = Duration::from_micros(reader.read_u24()?.into());
         let presenter_version = reader.read_u16()?;
@@ -117,12 +124,14 @@ impl<'a> GrantDescription<'a> {
     }
 
     pub(super) fn write(&self, body: &mut Vec<u8>) {
-        write_age(body, self.verified_age);
-        body.put_uint(self.channel_delay.as_micros().min(MAX_U24) as u64, 3);
-        body.put_u16(self.presenter_version);
-        self.presenter_state.write(body);
-        body.put_u8(self.name.len() as u8);
-        body.put_slice(self.name.as_bytes());
+        write_block(body, |body| {
+            write_age(body, self.verified_age);
+            body.put_uint(self.channel_delay.as_micros().min(MAX_U24) as u64, 3);
+            body.put_u16(self.presenter_version);
+            self.presenter_state.write(body);
+            body.put_u8(self.name.len() as u8);
+            body.put_slice(self.name.as_bytes());
+        });
     }
 }
 
@@ -133,13 +142,11 @@ impl PresenterState {
             1 => Self::Requesting {
                 priority: reader.read_u32()?,
             },
-            tag @ 2..=6 => Self::Presenting {
+            2 => Self::Presenting {
                 verified_age: read_age(reader)?,
-                offered_slot: tag
-                    .checked_sub(3)
-                    .map(|index| Slot::ALL[usize::from(index)]),
+                offered_slot: Slot::ALL.get(usize::from(reader.read_u8()?)).copied(),
             },
-            _ => return Err(ParseError::Invalid("presenter state")),
+            _ => return Err(ParseError::Unsupported("presenter state")),
         })
     }
 
@@ -154,8 +161,9 @@ impl PresenterState {
                 verified_age,
                 offered_slot,
             } => {
-                body.put_u8(offered_slot.map_or(2, |slot| 3 + u8::from(slot)));
+                body.put_u8(2);
                 write_age(body, verified_age);
+                body.put_u8(offered_slot.map_or(NO_SLOT, u8::from));
             }
         }
     }

@@ -45,7 +45,6 @@ impl Claim {
             seniority: reader.read_u16()?,
             tie_breaker: reader.read_u16()?,
         };
-        reader.finish()?;
         Ok(Self { stage, priority })
     }
 

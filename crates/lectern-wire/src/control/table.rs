@@ -5,15 +5,14 @@ use std::time::Duration;
 use bytes::BufMut;
 use lectern_types::Slot;
 
-use super::{GrantDescription, read_age, write_age};
+use super::GrantDescription;
+use crate::field::write_field;
 use crate::{ParseError, Reader};
 
-const SLOT_MASK: u8 = 0b11;
-const CERTAIN_FLAG: u8 = 1 << 2;
-const RELEASED_FLAG: u8 = 1 << 3;
-const GRANT_FLAG: u8 = 1 << 4;
-const POSSIBLE_WINNER_FLAG: u8 = 1 << 5;
-const ENTRY_MASK: u8 = SLOT_MASK | CERTAIN_FLAG | RELEASED_FLAG | GRANT_FLAG | POSSIBLE_WINNER_FLAG;
+const CERTAIN_FLAG: u8 = 1 << 0;
+const POSSIBLE_WINNER_FLAG: u8 = 1 << 1;
+const RELEASED_NONCE_FIELD: u8 = 1;
+const GRANT_FIELD: u8 = 2;
 
 /// Another station's grant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,39 +43,41 @@ pub struct TableEntry<'a> {
 }
 
 impl<'a> TableEntry<'a> {
-    pub(super) fn read(reader: &mut Reader<'a>) -> Result<Self, ParseError> {
-        let flags = reader.read_u8()?;
-        if flags & !ENTRY_MASK != 0 {
-            return Err(ParseError::Invalid("table entry flag"));
+    /// Returns `None` for a slot that this release does not have.
+    pub(super) fn read(reader: &mut Reader<'a>) -> Result<Option<Self>, ParseError> {
+        let [slot_index, flags] = reader.read_array()?;
+        let Some(&slot) = Slot::ALL.get(usize::from(slot_index)) else {
+            return Ok(None);
+        };
+        let mut entry = Self {
+            slot,
+            is_certain: flags & CERTAIN_FLAG != 0,
+            has_possible_winner: flags & POSSIBLE_WINNER_FLAG != 0,
+            released_nonce: None,
+            grant: None,
+        };
+        while let Some((field_type, mut value)) = reader.read_field()? {
+            match field_type {
+                RELEASED_NONCE_FIELD => entry.released_nonce = Some(value.read_u64()?),
+                GRANT_FIELD => entry.grant = Some(RelayedGrant::read(&mut value)?),
+                _ => {}
+            }
         }
-        let has_flag = |flag| flags & flag != 0;
-        Ok(Self {
-            slot: Slot::ALL[usize::from(flags & SLOT_MASK)],
-            is_certain: has_flag(CERTAIN_FLAG),
-            has_possible_winner: has_flag(POSSIBLE_WINNER_FLAG),
-            released_nonce: has_flag(RELEASED_FLAG)
-                .then(|| reader.read_u64())
-                .transpose()?,
-            grant: has_flag(GRANT_FLAG)
-                .then(|| RelayedGrant::read(reader))
-                .transpose()?,
-        })
+        Ok(Some(entry))
     }
 
     pub(super) fn write(&self, body: &mut Vec<u8>) {
         let select_flag = |is_set, flag| if is_set { flag } else { 0 };
+        body.put_u8(self.slot.into());
         body.put_u8(
-            u8::from(self.slot)
-                | select_flag(self.is_certain, CERTAIN_FLAG)
-                | select_flag(self.has_possible_winner, POSSIBLE_WINNER_FLAG)
-                | select_flag(self.released_nonce.is_some(), RELEASED_FLAG)
-                | select_flag(self.grant.is_some(), GRANT_FLAG),
+            select_flag(self.is_certain, CERTAIN_FLAG)
+                | select_flag(self.has_possible_winner, POSSIBLE_WINNER_FLAG),
         );
         if let Some(nonce) = self.released_nonce {
-            body.put_u64(nonce);
+            write_field(body, RELEASED_NONCE_FIELD, |value| value.put_u64(nonce));
         }
         if let Some(grant) = &self.grant {
-            grant.write(body);
+            write_field(body, GRANT_FIELD, |value| grant.write(value));
         }
     }
 }
@@ -97,4 +98,13 @@ impl<'a> RelayedGrant<'a> {
         write_age(body, self.verified_silence);
         self.description.write(body);
     }
+}
+
+/// Reads two bytes of milliseconds.
+fn read_age(reader: &mut Reader<'_>) -> Result<Duration, ParseError> {
+    Ok(Duration::from_millis(reader.read_u16()?.into()))
+}
+
+fn write_age(body: &mut Vec<u8>, age: Duration) {
+    body.put_u16(age.as_millis().try_into().unwrap_or(u16::MAX));
 }

@@ -48,18 +48,54 @@ fn largest_announcement_round_trips_and_fits_the_bus_log() {
     assert!(HEADER_BYTES + body.len() + TAG_BYTES <= 640);
 }
 
+/// Returns the bytes of the test vector `name` in the specification.
+fn load_test_vector(name: &str) -> Vec<u8> {
+    let specification = include_str!("../../../../docs/protocol-arbitration.md");
+    let (_, text) = specification.split_once(&format!("\n# {name}\n")).unwrap();
+    let lines = text.lines().take_while(|line| line.starts_with(' '));
+    let columns = lines.map(|line| line.split_once(';').unwrap().0.replace(' ', ""));
+    hex::decode(String::from_iter(columns)).unwrap()
+}
+
 #[test]
-fn age_report_round_trips_with_up_to_four_ages() {
-    let age = GrantAge {
-        grant: GrantId {
-            slot: Slot::ALL[2],
-            nonce: 7,
+fn bodies_match_the_test_vectors_of_the_specification() {
+    let claim = Claim {
+        stage: ClaimStage::Reservation,
+        priority: ClaimPriority {
+            seniority: 3,
+            tie_breaker: 0xbeef,
         },
-        last_packet_age: Duration::from_millis(4321),
     };
-    let report = Control::AgeReport(vec![age; 4]);
-    assert_eq!(Control::parse(&report.to_bytes()), Ok(report));
-    assert!(Control::parse(&Control::AgeReport(vec![age; 5]).to_bytes()).is_err());
+    assert_eq!(claim.to_bytes(), load_test_vector("claim"));
+    assert_eq!(Claim::parse(&load_test_vector("claim")), Ok(claim));
+    let Control::Announcement(mut announcement) = build_full_announcement("Gent") else {
+        unreachable!();
+    };
+    announcement.table.truncate(1);
+    let description = &mut announcement.table[0].grant.as_mut().unwrap().description;
+    description.presenter_state = PresenterState::Requesting { priority: 1 };
+    description.name = "Huy";
+    for (name, control) in [
+        ("release", Control::Release),
+        ("announcement", Control::Announcement(announcement)),
+    ] {
+        assert_eq!(control.to_bytes(), load_test_vector(name));
+        assert_eq!(Control::parse(&load_test_vector(name)), Ok(control));
+    }
+}
+
+#[test]
+fn extensions_of_a_later_release_are_skipped() {
+    let parse_vector = |name| Control::parse(&load_test_vector(name)).map(|body| body.to_bytes());
+    assert_eq!(
+        parse_vector("extended announcement"),
+        Ok(load_test_vector("the same without extensions"))
+    );
+    assert_eq!(Control::parse(&[0, 9, 1, 0]), Ok(Control::Release));
+    assert!(matches!(
+        Control::parse(&[9]),
+        Err(ParseError::Unsupported(_))
+    ));
 }
 
 #[test]
@@ -102,14 +138,15 @@ proptest! {
         *index.get_mut(&mut body) = value;
         body.truncate(length.map_or(usize::MAX, |length| length.index(body.len())));
         if let Ok(control) = Control::parse(&body) {
-            prop_assert_eq!(control.to_bytes(), body);
+            let canonical_body = control.to_bytes();
+            prop_assert_eq!(Control::parse(&canonical_body), Ok(control));
         }
     }
 
     #[test]
     fn claim_parses_only_if_well_formed(stage in 0..5u8, fields in prop::collection::vec(any::<u8>(), 0..7)) {
         let body = [&[stage], &fields[..]].concat();
-        let expected = (stage < 3 && fields.len() == 4).then(|| body.clone());
+        let expected = (stage < 3 && fields.len() >= 4).then(|| body[..5].to_vec());
         prop_assert_eq!(Claim::parse(&body).ok().map(|claim| claim.to_bytes()), expected);
     }
 }

@@ -1,34 +1,20 @@
-//! A pending floor request: reservation ALOHA, confirmed by echo.
+//! Who gets a free slot: reservation ALOHA, confirmed by echo.
 
-use std::time::Duration;
+mod backoff;
+mod probe;
 
 use lectern_types::limits::SLOT_COUNT;
 use lectern_types::{GrantId, LocalTime, Slot, WaitReason};
 use lectern_wire::PacketKind;
 use lectern_wire::control::{Claim, ClaimPriority, ClaimStage};
 
+use self::backoff::Backoff;
+use self::probe::Prober;
 use crate::ControlPacket;
-use crate::channel::Channel;
-use crate::echo::EchoRun;
-use crate::probe::Prober;
-use crate::queue::QueuePosition;
+use crate::lease::{Channel, Echo, EchoRun};
 use crate::random::Random;
-use crate::timing::{LONG_GAP, SHORT_GAP, SHORT_RUN};
-
-const RESERVATION_INTERVAL: Duration = Duration::from_millis(10);
-/// Random extra interval, so that two reservations don't collide repeatedly.
-const RESERVATION_JITTER: Duration = Duration::from_millis(4);
-/// A reservation that completes no echo run for this long is abandoned.
-const RESERVATION_TIMEOUT: Duration = Duration::from_millis(900);
-/// A holder's silence after which claimants contend, so that one is ready at the takeover time.
-const CLAIMABLE_SILENCE: Duration = Duration::from_secs(4);
-/// The same if every holder is silent: only a reservation's echoes can then verify the silence.
-const COLD_CLAIMABLE_SILENCE: Duration = Duration::from_secs(1);
-/// The extra backoff of a station with a lossy downlink. It hears any rival's reservation by then,
-/// and so does not block the slot with an attempt that is likely to fail.
-const LOSSY_DOWNLINK_DELAY: Duration = Duration::from_millis(900);
-/// How far a displaced rival's last reservation may trail this station's first echo.
-const WITHDRAWAL_MARGIN: Duration = Duration::from_millis(20);
+use crate::timer::Timer;
+use crate::timing::*;
 
 /// One claim on one slot.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -51,12 +37,12 @@ struct Attempt {
 impl Attempt {
     /// Returns whether a lower rival missed the bid and completed a run before it could hear the
     /// reservation, so recently that an uplink fade may still hide its win.
-    fn may_have_lost(&self, now: LocalTime) -> bool {
+    fn may_have_lost(&self, now: &Timer) -> bool {
         let times = self.first_echo_time.zip(self.rival_times);
         times.is_some_and(|(echo_time, (first_time, last_time))| {
             echo_time - first_time >= SHORT_RUN
-                && last_time - echo_time >= WITHDRAWAL_MARGIN
-                && now - last_time < LONG_GAP
+                && last_time - echo_time >= DELIVERY_SKEW
+                && now.is_within(LONG_GAP, last_time)
         })
     }
 }
@@ -78,16 +64,16 @@ enum Phase {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Request {
     phase: Phase,
-    queue: QueuePosition,
+    backoff: Backoff,
     /// The last grant seen in each slot, to count the grants that begin during the request.
     known_grants: [Option<GrantId>; SLOT_COUNT],
 }
 
 impl Request {
-    pub fn new(now: LocalTime, channel: &Channel, random: &mut Random) -> Self {
+    pub fn new(now: &Timer, channel: &Channel, random: &mut Random) -> Self {
         Self {
             phase: Phase::Blocked,
-            queue: QueuePosition::new(random),
+            backoff: Backoff::new(random),
             known_grants: list_grants(now, channel),
         }
     }
@@ -101,16 +87,6 @@ impl Request {
         }
     }
 
-    /// Returns the identity under which this station is sending reservations.
-    pub fn get_reserved_grant(&self) -> Option<GrantId> {
-        match &self.phase {
-            Phase::Claiming(attempt) if attempt.stage == ClaimStage::Reservation => {
-                Some(attempt.grant)
-            }
-            _ => None,
-        }
-    }
-
     /// Returns the identity of a reservation that has completed a run.
     pub fn get_confirmed_grant(&self) -> Option<GrantId> {
         match &self.phase {
@@ -119,56 +95,58 @@ impl Request {
         }
     }
 
-    pub fn get_wait_reason(&self, now: LocalTime, channel: &Channel) -> WaitReason {
+    pub fn get_wait_reason(&self, now: &Timer, channel: &Channel) -> WaitReason {
         match &self.phase {
             Phase::Probing(prober) if prober.is_echo_overdue(now) => WaitReason::NoEcho,
             _ if list_grants(now, channel).iter().all(Option::is_some) => WaitReason::AllSlotsHeld,
             Phase::Claiming(attempt) if attempt.run.has_lasted(SHORT_RUN) => WaitReason::Listening,
-            _ if self.queue.is_link_failing() => WaitReason::NoEcho,
+            _ if self.backoff.is_link_failing() => WaitReason::NoEcho,
             Phase::Blocked | Phase::Probing(_) => WaitReason::Listening,
             Phase::Backoff { .. } | Phase::Claiming(_) => WaitReason::Claiming,
         }
     }
 
-    /// Handles the echo of an own claim. Returns whether the station has won the slot.
+    /// Handles the echo of an own claim. Returns the run of reservations if it has won the slot.
     pub fn handle_echo(
         &mut self,
-        arrival_time: LocalTime,
+        arrival: &Timer,
+        echo: Echo,
         stage: ClaimStage,
         channel: &Channel,
         random: &mut Random,
-    ) -> bool {
+    ) -> Option<EchoRun> {
         if let Phase::Probing(_) = self.phase {
             // The probe was the first packet on a silent channel, so it serves as the bid.
-            self.start_attempt(arrival_time, channel, random);
+            self.start_attempt(arrival, channel, random);
         }
         let Phase::Claiming(attempt) = &mut self.phase else {
-            return false;
+            return None;
         };
         if attempt.stage == ClaimStage::Bid {
             attempt.stage = ClaimStage::Reservation;
-            attempt.next_send_time = Some(arrival_time);
-            attempt.deadline = arrival_time + channel.get_echo_timeout() + RESERVATION_TIMEOUT;
+            attempt.next_send_time = Some(arrival.time);
+            attempt.deadline = arrival.time + channel.get_echo_timeout() + CLAIM_TIMEOUT;
         }
         if stage != ClaimStage::Reservation {
-            return false;
+            return None;
         }
-        attempt.first_echo_time.get_or_insert(arrival_time);
-        attempt.run.add_echo(arrival_time);
+        attempt.first_echo_time.get_or_insert(arrival.time);
+        attempt.run.add_echo(echo);
         if !attempt.run.has_lasted(SHORT_RUN) {
-            return false;
+            return None;
         }
         attempt.is_confirmed = true;
-        attempt.deadline = arrival_time + RESERVATION_TIMEOUT;
-        arrival_time >= channel.get_slot(attempt.grant.slot).get_available_time()
-            && !attempt.may_have_lost(arrival_time)
+        attempt.deadline = arrival.time + CLAIM_TIMEOUT;
+        let available_time = channel.get_slot(attempt.grant.slot).get_available_time();
+        (!arrival.is_before(available_time) && !attempt.may_have_lost(arrival))
+            .then_some(attempt.run)
     }
 
     /// Handles another station's claim.
-    pub fn handle_claim(&mut self, arrival_time: LocalTime, grant: GrantId, claim: Claim) {
+    pub fn handle_claim(&mut self, arrival: &Timer, grant: GrantId, claim: Claim) {
         match claim.stage {
             ClaimStage::Probe => return,
-            ClaimStage::Bid => self.queue.handle_bid(arrival_time, claim.priority),
+            ClaimStage::Bid => self.backoff.handle_bid(arrival, claim.priority),
             ClaimStage::Reservation => {}
         }
         if let Phase::Claiming(attempt) = &mut self.phase
@@ -178,11 +156,11 @@ impl Request {
             if (claim.priority, grant.nonce) > (attempt.priority, attempt.grant.nonce) {
                 self.phase = Phase::Blocked;
             } else if claim.stage == ClaimStage::Reservation {
-                attempt.run = EchoRun::EMPTY;
+                attempt.run = EchoRun::default();
                 attempt
                     .rival_times
-                    .get_or_insert((arrival_time, arrival_time))
-                    .1 = arrival_time;
+                    .get_or_insert((arrival.time, arrival.time))
+                    .1 = arrival.time;
             }
         }
     }
@@ -195,27 +173,28 @@ impl Request {
     }
 
     /// Applies timeouts and changes of the channel.
-    pub fn update_phase(&mut self, now: LocalTime, channel: &Channel, random: &mut Random) {
+    pub fn update_phase(&mut self, now: &Timer, channel: &Channel, random: &mut Random) {
         self.count_new_grants(now, channel);
         if let Phase::Claiming(attempt) = &self.phase {
-            if now < attempt.deadline {
+            if now.is_before(attempt.deadline) {
                 return;
             }
-            self.queue.handle_failure();
+            self.backoff.handle_failure();
         }
-        let is_receiving = now - channel.last_arrival_time < LONG_GAP;
-        self.phase = match (&self.phase, is_receiving) {
+        self.phase = match (&self.phase, channel.is_receiving(now, LONG_GAP)) {
             _ if select_slot(now, channel).is_none() => Phase::Blocked,
             (Phase::Backoff { .. }, true) | (Phase::Probing(_), false) => return,
-            (_, false) => Phase::Probing(Prober::new(now, channel, random)),
+            (_, false) => Phase::Probing(Prober::new(now.time, channel, random)),
             (_, true) => {
                 // Directly after a gap, a slot in use may still look idle.
-                let mut start_time = now.max(channel.last_gap_end_time + SHORT_GAP);
-                if channel.loss.is_lossy(now) {
-                    start_time += LOSSY_DOWNLINK_DELAY;
+                let listening_end_time = channel.last_gap_end_time.map(|time| time + SHORT_GAP);
+                let mut start_time = now.time.max(listening_end_time.unwrap_or(now.time));
+                if channel.is_lossy {
+                    // The attempt is likely to fail, so any rival's goes first.
+                    start_time += CLAIM_TIMEOUT;
                 }
                 Phase::Backoff {
-                    end_time: start_time + random.draw_duration(self.queue.get_backoff_window()),
+                    end_time: start_time + random.draw_duration(self.backoff.get_backoff_window()),
                 }
             }
         };
@@ -225,7 +204,7 @@ impl Request {
         match &self.phase {
             Phase::Blocked => None,
             Phase::Probing(prober) => Some(prober.next_send_time),
-            Phase::Backoff { end_time } => Some(*end_time + self.queue.get_queue_delay()),
+            Phase::Backoff { end_time } => Some(*end_time + self.backoff.get_queue_delay()),
             Phase::Claiming(attempt) => attempt.next_send_time,
         }
     }
@@ -233,20 +212,20 @@ impl Request {
     /// Returns the claim that is due, if any. Call [`Self::update_phase`] first.
     pub fn poll_transmit(
         &mut self,
-        now: LocalTime,
+        now: &Timer,
         channel: &Channel,
         random: &mut Random,
     ) -> Option<ControlPacket> {
-        if now < self.get_next_send_time()? {
+        if now.is_before(self.get_next_send_time()?) {
             return None;
         }
         let (stage, priority) = match &mut self.phase {
             Phase::Blocked => return None,
             Phase::Probing(prober) => {
-                prober.schedule_next_probe(now, random);
+                prober.schedule_next_probe(now.time, random);
                 (
                     ClaimStage::Probe,
-                    self.queue.start_attempt(channel.loss.is_lossy(now)),
+                    self.backoff.start_attempt(channel.is_lossy),
                 )
             }
             Phase::Backoff { .. } => (ClaimStage::Bid, self.start_attempt(now, channel, random)?),
@@ -256,7 +235,7 @@ impl Request {
             }
             Phase::Claiming(attempt) => {
                 attempt.next_send_time =
-                    Some(now + RESERVATION_INTERVAL + random.draw_duration(RESERVATION_JITTER));
+                    Some(now.time + PACKET_INTERVAL / 2 + random.draw_dither());
                 (ClaimStage::Reservation, attempt.priority)
             }
         };
@@ -270,12 +249,12 @@ impl Request {
     /// Claims the best slot under a new nonce, if there is one, and returns the claim's priority.
     fn start_attempt(
         &mut self,
-        now: LocalTime,
+        now: &Timer,
         channel: &Channel,
         random: &mut Random,
     ) -> Option<ClaimPriority> {
         let slot = select_slot(now, channel)?;
-        let priority = self.queue.start_attempt(channel.loss.is_lossy(now));
+        let priority = self.backoff.start_attempt(channel.is_lossy);
         self.phase = Phase::Claiming(Attempt {
             grant: GrantId {
                 slot,
@@ -283,54 +262,52 @@ impl Request {
             },
             priority,
             stage: ClaimStage::Bid,
-            next_send_time: self.queue.needs_bid_copy().then_some(now),
+            next_send_time: self.backoff.needs_bid_copy().then_some(now.time),
             is_confirmed: false,
-            deadline: now + channel.get_echo_timeout() + self.queue.get_timeout_extension(),
-            run: EchoRun::EMPTY,
+            deadline: now.time + channel.get_echo_timeout() + self.backoff.get_timeout_extension(),
+            run: EchoRun::default(),
             first_echo_time: None,
             rival_times: None,
         });
         Some(priority)
     }
 
-    fn count_new_grants(&mut self, now: LocalTime, channel: &Channel) {
+    fn count_new_grants(&mut self, now: &Timer, channel: &Channel) {
         for (known_grant, grant) in self.known_grants.iter_mut().zip(list_grants(now, channel)) {
             if grant.is_some() && grant != *known_grant {
                 *known_grant = grant;
-                self.queue.handle_new_grant();
+                self.backoff.handle_new_grant();
             }
         }
     }
 }
 
-fn list_grants(now: LocalTime, channel: &Channel) -> [Option<GrantId>; SLOT_COUNT] {
-    Slot::ALL.map(|slot| Some(channel.get_slot(slot).get_live_grant(now)?.holder.grant))
+fn list_grants(now: &Timer, channel: &Channel) -> [Option<GrantId>; SLOT_COUNT] {
+    Slot::ALL.map(|slot| Some(channel.get_slot(slot).get_current_grant(now)?.holder.grant))
 }
 
 /// Returns the idle, uncontested slot that is available first.
-fn select_slot(now: LocalTime, channel: &Channel) -> Option<Slot> {
-    // A fade hides claims, so their age doesn't grow until the channel counts as silent.
-    let is_receiving = now - channel.last_arrival_time < LONG_GAP;
-    let observation_time = if is_receiving {
-        channel.last_arrival_time
-    } else {
-        now
-    };
-    let get_silence = |slot| now - channel.get_slot(slot).last_holder_packet_time;
-    let is_cold = Slot::ALL
+fn select_slot(now: &Timer, channel: &Channel) -> Option<Slot> {
+    let is_heard =
+        |slot, silence| now.is_within(silence, channel.get_slot(slot).last_holder_packet_time);
+    // If every holder is silent, only a reservation's echoes can verify that, so it starts early.
+    let is_cold = !Slot::ALL
         .into_iter()
-        .all(|slot| get_silence(slot) >= COLD_CLAIMABLE_SILENCE);
+        .any(|slot| is_heard(slot, TOLERATED_GAP));
+    // A fade hides claims, so their age doesn't grow until the channel counts as silent.
+    let fade_start = channel.last_arrival_time.map(Timer::new);
+    let fade_start = fade_start.filter(|_| channel.is_receiving(now, LONG_GAP));
+    let is_claimed = |slot| {
+        let claim_time = channel.get_slot(slot).uncertainty.last_claim_time;
+        let observation = fade_start.as_ref().unwrap_or(now);
+        observation.is_within(channel.get_echo_timeout(), claim_time)
+    };
     Slot::ALL
         .into_iter()
-        .filter(|&slot| is_cold || get_silence(slot) >= CLAIMABLE_SILENCE)
-        .filter(|&slot| {
-            observation_time - channel.get_slot(slot).last_claim_time >= channel.get_echo_timeout()
-        })
+        .filter(|&slot| (is_cold || !is_heard(slot, CLAIMABLE_SILENCE)) && !is_claimed(slot))
         .min_by_key(|&slot| {
             let record = channel.get_slot(slot);
-            (
-                record.get_available_time().max(now),
-                record.get_unreleased_grant().is_some(),
-            )
+            let available_time = record.get_available_time().max(Some(now.time));
+            (available_time, record.grant.is_some())
         })
 }

@@ -10,21 +10,19 @@ use lectern_types::{GrantId, LocalTime, Slot};
 use lectern_wire::WireTime;
 use rand::seq::SliceRandom;
 
-use crate::channel::Channel;
+use crate::lease::Channel;
 use crate::random::Random;
+use crate::timer::Timer;
+use crate::timing::{ALIGNED_PROBE_INTERVAL, PACKET_INTERVAL, UNALIGNED_PROBE_INTERVAL};
 
-/// The time between two windows that follow a holder's clock.
-const ALIGNED_PERIOD: Duration = Duration::from_millis(900);
-/// The same for a station that never heard a holder, each of whose windows does separate damage.
-/// It is the longest period with which a first speaker that loses one window is heard within 8 s.
-const UNALIGNED_PERIOD: Duration = Duration::from_millis(1700);
-/// Every window this soon after the first is used, since an echo in it still wins within 10 s.
-const INITIAL_DURATION: Duration = Duration::from_secs(4);
-/// The length of a probe window.
-const WINDOW: Duration = Duration::from_millis(40);
-/// The time without an echo after which the user is told so.
-const NO_ECHO_TIMEOUT: Duration = Duration::from_millis(2500);
-const MAX_BACKOFF: Duration = Duration::from_millis(7200);
+/// The number of aligned intervals without backoff. An echo in them still wins within 10 s.
+const INITIAL_ALIGNED_COUNT: u32 = 4;
+/// The same for unaligned intervals.
+const INITIAL_UNALIGNED_COUNT: u32 = 2;
+/// The longest backoff, in aligned intervals.
+const MAX_BACKOFF_COUNT: u32 = 8;
+/// The number of aligned intervals without an echo after which the user is told so.
+const NO_ECHO_COUNT: u32 = 3;
 
 /// The schedule of one series of probes.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -42,23 +40,21 @@ impl Prober {
     pub fn new(now: LocalTime, channel: &Channel, random: &mut Random) -> Self {
         let mut slots = Slot::ALL;
         slots.shuffle(&mut random.fork_generator());
-        slots.sort_by_key(|&slot| {
-            channel
-                .get_slot(slot)
-                .get_live_grant(channel.last_arrival_time)
-                .is_some()
-        });
+        if let Some(cut) = channel.last_arrival_time.map(Timer::new) {
+            slots.sort_by_key(|&slot| channel.get_slot(slot).get_current_grant(&cut).is_some());
+        }
         let clock_origin = channel.clock_reference.map(|(arrival_time, send_time)| {
             LocalTime::from_micros(arrival_time.as_micros() - send_time.micros_since(WireTime(0)))
         });
-        let first_window_time =
-            clock_origin.map_or(now, |origin| find_next_window(origin, ALIGNED_PERIOD, now));
+        let first_window_time = clock_origin.map_or(now, |origin| {
+            find_next_window(origin, ALIGNED_PROBE_INTERVAL, now)
+        });
         Self {
             grant: GrantId {
                 slot: slots[0],
                 nonce: random.draw_nonce(),
             },
-            next_send_time: first_window_time + random.draw_duration(WINDOW),
+            next_send_time: first_window_time + random.draw_duration(get_window_length()),
             clock_origin,
             is_copy_due: false,
             first_window_time,
@@ -69,38 +65,53 @@ impl Prober {
     pub fn schedule_next_probe(&mut self, now: LocalTime, random: &mut Random) {
         self.is_copy_due = self.clock_origin.is_none() && !self.is_copy_due;
         let elapsed = now - self.first_window_time;
+        let window = get_window_length();
         self.next_send_time = match self.clock_origin {
             Some(origin) => {
-                find_next_window(origin, get_aligned_interval(elapsed), now + WINDOW)
-                    + random.draw_duration(WINDOW)
+                find_next_window(origin, get_aligned_interval(elapsed), now + window)
+                    + random.draw_duration(window)
             }
             None if self.is_copy_due => now,
-            None if elapsed + UNALIGNED_PERIOD < INITIAL_DURATION => {
-                now + UNALIGNED_PERIOD - WINDOW / 2 + random.draw_duration(WINDOW)
+            None if elapsed + window < UNALIGNED_PROBE_INTERVAL * INITIAL_UNALIGNED_COUNT => {
+                now + UNALIGNED_PROBE_INTERVAL - window / 2 + random.draw_duration(window)
             }
             None => {
                 // The random half spreads out stations that asked at the same time.
-                let backoff = (elapsed / 4).clamp(INITIAL_DURATION / 2, MAX_BACKOFF);
+                let backoff = limit_backoff(elapsed / 4);
                 now + backoff + random.draw_duration(backoff)
             }
         };
     }
 
-    pub fn is_echo_overdue(&self, now: LocalTime) -> bool {
-        now - self.first_window_time >= NO_ECHO_TIMEOUT
+    pub fn is_echo_overdue(&self, now: &Timer) -> bool {
+        !now.is_within(
+            ALIGNED_PROBE_INTERVAL * NO_ECHO_COUNT,
+            self.first_window_time,
+        )
     }
+}
+
+fn get_window_length() -> Duration {
+    2 * PACKET_INTERVAL
+}
+
+fn limit_backoff(backoff: Duration) -> Duration {
+    backoff.clamp(
+        2 * ALIGNED_PROBE_INTERVAL,
+        MAX_BACKOFF_COUNT * ALIGNED_PROBE_INTERVAL,
+    )
 }
 
 /// Returns the time between the aligned windows that a station uses `elapsed` after its first.
 ///
-/// It is a power of two times [`ALIGNED_PERIOD`], so that stations with unequal intervals share windows.
+/// It is a power of two times the first, so that stations with unequal intervals share windows.
 fn get_aligned_interval(elapsed: Duration) -> Duration {
-    if elapsed + ALIGNED_PERIOD < INITIAL_DURATION {
-        return ALIGNED_PERIOD;
+    if elapsed < ALIGNED_PROBE_INTERVAL * INITIAL_ALIGNED_COUNT {
+        return ALIGNED_PROBE_INTERVAL;
     }
-    let backoff = (elapsed / 7).clamp(2 * ALIGNED_PERIOD, MAX_BACKOFF);
-    let period_count = backoff.as_micros().div_ceil(ALIGNED_PERIOD.as_micros()) as u32;
-    ALIGNED_PERIOD * period_count.next_power_of_two()
+    let backoff_micros = limit_backoff(elapsed / 7).as_micros();
+    let interval_count = backoff_micros.div_ceil(ALIGNED_PROBE_INTERVAL.as_micros()) as u32;
+    ALIGNED_PROBE_INTERVAL * interval_count.next_power_of_two()
 }
 
 /// Returns the first time from `earliest_time` on that is a whole number of periods from `origin`.

@@ -1,23 +1,14 @@
 //! The repetition of releases.
 
-use std::time::Duration;
-
 use lectern_types::{GrantId, LocalTime};
 use lectern_wire::PacketKind;
 use lectern_wire::control::Control;
 
+use super::Channel;
 use crate::ControlPacket;
-use crate::channel::Channel;
+use crate::timer::Timer;
+use crate::timing::{MEDIUM_GAP, PACKET_INTERVAL, RELEASE_DURATION, SHORT_GAP};
 
-/// How long a release repeats. A station must be silent 5 s after its user released the floor.
-/// An outage that hides every copy then excuses its receiver until the naming deadline.
-const REPEAT_DURATION: Duration = Duration::from_millis(4600);
-const REPEAT_INTERVAL: Duration = Duration::from_millis(70);
-/// The interval during the first [`REPEAT_INTERVAL`], so that one loss doesn't delay a successor.
-const INITIAL_INTERVAL: Duration = Duration::from_millis(20);
-/// The interval of all repetitions together while the station holds a slot. Its control share then
-/// has no room for more, and its table relays the releases.
-const HOLDING_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_RELEASE_COUNT: usize = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -57,27 +48,24 @@ impl Releases {
     /// Returns a release that is due. Only the first few may collide with another holder's media.
     pub fn poll_transmit(
         &mut self,
-        now: LocalTime,
+        now: &Timer,
         channel: &Channel,
         is_holding: bool,
     ) -> Option<ControlPacket> {
-        let is_throttled = is_holding && self.last_send_time > Some(now - HOLDING_INTERVAL);
+        // A holder's control share has no room for more, and its table relays the releases.
+        let is_throttled = is_holding && now.is_within(MEDIUM_GAP, self.last_send_time);
         self.releases
-            .retain(|release| now - release.start_time < REPEAT_DURATION);
+            .retain(|release| now.is_within(RELEASE_DURATION, release.start_time));
         for release in self
             .releases
             .iter_mut()
-            .filter(|release| now >= release.next_send_time)
+            .filter(|release| !now.is_before(release.next_send_time))
         {
-            let is_new = now - release.start_time < REPEAT_INTERVAL;
-            release.next_send_time = now
-                + if is_new {
-                    INITIAL_INTERVAL
-                } else {
-                    REPEAT_INTERVAL
-                };
-            if is_new || !(is_throttled || channel.get_slot(release.grant.slot).is_on_air(now)) {
-                self.last_send_time = Some(now);
+            // The first copies follow closely, so that one loss doesn't delay a successor.
+            let is_new = now.is_within(SHORT_GAP, release.start_time);
+            release.next_send_time = now.time + PACKET_INTERVAL * if is_new { 1 } else { 3 };
+            if is_new || !(is_throttled || channel.is_on_air(now, release.grant.slot)) {
+                self.last_send_time = Some(now.time);
                 return Some(ControlPacket {
                     grant: release.grant,
                     kind: PacketKind::Control,

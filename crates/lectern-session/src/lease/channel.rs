@@ -1,0 +1,158 @@
+//! What a station knows about the channel: its four slots, and the gaps in reception.
+
+use std::time::Duration;
+
+use lectern_types::limits::SLOT_COUNT;
+use lectern_types::{GrantId, LocalTime, Slot};
+use lectern_wire::control::{Announcement, Claim, TableEntry};
+use lectern_wire::{Header, WireTime};
+
+use super::{GrantRecord, SlotRecord};
+use crate::FollowedGrant;
+use crate::timer::Timer;
+use crate::timing::*;
+
+/// The bound on releases that the caller has not polled.
+const MAX_PENDING_RELEASE_COUNT: usize = 16;
+
+/// The state that every station keeps, whether or not it transmits.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Channel {
+    slots: [SlotRecord; SLOT_COUNT],
+    /// The arrival of the last packet in any slot.
+    pub last_arrival_time: Option<LocalTime>,
+    /// The end of the last gap of at least [`MEDIUM_GAP`].
+    pub last_gap_end_time: Option<LocalTime>,
+    /// Whether random loss takes more than half of the packets.
+    pub is_lossy: bool,
+    /// The channel delay that was last measured or announced.
+    pub delay: Option<Duration>,
+    /// The arrival and send time of the last announcement in the lowest slot in use.
+    pub clock_reference: Option<(LocalTime, WireTime)>,
+    /// Newly released grants, for the caller's replay filter.
+    pub pending_releases: Vec<GrantId>,
+}
+
+impl Channel {
+    pub fn get_slot(&self, slot: Slot) -> &SlotRecord {
+        &self.slots[slot.index()]
+    }
+
+    pub fn get_slot_mut(&mut self, slot: Slot) -> &mut SlotRecord {
+        &mut self.slots[slot.index()]
+    }
+
+    /// Returns the records of every slot except `own_slot`.
+    pub fn list_other_slots(&self, own_slot: Slot) -> impl Iterator<Item = &SlotRecord> {
+        let other_slots = Slot::ALL.into_iter().filter(move |&slot| slot != own_slot);
+        other_slots.map(|slot| self.get_slot(slot))
+    }
+
+    /// Returns the time after which a packet without an echo counts as lost.
+    pub fn get_echo_timeout(&self) -> Duration {
+        let delay = self.delay.unwrap_or(DEFAULT_CHANNEL_DELAY);
+        delay.min(MAX_CHANNEL_DELAY) + DELIVERY_JITTER
+    }
+
+    /// Returns whether the current reception gap is shorter than `gap`.
+    pub fn is_receiving(&self, now: &Timer, gap: Duration) -> bool {
+        now.is_within(gap, self.last_arrival_time)
+    }
+
+    /// Records a packet as proof that the downlink works. Returns `arrival_time`, made monotonic.
+    pub fn handle_arrival(&mut self, arrival_time: LocalTime) -> LocalTime {
+        // Start-up counts as the end of a long gap.
+        let start_time = self.last_arrival_time.unwrap_or(arrival_time - LONG_GAP);
+        let gap = arrival_time - start_time;
+        if gap >= SHORT_GAP {
+            let (start, echo_timeout) = (Timer::new(start_time), self.get_echo_timeout());
+            for record in &mut self.slots {
+                record.handle_gap(&start, arrival_time, echo_timeout);
+            }
+        }
+        if gap >= MEDIUM_GAP {
+            self.last_gap_end_time = Some(arrival_time);
+        }
+        *self.last_arrival_time.insert(arrival_time.max(start_time))
+    }
+
+    /// Records another station's claim on `claimed_slot`.
+    pub fn handle_claim(&mut self, arrival: &Timer, claimed_slot: Slot, claim: Claim) {
+        for (slot, record) in Slot::ALL.into_iter().zip(&mut self.slots) {
+            let is_in_slot = slot == claimed_slot;
+            record.uncertainty.handle_claim(arrival, claim, is_in_slot);
+        }
+    }
+
+    pub fn handle_announcement(
+        &mut self,
+        arrival: &Timer,
+        header: &Header,
+        announcement: &Announcement<'_>,
+    ) {
+        let slot = header.grant.slot;
+        let record = self.get_slot_mut(slot);
+        let Some(send_time) = record.handle_announcement(arrival, header, announcement) else {
+            return;
+        };
+        self.delay = Some(announcement.description.channel_delay);
+        let mut lower_slots = Slot::ALL[..slot.index()].iter();
+        if !lower_slots.any(|&slot| self.is_on_air(arrival, slot)) {
+            self.clock_reference = Some((arrival.time, header.send_time));
+        }
+        for entry in &announcement.table {
+            let slot = entry.slot;
+            if let Some(nonce) = entry.released_nonce {
+                self.handle_release(arrival.time, GrantId { slot, nonce });
+            }
+            self.get_slot_mut(slot)
+                .merge_table_entry(arrival, send_time, entry);
+        }
+    }
+
+    pub fn handle_release(&mut self, arrival_time: LocalTime, grant: GrantId) {
+        let is_new = self
+            .get_slot_mut(grant.slot)
+            .handle_release(arrival_time, grant.nonce);
+        if is_new && self.pending_releases.len() < MAX_PENDING_RELEASE_COUNT {
+            self.pending_releases.push(grant);
+        }
+    }
+
+    /// Returns whether the recorded holder of `slot` is sending all media.
+    pub fn is_on_air(&self, now: &Timer, slot: Slot) -> bool {
+        let grant = self.get_slot(slot).grant.as_ref();
+        grant.is_some_and(|grant| now.is_within(MEDIUM_GAP, grant.last_on_air_time))
+    }
+
+    /// Returns the only grant in `slot` whose packet that arrived last may be output.
+    pub fn get_followed_grant(&self, now: &Timer, slot: Slot) -> Option<FollowedGrant> {
+        let record = self.get_slot(slot).get_current_grant(now)?;
+        (self.last_arrival_time >= record.hold_down_end_time).then_some(FollowedGrant {
+            grant: record.holder.grant,
+            channel_delay: record.channel_delay,
+        })
+    }
+
+    /// Returns the valid presenter among the current grants other than `own_grant`.
+    pub fn find_presenter(&self, now: &Timer, own_grant: Option<GrantId>) -> Option<&GrantRecord> {
+        let grants = self.slots.iter();
+        grants
+            .filter_map(|record| record.get_current_grant(now))
+            .filter(|grant| grant.presenter_verified_time.is_some())
+            .filter(|grant| Some(grant.holder.grant) != own_grant)
+            .max_by_key(|grant| (grant.is_protected(now), grant.presenter_verified_time))
+    }
+
+    /// Returns the table that the holder of `own_slot` relays.
+    pub fn build_table(&self, now: &Timer, own_slot: Slot) -> Vec<TableEntry<'_>> {
+        let is_receiving = self.is_receiving(now, SHORT_GAP);
+        let other_slots = Slot::ALL.into_iter().filter(|&slot| slot != own_slot);
+        other_slots
+            .map(|slot| {
+                self.get_slot(slot)
+                    .to_table_entry(now, slot, is_receiving, self.last_gap_end_time)
+            })
+            .collect()
+    }
+}

@@ -1,0 +1,234 @@
+//! A held slot: the lease that echoes renew, and the announcement schedule.
+
+use lectern_types::{GrantId, LocalTime};
+use lectern_wire::control::HolderPhase;
+
+use super::{Channel, Echo, EchoRun};
+use crate::random::Random;
+use crate::timer::Timer;
+use crate::timing::*;
+
+/// Other stations' control packets without an echo among them that no rate of random loss explains.
+const UPLINK_CUT_PACKET_COUNT: u32 = 100;
+/// The size of an announcement with an empty name, with its IP and UDP headers.
+const BASE_ANNOUNCEMENT_BYTES: u32 = 84;
+/// The size of an announcement that is sent once per [`PACKET_INTERVAL`].
+const NOMINAL_ANNOUNCEMENT_BYTES: u32 = 92;
+
+/// The state of a station from winning a slot until releasing or losing it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct HolderState {
+    pub grant: GrantId,
+    /// The last renewal of the lease, at which the grant had no successor.
+    pub verified_time: LocalTime,
+    pub next_send_time: LocalTime,
+    win_time: LocalTime,
+    /// Whether another holder transmitted in the slot at about the time of the win.
+    has_predecessor: bool,
+    /// The current run of all echoes, which continues the reservation's.
+    short_run: EchoRun,
+    /// The current run without reservations, which don't make other stations wait for a lease.
+    holder_run: EchoRun,
+    /// No other station has a lease on the slot before this time.
+    lease_end_time: LocalTime,
+    /// From when echoes permit all media even without a lease. A rival's packet clears it.
+    full_rate_start_time: Option<LocalTime>,
+    /// When the short or medium lease of another holder that was heard in the slot has expired.
+    rival_lease_end_time: Option<LocalTime>,
+    last_echo_time: LocalTime,
+    /// Other stations' claim and control packets since the last echo.
+    other_packet_count: u32,
+    last_send_time: LocalTime,
+    last_table_time: Option<LocalTime>,
+}
+
+impl HolderState {
+    /// Starts to hold the slot that the reservations of `run` won with `echo`.
+    pub fn new(grant: GrantId, run: EchoRun, echo: Echo) -> Self {
+        let win_time = echo.nominal_time;
+        Self {
+            grant,
+            verified_time: win_time,
+            next_send_time: win_time,
+            win_time,
+            has_predecessor: false,
+            short_run: run,
+            holder_run: EchoRun::default(),
+            lease_end_time: win_time + SHORT_LEASE,
+            full_rate_start_time: Some(win_time),
+            rival_lease_end_time: None,
+            last_echo_time: win_time,
+            other_packet_count: 0,
+            last_send_time: win_time,
+            last_table_time: None,
+        }
+    }
+
+    pub fn has_lease(&self, now: &Timer) -> bool {
+        now.is_before(self.lease_end_time)
+    }
+
+    /// Returns whether the holder has a lease that it renewed recently.
+    pub fn has_fresh_lease(&self, now: &Timer) -> bool {
+        self.has_lease(now) && now.is_within(MEDIUM_LEASE, self.verified_time)
+    }
+
+    /// Returns whether the holder may send all media. Otherwise it sends the blind stream.
+    pub fn is_on_air(&self, now: &Timer) -> bool {
+        self.has_fresh_lease(now)
+            || (self
+                .full_rate_start_time
+                .is_some_and(|time| !now.is_before(time))
+                && now.is_within(LONG_LEASE, self.last_echo_time))
+    }
+
+    pub fn get_phase(&self, now: &Timer, channel: &Channel) -> HolderPhase {
+        if self.is_on_air(now) {
+            HolderPhase::OnAir
+        } else if channel.is_receiving(now, LONG_GAP) {
+            HolderPhase::Confirming
+        } else {
+            HolderPhase::Blind
+        }
+    }
+
+    /// Handles the echo of a reservation that was sent before the slot was won.
+    pub fn handle_reservation_echo(&mut self, echo: Echo, channel: &Channel) {
+        self.record_echo(echo);
+        self.short_run.add_echo(echo);
+        self.holder_run = EchoRun::default();
+        self.renew_lease(echo, channel);
+    }
+
+    /// Handles the echo of an announcement in `phase`, or of a media or state packet.
+    pub fn handle_echo(&mut self, echo: Echo, phase: Option<HolderPhase>, channel: &Channel) {
+        self.record_echo(echo);
+        // A rival learns of a run from its announcements, and blind ones are too sparse for that.
+        let is_in_run = match phase {
+            Some(phase) => phase != HolderPhase::Blind,
+            None => self.short_run.is_continued_by(echo),
+        };
+        if is_in_run {
+            self.short_run.add_echo(echo);
+            self.holder_run.add_echo(echo);
+            self.renew_lease(echo, channel);
+        }
+    }
+
+    /// Counts another station's claim or control packet, in any slot.
+    pub fn count_other_packet(&mut self) {
+        self.other_packet_count = self.other_packet_count.saturating_add(1);
+    }
+
+    /// Handles another station's reservation in this slot.
+    pub fn handle_rival_reservation(&mut self, arrival: &Timer) {
+        if !self.has_fresh_lease(arrival) {
+            self.discard_echoes();
+        }
+    }
+
+    /// Handles another holder's packet in this slot. `phase` is that of an announcement.
+    pub fn handle_rival_packet(&mut self, arrival: &Timer, phase: Option<HolderPhase>) {
+        // The rival's grant may be established by now, while this one cannot be.
+        self.has_predecessor |= arrival.is_within(MEDIUM_RUN, self.win_time);
+        let may_have_lease = match phase {
+            Some(HolderPhase::OnAir) => true,
+            Some(HolderPhase::Confirming) => !self.has_fresh_lease(arrival),
+            Some(HolderPhase::Blind) | None => false,
+        };
+        if may_have_lease {
+            self.rival_lease_end_time = Some(arrival.time + MEDIUM_WAIT);
+            self.discard_echoes();
+        }
+    }
+
+    /// Returns whether the downlink works, yet has carried no echo for [`LONG_WAIT`].
+    pub fn is_unheard(&self, now: &Timer) -> bool {
+        self.other_packet_count >= UPLINK_CUT_PACKET_COUNT
+            && !now.is_within(LONG_WAIT, self.last_echo_time)
+    }
+
+    /// Returns whether the slot has a valid other holder, or this station knows that its own
+    /// silence allowed one.
+    pub fn has_lost_grant(&self, now: &Timer, channel: &Channel) -> bool {
+        let rival = channel.get_slot(self.grant.slot).get_protected_grant(now);
+        // In a tie both yield, so that the slot never keeps two holders.
+        let has_successor = rival.is_some_and(|rival| {
+            rival.holder.grant != self.grant
+                && (rival.verified_time + DELIVERY_SKEW > self.verified_time
+                    || self.is_unheard(now))
+        });
+        let is_uplink_cut = self.is_unheard(now)
+            && !now.is_within(GRANT_TIMEOUT, self.last_echo_time)
+            && channel.last_arrival_time
+                >= self
+                    .get_reception_start(channel)
+                    .map(|time| time + LONG_WAIT);
+        // A successor may have started and fallen silent, and its packets may have overflowed the socket.
+        let was_paused = !now.is_within(LONG_LEASE, self.last_send_time);
+        self.has_predecessor || has_successor || is_uplink_cut || was_paused
+    }
+
+    /// Records an announcement in `phase`. Returns whether it must carry the table.
+    pub fn schedule_announcement(
+        &mut self,
+        now: &Timer,
+        phase: HolderPhase,
+        name: &str,
+        random: &mut Random,
+    ) -> bool {
+        let size = BASE_ANNOUNCEMENT_BYTES + name.len() as u32;
+        let interval = match phase {
+            HolderPhase::Blind => SLOW_INTERVAL,
+            _ => PACKET_INTERVAL * size / NOMINAL_ANNOUNCEMENT_BYTES,
+        };
+        self.last_send_time = now.time;
+        self.next_send_time = now.time + interval + random.draw_dither();
+        let is_table_due =
+            phase != HolderPhase::Blind && !now.is_within(2 * SLOW_INTERVAL, self.last_table_time);
+        if is_table_due {
+            self.last_table_time = Some(now.time);
+        }
+        is_table_due
+    }
+
+    /// Returns since when the station has received without an echo and without a medium gap.
+    fn get_reception_start(&self, channel: &Channel) -> Option<LocalTime> {
+        channel.last_gap_end_time.max(Some(self.last_echo_time))
+    }
+
+    fn record_echo(&mut self, echo: Echo) {
+        if echo.nominal_time - self.last_echo_time >= LONG_LEASE {
+            self.full_rate_start_time = None;
+        }
+        self.full_rate_start_time
+            .get_or_insert(echo.nominal_time + RECOVERY_WAIT);
+        self.last_echo_time = self.last_echo_time.max(echo.nominal_time);
+        self.other_packet_count = 0;
+    }
+
+    fn discard_echoes(&mut self) {
+        self.full_rate_start_time = None;
+        self.short_run = EchoRun::default();
+        self.holder_run = EchoRun::default();
+    }
+
+    fn renew_lease(&mut self, echo: Echo, channel: &Channel) {
+        let arrival = &Timer::new(echo.nominal_time);
+        // A gap that ended within the lease cannot have hidden a successor.
+        let has_no_successor = channel.last_gap_end_time <= Some(self.lease_end_time)
+            || channel.get_slot(self.grant.slot).is_certain(arrival);
+        let may_rival_have_lease =
+            !self.has_lease(arrival) && arrival.is_before(self.rival_lease_end_time);
+        if !self.short_run.has_lasted(SHORT_RUN) || !has_no_successor || may_rival_have_lease {
+            return;
+        }
+        let lease = [(LONG_RUN, LONG_LEASE), (MEDIUM_RUN, MEDIUM_LEASE)]
+            .into_iter()
+            .find_map(|(run, lease)| self.holder_run.has_lasted(run).then_some(lease));
+        let end_time = arrival.time + lease.unwrap_or(SHORT_LEASE);
+        self.lease_end_time = self.lease_end_time.max(end_time);
+        self.verified_time = self.verified_time.max(arrival.time);
+        self.full_rate_start_time = Some(self.win_time);
+    }
+}

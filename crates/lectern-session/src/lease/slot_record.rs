@@ -1,0 +1,296 @@
+//! What a station knows about one slot.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use lectern_types::{GrantId, LocalTime, Slot};
+use lectern_wire::Header;
+use lectern_wire::control::{
+    Announcement, GrantDescription, HolderPhase, RelayedGrant, TableEntry,
+};
+
+use super::GrantRecord;
+use super::uncertainty::Uncertainty;
+use crate::timer::Timer;
+use crate::timing::*;
+
+/// The number of released grants that no table or reordered packet can restore.
+const RELEASED_NONCE_COUNT: usize = 16;
+
+/// The grant, the releases and the uncertainty of one slot. All times are arrival times.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct SlotRecord {
+    /// The valid grant, until its release. It stays after it has timed out.
+    pub grant: Option<GrantRecord>,
+    pub uncertainty: Uncertainty,
+    /// The last packet of any unreleased grant.
+    pub last_holder_packet_time: Option<LocalTime>,
+    /// The last packet of an unreleased grant other than `grant`.
+    last_rival_time: Option<LocalTime>,
+    /// Released grants, newest first.
+    released_nonces: VecDeque<u64>,
+    last_release_time: Option<LocalTime>,
+    /// The last time at which this station could have missed a win that a table reports as possible.
+    relayed_win_time: Option<LocalTime>,
+}
+
+impl SlotRecord {
+    pub fn get_current_grant(&self, now: &Timer) -> Option<&GrantRecord> {
+        self.grant.as_ref().filter(|grant| grant.is_current(now))
+    }
+
+    pub fn get_protected_grant(&self, now: &Timer) -> Option<&GrantRecord> {
+        self.grant.as_ref().filter(|grant| grant.is_protected(now))
+    }
+
+    /// Returns whether the station can exclude a grant or lease that it has no record of.
+    pub fn is_certain(&self, now: &Timer) -> bool {
+        !now.is_before(self.uncertainty.get_end_time())
+    }
+
+    /// Returns the earliest time at which a claimant may win the slot, if anything delays that.
+    pub fn get_available_time(&self) -> Option<LocalTime> {
+        let silence_start_time = self.grant.as_ref().map(|grant| grant.silence_start_time);
+        let takeover_time = silence_start_time.map(|time| time + LONG_WAIT);
+        takeover_time.max(self.uncertainty.get_end_time())
+    }
+
+    pub fn is_released(&self, nonce: u64) -> bool {
+        self.released_nonces.contains(&nonce)
+    }
+
+    /// Returns whether this station or a relaying holder has reason to expect an unrecorded grant.
+    pub fn has_possible_winner(&self, now: &Timer) -> bool {
+        self.has_heard_possible_winner(now) || now.is_within(LONG_WAIT, self.relayed_win_time)
+    }
+
+    /// Returns whether a reservation or an unrecorded grant fell silent recently, without a release.
+    /// Random loss may have hidden the only announcement of that grant.
+    fn has_heard_possible_winner(&self, now: &Timer) -> bool {
+        let reservation_time = self.uncertainty.last_reservation_time;
+        let packet_time = reservation_time.max(self.last_holder_packet_time);
+        packet_time > self.last_release_time && now.is_within(LONG_WAIT, packet_time)
+    }
+
+    /// Accounts for an interval of at least [`SHORT_GAP`] with no packet in any slot.
+    pub fn handle_gap(&mut self, start: &Timer, end_time: LocalTime, echo_timeout: Duration) {
+        self.uncertainty.handle_gap(start, end_time, echo_timeout);
+        if let Some(grant) = &mut self.grant {
+            // Short gaps may recur without end, so only medium ones add up.
+            let activity_time = if end_time - start.time >= MEDIUM_GAP {
+                grant.silence_start_time
+            } else {
+                grant.last_packet_time
+            };
+            if start.is_within(MEDIUM_GAP, activity_time) {
+                grant.silence_start_time = end_time.min(start.time + LONG_GAP);
+            }
+        }
+    }
+
+    /// Records any packet of an unreleased grant other than a claim.
+    pub fn handle_holder_packet(&mut self, arrival: &Timer, nonce: u64) {
+        self.last_holder_packet_time = Some(arrival.time);
+        let Some(grant) = self.grant.as_mut().filter(|grant| grant.has_nonce(nonce)) else {
+            self.last_rival_time = Some(arrival.time);
+            return self.uncertainty.add_cause(arrival.time, LONG_WAIT);
+        };
+        let previous_time = grant.last_direct_time.replace(arrival.time);
+        if !arrival.is_within(MEDIUM_GAP, previous_time) {
+            let may_have_successor = !arrival.is_within(SILENCE_LIMIT, previous_time);
+            let was_held_down = previous_time < grant.hold_down_end_time;
+            if may_have_successor
+                || was_held_down
+                || arrival.is_within(LONG_GAP, self.last_rival_time)
+            {
+                grant.hold_down_end_time = Some(arrival.time + MEDIUM_RUN);
+            }
+        }
+        grant.last_packet_time = arrival.time;
+        grant.silence_start_time = arrival.time;
+    }
+
+    /// Records what the holder of an unreleased grant says about itself. If that grant is the valid
+    /// one, returns when the announcement was sent.
+    pub fn handle_announcement(
+        &mut self,
+        arrival: &Timer,
+        header: &Header,
+        announcement: &Announcement<'_>,
+    ) -> Option<LocalTime> {
+        let description = &announcement.description;
+        let earliest_missed_time = self.is_certain(arrival).then(|| arrival.time - MEDIUM_GAP);
+        let send_time = arrival.time - description.channel_delay;
+        self.adopt_grant(arrival, header.grant, description, send_time, arrival.time);
+        let nonce = header.grant.nonce;
+        self.handle_holder_packet(arrival, nonce);
+        let grant = self.grant.as_mut().filter(|grant| grant.has_nonce(nonce))?;
+        let nominal_time = grant
+            .delay_filter
+            .add_packet(header.send_time, arrival.time);
+        let send_time = nominal_time - description.channel_delay;
+        let version_lead = grant.compare_version(description);
+        let is_reordered =
+            version_lead < 0 && arrival.is_within(SHORT_GAP, grant.last_announcement_time);
+        if !is_reordered {
+            if version_lead != 0
+                || grant
+                    .last_announcement_time
+                    .max(grant.last_relay_time)
+                    .is_none()
+            {
+                grant.earliest_version_time =
+                    grant.last_announcement_time.max(earliest_missed_time);
+            }
+            grant.set_description(description, send_time);
+            grant.last_announcement_time = Some(arrival.time);
+        }
+        if announcement.phase == HolderPhase::OnAir {
+            grant.last_on_air_time = Some(arrival.time);
+            if description.verified_age < MEDIUM_LEASE {
+                self.uncertainty.clear_causes();
+                if !arrival.is_within(LONG_GAP, self.last_rival_time) {
+                    grant.hold_down_end_time = None;
+                }
+            }
+        }
+        Some(send_time)
+    }
+
+    /// Records the grant that this station has won.
+    pub fn handle_win(&mut self, mut grant: GrantRecord) {
+        grant.last_direct_time = Some(grant.last_packet_time);
+        self.grant = Some(grant);
+    }
+
+    /// Ends the grant with `nonce`. Returns whether the release was new to this station.
+    pub fn handle_release(&mut self, arrival_time: LocalTime, nonce: u64) -> bool {
+        if self.is_released(nonce) {
+            return false;
+        }
+        self.released_nonces.truncate(RELEASED_NONCE_COUNT - 1);
+        self.released_nonces.push_front(nonce);
+        self.last_release_time = Some(arrival_time);
+        self.remove_grant_if(|grant| grant.has_nonce(nonce));
+        true
+    }
+
+    /// Merges another holder's record, sent at `send_time`, except for its release.
+    pub fn merge_table_entry(
+        &mut self,
+        arrival: &Timer,
+        send_time: LocalTime,
+        entry: &TableEntry<'_>,
+    ) {
+        let cause_time = self.uncertainty.cause_time;
+        if entry.has_possible_winner {
+            self.relayed_win_time = cause_time;
+        }
+        let covers_cause = cause_time.is_none_or(|time| send_time - time >= SHORT_GAP);
+        if entry.is_certain && covers_cause && !self.is_certain(arrival) {
+            self.uncertainty.clear_causes();
+            self.remove_grant_if(|grant| {
+                Some(grant.last_packet_time).max(grant.last_relay_time) < cause_time
+                    && entry
+                        .grant
+                        .is_none_or(|relayed| !grant.has_nonce(relayed.nonce))
+            });
+        }
+        if let Some(relayed) = &entry.grant
+            && !self.is_released(relayed.nonce)
+        {
+            // The skew makes each relay older, so that a relay loop never extends a grant.
+            self.merge_relayed_grant(arrival, send_time - DELIVERY_SKEW, entry.slot, relayed);
+        }
+    }
+
+    /// Returns the record to relay. `is_receiving` tells whether a packet has just arrived.
+    pub fn to_table_entry(
+        &self,
+        now: &Timer,
+        slot: Slot,
+        is_receiving: bool,
+        last_gap_end_time: Option<LocalTime>,
+    ) -> TableEntry<'_> {
+        let grant = self.get_current_grant(now);
+        let has_possible_winner = grant.is_none() && self.has_heard_possible_winner(now);
+        // Relaying a relayed possible winner could keep it alive in a loop.
+        let has_relayed_winner = grant.is_none()
+            && !has_possible_winner
+            && self.has_possible_winner(now)
+            && self.relayed_win_time > self.last_release_time;
+        let released_nonce = self.released_nonces.front().copied();
+        let is_certain = is_receiving && self.is_certain(now) && !has_relayed_winner;
+        // If a gap hid later packets, the age would make a new station time the grant out early.
+        let grant = grant.filter(|grant| {
+            is_certain || (is_receiving && last_gap_end_time <= Some(grant.last_packet_time))
+        });
+        TableEntry {
+            slot,
+            is_certain,
+            has_possible_winner,
+            released_nonce: released_nonce
+                .filter(|_| now.is_within(GRANT_TIMEOUT, self.last_release_time)),
+            grant: grant.map(|grant| grant.to_relayed_grant(now.time)),
+        }
+    }
+
+    fn merge_relayed_grant(
+        &mut self,
+        arrival: &Timer,
+        send_time: LocalTime,
+        slot: Slot,
+        relayed: &RelayedGrant<'_>,
+    ) {
+        let (nonce, description) = (relayed.nonce, &relayed.description);
+        let last_packet_time = send_time - relayed.last_packet_age;
+        let timeout = match self.get_current_grant(arrival) {
+            Some(grant) if !grant.has_nonce(nonce) => LONG_WAIT,
+            _ => GRANT_TIMEOUT,
+        };
+        if !arrival.is_within(timeout, last_packet_time) {
+            return;
+        }
+        let grant = GrantId { slot, nonce };
+        self.adopt_grant(arrival, grant, description, send_time, last_packet_time);
+        let Some(grant) = self.grant.as_mut().filter(|grant| grant.has_nonce(nonce)) else {
+            return;
+        };
+        if (grant.compare_version(description), last_packet_time) > (0, grant.last_packet_time) {
+            grant.set_description(description, send_time);
+        }
+        grant.last_relay_time = Some(arrival.time);
+        grant.last_packet_time = grant.last_packet_time.max(last_packet_time);
+        grant.silence_start_time = grant
+            .silence_start_time
+            .max(send_time - relayed.verified_silence);
+        self.last_holder_packet_time = self.last_holder_packet_time.max(Some(last_packet_time));
+    }
+
+    /// Records a described grant, unless the recorded one is protected and was verified later.
+    fn adopt_grant(
+        &mut self,
+        arrival: &Timer,
+        grant: GrantId,
+        description: &GrantDescription<'_>,
+        send_time: LocalTime,
+        last_packet_time: LocalTime,
+    ) {
+        let verified_time = send_time - description.verified_age;
+        if self.grant.as_ref().is_some_and(|recorded| {
+            recorded.holder.grant == grant
+                || (recorded.is_protected(arrival) && recorded.verified_time >= verified_time)
+        }) {
+            return;
+        }
+        let record = GrantRecord::new(grant, description, send_time, last_packet_time);
+        let previous_grant = self.grant.replace(record);
+        self.last_rival_time = previous_grant.and_then(|grant| grant.last_direct_time);
+    }
+
+    fn remove_grant_if(&mut self, predicate: impl FnOnce(&mut GrantRecord) -> bool) {
+        if self.grant.take_if(predicate).is_some() {
+            self.last_holder_packet_time = None;
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! The grants and leases of one slot that a station may have missed.
+
+use std::time::Duration;
+
+use lectern_types::LocalTime;
+use lectern_wire::control::{Claim, ClaimStage};
+
+use crate::timer::Timer;
+use crate::timing::{LONG_GAP, LONG_WAIT, MEDIUM_GAP, MEDIUM_WAIT, SHORT_GAP, SHORT_RUN};
+
+/// Why and until when a slot is uncertain. All times are arrival times.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Uncertainty {
+    /// The last time at which an unrecorded holder may have transmitted.
+    pub cause_time: Option<LocalTime>,
+    /// When the lease or grant of such a holder has expired.
+    end_time: Option<LocalTime>,
+    /// The end of a gap in which a claimant may have won, until a later claim shows that it did not.
+    hidden_win_time: Option<LocalTime>,
+    /// The tie breaker of that claimant, if it was reserving.
+    hidden_reserver: Option<u16>,
+    /// The tie breaker of another station's last bid or reservation, if that was a reservation.
+    last_reserver: Option<u16>,
+    /// Another station's last bid or reservation.
+    pub last_claim_time: Option<LocalTime>,
+    pub last_reservation_time: Option<LocalTime>,
+}
+
+impl Uncertainty {
+    /// Returns when the station can exclude a grant or lease that it has no record of.
+    pub fn get_end_time(&self) -> Option<LocalTime> {
+        self.end_time
+            .max(self.hidden_win_time.map(|time| time + LONG_WAIT))
+    }
+
+    pub fn add_cause(&mut self, cause_time: LocalTime, wait: Duration) {
+        self.cause_time = Some(cause_time);
+        self.end_time = self.end_time.max(Some(cause_time + wait));
+    }
+
+    pub fn clear_causes(&mut self) {
+        self.end_time = None;
+        self.hidden_win_time = None;
+    }
+
+    /// Accounts for an interval of at least [`SHORT_GAP`] with no packet in any slot.
+    pub fn handle_gap(&mut self, start: &Timer, end_time: LocalTime, echo_timeout: Duration) {
+        let gap = end_time - start.time;
+        if start.is_within(SHORT_GAP, self.last_reservation_time)
+            || (gap >= MEDIUM_GAP
+                && start.is_within(echo_timeout + SHORT_RUN, self.last_claim_time))
+        {
+            // A claim after this gap does not exclude another claimant's win during an earlier one.
+            if self.hidden_reserver != self.last_reserver {
+                self.end_time = self.get_end_time();
+            }
+            self.hidden_reserver = self.last_reserver;
+            self.hidden_win_time = Some(end_time);
+            self.cause_time = Some(end_time);
+        }
+        if gap >= LONG_GAP {
+            self.add_cause(end_time, LONG_WAIT);
+        } else if gap >= MEDIUM_GAP {
+            self.add_cause(end_time, MEDIUM_WAIT);
+        }
+    }
+
+    /// Records another station's claim, in this slot or in another.
+    pub fn handle_claim(&mut self, arrival: &Timer, claim: Claim, is_in_slot: bool) {
+        let claimant = Some(claim.priority.tie_breaker);
+        if claimant == self.hidden_reserver {
+            self.hidden_win_time = None;
+        }
+        if !is_in_slot || claim.stage == ClaimStage::Probe {
+            return;
+        }
+        self.last_claim_time = Some(arrival.time);
+        self.last_reserver = None;
+        if claim.stage == ClaimStage::Reservation {
+            self.last_reserver = claimant;
+            self.last_reservation_time = Some(arrival.time);
+            // The sender would have withdrawn if it had heard a winner.
+            self.hidden_win_time
+                .take_if(|time| arrival.is_within(MEDIUM_GAP, *time));
+        }
+    }
+}
