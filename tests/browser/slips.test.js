@@ -63,6 +63,19 @@ describe("a slip of a finger", () => {
     await waitForText(page, "#slide-position", "Slide 2");
   });
 
+  it("types a label after a drag by touch", async () => {
+    const page = await lecturer.presentSlides(PHONE);
+    const { x, y } = await page.locator("#screen").boundingBox();
+    const devTools = await page.context().newCDPSession(page);
+    for (const [type, offsets] of Object.entries({ touchStart: [20], touchMove: [90], touchEnd: [] })) {
+      const touchPoints = offsets.map((offset) => ({ x: x + offset, y: y + offset }));
+      await devTools.send("Input.dispatchTouchEvent", { type, touchPoints });
+    }
+    await page.locator("#focus-label:focus").waitFor();
+    await page.keyboard.type("Slope\n");
+    await waitForLabels("Slope");
+  });
+
   it("runs no shortcut for words typed outside a text field", async () => {
     const page = await lecturer.presentSlides();
     for (const text of ["Rate", "oh", "mmh so"]) {
