@@ -219,13 +219,13 @@ fn promises_hold_with_a_delay_of_300_ms() {
 }
 
 #[test]
+#[ignore = "needs 32 cores; scripts/test runs it on a host that has them"]
 fn promises_hold_for_1000_stations_under_faults() {
-    if get_core_count() < 32 {
-        return eprintln!(
-            "skipped: faults-1000 needs 32 cores and this host has {}",
-            get_core_count()
-        );
-    }
+    let core_count = get_core_count();
+    assert!(
+        core_count >= 32,
+        "faults-1000 needs 32 cores, and this host has {core_count}"
+    );
     let run = ScenarioRun::assert_passes(&load_scenario("faults-1000"));
     assert_eq!(run.read_metric("unplanned_drop_count"), 0.0);
     assert!(run.read_metric("station_rss_mib") <= 24.0);

@@ -7,6 +7,7 @@ mod ideal_run;
 mod limits;
 mod metrics;
 mod outages;
+mod pool;
 mod questions;
 mod records;
 mod report;

@@ -47,7 +47,7 @@ impl Run {
     }
 }
 
-fn run_lectern(name: &str, paths: &[&Path], options: &[&str]) -> (i32, String) {
+pub fn run_lectern(name: &str, paths: &[&Path], options: &[&str]) -> (i32, String) {
     let output = create_command(name)
         .args(paths)
         .args(options)

@@ -35,11 +35,10 @@ fn run_in_namespace(core_count: usize, test: impl FnOnce()) {
         .args("ip link add type veth".split(' '))
         .env("PATH", &search_path)
         .output();
-    if !probe.as_ref().is_ok_and(|output| output.status.success()) {
-        return eprintln!(
-            "skipped: this host cannot create network namespaces with veth: {probe:?}"
-        );
-    }
+    assert!(
+        probe.as_ref().is_ok_and(|output| output.status.success()),
+        "this host cannot create network namespaces with veth; pass `--skip multicast::` to leave these tests out: {probe:?}"
+    );
     let _cores = reserve_cores(core_count);
     let directory = tempfile::tempdir().unwrap();
     let mut command = create_command();

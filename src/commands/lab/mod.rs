@@ -4,6 +4,7 @@ mod bus;
 mod check;
 mod demo;
 mod explore;
+mod pool;
 mod relay;
 mod run;
 mod simulate;
@@ -28,6 +29,8 @@ pub enum Command {
     Explore(Box<explore::Arguments>),
     /// Judge saved evidence again
     Check(Box<check::Arguments>),
+    /// Compute the metrics of several runs together
+    Pool(Box<pool::Arguments>),
 }
 
 impl Command {
@@ -44,6 +47,7 @@ impl Command {
             Self::Simulate(arguments) => simulate::run_command(*arguments),
             Self::Explore(arguments) => explore::run_command(*arguments),
             Self::Check(arguments) => check::run_command(*arguments),
+            Self::Pool(arguments) => pool::run_command(*arguments),
         }
     }
 }

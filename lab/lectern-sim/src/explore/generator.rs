@@ -31,7 +31,7 @@ const STORM_EXTENSION: Duration = Duration::from_secs(20);
 
 type DrawAction = fn(&mut Generator) -> Action;
 
-/// Every scenario action but `ask_question`, with its relative frequency.
+/// Every scenario action but `set_slot_rate` and those of questions, with its relative frequency.
 const ACTIONS: [(DrawAction, u32); 14] = [
     (Generator::draw_floor_request, 5),
     (|_| Action::ReleaseFloor, 2),
@@ -246,14 +246,23 @@ impl Generator {
     }
 
     fn add_questions(&mut self) {
+        let mut askers = Vec::new();
         for _ in 0..self.choose_weighted(&[(0, 7), (1, 1), (4, 2)]) {
             let (time, stations) = (self.draw_event_time(), self.draw_stations());
-            let bytes = self.draw_size(MAX_QUESTION_BYTES);
-            self.add_event(
-                time,
-                stations.iter().copied(),
-                Action::AskQuestion { bytes },
-            );
+            let action = Action::AskQuestion {
+                bytes: self.draw_size(MAX_QUESTION_BYTES),
+            };
+            self.add_event(time, stations.iter().copied(), action);
+            askers.push((time, stations));
+        }
+        for (ask_time, stations) in askers {
+            // The askers withdraw, or the presenter, which is one of the speakers, dismisses.
+            let speakers = (0..self.speaker_count).collect();
+            let removers = self.choose_uniform(&[None, Some(stations), Some(speakers)]);
+            let time = ask_time + self.draw_fault_duration();
+            if let Some(stations) = removers {
+                self.add_event(time, stations.iter().copied(), Action::RemoveQuestion);
+            }
         }
     }
 

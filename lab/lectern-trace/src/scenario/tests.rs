@@ -230,6 +230,6 @@ fn kill_cancels_the_hold_and_the_pause_but_not_link_faults() {
     let mut timeline = Timeline::new(&scenario.unwrap());
     drain_steps(&mut timeline, 0);
     timeline.handle_grant(0, Duration::ZERO);
-    let expected = "1 Pause, 2 Kill, 3 RequestFloor refused, 4 Cut, 5 Start, 6 Start refused";
+    let expected = "1 Pause, 2 Kill, 3 RequestFloor refused, 4 LinkFault, 5 Start, 6 Start refused";
     assert_eq!(summarize_steps(&mut timeline, 60), expected);
 }

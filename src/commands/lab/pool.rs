@@ -1,0 +1,27 @@
+//! `lectern pool`.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use lectern_check::{Pool, Report};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Output directories of `lectern run` or `lectern simulate`, or their report.json files
+    #[arg(value_name = "RUN", required = true)]
+    runs: Vec<PathBuf>,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let reports = arguments.runs.iter().map(|path| Report::load(path));
+    let pool = Pool::new(&reports.collect::<Result<Vec<_>, _>>()?);
+    if arguments.json {
+        println!("{}", serde_json::to_string_pretty(&pool)?);
+    } else {
+        print!("{pool}");
+    }
+    Ok(ExitCode::from(u8::from(!pool.passed)))
+}
