@@ -29,6 +29,9 @@ pub enum FrameError {
         "the frame ends more than {MAX_CHAIN_SPAN} packets after the start of its keyframe; shorten the encoder's keyframe interval"
     )]
     ChainTooLong,
+    /// The slot's capacity has fallen, and video would leave too little of it for the screen.
+    #[error("the slot is too slow for the video's bit rate; lower the encoder's bit rate")]
+    SlotTooSlow,
     /// Frames arrive much faster than the slot can send them.
     #[error("the send queue is full; lower the encoder's bit rate or frame rate")]
     QueueFull,

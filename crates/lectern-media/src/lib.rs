@@ -7,13 +7,13 @@
 mod config;
 mod error;
 mod link;
-mod pacer;
 mod receiver;
 mod sender;
+mod uplink;
 
 pub use config::{MediaConfig, get_media_rates};
 pub use error::{FrameError, MAX_FRAME_BYTES};
 pub use link::LinkEstimate;
-pub use pacer::Pacer;
 pub use receiver::MediaReceiver;
 pub use sender::MediaSender;
+pub use uplink::{Pacer, UplinkController};

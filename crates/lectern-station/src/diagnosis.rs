@@ -18,6 +18,8 @@ const NO_ECHO_CHECK_COUNT: u32 = 3;
 /// as one holder of four with the wrong key does.
 const REJECTION_DIVISOR: u64 = 10;
 
+/// Consecutive health checks with a long delay that are a fault, and no longer a stall.
+const DELAY_CHECK_COUNT: usize = 5;
 /// What the playout delay needs beyond the channel delay: a 20 ms frame, and its hand-over.
 const MIN_PLAYOUT_MARGIN: Duration = Duration::from_millis(30);
 /// The margin of the default playout delay on a 270 ms channel.
@@ -43,6 +45,7 @@ pub(crate) struct Diagnosis {
     receive_buffer_bytes: usize,
     previous_sample: LinkSample,
     no_echo_check_count: u32,
+    max_delays: [Duration; DELAY_CHECK_COUNT],
     recording_failure_count: u64,
     recording_check_time: Option<LocalTime>,
     /// The message and the expiry time of each current problem.
@@ -56,6 +59,7 @@ impl Diagnosis {
             receive_buffer_bytes,
             previous_sample: LinkSample::default(),
             no_echo_check_count: 0,
+            max_delays: Default::default(),
             recording_failure_count: 0,
             recording_check_time: None,
             problems: BTreeMap::new(),
@@ -130,21 +134,36 @@ impl Diagnosis {
         self.report_incident(now, ProblemKind::Recording, message);
     }
 
+    /// `max_delay` is the highest channel delay with jitter, if a slot is being received.
     pub fn check_playout_delay(
         &mut self,
         now: LocalTime,
         playout_delay: Duration,
-        channel_delay: Duration,
+        max_delay: Option<Duration>,
     ) {
-        if playout_delay < channel_delay + MIN_PLAYOUT_MARGIN {
+        self.max_delays.rotate_left(1);
+        self.max_delays[0] = max_delay.unwrap_or_default();
+        let lasting_delay = self.max_delays.into_iter().min().unwrap_or_default();
+        if !lasting_delay.is_zero() && playout_delay < lasting_delay + MIN_PLAYOUT_MARGIN {
             // Rounding keeps the message, which is logged when it changes, constant under jitter.
             let recommended_ms =
-                ((channel_delay + RECOMMENDED_PLAYOUT_MARGIN).as_millis() + 25) / 50 * 50;
+                ((lasting_delay + RECOMMENDED_PLAYOUT_MARGIN).as_millis() + 40) / 50 * 50;
             let message = format!(
-                "audio arrives too late to play; raise --playout-delay-ms from {} to {recommended_ms}",
+                "the channel's delay and jitter make audio too late to play; \
+                 raise --playout-delay-ms from {} to {recommended_ms}",
                 playout_delay.as_millis()
             );
             self.report_incident(now, ProblemKind::PlayoutDelay, message);
+        }
+    }
+
+    fn check_slot_rate(&mut self, now: LocalTime, stats: [&LinkStats; 2]) {
+        if let [Some(_), Some(rate_kbps)] = stats.map(|stats| stats.reduced_slot_rate_kbps) {
+            let message = format!(
+                "the slot carries only about {rate_kbps} kbit/s, so video and the screen are reduced; \
+                 unless rain is the cause, lower --slot-rate-kbps to the modem's rate"
+            );
+            self.report_incident(now, ProblemKind::SlotRate, message);
         }
     }
 
@@ -180,6 +199,7 @@ impl Diagnosis {
             );
             self.report_incident(now, ProblemKind::LocalDrops, message);
         }
+        self.check_slot_rate(now, [&previous.stats, &sample.stats]);
         self.check_rejections(now, &previous.stats, &sample.stats);
     }
 
@@ -247,16 +267,19 @@ mod tests {
     #[test]
     fn slow_channel_names_the_playout_delay_to_use() {
         let mut diagnosis = Diagnosis::new(String::new(), 0);
-        let mut get_problems = |channel_delay_ms| {
-            diagnosis.check_playout_delay(
-                LocalTime::default(),
-                Duration::from_millis(400),
-                Duration::from_millis(channel_delay_ms),
-            );
+        let mut get_problems = |max_delay_ms, check_count| {
+            for _ in 0..check_count {
+                diagnosis.check_playout_delay(
+                    LocalTime::default(),
+                    Duration::from_millis(400),
+                    Some(Duration::from_millis(max_delay_ms)),
+                );
+            }
             diagnosis.get_problems()
         };
-        assert!(get_problems(302).is_empty());
-        assert!(get_problems(421)[0].message.ends_with("from 400 to 550"));
+        assert!(get_problems(302, 10).is_empty());
+        assert!(get_problems(900, DELAY_CHECK_COUNT - 1).is_empty());
+        assert!(get_problems(421, 1)[0].message.ends_with("from 400 to 550"));
     }
 
     fn diagnose_recording(check_times_ms: &[i64], status: RecordingStatus) -> Option<String> {

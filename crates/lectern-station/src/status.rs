@@ -16,8 +16,6 @@ pub struct StationInfo {
     pub can_transmit: bool,
     /// The media for which an input is configured.
     pub configured_inputs: MediaSet,
-    /// The encoded rates that fit the slot.
-    pub media_rates: MediaRates,
     /// The audio deadline, counted from capture.
     pub playout_delay: Duration,
 }
@@ -27,6 +25,9 @@ pub struct StationInfo {
 pub struct StationStatus {
     /// The protocol's counters.
     pub link: LinkStats,
+    /// The encoded rates that fit the slot's current capacity.
+    #[serde(default)]
+    pub media_rates: MediaRates,
     /// Downlink datagrams that this host dropped because the receive buffer was full.
     pub local_drop_count: u64,
     /// The recorder's counters, if the station records.
@@ -100,6 +101,8 @@ pub enum ProblemKind {
     LocalDrops,
     /// The playout delay is too short for the channel, so audio is dropped.
     PlayoutDelay,
+    /// The slot carries less than the configured rate, so video and the screen are reduced.
+    SlotRate,
     /// The sockets cannot be opened on an interface that was replaced.
     Interface,
     /// Sending on the uplink fails.

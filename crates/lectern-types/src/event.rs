@@ -1,6 +1,6 @@
 //! Outputs of the station state machine.
 
-use crate::{FloorView, MediaKind, OutputFrame, Slot, StateView};
+use crate::{FloorView, MediaKind, MediaRates, OutputFrame, Slot, StateView};
 
 /// Something that the driver of a station must act on or show.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -13,6 +13,8 @@ pub enum Event {
     StateChanged(Box<StateView>),
     /// The local source of this kind must supply a keyframe before more of it can be sent.
     KeyframeRequired(MediaKind),
+    /// The slot's capacity changed, and the local encoders must keep to these rates.
+    MediaRatesChanged(MediaRates),
 }
 
 /// A packet to send on the uplink now.

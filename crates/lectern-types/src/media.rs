@@ -134,7 +134,7 @@ pub struct OutputFrame {
 }
 
 /// The encoded payload rates that fit a slot and leave room for repair.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct MediaRates {
     /// Nominal camera video rate.
     pub video_kbps: u32,

@@ -68,6 +68,12 @@ pub struct LinkStats {
     pub echo_count: u64,
     /// Packets of other stations received in the slot that this station held.
     pub collision_count: u64,
+    /// The capacity that echoes show, while the station holds a slot and it is below the configured rate.
+    #[serde(default)]
+    pub reduced_slot_rate_kbps: Option<u32>,
+    /// Whether the path dropped this station's large packets, so that it sends small ones.
+    #[serde(default)]
+    pub has_small_mtu: bool,
     /// Channel delay that the newest echo measured.
     pub echo_delay_ms: Option<f64>,
 }

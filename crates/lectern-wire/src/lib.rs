@@ -29,6 +29,10 @@ pub const HEADER_BYTES: usize = 25;
 pub const TAG_BYTES: usize = 16;
 /// Largest UDP payload. It fits a 1,500-byte MTU over IPv4 and IPv6.
 pub const MAX_PACKET_BYTES: usize = 1452;
+/// Largest UDP payload that every path carries: it fits the 1,280-byte minimum MTU of IPv6.
+pub const SMALL_PACKET_BYTES: usize = 1232;
+/// Largest body of a packet of [`SMALL_PACKET_BYTES`].
+pub const SMALL_BODY_BYTES: usize = SMALL_PACKET_BYTES - HEADER_BYTES - TAG_BYTES;
 /// Largest packet body.
 pub const MAX_BODY_BYTES: usize = MAX_PACKET_BYTES - HEADER_BYTES - TAG_BYTES;
 /// Bytes that a packet takes from its slot in addition to its body.

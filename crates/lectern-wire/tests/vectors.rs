@@ -90,7 +90,7 @@ fn source_body_matches_its_vector_and_skips_unknown_fields() {
         scene: SceneId(2),
         is_discardable: true,
     };
-    let symbol = &header.encode_symbols(&[0, 0, 1, 0x41]);
+    let symbol = &header.encode_symbols(&[0, 0, 1, 0x41], SYMBOL_BYTES);
     let mut body = Vec::new();
     SymbolBody::Source {
         sequence: 258,

@@ -94,6 +94,17 @@ impl ClipPlayer {
         );
     }
 
+    /// Continues at the same position of `clip`, which has the same content at another rate.
+    pub fn replace_clip(&mut self, clip: Arc<Clip>) {
+        let Some(capture_time) = self.get_capture_time() else {
+            return;
+        };
+        let offset = self.clip.entries[self.index].offset;
+        self.index = clip.entries.partition_point(|entry| entry.offset < offset);
+        self.clip = clip;
+        self.seek_keyframe(capture_time);
+    }
+
     /// Leaves out the captures before `now`, as an encoder does after a pause.
     pub fn skip_until(&mut self, now: LocalTime) {
         self.origin += now - self.get_capture_time().unwrap_or(now);

@@ -284,9 +284,22 @@ impl Process {
                     player.request_keyframe(now);
                 }
             }
+            Event::MediaRatesChanged(rates) => {
+                self.rates = rates;
+                for kind in [MediaKind::Video, MediaKind::Screen] {
+                    let key = self.get_clip_key(kind);
+                    if let Some(player) = &mut self.players[kind as usize] {
+                        player.replace_clip(load_clip(&key)?);
+                    }
+                }
+            }
             _ => {}
         }
         Ok(())
+    }
+
+    fn get_clip_key(&self, kind: MediaKind) -> ClipKey {
+        ClipKey::new(kind, self.rates, &self.screen, self.id.station as usize)
     }
 
     fn reconcile_players(&mut self) -> Result<()> {
@@ -298,8 +311,7 @@ impl Process {
                     .station
                     .handle_command(now, Command::RequestFloor(media))?,
                 SourceAction::Start(kind) => {
-                    let key =
-                        ClipKey::new(kind, self.rates, &self.screen, self.id.station as usize);
+                    let key = self.get_clip_key(kind);
                     self.players[kind as usize] = Some(ClipPlayer::new(
                         kind,
                         load_clip(&key)?,

@@ -41,6 +41,12 @@ impl RateController {
         }
     }
 
+    /// Changes the mean frame size to `frame_bytes`, and keeps the complexities.
+    pub fn set_frame_bytes(&mut self, frame_bytes: f64) {
+        self.group_bytes = frame_bytes * (self.delta_frame_count + 1.0);
+        self.excess_bytes = 0.0;
+    }
+
     /// Returns the quantizer for the next frame, which can be outside the range of H.264.
     pub fn get_quantizer(&self) -> f64 {
         let Some(delta_complexity) = self.delta_complexity else {

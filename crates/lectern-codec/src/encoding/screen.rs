@@ -85,7 +85,7 @@ pub(crate) struct ScreenEncoder {
 
 impl ScreenEncoder {
     pub fn new(start: LocalTime, screen_kbps: u32, mode: ScreenMode) -> Self {
-        let bytes_per_second = f64::from(screen_kbps.max(1)) * 125.0;
+        let bytes_per_second = convert_rate(screen_kbps);
         Self {
             bytes_per_second,
             mode,
@@ -108,6 +108,12 @@ impl ScreenEncoder {
     /// Prepares for unrelated content. The backlog of the previous content still counts.
     pub fn reset_content(&mut self, mode: ScreenMode) {
         self.mode = mode;
+        self.set_halving_count(0);
+    }
+
+    /// Changes the rate. The resolution is chosen again.
+    pub fn set_rate(&mut self, screen_kbps: u32) {
+        self.bytes_per_second = convert_rate(screen_kbps);
         self.set_halving_count(0);
     }
 
@@ -307,6 +313,10 @@ impl ScreenEncoder {
         self.motion_encoder = Some(encoder);
         Ok(unit)
     }
+}
+
+fn convert_rate(screen_kbps: u32) -> f64 {
+    f64::from(screen_kbps.max(1)) * 125.0
 }
 
 fn create_rate_controller(bytes_per_second: f64, mode: ScreenMode) -> RateController {

@@ -27,10 +27,12 @@ pub(crate) struct VideoEncoder {
     group_position: u16,
 }
 
+fn get_frame_bytes(nominal_kbps: u32) -> f64 {
+    f64::from(nominal_kbps) * 125.0 * RATE_FRACTION / f64::from(VIDEO_FRAME_RATE)
+}
+
 impl VideoEncoder {
     pub fn new(size: PictureSize, nominal_kbps: u32) -> Result<Self, CodecError> {
-        let frame_bytes =
-            f64::from(nominal_kbps) * 125.0 * RATE_FRACTION / f64::from(VIDEO_FRAME_RATE);
         let config = EncoderConfig {
             temporal_layer_count: TEMPORAL_LAYER_COUNT,
             has_cabac: true,
@@ -39,7 +41,7 @@ impl VideoEncoder {
         Ok(Self {
             encoder: H264Encoder::new(config)?,
             rate_controller: RateController::new(
-                frame_bytes,
+                get_frame_bytes(nominal_kbps),
                 GROUP_LENGTH.into(),
                 INITIAL_QUANTIZER,
             ),
@@ -49,6 +51,11 @@ impl VideoEncoder {
 
     pub fn get_size(&self) -> PictureSize {
         self.encoder.get_config().size
+    }
+
+    pub fn set_rate(&mut self, nominal_kbps: u32) {
+        self.rate_controller
+            .set_frame_bytes(get_frame_bytes(nominal_kbps));
     }
 
     pub fn request_keyframe(&mut self) {

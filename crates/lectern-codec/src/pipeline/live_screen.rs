@@ -127,6 +127,10 @@ impl Pipeline for LiveScreenPipeline {
         Capture::without_frame(time)
     }
 
+    fn set_rates(&mut self, rates: MediaRates) {
+        self.encoder.set_rate(rates.screen_kbps);
+    }
+
     fn request_keyframe(&mut self, now: LocalTime) {
         self.confirm_picture(now);
         self.encoder.request_keyframe();

@@ -53,6 +53,9 @@ pub trait Pipeline: Send {
     /// Makes the next frame a keyframe. An unchanged screen emits one too, captured after `now`.
     fn request_keyframe(&mut self, now: LocalTime);
 
+    /// Encodes the following captures within `rates`. Audio has a fixed rate.
+    fn set_rates(&mut self, _rates: MediaRates) {}
+
     /// Continues the stream with `source` from `now`, or returns it if it needs another pipeline.
     fn replace_source(&mut self, _now: LocalTime, source: MediaSource) -> Option<MediaSource> {
         Some(source)

@@ -111,6 +111,10 @@ impl Pipeline for ScreenPipeline {
         capture
     }
 
+    fn set_rates(&mut self, rates: MediaRates) {
+        self.encoder.set_rate(rates.screen_kbps);
+    }
+
     fn request_keyframe(&mut self, _now: LocalTime) {
         self.encoder.request_keyframe();
     }

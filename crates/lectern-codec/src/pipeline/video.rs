@@ -70,6 +70,13 @@ impl Pipeline for VideoPipeline {
         capture
     }
 
+    fn set_rates(&mut self, rates: MediaRates) {
+        self.rates = rates;
+        if let Some(encoder) = &mut self.encoder {
+            encoder.set_rate(rates.video_kbps);
+        }
+    }
+
     fn request_keyframe(&mut self, _now: LocalTime) {
         if let Some(encoder) = &mut self.encoder {
             encoder.request_keyframe();

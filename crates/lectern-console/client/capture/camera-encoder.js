@@ -59,6 +59,15 @@ export class CameraEncoder {
     picture.close();
   }
 
+  /**
+   * Reconfigures the encoder for `rateKbps` at the next picture.
+   * @param {number} rateKbps
+   */
+  setRate(rateKbps) {
+    this.#rateKbps = rateKbps;
+    this.#size = { width: 0, height: 0 };
+  }
+
   close() {
     if (!this.isClosed) this.#encoder.close();
   }

@@ -13,6 +13,7 @@ export class Capture {
   motionTime = -Infinity;
   /** Resolves when `isOpen` becomes true. */
   firstOpen;
+  #videoKbps;
   #trackController = new AbortController();
   #worker = new Worker(new URL("worker.js", import.meta.url), { type: "module" });
 
@@ -37,7 +38,17 @@ export class Capture {
       event.preventDefault();
       onError(event.message ?? "the capture worker did not load");
     };
+    this.#videoKbps = videoKbps;
     this.#sendRequest({ type: "open", kind, videoKbps });
+  }
+
+  /**
+   * Follows a change of the slot's capacity.
+   * @param {number} videoKbps
+   */
+  setVideoRate(videoKbps) {
+    if (videoKbps !== this.#videoKbps) this.#sendRequest({ type: "rate", videoKbps });
+    this.#videoKbps = videoKbps;
   }
 
   /** @param {MediaStreamTrack} track Replaces the previous track or slide. */

@@ -87,6 +87,7 @@ export class Sources {
 
   /** Follows the changes that other tabs and clients make. */
   update() {
+    this.#captures.get("video")?.setVideoRate(this.#session.state.own.media_rates.video_kbps);
     const media = this.#session.state.own.requested_media;
     // After a reconnection, a missing capture was withdrawn by the station, and adds itself again.
     const previousMedia = this.#session.isFirstState ? media : this.#previousMedia;

@@ -14,6 +14,7 @@ import { UploadSocket } from "./upload-socket.js";
 
 /**
  * @typedef {{type: "open", kind: MediaKind, videoKbps: number}
+ *   | {type: "rate", videoKbps: number}
  *   | {type: "stream", stream: ReadableStream<AudioData | VideoFrame>}
  *   | {type: "slide", picture: VideoFrame}
  *   | {type: "close"}} CaptureRequest
@@ -23,6 +24,7 @@ const ENCODER_CLASSES = { audio: MicrophoneEncoder, video: CameraEncoder, screen
 
 /** @type {UploadSocket} */
 let socket;
+let videoKbps = 0;
 /** @type {() => Encoder} */
 let createEncoder;
 /** @type {Encoder | undefined} */
@@ -54,7 +56,12 @@ onmessage = async (/** @type {MessageEvent<CaptureRequest>} */ { data: request }
         onOpen: () => postMessage({ type: "opened" }),
         onError: (message) => postMessage({ type: "error", message }),
       });
-      createEncoder = () => new ENCODER_CLASSES[request.kind](socket, request.videoKbps);
+      videoKbps = request.videoKbps;
+      createEncoder = () => new ENCODER_CLASSES[request.kind](socket, videoKbps);
+      break;
+    case "rate":
+      videoKbps = request.videoKbps;
+      if (encoder instanceof CameraEncoder) encoder.setRate(videoKbps);
       break;
     case "stream":
       await encodeStream(request.stream);

@@ -187,7 +187,7 @@ impl StateResponse {
                     .collect(),
                 can_transmit: info.can_transmit,
                 configured_inputs: info.configured_inputs,
-                media_rates: info.media_rates,
+                media_rates: status.media_rates,
                 playout_delay_ms: info.playout_delay.as_millis() as u64,
             },
             link: status.link,

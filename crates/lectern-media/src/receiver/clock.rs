@@ -190,6 +190,14 @@ impl SenderClock {
         self.max_delay.saturating_sub(self.channel_delay + jitter)
     }
 
+    /// Returns the highest delay plus the error of this mapping. Jitter on this station's downlink
+    /// is taken to be uniform.
+    pub fn get_max_delay(&self) -> Duration {
+        let jitter = Duration::from_nanos(self.jitter_nanos.unsigned_abs());
+        self.max_delay.max(self.channel_delay + 2 * jitter)
+            + self.get_uncertainty().min(MAX_SAMPLING_ERROR)
+    }
+
     /// Converts an instant to this station's clock.
     #[inline]
     pub fn convert_time(&self, time: SenderTime) -> LocalTime {

@@ -5,6 +5,7 @@ mod audio;
 mod clock;
 mod picture;
 
+use std::borrow::Cow;
 use std::time::Duration;
 
 use lectern_fec::{STREAM_COUNT, SymbolId, SymbolRange, WindowDecoder};
@@ -158,6 +159,11 @@ impl MediaReceiver {
         self.audio.is_after_gap() || (screen.is_frame_incomplete() && screen.is_still())
     }
 
+    /// Returns the part of the playout delay that the channel and its jitter take.
+    pub fn get_max_delay(&self) -> Duration {
+        self.clock.get_max_delay()
+    }
+
     /// Returns the time since the newest output screen frame was last known to be on the sender's
     /// screen. It grows while nothing arrives or a newer frame is incomplete.
     pub fn get_screen_age(&self, now: LocalTime) -> Option<Duration> {
@@ -175,7 +181,11 @@ impl MediaReceiver {
         let ranges = window.iter();
         let ranges =
             ranges.map(|range| self.assemblers[usize::from(range.stream)].unwrap_range(range));
-        self.decoder.add_repair(seed.into(), ranges, symbol);
+        let mut symbol = Cow::from(symbol);
+        if symbol.len() < SYMBOL_BYTES {
+            symbol.to_mut().resize(SYMBOL_BYTES, 0);
+        }
+        self.decoder.add_repair(seed.into(), ranges, &symbol);
     }
 
     /// Records that a packet sent at `send_time` covered `stream` up to `end_sequence`.

@@ -88,6 +88,18 @@ impl PicturePlayout {
         if self.previous.is_some_and(|(_, end)| sequences.start < end) {
             return;
         }
+        // A sender that changes its symbol length sends its frames again.
+        let index = frame.header.index;
+        self.frames
+            .retain(|buffered| buffered.frame.header.index != index);
+        if let Some((previous_index, end)) = &mut self.previous
+            && index.0.wrapping_sub(previous_index.0) as i32 <= 0
+        {
+            if index == *previous_index {
+                *end = sequences.end;
+            }
+            return self.update_frames();
+        }
         let expired_count = self.count_frames_before(sequences.end - MAX_WINDOW_SPAN as u64);
         self.frames.drain(..expired_count);
         let position = self.count_frames_before(sequences.start);

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use lectern_types::{FrameIndex, InputFrame, LocalTime};
-use lectern_wire::MAX_BODY_BYTES;
+use lectern_wire::SMALL_BODY_BYTES;
 use lectern_wire::media::{AudioEntry, AudioHeader, MAX_AUDIO_FRAME_BYTES};
 
 use crate::FrameError;
@@ -111,7 +111,10 @@ impl AudioQueue {
             };
             let is_due = queued.copy_times[queued.sent_count]
                 <= due_time + COPY_TOLERANCES[queued.sent_count];
-            if is_due && body.len() + entry.get_encoded_length() <= body_start + MAX_BODY_BYTES {
+            // Only a frame that fits no small packet gets a larger one.
+            let has_room = body.len() == entries_start
+                || body.len() + entry.get_encoded_length() <= body_start + SMALL_BODY_BYTES;
+            if is_due && has_room {
                 entry.write(body);
                 queued.sent_count += 1;
             }

@@ -2,8 +2,9 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use lectern_types::LocalTime;
-use lectern_wire::media::{FrameHeader, SYMBOL_BYTES, SymbolBody};
+use lectern_wire::media::{FrameHeader, SymbolBody};
 
 use super::activity::ScreenActivity;
 
@@ -25,6 +26,9 @@ pub(super) struct QueuedFrame {
     /// Repair symbols sent on behalf of this frame, not counting fill.
     pub repair_count: usize,
     pub first_sequence: u64,
+    /// The access unit.
+    pub data: Bytes,
+    pub symbol_bytes: usize,
     /// The source symbols, concatenated.
     pub symbols: Vec<u8>,
 }
@@ -35,7 +39,7 @@ impl QueuedFrame {
     }
 
     pub fn get_symbol_count(&self) -> usize {
-        self.symbols.len().div_ceil(SYMBOL_BYTES)
+        self.symbols.len().div_ceil(self.symbol_bytes)
     }
 
     pub fn is_sent(&self) -> bool {
@@ -48,7 +52,8 @@ impl QueuedFrame {
 
     /// Iterates over the source symbols and their sequence numbers.
     pub fn get_symbols(&self) -> impl Iterator<Item = (u64, &[u8])> {
-        self.get_sequences().zip(self.symbols.chunks(SYMBOL_BYTES))
+        self.get_sequences()
+            .zip(self.symbols.chunks(self.symbol_bytes))
     }
 
     pub fn write_next_source(&mut self, now: LocalTime, body: &mut Vec<u8>) {

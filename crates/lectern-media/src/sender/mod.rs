@@ -8,6 +8,7 @@ mod repair;
 mod scheduler;
 mod stream;
 mod thinning;
+mod video_limit;
 
 use std::time::Duration;
 
@@ -15,15 +16,18 @@ use lectern_fec::STREAM_COUNT;
 use lectern_types::limits::LIP_SYNC_LIMIT;
 use lectern_types::{FrameIndex, InputFrame, LocalTime, MediaKind, SceneId};
 use lectern_wire::PacketKind;
-use lectern_wire::media::{AudioHeader, Codec, FrameHeader, SYMBOL_STREAMS};
+use lectern_wire::media::{
+    AudioHeader, Codec, FrameHeader, SMALL_SYMBOL_BYTES, SYMBOL_BYTES, SYMBOL_STREAMS,
+};
 
 use self::activity::{ActivityTracker, ScreenActivity};
 use self::audio::AudioQueue;
-use self::scheduler::{Scheduler, Selection};
+use self::scheduler::{Scheduler, Selection, get_picture_rate_kbps};
 use self::stream::StreamQueue;
 use self::thinning::{MAX_BURST_INTERVAL, ThinScheduler};
+use self::video_limit::VideoLimit;
 use crate::config::DEFAULT_CHANNEL_DELAY;
-use crate::{FrameError, LinkEstimate, MediaConfig};
+use crate::{FrameError, LinkEstimate, MediaConfig, UplinkController};
 
 const VIDEO: usize = 0;
 const SCREEN: usize = 1;
@@ -33,6 +37,8 @@ const MAX_SUSPENSION: Duration = Duration::from_secs(3);
 
 /// Time of thinning after which a keyframe is cheaper than the frames that were not sent.
 const MAX_THINNED_BACKLOG: Duration = Duration::from_millis(500);
+/// The jitter that the margins before the send deadlines cover. More jitter advances the deadlines.
+const TOLERATED_JITTER: Duration = Duration::from_millis(15);
 /// Time that a burst's audio packets take. It adds to the margin of a single packet.
 const BURST_AUDIO_DURATION: Duration = Duration::from_millis(6);
 
@@ -42,6 +48,11 @@ type Streams = [StreamQueue; STREAM_COUNT];
 #[derive(Debug)]
 pub struct MediaSender {
     playout_delay: Duration,
+    configured_rate_kbps: u32,
+    /// The slot rate that the schedule assumes.
+    usable_rate_kbps: u32,
+    /// Applies while `usable_rate_kbps` is below `configured_rate_kbps`.
+    video_limit: Option<VideoLimit>,
     channel_delay: Duration,
     link: LinkEstimate,
     next_indices: [FrameIndex; MediaKind::ALL.len()],
@@ -63,6 +74,9 @@ impl MediaSender {
     pub fn new(config: &MediaConfig, now: LocalTime, seed: u64) -> Self {
         Self {
             playout_delay: config.playout_delay,
+            configured_rate_kbps: config.slot_rate_kbps,
+            usable_rate_kbps: config.slot_rate_kbps,
+            video_limit: None,
             channel_delay: DEFAULT_CHANNEL_DELAY,
             link: LinkEstimate::default(),
             next_indices: MediaKind::ALL.map(|_| FrameIndex(seed as u32)),
@@ -70,7 +84,7 @@ impl MediaSender {
             audio: AudioQueue::default(),
             streams: SYMBOL_STREAMS.map(|_| StreamQueue::new(seed >> 32)),
             activity: ActivityTracker::new(config.slot_rate_kbps, now),
-            scheduler: Scheduler::new(config.slot_rate_kbps),
+            scheduler: Scheduler::new(config.slot_rate_kbps, SYMBOL_BYTES),
             thin_scheduler: None,
             repair_seed: 0,
             symbol_time: None,
@@ -85,6 +99,28 @@ impl MediaSender {
     /// Sets what the station measured on its downlink.
     pub fn set_link_estimate(&mut self, link: LinkEstimate) {
         self.link = link;
+    }
+
+    /// Adapts the schedule to the capacity and the MTU that `uplink` has found.
+    pub fn adapt_to_uplink(&mut self, now: LocalTime, uplink: &UplinkController) {
+        let rate_kbps = uplink.get_usable_rate_kbps();
+        let symbol_bytes = if uplink.has_small_mtu() {
+            SMALL_SYMBOL_BYTES
+        } else {
+            SYMBOL_BYTES
+        };
+        if (rate_kbps, symbol_bytes) == (self.usable_rate_kbps, self.streams[0].symbol_bytes) {
+            return;
+        }
+        self.usable_rate_kbps = rate_kbps;
+        self.scheduler = Scheduler::new(rate_kbps, symbol_bytes);
+        self.video_limit = (rate_kbps < self.configured_rate_kbps)
+            .then(|| VideoLimit::new(now, get_picture_rate_kbps(rate_kbps)));
+        for stream in &mut self.streams {
+            if stream.symbol_bytes != symbol_bytes {
+                stream.set_symbol_bytes(now, symbol_bytes);
+            }
+        }
     }
 
     /// Switches between the full stream and a thinned one, which has only audio and the screen.
@@ -124,7 +160,8 @@ impl MediaSender {
         self.next_indices[kind as usize].0 = index.0.wrapping_add(1);
         frame.capture_time = frame.capture_time.min(now);
         // The last send time at which audio arrives before its deadline.
-        let deadline = frame.capture_time + self.playout_delay - self.channel_delay;
+        let delay = self.channel_delay + self.get_jitter().saturating_sub(TOLERATED_JITTER);
+        let deadline = frame.capture_time + self.playout_delay - delay;
         match kind {
             MediaKind::Audio => self.audio.push_frame(now, index, frame, deadline),
             MediaKind::Video => self.push_picture(now, VIDEO, index, &frame, deadline),
@@ -156,11 +193,18 @@ impl MediaSender {
             header.scene = self.scene;
             activity = self.activity.record_frame(now, frame);
         }
+        if stream == VIDEO
+            && let Some(limit) = &mut self.video_limit
+            && self.streams[VIDEO].has_reference(&header)
+            && !limit.admit_frame(now, frame.data.len(), frame.reference_distance == 0)
+        {
+            return Err(FrameError::SlotTooSlow);
+        }
         let deadline = audio_deadline + LIP_SYNC_LIMIT;
         self.streams[stream].push_frame(
             now,
             header,
-            &frame.data,
+            frame.data.clone(),
             activity,
             deadline,
             self.link.get_excess_loss_rate(),
@@ -240,12 +284,15 @@ impl MediaSender {
         Some(scheduler.burst_time)
     }
 
+    fn get_jitter(&self) -> Duration {
+        self.link.get_max_delay().saturating_sub(self.channel_delay)
+    }
+
     /// No earlier copy backs up a burst's audio, so its margin covers the jitter and the equal
     /// uncertainty of a receiver's clock.
     fn get_burst_due_time(&self) -> Option<LocalTime> {
         let scheduler = self.thin_scheduler.as_ref()?;
-        let jitter = self.link.get_max_delay().saturating_sub(self.channel_delay);
-        let margin = 2 * jitter + BURST_AUDIO_DURATION;
+        let margin = 2 * self.get_jitter().min(TOLERATED_JITTER) + BURST_AUDIO_DURATION;
         Some(scheduler.get_burst_due_time(self.audio.get_deadline().map(|time| time - margin)))
     }
 

@@ -24,7 +24,7 @@ impl RepairWindow {
     /// Appends the body of the repair packet for `seed`.
     pub fn write_repair(mut self, streams: &Streams, seed: u16, body: &mut Vec<u8>) {
         self.merge_ranges();
-        let mut symbol = [0; SYMBOL_BYTES];
+        let symbol = &mut [0; SYMBOL_BYTES][..streams[0].symbol_bytes];
         for &SymbolRange {
             stream,
             ref sequences,
@@ -32,14 +32,14 @@ impl RepairWindow {
         {
             let sources = streams[stream].get_symbols(sequences.clone());
             let sources = sources.map(|(sequence, source)| (SymbolId { stream, sequence }, source));
-            encode_repair(seed.into(), sources, &mut symbol);
+            encode_repair(seed.into(), sources, symbol);
         }
         let ranges = self.ranges.iter().map(|range| WindowRange {
             stream: range.stream as u8,
             start: range.sequences.start as u32,
             length: (range.sequences.end - range.sequences.start) as u16,
         });
-        let (window, symbol) = (ranges.collect(), &symbol);
+        let window = ranges.collect();
         SymbolBody::Repair {
             seed,
             window,

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use lectern_types::LocalTime;
 use lectern_wire::PACKET_OVERHEAD_BYTES;
-use lectern_wire::media::SYMBOL_BYTES;
 
 use super::activity::{KeyframeRate, ScreenActivity};
 use super::frame::QueuedFrame;
@@ -36,6 +35,11 @@ const ARRIVAL_MARGIN: Duration = Duration::from_millis(8);
 /// Approximate rate of audio and control packets.
 const OTHER_TRAFFIC_KBPS: u32 = 380;
 
+/// Returns the rate that audio and control leave for video, the screen and their repair.
+pub(super) fn get_picture_rate_kbps(slot_rate_kbps: u32) -> u32 {
+    slot_rate_kbps.saturating_sub(OTHER_TRAFFIC_KBPS).max(1)
+}
+
 pub(super) enum Selection {
     /// The next source symbol of the frame at `position` in the queue of `stream`.
     Source { stream: usize, position: usize },
@@ -53,9 +57,9 @@ pub(super) struct Scheduler {
 }
 
 impl Scheduler {
-    pub fn new(slot_rate_kbps: u32) -> Self {
-        let rate_kbps = slot_rate_kbps.saturating_sub(OTHER_TRAFFIC_KBPS).max(1);
-        let bit_count = 8 * (SYMBOL_BYTES + PACKET_OVERHEAD_BYTES) as u64;
+    pub fn new(slot_rate_kbps: u32, symbol_bytes: usize) -> Self {
+        let rate_kbps = get_picture_rate_kbps(slot_rate_kbps);
+        let bit_count = 8 * (symbol_bytes + PACKET_OVERHEAD_BYTES) as u64;
         Self {
             packet_interval: Duration::from_millis(bit_count) / rate_kbps,
             fill_count: 0,

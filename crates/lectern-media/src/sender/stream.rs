@@ -5,9 +5,10 @@ use std::iter;
 use std::ops::Range;
 use std::time::Duration;
 
+use bytes::Bytes;
 use lectern_fec::MAX_WINDOW_SPAN;
 use lectern_types::{FrameIndex, LocalTime};
-use lectern_wire::media::FrameHeader;
+use lectern_wire::media::{FrameHeader, SYMBOL_BYTES};
 
 use super::activity::ScreenActivity;
 use super::frame::QueuedFrame;
@@ -30,6 +31,7 @@ pub(super) struct StreamQueue {
     pub frames: VecDeque<QueuedFrame>,
     /// A frame that is retained with its chain although it may be superseded.
     pub pinned_index: Option<FrameIndex>,
+    pub symbol_bytes: usize,
     /// The sequence number at which the source started.
     start_sequence: u64,
     next_sequence: u64,
@@ -42,6 +44,7 @@ impl StreamQueue {
         Self {
             frames: VecDeque::new(),
             pinned_index: None,
+            symbol_bytes: SYMBOL_BYTES,
             start_sequence: first_sequence,
             next_sequence: first_sequence,
             has_keyframe_request: false,
@@ -50,7 +53,34 @@ impl StreamQueue {
     }
 
     pub fn clear(&mut self) {
-        *self = Self::new(self.next_sequence);
+        *self = Self {
+            symbol_bytes: self.symbol_bytes,
+            ..Self::new(self.next_sequence)
+        };
+    }
+
+    /// Cuts the newest keyframe and its successors into new symbols, and sends them again.
+    pub fn set_symbol_bytes(&mut self, now: LocalTime, symbol_bytes: usize) {
+        let keyframe_position = self.find_newest_keyframe().unwrap_or_default();
+        let frames = self.frames.split_off(keyframe_position);
+        self.symbol_bytes = symbol_bytes;
+        self.clear();
+        for QueuedFrame {
+            header,
+            data,
+            activity,
+            send_deadline,
+            ..
+        } in frames
+        {
+            // A chain that has become too long ends with a keyframe request.
+            if self
+                .push_frame(now, header, data, activity, send_deadline, 0.0)
+                .is_err()
+            {
+                break;
+            }
+        }
     }
 
     /// Returns whether the oldest retained frame is the source's first, and has been sent.
@@ -63,12 +93,12 @@ impl StreamQueue {
         &mut self,
         now: LocalTime,
         header: FrameHeader,
-        data: &[u8],
+        data: Bytes,
         activity: ScreenActivity,
         send_deadline: LocalTime,
         excess_loss_rate: f64,
     ) -> Result<(), FrameError> {
-        FrameError::check_length(data, MAX_FRAME_BYTES)?;
+        FrameError::check_length(&data, MAX_FRAME_BYTES)?;
         self.remove_superseded_frames(now);
         let mut frame = QueuedFrame {
             header,
@@ -80,7 +110,9 @@ impl StreamQueue {
             protection_count: 0,
             repair_count: 0,
             first_sequence: self.next_sequence,
-            symbols: header.encode_symbols(data),
+            symbol_bytes: self.symbol_bytes,
+            symbols: header.encode_symbols(&data, self.symbol_bytes),
+            data,
         };
         frame.protection_count = count_protection(&frame, excess_loss_rate);
         self.check_chain(now, &frame)?;
@@ -152,6 +184,11 @@ impl StreamQueue {
 
     pub fn find_newest_keyframe(&self) -> Option<usize> {
         self.frames.iter().rposition(QueuedFrame::is_keyframe)
+    }
+
+    /// Returns whether `header` is that of a keyframe, or references a retained frame.
+    pub fn has_reference(&self, header: &FrameHeader) -> bool {
+        header.reference_distance == 0 || self.find_reference(header, self.frames.len()).is_some()
     }
 
     /// Returns the position, before `end`, of the frame that `header` references.

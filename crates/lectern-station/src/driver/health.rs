@@ -12,6 +12,7 @@ impl Driver {
     pub fn get_status(&mut self) -> StationStatus {
         StationStatus {
             link: self.station.get_stats(self.clock.read_time()),
+            media_rates: self.inputs.rates,
             local_drop_count: self.link.downlink.get_drop_count()
                 + self.link.discarded_datagram_count,
             recording: self
@@ -72,10 +73,11 @@ impl Driver {
             self.start_encoder(kind);
         }
         self.diagnosis.check_link(now, sample);
-        if let Some(channel_delay) = self.station.get_channel_delay() {
-            self.diagnosis
-                .check_playout_delay(now, self.playout_delay, channel_delay);
-        }
+        self.diagnosis.check_playout_delay(
+            now,
+            self.playout_delay,
+            self.station.get_channel_delay(),
+        );
         self.diagnosis.expire_problems(now);
     }
 }

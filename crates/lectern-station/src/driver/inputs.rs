@@ -4,7 +4,7 @@ use std::sync::Weak;
 
 use lectern_codec::Capture;
 use lectern_proto::FrameError;
-use lectern_types::{Command, InputFrame, MediaKind, ScreenSettings};
+use lectern_types::{Command, InputFrame, MediaKind, MediaRates, ScreenSettings};
 
 use super::Driver;
 use crate::clock::read_host_clock;
@@ -93,6 +93,14 @@ impl Driver {
             && let Err(error) = self.submit_frame(kind, frame)
         {
             self.report_input_incident(kind, error);
+        }
+    }
+
+    pub fn set_media_rates(&mut self, rates: MediaRates) {
+        self.inputs.rates = rates;
+        let inputs = self.inputs.by_kind.iter();
+        for encoder in inputs.filter_map(|input| input.encoder.as_ref()) {
+            encoder.send_control(EncoderControl::SetRates(rates));
         }
     }
 

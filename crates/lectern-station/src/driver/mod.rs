@@ -121,6 +121,7 @@ impl Driver {
     fn apply_event(&mut self, now: LocalTime, event: Event) {
         match &event {
             Event::KeyframeRequired(kind) => self.request_keyframe(*kind),
+            Event::MediaRatesChanged(rates) => self.set_media_rates(*rates),
             Event::FloorChanged(floor) => log_floor_change(&self.views.floor, floor),
             Event::Frame(frame) => {
                 self.record_frame(now, frame);

@@ -36,7 +36,6 @@ pub(crate) fn build_driver(
         name: config.name.clone(),
         can_transmit: options.uplink.is_some(),
         configured_inputs: inputs.get_available_media(),
-        media_rates,
         playout_delay: config.media.playout_delay,
     };
     let rtp_output = options.rtp_output.map(|address| {

@@ -53,6 +53,7 @@ pub(crate) struct EncoderContext {
 pub(crate) enum EncoderControl {
     RequestKeyframe(LocalTime),
     ReplaceSource(LocalTime, SourceConfig),
+    SetRates(MediaRates),
     PollSource,
     Stop,
 }
@@ -118,6 +119,7 @@ struct Encoder<'a> {
     waker: Waker,
     /// `None` for a medium that is encoded on this thread alone.
     thread_pool: Option<Arc<ThreadPool>>,
+    rates: MediaRates,
     source_count: u64,
     /// Time that a source which is not live took to start. Its clock runs this far behind.
     start_delay: Duration,
@@ -130,6 +132,7 @@ impl<'a> Encoder<'a> {
             context,
             waker,
             thread_pool: is_screen.then(get_thread_pool).transpose()?,
+            rates: context.rates,
             source_count: 0,
             start_delay: Duration::ZERO,
         })
@@ -164,6 +167,10 @@ impl<'a> Encoder<'a> {
                         pipeline = self.start_pipeline(time, source)?;
                     }
                 }
+                Ok(EncoderControl::SetRates(rates)) => {
+                    self.rates = rates;
+                    pipeline.set_rates(rates);
+                }
                 Ok(EncoderControl::PollSource) => {}
                 Err(RecvTimeoutError::Timeout) => self.capture_frame(&mut *pipeline, is_behind),
                 Ok(EncoderControl::Stop) | Err(RecvTimeoutError::Disconnected) => return Ok(()),
@@ -194,7 +201,7 @@ impl<'a> Encoder<'a> {
         source: MediaSource,
     ) -> Result<Box<dyn Pipeline>, CodecError> {
         let is_live = source.is_live();
-        let mut pipeline = create_pipeline(source, start, self.context.rates)?;
+        let mut pipeline = create_pipeline(source, start, self.rates)?;
         self.start_delay = Duration::ZERO;
         if is_live {
             return Ok(pipeline);

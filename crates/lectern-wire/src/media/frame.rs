@@ -3,12 +3,11 @@
 use bytes::BufMut;
 use lectern_types::{FrameIndex, SceneId};
 
-use super::{Codec, SYMBOL_BYTES};
+use super::Codec;
 use crate::field::write_block;
 use crate::{ParseError, Reader, WireTime};
 
 const FRAGMENT_HEADER_BYTES: usize = 4;
-const FRAGMENT_PAYLOAD_BYTES: usize = SYMBOL_BYTES - FRAGMENT_HEADER_BYTES;
 const LAST_FRAGMENT_FLAG: u16 = 0x8000;
 const DISCARDABLE_FLAG: u8 = 0x01;
 
@@ -85,8 +84,8 @@ impl FrameHeader {
         (distance > 0).then(|| FrameIndex(self.index.0.wrapping_sub(distance)))
     }
 
-    /// Returns the frame's source symbols, concatenated. All but the last are [`SYMBOL_BYTES`] long.
-    pub fn encode_symbols(&self, access_unit: &[u8]) -> Vec<u8> {
+    /// Returns the frame's source symbols, concatenated. All but the last are `symbol_bytes` long.
+    pub fn encode_symbols(&self, access_unit: &[u8], symbol_bytes: usize) -> Vec<u8> {
         let mut content = Vec::new();
         content.put_u8(self.codec.0);
         content.put_u32(self.index.0);
@@ -98,9 +97,9 @@ impl FrameHeader {
         write_block(&mut content, |_fields| {});
         content.put_slice(access_unit);
 
-        let payloads = content.chunks(FRAGMENT_PAYLOAD_BYTES);
+        let payloads = content.chunks(symbol_bytes - FRAGMENT_HEADER_BYTES);
         let fragment_count = payloads.len();
-        let mut symbols = Vec::with_capacity(fragment_count * SYMBOL_BYTES);
+        let mut symbols = Vec::with_capacity(fragment_count * symbol_bytes);
         for (index, payload) in (0..).zip(payloads) {
             let is_last = usize::from(index) + 1 == fragment_count;
             Fragment {

@@ -10,4 +10,7 @@ mod tests;
 pub use audio::{AudioEntry, AudioHeader, MAX_AUDIO_FRAME_BYTES};
 pub use codec::Codec;
 pub use frame::{Fragment, FrameHeader};
-pub use symbol::{MAX_RANGE_COUNT, SYMBOL_BYTES, SYMBOL_STREAMS, SymbolBody, Window, WindowRange};
+pub use symbol::{
+    MAX_RANGE_COUNT, MAX_SOURCE_PACKET_BYTES, SMALL_SYMBOL_BYTES, SYMBOL_BYTES, SYMBOL_STREAMS,
+    SymbolBody, Window, WindowRange,
+};

@@ -4,10 +4,14 @@ use arrayvec::ArrayVec;
 use bytes::BufMut;
 use lectern_types::MediaKind;
 
-use crate::{MAX_BODY_BYTES, ParseError, Reader};
+use crate::{HEADER_BYTES, MAX_BODY_BYTES, ParseError, Reader, SMALL_BODY_BYTES, TAG_BYTES};
 
-/// Length of a repair symbol, and the largest length of a source symbol.
+/// The largest length of a symbol.
 pub const SYMBOL_BYTES: usize = 1344;
+/// The symbol length with which every body fits [`SMALL_BODY_BYTES`].
+pub const SMALL_SYMBOL_BYTES: usize = 1120;
+/// The largest packet with a source symbol. Every repair packet of [`SYMBOL_BYTES`] is longer.
+pub const MAX_SOURCE_PACKET_BYTES: usize = HEADER_BYTES + 5 + SYMBOL_BYTES + TAG_BYTES;
 /// Largest number of ranges in a window.
 pub const MAX_RANGE_COUNT: usize = 18;
 /// The erasure-coded streams, by stream index.
@@ -18,6 +22,7 @@ const REPAIR_TYPE: u8 = 1;
 const RANGE_FIELD_BITS: u32 = 12;
 const MAX_REPAIR_HEADER_BYTES: usize = 3 + 5 * SYMBOL_STREAMS.len() + 3 * MAX_RANGE_COUNT;
 const _: () = assert!(MAX_REPAIR_HEADER_BYTES + SYMBOL_BYTES <= MAX_BODY_BYTES);
+const _: () = assert!(MAX_REPAIR_HEADER_BYTES + SMALL_SYMBOL_BYTES <= SMALL_BODY_BYTES);
 
 /// Consecutive source symbols of one stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,7 +55,7 @@ pub enum SymbolBody<'a> {
         seed: u16,
         /// The combined source symbols.
         window: Window,
-        /// Exactly [`SYMBOL_BYTES`].
+        /// At most [`SYMBOL_BYTES`], and at least as long as every source symbol of the window.
         symbol: &'a [u8],
     },
 }
@@ -61,22 +66,15 @@ impl<'a> SymbolBody<'a> {
     pub fn parse(body: &'a [u8]) -> Result<Self, ParseError> {
         let mut reader = Reader::new(body);
         match reader.read_u8()? {
-            SOURCE_TYPE => {
-                let sequence = reader.read_u32()?;
-                let symbol = reader.read_remaining();
-                if symbol.len() > SYMBOL_BYTES {
-                    return Err(ParseError::Invalid("symbol length"));
-                }
-                Ok(Self::Source { sequence, symbol })
-            }
-            REPAIR_TYPE => {
-                let repair = Self::Repair {
-                    seed: reader.read_u16()?,
-                    window: read_window(&mut reader)?,
-                    symbol: reader.read_bytes(SYMBOL_BYTES)?,
-                };
-                reader.finish().map(|()| repair)
-            }
+            SOURCE_TYPE => Ok(Self::Source {
+                sequence: reader.read_u32()?,
+                symbol: read_symbol(&mut reader)?,
+            }),
+            REPAIR_TYPE => Ok(Self::Repair {
+                seed: reader.read_u16()?,
+                window: read_window(&mut reader)?,
+                symbol: read_symbol(&mut reader)?,
+            }),
             _ => Err(ParseError::Unsupported("symbol type")),
         }
     }
@@ -101,6 +99,13 @@ impl<'a> SymbolBody<'a> {
             }
         }
     }
+}
+
+#[inline]
+fn read_symbol<'a>(reader: &mut Reader<'a>) -> Result<&'a [u8], ParseError> {
+    Some(reader.read_remaining())
+        .filter(|symbol| (1..=SYMBOL_BYTES).contains(&symbol.len()))
+        .ok_or(ParseError::Invalid("symbol length"))
 }
 
 #[inline]

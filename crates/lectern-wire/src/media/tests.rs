@@ -21,20 +21,20 @@ proptest! {
         mut position: u32,
         video_range_count in 0..=MAX_RANGE_COUNT,
         runs in vec((0..4096_u32, 1..4096_u16), 0..=MAX_RANGE_COUNT),
-        truncated_length in 0..SYMBOL_BYTES,
+        symbol_bytes in 1..=SYMBOL_BYTES,
     ) {
         let ranges = runs.into_iter().enumerate().map(|(index, (gap, length))| {
             let start = position.wrapping_add(gap);
             position = start.wrapping_add(length.into());
             WindowRange { stream: (index >= video_range_count).into(), start, length }
         });
-        let symbol = &[9; SYMBOL_BYTES];
+        let symbol = &[9; SYMBOL_BYTES][..symbol_bytes];
         let repair = SymbolBody::Repair { seed, window: ranges.collect(), symbol };
         let mut body = Vec::new();
         repair.write(&mut body);
         assert!(body.len() <= MAX_BODY_BYTES);
         assert_eq!(SymbolBody::parse(&body), Ok(repair));
-        assert!(SymbolBody::parse(&body[..truncated_length]).is_err());
+        assert!(SymbolBody::parse(&body[..body.len() - symbol_bytes]).is_err());
     }
 
     #[test]
@@ -51,7 +51,7 @@ proptest! {
             scene: SceneId(fields.4),
             is_discardable: fields.5,
         };
-        let mut symbols = header.encode_symbols(&access_unit);
+        let mut symbols = header.encode_symbols(&access_unit, SYMBOL_BYTES);
         symbols.resize(symbols.len().next_multiple_of(SYMBOL_BYTES), 0);
         let mut content = Vec::new();
         for (index, symbol) in symbols.chunks(SYMBOL_BYTES).enumerate() {

@@ -49,7 +49,7 @@ impl<W: Write> StationLogWriter<W> {
                 self.log.write_block();
             }
             Event::StateChanged(view) => self.record_state(now, view),
-            Event::KeyframeRequired(_) => {}
+            Event::KeyframeRequired(_) | Event::MediaRatesChanged(_) => {}
         }
     }
 

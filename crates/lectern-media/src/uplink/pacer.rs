@@ -27,15 +27,24 @@ pub struct Pacer {
     queue_delay: Duration,
 }
 
+fn convert_rate(slot_rate_kbps: u32) -> u64 {
+    u64::from(slot_rate_kbps.max(1)) * UTILIZATION_PER_MILLE
+}
+
 impl Pacer {
     /// Creates the pacer of an idle slot.
     pub fn new(slot_rate_kbps: u32, now: LocalTime) -> Self {
         Self {
-            rate_bps: u64::from(slot_rate_kbps.max(1)) * UTILIZATION_PER_MILLE,
+            rate_bps: convert_rate(slot_rate_kbps),
             ready_time: now,
             base_delay: Duration::MAX,
             queue_delay: Duration::ZERO,
         }
+    }
+
+    /// Paces the following packets for a slot of `slot_rate_kbps`.
+    pub fn set_rate(&mut self, slot_rate_kbps: u32) {
+        self.rate_bps = convert_rate(slot_rate_kbps);
     }
 
     /// Returns when the slot has room for the next packet. The time may be in the past.

@@ -1,0 +1,149 @@
+//! Paces a station's packets, and learns from their echoes how many and how large they may be.
+
+mod capacity;
+mod pacer;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use lectern_types::LocalTime;
+use lectern_types::limits::IP_UDP_HEADER_BYTES;
+use lectern_wire::WireTime;
+use lectern_wire::media::MAX_SOURCE_PACKET_BYTES;
+
+use self::capacity::{CapacityEstimator, Echo};
+pub use self::pacer::Pacer;
+
+/// The time for which a sent packet is remembered. It exceeds any channel delay with its queue.
+const LOG_DURATION: Duration = Duration::from_secs(3);
+/// Echoes in a row, each after a large packet that had none, that show a path with a small MTU.
+const BLACK_HOLE_ECHO_COUNT: u32 = 10;
+/// The usable rate is a multiple of this, so that encoders keep their settings.
+const RATE_STEP_KBPS: u32 = 125;
+
+#[derive(Clone, Copy, Debug)]
+struct SentPacket {
+    send_time: LocalTime,
+    datagram_bytes: usize,
+    /// The size in the slot of all packets up to and including this one.
+    total_bit_count: u64,
+}
+
+/// What a station knows about its uplink. It outlives the station's grants.
+#[derive(Debug)]
+pub struct UplinkController {
+    pacer: Pacer,
+    estimator: CapacityEstimator,
+    configured_kbps: u32,
+    usable_kbps: u32,
+    total_bit_count: u64,
+    /// The packets that were sent after the newest echoed one, oldest first.
+    log: VecDeque<SentPacket>,
+    /// Echoes since that of a large packet that followed a large packet without one.
+    black_hole_echo_count: u32,
+}
+
+fn count_bits(datagram_bytes: usize) -> u64 {
+    8 * (datagram_bytes + IP_UDP_HEADER_BYTES) as u64
+}
+
+/// Repair packets are the largest, and a sender of pictures has them in every free moment.
+fn is_large(packet: &SentPacket) -> bool {
+    packet.datagram_bytes > MAX_SOURCE_PACKET_BYTES
+}
+
+impl UplinkController {
+    /// Creates the controller of an idle slot that is configured for `slot_rate_kbps`.
+    pub fn new(slot_rate_kbps: u32, now: LocalTime) -> Self {
+        Self {
+            pacer: Pacer::new(slot_rate_kbps, now),
+            estimator: CapacityEstimator::new(slot_rate_kbps, now),
+            configured_kbps: slot_rate_kbps,
+            usable_kbps: slot_rate_kbps,
+            total_bit_count: 0,
+            log: VecDeque::new(),
+            black_hole_echo_count: 0,
+        }
+    }
+
+    /// Returns when the slot has room for the next packet. The time may be in the past.
+    pub fn get_ready_time(&self) -> LocalTime {
+        self.pacer.get_ready_time()
+    }
+
+    /// See [`Pacer::set_channel_delay`].
+    pub fn set_channel_delay(&mut self, channel_delay: Duration) {
+        self.pacer.set_channel_delay(channel_delay);
+    }
+
+    /// Returns the slot rate for which to set encoders and control traffic. It is the configured
+    /// rate unless echoes have shown a lower capacity.
+    pub fn get_usable_rate_kbps(&self) -> u32 {
+        self.usable_kbps
+    }
+
+    /// Returns whether the path drops large packets. That stays true until the station restarts.
+    pub fn has_small_mtu(&self) -> bool {
+        self.black_hole_echo_count >= BLACK_HOLE_ECHO_COUNT
+    }
+
+    /// Accounts for a packet of any kind, with a UDP payload of `datagram_bytes`, sent at `now`.
+    pub fn record_packet(&mut self, now: LocalTime, datagram_bytes: usize) {
+        self.pacer.set_rate(self.estimator.get_send_rate_kbps(now));
+        self.pacer.record_packet(now, datagram_bytes);
+        self.total_bit_count += count_bits(datagram_bytes);
+        let is_expired = |packet: &mut SentPacket| now - packet.send_time > LOG_DURATION;
+        while self.log.pop_front_if(is_expired).is_some() {}
+        self.log.push_back(SentPacket {
+            send_time: now,
+            datagram_bytes,
+            total_bit_count: self.total_bit_count,
+        });
+    }
+
+    /// Records the echo of a packet with `send_time` in its header. A reordered one is ignored,
+    /// like a lost one.
+    pub fn record_echo(
+        &mut self,
+        now: LocalTime,
+        arrival_time: LocalTime,
+        send_time: WireTime,
+        datagram_bytes: usize,
+    ) {
+        let is_echoed = |packet: &SentPacket| {
+            WireTime::from(packet.send_time) == send_time && packet.datagram_bytes == datagram_bytes
+        };
+        let Some(position) = self.log.iter().position(is_echoed) else {
+            return;
+        };
+        let packet = self.log[position];
+        let follows_large_loss = self.log.range(..position).any(is_large);
+        self.log.drain(..=position);
+        if !self.has_small_mtu() {
+            self.black_hole_echo_count = match is_large(&packet) {
+                true => 0,
+                false => self.black_hole_echo_count + u32::from(follows_large_loss),
+            };
+        }
+        let echo = Echo {
+            send_time: packet.send_time,
+            delay: arrival_time - packet.send_time,
+            bit_count: count_bits(datagram_bytes),
+            total_sent_bit_count: packet.total_bit_count,
+        };
+        self.estimator.record_echo(now, echo);
+        self.update_usable_rate();
+    }
+
+    /// Follows a falling capacity at once, and a rising one by more than a step.
+    fn update_usable_rate(&mut self) {
+        let capacity_kbps = self.estimator.get_capacity_kbps();
+        if capacity_kbps == self.configured_kbps {
+            self.usable_kbps = capacity_kbps;
+        } else if !(self.usable_kbps..self.usable_kbps + 2 * RATE_STEP_KBPS)
+            .contains(&capacity_kbps)
+        {
+            self.usable_kbps = capacity_kbps / RATE_STEP_KBPS * RATE_STEP_KBPS;
+        }
+    }
+}
