@@ -6,8 +6,8 @@ use std::os::unix::process::CommandExt;
 use std::time::{Duration, Instant};
 
 use lectern_trace::scenario::Profile;
-use lectern_types::{GrantId, MediaKind};
-use serde_json::json;
+use lectern_types::MediaKind;
+use serde_json::{Value, json};
 use tungstenite::{HandshakeError, WebSocket};
 
 use crate::media::read_time;
@@ -37,8 +37,13 @@ fn count_descriptors(station: &TestStation) -> usize {
         .count()
 }
 
-fn format_stream_path(grant: GrantId, kind: MediaKind) -> String {
-    format!("streams/{grant}/{}", kind.as_str())
+fn wait_for_grant(station: &TestStation) -> String {
+    wait_until("the floor is granted", TIMEOUT, || read_grant(station))
+}
+
+fn read_grant(station: &TestStation) -> Option<String> {
+    let status: Value = station.client.get_json("/api/floor").unwrap();
+    status["grant"].as_str().map(Into::into)
 }
 
 #[test]
@@ -114,11 +119,12 @@ fn stalled_viewers_are_disconnected_and_a_reading_viewer_misses_nothing() {
     let (command, console) =
         network.create_station_command(0, "--audio-input generated --video-input generated");
     let station = TestStation::start(command, console, &network.get_path("0.log"));
-    let grant = station.acquire_floor();
-    let mut reader = open_socket(console, &format_stream_path(grant, MediaKind::Audio)).unwrap();
+    station.send_command("POST", "/api/floor", json!({}));
+    let grant = wait_for_grant(&station);
+    let mut reader = open_socket(console, &format!("streams/{grant}/audio")).unwrap();
     let descriptor_count = count_descriptors(&station);
     let _stalled: Vec<_> = (0..30)
-        .map(|_| open_socket(console, &format_stream_path(grant, MediaKind::Video)).unwrap())
+        .map(|_| open_socket(console, &format!("streams/{grant}/video")).unwrap())
         .collect();
 
     let (start_time, mut previous_timestamp) = (Instant::now(), None);
@@ -157,5 +163,5 @@ fn second_client_that_requests_the_floor_and_closes_leaves_the_first_on_air() {
     while start_time.elapsed() < Duration::from_secs(8) {
         first_client.read().unwrap();
     }
-    assert!(station.get_state().own.grant.is_some());
+    assert!(read_grant(&station).is_some());
 }
