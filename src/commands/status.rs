@@ -83,7 +83,10 @@ fn fetch_state(arguments: Arguments) -> Result<StateResponse> {
         address.set_ip(Ipv4Addr::LOCALHOST.into());
     }
     let path = match arguments.console_token_file.or(options.console_token_file) {
-        Some(token_file) => format!("/api/state?token={}", read_token_file(&token_file)?),
+        Some(token_file) => format!(
+            "/api/state?token={}",
+            read_token_file("--console-token-file", &token_file)?
+        ),
         None => "/api/state".to_owned(),
     };
     let config = ureq::Agent::config_builder()

@@ -6,12 +6,13 @@ import { Sources } from "./capture/sources.js";
 import { installActivationGuard, recordLayout } from "./input/activation.js";
 import { installFocusRule, restoreFocus } from "./input/focus.js";
 import { installShortcuts } from "./input/shortcuts.js";
-import { DECODER_CONFIG } from "./media/picture-player.js";
+import { findMissingDecoder } from "./media/support.js";
 import { showUnhandledErrors } from "./notices.js";
 import { Session } from "./session.js";
 import { Announcements } from "./ui/announcements.js";
+import { ClassroomPanel } from "./ui/classroom-panel.js";
 import { openDevicesDialog } from "./ui/devices-dialog.js";
-import { findElement, setText } from "./ui/dom.js";
+import { findElement, showPlaceholder } from "./ui/dom.js";
 import { LinkPanel } from "./ui/link-panel.js";
 import { Pointing } from "./ui/pointing.js";
 import { QuestionsPanel } from "./ui/questions-panel.js";
@@ -23,17 +24,12 @@ import { ViewTools } from "./ui/view-tools.js";
 
 /** @typedef {{session: Session, audio: AudioOutput, sources: Sources, floor: FloorRequest, stage: Stage}} App */
 
-/** Ages must keep growing on the page while the station sends nothing. */
-const RENDER_INTERVAL_MS = 100;
-
 /** Returns why this browser cannot play a seminar, or null if it can. */
 async function findMissingSupport() {
   if (!isSecureContext) {
-    return "Browsers decode media only on localhost or over HTTPS. Open this console on the station itself, through an SSH tunnel or through an HTTPS proxy.";
+    return "Browsers decode media only on localhost or over HTTPS. Open this console on the station itself, through an SSH tunnel or through an HTTPS proxy. Students use the link of the station's classroom instead.";
   }
-  const hasDecoders = "VideoDecoder" in window && "AudioDecoder" in window;
-  if (hasDecoders && (await VideoDecoder.isConfigSupported(DECODER_CONFIG)).supported) return null;
-  return "It has no WebCodecs decoder for H.264 or Opus. Use a current Chrome, Edge or Firefox.";
+  return findMissingDecoder();
 }
 
 /**
@@ -52,6 +48,7 @@ function startViews(session) {
     new SpeakerTools(app),
     new ViewTools(app),
     new QuestionsPanel(session),
+    new ClassroomPanel(session),
     new SessionPanel(session),
     new LinkPanel(app, tiles),
     new Announcements(app),
@@ -70,8 +67,6 @@ function startViews(session) {
   installShortcuts();
   app.audio.start();
   floor.resumeAfterReload();
-  setInterval(renderViews, RENDER_INTERVAL_MS);
-  for (const type of ["visibilitychange", "click"]) document.addEventListener(type, renderViews);
   return renderViews;
 }
 
@@ -81,11 +76,7 @@ history.replaceState(null, "", location.pathname + location.hash);
 
 const missingSupport = await findMissingSupport();
 if (missingSupport) {
-  setText("#placeholder-title", "This browser cannot play the seminar");
-  setText("#placeholder-text", missingSupport);
+  showPlaceholder("This browser cannot play the seminar", missingSupport);
 } else {
-  const session = new Session();
-  /** @type {(() => void) | undefined} */
-  let renderViews;
-  session.connect(() => (renderViews ??= startViews(session))());
+  new Session().start(startViews);
 }

@@ -2,9 +2,12 @@
 
 import { CLIENT_ID } from "./api.js";
 import { ReconnectingSocket } from "./socket.js";
+import { showPlaceholder } from "./ui/dom.js";
 
 /** The station sends its state five times a second. */
 const CONNECTION_TIMEOUT_MS = 1500;
+/** Ages must keep growing on the page while the station sends nothing. */
+const RENDER_INTERVAL_MS = 100;
 /** How long a speaker stays visible, marked as frozen, once the state of its slot is unknown. */
 const SPEAKER_RETENTION_MS = 5000;
 
@@ -33,17 +36,41 @@ export class Session {
   speakers = [];
   /** The number of states received on the current connection. */
   #stateCount = 0;
+  /**
+   * Why the station refuses this page, which keeps trying.
+   * @type {string | null}
+   */
+  refusal = null;
+  #completeState;
 
-  /** @param {() => void} onChange */
-  connect(onChange) {
+  /** @param {(state: any) => StationState} completeState Adds the fields that the station does not send. */
+  constructor(completeState = (state) => state) {
+    this.#completeState = completeState;
+  }
+
+  /**
+   * Connects, and keeps the page rendered from the first state on.
+   * @param {(session: Session) => () => void} startViews Returns the function that renders the views.
+   */
+  start(startViews) {
+    /** @type {(() => void) | undefined} */
+    let renderViews;
+    const renderPage = () => renderViews?.();
+    setInterval(renderPage, RENDER_INTERVAL_MS);
+    for (const type of ["visibilitychange", "click"]) document.addEventListener(type, renderPage);
     new ReconnectingSocket(`events?client_id=${CLIENT_ID}`, {
       onOpen: () => (this.#stateCount = 0),
+      onRefusal: (refusal) => {
+        this.refusal = refusal;
+        if (refusal && !renderViews) showPlaceholder("You are not connected", refusal);
+      },
       onMessage: (changedFields) => {
         this.#stateCount++;
-        this.state = { ...this.state, ...JSON.parse(changedFields) };
+        this.state = this.#completeState({ ...this.state, ...JSON.parse(changedFields) });
         this.updateTime = performance.now();
         this.speakers = this.state.slots.flatMap((slot, index) => this.#deriveSpeaker(slot, index) ?? []);
-        onChange();
+        renderViews ??= startViews(this);
+        renderViews();
       },
     });
   }
@@ -80,6 +107,10 @@ export class Session {
   get description() {
     const speaker = this.rankedSpeakers.find(({ description }) => description);
     return (!speaker?.isPresenter && this.state.title) || (speaker?.description ?? "");
+  }
+
+  get title() {
+    return this.description.split("\n", 1)[0].slice(0, 200) || (this.speakers.length > 0 ? "Live seminar" : "Lectern");
   }
 
   /**

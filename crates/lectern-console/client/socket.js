@@ -1,6 +1,8 @@
 /** @file A WebSocket to the station that reconnects until it is closed. */
 
 const RETRY_DELAY_MS = 250;
+const REFUSAL_RETRY_DELAY_MS = 3000;
+const UNAUTHORIZED_STATUS = 401;
 
 export class ReconnectingSocket {
   #path;
@@ -11,7 +13,8 @@ export class ReconnectingSocket {
 
   /**
    * @param {string} path The path after `/api/`.
-   * @param {{onMessage: (data: any) => void, onOpen?: () => void}} handlers
+   * @param {{onMessage: (data: any) => void, onOpen?: () => void, onRefusal?: (reason: string | null) => void}} handlers
+   *   A socket with `onRefusal` is the one that counts as a viewer, and waits while the station is full.
    */
   constructor(path, handlers) {
     this.#path = path;
@@ -60,12 +63,21 @@ export class ReconnectingSocket {
 
   /** Probes with HTTP first, because Chromium delays WebSockets by up to 5 s after many failures. */
   async #retry() {
-    let response;
-    while (!response?.ok) {
-      await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS));
-      response = await fetch("/api/floor", { method: "HEAD" }).catch(() => null);
+    for (let delayMs = RETRY_DELAY_MS; ;) {
+      await new Promise((resolve) => setTimeout(resolve, delayMs));
+      const response = await fetch("/api/viewers").catch(() => null);
+      const refusal = this.#handlers.onRefusal && response ? await explainRefusal(response) : null;
       if (this.#isClosed) return;
+      this.#handlers.onRefusal?.(refusal);
+      if (response?.ok && !refusal) return this.#connect();
+      delayMs = refusal || response?.status === UNAUTHORIZED_STATUS ? REFUSAL_RETRY_DELAY_MS : RETRY_DELAY_MS;
     }
-    this.#connect();
   }
+}
+
+/** @param {Response} response The answer to `GET /api/viewers`. */
+async function explainRefusal(response) {
+  if (response.status === UNAUTHORIZED_STATUS) return "The station's token has changed. Open its new link.";
+  const { is_full, limit } = await response.json().catch(() => ({}));
+  return is_full ? `The station is full, with ${limit} viewers. This page joins by itself when one leaves.` : null;
 }

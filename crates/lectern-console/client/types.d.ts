@@ -31,6 +31,22 @@ interface Question {
   status: "sending" | "queued" | "dismissed";
 }
 
+interface StudentQuestion {
+  id: number;
+  name: string;
+  text: string;
+  status: "waiting" | "declined" | "sending" | "queued" | "dismissed";
+}
+
+// GET /api/classroom.
+interface ClassroomStatus {
+  links: string[];
+  is_self_signed: boolean;
+  student_count: number;
+  student_limit: number;
+  questions: StudentQuestion[];
+}
+
 interface OwnStatus {
   floor: "idle" | "waiting" | "on_air" | "suspended";
   blind: boolean;

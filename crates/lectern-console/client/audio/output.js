@@ -7,6 +7,7 @@ import { SAMPLE_RATE } from "./timeline.js";
  * deadline keeps the console's buffer under 40 ms, including one 10 ms callback of the sound system.
  */
 const RENDER_OFFSET_MS = 2;
+const SPEAKING_PEAK_LEVEL = 0.04;
 
 /** @typedef {{peakLevel: number, bufferMs: number, played: number, concealed: number}} AudioReport */
 
@@ -42,6 +43,11 @@ export class AudioOutput {
   /** The milliseconds from capture until a sample leaves the loudspeaker. Video uses the same delay. */
   get totalDelayMs() {
     return this.#renderDelayMs + (this.#context.baseLatency + this.#context.outputLatency) * 1000;
+  }
+
+  /** @param {string} grant */
+  isSpeaking(grant) {
+    return (this.reports.get(grant)?.peakLevel ?? 0) > SPEAKING_PEAK_LEVEL;
   }
 
   toggleMute() {

@@ -38,6 +38,16 @@ export function setText(target, text) {
 }
 
 /**
+ * Sets the explanation on a stage without a picture.
+ * @param {string} title
+ * @param {string} text
+ */
+export function showPlaceholder(title, text) {
+  setText("#placeholder-title", title);
+  setText("#placeholder-text", text);
+}
+
+/**
  * @param {string} selector
  * @param {boolean} isPressed
  */

@@ -91,6 +91,7 @@ export function explainFloor(session) {
  * @param {Speaker} speaker
  */
 export function explainFreeze(session, speaker) {
+  if (session.refusal) return "the station refuses this page; reload it to see why";
   if (!session.isConnected) return "the station is not responding";
   if (!hasSignal(session)) return "no signal is arriving from the satellite";
   if (session.state.slots[speaker.slot].screen_stalled) return `the screen encoder of ${speaker.name} has stopped`;
@@ -123,6 +124,7 @@ export function explainTile(session, speaker, videoLagMs) {
  */
 export function explainEmptyStage(session, speaker) {
   const { own, problems } = session.state;
+  if (session.refusal) return ["You are not connected", session.refusal];
   if (!session.isConnected)
     return ["The station is not responding", "This page reconnects by itself when the station is back."];
   if (speaker && (getOutageDuration(session, speaker) !== null || session.state.slots[speaker.slot].screen_stalled))

@@ -1,17 +1,15 @@
 /** @file One tile per speaker, with video, name and status. */
 
 import { sendCommand } from "../api.js";
-import { PicturePlayer } from "../media/picture-player.js";
 import { reconcileMap } from "../reconcile.js";
+import { CameraPicture } from "./camera-picture.js";
 import { findElement, insertChildAt, setText } from "./dom.js";
-import { explainTile } from "./explanations.js";
 
 /** @import { Speaker } from "../session.js" */
 /** @import { App } from "../main.js" */
 
 /** A station that only sends a question holds its slot for less than this, and gets no tile. */
 const QUESTION_GRANT_MS = 3000;
-const SPEAKING_PEAK_LEVEL = 0.04;
 
 class SpeakerTile {
   element = document.importNode(
@@ -19,32 +17,23 @@ class SpeakerTile {
     true,
   );
   #app;
-  #canvas = findElement("canvas", HTMLCanvasElement, this.element);
+  picture;
   #preview = findElement("video", HTMLVideoElement, this.element);
   /** @type {MediaStreamTrack | null} */
   #previewTrack = null;
-  /** @type {PicturePlayer | null} */
-  #player = null;
 
   /** @param {App} app */
   constructor(app) {
     this.#app = app;
-  }
-
-  /** Returns the milliseconds since the drawn video frame was captured. */
-  getAge() {
-    const frame = this.#player?.drawnFrame;
-    return frame ? performance.now() - frame.captureTime : null;
+    this.picture = new CameraPicture(this.element, app.session, app.audio);
   }
 
   /** @param {Speaker} speaker */
   render(speaker) {
     const { session, audio, stage } = this.#app;
     this.#renderVideo(speaker);
-    this.#renderFreshness(speaker);
     this.element.classList.toggle("on-stage", speaker.grant === stage.speaker?.grant);
-    this.element.classList.toggle("speaking", (audio.reports.get(speaker.grant)?.peakLevel ?? 0) > SPEAKING_PEAK_LEVEL);
-    setText(this.#findPart(".avatar"), [...speaker.name].at(0)?.toUpperCase() ?? "");
+    this.element.classList.toggle("speaking", audio.isSpeaking(speaker.grant));
     setText(this.#findPart(".name"), speaker.name);
     setText(this.#findPart(".role"), speaker.isOwn ? "You" : speaker.isPresenter ? "Presenter" : "");
     findElement(".muted", SVGElement, this.element).toggleAttribute("hidden", speaker.sources.includes("audio"));
@@ -64,7 +53,7 @@ class SpeakerTile {
   }
 
   close() {
-    this.#player?.close();
+    this.picture.close();
     this.element.remove();
   }
 
@@ -78,30 +67,14 @@ class SpeakerTile {
    * @param {Speaker} speaker
    */
   #renderVideo(speaker) {
-    const { sources, audio } = this.#app;
+    const { sources } = this.#app;
     const track = speaker.isOwn ? sources.cameraTrack : null;
     if (track !== this.#previewTrack) this.#preview.srcObject = track && new MediaStream([track]);
     this.#previewTrack = track;
-    if (speaker.sources.includes("video") && !track) {
-      this.#player ??= new PicturePlayer(speaker.grant, "video", this.#canvas, { getDelay: () => audio.totalDelayMs });
-    } else {
-      this.#player?.close();
-      this.#player = null;
-    }
+    this.picture.render(speaker, !track);
     // Moving a tile in the document pauses its video.
     if (track && this.#preview.paused) this.#preview.play().catch(console.debug);
     this.#preview.hidden = !track;
-    this.#canvas.hidden = this.getAge() === null;
-  }
-
-  /** @param {Speaker} speaker */
-  #renderFreshness(speaker) {
-    const { session, audio } = this.#app;
-    const age = this.getAge();
-    const label = explainTile(session, speaker, age === null ? null : age - audio.totalDelayMs);
-    this.element.classList.toggle("frozen", label !== "");
-    this.#findPart(".frozen-label").hidden = label === "";
-    setText(this.#findPart(".frozen-label"), label);
   }
 }
 
@@ -117,7 +90,7 @@ export class SpeakerTiles {
 
   /** @param {string} grant */
   getVideoAge(grant) {
-    return this.#tiles.get(grant)?.getAge() ?? null;
+    return this.#tiles.get(grant)?.picture.getAge() ?? null;
   }
 
   render() {

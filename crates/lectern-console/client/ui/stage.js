@@ -1,7 +1,7 @@
 /** @file The large screen, or an explanation of why there is none. */
 
 import { PicturePlayer } from "../media/picture-player.js";
-import { findElement, formatDuration, setText } from "./dom.js";
+import { findElement, formatDuration, setText, showPlaceholder } from "./dom.js";
 import { explainEmptyStage, explainFreeze } from "./explanations.js";
 import { renderOverlay } from "./overlay.js";
 
@@ -64,8 +64,7 @@ export class Stage {
     }
     findElement("#main").dataset.layout = speaker ? "screen" : session.speakers.length > 0 ? "speakers" : "empty";
     const [title, text] = explainEmptyStage(session, speaker);
-    setText("#placeholder-title", title);
-    setText("#placeholder-text", text);
+    showPlaceholder(title, text);
     findElement("#stage-caption").hidden = !speaker;
     setText("#stage-speaker", speaker?.name ?? "");
     setText("#stage-role", speaker?.isOwn ? "(you)" : speaker?.isPresenter ? "" : "(not the presenter)");

@@ -38,8 +38,7 @@ export class ViewTools {
   }
 
   render() {
-    const { state, speakers, description, isFloorRequested } = this.#session;
-    const title = description.split("\n", 1)[0].slice(0, 200) || (speakers.length > 0 ? "Live seminar" : "Lectern");
+    const { state, speakers, title, isFloorRequested } = this.#session;
     setText("#title", title);
     setText("title", `${isFloorRequested && state.own.floor === "on_air" ? "On air · " : ""}${title} · ${state.name}`);
     // A presenter that receives nothing keeps its role, although it no longer hears itself named.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::{FromRequestParts, Path, Query};
+use axum::extract::{FromRequestParts, Path, Query, State};
 use axum::http::request::Parts;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
@@ -47,7 +47,10 @@ impl FromRequestParts<Context> for OpenClassroom {
     }
 }
 
-async fn get_classroom(OpenClassroom(classroom): OpenClassroom) -> Json<Value> {
+async fn get_classroom(State(context): State<Context>) -> Json<Value> {
+    let Some(classroom) = context.classroom else {
+        return Json(Value::Null);
+    };
     let viewers = &classroom.context.fanout.viewers;
     Json(json!({
         "links": classroom.links.list_urls(),

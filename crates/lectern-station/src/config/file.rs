@@ -147,6 +147,9 @@ fn resolve_paths(options: &mut StationOptions, directory: &Path) {
     let paths = [
         options.key_file.as_mut(),
         options.console_token_file.as_mut(),
+        options.classroom_token_file.as_mut(),
+        options.classroom_certificate_file.as_mut(),
+        options.classroom_private_key_file.as_mut(),
         options.record.as_mut(),
         options.trace_file.as_mut(),
         slide_directory,

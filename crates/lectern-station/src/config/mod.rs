@@ -16,8 +16,8 @@ pub(crate) use keys::read_key_file;
 pub use values::InputSpec;
 pub(crate) use values::require_option;
 use values::{
-    create_path_parser, parse_address, parse_drift, parse_name, parse_offset, parse_output_address,
-    parse_screen_input, parse_stream_input, parse_uplink_address,
+    create_path_parser, parse_address, parse_drift, parse_host_name, parse_name, parse_offset,
+    parse_output_address, parse_screen_input, parse_stream_input, parse_uplink_address,
 };
 
 /// Every option of `lectern station`. `None` selects the default.
@@ -70,6 +70,22 @@ pub struct StationOptions {
     /// Origin of a page that may embed the console
     #[arg(long, value_name = "ORIGIN", help_heading = "Console")]
     pub console_frame_ancestor: Option<String>,
+
+    /// Address of the students' page, such as 0.0.0.0:8443
+    #[arg(long, value_name = "IP:PORT", help_heading = "Classroom")]
+    pub classroom: Option<SocketAddr>,
+    /// File with the students' token, which must differ from the console's (required with --classroom)
+    #[arg(long, value_name = "FILE", value_parser = create_path_parser(), help_heading = "Classroom")]
+    pub classroom_token_file: Option<PathBuf>,
+    /// Host name or IP address in the students' link [default: this host's addresses]
+    #[arg(long, value_name = "NAME", value_parser = parse_host_name, help_heading = "Classroom")]
+    pub classroom_host: Option<String>,
+    /// PEM certificate chain for --classroom-host [default: a self-signed certificate]
+    #[arg(long, value_name = "FILE", value_parser = create_path_parser(), help_heading = "Classroom")]
+    pub classroom_certificate_file: Option<PathBuf>,
+    /// PEM private key of that certificate [default: the certificate file]
+    #[arg(long, value_name = "FILE", value_parser = create_path_parser(), help_heading = "Classroom")]
+    pub classroom_private_key_file: Option<PathBuf>,
 
     /// `rtp://IP:PORT` (Opus) or `generated`
     #[arg(long, value_name = "INPUT", value_parser = parse_stream_input, help_heading = "Media")]

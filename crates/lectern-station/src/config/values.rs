@@ -19,6 +19,20 @@ pub enum InputSpec {
     Directory(PathBuf),
 }
 
+pub(super) fn parse_host_name(text: &str) -> Result<String> {
+    let is_label = |label: &str| {
+        !label.is_empty()
+            && label
+                .bytes()
+                .all(|byte| byte.is_ascii_alphanumeric() || byte == b'-')
+    };
+    ensure!(
+        text.split('.').all(is_label) || text.parse::<std::net::IpAddr>().is_ok(),
+        "expected a host name such as lectern.campus.example or an IP address, with no scheme or port"
+    );
+    Ok(text.to_owned())
+}
+
 pub(super) fn parse_name(text: &str) -> Result<String> {
     ensure!(!text.trim().is_empty(), "the name is empty");
     ensure!(

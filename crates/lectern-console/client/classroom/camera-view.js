@@ -1,0 +1,63 @@
+/** @file The one camera that a student receives, and the buttons that choose its speaker. */
+
+import { reconcileMap } from "../reconcile.js";
+import { CameraPicture } from "../ui/camera-picture.js";
+import { createElement, findElement, insertChildAt, setText } from "../ui/dom.js";
+
+/** @import { AudioOutput } from "../audio/output.js" */
+/** @import { Session } from "../session.js" */
+/** @import { Stage } from "../ui/stage.js" */
+
+export class CameraView {
+  #session;
+  #audio;
+  #stage;
+  #picture;
+  /** @type {Map<string, HTMLButtonElement>} */
+  #buttons = new Map();
+  /**
+   * The speaker that the student chose in place of the presenter.
+   * @type {string | null}
+   */
+  #pinnedGrant = null;
+
+  /**
+   * @param {Session} session
+   * @param {AudioOutput} audio
+   * @param {Stage} stage
+   */
+  constructor(session, audio, stage) {
+    this.#session = session;
+    this.#audio = audio;
+    this.#stage = stage;
+    this.#picture = new CameraPicture(findElement("#camera"), session, audio);
+  }
+
+  render() {
+    const speakers = this.#session.rankedSpeakers.filter(({ sources }) => sources.length > 0);
+    const shown =
+      speakers.find(({ grant }) => grant === this.#pinnedGrant) ??
+      speakers.find(({ sources }) => sources.includes("video")) ??
+      speakers.at(0);
+    this.#picture.render(shown);
+    const grants = speakers.map(({ grant }) => grant);
+    reconcileMap(
+      this.#buttons,
+      grants,
+      (grant) => createElement("button", { dir: "auto", onclick: () => this.#pinSpeaker(grant) }),
+      (button) => button.remove(),
+    );
+    for (const [index, speaker] of speakers.entries()) {
+      const button = /** @type {HTMLButtonElement} */ (this.#buttons.get(speaker.grant));
+      insertChildAt(findElement("#speaker-buttons"), button, index);
+      setText(button, speaker.name);
+      button.ariaPressed = String(speaker === shown);
+      button.classList.toggle("speaking", this.#audio.isSpeaking(speaker.grant));
+    }
+  }
+
+  /** @param {string} grant */
+  #pinSpeaker(grant) {
+    this.#pinnedGrant = this.#stage.pinnedGrant = grant;
+  }
+}

@@ -1,0 +1,109 @@
+/** @file A student's questions and hand, and the queue that is on air. */
+
+import { sendCommand } from "../api.js";
+import { limitText } from "../input/text-limit.js";
+import { showNotice } from "../notices.js";
+import { createElement, findElement, renderList, setPressed } from "../ui/dom.js";
+
+const MAX_NAME_BYTES = 64;
+const MAX_TEXT_BYTES = 400;
+const NAME_STORAGE_KEY = "lectern-student-name";
+const POLL_INTERVAL_MS = 1500;
+const STATUS_TEXTS = {
+  waiting: "Waiting for your campus to send it",
+  declined: "Your campus did not send it",
+  sending: "Your campus is sending it…",
+  queued: "✓ The presenter has it",
+  dismissed: "Closed",
+};
+
+/** @param {StudentQuestion} question */
+const isOpen = ({ status }) => status !== "declined" && status !== "dismissed";
+
+export class QuestionsView {
+  #session;
+  #nameInput = findElement("#student-name", HTMLInputElement);
+  #textInput = findElement("#question-text", HTMLInputElement);
+  #setText = limitText(this.#textInput, MAX_TEXT_BYTES);
+  /** @type {StudentQuestion[]} */
+  #questions = [];
+
+  /** @param {import("../session.js").Session} session */
+  constructor(session) {
+    this.#session = session;
+    limitText(this.#nameInput, MAX_NAME_BYTES)(localStorage.getItem(NAME_STORAGE_KEY) ?? "");
+    findElement("#question-form").onsubmit = (event) => {
+      event.preventDefault();
+      this.#askQuestion();
+    };
+    findElement("#hand").onclick = () => this.#toggleHand();
+    // A failed poll needs no notice, because the stage reports a station that does not respond.
+    const pollQuestions = () => this.#loadQuestions().catch(console.debug);
+    setInterval(() => session.isConnected && this.#questions.some(isOpen) && pollQuestions(), POLL_INTERVAL_MS);
+    pollQuestions();
+  }
+
+  render() {
+    renderList("#own-questions", this.#questions.toReversed(), (question) =>
+      createElement(
+        "li",
+        {},
+        createElement("p", { dir: "auto" }, question.text || "You raised a hand"),
+        createElement("small", {}, STATUS_TEXTS[question.status]),
+        createElement("button", { onclick: () => this.#withdraw(question) }, isOpen(question) ? "Withdraw" : "Remove"),
+      ),
+    );
+    setPressed("#hand", this.#findHand() !== undefined);
+    const { questions } = this.#session.state;
+    findElement("#queue").hidden = questions.length === 0;
+    renderList("#questions", questions, ({ asker, text }) =>
+      createElement(
+        "li",
+        {},
+        createElement("small", { dir: "auto" }, asker),
+        createElement("p", { dir: "auto" }, text || "Raised a hand"),
+      ),
+    );
+  }
+
+  #findHand() {
+    return this.#questions.find((question) => question.text === "" && isOpen(question));
+  }
+
+  /** Says so if a restart of the station has lost an open question, and offers its text again. */
+  async #loadQuestions() {
+    const { questions } = /** @type {{questions: StudentQuestion[]}} */ (await sendCommand("GET", "questions"));
+    const lost = this.#questions.filter((known) => isOpen(known) && !questions.some(({ id }) => id === known.id));
+    this.#questions = questions;
+    if (lost.length === 0) return;
+    showNotice("The station restarted and no longer has your question. Please ask again.");
+    if (this.#textInput.value === "") this.#setText(lost.find(({ text }) => text)?.text ?? "");
+  }
+
+  /** @param {string} text */
+  async #submitQuestion(text) {
+    localStorage.setItem(NAME_STORAGE_KEY, this.#nameInput.value);
+    await sendCommand("POST", "questions", { name: this.#nameInput.value, text });
+    await this.#loadQuestions();
+  }
+
+  async #askQuestion() {
+    const { value } = this.#textInput;
+    if (value.trim() !== "") await this.#submitQuestion(value);
+    if (this.#textInput.value === value) this.#setText("");
+  }
+
+  async #toggleHand() {
+    const hand = this.#findHand();
+    if (hand) await this.#withdraw(hand);
+    else if (this.#nameInput.reportValidity()) await this.#submitQuestion("");
+  }
+
+  /** @param {StudentQuestion} question */
+  async #withdraw({ id }) {
+    await sendCommand("DELETE", `questions/${id}`).catch((error) => {
+      if (error.status !== 404) throw error;
+    });
+    this.#questions = this.#questions.filter((question) => question.id !== id);
+  }
+}
