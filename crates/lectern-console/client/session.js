@@ -10,6 +10,8 @@ const CONNECTION_TIMEOUT_MS = 1500;
 const RENDER_INTERVAL_MS = 100;
 /** How long a speaker stays visible, marked as frozen, once the state of its slot is unknown. */
 const SPEAKER_RETENTION_MS = 5000;
+/** A station that only sends a question is heard for less than this. */
+const QUESTION_GRANT_MS = 3000;
 
 /**
  * @typedef {object} Speaker
@@ -22,6 +24,7 @@ const SPEAKER_RETENTION_MS = 5000;
  * @property {boolean} isOwn Whether this station holds or held the grant.
  * @property {boolean} isPresenter
  * @property {boolean} isHeard Whether the slot is known to be held now.
+ * @property {boolean} hasTile Whether it has sent a source, or has held its slot for longer than a question takes.
  * @property {number} joinTime When the grant first appeared.
  * @property {number} heldTime When the slot was last known to be held.
  * @property {number} heardTime When the holder was last heard.
@@ -130,6 +133,8 @@ export class Session {
     const known = previous?.grant === slot.grant ? previous : undefined;
     const sources = slot.sources ?? known?.sources ?? [];
     const startTimes = sources.map((kind) => [kind, known?.sourceStartTimes[kind] ?? this.updateTime]);
+    const joinTime = known?.joinTime ?? this.updateTime;
+    const heardTime = this.updateTime - (slot.silence_ms ?? 0);
     return {
       slot: index,
       grant: slot.grant,
@@ -141,9 +146,10 @@ export class Session {
       isOwn: slot.grant === this.state.own.grant || Boolean(known?.isOwn),
       isPresenter: slot.grant === this.state.presenter_grant,
       isHeard: true,
-      joinTime: known?.joinTime ?? this.updateTime,
+      hasTile: known?.hasTile || sources.length > 0 || heardTime - joinTime > QUESTION_GRANT_MS,
+      joinTime,
       heldTime: this.updateTime,
-      heardTime: this.updateTime - (slot.silence_ms ?? 0),
+      heardTime,
     };
   }
 }
