@@ -64,7 +64,9 @@ more. The copies shared one cached file, so it leaves out reading 4 GB from disk
   small one then moved another item's deadline into the past, and a later large item excused a wait that
   had already expired. The deadline now uses the largest size during the wait.
 
-## Which exceptions are needed
+## Which exceptions were needed
+
+This section is about the wording of 0.2.0. The [next](#the-definition-of-agreement-changed) removed all of these exceptions.
 
 An independent check listed clauses that were looser than the promises. We removed or varied each, and judged the same random scenarios, with
 audio only, under every variant. The counts are additional failures.
@@ -94,6 +96,43 @@ it was an excuse, however bounded. The failure hit 6 to 8 of 32 seeds at 7 to 10
 Wrong guess: deleting the clause "a description lapses with any outage over 200 ms" would tighten the check. It changed no verdict in 6,000,
 because the checker retains only the last 16 descriptions before a silence, and an outage takes them all. A station's own earlier naming
 now proves that it knew the holder.
+
+## The definition of agreement changed
+
+**The fall in `agreement` failures after 0.2.0 is not a gain of the protocol. The definition changed.** The old one made every station name
+a silent holder for 5 s and drop it by 8 s, whatever the station had missed. [Pairs of runs](arbitration.md#cases-that-no-protocol-passes) showed that no protocol
+meets that, and 73 of 20,000 random scenarios failed, nearly all on it. The new one has four clauses and `silence_ms`.
+It is weaker in one case, a silent holder that no steady sender relays, and stricter about a false view: no timer now excuses naming a grant that never won.
+
+| Removed with the old wording | Why it is no longer needed |
+|---|---|
+| Eight exceptions | Each is now part of a promise, or its case is gone. |
+| Matching violations to two proven limits, and the causality analysis behind it (257 lines) | Both limits are the case that the new wording leaves open. |
+| The last 16 descriptions before each silence | Clause 3 reads the relay's own view. Only releases need loss lists. |
+| Suspension as an outage of all media | It hid a broken promise: a downlink fade of the lecturer silenced every campus for 40 s, and the run passed. |
+
+The arbitration of 0.2.0, with only `silence_ms` added, failed 85 of seeds 1 to 400 under the new checker. 21 broke `agreement`, and the first
+violation of each was an understated `silence_ms`: a 100 ms poll reported a step late, a holder showed 0 for itself during an uplink cut, or a relayed age was too young.
+37 broke `media_continuity`, and 17 a holder's share of control in a slot of 3,750 kbit/s.
+
+Choices where the wording leaves room:
+
+- **Resuming media.** The first version counted any media sent while echoes arrived. A superseded holder whose downlink returns sends a few packets before it gives up,
+  which would have made it the holder for a moment and given its successor 3 s of exemption. It must now report that it is on air, and last 500 ms.
+- **Which frames a window of `media_continuity` holds.** By capture time, a fade just after the window would take its last 400 ms, or 13%. It holds the frames that are due in it.
+- **The start of a source or a station** counts like the end of an outage, so continuity applies after 2 s, although `late_join` allows 3 s for the first frame.
+- **"The rate that its slot allows."** A sender that drops all video while a film fills a standard slot would pass a plain test of occupancy. Unsent video is therefore
+  exempt only in a smaller slot.
+- **An asker's silence** again counts from when it shows a dismissal, bounded by `state_sync`, since the promise now says "of learning".
+
+## A pass must mean that the seminar worked
+
+A build that stopped all media after 0.5 s passed with 100% loss: every frame that it did output was right, and `late_join` had seen a first frame.
+`media_continuity` closes that. A run with nobody on air printed "every promise held", and so did an interrupted one, because the runner logged its end record
+after Ctrl-C too. Faults were read from the bus log, where a scripted fade looks like weather and overlapping cuts merge, so the runner now logs each.
+
+Pooling from the saved percentiles would have been approximate, and pooling from evidence needs gigabytes kept. Reports hold their histograms, and one function
+computes the metrics of a slot, a run and a pool.
 
 ## Testing the checker
 

@@ -54,7 +54,11 @@ impl<'a> Table<'a> {
                 lectern_types::describe_toml_error(text, cause.span(), cause.message()),
             );
             let line = text.lines().nth(error.line_number - 1).unwrap_or_default();
-            let key: String = line.chars().take_while(|&c| c != '=').take(40).collect();
+            let key: String = line
+                .chars()
+                .take_while(|&c| c != '=' && c != '\r')
+                .take(40)
+                .collect();
             error.key = key.trim().into();
             error
         })?;

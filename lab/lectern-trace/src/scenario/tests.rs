@@ -233,3 +233,14 @@ fn kill_cancels_the_hold_and_the_pause_but_not_link_faults() {
     let expected = "1 Pause, 2 Kill, 3 RequestFloor refused, 4 LinkFault, 5 Start, 6 Start refused";
     assert_eq!(summarize_steps(&mut timeline, 60), expected);
 }
+
+#[test]
+fn error_for_carriage_returns_contains_none() {
+    let error = Scenario::parse("# Title\rseed = 1\r")
+        .unwrap_err()
+        .to_string();
+    assert!(
+        error.contains("carriage return") && !error.contains('\r'),
+        "{error:?}"
+    );
+}
