@@ -46,8 +46,8 @@ encoders cancelled each other, and AAC was diagnosed but broadcast.
 | A whole pipeline per candidate (SSRC, payload type, sequence range), selected when it has valid frames | Chosen. Parameter sets belong to their encoder, a same-SSRC restart is just another candidate, and a candidate's stored chain makes a restart lose no frame. |
 
 Opus framing proves little: an AAC payload begins with a zero byte, which is a valid 10 ms Opus packet. The test is
-whether the declared durations match the timestamps or the arrival rate. Of 35 runs with ffmpeg 5.1 and GStreamer,
-the 14 with another codec on an audio port sent nothing. Two wrong guesses showed on video ports: VP9 and AAC headers
+whether the declared durations match the timestamps or the arrival rate. With ffmpeg 5.1 and GStreamer,
+all 14 runs with another codec on an audio port sent nothing. Two wrong guesses showed on video ports: VP9 and AAC headers
 parse as filler or reserved NAL units, so they were not named until a stream without slices became a fault; and
 any `-flags NAME` without `+` switches off ffmpeg's closed GOP, so the message names `+cgop`.
 
@@ -70,7 +70,8 @@ frame out before its marker loses the trust. Only decoding the slice could tell.
 ffmpeg decodes a file's AAC in blocks of 23 ms, so its 10 ms Opus packets leave in bursts. Capture times are now the
 lower envelope of the arrivals. The upper envelope would cost no repair time, but would play the early packets more
 than 400 ms after their arrival. The envelope is at most 65 ms before an arrival, or half the playout margin if
-that is less. With that change and the console's new player, 190 clicks in 10 s became 0.
+that is less. With the documented ffmpeg command on an overloaded host, about 80% of the packets on the RTP
+output are within 2 ms of their 10 ms interval, against 2% before. In the console, 190 clicks in 10 s became 0.
 
 A stall with contiguous timestamps looks like a delay until the backlog fails to arrive. Inserting the gap at once
 would leave audio late after every delay that is caught up, and a timeline cannot step back. So the gap is inserted

@@ -5,6 +5,10 @@ use std::time::Duration;
 
 use lectern_rtp::{CaptureClock, InputFault, SourceSelector, Timeline, read_opus_duration};
 use lectern_types::{GrantId, InputFrame, LocalTime, MediaKind, Slot};
+use proptest::collection::vec;
+use proptest::prelude::any;
+use proptest::sample::Index;
+use proptest::test_runner::TestRunner;
 
 const SPS: &[u8] = &[0x67, 66, 0xc0, 30, 0x80];
 const PPS: &[u8] = &[0x68, 0xce];
@@ -394,6 +398,35 @@ fn other_codecs_on_a_video_port_are_named() {
             (0, Some(expected))
         );
     }
+}
+
+#[test]
+fn corrupted_streams_yield_only_opus_packets_or_chains_that_start_at_a_keyframe() {
+    let mut runner = TestRunner::deterministic();
+    let mutations = vec((any::<Index>(), any::<Index>(), any::<u8>()), 0..60);
+    let result = runner.run(&mutations, |mutations| {
+        for kind in [MediaKind::Audio, MediaKind::Video] {
+            let mut encoder = match kind {
+                MediaKind::Audio => {
+                    Encoder::new(1).send_audio((0..60).map(|index| (20 * index, 960 * index)))
+                }
+                _ => Encoder::new(1).send_video(0..60),
+            };
+            for (packet_index, byte_index, value) in &mutations {
+                *byte_index.get_mut(&mut packet_index.get_mut(&mut encoder.arrivals).1) = *value;
+            }
+            let frames = Reception::run(kind, [encoder]).frames;
+            assert!(
+                frames
+                    .first()
+                    .is_none_or(|frame| frame.reference_distance == 0)
+            );
+            let is_opus = |frame: &InputFrame| read_opus_duration(&frame.data).is_some();
+            assert!(kind != MediaKind::Audio || frames.iter().all(is_opus));
+        }
+        Ok(())
+    });
+    result.unwrap();
 }
 
 #[test]
