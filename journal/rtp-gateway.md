@@ -63,7 +63,8 @@ reference earlier ones, so a late joiner's output would not be whole.
 | Trust an indication that has been right so far: the marker, else the offset of the last slice (chosen) | 0 from the third frame, unless markers are wrong and slices vary | 150 of 150 |
 
 One case remains: an encoder that marks every slice, and whose first keyframe has a single slice, gets one partial
-frame out before its marker loses the trust. Only decoding the slice could tell.
+frame out before its marker loses the trust. Only decoding the slice could tell. Likewise, if a stream's only frame
+loses its last slice and nothing follows, it looks like a whole frame from an encoder without markers, and is sent.
 
 ## The audio timeline
 
