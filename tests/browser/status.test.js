@@ -181,7 +181,16 @@ describe("the status that a console shows", () => {
     await waitForText(page, "#last-packet", /\d s ago/).finally(() => student.station.process.kill("SIGCONT"));
   });
 
-  it("marks a cut presenter within 2.5 s, and announces its loss and the next screen", async () => {
+  it("names whose screen is on the stage, and announces a change", async () => {
+    await lecturer.presentSlides();
+    const page = await student.openConsole();
+    await waitForText(page, "#stage-caption:visible", "Screen of Namur");
+    await lecturer.station.sendRequest("DELETE", "floor");
+    await waitForText(page, "#messages", "Now showing the screen of Liège");
+    await waitForText(page, "#stage-caption:visible", "Screen of Liège (not the presenter)");
+  });
+
+  it("marks a cut presenter within 2.5 s, and announces its loss", async () => {
     await lecturer.presentSlides();
     const page = await student.openConsole();
     await waitForText(page, ".speaker:not(.frozen)", "Namur");
@@ -189,15 +198,6 @@ describe("the status that a console shows", () => {
     const findMarkedTile = () => page.locator(".frozen", { hasText: /No signal for.*Namur/s }).count();
     await waitUntil("the tile is marked", findMarkedTile, 2500);
     await waitForText(page, "#messages", "The signal from Namur was lost");
-  });
-
-  it("names whose screen is on the stage, and announces a change", async () => {
-    await lecturer.presentSlides();
-    const page = await student.openConsole();
-    await waitForText(page, "#stage", "Screen of Namur");
-    await lecturer.station.sendRequest("DELETE", "floor");
-    await waitForText(page, "#messages", "Now showing the screen of Liège");
-    await waitForText(page, "#stage", "Screen of Liège (not the presenter)");
   });
 
   it("tells a console that opens in a long fade, and a speaker in it, what has happened", async () => {

@@ -35,7 +35,9 @@ export class Announcements {
     if (isReplaced && !speaker.isOwn && speaker.grant !== pinnedGrant)
       showNotice(`Now showing the screen of ${speaker.name}.`, "info");
 
-    this.#silentSpeakers = speakers.filter((other) => !other.isOwn && getOutageDuration(session, other) !== null);
+    this.#silentSpeakers = speakers.filter(
+      (other) => other.hasTile && !other.isOwn && getOutageDuration(session, other) !== null,
+    );
     // An outage of this page's connection says nothing about how a speaker left.
     if (!session.isConnected) this.#silentSpeakers = [];
     this.#presenterCandidates = presenterCandidates;

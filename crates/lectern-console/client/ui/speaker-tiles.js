@@ -8,9 +8,6 @@ import { findElement, insertChildAt, setText } from "./dom.js";
 /** @import { Speaker } from "../session.js" */
 /** @import { App } from "../main.js" */
 
-/** A station that only sends a question holds its slot for less than this, and gets no tile. */
-const QUESTION_GRANT_MS = 3000;
-
 class SpeakerTile {
   element = document.importNode(
     findElement("li", HTMLLIElement, findElement("#speaker-template", HTMLTemplateElement).content),
@@ -94,10 +91,7 @@ export class SpeakerTiles {
   }
 
   render() {
-    const speakers = this.#app.session.rankedSpeakers.filter(
-      ({ grant, sources, joinTime }) =>
-        this.#tiles.has(grant) || sources.length > 0 || performance.now() - joinTime > QUESTION_GRANT_MS,
-    );
+    const speakers = this.#app.session.rankedSpeakers.filter(({ hasTile }) => hasTile);
     const list = findElement("#speakers");
     const createTile = () => new SpeakerTile(this.#app);
     const grants = speakers.map(({ grant }) => grant);
