@@ -4,6 +4,7 @@ mod bus;
 mod check;
 mod demo;
 mod explore;
+mod load;
 mod pool;
 mod relay;
 mod run;
@@ -31,6 +32,8 @@ pub enum Command {
     Check(Box<check::Arguments>),
     /// Compute the metrics of several runs together
     Pool(Box<pool::Arguments>),
+    /// Connect many viewers to a station, and report what they receive
+    Load(Box<load::Arguments>),
 }
 
 impl Command {
@@ -47,6 +50,7 @@ impl Command {
             Self::Simulate(arguments) => simulate::run_command(*arguments),
             Self::Explore(arguments) => explore::run_command(*arguments),
             Self::Check(arguments) => check::run_command(*arguments),
+            Self::Load(arguments) => load::run_command(*arguments),
             Self::Pool(arguments) => pool::run_command(*arguments),
         }
     }

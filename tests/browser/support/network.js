@@ -8,7 +8,8 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { fileURLToPath } from "node:url";
 
-const LECTERN_PATH = process.env.LECTERN ?? fileURLToPath(new URL("../../../target/release/lectern", import.meta.url));
+export const LECTERN_PATH =
+  process.env.LECTERN ?? fileURLToPath(new URL("../../../target/release/lectern", import.meta.url));
 
 export class Network {
   directory = mkdtempSync(join(tmpdir(), "lectern-browser-"));

@@ -2,14 +2,8 @@
 
 use lectern_console::AccessGuard;
 
-use crate::support::{TOKEN, TestStation};
+use crate::support::{TOKEN, TestStation, WEBSOCKET_HEADERS};
 
-const WEBSOCKET_HEADERS: [&str; 4] = [
-    "Connection: Upgrade",
-    "Upgrade: websocket",
-    "Sec-WebSocket-Version: 13",
-    "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==",
-];
 const ACCEPTED_STATUSES: [u16; 6] = [200, 200, 200, 101, 101, 101];
 
 fn probe_routes(station: &TestStation, headers: &[&str]) -> [u16; 6] {

@@ -2,5 +2,6 @@
 
 mod access;
 mod api;
+mod classroom;
 mod geometry;
 mod support;

@@ -1,18 +1,30 @@
 //! A station with a console, and a client that sends exactly the given headers.
 
 use std::io::{BufRead, BufReader, Read, Write};
-use std::net::{TcpStream, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddr, TcpStream, UdpSocket};
 use std::sync::Arc;
 
-use lectern_console::{Console, ConsoleConfig, start_console};
+use lectern_console::{
+    CertificateSource, Classroom, ClassroomConfig, Console, ConsoleConfig, start_classroom,
+    start_console,
+};
 use lectern_generator::GeneratedSources;
 use lectern_station::{Daemon, Extensions, Generator, StationOptions, generate_key_file};
 use serde_json::Value;
+use socket2::{Domain, Socket, Type};
 
 pub const TOKEN: &str = "0123456789abcdef+/=";
+pub const STUDENT_TOKEN: &str = "token-of-the-students";
+pub const WEBSOCKET_HEADERS: [&str; 4] = [
+    "Connection: Upgrade",
+    "Upgrade: websocket",
+    "Sec-WebSocket-Version: 13",
+    "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==",
+];
 
 pub struct TestStation {
     pub console: Console,
+    pub classroom: Option<Arc<Classroom>>,
     _daemon: Daemon,
     _uplink: UdpSocket,
 }
@@ -62,7 +74,18 @@ impl TestStation {
             event_sink: None,
         };
         let daemon = Daemon::start(&options, extensions).unwrap();
+        let classroom = options.classroom.map(|address| {
+            let config = ClassroomConfig {
+                address,
+                token: STUDENT_TOKEN.into(),
+                host_name: None,
+                certificate: CertificateSource::Generated(directory.path().join("certificate.pem")),
+            };
+            start_classroom(daemon.get_handle(), config).unwrap()
+        });
+        config.classroom = classroom.clone();
         Self {
+            classroom,
             console: start_console(daemon.get_handle(), config).unwrap(),
             _daemon: daemon,
             _uplink: uplink,
@@ -79,31 +102,52 @@ impl TestStation {
         headers: &[&str],
         body: &str,
     ) -> Response {
-        let mut stream = TcpStream::connect(self.console.local_address()).unwrap();
-        let headers: String = headers.iter().flat_map(|header| [header, "\r\n"]).collect();
-        let request = format!(
-            "{method_and_path} HTTP/1.1\r\n{headers}Content-Length: {}\r\n\r\n{body}",
-            body.len()
-        );
-        stream.write_all(request.as_bytes()).unwrap();
-        let mut reader = BufReader::new(stream);
-        let headers: Vec<_> = (&mut reader)
-            .lines()
-            .map(Result::unwrap)
-            .take_while(|line| !line.is_empty())
-            .collect();
-        let mut response = Response {
-            status: headers[0][9..12].parse().unwrap(),
+        send_request(
+            Ipv4Addr::LOCALHOST,
+            self.console.local_address(),
+            method_and_path,
             headers,
-            body: String::new(),
-        };
-        let length = response
-            .get_header("content-length")
-            .map_or(0, |length| length.parse().unwrap());
-        reader
-            .take(length)
-            .read_to_string(&mut response.body)
-            .unwrap();
-        response
+            body,
+        )
     }
+}
+
+/// Sends one request from the loopback address `source`.
+pub fn send_request(
+    source: Ipv4Addr,
+    address: SocketAddr,
+    method_and_path: &str,
+    headers: &[&str],
+    body: &str,
+) -> Response {
+    let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+    socket.bind(&SocketAddr::from((source, 0)).into()).unwrap();
+    socket.connect(&address.into()).unwrap();
+    let mut stream = TcpStream::from(socket);
+    let headers: String = headers.iter().flat_map(|header| [header, "\r\n"]).collect();
+    let request = format!(
+        "{method_and_path} HTTP/1.1\r\n{headers}Content-Length: {}\r\n\r\n{body}",
+        body.len()
+    );
+    stream.write_all(request.as_bytes()).unwrap();
+    let mut reader = BufReader::new(stream);
+    let headers: Vec<_> = (&mut reader)
+        .lines()
+        .map(Result::unwrap)
+        .take_while(|line| !line.is_empty())
+        .collect();
+    let mut response = Response {
+        status: headers[0][9..12].parse().unwrap(),
+        headers,
+        body: String::new(),
+    };
+    let length = response
+        .get_header("content-length")
+        .filter(|_| !method_and_path.starts_with("HEAD"))
+        .map_or(0, |length| length.parse().unwrap());
+    reader
+        .take(length)
+        .read_to_string(&mut response.body)
+        .unwrap();
+    response
 }

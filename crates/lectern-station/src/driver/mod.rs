@@ -29,6 +29,10 @@ use crate::{EventSink, StationError};
 
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
+/// Covers the jitter of a wireless network. Browsers play by capture time, so it changes no delay,
+/// but RTP players would take the later frames after a fade for jitter.
+const CLASSROOM_AUDIO_LOOKAHEAD: Duration = Duration::from_millis(80);
+
 pub(crate) struct Driver {
     /// Where encoder threads deliver their frames: the lock around this driver.
     pub capture_sink: Option<Weak<dyn CaptureSink>>,
@@ -43,6 +47,7 @@ pub(crate) struct Driver {
     pub link: Link,
     media_arrivals: MediaArrivals,
     playout_delay: Duration,
+    has_classroom: bool,
     next_health_check_time: LocalTime,
     /// The time until which the protocol thread waits.
     pub wake_time: LocalTime,
@@ -54,13 +59,7 @@ pub(crate) struct Driver {
 impl Driver {
     /// Reads the sockets, expires the timers and sends whatever is due.
     pub fn run_step(&mut self) {
-        // Without pacing, a batch includes the audio that would otherwise wait for the next one.
-        self.station
-            .set_audio_lookahead(if self.has_realtime_consumer() {
-                Duration::ZERO
-            } else {
-                UNPACED_BATCH_INTERVAL
-            });
+        self.station.set_audio_lookahead(self.get_audio_lookahead());
         // Timers expire as of a time up to which all packets have been read, even if the process
         // is paused in between. Otherwise a pause would look like silence on the channel.
         let start_time = self.clock.read_time();
@@ -198,6 +197,16 @@ impl Driver {
             UNPACED_BATCH_INTERVAL
         };
         can_wait.then(|| now + interval)
+    }
+
+    /// Returns how much earlier than its nominal time audio is output.
+    fn get_audio_lookahead(&self) -> Duration {
+        match self.has_realtime_consumer() {
+            // Without pacing, a batch includes the audio that would otherwise wait for the next one.
+            false => UNPACED_BATCH_INTERVAL,
+            true if self.has_classroom && self.rtp_output.is_none() => CLASSROOM_AUDIO_LOOKAHEAD,
+            true => Duration::ZERO,
+        }
     }
 
     /// Returns whether an RTP output or a browser depends on the pacing of the output.

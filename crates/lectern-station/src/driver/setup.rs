@@ -64,6 +64,7 @@ pub(crate) fn build_driver(
         link,
         media_arrivals: MediaArrivals::default(),
         playout_delay: info.playout_delay,
+        has_classroom: options.classroom.is_some(),
         next_health_check_time: now,
         wake_time: now,
         is_stopping: false,

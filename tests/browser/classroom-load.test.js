@@ -1,0 +1,152 @@
+/**
+ * @file A hall of students on a station that has two cores, in a seminar of four speakers.
+ *
+ * The presenter's screen and camera show noise, which fills their rates. The hall's station records
+ * and sends its operator's microphone. `lectern load` provides the viewers, and two browsers join them.
+ */
+
+import assert from "node:assert/strict";
+import { execFile, execFileSync } from "node:child_process";
+import { readFileSync } from "node:fs";
+import { availableParallelism } from "node:os";
+import { join } from "node:path";
+import { after, before, describe, it } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { promisify } from "node:util";
+
+import { clickButton, getMedian, launchBrowser, openConsole, waitUntil } from "./support/browser.js";
+import { openFirefoxPage, openStudentPage, startClassroomStation } from "./support/classroom.js";
+import { launchFirefox } from "./support/firefox.js";
+import { LECTERN_PATH, Network } from "./support/network.js";
+
+/** The viewers, the browsers and the other speakers need about ten cores. A smaller host gets a smaller hall. */
+const IS_FULL_SIZE = availableParallelism() >= 12;
+const VIEWER_COUNT = IS_FULL_SIZE ? 500 : 25;
+/** Of each of three types: stalled, slow and reconnecting. */
+const FAULTY_COUNT = IS_FULL_SIZE ? 20 : 1;
+const DURATION_S = 8;
+/** The time before the measurement, in which `lectern load` connects its viewers. */
+const JOIN_MS = 3000;
+const AUDIO_FRAMES_PER_S = 4 * 100;
+const MAX_EXTRA_AUDIO_AGE_MS = 20;
+const MAX_MEMORY_MIB = 256;
+const MAX_SCREEN_AGE_MS = 2000;
+/** The playout delay, the sound system's latency and the lip-sync limit. */
+const MAX_CAMERA_AGE_MS = 400 + 60 + 90;
+
+const readProcessFile = (station, name) => readFileSync(`/proc/${station.process.pid}/${name}`, "utf8");
+
+function readCpuTimeS(station) {
+  const [userTicks, systemTicks] = readProcessFile(station, "stat").split(" ").slice(13, 15).map(Number);
+  return (userTicks + systemTicks) / 100;
+}
+
+/** Confines every thread of `station` to the last two cores that it may use. */
+function pinToTwoCores(station) {
+  const ranges = /Cpus_allowed_list:\s*(.*)/.exec(readProcessFile(station, "status"))[1].split(",");
+  const cores = ranges.flatMap((range) => {
+    const [first, last = first] = range.split("-").map(Number);
+    return Array.from({ length: last - first + 1 }, (_, index) => first + index);
+  });
+  execFileSync("taskset", ["--all-tasks", "-cp", cores.slice(-2).join(), String(station.process.pid)]);
+}
+
+describe(`a hall of ${VIEWER_COUNT} students`, () => {
+  let network, chromium, firefox, hall, single, full, remote, cpuCores, canvases;
+
+  async function runLoad(link, viewerCount, durationS, faultyCount = 0) {
+    const options = [`--viewer-count=${viewerCount}`, `--duration-s=${durationS}`, `--faulty-count=${faultyCount}`];
+    const certificate = `--certificate-file=${join(network.directory, "classroom-certificate.pem")}`;
+    return JSON.parse((await promisify(execFile)(LECTERN_PATH, ["load", link, certificate, ...options])).stdout);
+  }
+
+  before(async () => {
+    network = await Network.start("clear");
+    const presenterStation = await network.startStation("Namur");
+    hall = await startClassroomStation(network, "Mons", { record: join(network.directory, "recordings") });
+    pinToTwoCores(hall);
+    for (const name of ["Arlon", "Dinant"]) {
+      const inputs = { "audio-input": "generated", "video-input": IS_FULL_SIZE ? "generated" : null };
+      await (await network.startStation(name, inputs)).sendRequest("POST", "floor", {});
+    }
+    [chromium, firefox] = await Promise.all([launchBrowser(network), launchFirefox()]);
+    const presenter = await openConsole(chromium, presenterStation.url);
+    await presenter.evaluate((isNoise) => {
+      window.cameraSettings = { width: 640, height: 360, isNoise };
+      window.sharedWindow.isNoise = isNoise;
+    }, IS_FULL_SIZE);
+    const operator = await openConsole(chromium, hall.url);
+    await clickButton(operator, "Request floor");
+    for (const name of ["Camera", "Share"]) await clickButton(presenter, name);
+    await waitUntil("four speakers are heard", async () => {
+      const { slots, presenter: name } = await hall.getState();
+      const sourceCount = slots.find(({ holder }) => holder === "Namur")?.sources?.length;
+      return name === "Namur" && sourceCount === 3 && slots.every(({ sources }) => sources?.includes("audio"));
+    });
+    const pages = {
+      Chromium: await openStudentPage(chromium, hall.classroomUrl),
+      Firefox: await openFirefoxPage(firefox, hall.classroomUrl),
+    };
+
+    single = await runLoad(hall.classroomUrl, 1, 3);
+    const loads = Promise.all([
+      runLoad(hall.classroomUrl, VIEWER_COUNT, DURATION_S, FAULTY_COUNT),
+      runLoad(presenterStation.url, 1, DURATION_S),
+    ]);
+    const startTime = Date.now();
+    await sleep(JOIN_MS);
+    const startCpuTimeS = readCpuTimeS(hall);
+    await sleep(DURATION_S * 1000);
+    cpuCores = (readCpuTimeS(hall) - startCpuTimeS) / DURATION_S;
+    [full, remote] = await loads;
+    const readSamples = (time) => ({
+      screen: window.screenSamples.filter((sample) => sample.time >= time),
+      camera: window.videoSamples.filter((sample) => sample.time >= time),
+      errors: window.decoderErrors,
+    });
+    const readCanvas = async ([name, page]) => ({ name, ...(await page.evaluate(readSamples, startTime)) });
+    canvases = await Promise.all(Object.entries(pages).map(readCanvas));
+  });
+  after(async () => {
+    network.stop();
+    await Promise.all([chromium?.close(), firefox?.close()]);
+  });
+
+  it("gives every viewer every frame, beside stalled, slow and reconnecting ones", (context) => {
+    for (const [kind, report] of Object.entries(full)) {
+      context.diagnostic(`${kind}: ${JSON.stringify(report)}`);
+      assert.equal(report.missed_frame_count, 0, kind);
+    }
+    assert.ok(full.audio.frame_count >= 0.95 * AUDIO_FRAMES_PER_S * DURATION_S);
+    assert.ok(full.screen.frame_count >= DURATION_S && full.video.frame_count >= 15 * DURATION_S);
+  });
+
+  it("delivers audio almost as early as to a single viewer, within the memory limit", (context) => {
+    const memoryMib = Number(/VmHWM:\s*(\d+)/.exec(readProcessFile(hall, "status"))[1]) / 1024;
+    context.diagnostic(
+      `audio age p99 ${full.audio.age_p99_ms} ms, against ${single.audio.age_p99_ms} ms for one viewer`,
+    );
+    context.diagnostic(`the station used ${cpuCores.toFixed(2)} cores and at most ${Math.round(memoryMib)} MiB`);
+    assert.ok(full.audio.age_p99_ms - single.audio.age_p99_ms <= MAX_EXTRA_AUDIO_AGE_MS);
+    assert.ok(memoryMib <= MAX_MEMORY_MIB);
+  });
+
+  it("shows a whole, current screen and camera in Chromium and Firefox", (context) => {
+    for (const { name, screen, camera, errors } of canvases) {
+      const screenAge = Math.max(...screen.map(({ age }) => age ?? Infinity));
+      const cameraAge = getMedian(camera.map(({ time, code }) => time - code));
+      context.diagnostic(`${name}: oldest screen ${screenAge} ms, median camera age ${cameraAge} ms`);
+      assert.ok(screen.length > 0 && screenAge < MAX_SCREEN_AGE_MS && !screen.some(({ isMixed }) => isMixed), name);
+      assert.ok(camera.length >= 10 * DURATION_S && cameraAge < MAX_CAMERA_AGE_MS, name);
+      assert.deepEqual(errors, []);
+    }
+  });
+
+  it("leaves what the station sends and records untouched", async (context) => {
+    const { recording, local_drop_count } = await hall.sendRequest("GET", "status");
+    context.diagnostic(`another campus heard ${remote.audio.frame_count} of ${AUDIO_FRAMES_PER_S * DURATION_S} frames`);
+    assert.ok(remote.audio.frame_count >= 0.995 * AUDIO_FRAMES_PER_S * DURATION_S);
+    assert.ok(recording.written_bytes > 0);
+    assert.deepEqual([recording.dropped_frame_count, local_drop_count], [0, 0]);
+  });
+});
