@@ -119,6 +119,8 @@ Choices where the wording leaves room:
 
 - **Resuming media.** The first version counted any media sent while echoes arrived. A superseded holder whose downlink returns sends a few packets before it gives up,
   which would have made it the holder for a moment and given its successor 3 s of exemption. It must now report that it is on air, and last 500 ms.
+- **A grant that returns after 5 s of silence.** The first version protected it from its return. In 2 of 500 scenarios a rival won within the channel delay of that return,
+  as it may, and the returned holder was blamed for giving up. It is now protected only if it is established again before a rival wins.
 - **Which frames a window of `media_continuity` holds.** By capture time, a fade just after the window would take its last 400 ms, or 13%. It holds the frames that are due in it.
 - **The start of a source or a station** counts like the end of an outage, so continuity applies after 2 s, although `late_join` allows 3 s for the first frame.
 - **"The rate that its slot allows."** A sender that drops all video while a film fills a standard slot would pass a plain test of occupancy. Unsent video is therefore

@@ -297,3 +297,17 @@ fn superseded_predecessor_has_no_active_source() {
         assert_eq!(report.promises[check].violations, 0, "{report}");
     }
 }
+
+#[test]
+fn grant_that_returns_after_5_s_of_silence_is_protected_once_established_again() {
+    // Station 0 returns at 16 s, and gives up at 17 s because station 1 has won its slot.
+    assert_limit(
+        "floor_stability",
+        [16.499, 16.501],
+        |records, win_time_s| {
+            silence_holder(records, 10.0..16.0);
+            add_holder(records, 1, SUCCESSOR, win_time_s, PacketKind::Control);
+            drop_holder(records, 0, 17.0);
+        },
+    );
+}

@@ -103,12 +103,15 @@ impl Lease<'_> {
     }
 
     /// Returns the end of the lease, or the end that it would have had if it had not been pre-empted.
+    /// A grant that 5 s of silence had ended can be pre-empted only once it is established again.
     pub fn find_rightful_end(&self) -> Micros {
-        let end = self.span.end;
-        let remainder = self.role_grant.eligible.find_span(end);
-        remainder
-            .filter(|_| self.role_grant.preemption_times.contains(&end))
-            .map_or(end, |span| span.end)
+        let (end, role_grant) = (self.span.end, self.role_grant);
+        let remainder = role_grant.eligible.find_span(end).filter(|eligible| {
+            let has_returned = eligible.start > role_grant.period.span.start;
+            role_grant.preemption_times.contains(&end)
+                && (!has_returned || self.established.start <= end)
+        });
+        remainder.map_or(end, |span| span.end)
     }
 
     /// Returns the instants from 5 s of silence, as `station` saw it, until `extension` after it ends.

@@ -22,7 +22,7 @@ pub fn check_run(truth: &Truth, findings: &mut Findings) {
         .filter(|(_, process)| process.is_sender())
     {
         let (outages, backoffs) = (find_outages(truth, process), find_backoffs(truth, process));
-        let excused = &outages | &backoffs;
+        let exempt = &outages | &backoffs;
         let holdings: TimeSet = iter_effective_role_grants(truth)
             .filter(|role_grant| truth.grants[role_grant.grant].holder == index)
             .map(|role_grant| role_grant.period.span.clone())
@@ -38,7 +38,7 @@ pub fn check_run(truth: &Truth, findings: &mut Findings) {
             let waits = requests - occupied;
             findings.add_excused(
                 Check::FloorProgress,
-                (&waits & &excused).iter().count() as u64,
+                (&waits & &exempt).iter().count() as u64,
             );
             // A backoff only extends the deadline, so a grant during it is a sample that met it.
             let early_grant_count = (&waits - &outages)
@@ -46,7 +46,7 @@ pub fn check_run(truth: &Truth, findings: &mut Findings) {
                 .filter(|wait| backoffs.contains(wait.end - 1) && occupied.contains(wait.end))
                 .count();
             findings.add_checked(Check::FloorProgress, early_grant_count as u64);
-            for wait in (&waits - &excused).iter() {
+            for wait in (&waits - &exempt).iter() {
                 let deadline = wait.start + PROGRESS_LIMIT;
                 findings.check_sample(Check::FloorProgress, deadline, wait.end <= deadline, || {
                     format!(

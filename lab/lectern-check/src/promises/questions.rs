@@ -139,8 +139,8 @@ pub fn check_deliveries(deliveries: &[Delivery], playback: &Playback, findings: 
             state.questions.contains(&delivery.entry) == delivery.is_withdrawal
         });
         let outages = &receiver.outages | &delivery.outages;
-        let excused = find_transfer_exemptions(&outages, delivery.limit);
-        let checked = findings.count_time(Check::StateSync, &scope.into(), &excused);
+        let exempt = find_transfer_exemptions(&outages, delivery.limit);
+        let checked = findings.count_time(Check::StateSync, &scope.into(), &exempt);
         findings.add_violations(Check::StateSync, &(&checked & &omissions), |time| {
             format!(
                 "{} lacked {} that could be submitted from {} and reached the queue at {}. {}",

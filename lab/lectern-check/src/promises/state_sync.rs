@@ -28,14 +28,14 @@ pub fn check_playback(truth: &Truth, playback: &Playback, findings: &mut Finding
             let grant = &truth.grants[role_grant.grant];
             let outages = receiver.combine_outages(grant, &grant.outages);
             let start_up = TimeSet::from(span.start..span.start + CONVERGENCE_LIMIT);
-            let excused = &(&unclear_times | &grant.unclear_times) | &start_up;
+            let exempt = &(&unclear_times | &grant.unclear_times) | &start_up;
             let checker = StateChecker {
                 truth,
                 playback,
                 grant,
                 span,
                 outages,
-                excused,
+                exempt,
                 cold_sizes: find_cold_sizes(truth, role_grant),
             };
             for (item, values) in &expected.items {
@@ -59,7 +59,7 @@ struct StateChecker<'a> {
     span: Span,
     outages: TimeSet,
     /// The 3 s after the start and after each outage.
-    excused: TimeSet,
+    exempt: TimeSet,
     /// The bytes of cold state that the grant announces.
     cold_sizes: Timeline<i64>,
 }
@@ -69,11 +69,11 @@ impl StateChecker<'_> {
         let changes = values
             .iter_segments(&self.span)
             .map(|(span, _)| span.start..span.start + CONVERGENCE_LIMIT);
-        let mut excused: TimeSet = changes.chain(self.excused.iter()).collect();
+        let mut exempt: TimeSet = changes.chain(self.exempt.iter()).collect();
         if item.is_cold() {
-            excused = self.extend_for_cold_state(&excused);
+            exempt = self.extend_for_cold_state(&exempt);
         }
-        let checked = findings.count_time(Check::StateSync, &self.span.clone().into(), &excused);
+        let checked = findings.count_time(Check::StateSync, &self.span.clone().into(), &exempt);
         let state = &self.playback.state;
         for (span, expected) in values.iter_segments(&self.span) {
             let mismatches = state.select_times(&span, |state| {
@@ -106,9 +106,9 @@ impl StateChecker<'_> {
             let shown = shown.remove(&id).unwrap_or_default();
             let changes = listed.iter().flat_map(|span| [span.start, span.end]);
             let timers = changes.map(|time| time..time + CONVERGENCE_LIMIT);
-            let excused = self.extend_for_cold_state(&timers.chain(self.excused.iter()).collect());
+            let exempt = self.extend_for_cold_state(&timers.chain(self.exempt.iter()).collect());
             let mismatches = &(&listed - &shown) | &(&shown - &listed);
-            findings.add_violations(Check::StateSync, &(&mismatches - &excused), |time| {
+            findings.add_violations(Check::StateSync, &(&mismatches - &exempt), |time| {
                 format!(
                     "{} {} the question {id:016x}, unlike the queue of {}. {}",
                     self.playback.receiver.process.id,
@@ -175,8 +175,8 @@ impl StateChecker<'_> {
     /// The pointer is checked wherever the timing of `agreement` or of `screen_freshness` applies.
     fn check_pointer(&self, expected: &ExpectedState, findings: &mut Findings) {
         let scope = TimeSet::from(self.span.start + CONVERGENCE_LIMIT..self.span.end);
-        let excused = &self.excused & &find_freshness_exemptions(&self.outages);
-        let checked = findings.count_time(Check::StateSync, &scope, &excused);
+        let exempt = &self.exempt & &find_freshness_exemptions(&self.outages);
+        let checked = findings.count_time(Check::StateSync, &scope, &exempt);
         let mut fresh = TimeSet::default();
         for (shown, position) in self.playback.pointer.iter_segments(&self.span) {
             for span in expected
