@@ -67,6 +67,12 @@ impl SlotReceiver {
             .is_some_and(|(_, receiver)| receiver.is_picture_withdrawn(kind))
     }
 
+    /// See [`MediaReceiver::get_max_delay`]. Returns `None` unless `grant` is the current one.
+    pub(crate) fn get_max_delay(&self, grant: GrantId) -> Option<Duration> {
+        let (current_grant, receiver) = self.current.as_ref()?;
+        (*current_grant == grant).then(|| receiver.get_max_delay())
+    }
+
     pub(crate) fn get_screen_age(&self, now: LocalTime) -> Option<Duration> {
         self.current.as_ref()?.1.get_screen_age(now)
     }

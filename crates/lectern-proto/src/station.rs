@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use lectern_media::{FrameError, MediaConfig, MediaSender};
+use lectern_media::{FrameError, MediaConfig, MediaSender, get_media_rates};
 use lectern_session::{Floor, FollowedGrant};
 use lectern_state::SoftState;
 use lectern_types::limits::SLOT_COUNT;
@@ -38,6 +38,8 @@ pub struct Station {
     /// Whether the sender may have a packet ready. Repair keeps this true while any picture is sent.
     has_pending_media: bool,
     uplink: Uplink,
+    /// The slot rate that the encoders and the soft state were last given.
+    usable_rate_kbps: u32,
     monitor: LinkMonitor,
     /// The sources for which the user requested the floor.
     requested_sources: Option<MediaSet>,
@@ -53,9 +55,13 @@ impl Station {
     /// two stations with equal seeds would draw equal grants and reuse encryption nonces.
     pub fn new(config: StationConfig, now: LocalTime, seed: [u8; 32]) -> Self {
         let mut rng = ChaCha20Rng::from_seed(seed);
+        let floor = Floor::new(config.name.clone(), now, rng.random());
+        let mut state = SoftState::new(config.name.clone(), now, rng.random());
+        state.set_slot_rate(config.media.slot_rate_kbps);
         Self {
-            floor: Floor::new(config.name.clone(), now, rng.random()),
-            state: SoftState::new(config.name.clone(), now, rng.random()),
+            floor,
+            state,
+            usable_rate_kbps: config.media.slot_rate_kbps,
             uplink: Uplink::new(&config, now, rng.random()),
             opener: Opener::new(config.keys),
             media_config: config.media,
@@ -143,11 +149,6 @@ impl Station {
         Ok(())
     }
 
-    /// Tells receivers whether the screen's encoder has stopped. Its last picture is still repeated.
-    pub fn set_screen_stalled(&mut self, now: LocalTime, is_stalled: bool) {
-        self.set_source_stalled(now, MediaKind::Screen, is_stalled);
-    }
-
     /// Tells receivers whether the input of the source of `kind` has stopped delivering frames.
     pub fn set_source_stalled(&mut self, now: LocalTime, kind: MediaKind, is_stalled: bool) {
         self.state.set_source_stalled(now, kind, is_stalled);
@@ -200,6 +201,7 @@ impl Station {
         self.propagate_changes(now);
         let (grant, kind) = match control_packet {
             Some(packet) => {
+                self.state.record_arbitration_packet(now, packet.body.len());
                 self.body_buffer = packet.body;
                 (packet.grant, packet.kind)
             }
@@ -250,6 +252,14 @@ impl Station {
             .max()
     }
 
+    /// Returns the most of the playout delay that a followed holder's path and its jitter take.
+    pub fn get_max_delay(&self) -> Option<Duration> {
+        let get_max_delay = |slot: Slot| {
+            self.receivers[slot.index()].get_max_delay(self.floor.get_followed_grant(slot)?.grant)
+        };
+        Slot::ALL.into_iter().filter_map(get_max_delay).max()
+    }
+
     /// Returns [`FloorView::silence_ms`] at `now`. Events report only its coarse changes.
     pub fn get_silence_ms(&self, now: LocalTime) -> [u32; SLOT_COUNT] {
         self.floor.get_silence_ms(now)
@@ -259,6 +269,10 @@ impl Station {
     pub fn get_stats(&self, now: LocalTime) -> LinkStats {
         let is_followed = |grant| self.get_followed(grant).is_some();
         let mut stats = self.monitor.get_stats(now, is_followed);
+        let is_reduced =
+            self.sender.is_some() && self.usable_rate_kbps < self.media_config.slot_rate_kbps;
+        stats.reduced_slot_rate_kbps = is_reduced.then_some(self.usable_rate_kbps);
+        stats.has_small_mtu = self.uplink.controller.has_small_mtu();
         for (slot_stats, receiver) in stats.slots.iter_mut().zip(&self.receivers) {
             slot_stats.screen_age_ms = receiver
                 .get_screen_age(now)
@@ -277,6 +291,8 @@ impl Station {
         if header.kind.is_unknown_contention() {
             return Err(ParseError::Unsupported("payload type"));
         }
+        self.uplink.record_packet(now, arrival_time, header, body);
+        self.apply_usable_rate();
         self.monitor.record_packet(
             arrival_time,
             header,
@@ -332,6 +348,16 @@ impl Station {
         self.floor
             .get_followed_grant(grant.slot)
             .filter(|followed| followed.grant == grant)
+    }
+
+    /// Passes a change of the slot's capacity on to the encoders and the soft state.
+    fn apply_usable_rate(&mut self) {
+        let rate_kbps = self.uplink.controller.get_usable_rate_kbps();
+        if std::mem::replace(&mut self.usable_rate_kbps, rate_kbps) != rate_kbps {
+            self.state.set_slot_rate(rate_kbps);
+            self.view_events
+                .push_back(Event::MediaRatesChanged(get_media_rates(rate_kbps)));
+        }
     }
 
     fn get_scene(&self) -> SceneId {
@@ -424,7 +450,7 @@ impl Station {
             .poll_timeout()
             .into_iter()
             .fold(self.state.get_next_send_time(), LocalTime::min);
-        let ready_time = self.uplink.get_next_send_time();
+        let ready_time = self.uplink.controller.get_ready_time();
         let send_time = if self.has_pending_media {
             ready_time
         } else {
@@ -439,7 +465,7 @@ impl Station {
         let permit = self
             .floor
             .get_send_permit(now)
-            .filter(|_| now >= self.uplink.get_next_send_time())?;
+            .filter(|_| now >= self.uplink.controller.get_ready_time())?;
         let grant = permit.grant;
         sender.set_thinned(now, permit.is_blind);
         let state_time = self.state.get_next_send_time().max(now);
@@ -451,8 +477,11 @@ impl Station {
         }
         if let Some(followed) = self.floor.get_followed_grant(grant.slot) {
             sender.set_channel_delay(followed.channel_delay);
-            self.uplink.set_channel_delay(followed.channel_delay);
+            self.uplink
+                .controller
+                .set_channel_delay(followed.channel_delay);
         }
+        sender.adapt_to_uplink(now, &self.uplink.controller);
         sender.set_link_estimate(self.monitor.get_estimate());
         self.body_buffer.clear();
         let kind = sender.poll_packet(now, &mut self.body_buffer);

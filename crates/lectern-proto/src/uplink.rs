@@ -1,10 +1,8 @@
 //! Turns packet bodies into datagrams and charges them to the slot.
 
-use std::time::Duration;
-
-use lectern_media::Pacer;
+use lectern_media::UplinkController;
 use lectern_types::{GrantId, LocalTime, SourceId, Transmit};
-use lectern_wire::{NetworkKey, PacketKind, Sealer};
+use lectern_wire::{HEADER_BYTES, Header, NetworkKey, PacketKind, Sealer, TAG_BYTES};
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -14,7 +12,9 @@ use crate::StationConfig;
 #[derive(Debug)]
 pub(crate) struct Uplink {
     sealer: Sealer,
-    pacer: Pacer,
+    pub controller: UplinkController,
+    /// The grant of the newest packet.
+    grant: Option<GrantId>,
     source_ids: [SourceId; PacketKind::ALL.len()],
 }
 
@@ -24,7 +24,8 @@ impl Uplink {
         let mask = !u32::MAX.unbounded_shl(config.source_id_bits);
         Self {
             sealer: Sealer::new(config.keys.send_key.clone()),
-            pacer: Pacer::new(config.media.slot_rate_kbps, now),
+            controller: UplinkController::new(config.media.slot_rate_kbps, now),
+            grant: None,
             source_ids: PacketKind::ALL.map(|_| SourceId(rng.next_u32() & mask)),
         }
     }
@@ -33,13 +34,19 @@ impl Uplink {
         self.sealer.set_key(key);
     }
 
-    pub(crate) fn set_channel_delay(&mut self, channel_delay: Duration) {
-        self.pacer.set_channel_delay(channel_delay);
-    }
-
-    /// Returns when the slot has room for another media or state packet.
-    pub(crate) fn get_next_send_time(&self) -> LocalTime {
-        self.pacer.get_ready_time()
+    /// Passes an authenticated packet to the controller if it is an echo.
+    pub(crate) fn record_packet(
+        &mut self,
+        now: LocalTime,
+        arrival_time: LocalTime,
+        header: &Header,
+        body: &[u8],
+    ) {
+        if self.grant == Some(header.grant) {
+            let datagram_bytes = HEADER_BYTES + body.len() + TAG_BYTES;
+            self.controller
+                .record_echo(now, arrival_time, header.send_time, datagram_bytes);
+        }
     }
 
     pub(crate) fn build_transmit(
@@ -52,7 +59,8 @@ impl Uplink {
         let datagram =
             self.sealer
                 .seal_packet(kind, grant, self.source_ids[kind.index()], now.into(), body);
-        self.pacer.record_packet(now, datagram.len());
+        self.grant = Some(grant);
+        self.controller.record_packet(now, datagram.len());
         Transmit {
             slot: grant.slot,
             datagram,

@@ -432,3 +432,31 @@ fn unknown_packet_is_skipped_and_only_a_holders_type_keeps_its_grant_alive() {
         assert_eq!(is_held, expected_is_held, "payload type {payload_type}");
     }
 }
+
+#[test]
+fn next_seminar_inherits_questions_only_from_a_presenter_that_fell_silent() {
+    for (is_released, pause_s, expected_count) in [(true, 60, 0), (true, 30, 1), (false, 60, 1)] {
+        let mut network = Network::start_lecture();
+        network.run_command(LECTURER, Command::AskQuestion("Why?".into()));
+        network.advance_ms(2000);
+        assert_eq!(network.outputs[LISTENER].state.questions.len(), 1);
+        if is_released {
+            network.run_command(LECTURER, Command::ReleaseFloor);
+        } else {
+            let config = StationConfig::new("Namur", KEY.into());
+            network.stations[LECTURER] = Station::new(config, network.now, [9; 32]);
+        }
+        network.advance_ms(pause_s * 1000);
+        network.run_command(LISTENER, Command::RequestFloor(MediaSet::ALL));
+        network.run_command(LISTENER, Command::RequestPresenter);
+        network.advance_ms(12_000);
+        for outputs in &network.outputs {
+            assert!(outputs.state.presenter.is_some());
+            let question_count = outputs.state.questions.len();
+            assert_eq!(
+                question_count, expected_count,
+                "{is_released} and {pause_s} s"
+            );
+        }
+    }
+}

@@ -1,6 +1,4 @@
 //! Schedules this station's own state within its share of the control budget.
-//!
-//! In any second, state takes at most 118 kbit. That leaves 60 of a holder's 178 for arbitration.
 
 use std::time::Duration;
 
@@ -8,7 +6,8 @@ use lectern_types::LocalTime;
 use lectern_wire::PACKET_OVERHEAD_BYTES;
 use lectern_wire::state::{Item, StateBody, Summary};
 
-use crate::carousel::{Carousel, get_send_duration};
+use crate::budget::get_send_duration;
+use crate::carousel::Carousel;
 use crate::collector::Announcement;
 
 const SUMMARY_INTERVAL: Duration = Duration::from_millis(200);
@@ -26,7 +25,7 @@ pub(crate) struct Announcer {
     announcement: Announcement,
     last_summary_time: LocalTime,
     pending_fast_summary_count: u8,
-    carousel: Carousel,
+    pub carousel: Carousel,
 }
 
 impl Announcer {

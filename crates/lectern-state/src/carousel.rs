@@ -3,14 +3,11 @@
 use std::time::Duration;
 
 use lectern_types::LocalTime;
-use lectern_wire::PACKET_OVERHEAD_BYTES;
 use lectern_wire::state::{Item, ItemKind};
 
+use crate::budget::{Budget, get_send_duration};
 use crate::encoder::ItemEncoder;
 
-/// The rate limit of all state packets, headers included. Any second holds at most this plus one
-/// symbol packet, one summary and [`MAX_PACING_LAG`] of the rate, which is under 118 kbit.
-const STATE_RATE_BPS: u64 = 108_000;
 /// The part of the rate that items never reserve. It carries 10 summaries per second.
 const MIN_SUMMARY_RATE_BPS: u64 = 6_000;
 /// The rates to which a long cycle is stretched, unless that would exceed the cycle's deadline.
@@ -18,18 +15,12 @@ const RECTANGLE_RATE_BPS: u64 = 16_000;
 const COLD_RATE_BPS: u64 = 60_000;
 const MIN_CYCLE: Duration = Duration::from_millis(1500);
 /// The deadline of the cold cycle, as a constant plus the time of its text at a rate. `state_sync`
-/// allows 3 s and 4,000 bytes/s, and the difference covers both hops of a question.
+/// allows 3 s and 4,000 bytes/s, and the difference covers both hops of a question. That rate and
+/// [`COLD_RATE_BPS`] shrink with the slot.
 const COLD_DEADLINE_BASE: Duration = Duration::from_secs(2);
 const COLD_DEADLINE_TEXT_BPS: u64 = 8 * 4200;
-/// The lateness of a poll that does not lower the rate.
-const MAX_PACING_LAG: Duration = Duration::from_millis(4);
 /// The lateness of an item's symbol, behind other packets, that does not stretch the item's cycle.
 const MAX_CYCLE_LAG: Duration = Duration::from_millis(250);
-
-/// Returns the time that `byte_count` bytes take at `rate_bps` bit/s.
-pub(crate) fn get_send_duration(byte_count: usize, rate_bps: u64) -> Duration {
-    Duration::from_micros((byte_count as u64 * 8_000_000).div_ceil(rate_bps))
-}
 
 fn get_rate_bps(byte_count: usize, duration: Duration) -> u64 {
     byte_count as u64 * 8_000_000 / duration.as_micros() as u64
@@ -79,16 +70,19 @@ pub(crate) struct Carousel {
     entries: Vec<Entry>,
     /// The last version of each item that has no entry.
     versions: [u32; ItemKind::ALL.len()],
-    earliest_send_time: LocalTime,
+    pub budget: Budget,
+    state_rate_bps: u64,
     reserved_rate_bps: u64,
 }
 
 impl Carousel {
     pub(crate) fn new(now: LocalTime) -> Self {
+        let budget = Budget::new(now);
         Self {
             entries: Vec::new(),
             versions: Default::default(),
-            earliest_send_time: now,
+            state_rate_bps: budget.get_state_rate_bps(0),
+            budget,
             reserved_rate_bps: 0,
         }
     }
@@ -104,7 +98,11 @@ impl Carousel {
             Some(index) => self.entries[index].encoder.set_item(item.clone()),
             None if item.is_empty() => {}
             None => self.entries.push(Entry {
-                encoder: ItemEncoder::new(item.clone(), version.wrapping_add(1)),
+                encoder: ItemEncoder::new(
+                    item.clone(),
+                    version.wrapping_add(1),
+                    self.budget.get_max_symbol_bytes(),
+                ),
                 symbol_interval: Duration::ZERO,
                 last_due_time: now,
             }),
@@ -112,23 +110,32 @@ impl Carousel {
         self.reserve_rates();
     }
 
+    pub(crate) fn set_slot_rate(&mut self, slot_rate_kbps: u32) {
+        self.budget.set_slot_rate(slot_rate_kbps);
+        for entry in &mut self.entries {
+            entry.encoder.max_symbol_bytes = self.budget.get_max_symbol_bytes();
+        }
+        self.reserve_rates();
+    }
+
     /// Returns the rate that summaries may take without stretching a cycle.
     pub(crate) fn get_unreserved_rate_bps(&self) -> u64 {
-        STATE_RATE_BPS - self.reserved_rate_bps
+        self.state_rate_bps - self.reserved_rate_bps
     }
 
     /// Charges a state packet with `body_bytes` to the rate limit.
     pub(crate) fn record_packet(&mut self, now: LocalTime, body_bytes: usize) {
-        self.earliest_send_time = self.earliest_send_time.max(now - MAX_PACING_LAG)
-            + get_send_duration(PACKET_OVERHEAD_BYTES + body_bytes, STATE_RATE_BPS);
+        self.budget
+            .record_state_packet(now, body_bytes, self.state_rate_bps);
+        self.reserve_rates();
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<LocalTime> {
         let get_send_time = |entry: &Entry| {
             if entry.is_in_first_transfer() {
-                self.earliest_send_time
+                self.budget.ready_time
             } else {
-                entry.get_due_time().max(self.earliest_send_time)
+                entry.get_due_time().max(self.budget.ready_time)
             }
         };
         self.entries.iter().map(get_send_time).min()
@@ -153,7 +160,6 @@ impl Carousel {
         }
         let body = entry.encoder.encode_next_symbol();
         self.record_packet(now, body.len());
-        self.reserve_rates();
         Some(body)
     }
 
@@ -170,11 +176,24 @@ impl Carousel {
             }
             text_bytes += count_text_bytes(encoder.item());
         }
-        let rectangle_cycle = get_send_duration(rectangle_bytes, RECTANGLE_RATE_BPS).max(MIN_CYCLE);
+        let packet_sizes = self
+            .entries
+            .iter()
+            .map(|entry| entry.encoder.get_packet_bytes());
+        self.state_rate_bps = self
+            .budget
+            .get_state_rate_bps(packet_sizes.max().unwrap_or(0));
+        let item_rate_bps = self.state_rate_bps - MIN_SUMMARY_RATE_BPS;
+        let rectangle_cycle = get_send_duration(
+            rectangle_bytes,
+            RECTANGLE_RATE_BPS.min(item_rate_bps * 2 / 3),
+        )
+        .max(MIN_CYCLE);
         let rectangle_rate_bps = get_rate_bps(rectangle_bytes, rectangle_cycle);
-        let max_cold_rate_bps = STATE_RATE_BPS - MIN_SUMMARY_RATE_BPS - rectangle_rate_bps;
-        let deadline = COLD_DEADLINE_BASE + get_send_duration(text_bytes, COLD_DEADLINE_TEXT_BPS);
-        let cold_cycle = get_send_duration(cold_bytes, COLD_RATE_BPS)
+        let max_cold_rate_bps = item_rate_bps - rectangle_rate_bps;
+        let text_rate_bps = self.budget.scale_to_slot(COLD_DEADLINE_TEXT_BPS);
+        let deadline = COLD_DEADLINE_BASE + get_send_duration(text_bytes, text_rate_bps);
+        let cold_cycle = get_send_duration(cold_bytes, self.budget.scale_to_slot(COLD_RATE_BPS))
             .clamp(MIN_CYCLE, deadline)
             .max(get_send_duration(cold_bytes, max_cold_rate_bps));
         self.reserved_rate_bps = rectangle_rate_bps + get_rate_bps(cold_bytes, cold_cycle);

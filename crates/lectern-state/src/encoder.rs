@@ -9,7 +9,6 @@ use lectern_wire::state::{
 /// Source symbols per item at which the header cost and the repair cost are about equal.
 const PREFERRED_SYMBOL_COUNT: usize = 8;
 const MIN_SYMBOL_BYTES: usize = 200;
-const MAX_SYMBOL_BYTES: usize = 1000;
 /// Rectangles up to this size are one symbol, so that each packet shows a drag in progress.
 const MAX_UNSPLIT_RECTANGLE_BYTES: usize = 772;
 /// The repair symbols of a transfer, as a constant plus a divisor of its source symbols.
@@ -39,6 +38,8 @@ pub(crate) struct ItemEncoder {
     version: u32,
     bytes: Vec<u8>,
     symbol_bytes: usize,
+    /// The limit of `symbol_bytes` in the next version.
+    pub max_symbol_bytes: usize,
     /// The packet bytes of the source symbols of `item` without updates.
     compact_bytes: usize,
     next_source_number: u32,
@@ -49,13 +50,16 @@ pub(crate) struct ItemEncoder {
 }
 
 impl ItemEncoder {
-    pub(crate) fn new(item: Item, version: u32) -> Self {
+    pub(crate) fn new(item: Item, version: u32, max_symbol_bytes: usize) -> Self {
         let bytes = item.to_bytes();
         let symbol_limit = match (item.kind(), bytes.len()) {
-            (ItemKind::Rectangles, length @ ..=MAX_UNSPLIT_RECTANGLE_BYTES) => length,
+            (ItemKind::Rectangles, length @ ..=MAX_UNSPLIT_RECTANGLE_BYTES) => {
+                length.min(max_symbol_bytes.max(MIN_SYMBOL_BYTES))
+            }
             (_, length) => length
                 .div_ceil(PREFERRED_SYMBOL_COUNT)
-                .clamp(MIN_SYMBOL_BYTES, MAX_SYMBOL_BYTES),
+                .min(max_symbol_bytes)
+                .max(MIN_SYMBOL_BYTES),
         };
         let source_count = bytes.len().div_ceil(symbol_limit);
         let mut encoder = Self {
@@ -63,6 +67,7 @@ impl ItemEncoder {
             pending_item: None,
             version,
             symbol_bytes: bytes.len().div_ceil(source_count),
+            max_symbol_bytes,
             bytes,
             compact_bytes: 0,
             next_source_number: 0,
@@ -163,7 +168,7 @@ impl ItemEncoder {
     }
 
     fn build_next_version(&self, item: Item) -> Self {
-        Self::new(item, self.version.wrapping_add(1))
+        Self::new(item, self.version.wrapping_add(1), self.max_symbol_bytes)
     }
 
     /// After the first transfer, appends the pending change at a symbol boundary. Starts the next

@@ -4,9 +4,11 @@
 //! station that leaves a fade need no request. `docs/protocol-state.md` specifies the rules.
 
 mod announcer;
+mod budget;
 mod carousel;
 mod collector;
 mod encoder;
+mod expiry;
 mod questions;
 mod soft_state;
 mod title;

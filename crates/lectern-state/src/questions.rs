@@ -30,6 +30,8 @@ pub(crate) struct Questions {
     next_id: QuestionId,
     queue: QuestionList,
     own_questions: Vec<OwnQuestion>,
+    /// The own questions of the last presenter's seminar, which end with it.
+    seminar_ids: Vec<QuestionId>,
     /// The own questions that the user dismissed, as opposed to the presenter, oldest first.
     withdrawn_ids: Vec<QuestionId>,
     /// The questions that left the queue without a dismissal, oldest first.
@@ -45,6 +47,7 @@ impl Questions {
             next_id: first_id,
             queue: QuestionList::default(),
             own_questions: Vec::new(),
+            seminar_ids: Vec::new(),
             withdrawn_ids: Vec::new(),
             orphaned_questions: Vec::new(),
             seen_dismissed_ids: Vec::new(),
@@ -273,7 +276,34 @@ impl Questions {
         self.queue = queue;
     }
 
-    /// Discards the queue of a seminar that has ended. Questions that never arrived remain.
+    /// Records that the own questions so far belong to the current seminar.
+    pub(crate) fn mark_own_questions(&mut self) {
+        self.seminar_ids = self
+            .own_questions
+            .iter()
+            .map(|own| own.question.id)
+            .collect();
+    }
+
+    /// Dismisses every question of the seminar, whether or not it reached the queue.
+    pub(crate) fn dismiss_all_questions(&mut self) {
+        for own in &mut self.own_questions {
+            if self.seminar_ids.contains(&own.question.id) {
+                own.status = QuestionStatus::Dismissed;
+            }
+        }
+        let questions = self.orphaned_questions.iter().chain(&*self.queue.questions);
+        let mut dismissed_ids = self.queue.dismissed_ids.to_vec();
+        dismissed_ids.extend(questions.map(|question| question.id));
+        keep_newest_ids(&mut dismissed_ids);
+        self.set_queue(QuestionList {
+            dismissed_ids: dismissed_ids.into(),
+            ..Default::default()
+        });
+        self.orphaned_questions.clear();
+    }
+
+    /// Discards a queue that no presenter has announced for long. Questions that never arrived remain.
     pub(crate) fn expire_queue(&mut self) {
         self.queue = QuestionList::default();
         self.orphaned_questions.clear();

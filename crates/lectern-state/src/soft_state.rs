@@ -1,7 +1,6 @@
 //! Combines the own and the received state into the view that a station shows.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use lectern_types::limits::{MAX_DESCRIPTION_BYTES, SLOT_COUNT};
 use lectern_types::{
@@ -13,12 +12,10 @@ use lectern_wire::{Header, ParseError};
 
 use crate::announcer::Announcer;
 use crate::collector::{Announcement, Collector};
+use crate::expiry::{Expiry, ExpiryTimers};
 use crate::questions::{Questions, SubmissionPhase};
 use crate::title::{extract_title, find_title};
 use crate::validation::{check_focus_areas, check_limit, check_point};
-
-/// The time without a presenter after which a seminar has ended and its questions are discarded.
-const QUEUE_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 
 /// The soft state of one station, without I/O.
 ///
@@ -32,7 +29,7 @@ pub struct SoftState {
     /// The presenter whose queue `questions` holds.
     queue_author: Option<GrantId>,
     submission_phase: SubmissionPhase,
-    queue_expiry_time: Option<LocalTime>,
+    expiry_timers: ExpiryTimers,
     /// The last title that a presenter announced, while any slot is held.
     title: Arc<str>,
     view: StateView,
@@ -49,7 +46,7 @@ impl SoftState {
             questions: Questions::new(station_name, QuestionId(seed)),
             queue_author: None,
             submission_phase: SubmissionPhase::Idle,
-            queue_expiry_time: None,
+            expiry_timers: ExpiryTimers::default(),
             title: Arc::default(),
             view: StateView::default(),
             is_view_changed: false,
@@ -58,8 +55,10 @@ impl SoftState {
 
     /// Applies the result of arbitration. Losing the presenter role clears the pointer and the focus.
     pub fn handle_floor_view(&mut self, now: LocalTime, floor: FloorView) {
-        if floor.presenter != self.floor.presenter {
-            self.queue_expiry_time = floor.presenter.is_none().then_some(now + QUEUE_TIMEOUT);
+        self.expiry_timers
+            .handle_floor_view(now, &self.floor, &floor);
+        if self.floor.presenter.is_some() {
+            self.questions.mark_own_questions();
         }
         self.floor = floor;
         let is_presenter = self.is_presenter();
@@ -105,6 +104,19 @@ impl SoftState {
         if self.poll_timeout().is_some_and(|deadline| deadline <= now) {
             self.update_derived_state(now);
         }
+    }
+
+    /// Sets the capacity of the slot, to which the rate of state packets is scaled.
+    pub fn set_slot_rate(&mut self, slot_rate_kbps: u32) {
+        self.announcer.carousel.set_slot_rate(slot_rate_kbps);
+    }
+
+    /// Charges a claim or control packet with `body_bytes` to this station's share of control traffic.
+    pub fn record_arbitration_packet(&mut self, now: LocalTime, body_bytes: usize) {
+        self.announcer
+            .carousel
+            .budget
+            .record_arbitration_packet(now, body_bytes);
     }
 
     /// Replaces the own source list.
@@ -195,7 +207,7 @@ impl SoftState {
         self.submission_phase
             .deadline()
             .into_iter()
-            .chain(self.queue_expiry_time)
+            .chain(self.expiry_timers.poll_timeout())
             .min()
     }
 
@@ -293,12 +305,11 @@ impl SoftState {
     }
 
     fn update_queue(&mut self, now: LocalTime) {
-        if self
-            .queue_expiry_time
-            .take_if(|expiry_time| *expiry_time <= now)
-            .is_some()
-        {
-            self.questions.expire_queue();
+        while let Some(expiry) = self.expiry_timers.poll_expiry(now) {
+            match expiry {
+                Expiry::SeminarEnded => self.questions.dismiss_all_questions(),
+                Expiry::QueueTimedOut => self.questions.expire_queue(),
+            }
         }
         if self.is_presenter() {
             self.questions.apply_local_submissions();

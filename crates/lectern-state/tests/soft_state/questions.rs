@@ -264,3 +264,17 @@ fn small_queue_arrives_under_10_changes_per_second() {
     assert_changing_queue_arrives(0, 1, 100);
     assert_changing_queue_arrives(14_000, 1, 100);
 }
+
+#[test]
+fn station_that_missed_the_end_of_a_seminar_does_not_bring_its_questions_back() {
+    let (mut network, _) = queue_question();
+    // While it is replaced, the asker sees neither the end nor the time that passes.
+    let stand_in = SoftState::new("station-3".into(), network.now, 1);
+    let asker = std::mem::replace(&mut network.stations[ASKER], stand_in);
+    network.set_floor(&[], None);
+    network.advance_ms(60_000);
+    network.stations[ASKER] = asker;
+    network.set_floor(&[1, ASKER], Some(1));
+    network.advance_ms(3000);
+    assert_queue(&network, &[], QuestionStatus::Dismissed);
+}

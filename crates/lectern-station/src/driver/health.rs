@@ -73,11 +73,8 @@ impl Driver {
             self.start_encoder(kind);
         }
         self.diagnosis.check_link(now, sample);
-        self.diagnosis.check_playout_delay(
-            now,
-            self.playout_delay,
-            self.station.get_channel_delay(),
-        );
+        self.diagnosis
+            .check_playout_delay(now, self.playout_delay, self.station.get_max_delay());
         self.diagnosis.expire_problems(now);
     }
 }

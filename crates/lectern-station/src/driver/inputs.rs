@@ -128,7 +128,8 @@ impl Driver {
             sink.record_input(read_host_clock(), kind, capture_time, &frame, assignment);
         }
         match result {
-            Err(FrameError::MissingReference) => Ok(()),
+            // The stream goes on at its next keyframe, and a slow slot is a problem of its own.
+            Err(FrameError::MissingReference | FrameError::SlotTooSlow) => Ok(()),
             result => result.map(drop),
         }
     }

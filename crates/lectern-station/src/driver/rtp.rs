@@ -47,7 +47,8 @@ impl Driver {
         let now = self.clock.read_time();
         let is_stalled = input.is_screen_stalled(now);
         if std::mem::replace(&mut self.inputs.is_stall_announced, is_stalled) != is_stalled {
-            self.station.set_screen_stalled(now, is_stalled);
+            self.station
+                .set_source_stalled(now, MediaKind::Screen, is_stalled);
         }
     }
 

@@ -1,0 +1,88 @@
+//! The rate that arbitration leaves of a holder's share of control traffic.
+
+use std::time::Duration;
+
+use lectern_types::LocalTime;
+use lectern_types::limits::DEFAULT_SLOT_RATE_KBPS;
+use lectern_wire::PACKET_OVERHEAD_BYTES;
+
+/// A holder's share in a slot of the default rate. It shrinks in proportion to a smaller slot.
+const CONTROL_RATE_BPS: u64 = 178_000;
+/// The highest rate of state packets, headers included.
+const MAX_STATE_RATE_BPS: u64 = 108_000;
+/// The lowest one, even if arbitration leaves less. It carries the summaries and small items.
+const MIN_STATE_RATE_BPS: u64 = 12_000;
+/// What arbitration is assumed to take at least, since its rate rises without notice.
+const MIN_ARBITRATION_RATE_BPS: u64 = 40_000;
+const MAX_SYMBOL_BYTES: usize = 1000;
+/// What one second can hold beyond the rate and one symbol: a summary, and a late poll.
+const BURST_BIT_COUNT: u64 = 2000;
+/// The lateness of a poll that does not lower the rate.
+const MAX_PACING_LAG: Duration = Duration::from_millis(4);
+/// Arbitration's rate is the highest of the current and the previous period.
+const MEASUREMENT_PERIOD: Duration = Duration::from_secs(1);
+
+/// Returns the time that `byte_count` bytes take at `rate_bps` bit/s.
+pub(crate) fn get_send_duration(byte_count: usize, rate_bps: u64) -> Duration {
+    Duration::from_micros((byte_count as u64 * 8_000_000).div_ceil(rate_bps))
+}
+
+/// Paces state packets, so that all control traffic stays within the share in every second.
+#[derive(Debug)]
+pub(crate) struct Budget {
+    slot_rate_kbps: u32,
+    /// When the next symbol may be sent.
+    pub ready_time: LocalTime,
+    period_start_time: LocalTime,
+    /// The bits of arbitration in the previous and the current period.
+    arbitration_bit_counts: [u64; 2],
+}
+
+impl Budget {
+    pub(crate) fn new(now: LocalTime) -> Self {
+        Self {
+            slot_rate_kbps: DEFAULT_SLOT_RATE_KBPS,
+            ready_time: now,
+            period_start_time: now,
+            arbitration_bit_counts: [0; 2],
+        }
+    }
+
+    pub(crate) fn set_slot_rate(&mut self, slot_rate_kbps: u32) {
+        self.slot_rate_kbps = slot_rate_kbps.clamp(1, DEFAULT_SLOT_RATE_KBPS);
+    }
+
+    /// Scales `value`, which is for a slot of the default rate, to this slot.
+    pub(crate) fn scale_to_slot(&self, value: u64) -> u64 {
+        value * u64::from(self.slot_rate_kbps) / u64::from(DEFAULT_SLOT_RATE_KBPS)
+    }
+
+    /// Returns the largest symbol of a new version, since a second may hold one beyond the rate.
+    pub(crate) fn get_max_symbol_bytes(&self) -> usize {
+        self.scale_to_slot(MAX_SYMBOL_BYTES as u64) as usize
+    }
+
+    /// Returns the rate of state packets, of which the largest has `max_packet_bytes`.
+    pub(crate) fn get_state_rate_bps(&self, max_packet_bytes: usize) -> u64 {
+        let [previous, current] = self.arbitration_bit_counts;
+        let burst_bit_count = 8 * max_packet_bytes as u64 + BURST_BIT_COUNT;
+        self.scale_to_slot(CONTROL_RATE_BPS)
+            .saturating_sub(previous.max(current).max(MIN_ARBITRATION_RATE_BPS) + burst_bit_count)
+            .clamp(MIN_STATE_RATE_BPS, MAX_STATE_RATE_BPS)
+    }
+
+    /// Charges a state packet with `body_bytes` at `rate_bps`.
+    pub(crate) fn record_state_packet(&mut self, now: LocalTime, body_bytes: usize, rate_bps: u64) {
+        self.ready_time = self.ready_time.max(now - MAX_PACING_LAG)
+            + get_send_duration(PACKET_OVERHEAD_BYTES + body_bytes, rate_bps);
+    }
+
+    pub(crate) fn record_arbitration_packet(&mut self, now: LocalTime, body_bytes: usize) {
+        let [previous, current] = &mut self.arbitration_bit_counts;
+        if now - self.period_start_time >= MEASUREMENT_PERIOD {
+            *previous = std::mem::take(current);
+            self.period_start_time = now;
+        }
+        *current += 8 * (PACKET_OVERHEAD_BYTES + body_bytes) as u64;
+    }
+}
