@@ -16,8 +16,7 @@ Only the chosen one was built. The others were rejected on their formats' proper
 | One file for the seminar, with 12 tracks | Players mix no audio tracks, and tracks that stay empty have no codec parameters. |
 | **Matroska segment of unknown size, one file per grant** | Blocks have only a timestamp, so a gap costs nothing. |
 
-The duration in the header is rewritten with each cluster, so a crashed file and a closed one are the
-same and there is no finalization code to get wrong.
+The duration in the header is rewritten with each cluster, so a crashed file lacks only its index.
 
 A picture size change stays in the same file, because a dragged window would otherwise make ten files
 a second. A new track cannot, so it starts a file that repeats each stream's current reference chain.
@@ -81,6 +80,36 @@ mount point's permissions do that job.
 
 A problem is logged whenever its message changes, so the exact count of dropped frames would be logged twice a
 second. The message has one significant digit, and `/metrics` the exact count.
+
+## The index
+
+At first there was no finalization at all, so a finished file had no Cues, without which some players cannot seek.
+Closing now appends them, synchronizes, and then replaces the first bytes with the segment's size and a SeekHead. Those
+bytes are in one sector. Reopening after an outage does the reverse. Cues rewritten with every cluster were not
+built: they grow with the file, and a power cut during the rewrite would damage it.
+
+## Conformance
+
+Nine tests were written against the specification and x264's options, and all failed on the earlier code. Besides
+the missing Opus elements and Cues they found: an SPS with a trailing byte, a truncated VUI or too low a level cost the
+track without a report; a chain was cut after 1,024 frames; cluster timestamps could decrease; High profile lacked the
+last four bytes of its configuration record; a static slide with picture order count type 0 was not repeated; and a
+repeated keyframe could share its `idr_pic_id` with the next one. B-frames, interlacing, 10 bits and slices were right.
+
+## Pointer, focus areas and outages
+
+Only the chosen option was built.
+
+| Option | Verdict |
+|---|---|
+| A second file | A turn would no longer be one file to copy, and the two could disagree after a power cut. |
+| A metadata or subtitle track | Programs that copy all tracks to MP4 would meet one that MP4 cannot hold. |
+| `Tags` between clusters | RFC 9559 defines them for live streams, but demuxers show them as the file's metadata. |
+| SEI messages | They change received frames, and a turn may have no picture. |
+| **JSON in `Void` elements** | Every demuxer skips them, and they share the write of their media. Remuxing drops them. |
+
+Outages are stored and not derived from gaps, because a static screen is repeated across them and a speaker may
+switch every source off.
 
 ## Wrong guesses
 
