@@ -1,6 +1,9 @@
 //! Renders the picture of one segment with one ffmpeg process.
 
+use std::collections::BTreeSet;
+
 use lectern_record::{Block, is_skip_frame, serialize_clip};
+use lectern_rtp::H264Analyzer;
 use lectern_types::MediaKind;
 
 use crate::error::Result;
@@ -143,6 +146,9 @@ fn write_clip(
         .collect();
     // A stream's first picture is shown ahead of its time.
     blocks[0].time_ms = 0;
+    if picture.kind == MediaKind::Video && segment.layout.screen.is_some() {
+        remove_surplus_frames(&mut blocks);
+    }
 
     let get_output_index =
         |time_ms: u64| (time_ms.saturating_sub(lead_ms) * FRAMES_PER_SECOND).div_ceil(1000);
@@ -156,4 +162,24 @@ fn write_clip(
     }
     workspace.write_file(name, serialize_clip(&blocks))?;
     Ok(lead_ms)
+}
+
+/// Saves the decoding of non-reference frames, as long as the others reach the output's frame rate.
+fn remove_surplus_frames(blocks: &mut Vec<Block<'_>>) {
+    const MAX_INTERVAL_MS: u64 = 1100 / FRAMES_PER_SECOND;
+    let mut times_ms: BTreeSet<_> = blocks.iter().map(|block| block.time_ms).collect();
+    let mut analyzer = H264Analyzer::default();
+    blocks.retain(|block| {
+        let is_discardable = analyzer
+            .analyze_frame(block.data)
+            .is_ok_and(|unit| unit.is_discardable);
+        let neighbors = times_ms
+            .range(..block.time_ms)
+            .next_back()
+            .zip(times_ms.range(block.time_ms + 1..).next());
+        let is_surplus = is_discardable
+            && neighbors
+                .is_some_and(|(previous_ms, next_ms)| next_ms - previous_ms <= MAX_INTERVAL_MS);
+        !(is_surplus && times_ms.remove(&block.time_ms))
+    });
 }

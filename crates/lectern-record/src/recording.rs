@@ -73,7 +73,7 @@ impl Recording {
         frame.capture_time = timeline
             .append_frame(frame.grant, frame.rtp_timestamp, capture_time)
             .time;
-        self.event_log.handle_frame(output_time, &frame);
+
         if frame.kind == MediaKind::Screen {
             self.screen_repeater
                 .append_frame(frame, &mut self.pending_frames);
@@ -81,6 +81,10 @@ impl Recording {
             self.screen_repeater
                 .repeat_until(output_time - REPETITION_DELAY, &mut self.pending_frames);
             self.pending_frames.push(frame);
+        }
+        // The repeater may have delayed a slide, and its scene starts when it is shown.
+        if let Some(frame) = self.pending_frames.last() {
+            self.event_log.handle_frame(output_time, frame);
         }
         // A joiner may output a grant's first frames before it has learned the holder's name.
         self.speaker_name = speaker_name;

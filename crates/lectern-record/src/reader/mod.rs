@@ -94,17 +94,22 @@ pub fn read_summary(path: &Path) -> io::Result<FileSummary> {
     let metadata = file.metadata()?;
     let header = header::read_header(&file)?;
     let cues_offset = header.cues_offset.filter(|&offset| offset < metadata.len());
-    let contents = scanner::scan_elements(&file, cues_offset.unwrap_or(0))?;
+    let trailer = cues_offset
+        .map(|offset| scanner::scan_elements(&file, offset))
+        .transpose()?;
+    let trailer = trailer.filter(|trailer| !trailer.events.is_empty());
+    let has_trailer = trailer.is_some();
+    let contents = trailer.map_or_else(|| read_contents(&file), Ok)?;
     let last_frame_ms = contents
         .frames
         .iter()
         .flatten()
         .map(|frame| frame.time_ms)
         .max();
-    let media_ms = match (cues_offset, last_frame_ms) {
-        (Some(_), _) => header.duration_ms.min(MAX_TIME_MS),
-        (None, Some(time_ms)) => time_ms + 1,
-        (None, None) => {
+    let media_ms = match (has_trailer, last_frame_ms) {
+        (true, _) => header.duration_ms.min(MAX_TIME_MS),
+        (false, Some(time_ms)) => time_ms + 1,
+        (false, None) => {
             return Err(io::Error::new(
                 io::ErrorKind::InvalidData,
                 "it has no whole frame",
