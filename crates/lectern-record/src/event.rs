@@ -82,3 +82,28 @@ pub(crate) fn parse_events(data: &[u8]) -> impl Iterator<Item = RecordedEvent> {
         .split(|&byte| byte == b'\n')
         .filter_map(|line| serde_json::from_slice(line).ok())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The events embed types of the live station, and files outlive changes to those.
+    #[test]
+    fn stored_form_is_stable_and_unknown_events_are_skipped() {
+        let known_lines = br#"Lectern events
+{"time_ms":0,"speaker":{"name":"Namur","title":"Optics","sources":["audio"],"is_presenter":true}}
+{"time_ms":1,"scene":7}
+{"time_ms":2,"pointer":{"position":{"x":1,"y":2},"scene":7}}
+{"time_ms":3,"pointer":null}
+{"time_ms":4,"focus":{"rectangles":[{"top_left":{"x":1,"y":2},"bottom_right":{"x":3,"y":4}}],"labels":["A"],"scene":7}}
+{"time_ms":5,"outage":{"duration_ms":2000}}
+{"time_ms":6,"end":{"is_cut_off":false}}
+"#;
+        let data = [known_lines, &br#"{"time_ms":7,"poll":{}}"#[..]].concat();
+        let events: Vec<_> = parse_events(&data).collect();
+        assert_eq!(
+            build_event_element(&events).unwrap(),
+            Element::Void(known_lines.into())
+        );
+    }
+}

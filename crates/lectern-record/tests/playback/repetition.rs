@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use lectern_codec::{ScreenContent, ScreenSettings};
 use lectern_generator::create_screen_pipeline;
-use lectern_record::Recorder;
-use lectern_types::{MediaKind, OutputFrame};
+use lectern_record::{Change, Recorder, read_contents};
+use lectern_types::{MediaKind, OutputFrame, SceneId};
 
 use crate::{
     RATES, build_settings, convert_to_time, decode_frames, encode_slides, encode_until, get_time_s,
@@ -98,6 +98,9 @@ fn openh264_delta_frames_decode_after_repetitions() {
 #[test]
 fn slides_that_arrive_late_follow_the_repetitions_already_recorded() {
     let mut frames = encode_slides(4, 15);
+    for frame in &mut frames {
+        frame.scene = SceneId(frame.index.0 as u16);
+    }
     let get_output_time = |frame: &OutputFrame| match frame.kind {
         MediaKind::Screen => frame.capture_time + Duration::from_millis(2500),
         _ => frame.capture_time,
@@ -115,4 +118,27 @@ fn slides_that_arrive_late_follow_the_repetitions_already_recorded() {
         decode_frames(path, "v")
             .is_sorted_by(|first, second| get_time_s(first) < get_time_s(second))
     );
+
+    // Each scene starts with its delayed frame, and not with a repetition of the previous slide.
+    let file = std::fs::File::open(path).unwrap();
+    let contents = read_contents(&file).unwrap();
+    let screen_frames = &contents.frames[MediaKind::Screen as usize];
+    let received_frames = frames
+        .iter()
+        .filter(|frame| frame.kind == MediaKind::Screen);
+    for received in received_frames {
+        let scene = Change::Scene(received.scene);
+        let event = contents
+            .events
+            .iter()
+            .find(|event| event.change == scene)
+            .unwrap();
+        let stored = screen_frames
+            .iter()
+            .find(|frame| frame.time_ms == event.time_ms);
+        assert!(
+            stored.is_some_and(|frame| frame.read_data(&file).unwrap() == received.data),
+            "{event:?}"
+        );
+    }
 }
