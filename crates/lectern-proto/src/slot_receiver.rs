@@ -14,6 +14,8 @@ pub(crate) struct SlotReceiver {
     current: Option<(GrantId, Box<MediaReceiver>)>,
     /// It outputs nothing, but prevents repeated frames if its grant is followed again.
     previous: Option<(GrantId, Box<MediaReceiver>)>,
+    /// Whether `current` collects packets without output.
+    is_held_down: bool,
 }
 
 impl SlotReceiver {
@@ -24,6 +26,7 @@ impl SlotReceiver {
         followed: FollowedGrant,
     ) -> &mut MediaReceiver {
         self.stop_other_grant(followed.grant);
+        self.is_held_down = followed.is_held_down;
         if self.current.is_none() {
             self.current = self.previous.take_if(|(grant, _)| *grant == followed.grant);
         }
@@ -49,7 +52,8 @@ impl SlotReceiver {
     }
 
     pub(crate) fn poll_frame(&mut self, now: LocalTime) -> Option<OutputFrame> {
-        self.current.as_mut()?.1.poll_frame(now)
+        let (_, receiver) = self.current.as_mut().filter(|_| !self.is_held_down)?;
+        receiver.poll_frame(now)
     }
 
     /// Records that `grant` offered only `sources` at `time` on its sender's clock.
@@ -84,7 +88,8 @@ impl SlotReceiver {
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<LocalTime> {
-        self.current.as_ref()?.1.poll_timeout()
+        let (_, receiver) = self.current.as_ref().filter(|_| !self.is_held_down)?;
+        receiver.poll_timeout()
     }
 }
 
@@ -117,6 +122,7 @@ mod tests {
             let followed = FollowedGrant {
                 grant,
                 channel_delay: Duration::ZERO,
+                is_held_down: false,
             };
             let receiver = slot_receiver.select_receiver(&config, followed);
             for sequence in 0..5 {

@@ -44,6 +44,8 @@ pub struct FollowedGrant {
     pub grant: GrantId,
     /// The one-way delay that the holder measured from its echoes.
     pub channel_delay: Duration,
+    /// Whether output must wait for a later packet, because the grant may have a successor.
+    pub is_held_down: bool,
 }
 
 /// A holder's permission to send media and state packets.

@@ -223,7 +223,9 @@ fn list_other_holders<'a>(
     channel: &'a Channel,
 ) -> impl Iterator<Item = &'a GrantRecord> {
     let records = channel.list_other_slots(own_slot);
-    records.filter_map(|record| record.get_protected_grant(now))
+    records
+        .filter_map(|record| record.get_current_grant(now))
+        .filter(|grant| now.is_before(grant.get_takeover_time()))
 }
 
 /// Returns the state of `grant`, without a request that fell silent too early to have won.

@@ -44,9 +44,9 @@ pub const LONG_WAIT: Duration = derive_wait(LONG_LEASE);
 
 /// The announcement interval of a holder that receives nothing. Tables repeat at twice this.
 pub const SLOW_INTERVAL: Duration = multiply(PACKET_INTERVAL, 5);
-/// The time from the return of echoes until all media resume without a lease. Stations name a
-/// silent successor for [`LONG_WAIT`] and a 200 ms fade, and must name this holder 3 s after it resumes.
-pub const RECOVERY_WAIT: Duration = add_millis(LONG_WAIT, 250 - 3000);
+/// The time from the return of echoes until all media resume without a lease, in which the holder
+/// listens for a successor. With two channel delays and a keyframe it must fit `late_join`'s 3 s.
+pub const RECOVERY_WAIT: Duration = Duration::from_secs(2);
 /// How long a release repeats. The station must be silent 5 s after its user's command.
 pub const RELEASE_DURATION: Duration = Duration::from_millis(4600);
 /// How long the role is offered, and how long a request for it may go without a run.

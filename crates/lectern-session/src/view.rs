@@ -12,10 +12,12 @@ use crate::timing::{DELIVERY_JITTER, MEDIUM_GAP, PACKET_INTERVAL, TOLERATED_GAP}
 pub fn build_view(
     now: &Timer,
     channel: &Channel,
+    previous_view: &FloorView,
     floor_status: FloorStatus,
     presenter_status: PresenterStatus,
 ) -> FloorView {
-    let slots = Slot::ALL.map(|slot| get_slot_state(now, channel, slot));
+    let slots = Slot::ALL
+        .map(|slot| get_slot_state(now, channel, slot, &previous_view.slots[slot.index()]));
     // The station's own status is one channel delay newer than its record of its own grant.
     let own_grant = floor_status.grant();
     let presenter_grant = match presenter_status {
@@ -58,11 +60,27 @@ pub fn measure_silences(
     )
 }
 
-fn get_slot_state(now: &Timer, channel: &Channel, slot: Slot) -> SlotState {
+fn get_slot_state(
+    now: &Timer,
+    channel: &Channel,
+    slot: Slot,
+    previous_state: &SlotState,
+) -> SlotState {
     let record = channel.get_slot(slot);
     match record.get_current_grant(now) {
-        Some(grant) if will_expire_in_gap(now, channel, grant) => SlotState::Unknown,
-        Some(grant) => SlotState::Held(grant.holder.clone()),
+        Some(grant) => {
+            let state = SlotState::Held(grant.holder.clone());
+            // If the holder returns during a gap, a station that names it 500 ms later must go on
+            // naming it. An expiring grant is therefore dropped early in a gap, and stays dropped.
+            let is_dropped = is_expiring(channel, grant)
+                && (state != *previous_state
+                    || !channel.is_receiving(now, DELIVERY_JITTER + PACKET_INTERVAL));
+            if is_dropped {
+                SlotState::Unknown
+            } else {
+                state
+            }
+        }
         None if record.is_certain(now)
             && !record.has_possible_winner(now)
             && channel.is_receiving(now, MEDIUM_GAP) =>
@@ -73,10 +91,8 @@ fn get_slot_state(now: &Timer, channel: &Channel, slot: Slot) -> SlotState {
     }
 }
 
-/// Returns whether `grant` would time out early in the current gap. If its holder returns during
-/// the gap, a station that names it 500 ms later must go on naming it, so the view drops it sooner.
-fn will_expire_in_gap(now: &Timer, channel: &Channel, grant: &GrantRecord) -> bool {
+/// Returns whether `grant` would time out within a tolerated gap from the last arrival.
+fn is_expiring(channel: &Channel, grant: &GrantRecord) -> bool {
     let gap_end_time = channel.last_arrival_time.map(|time| time + TOLERATED_GAP);
     gap_end_time.is_some_and(|time| !grant.is_current(&Timer::new(time)))
-        && !channel.is_receiving(now, DELIVERY_JITTER + PACKET_INTERVAL)
 }

@@ -157,7 +157,13 @@ impl Floor {
             }
         };
         let presenter_status = self.presenter.get_status();
-        let view = view::build_view(timer, &self.channel, floor_status, presenter_status);
+        let view = view::build_view(
+            timer,
+            &self.channel,
+            &self.view,
+            floor_status,
+            presenter_status,
+        );
         self.has_view_changed |= !view.is_equivalent(&self.view);
         self.view = view;
         self.last_update_time = now;

@@ -125,12 +125,17 @@ impl Channel {
         grant.is_some_and(|grant| now.is_within(MEDIUM_GAP, grant.last_on_air_time))
     }
 
-    /// Returns the only grant in `slot` whose packet that arrived last may be output.
+    /// Returns the only grant in `slot` whose media may be kept, as of the last arrival.
     pub fn get_followed_grant(&self, now: &Timer, slot: Slot) -> Option<FollowedGrant> {
-        let record = self.get_slot(slot).get_current_grant(now)?;
-        (self.last_arrival_time >= record.hold_down_end_time).then_some(FollowedGrant {
-            grant: record.holder.grant,
-            channel_delay: record.channel_delay,
+        let (record, arrival_time) = (self.get_slot(slot), self.last_arrival_time?);
+        let grant = record.get_current_grant(now)?;
+        let is_held_down = Some(arrival_time) < grant.hold_down_end_time;
+        // Frames that are kept now may date from a time of which a rival's frames were output.
+        let is_dropped = is_held_down && record.has_rival(&Timer::new(arrival_time));
+        (!is_dropped).then_some(FollowedGrant {
+            grant: grant.holder.grant,
+            channel_delay: grant.channel_delay,
+            is_held_down,
         })
     }
 

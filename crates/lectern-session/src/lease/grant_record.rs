@@ -32,9 +32,7 @@ pub struct GrantRecord {
     pub last_announcement_time: Option<LocalTime>,
     /// When the last announcement of the phase "on air" arrived.
     pub last_on_air_time: Option<LocalTime>,
-    /// When the last table that relayed the grant arrived.
-    pub last_relay_time: Option<LocalTime>,
-    /// The grant's media is dropped until this time, because other stations may follow a rival.
+    /// The grant's media is not output until this time, because other stations may follow a rival.
     pub hold_down_end_time: Option<LocalTime>,
     pub(super) delay_filter: DelayFilter,
 }
@@ -63,7 +61,6 @@ impl GrantRecord {
             last_direct_time: None,
             last_announcement_time: None,
             last_on_air_time: None,
-            last_relay_time: None,
             hold_down_end_time: None,
             delay_filter: DelayFilter::default(),
         };
@@ -97,9 +94,14 @@ impl GrantRecord {
         now.is_within(GRANT_TIMEOUT, self.last_packet_time)
     }
 
-    /// Returns whether the holder's silence is too short for its slot or role to be taken.
+    /// Returns whether the grant still outranks one that was verified earlier and is transmitting.
     pub fn is_protected(&self, now: &Timer) -> bool {
-        self.is_current(now) && now.is_within(LONG_WAIT, self.silence_start_time)
+        now.is_within(LONG_WAIT, self.last_packet_time)
+    }
+
+    /// Returns when the slot and the presenter role may be taken from the holder.
+    pub fn get_takeover_time(&self) -> LocalTime {
+        self.silence_start_time + LONG_WAIT
     }
 
     pub fn to_relayed_grant(&self, now: LocalTime) -> RelayedGrant<'_> {

@@ -50,9 +50,13 @@ impl SlotRecord {
 
     /// Returns the earliest time at which a claimant may win the slot, if anything delays that.
     pub fn get_available_time(&self) -> Option<LocalTime> {
-        let silence_start_time = self.grant.as_ref().map(|grant| grant.silence_start_time);
-        let takeover_time = silence_start_time.map(|time| time + LONG_WAIT);
+        let takeover_time = self.grant.as_ref().map(GrantRecord::get_takeover_time);
         takeover_time.max(self.uncertainty.get_end_time())
+    }
+
+    /// Returns whether other stations may be following another grant than the recorded one.
+    pub fn has_rival(&self, now: &Timer) -> bool {
+        now.is_within(LONG_GAP, self.last_rival_time)
     }
 
     pub fn is_released(&self, nonce: u64) -> bool {
@@ -91,6 +95,7 @@ impl SlotRecord {
     /// Records any packet of an unreleased grant other than a claim.
     pub fn handle_holder_packet(&mut self, arrival: &Timer, nonce: u64) {
         self.last_holder_packet_time = Some(arrival.time);
+        let has_rival = self.has_rival(arrival);
         let Some(grant) = self.grant.as_mut().filter(|grant| grant.has_nonce(nonce)) else {
             self.last_rival_time = Some(arrival.time);
             return self.uncertainty.add_cause(arrival.time, LONG_WAIT);
@@ -99,10 +104,7 @@ impl SlotRecord {
         if !arrival.is_within(MEDIUM_GAP, previous_time) {
             let may_have_successor = !arrival.is_within(SILENCE_LIMIT, previous_time);
             let was_held_down = previous_time < grant.hold_down_end_time;
-            if may_have_successor
-                || was_held_down
-                || arrival.is_within(LONG_GAP, self.last_rival_time)
-            {
+            if may_have_successor || was_held_down || has_rival {
                 grant.hold_down_end_time = Some(arrival.time + MEDIUM_RUN);
             }
         }
@@ -121,9 +123,11 @@ impl SlotRecord {
         let description = &announcement.description;
         let earliest_missed_time = self.is_certain(arrival).then(|| arrival.time - MEDIUM_GAP);
         let send_time = arrival.time - description.channel_delay;
-        self.adopt_grant(arrival, header.grant, description, send_time, arrival.time);
+        let is_new_grant =
+            self.adopt_grant(arrival, header.grant, description, send_time, arrival.time);
         let nonce = header.grant.nonce;
         self.handle_holder_packet(arrival, nonce);
+        let has_rival = self.has_rival(arrival);
         let grant = self.grant.as_mut().filter(|grant| grant.has_nonce(nonce))?;
         let nominal_time = grant
             .delay_filter
@@ -133,12 +137,7 @@ impl SlotRecord {
         let is_reordered =
             version_lead < 0 && arrival.is_within(SHORT_GAP, grant.last_announcement_time);
         if !is_reordered {
-            if version_lead != 0
-                || grant
-                    .last_announcement_time
-                    .max(grant.last_relay_time)
-                    .is_none()
-            {
+            if is_new_grant || version_lead != 0 {
                 grant.earliest_version_time =
                     grant.last_announcement_time.max(earliest_missed_time);
             }
@@ -149,7 +148,7 @@ impl SlotRecord {
             grant.last_on_air_time = Some(arrival.time);
             if description.verified_age < MEDIUM_LEASE {
                 self.uncertainty.clear_causes();
-                if !arrival.is_within(LONG_GAP, self.last_rival_time) {
+                if !has_rival {
                     grant.hold_down_end_time = None;
                 }
             }
@@ -171,7 +170,9 @@ impl SlotRecord {
         self.released_nonces.truncate(RELEASED_NONCE_COUNT - 1);
         self.released_nonces.push_front(nonce);
         self.last_release_time = Some(arrival_time);
-        self.remove_grant_if(|grant| grant.has_nonce(nonce));
+        if self.grant.take_if(|grant| grant.has_nonce(nonce)).is_some() {
+            self.last_holder_packet_time = None;
+        }
         true
     }
 
@@ -187,14 +188,8 @@ impl SlotRecord {
             self.relayed_win_time = cause_time;
         }
         let covers_cause = cause_time.is_none_or(|time| send_time - time >= SHORT_GAP);
-        if entry.is_certain && covers_cause && !self.is_certain(arrival) {
+        if entry.is_certain && covers_cause {
             self.uncertainty.clear_causes();
-            self.remove_grant_if(|grant| {
-                Some(grant.last_packet_time).max(grant.last_relay_time) < cause_time
-                    && entry
-                        .grant
-                        .is_none_or(|relayed| !grant.has_nonce(relayed.nonce))
-            });
         }
         if let Some(relayed) = &entry.grant
             && !self.is_released(relayed.nonce)
@@ -259,7 +254,6 @@ impl SlotRecord {
         if (grant.compare_version(description), last_packet_time) > (0, grant.last_packet_time) {
             grant.set_description(description, send_time);
         }
-        grant.last_relay_time = Some(arrival.time);
         grant.last_packet_time = grant.last_packet_time.max(last_packet_time);
         grant.silence_start_time = grant
             .silence_start_time
@@ -268,6 +262,7 @@ impl SlotRecord {
     }
 
     /// Records a described grant, unless the recorded one is protected and was verified later.
+    /// Returns whether the record is new.
     fn adopt_grant(
         &mut self,
         arrival: &Timer,
@@ -275,22 +270,17 @@ impl SlotRecord {
         description: &GrantDescription<'_>,
         send_time: LocalTime,
         last_packet_time: LocalTime,
-    ) {
+    ) -> bool {
         let verified_time = send_time - description.verified_age;
         if self.grant.as_ref().is_some_and(|recorded| {
             recorded.holder.grant == grant
                 || (recorded.is_protected(arrival) && recorded.verified_time >= verified_time)
         }) {
-            return;
+            return false;
         }
         let record = GrantRecord::new(grant, description, send_time, last_packet_time);
         let previous_grant = self.grant.replace(record);
         self.last_rival_time = previous_grant.and_then(|grant| grant.last_direct_time);
-    }
-
-    fn remove_grant_if(&mut self, predicate: impl FnOnce(&mut GrantRecord) -> bool) {
-        if self.grant.take_if(predicate).is_some() {
-            self.last_holder_packet_time = None;
-        }
+        true
     }
 }

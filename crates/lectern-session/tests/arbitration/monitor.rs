@@ -45,7 +45,8 @@ struct HeldGrant {
 pub struct Monitor {
     /// The first violation and its time.
     pub violation: Option<(Violation, Micros)>,
-    /// The first and the last time at which the media of two stations filled one slot.
+    /// The first and the last time at which the media of two stations filled one slot. A station
+    /// with no lease and a cut downlink doesn't count, since it cannot learn of a rival.
     pub full_rate_overlap: Option<Range<Micros>>,
     held_grants: Vec<HeldGrant>,
     /// The grant and the send time of the last media that any station output, by slot index.
@@ -76,10 +77,10 @@ impl Monitor {
         });
     }
 
-    /// A holder that resumes from a pause may send until the next packet of its successor arrives.
+    /// A holder that resumes from a pause may send until the next announcement of its successor arrives.
     pub fn has_full_rate_overlap(&self) -> bool {
         let overlap = self.full_rate_overlap.as_ref();
-        overlap.is_some_and(|overlap| overlap.end - overlap.start > MEDIA_INTERVAL)
+        overlap.is_some_and(|overlap| overlap.end - overlap.start > 2 * MEDIA_INTERVAL)
     }
 
     pub fn handle_output(&mut self, grant: GrantId, send_time: Micros) {
@@ -117,6 +118,7 @@ impl Monitor {
                 .map(|held| &stations[held.holder_index]);
             holders
                 .filter(|holder| holder.is_filling_slot(now, slot))
+                .filter(|holder| holder.has_lease(now) || now >= holder.downlink_cut_end)
                 .count()
         };
         if Slot::ALL.into_iter().any(|slot| count_senders(slot) > 1) {

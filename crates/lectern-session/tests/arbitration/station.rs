@@ -160,7 +160,7 @@ impl Station {
         let followed = self.floor.get_followed_grant(grant.slot);
         let is_output = kind == PacketKind::Audio
             && now >= self.pause_end
-            && followed.is_some_and(|followed| followed.grant == grant);
+            && followed.is_some_and(|followed| followed.grant == grant && !followed.is_held_down);
         self.output_count += usize::from(is_output);
         is_output
     }
