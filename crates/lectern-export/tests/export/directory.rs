@@ -57,6 +57,7 @@ fn damaged_and_truncated_file_is_exported_beside_copies_and_foreign_files() {
     write_file(b"-odd \xff'name.MKV", &bytes);
     write_file(b"older copy.mkv", &bytes[..length / 10]);
     write_file(b"empty.mkv", b"");
+    write_file(b"huge element.mkv", b"\xec\x01\x7f\xff\xff\xff\xff\xff\xf0");
     write_file(b"notes.txt", b"ignored");
     fs::create_dir(directory.path().join("directory.mkv")).unwrap();
 
@@ -64,7 +65,7 @@ fn damaged_and_truncated_file_is_exported_beside_copies_and_foreign_files() {
         .list_seminars()
         .unwrap()
         .warnings;
-    assert_eq!(warnings.len(), 3, "{warnings:?}");
+    assert_eq!(warnings.len(), 4, "{warnings:?}");
     assert!(
         warnings
             .iter()
@@ -101,6 +102,28 @@ fn every_prefix_and_every_changed_header_byte_is_read_without_a_panic() {
             assert!(summary.duration_ms < 100_000, "byte {index}: {summary:?}");
         }
     }
+}
+
+#[test]
+fn undecodable_pictures_cost_no_sound() {
+    let mut script = Script::default();
+    script.add_media(0, MediaKind::Audio, 0, &format_beeps(0, 2), "");
+    let options = "-g 1";
+    for frame in script.add_media(0, MediaKind::Video, 0, "color=lime:s=64x36:d=2", options) {
+        let slice_offset = frame
+            .data
+            .windows(4)
+            .position(|bytes| bytes == [0, 0, 1, 0x65]);
+        frame.data.truncate(slice_offset.unwrap());
+    }
+    let directory = tempfile::tempdir().unwrap();
+    script.record_to(directory.path());
+    let (video, report) = Video::export_directory(directory.path());
+    assert!(
+        report.warnings[0].contains("no pictures for 2 s"),
+        "{report:?}"
+    );
+    assert_times(&video.find_onsets_s(0), &[1.0], 0.03);
 }
 
 #[test]

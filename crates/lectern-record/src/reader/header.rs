@@ -6,9 +6,9 @@ use std::time::{Duration, SystemTime};
 use webm_iterable::WebmIterator;
 use webm_iterable::matroska_spec::{Master, MatroskaSpec as Element};
 
-use crate::element::{DATE_ORIGIN, MUXING_APP, element_id};
+use crate::element::{DATE_ORIGIN, MUXING_APP, element_id, serialize_ebml_header};
 
-const MAX_HEADER_BYTES: usize = 1 << 20;
+const MAX_HEADER_BYTES: usize = 1 << 16;
 
 #[derive(Default)]
 pub(super) struct Header {
@@ -24,12 +24,30 @@ pub(super) struct Header {
 
 /// Returns an error of the kind `InvalidData` unless `source` starts like a recording.
 pub(super) fn read_header(source: impl Read) -> io::Result<Header> {
-    let mut iterator = WebmIterator::new(source.take(MAX_HEADER_BYTES as u64), &[]);
+    let mut bytes = Vec::new();
+    source
+        .take(MAX_HEADER_BYTES as u64)
+        .read_to_end(&mut bytes)?;
+    parse_header(&bytes).ok_or_else(|| {
+        let message = "it is not a recording of Lectern, or its header is damaged";
+        io::Error::new(io::ErrorKind::InvalidData, message)
+    })
+}
+
+fn parse_header(bytes: &[u8]) -> Option<Header> {
+    // The iterator allocates whatever size an element claims, and only the segment may be large.
+    bytes
+        .strip_prefix(&serialize_ebml_header().ok()?[..])?
+        .strip_prefix(&element_id::SEGMENT.to_be_bytes())?;
+    let mut iterator = WebmIterator::new(bytes, &[]);
     iterator.set_max_allowable_tag_size(None);
     let mut header = Header::default();
     let (mut is_recording, mut is_cues_entry, mut segment_offset) = (false, false, 0);
     while let Some(Ok(element)) = iterator.next() {
         match element {
+            Element::Segment(Master::Start) => {
+                iterator.set_max_allowable_tag_size(Some(MAX_HEADER_BYTES))
+            }
             Element::SeekHead(Master::Start) => {
                 segment_offset = iterator.last_emitted_tag_offset() as u64;
             }
@@ -48,11 +66,9 @@ pub(super) fn read_header(source: impl Read) -> io::Result<Header> {
             Element::Title(title) => header.speaker_name = title,
             Element::MuxingApp(name) => is_recording = name == MUXING_APP,
             Element::Duration(duration_ms) => header.duration_ms = duration_ms as u64,
-            Element::Tracks(Master::Start) if is_recording => return Ok(header),
-            Element::Tracks(_) => break,
+            Element::Tracks(Master::Start) => return is_recording.then_some(header),
             _ => {}
         }
     }
-    let message = "it is not a recording of Lectern, or its header is damaged";
-    Err(io::Error::new(io::ErrorKind::InvalidData, message))
+    None
 }

@@ -22,7 +22,9 @@ pub(super) fn estimate_start_time(
     let from_creation = subtract(metadata.created(), first_write);
     let from_modification = subtract(metadata.modified(), duration + LAST_WRITE_DELAY);
     let Some(name_time) = parse_file_name(path) else {
-        return from_modification.unwrap_or(SystemTime::UNIX_EPOCH);
+        return from_modification.map_or(SystemTime::UNIX_EPOCH, |time| {
+            time.max(SystemTime::UNIX_EPOCH)
+        });
     };
     let end_time = name_time + NAME_RESOLUTION;
     [from_creation, from_modification]
