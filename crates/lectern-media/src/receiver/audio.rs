@@ -16,6 +16,9 @@ const HANDOVER_MARGIN: Duration = Duration::from_millis(3);
 const REORDER_MARGIN: Duration = Duration::from_millis(12);
 /// The clock uncertainty up to which a frame at its nominal output time is not dropped.
 const NOMINAL_UNCERTAINTY: Duration = Duration::from_millis(24);
+/// The most by which one packet lowers the advance. The uncertainty swings with each burst of a
+/// modem, and a rise would drop the frames that are nearly due.
+const ADVANCE_DECAY: Duration = Duration::from_micros(250);
 const MAX_BUFFERED_FRAME_COUNT: usize = 2048;
 
 #[derive(Debug)]
@@ -62,7 +65,8 @@ impl AudioPlayout {
 
     /// Advances the output so that a clock `uncertainty` does not drop frames that arrive early.
     pub fn set_uncertainty(&mut self, uncertainty: Duration) {
-        self.advance = uncertainty.saturating_sub(NOMINAL_UNCERTAINTY);
+        let advance = uncertainty.saturating_sub(NOMINAL_UNCERTAINTY);
+        self.advance = advance.max(self.advance.saturating_sub(ADVANCE_DECAY));
         self.due_time = self.compute_due_time();
     }
 

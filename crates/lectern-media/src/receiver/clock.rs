@@ -74,6 +74,8 @@ pub(super) struct SenderClock {
     pub max_delay: Duration,
     /// The send time from which `channel_delay` comes from a period that this station received.
     settled_time: SenderTime,
+    /// How far the announced channel delay has fallen since it was last settled.
+    unsettled_fall: Duration,
     /// Packets since the start or the newest long gap, halved every [`SAMPLE_HALF_LIFE`].
     sample_count: u32,
     next_halving_time: SenderTime,
@@ -95,6 +97,7 @@ impl SenderClock {
             channel_delay: DEFAULT_CHANNEL_DELAY,
             max_delay: Duration::ZERO,
             settled_time: SenderTime::default(),
+            unsettled_fall: Duration::MAX,
             sample_count: 0,
             next_halving_time: SenderTime::default(),
             jitter_nanos: 0,
@@ -109,6 +112,12 @@ impl SenderClock {
         if channel_delay + TOLERATED_UNCERTAINTY < self.channel_delay
             && let Some(lowest) = self.lowest
         {
+            if lowest.send_time >= self.settled_time {
+                self.unsettled_fall = Duration::ZERO;
+            }
+            self.unsettled_fall = self
+                .unsettled_fall
+                .saturating_add(self.channel_delay - channel_delay);
             self.settled_time = compute_settled_time(lowest.send_time, channel_delay);
         }
         self.channel_delay = channel_delay;
@@ -133,6 +142,7 @@ impl SenderClock {
             self.sample_count = 0;
         }
         if self.sample_count == 0 {
+            self.unsettled_fall = Duration::MAX;
             self.settled_time = compute_settled_time(send_time, self.channel_delay);
         }
         if self.sample_count == 0 || send_time >= self.next_halving_time {
@@ -187,7 +197,9 @@ impl SenderClock {
         {
             return Duration::ZERO;
         }
-        self.max_delay.saturating_sub(self.channel_delay + jitter)
+        self.max_delay
+            .saturating_sub(self.channel_delay + jitter)
+            .min(self.unsettled_fall.saturating_add(MAX_SAMPLING_ERROR))
     }
 
     /// Returns the highest delay plus the error of this mapping. Jitter on this station's downlink
