@@ -6,6 +6,7 @@ mod keygen;
 #[cfg(feature = "lab")]
 mod lab;
 mod manual;
+mod render_deck;
 mod station;
 mod status;
 
@@ -30,6 +31,9 @@ pub enum Command {
     Completions(completions::Arguments),
     /// Write the man pages
     Manual(manual::Arguments),
+    /// Render a deck for the station that started this process
+    #[command(name = lectern_deck::WORKER_SUBCOMMAND, hide = true)]
+    RenderDeck(render_deck::Arguments),
 }
 
 impl Command {
@@ -57,6 +61,7 @@ impl Command {
             Self::Lab(command) => command.run(log),
             Self::Completions(arguments) => completions::run_command(arguments),
             Self::Manual(arguments) => manual::run_command(arguments),
+            Self::RenderDeck(arguments) => render_deck::run_command(arguments),
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Plain data types shared by every Lectern crate.
 
 mod command;
+mod encoded_page;
 mod event;
 mod floor;
 mod id;
@@ -14,6 +15,7 @@ mod stats;
 mod time;
 
 pub use command::*;
+pub use encoded_page::EncodedPage;
 pub use event::*;
 pub use floor::*;
 pub use id::*;

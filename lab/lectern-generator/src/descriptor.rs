@@ -48,9 +48,12 @@ pub(crate) enum Origin {
         position: u64,
     },
     File(PathBuf),
+    /// A page of a PDF file, by its index.
+    Page(usize, PathBuf),
 }
 
-/// Identifies one screen picture, written as `slide:1920x1080:SEED:INDEX` or `image:1920x1080:PATH`.
+/// Identifies one screen picture, written as `slide:1920x1080:SEED:INDEX`, `image:1920x1080:PATH`
+/// or `page:1920x1080:INDEX:PATH`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, SerializeDisplay, DeserializeFromStr)]
 pub struct ContentDescriptor {
     pub(crate) size: PictureSize,
@@ -65,6 +68,13 @@ impl ContentDescriptor {
         let size = self.size.to_encodable();
         match self.origin {
             Origin::File(ref path) => load_image(path, self.size),
+            Origin::Page(index, ref path) => lectern_deck::Document::open(path)
+                .and_then(|document| document.render_page(index, self.size))
+                .map(|page| page.picture)
+                .map_err(|cause| CodecError::Image {
+                    path: path.clone(),
+                    cause: cause.into(),
+                }),
             Origin::Generated {
                 generator,
                 seed,
@@ -83,6 +93,9 @@ impl ContentDescriptor {
         let (size, text) = text.split_once(':')?;
         let origin = if kind == "image" {
             Origin::File(text.into())
+        } else if kind == "page" {
+            let (index, path) = text.split_once(':')?;
+            Origin::Page(index.parse().ok()?, path.into())
         } else {
             let generator = Generator::ALL
                 .into_iter()
@@ -115,6 +128,9 @@ impl fmt::Display for ContentDescriptor {
                 self.size
             ),
             Origin::File(path) => write!(formatter, "image:{}:{}", self.size, path.display()),
+            Origin::Page(index, path) => {
+                write!(formatter, "page:{}:{index}:{}", self.size, path.display())
+            }
         }
     }
 }
@@ -123,7 +139,7 @@ impl FromStr for ContentDescriptor {
     type Err = InvalidValue;
 
     fn from_str(text: &str) -> Result<Self, InvalidValue> {
-        let expected = "KIND:SIZE:SEED:POSITION or image:SIZE:PATH";
+        let expected = "KIND:SIZE:SEED:POSITION, image:SIZE:PATH or page:SIZE:INDEX:PATH";
         Self::parse_fields(text)
             .ok_or_else(|| InvalidValue::new("content descriptor", text, expected))
     }

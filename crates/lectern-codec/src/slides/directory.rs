@@ -18,30 +18,16 @@ const UNSUPPORTED_EXTENSIONS: [&str; 10] = [
     "avif", "emf", "eps", "heic", "heif", "jp2", "jxl", "psd", "svg", "wmf",
 ];
 
-/// Opens the [`SlideDirectory`] at a path.
-pub struct SlideDirectoryFactory(pub PathBuf);
-
-impl SourceFactory for SlideDirectoryFactory {
-    fn open_source(&self, request: &SourceRequest) -> Result<MediaSource, CodecError> {
-        let slides = SlideDirectory::open(&self.0, &request.screen)?;
-        Ok(MediaSource::Screen(Box::new(slides)))
-    }
-}
-
-/// The images of a directory in natural order, each shown for the slide interval.
-pub struct SlideDirectory {
-    paths: Vec<PathBuf>,
+/// The image files of a directory.
+pub struct SlideFiles {
+    /// The absolute paths of the slides, in natural order.
+    pub paths: Vec<PathBuf>,
     unsupported_paths: Vec<PathBuf>,
-    bounds: PictureSize,
-    slide_interval: Duration,
-    /// The number of slides shown before the current one.
-    slide_count: u32,
 }
 
-impl SlideDirectory {
-    /// Lists `directory`, and checks `settings` and the header of each image.
-    pub fn open(directory: &Path, settings: &ScreenSettings) -> Result<Self, CodecError> {
-        let slide_interval = settings.validate()?;
+impl SlideFiles {
+    /// Lists `directory`, and checks the header of each image.
+    pub fn list(directory: &Path) -> Result<Self, CodecError> {
         let mut paths: Vec<PathBuf> = std::path::absolute(directory)
             .and_then(std::fs::read_dir)
             .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect())
@@ -61,6 +47,47 @@ impl SlideDirectory {
         Ok(Self {
             paths,
             unsupported_paths,
+        })
+    }
+
+    /// Describes the images that are left out because of their format.
+    pub fn describe_unsupported_files(&self) -> Option<String> {
+        let (path, other_paths) = self.unsupported_paths.split_first()?;
+        let others = match other_paths.len() {
+            0 => String::new(),
+            count => format!(" and {count} more"),
+        };
+        Some(format!(
+            "cannot use the image {path:?}{others}: the format is not supported; convert it to PNG or JPEG"
+        ))
+    }
+}
+
+/// Opens the [`SlideDirectory`] at a path.
+pub struct SlideDirectoryFactory(pub PathBuf);
+
+impl SourceFactory for SlideDirectoryFactory {
+    fn open_source(&self, request: &SourceRequest) -> Result<MediaSource, CodecError> {
+        let slides = SlideDirectory::open(&self.0, &request.screen)?;
+        Ok(MediaSource::Screen(Box::new(slides)))
+    }
+}
+
+/// The images of a directory in natural order, each shown for the slide interval.
+pub struct SlideDirectory {
+    files: SlideFiles,
+    bounds: PictureSize,
+    slide_interval: Duration,
+    /// The number of slides shown before the current one.
+    slide_count: u32,
+}
+
+impl SlideDirectory {
+    /// Lists `directory`, and checks `settings` and the header of each image.
+    pub fn open(directory: &Path, settings: &ScreenSettings) -> Result<Self, CodecError> {
+        let slide_interval = settings.validate()?;
+        Ok(Self {
+            files: SlideFiles::list(directory)?,
             bounds: settings.size,
             slide_interval,
             slide_count: 0,
@@ -68,7 +95,7 @@ impl SlideDirectory {
     }
 
     fn get_path(&self) -> &Path {
-        &self.paths[self.slide_count as usize % self.paths.len()]
+        &self.files.paths[self.slide_count as usize % self.files.paths.len()]
     }
 }
 
@@ -92,14 +119,7 @@ impl ScreenSource for SlideDirectory {
     }
 
     fn get_problem(&self) -> Option<String> {
-        let (path, other_paths) = self.unsupported_paths.split_first()?;
-        let others = match other_paths.len() {
-            0 => String::new(),
-            count => format!(" and {count} more"),
-        };
-        Some(format!(
-            "cannot use the image {path:?}{others}: the format is not supported; convert it to PNG or JPEG"
-        ))
+        self.files.describe_unsupported_files()
     }
 }
 

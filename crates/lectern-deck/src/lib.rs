@@ -1,0 +1,20 @@
+//! Decks: PDF files and sets of images, whose pages are encoded before they are shown.
+//!
+//! A [`Document`] renders pages in the calling process, and [`encode_page`] makes keyframes of one.
+//! A [`Renderer`] has both done by a child process with limits on memory and time, so that no file
+//! can disturb a station.
+
+mod document;
+mod encoding;
+mod error;
+mod fonts;
+mod limits;
+mod pdf;
+mod renderer;
+mod worker;
+
+pub use document::{DeckSummary, Document, MAX_DECK_BYTES, MAX_PAGE_COUNT, RenderedPage};
+pub use encoding::encode_page;
+pub use error::DeckError;
+pub use renderer::{Isolation, Renderer};
+pub use worker::{WORKER_SUBCOMMAND, run_worker};
