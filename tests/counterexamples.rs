@@ -181,6 +181,18 @@ define_seeded_tests! {
 }
 
 #[test]
-fn lecturer_that_receives_nothing_stays_on_air() {
-    simulate_seeds("arbitration/lone-blind-lecturer", 1..=3);
+fn listeners_of_a_lecturer_that_receives_nothing_lose_under_half_a_percent_of_audio() {
+    const FADE_S: f64 = 30.0;
+    let mut scenario = load_scenario("arbitration/lone-blind-lecturer");
+    for seed in 1..=3 {
+        scenario.seed = seed;
+        let report = simulate_scenario(&scenario);
+        // The floor is the lecturer's own reception. All other loss is charged to the fade.
+        let [loss, floor] = ["audio_loss_percent", "audio_loss_floor_percent"]
+            .map(|name| report.get_metric(name).unwrap());
+        // The lecturer and the late joiner are not counted as listeners.
+        let listener_share = 1.0 - 2.0 / scenario.station_count as f64;
+        let fade_loss = (loss - floor) * scenario.duration.as_secs_f64() / FADE_S / listener_share;
+        assert!(fade_loss < 0.5, "seed {seed}: {fade_loss}%");
+    }
 }

@@ -46,7 +46,7 @@ pub const LONG_WAIT: Duration = derive_wait(LONG_LEASE);
 pub const SLOW_INTERVAL: Duration = multiply(PACKET_INTERVAL, 5);
 /// The time from the return of echoes until all media resume without a lease, in which the holder
 /// listens for a successor. With two channel delays and a keyframe it must fit `late_join`'s 3 s.
-pub const RECOVERY_WAIT: Duration = Duration::from_secs(2);
+pub const RECOVERY_WAIT: Duration = Duration::from_millis(1900);
 /// How long a release repeats. The station must be silent 5 s after its user's command.
 pub const RELEASE_DURATION: Duration = Duration::from_millis(4600);
 /// How long the role is offered, and how long a request for it may go without a run.

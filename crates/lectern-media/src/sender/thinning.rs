@@ -21,11 +21,11 @@ const MIN_BURST_INTERVAL: Duration = Duration::from_millis(30);
 /// periodic packets.
 const BURST_ADVANCES_MS: [u64; 7] = [0, 9, 3, 14, 5, 0, 11];
 /// The largest share of the slot that the screen takes.
-const MAX_SCREEN_SHARE: f64 = 0.3;
+const MAX_SCREEN_SHARE: f64 = 0.4;
 /// The time in which a new picture is sent. A receiver may lose one of three within the 2 s limit.
 const TRANSFER_DURATION: Duration = Duration::from_millis(500);
 /// The time in which repair delivers a whole picture to a station that joins.
-const JOIN_DURATION: Duration = Duration::from_millis(1500);
+const JOIN_DURATION: Duration = Duration::from_millis(1150);
 /// Repair beyond a transfer's mean loss, in standard deviations.
 const DEVIATION_COUNT: f64 = 3.0;
 /// Time before the end of a transfer at which the next one's keyframe is requested.

@@ -31,7 +31,7 @@ pub struct HolderState {
     holder_run: EchoRun,
     /// No other station has a lease on the slot before this time.
     lease_end_time: LocalTime,
-    /// From when echoes permit all media even without a lease. A rival's packet clears it.
+    /// From when echoes permit all media even without a lease. A rival's announcement clears it.
     full_rate_start_time: Option<LocalTime>,
     /// When the short or medium lease of another holder that was heard in the slot has expired.
     rival_lease_end_time: Option<LocalTime>,
@@ -123,7 +123,7 @@ impl HolderState {
     /// Handles another station's reservation in this slot.
     pub fn handle_rival_reservation(&mut self, arrival: &Timer) {
         if !self.has_fresh_lease(arrival) {
-            self.discard_echoes();
+            self.restart_runs();
         }
     }
 
@@ -138,7 +138,8 @@ impl HolderState {
         };
         if may_have_lease {
             self.rival_lease_end_time = Some(arrival.time + MEDIUM_WAIT);
-            self.discard_echoes();
+            self.full_rate_start_time = None;
+            self.restart_runs();
         }
     }
 
@@ -207,8 +208,7 @@ impl HolderState {
         self.other_packet_count = 0;
     }
 
-    fn discard_echoes(&mut self) {
-        self.full_rate_start_time = None;
+    fn restart_runs(&mut self) {
         self.short_run = EchoRun::default();
         self.holder_run = EchoRun::default();
     }

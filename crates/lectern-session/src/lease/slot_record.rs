@@ -172,6 +172,13 @@ impl SlotRecord {
         self.last_release_time = Some(arrival_time);
         if self.grant.take_if(|grant| grant.has_nonce(nonce)).is_some() {
             self.last_holder_packet_time = None;
+            // The rival that this grant outranked is the holder again.
+            if let Some(rival_time) = self.last_rival_time
+                && arrival_time - rival_time < LONG_WAIT
+            {
+                let wait = rival_time + LONG_WAIT - arrival_time;
+                self.uncertainty.add_cause(arrival_time, wait);
+            }
         }
         true
     }

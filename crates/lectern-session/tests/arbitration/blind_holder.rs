@@ -1,11 +1,11 @@
 //! A holder that hears no echo stays on air, and leaves a successor its grant.
 
 use lectern_session::Floor;
-use lectern_types::FloorStatus;
+use lectern_types::{FloorStatus, SlotState};
 
 use crate::counterexamples::build_networks;
 use crate::network::Network;
-use crate::station::Fault::{Crash, CutBoth, CutDownlink, CutUplink};
+use crate::station::Fault::{Crash, CutBoth, CutDownlink, CutUplink, Pause};
 
 /// Returns the media packets that station `index` outputs in the next second.
 fn count_outputs(network: &mut Network, index: usize) -> usize {
@@ -103,4 +103,21 @@ fn blind_predecessor_is_followed_again_after_its_successor_releases() {
         assert!(network.stations[2].names_holder(grant));
         assert!(count_outputs(&mut network, 2) >= 25);
     }
+}
+
+#[test]
+fn slot_is_not_free_after_a_release_while_a_silent_predecessor_holds_it() {
+    let mut network = Network::new(6, 1).with_holders(4);
+    network.has_collisions = false;
+    network.request_floors(4..5);
+    network.start_fault(0, CutBoth, 8000);
+    network.start_fault(0, CutDownlink, 20_000);
+    network.run_for(9000);
+    network.start_fault(0, Pause, 4900);
+    network.run_for(500);
+    network.run_command(4, Floor::release_floor);
+    assert!(
+        !network.run_until(4500, |network| network.stations[5].view.slots[0]
+            == SlotState::Free)
+    );
 }
