@@ -3,6 +3,7 @@
 mod camera;
 mod canvas;
 mod clip;
+mod deck;
 mod descriptor;
 mod document;
 mod figure;
@@ -23,6 +24,7 @@ use rand_chacha::ChaCha8Rng;
 
 pub use camera::CameraScene;
 pub use clip::{ClipEntry, record_clip};
+pub use deck::{DeckKind, create_deck};
 pub use descriptor::ContentDescriptor;
 pub use sources::*;
 

@@ -4,6 +4,7 @@ mod bus;
 mod check;
 mod demo;
 mod explore;
+mod generate_deck;
 mod load;
 mod pool;
 mod relay;
@@ -34,6 +35,8 @@ pub enum Command {
     Pool(Box<pool::Arguments>),
     /// Connect many viewers to a station, and report what they receive
     Load(Box<load::Arguments>),
+    /// Write a PDF deck for tests
+    GenerateDeck(Box<generate_deck::Arguments>),
 }
 
 impl Command {
@@ -50,6 +53,7 @@ impl Command {
             Self::Simulate(arguments) => simulate::run_command(*arguments),
             Self::Explore(arguments) => explore::run_command(*arguments),
             Self::Check(arguments) => check::run_command(*arguments),
+            Self::GenerateDeck(arguments) => generate_deck::run_command(*arguments),
             Self::Load(arguments) => load::run_command(*arguments),
             Self::Pool(arguments) => pool::run_command(*arguments),
         }
