@@ -55,9 +55,7 @@ impl WindowDecoder {
         window: impl Iterator<Item = SymbolRange> + Clone,
         symbol: &[u8],
     ) {
-        let is_known =
-            |range: SymbolRange| self.stores[range.stream].contains_range(&range.sequences);
-        if symbol.len() != self.symbol_bytes || window.clone().all(is_known) {
+        if symbol.len() != self.symbol_bytes || self.is_window_known(window.clone()) {
             return;
         }
         for range in window.clone() {
@@ -79,6 +77,27 @@ impl WindowDecoder {
         }
         self.system.add_equation(seed, &unknowns, value);
         self.store_solutions();
+    }
+
+    /// Returns whether every source symbol of `window` is known and retained.
+    #[inline]
+    pub fn is_window_known(&self, mut window: impl Iterator<Item = SymbolRange>) -> bool {
+        window.all(|range| self.stores[range.stream].contains_range(&range.sequences))
+    }
+
+    /// Subtracts the repair symbol of a known `window` from `symbol`, which may be shorter.
+    pub fn subtract_repair(
+        &self,
+        seed: u32,
+        window: impl Iterator<Item = SymbolRange>,
+        symbol: &mut [u8],
+    ) {
+        let length = symbol.len();
+        let sources = window.flat_map(SymbolRange::into_ids).filter_map(|id| {
+            let source = self.get_symbol(id)?;
+            Some((id, &source[..source.len().min(length)]))
+        });
+        encode_repair(seed, sources, symbol);
     }
 
     /// Returns the next symbol that became known, by reception or by recovery.

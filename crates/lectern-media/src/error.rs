@@ -24,6 +24,9 @@ pub enum FrameError {
     /// The frame depends on one that was not sent. This is normal until a grant's first keyframe.
     #[error("the frame's reference frame was not sent; a keyframe is required")]
     MissingReference,
+    /// The deck has no such page, or the page has not been added.
+    #[error("the deck has no encoded page with index {0}")]
+    MissingPage(usize),
     /// The keyframe is too far back for a receiver to recover the chain.
     #[error(
         "the frame ends more than {MAX_CHAIN_SPAN} packets after the start of its keyframe; shorten the encoder's keyframe interval"

@@ -5,13 +5,16 @@
 //! Neither performs I/O or reads a clock. `docs/protocol-media.md` specifies their behaviour.
 
 mod config;
+mod deck;
 mod error;
 mod link;
+mod object;
 mod receiver;
 mod sender;
 mod uplink;
 
 pub use config::{MediaConfig, get_media_rates};
+pub use deck::{Deck, MAX_PAGE_CACHE_BYTES};
 pub use error::{FrameError, MAX_FRAME_BYTES};
 pub use link::LinkEstimate;
 pub use receiver::MediaReceiver;

@@ -13,6 +13,14 @@ const ECHO_WINDOW_COUNT: u32 = 64;
 /// The highest of `n` echo delays is raised by this many times their range over `n`, which covers
 /// the delays that so few echoes did not sample.
 const UNSAMPLED_DELAY_FACTOR: u32 = 8;
+/// Repair beyond a transfer's mean loss, in standard deviations.
+const DEVIATION_COUNT: f64 = 3.0;
+
+/// Returns the packets that deliver `symbol_count` symbols through random loss.
+pub(crate) fn count_transfer_packets(symbol_count: usize) -> usize {
+    let loss_count = symbol_count as f64 * DESIGN_LOSS_RATE;
+    symbol_count + (loss_count + DEVIATION_COUNT * loss_count.sqrt()).ceil() as usize
+}
 
 /// The moving average of an event per packet.
 #[derive(Clone, Copy, Debug, Default)]

@@ -11,4 +11,4 @@ mod uplink;
 
 pub use config::StationConfig;
 pub use lectern_media::{FrameError, MediaConfig, get_media_rates};
-pub use station::Station;
+pub use station::{PageFrame, Station};

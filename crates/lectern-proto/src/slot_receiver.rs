@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lectern_media::{MediaConfig, MediaReceiver};
 use lectern_session::FollowedGrant;
-use lectern_types::{GrantId, LocalTime, MediaKind, MediaSet, OutputFrame};
+use lectern_types::{GrantId, LocalTime, MediaKind, MediaSet, OutputFrame, PagePosition};
 use lectern_wire::WireTime;
 
 /// The media receivers of one slot.
@@ -46,6 +46,7 @@ impl SlotReceiver {
             && *grant != holder_grant
         {
             receiver.restart_chains();
+            receiver.clear_cache();
             std::mem::swap(&mut self.current, &mut self.previous);
             self.current.take_if(|(grant, _)| *grant != holder_grant);
         }
@@ -79,6 +80,20 @@ impl SlotReceiver {
 
     pub(crate) fn get_screen_age(&self, now: LocalTime) -> Option<Duration> {
         self.current.as_ref()?.1.get_screen_age(now)
+    }
+
+    pub(crate) fn get_page_position(&self) -> Option<PagePosition> {
+        self.current.as_ref()?.1.get_page_position()
+    }
+
+    pub(crate) fn get_cache_bytes(&self) -> usize {
+        self.current.as_ref().map_or(0, |(_, receiver)| receiver.get_cache_bytes())
+    }
+
+    pub(crate) fn evict_object(&mut self) {
+        if let Some((_, receiver)) = &mut self.current {
+            receiver.evict_object();
+        }
     }
 
     pub(crate) fn is_packet_urgent(&self) -> bool {

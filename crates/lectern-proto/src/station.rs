@@ -1,9 +1,11 @@
 //! Connects arbitration, soft state and media.
 
+mod deck;
+
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use lectern_media::{FrameError, MediaConfig, MediaSender, get_media_rates};
+use lectern_media::{Deck, FrameError, MediaConfig, MediaSender, get_media_rates};
 use lectern_session::{Floor, FollowedGrant};
 use lectern_state::SoftState;
 use lectern_types::limits::SLOT_COUNT;
@@ -16,6 +18,7 @@ use lectern_wire::{Header, KeyRing, OpenError, Opener, PacketKind, ParseError};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
+pub use self::deck::PageFrame;
 use crate::StationConfig;
 use crate::link_monitor::LinkMonitor;
 use crate::slot_receiver::SlotReceiver;
@@ -37,6 +40,9 @@ pub struct Station {
     sender: Option<(GrantId, Box<MediaSender>)>,
     /// Whether the sender may have a packet ready. Repair keeps this true while any picture is sent.
     has_pending_media: bool,
+    deck: Deck,
+    /// Draws the keys of the deck's pages.
+    key_rng: ChaCha20Rng,
     uplink: Uplink,
     /// The slot rate that the encoders and the soft state were last given.
     usable_rate_kbps: u32,
@@ -63,6 +69,8 @@ impl Station {
             state,
             usable_rate_kbps: config.media.slot_rate_kbps,
             uplink: Uplink::new(&config, now, rng.random()),
+            deck: Deck::default(),
+            key_rng: ChaCha20Rng::from_seed(rng.random()),
             opener: Opener::new(config.keys),
             media_config: config.media,
             audio_lookahead: Duration::ZERO,
@@ -320,7 +328,12 @@ impl Station {
         let receiver =
             self.receivers[header.grant.slot.index()].select_receiver(&self.media_config, followed);
         receiver.set_audio_lookahead(self.audio_lookahead);
-        receiver.handle_packet(now, arrival_time, header, body)?;
+        let cache_bytes = receiver.get_cache_bytes();
+        let result = receiver.handle_packet(now, arrival_time, header, body);
+        if receiver.get_cache_bytes() > cache_bytes {
+            self.limit_page_cache();
+        }
+        result?;
         match header.kind {
             PacketKind::State => self.handle_state(now, header, StateBody::parse(body)?),
             PacketKind::Unknown(_) => Err(ParseError::Unsupported("payload type")),

@@ -4,8 +4,8 @@ use std::io;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use lectern_codec::{Capture, SourceFactory};
-use lectern_types::{Event, FrameIndex, GrantId, InputFrame, MediaKind};
+use lectern_codec::{Capture, Picture, SourceFactory};
+use lectern_types::{EncodedPage, Event, FrameIndex, GrantId, InputFrame, MediaKind};
 
 use crate::clock::Micros;
 
@@ -45,6 +45,9 @@ pub trait EventSink: Send {
         capture_time: Micros,
         capture: &Capture,
     );
+
+    /// Records that `page`, the encoding of `picture`, was added to the station's deck.
+    fn record_page(&mut self, _page: &EncodedPage, _picture: &Arc<Picture>) {}
 
     /// Records an encoded frame before it is sent. `assignment` is `None` unless it was accepted.
     fn record_input(

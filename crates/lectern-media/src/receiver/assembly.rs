@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lectern_fec::{MAX_WINDOW_SPAN, SymbolId, SymbolRange, WindowDecoder};
+use lectern_types::PagePosition;
 use lectern_wire::Reader;
 use lectern_wire::media::{Fragment, FrameHeader, SYMBOL_BYTES, WindowRange};
 
@@ -19,6 +20,8 @@ const SUPERSEDED_SYMBOL_LIFETIME: Duration = Duration::from_millis(700);
 pub(super) struct AssembledFrame {
     pub header: FrameHeader,
     pub sequences: Range<u64>,
+    /// The page that a deck's frame shows.
+    pub page: Option<PagePosition>,
     pub data: Bytes,
 }
 
@@ -122,6 +125,7 @@ impl FrameAssembler {
         Some(AssembledFrame {
             header: FrameHeader::read(&mut reader).ok()?,
             sequences,
+            page: None,
             data: content.slice_ref(reader.read_remaining()),
         })
     }

@@ -3,21 +3,23 @@
 mod assembly;
 mod audio;
 mod clock;
+mod pages;
 mod picture;
 
 use std::borrow::Cow;
 use std::time::Duration;
 
-use lectern_fec::{STREAM_COUNT, SymbolId, SymbolRange, WindowDecoder};
-use lectern_types::{GrantId, LocalTime, MediaKind, MediaSet, OutputFrame};
+use lectern_fec::{STREAM_COUNT, SymbolId, SymbolRange, WindowDecoder, encode_block_symbol};
+use lectern_types::{GrantId, LocalTime, MediaKind, MediaSet, OutputFrame, PagePosition};
 use lectern_wire::media::{
-    AudioEntry, AudioHeader, Codec, SYMBOL_BYTES, SYMBOL_STREAMS, SymbolBody, Window,
+    AudioEntry, AudioHeader, Codec, ObjectHeader, SYMBOL_BYTES, SYMBOL_STREAMS, SymbolBody, Window,
 };
 use lectern_wire::{Header, ParseError, Reader, WireTime};
 
 use self::assembly::FrameAssembler;
 use self::audio::AudioPlayout;
 use self::clock::{SenderClock, SenderTime};
+use self::pages::PageReceiver;
 use self::picture::PicturePlayout;
 use crate::MediaConfig;
 
@@ -35,6 +37,7 @@ pub struct MediaReceiver {
     decoder: WindowDecoder,
     assemblers: [FrameAssembler; STREAM_COUNT],
     pictures: [PicturePlayout; STREAM_COUNT],
+    pages: PageReceiver,
 }
 
 impl MediaReceiver {
@@ -47,6 +50,7 @@ impl MediaReceiver {
             decoder: WindowDecoder::new(SYMBOL_BYTES),
             assemblers: std::array::from_fn(FrameAssembler::new),
             pictures: SYMBOL_STREAMS.map(|kind| PicturePlayout::new(grant, kind, playout_delay)),
+            pages: PageReceiver::default(),
         }
     }
 
@@ -127,7 +131,14 @@ impl MediaReceiver {
                 seed,
                 window,
                 symbol,
-            } => self.add_repair(send_time, *seed, window, symbol),
+            } => {
+                self.record_window(send_time, window);
+                self.add_repair(*seed, window, symbol);
+            }
+            SymbolBody::Object { seed, window, object, symbol } => {
+                self.record_window(send_time, window);
+                self.add_object_symbol(send_time, *seed, window, object, symbol);
+            }
         }
         self.assemble_frames(send_time)
     }
@@ -171,16 +182,76 @@ impl MediaReceiver {
         Some(now - self.clock.convert_time(screen.current_time?))
     }
 
-    fn add_repair(&mut self, send_time: SenderTime, seed: u16, window: &Window, symbol: &[u8]) {
+    /// Returns the page that the newest output screen frame shows, if it is a page.
+    pub fn get_page_position(&self) -> Option<PagePosition> {
+        let [_, screen] = &self.pictures;
+        screen.page
+    }
+
+    /// Returns the most memory that the cached objects take. The caller bounds it.
+    #[inline]
+    pub fn get_cache_bytes(&self) -> usize {
+        self.pages.cache.get_reserved_bytes()
+    }
+
+    /// Removes the least useful object from the cache.
+    pub fn evict_object(&mut self) {
+        self.pages.cache.evict_object();
+    }
+
+    /// Removes every object from the cache.
+    pub fn clear_cache(&mut self) {
+        self.pages.cache = Default::default();
+    }
+
+    /// Subtracts whichever term of `sum` is known, and uses the other.
+    fn add_object_symbol(
+        &mut self,
+        send_time: SenderTime,
+        seed: u16,
+        window: &Window,
+        header: &ObjectHeader,
+        sum: &[u8],
+    ) {
+        self.pages.cache.record_header(header);
+        let ranges = unwrap_window(&self.assemblers, window);
+        let is_window_known = self.decoder.is_window_known(ranges.clone());
+        match (self.pages.cache.get_object(header.id), is_window_known) {
+            (Some(object), false) => {
+                let number = header.symbol_number.into();
+                let mut repair = encode_block_symbol(object, sum.len(), number);
+                repair.iter_mut().zip(sum).for_each(|(term, sum)| *term ^= sum);
+                self.add_repair(seed, window, &repair);
+            }
+            (None, true) => {
+                let mut symbol = sum.to_vec();
+                self.decoder.subtract_repair(seed.into(), ranges, &mut symbol);
+                if self.pages.cache.add_symbol(header, &symbol) {
+                    self.add_page_frame(send_time);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn add_page_frame(&mut self, send_time: SenderTime) {
+        if let Some(frame) = self.pages.take_frame() {
+            let [_, screen] = &mut self.pictures;
+            screen.add_frame(frame, send_time);
+        }
+    }
+
+    fn record_window(&mut self, send_time: SenderTime, window: &Window) {
         for ranges in window.chunk_by(|left, right| left.stream == right.stream) {
             let last = &ranges[ranges.len() - 1];
             let SymbolRange { stream, sequences } =
                 self.assemblers[usize::from(last.stream)].unwrap_range(last);
             self.record_position(stream, sequences.end, send_time);
         }
-        let ranges = window.iter();
-        let ranges =
-            ranges.map(|range| self.assemblers[usize::from(range.stream)].unwrap_range(range));
+    }
+
+    fn add_repair(&mut self, seed: u16, window: &Window, symbol: &[u8]) {
+        let ranges = unwrap_window(&self.assemblers, window);
         let mut symbol = Cow::from(symbol);
         if symbol.len() < SYMBOL_BYTES {
             symbol.to_mut().resize(SYMBOL_BYTES, 0);
@@ -201,10 +272,25 @@ impl MediaReceiver {
                 Some(frame) if frame.header.codec == Codec::H264 => {
                     self.pictures[id.stream].add_frame(frame, send_time)
                 }
+                Some(frame)
+                    if frame.header.codec == Codec::PAGE_TURN
+                        && SYMBOL_STREAMS[id.stream] == MediaKind::Screen =>
+                {
+                    result = result.and(self.pages.add_turn(frame));
+                    self.add_page_frame(send_time);
+                }
                 Some(_) => result = Err(ParseError::Unsupported("video codec")),
                 None => {}
             }
         }
         result
     }
+}
+
+fn unwrap_window(
+    assemblers: &[FrameAssembler; STREAM_COUNT],
+    window: &Window,
+) -> impl Iterator<Item = SymbolRange> + Clone {
+    let ranges = window.iter();
+    ranges.map(|range| assemblers[usize::from(range.stream)].unwrap_range(range))
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use lectern_fec::MAX_WINDOW_SPAN;
 use lectern_types::limits::LIP_SYNC_LIMIT;
-use lectern_types::{FrameIndex, GrantId, LocalTime, MediaKind, OutputFrame};
+use lectern_types::{FrameIndex, GrantId, LocalTime, MediaKind, OutputFrame, PagePosition};
 
 use super::PLAYOUT_MARGIN;
 use super::assembly::AssembledFrame;
@@ -44,6 +44,8 @@ pub(super) struct PicturePlayout {
     previous: Option<(FrameIndex, u64)>,
     /// Capture time of the newest output frame.
     previous_capture_time: Option<SenderTime>,
+    /// The page that the newest output frame shows.
+    pub page: Option<PagePosition>,
     /// The reference frames that were output since the newest keyframe.
     reference_indices: VecDeque<FrameIndex>,
     /// The highest end sequence number of any packet, and the newest send time of such a packet.
@@ -68,6 +70,7 @@ impl PicturePlayout {
             has_stale_frames: false,
             previous: None,
             previous_capture_time: None,
+            page: None,
             reference_indices: VecDeque::new(),
             newest_packet: Default::default(),
             current_time: None,
@@ -85,7 +88,8 @@ impl PicturePlayout {
     /// Buffers a frame that the packet sent at `send_time` completed.
     pub fn add_frame(&mut self, frame: AssembledFrame, send_time: SenderTime) {
         let sequences = frame.sequences.clone();
-        if self.previous.is_some_and(|(_, end)| sequences.start < end) {
+        // A page's preview and its full frame have the same sequence numbers.
+        if self.previous.is_some_and(|(_, end)| sequences.end < end) {
             return;
         }
         // A sender that changes its symbol length sends its frames again.
@@ -102,7 +106,7 @@ impl PicturePlayout {
         }
         let expired_count = self.count_frames_before(sequences.end - MAX_WINDOW_SPAN as u64);
         self.frames.drain(..expired_count);
-        let position = self.count_frames_before(sequences.start);
+        let position = self.count_frames_before(sequences.end);
         let buffered = BufferedFrame {
             capture_time: send_time.unwrap_earlier(frame.header.capture_time),
             frame,
@@ -199,8 +203,10 @@ impl PicturePlayout {
         let AssembledFrame {
             header,
             sequences,
+            page,
             data,
         } = buffered.frame;
+        self.page = page;
         self.previous = Some((header.index, sequences.end));
         self.previous_capture_time = Some(buffered.capture_time);
         self.current_time = Some(buffered.capture_time);

@@ -2,7 +2,9 @@
 
 mod activity;
 mod audio;
+mod deck;
 mod frame;
+mod pages;
 mod protection;
 mod repair;
 mod scheduler;
@@ -22,6 +24,7 @@ use lectern_wire::media::{
 
 use self::activity::{ActivityTracker, ScreenActivity};
 use self::audio::AudioQueue;
+use self::pages::PageScheduler;
 use self::scheduler::{Scheduler, Selection, get_picture_rate_kbps};
 use self::stream::StreamQueue;
 use self::thinning::{MAX_BURST_INTERVAL, ThinScheduler};
@@ -63,6 +66,7 @@ pub struct MediaSender {
     scheduler: Scheduler,
     /// Replaces `scheduler` while the stream is thinned.
     thin_scheduler: Option<ThinScheduler>,
+    pages: PageScheduler,
     repair_seed: u16,
     /// When the newest video or screen packet was sent.
     symbol_time: Option<LocalTime>,
@@ -86,6 +90,7 @@ impl MediaSender {
             activity: ActivityTracker::new(config.slot_rate_kbps, now),
             scheduler: Scheduler::new(config.slot_rate_kbps, SYMBOL_BYTES),
             thin_scheduler: None,
+            pages: PageScheduler::new(now),
             repair_seed: 0,
             symbol_time: None,
         }
@@ -121,6 +126,7 @@ impl MediaSender {
                 stream.set_symbol_bytes(now, symbol_bytes);
             }
         }
+        self.pages.set_symbol_bytes(now, symbol_bytes, self.scheduler.packet_interval);
     }
 
     /// Switches between the full stream and a thinned one, which has only audio and the screen.
@@ -208,7 +214,11 @@ impl MediaSender {
             activity,
             deadline,
             self.link.get_excess_loss_rate(),
-        )
+        )?;
+        if stream == SCREEN {
+            self.pages.hide_page();
+        }
+        Ok(())
     }
 
     /// Stops sending and repairing the source of `kind`. Video or screen resumes with a keyframe.
@@ -216,7 +226,10 @@ impl MediaSender {
         match kind {
             MediaKind::Audio => self.audio = AudioQueue::default(),
             MediaKind::Video => self.streams[VIDEO].clear(),
-            MediaKind::Screen => self.streams[SCREEN].clear(),
+            MediaKind::Screen => {
+ self.streams[SCREEN].clear();
+ self.pages.hide_page();
+ }
         }
     }
 
@@ -235,10 +248,17 @@ impl MediaSender {
         for stream in &mut self.streams {
             stream.remove_superseded_frames(now);
         }
+        if let Some(kind) = self.write_deck_packet(now, body) {
+            self.detect_suspension(now);
+            return Some(kind);
+        }
         let selection = match &mut self.thin_scheduler {
             Some(scheduler) => scheduler.select_packet(&mut self.streams),
             None => {
-                let activity = self.activity.get_activity(now);
+                let activity = match self.pages.get_position() {
+                    Some(_) => ScreenActivity::Unchanged,
+                    None => self.activity.get_activity(now),
+                };
                 self.scheduler
                     .select_packet(now, activity, &mut self.streams)
             }
@@ -279,7 +299,10 @@ impl MediaSender {
         let scheduler = self.thin_scheduler.as_mut()?;
         if is_due {
             self.audio.start_burst(now);
-            scheduler.start_burst(now, &mut self.streams[SCREEN]);
+            match self.pages.start_thinned_burst(now) {
+                Some(packet_rate) => scheduler.start_page_burst(now, packet_rate),
+                None => scheduler.start_burst(now, &mut self.streams[SCREEN]),
+            }
         }
         Some(scheduler.burst_time)
     }

@@ -1,7 +1,7 @@
 //! Builds repair packets over sets of frames.
 
 use lectern_fec::{SymbolId, SymbolRange, encode_repair};
-use lectern_wire::media::{MAX_RANGE_COUNT, SYMBOL_BYTES, SymbolBody, WindowRange};
+use lectern_wire::media::{MAX_OBJECT_RANGE_COUNT, MAX_RANGE_COUNT, ObjectHeader, SYMBOL_BYTES, SymbolBody, Window, WindowRange};
 
 use super::Streams;
 
@@ -21,10 +21,36 @@ impl RepairWindow {
         }));
     }
 
+    /// Returns the number of source symbols. One that is in two chains counts twice.
+    pub fn count_symbols(&self) -> u64 {
+        let ranges = self.ranges.iter();
+        ranges.map(|range| range.sequences.end - range.sequences.start).sum()
+    }
+
     /// Appends the body of the repair packet for `seed`.
     pub fn write_repair(mut self, streams: &Streams, seed: u16, body: &mut Vec<u8>) {
-        self.merge_ranges();
+        self.merge_ranges(MAX_RANGE_COUNT);
         let symbol = &mut [0; SYMBOL_BYTES][..streams[0].symbol_bytes];
+        let window = self.add_combination(streams, seed, symbol);
+        SymbolBody::Repair { seed, window, symbol }.write(body);
+    }
+
+    /// Appends the body of a packet with the sum of an object's `symbol` and the repair for `seed`.
+    pub fn write_object(
+        mut self,
+        streams: &Streams,
+        seed: u16,
+        object: ObjectHeader,
+        mut symbol: Vec<u8>,
+        body: &mut Vec<u8>,
+    ) {
+        self.merge_ranges(MAX_OBJECT_RANGE_COUNT);
+        let window = self.add_combination(streams, seed, &mut symbol);
+        SymbolBody::Object { seed, window, object, symbol: &symbol }.write(body);
+    }
+
+    /// Adds the linear combination for `seed` to `symbol`, and returns the window as it is sent.
+    fn add_combination(&self, streams: &Streams, seed: u16, symbol: &mut [u8]) -> Window {
         for &SymbolRange {
             stream,
             ref sequences,
@@ -39,17 +65,11 @@ impl RepairWindow {
             start: range.sequences.start as u32,
             length: (range.sequences.end - range.sequences.start) as u16,
         });
-        let window = ranges.collect();
-        SymbolBody::Repair {
-            seed,
-            window,
-            symbol,
-        }
-        .write(body);
+        ranges.collect()
     }
 
-    /// Sorts and joins the ranges, then covers the smallest gaps until they fit a packet header.
-    fn merge_ranges(&mut self) {
+    /// Sorts and joins the ranges, then covers the smallest gaps until `max_count` remain.
+    fn merge_ranges(&mut self, max_count: usize) {
         let ranges = &mut self.ranges;
         ranges.sort_unstable_by_key(|range| (range.stream, range.sequences.start));
         ranges.dedup_by(|next, range| {
@@ -60,7 +80,7 @@ impl RepairWindow {
             }
             is_joined
         });
-        while ranges.len() > MAX_RANGE_COUNT
+        while ranges.len() > max_count
             && let Some(index) = (1..ranges.len())
                 .filter(|&index| ranges[index - 1].stream == ranges[index].stream)
                 .min_by_key(|&index| {

@@ -11,9 +11,9 @@ use super::repair::RepairWindow;
 use super::{SCREEN, Streams, VIDEO};
 
 /// The typical length of a fade. A burst that one fade hits is repeated after that fade has ended.
-const FADE_DURATION: Duration = Duration::from_millis(200);
+pub(super) const FADE_DURATION: Duration = Duration::from_millis(200);
 /// The most extra packets by which the second burst starts early, for fades that began before the first.
-const MAX_LEAD_PACKET_COUNT: usize = 16;
+pub(super) const MAX_LEAD_PACKET_COUNT: usize = 16;
 /// The slack that video keeps while it yields to an isolated screen change.
 const MIN_VIDEO_SLACK: Duration = Duration::from_millis(20);
 /// The slack that video keeps for its own repair while it yields to a moving screen. A screen with
@@ -92,6 +92,16 @@ impl Scheduler {
             add_first_video_frame(&mut window, streams);
         }
         Some(Selection::Repair { stream, window })
+    }
+
+    /// Returns whether any frame has source symbols or protection to send.
+    pub fn has_pending_frame(&self, now: LocalTime, streams: &Streams) -> bool {
+        self.select_frame(now, ScreenActivity::Unchanged, streams).is_some()
+    }
+
+    /// Returns whether video's deadlines allow an isolated screen change to go first.
+    pub fn can_video_wait(&self, now: LocalTime, streams: &Streams) -> bool {
+        self.get_video_slack(now, streams) >= MIN_VIDEO_SLACK
     }
 
     /// Returns the stream and position of the most urgent frame that has packets pending.
@@ -212,6 +222,14 @@ impl Scheduler {
             _ => !self.fill_count.is_multiple_of(3),
         }
     }
+}
+
+/// Returns the window of a fill packet that covers video alone, if there is video.
+pub(super) fn build_video_fill(now: LocalTime, streams: &Streams) -> Option<RepairWindow> {
+    let mut window = RepairWindow::default();
+    window.add_chain(streams, VIDEO, find_expiring_video(now, streams)?);
+    add_first_video_frame(&mut window, streams);
+    Some(window)
 }
 
 /// Adds the first keyframe of a new video source while it is retained. A receiver that lost the

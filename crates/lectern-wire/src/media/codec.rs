@@ -9,4 +9,6 @@ impl Codec {
     pub const OPUS: Self = Self(1);
     /// One H.264 access unit in Annex B format per frame.
     pub const H264: Self = Self(2);
+    /// A [`super::PageTurn`], which stands for an H.264 keyframe that is sent as an object.
+    pub const PAGE_TURN: Self = Self(3);
 }

@@ -3,6 +3,8 @@
 mod audio;
 mod codec;
 mod frame;
+mod object;
+mod page;
 mod symbol;
 #[cfg(test)]
 mod tests;
@@ -10,7 +12,9 @@ mod tests;
 pub use audio::{AudioEntry, AudioHeader, MAX_AUDIO_FRAME_BYTES};
 pub use codec::Codec;
 pub use frame::{Fragment, FrameHeader};
+pub use object::{MAX_OBJECT_BYTES, ObjectHeader, ObjectId};
+pub use page::{MAX_PAGE_COUNT, PageKey, PageTurn, Rendition};
 pub use symbol::{
-    MAX_RANGE_COUNT, MAX_SOURCE_PACKET_BYTES, SMALL_SYMBOL_BYTES, SYMBOL_BYTES, SYMBOL_STREAMS,
+    MAX_OBJECT_RANGE_COUNT, MAX_RANGE_COUNT, MAX_SOURCE_PACKET_BYTES, SMALL_SYMBOL_BYTES, SYMBOL_BYTES, SYMBOL_STREAMS,
     SymbolBody, Window, WindowRange,
 };

@@ -4,6 +4,7 @@ use arrayvec::ArrayVec;
 use bytes::BufMut;
 use lectern_types::MediaKind;
 
+use super::object::{OBJECT_HEADER_BYTES, ObjectHeader};
 use crate::{HEADER_BYTES, MAX_BODY_BYTES, ParseError, Reader, SMALL_BODY_BYTES, TAG_BYTES};
 
 /// The largest length of a symbol.
@@ -14,11 +15,14 @@ pub const SMALL_SYMBOL_BYTES: usize = 1120;
 pub const MAX_SOURCE_PACKET_BYTES: usize = HEADER_BYTES + 5 + SYMBOL_BYTES + TAG_BYTES;
 /// Largest number of ranges in a window.
 pub const MAX_RANGE_COUNT: usize = 18;
+/// The same in a [`SymbolBody::Object`].
+pub const MAX_OBJECT_RANGE_COUNT: usize = MAX_RANGE_COUNT - OBJECT_HEADER_BYTES.div_ceil(3);
 /// The erasure-coded streams, by stream index.
 pub const SYMBOL_STREAMS: [MediaKind; 2] = [MediaKind::Video, MediaKind::Screen];
 
 const SOURCE_TYPE: u8 = 0;
 const REPAIR_TYPE: u8 = 1;
+const OBJECT_TYPE: u8 = 2;
 const RANGE_FIELD_BITS: u32 = 12;
 const MAX_REPAIR_HEADER_BYTES: usize = 3 + 5 * SYMBOL_STREAMS.len() + 3 * MAX_RANGE_COUNT;
 const _: () = assert!(MAX_REPAIR_HEADER_BYTES + SYMBOL_BYTES <= MAX_BODY_BYTES);
@@ -58,6 +62,17 @@ pub enum SymbolBody<'a> {
         /// At most [`SYMBOL_BYTES`], and at least as long as every source symbol of the window.
         symbol: &'a [u8],
     },
+    /// The sum of an object's symbol and a repair symbol. Whoever knows one of them gets the other.
+    Object {
+        /// Selects the coefficients of `window`.
+        seed: u16,
+        /// The source symbols of the repair symbol. It may be empty.
+        window: Window,
+        /// Names the object's symbol.
+        object: ObjectHeader,
+        /// The sum. Its length is the object's symbol length.
+        symbol: &'a [u8],
+    },
 }
 
 impl<'a> SymbolBody<'a> {
@@ -73,6 +88,12 @@ impl<'a> SymbolBody<'a> {
             REPAIR_TYPE => Ok(Self::Repair {
                 seed: reader.read_u16()?,
                 window: read_window(&mut reader)?,
+                symbol: read_symbol(&mut reader)?,
+            }),
+            OBJECT_TYPE => Ok(Self::Object {
+                seed: reader.read_u16()?,
+                window: read_window(&mut reader)?,
+                object: ObjectHeader::read(&mut reader)?,
                 symbol: read_symbol(&mut reader)?,
             }),
             _ => Err(ParseError::Unsupported("symbol type")),
@@ -95,6 +116,13 @@ impl<'a> SymbolBody<'a> {
                 body.put_u8(REPAIR_TYPE);
                 body.put_u16(*seed);
                 write_window(window, body);
+                body.put_slice(symbol);
+            }
+            Self::Object { seed, window, object, symbol } => {
+                body.put_u8(OBJECT_TYPE);
+                body.put_u16(*seed);
+                write_window(window, body);
+                object.write(body);
                 body.put_slice(symbol);
             }
         }

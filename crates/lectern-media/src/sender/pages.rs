@@ -1,0 +1,272 @@
+//! Decides which page a packet carries. `journal/pages-ahead.md` has each rule's gain.
+
+use std::time::Duration;
+
+use lectern_types::{LocalTime, PagePosition};
+use lectern_wire::media::{ObjectId, SYMBOL_BYTES};
+
+use super::scheduler::{FADE_DURATION, MAX_LEAD_PACKET_COUNT};
+use super::thinning::{JOIN_DURATION, TRANSFER_DURATION};
+use crate::deck::Deck;
+use crate::object::Carousel;
+
+/// The interval between the copies of a new turn, which is the wait after the end of a fade.
+const TURN_INTERVAL: Duration = Duration::from_millis(4);
+/// Time after a turn for which [`TURN_INTERVAL`] applies. Later intervals grow with the turn's age.
+const DENSE_TURN_DURATION: Duration = Duration::from_millis(250);
+const MAX_TURN_INTERVAL: Duration = Duration::from_millis(100);
+/// The share of the idle packets that go to the carousel, at least.
+const CAROUSEL_SHARE: f64 = 0.35;
+/// The time in which a neighbouring page that no station has is sent.
+const FIRST_TRANSFER_DURATION: Duration = Duration::from_millis(1500);
+/// How far a refresh may fall behind its schedule and still catch up.
+const MAX_REFRESH_LAG: Duration = Duration::from_millis(200);
+
+/// What a station that joins gets, most urgent first: the page's offset from the current one,
+/// whether it is the full frame of a page with a preview, and the milliseconds for one transfer.
+const REFRESHES: [(isize, bool, u64); 5] = [
+    (0, false, 1000),
+    (1, false, 2000),
+    (1, true, 4500),
+    (0, true, 4500),
+    (-1, false, 4500),
+];
+
+/// The object of which a packet carries a symbol.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct ObjectSelection {
+    pub id: ObjectId,
+    pub is_urgent: bool,
+    /// Whether video repair is added to the symbol, for the stations that have the object.
+    pub is_combined: bool,
+}
+
+/// A run of one object's symbols, for the stations that lack a page when it is shown.
+#[derive(Clone, Copy, Debug)]
+struct Burst {
+    id: ObjectId,
+    start_time: LocalTime,
+    remaining_count: usize,
+    is_combined: bool,
+}
+
+/// The page that is on air.
+#[derive(Debug)]
+struct ShownPage {
+    position: PagePosition,
+    turn_time: LocalTime,
+    next_copy_time: LocalTime,
+}
+
+/// The schedule of a deck: the copies of the turn, the bursts of the page that was just shown, the
+/// *refreshes* of its neighbours, and the carousel of all pages.
+#[derive(Debug)]
+pub(super) struct PageScheduler {
+    pub carousel: Carousel,
+    shown: Option<ShownPage>,
+    /// The first burst of a page that has been replaced. Finishing it keeps a station that lacks
+    /// every page fresh while pages turn faster than they can be sent.
+    previous_burst: Option<Burst>,
+    /// The shown page's first burst, and its second, which a fade of the first does not reach.
+    bursts: [Option<Burst>; 2],
+    refresh_ids: [Option<ObjectId>; REFRESHES.len()],
+    refresh_times: [LocalTime; REFRESHES.len()],
+    carousel_credit: f64,
+    repair_credit: f64,
+    thinned_count: usize,
+}
+
+impl PageScheduler {
+    pub fn new(now: LocalTime) -> Self {
+        Self {
+            carousel: Carousel::new(SYMBOL_BYTES),
+            shown: None,
+            previous_burst: None,
+            bursts: [None; 2],
+            refresh_ids: [None; REFRESHES.len()],
+            refresh_times: [now; REFRESHES.len()],
+            carousel_credit: 0.0,
+            repair_credit: 0.0,
+            thinned_count: 0,
+        }
+    }
+
+    /// Returns the page that is on air.
+    pub fn get_position(&self) -> Option<PagePosition> {
+        self.shown.as_ref().map(|shown| shown.position)
+    }
+
+    /// Sends nothing until the next turn. The carousel keeps its progress.
+    pub fn hide_page(&mut self) {
+        (self.shown, self.previous_burst, self.bursts) = (None, None, [None; 2]);
+    }
+
+    /// Adopts the pages of `deck`, unless another page than its current one is on air.
+    pub fn update_pages(&mut self, deck: &Deck) {
+        if self.get_position() != Some(deck.get_position()) {
+            return;
+        }
+        self.carousel.set_objects(deck.iter_objects());
+        self.refresh_ids = REFRESHES.map(|(offset, is_full, _)| {
+            let page = deck.get_page(offset)?;
+            let full_id = page.preview.as_ref().map(|_| page.full.rendition.object_id);
+            if is_full {
+                full_id
+            } else {
+                Some(page.get_smallest_id())
+            }
+        });
+    }
+
+    /// Puts the current page of `deck` on air.
+    pub fn show_page(&mut self, now: LocalTime, deck: &Deck, packet_interval: Duration) {
+        self.shown = Some(ShownPage {
+            position: deck.get_position(),
+            turn_time: now,
+            next_copy_time: now,
+        });
+        self.update_pages(deck);
+        self.previous_burst = self.previous_burst.or(self.bursts[0]);
+        self.start_bursts(now, packet_interval);
+    }
+
+    /// Sends the shown page again if `symbol_bytes` is new.
+    pub fn set_symbol_bytes(&mut self, now: LocalTime, symbol_bytes: usize, interval: Duration) {
+        if self.carousel.set_symbol_bytes(symbol_bytes) {
+            self.start_bursts(now, interval);
+        }
+    }
+
+    /// Returns whether a copy of the turn is due, and counts it as sent.
+    pub fn take_turn_copy(&mut self, now: LocalTime, is_thinned: bool) -> bool {
+        let Some(shown) = self.shown.as_mut().filter(|shown| shown.next_copy_time <= now) else {
+            return false;
+        };
+        let excess_age = (now - shown.turn_time).saturating_sub(DENSE_TURN_DURATION);
+        let interval = (TURN_INTERVAL + excess_age / 10).min(MAX_TURN_INTERVAL);
+        shown.next_copy_time = if is_thinned {
+            now + MAX_TURN_INTERVAL * 2
+        } else {
+            (shown.next_copy_time + interval).max(now)
+        };
+        true
+    }
+
+    /// Returns the object of a burst that is due.
+    pub fn select_burst(&mut self, now: LocalTime) -> Option<ObjectSelection> {
+        let mut entries = [&mut self.previous_burst].into_iter().chain(&mut self.bursts);
+        let entry = entries.find(|entry| entry.is_some_and(|burst| burst.start_time <= now))?;
+        let mut burst = entry.take()?;
+        burst.remaining_count -= 1;
+        *entry = Some(burst).filter(|burst| burst.remaining_count > 0);
+        Some(ObjectSelection {
+            id: burst.id,
+            is_urgent: true,
+            is_combined: burst.is_combined,
+        })
+    }
+
+    /// Returns the object for a packet that no frame needs, or `None` to leave it to video repair,
+    /// which gets at least `repair_share` of them. With a share of 0, objects take every packet.
+    pub fn select_idle(&mut self, now: LocalTime, repair_share: f64) -> Option<ObjectSelection> {
+        self.repair_credit += repair_share;
+        self.carousel_credit = (self.carousel_credit + CAROUSEL_SHARE).min(2.0);
+        if self.repair_credit >= 1.0 {
+            self.repair_credit -= 1.0;
+            return None;
+        }
+        // Only the shown page goes before the carousel's share.
+        let is_carousel_due = self.carousel_credit >= 1.0;
+        let refresh_count = if is_carousel_due { 1 } else { REFRESHES.len() };
+        let (id, is_urgent) = match self.select_refresh(now, refresh_count) {
+            Some(id) => (id, true),
+            None if is_carousel_due || repair_share == 0.0 => {
+                self.carousel_credit = (self.carousel_credit - 1.0).max(0.0);
+                (self.carousel.select_object()?, false)
+            }
+            None => return None,
+        };
+        Some(ObjectSelection {
+            id,
+            is_urgent,
+            is_combined: self.carousel.is_delivered(id),
+        })
+    }
+
+    /// Starts a burst of a thinned stream, and returns the symbols per second that a shown page needs.
+    pub fn start_thinned_burst(&mut self, now: LocalTime) -> Option<f64> {
+        self.shown.as_mut()?.next_copy_time = now;
+        let count_symbols = |id| self.carousel.count_transfer_symbols(id) as f64;
+        Some(match self.previous_burst.or(self.bursts[0]) {
+            Some(burst) => count_symbols(burst.id) / TRANSFER_DURATION.as_secs_f64(),
+            None => {
+                let ids = self.list_thinned_ids();
+                ids.len() as f64 * ids.first().copied().map_or(0.0, count_symbols)
+                    / JOIN_DURATION.as_secs_f64()
+            }
+        })
+    }
+
+    /// Returns the object for a packet of a thinned stream, which sends no page ahead.
+    pub fn select_thinned(&mut self, now: LocalTime) -> Option<ObjectSelection> {
+        self.bursts[1] = None;
+        let id = self.select_burst(now).map(|burst| burst.id).or_else(|| {
+            let ids = self.list_thinned_ids();
+            self.thinned_count += 1;
+            Some(ids[self.thinned_count.checked_rem(ids.len())?])
+        })?;
+        Some(ObjectSelection {
+            id,
+            is_urgent: true,
+            is_combined: false,
+        })
+    }
+
+    /// Lists the shown page's smallest frame, and its full one until that has been sent once.
+    fn list_thinned_ids(&self) -> Vec<ObjectId> {
+        let refreshes = REFRESHES.iter().zip(self.refresh_ids);
+        let ids = refreshes.filter_map(|(&(offset, is_full, _), id)| {
+            id.filter(|&id| offset == 0 && !(is_full && self.carousel.is_delivered(id)))
+        });
+        ids.collect()
+    }
+
+    fn start_bursts(&mut self, now: LocalTime, packet_interval: Duration) {
+        let Some(id) = self.refresh_ids[0].filter(|_| self.shown.is_some()) else {
+            return;
+        };
+        let is_delivered = self.carousel.is_delivered(id);
+        let first = Burst {
+            id,
+            start_time: now,
+            remaining_count: self.carousel.count_transfer_symbols(id),
+            is_combined: is_delivered,
+        };
+        let lead_count = if is_delivered {
+            0
+        } else {
+            first.remaining_count.min(MAX_LEAD_PACKET_COUNT)
+        };
+        // A station that was in a fade lacks video too, so it cannot use a combined packet.
+        let second = Burst {
+            id,
+            start_time: now + FADE_DURATION - packet_interval * lead_count as u32,
+            remaining_count: first.remaining_count + lead_count,
+            is_combined: false,
+        };
+        self.bursts = [Some(first), Some(second)];
+    }
+
+    /// Returns the object of the most urgent of the first `refresh_count` refreshes that is due.
+    fn select_refresh(&mut self, now: LocalTime, refresh_count: usize) -> Option<ObjectId> {
+        let mut due_indices = (0..refresh_count).filter(|&index| self.refresh_times[index] <= now);
+        let (index, id) = due_indices.find_map(|index| Some((index, self.refresh_ids[index]?)))?;
+        let mut duration = Duration::from_millis(REFRESHES[index].2);
+        if !self.carousel.is_delivered(id) {
+            duration = duration.min(FIRST_TRANSFER_DURATION);
+        }
+        let interval = duration / self.carousel.count_transfer_symbols(id).max(1) as u32;
+        self.refresh_times[index] = self.refresh_times[index].max(now - MAX_REFRESH_LAG) + interval;
+        Some(id)
+    }
+}
