@@ -141,3 +141,14 @@ pub struct MediaRates {
     /// Maximum sustained screen rate.
     pub screen_kbps: u32,
 }
+
+/// Identifies the page of a deck that a screen frame shows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct PagePosition {
+    /// Differs between the decks of one sender.
+    pub deck_id: u32,
+    /// The page, counted from 0.
+    pub page_index: usize,
+    /// The number of pages in the deck.
+    pub page_count: usize,
+}

@@ -3,6 +3,7 @@
 mod batching;
 mod health;
 mod inputs;
+mod pages;
 mod rtp;
 mod setup;
 
