@@ -8,11 +8,11 @@ use lectern_wire::media::{MAX_PAGE_COUNT, ObjectId, PageKey, PageTurn, Rendition
 
 use crate::{FrameError, MAX_FRAME_BYTES};
 
-/// The most memory for all the pages that a station has received. It leaves 4 of 64 MiB for the
-/// allocator, and for the copies of one page that decoding and decryption make.
-pub const MAX_PAGE_CACHE_BYTES: usize = 60 << 20;
+/// The most memory for all the pages that a station has received. Of 64 MiB it leaves 16 for the
+/// pages that were shown, and 4 for the allocator and the copies that decoding and decryption make.
+pub const MAX_PAGE_CACHE_BYTES: usize = 44 << 20;
 /// Pages are sent ahead until they reach this size, so that they fit a receiver's cache.
-const MAX_WINDOW_BYTES: usize = 50 << 20;
+const MAX_WINDOW_BYTES: usize = 38 << 20;
 /// The most pages that are sent ahead. It bounds the work of a page turn.
 const MAX_WINDOW_PAGE_COUNT: usize = 1000;
 /// Pages that are kept beyond the window, so that going back and forth encodes none again.
@@ -191,7 +191,10 @@ impl Deck {
     }
 
     fn remove_distant_pages(&mut self) {
-        let window_end = self.iter_window().last().map(|last| self.get_distance(last));
+        let window_end = self
+            .iter_window()
+            .last()
+            .map(|last| self.get_distance(last));
         let mut distant = Vec::from_iter(self.pages.keys().copied());
         distant.retain(|&index| Some(self.get_distance(index)) > window_end);
         distant.sort_by_key(|&index| self.get_distance(index));

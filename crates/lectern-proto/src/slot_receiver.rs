@@ -87,7 +87,9 @@ impl SlotReceiver {
     }
 
     pub(crate) fn get_cache_bytes(&self) -> usize {
-        self.current.as_ref().map_or(0, |(_, receiver)| receiver.get_cache_bytes())
+        self.current
+            .as_ref()
+            .map_or(0, |(_, receiver)| receiver.get_cache_bytes())
     }
 
     pub(crate) fn evict_object(&mut self) {

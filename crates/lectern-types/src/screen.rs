@@ -20,6 +20,9 @@ pub struct ScreenSettings {
     pub size: PictureSize,
     /// The time between slides in seconds. Generated slides vary it by up to 20%.
     pub slide_s: f64,
+    /// Whether a deck's pages are encoded only as they appear, instead of being sent ahead.
+    #[serde(default)]
+    pub is_live: bool,
 }
 
 impl ScreenSettings {
@@ -46,6 +49,7 @@ impl From<ScreenContent> for ScreenSettings {
             screen,
             size: PictureSize::FULL_HD,
             slide_s: 5.0,
+            is_live: false,
         }
     }
 }

@@ -135,7 +135,12 @@ impl MediaReceiver {
                 self.record_window(send_time, window);
                 self.add_repair(*seed, window, symbol);
             }
-            SymbolBody::Object { seed, window, object, symbol } => {
+            SymbolBody::Object {
+                seed,
+                window,
+                object,
+                symbol,
+            } => {
                 self.record_window(send_time, window);
                 self.add_object_symbol(send_time, *seed, window, object, symbol);
             }
@@ -214,18 +219,24 @@ impl MediaReceiver {
         sum: &[u8],
     ) {
         self.pages.cache.record_header(header);
-        let ranges = unwrap_window(&self.assemblers, window);
-        let is_window_known = self.decoder.is_window_known(ranges.clone());
+        let is_window_known = self
+            .decoder
+            .is_window_known(unwrap_window(&self.assemblers, window));
         match (self.pages.cache.get_object(header.id), is_window_known) {
             (Some(object), false) => {
                 let number = header.symbol_number.into();
                 let mut repair = encode_block_symbol(object, sum.len(), number);
-                repair.iter_mut().zip(sum).for_each(|(term, sum)| *term ^= sum);
+                repair
+                    .iter_mut()
+                    .zip(sum)
+                    .for_each(|(term, sum)| *term ^= sum);
                 self.add_repair(seed, window, &repair);
             }
             (None, true) => {
                 let mut symbol = sum.to_vec();
-                self.decoder.subtract_repair(seed.into(), ranges, &mut symbol);
+                let ranges = unwrap_window(&self.assemblers, window);
+                self.decoder
+                    .subtract_repair(seed.into(), ranges, &mut symbol);
                 if self.pages.cache.add_symbol(header, &symbol) {
                     self.add_page_frame(send_time);
                 }

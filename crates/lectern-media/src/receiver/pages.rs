@@ -47,7 +47,9 @@ impl PageReceiver {
     pub fn take_frame(&mut self) -> Option<AssembledFrame> {
         let mut turns = self.turns.iter().enumerate().rev();
         let (index, is_preview, data) = turns.find_map(|(index, PendingTurn { turn, .. })| {
-            let full = self.decrypt_frame(turn.full).map(|data| (index, false, data));
+            let full = self
+                .decrypt_frame(turn.full)
+                .map(|data| (index, false, data));
             full.or_else(|| Some((index, true, self.decrypt_frame(turn.preview?)?)))
         })?;
         let PendingTurn { frame, turn } = &mut self.turns[index];

@@ -1,8 +1,8 @@
 //! The part of a [`MediaSender`] that shows a deck's pages and sends the others ahead.
 
 use lectern_types::{FrameIndex, InputFrame, LocalTime, MediaKind};
-use lectern_wire::{PacketKind, WireTime};
 use lectern_wire::media::{Codec, FrameHeader, SymbolBody};
+use lectern_wire::{PacketKind, WireTime};
 
 use super::activity::ScreenActivity;
 use super::pages::ObjectSelection;
@@ -96,12 +96,15 @@ impl MediaSender {
 
     /// Returns the object for this packet, and the video repair that may be combined with it.
     fn select_object(&mut self, now: LocalTime) -> Option<(ObjectSelection, Option<RepairWindow>)> {
-        if let Some(scheduler) = &mut self.thin_scheduler {
-            scheduler.take_packet_credit()?;
+        if self.thin_scheduler.is_some() {
+            self.pages.packet_credit -= 1.0;
+            (self.pages.packet_credit > -1.0).then_some(())?;
             return Some((self.pages.select_thinned(now)?, None));
         }
         let can_video_wait = self.scheduler.can_video_wait(now, &self.streams);
-        let burst = can_video_wait.then(|| self.pages.select_burst(now)).flatten();
+        let burst = can_video_wait
+            .then(|| self.pages.select_burst(now))
+            .flatten();
         if burst.is_none() && self.scheduler.has_pending_frame(now, &self.streams) {
             return None;
         }

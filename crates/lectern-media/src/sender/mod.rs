@@ -126,7 +126,8 @@ impl MediaSender {
                 stream.set_symbol_bytes(now, symbol_bytes);
             }
         }
-        self.pages.set_symbol_bytes(now, symbol_bytes, self.scheduler.packet_interval);
+        self.pages
+            .set_symbol_bytes(now, symbol_bytes, self.scheduler.packet_interval);
     }
 
     /// Switches between the full stream and a thinned one, which has only audio and the screen.
@@ -227,9 +228,9 @@ impl MediaSender {
             MediaKind::Audio => self.audio = AudioQueue::default(),
             MediaKind::Video => self.streams[VIDEO].clear(),
             MediaKind::Screen => {
- self.streams[SCREEN].clear();
- self.pages.hide_page();
- }
+                self.streams[SCREEN].clear();
+                self.pages.hide_page();
+            }
         }
     }
 
@@ -299,10 +300,8 @@ impl MediaSender {
         let scheduler = self.thin_scheduler.as_mut()?;
         if is_due {
             self.audio.start_burst(now);
-            match self.pages.start_thinned_burst(now) {
-                Some(packet_rate) => scheduler.start_page_burst(now, packet_rate),
-                None => scheduler.start_burst(now, &mut self.streams[SCREEN]),
-            }
+            scheduler.start_burst(now, &mut self.streams[SCREEN]);
+            self.pages.packet_credit = 0.09 * self.pages.start_thinned_burst(now).unwrap_or(0.0);
         }
         Some(scheduler.burst_time)
     }

@@ -6,10 +6,11 @@ use lectern_types::{LocalTime, PagePosition};
 use lectern_wire::media::{ObjectId, SYMBOL_BYTES};
 
 use super::scheduler::{FADE_DURATION, MAX_LEAD_PACKET_COUNT};
-use super::thinning::{JOIN_DURATION, TRANSFER_DURATION};
 use crate::deck::Deck;
 use crate::object::Carousel;
 
+const TRANSFER_DURATION: Duration = Duration::from_millis(500);
+const JOIN_DURATION: Duration = Duration::from_millis(1000);
 /// The interval between the copies of a new turn, which is the wait after the end of a fade.
 const TURN_INTERVAL: Duration = Duration::from_millis(4);
 /// Time after a turn for which [`TURN_INTERVAL`] applies. Later intervals grow with the turn's age.
@@ -74,6 +75,7 @@ pub(super) struct PageScheduler {
     carousel_credit: f64,
     repair_credit: f64,
     thinned_count: usize,
+    pub packet_credit: f64,
 }
 
 impl PageScheduler {
@@ -88,6 +90,7 @@ impl PageScheduler {
             carousel_credit: 0.0,
             repair_credit: 0.0,
             thinned_count: 0,
+            packet_credit: 0.0,
         }
     }
 
@@ -139,7 +142,11 @@ impl PageScheduler {
 
     /// Returns whether a copy of the turn is due, and counts it as sent.
     pub fn take_turn_copy(&mut self, now: LocalTime, is_thinned: bool) -> bool {
-        let Some(shown) = self.shown.as_mut().filter(|shown| shown.next_copy_time <= now) else {
+        let Some(shown) = self
+            .shown
+            .as_mut()
+            .filter(|shown| shown.next_copy_time <= now)
+        else {
             return false;
         };
         let excess_age = (now - shown.turn_time).saturating_sub(DENSE_TURN_DURATION);
@@ -154,7 +161,9 @@ impl PageScheduler {
 
     /// Returns the object of a burst that is due.
     pub fn select_burst(&mut self, now: LocalTime) -> Option<ObjectSelection> {
-        let mut entries = [&mut self.previous_burst].into_iter().chain(&mut self.bursts);
+        let mut entries = [&mut self.previous_burst]
+            .into_iter()
+            .chain(&mut self.bursts);
         let entry = entries.find(|entry| entry.is_some_and(|burst| burst.start_time <= now))?;
         let mut burst = entry.take()?;
         burst.remaining_count -= 1;

@@ -1,7 +1,10 @@
 //! Builds repair packets over sets of frames.
 
 use lectern_fec::{SymbolId, SymbolRange, encode_repair};
-use lectern_wire::media::{MAX_OBJECT_RANGE_COUNT, MAX_RANGE_COUNT, ObjectHeader, SYMBOL_BYTES, SymbolBody, Window, WindowRange};
+use lectern_wire::media::{
+    MAX_OBJECT_RANGE_COUNT, MAX_RANGE_COUNT, ObjectHeader, SYMBOL_BYTES, SymbolBody, Window,
+    WindowRange,
+};
 
 use super::Streams;
 
@@ -24,7 +27,9 @@ impl RepairWindow {
     /// Returns the number of source symbols. One that is in two chains counts twice.
     pub fn count_symbols(&self) -> u64 {
         let ranges = self.ranges.iter();
-        ranges.map(|range| range.sequences.end - range.sequences.start).sum()
+        ranges
+            .map(|range| range.sequences.end - range.sequences.start)
+            .sum()
     }
 
     /// Appends the body of the repair packet for `seed`.
@@ -32,7 +37,12 @@ impl RepairWindow {
         self.merge_ranges(MAX_RANGE_COUNT);
         let symbol = &mut [0; SYMBOL_BYTES][..streams[0].symbol_bytes];
         let window = self.add_combination(streams, seed, symbol);
-        SymbolBody::Repair { seed, window, symbol }.write(body);
+        SymbolBody::Repair {
+            seed,
+            window,
+            symbol,
+        }
+        .write(body);
     }
 
     /// Appends the body of a packet with the sum of an object's `symbol` and the repair for `seed`.
@@ -46,7 +56,13 @@ impl RepairWindow {
     ) {
         self.merge_ranges(MAX_OBJECT_RANGE_COUNT);
         let window = self.add_combination(streams, seed, &mut symbol);
-        SymbolBody::Object { seed, window, object, symbol: &symbol }.write(body);
+        SymbolBody::Object {
+            seed,
+            window,
+            object,
+            symbol: &symbol,
+        }
+        .write(body);
     }
 
     /// Adds the linear combination for `seed` to `symbol`, and returns the window as it is sent.

@@ -96,7 +96,8 @@ impl Scheduler {
 
     /// Returns whether any frame has source symbols or protection to send.
     pub fn has_pending_frame(&self, now: LocalTime, streams: &Streams) -> bool {
-        self.select_frame(now, ScreenActivity::Unchanged, streams).is_some()
+        self.select_frame(now, ScreenActivity::Unchanged, streams)
+            .is_some()
     }
 
     /// Returns whether video's deadlines allow an isolated screen change to go first.

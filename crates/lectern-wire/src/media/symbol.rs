@@ -118,7 +118,12 @@ impl<'a> SymbolBody<'a> {
                 write_window(window, body);
                 body.put_slice(symbol);
             }
-            Self::Object { seed, window, object, symbol } => {
+            Self::Object {
+                seed,
+                window,
+                object,
+                symbol,
+            } => {
                 body.put_u8(OBJECT_TYPE);
                 body.put_u16(*seed);
                 write_window(window, body);

@@ -218,6 +218,7 @@ impl Timeline {
                 screen: screen.unwrap_or_else(|| station.screen.screen.clone()),
                 size: size.unwrap_or(station.screen.size),
                 slide_s: slide_s.unwrap_or(station.screen.slide_s),
+                is_live: false,
             }),
             Action::MovePointer { rate_hz, .. } => {
                 let elapsed = Duration::from_secs_f64(task.sample_index() as f64 / rate_hz);
