@@ -133,6 +133,17 @@ impl Layout {
         }
     }
 
+    /// Returns whether so many small cameras are shown that their decoding must be cheap.
+    pub(crate) fn is_crowded(&self) -> bool {
+        self.screen.is_some()
+            && self
+                .tiles
+                .iter()
+                .filter(|tile| tile.camera.is_some())
+                .count()
+                > 2
+    }
+
     /// Iterates over the screen and then the cameras.
     pub(crate) fn list_pictures(&self) -> impl Iterator<Item = Picture> {
         let cameras = self.tiles.iter().filter_map(|tile| tile.camera);

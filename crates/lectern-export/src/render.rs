@@ -1,5 +1,6 @@
 //! The steps of an export.
 
+use std::cmp::Reverse;
 use std::fs::File;
 use std::num::NonZero;
 use std::path::Path;
@@ -48,8 +49,11 @@ impl Renderer<'_> {
             .num_threads(worker_count)
             .build();
         let pool = pool.map_err(|error| ExportError::Thread(error.to_string()))?;
+        // Short segments come last, so that the workers finish together.
+        let mut queue: Vec<_> = segments.iter().enumerate().collect();
+        queue.sort_by_key(|(_, segment)| Reverse(get_length(&segment.range_ms)));
         let segment_warnings: Vec<_> = pool.install(|| {
-            (segments.iter().enumerate().par_bridge())
+            (queue.into_iter().par_bridge())
                 .map(|(index, segment)| {
                     self.render_part(&SegmentFiles(index), segment, &turns, &speech_ticks)
                 })

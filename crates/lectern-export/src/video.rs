@@ -69,6 +69,9 @@ pub(crate) fn render_segment(
             &turns[picture.turn_index],
             picture,
         )?;
+        if picture.kind == MediaKind::Video && segment.layout.is_crowded() {
+            inputs += " -skip_loop_filter all";
+        }
         // Rebuilding the graph for another picture size would restart its background.
         inputs += &format!(" -threads 1 -reinit_filter 0 -i {clip_name}");
         let Region {

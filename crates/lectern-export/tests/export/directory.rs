@@ -94,7 +94,7 @@ fn every_prefix_and_every_changed_header_byte_is_read_without_a_panic() {
         assert_eq!(contents.damaged_byte_count, 0);
     }
     assert!(frame_count >= 700);
-    for (index, value) in (0..700).flat_map(|index| [(index, 0x01), (index, 0xfe)]) {
+    for (index, value) in (0..700).flat_map(|index| [(index, 0x01), (index, 0x81), (index, 0xfe)]) {
         let mut bytes = bytes[..3000].to_vec();
         bytes[index] = value;
         fs::write(&path, bytes).unwrap();

@@ -4,7 +4,6 @@ use std::io::{self, BufReader, Read, Seek, SeekFrom};
 
 use lectern_rtp::read_opus_duration;
 use lectern_types::MediaKind;
-use webm_iterable::matroska_spec::SimpleBlock;
 
 use super::{FileContents, MAX_TIME_MS, StoredFrame};
 use crate::bitstream::{convert_to_annex_b, read_picture_format};
@@ -13,6 +12,8 @@ use crate::event::parse_events;
 
 /// No frame and no batch of events is larger.
 const MAX_ELEMENT_BYTES: u64 = 32 << 20;
+const ONE_BYTE_MARKER: u64 = 0x80;
+const KEYFRAME_FLAG: u8 = 0x80;
 
 struct Scanner<R> {
     source: BufReader<R>,
@@ -128,16 +129,15 @@ impl<R: Read + Seek> Scanner<R> {
 
     /// Returns `None` if the block in `self.data` is damaged.
     fn index_block(&mut self) -> Option<()> {
-        let block = SimpleBlock::try_from(&self.data).ok()?;
+        // `SimpleBlock::try_from` panics on a short block. A recording's track number has one byte.
+        let (&mut [track, offset_high, offset_low, flags], data) =
+            self.data.split_first_chunk_mut()?;
         let kind = MediaKind::ALL
             .into_iter()
-            .find(|&kind| get_track_number(kind) == block.track)?;
-        let time_ms = self
-            .cluster_ms?
-            .checked_add_signed(block.timestamp.into())?;
-        let (is_keyframe, length) = (block.keyframe, block.raw_frame_data().len());
-        let header_length = self.data.len() - length;
-        let data = &mut self.data[header_length..];
+            .find(|&kind| u64::from(track) == ONE_BYTE_MARKER | get_track_number(kind))?;
+        let offset_ms = i16::from_be_bytes([offset_high, offset_low]);
+        let time_ms = self.cluster_ms?.checked_add_signed(offset_ms.into())?;
+        let (is_keyframe, length) = (flags & KEYFRAME_FLAG != 0, data.len());
         let mut picture_size = (0, 0);
         if kind == MediaKind::Audio {
             // Release 0.2.0 recorded any codec as Opus. The other tracks of such a file are valid.
