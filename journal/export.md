@@ -43,6 +43,12 @@ frames/s, with bilinear cameras, without the skip frames of a static screen, and
 before the scaler: 32 to 36 core-seconds with slides, and 40 with motion. The screen has 10 frames/s on air, so only cameras and films lose. For 30
 frames/s, set `FRAMES_PER_SECOND` in `video.rs` to 30.
 
+With four cameras and a moving screen, 90 s still took 21 to 23 s on a host with more runnable processes than cores, and
+slides 15 to 17 s. Three more changes were made. Decoding 30 s of one camera took 1.60 s, 1.24 s without its non-reference
+frames, and 0.99 s without the loop filter too, which a tile of 360 pixels does not show. Long segments now start first. The
+result was 14 to 16 s and 10 to 11 s, but the host's load had halved, so only part of that is the changes' gain. x264
+without adaptive quantization, partitions and subpixel search saved 15% of its time for 37% more bytes, and was rejected.
+
 ## Chapters
 
 The recorded scenes give exact chapters. An RTP screen and a file of 0.2.0 have none, and their keyframes say nothing,
@@ -51,5 +57,6 @@ from the previous one. It found 7 of 7 generated slides in a recording of 0.2.0,
 
 ## Wrong guesses
 
+- The Matroska library's block parser was expected to reject a short block. It panics, which fuzzing found in seconds.
 - x264 was expected to dominate. It was 30% of the time; decoding, scaling and overlaying were half.
 - Halving the output rate was expected to halve the time. It gained little until unused frames were dropped before the scaler.
