@@ -98,7 +98,7 @@ fn questions_survive_restarts_and_releases() {
 }
 
 #[test]
-fn asker_without_an_echo_is_suspended_like_any_holder() {
+fn asker_whose_downlink_is_cut_after_its_win_breaks_no_promise() {
     let text = r#"
         duration_s = 22
         station_count = 2

@@ -5,11 +5,11 @@ import { it } from "node:test";
 
 import { explainFloor } from "../../crates/lectern-console/client/ui/explanations.js";
 
-it("asks a suspended speaker to check the uplink only when the station reports a missing echo", () => {
-  const explainSuspension = (problems) => {
-    const state = { own: { can_transmit: true, floor: "suspended" }, problems };
+it("asks a waiting speaker to check the uplink only when the station reports a missing echo", () => {
+  const explainWait = (problems) => {
+    const state = { own: { can_transmit: true, floor: "waiting", wait_reason: "no_echo" }, problems };
     return explainFloor({ isConnected: true, isFloorRequested: true, state }).detail;
   };
-  assert.doesNotMatch(explainSuspension([]), /Check the uplink/);
-  assert.match(explainSuspension([{ kind: "no_echo" }]), /Check the uplink/);
+  assert.doesNotMatch(explainWait([]), /Check the uplink/);
+  assert.match(explainWait([{ kind: "no_echo" }]), /Check the uplink/);
 });

@@ -48,7 +48,7 @@ interface ClassroomStatus {
 }
 
 interface OwnStatus {
-  floor: "idle" | "waiting" | "on_air" | "suspended";
+  floor: "idle" | "waiting" | "on_air";
   blind: boolean;
   description: string;
   wait_reason: "listening" | "claiming" | "all_slots_held" | "no_echo" | null;

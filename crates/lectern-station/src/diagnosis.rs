@@ -177,9 +177,9 @@ impl Diagnosis {
             self.report_problem(now, ProblemKind::NothingArriving, message);
         }
         self.no_echo_check_count = match sample.floor_status {
-            FloorStatus::Waiting(WaitReason::NoEcho)
-            | FloorStatus::Blind(_)
-            | FloorStatus::Suspended(_) => self.no_echo_check_count + 1,
+            FloorStatus::Waiting(WaitReason::NoEcho) | FloorStatus::Blind(_) => {
+                self.no_echo_check_count + 1
+            }
             _ => 0,
         };
         if self.no_echo_check_count >= NO_ECHO_CHECK_COUNT {
@@ -319,11 +319,9 @@ mod tests {
             slot: Slot::ALL[0],
             nonce: 1,
         };
-        let (on_air, suspended) = (FloorStatus::OnAir(grant), FloorStatus::Suspended(grant));
+        let (on_air, blind) = (FloorStatus::OnAir(grant), FloorStatus::Blind(grant));
         let waiting = FloorStatus::Waiting(WaitReason::NoEcho);
-        let statuses = [
-            waiting, suspended, on_air, waiting, suspended, suspended, on_air,
-        ];
+        let statuses = [waiting, blind, on_air, waiting, blind, blind, on_air];
         let report_times = (0..).zip(statuses).filter(|&(time_s, floor_status)| {
             let sample = LinkSample {
                 floor_status,
@@ -331,7 +329,7 @@ mod tests {
             };
             diagnose_sample(&mut diagnosis, time_s, sample) == [ProblemKind::NoEcho]
         });
-        assert_eq!(Vec::from_iter(report_times), [(5, suspended)]);
+        assert_eq!(Vec::from_iter(report_times), [(5, blind)]);
     }
 
     #[test]

@@ -52,18 +52,16 @@ pub enum FloorStatus {
     Waiting(WaitReason),
     /// The station holds the grant and may send all media.
     OnAir(GrantId),
-    /// The station holds the grant but has had no echo for 5 s. It sends audio, screen and pointer
-    /// at a low packet rate, because the slot may have a successor.
+    /// The station holds the grant but the slot may have a successor, usually because no echo
+    /// came for 5 s. It sends audio, screen and pointer at a low packet rate.
     Blind(GrantId),
-    /// The station holds the grant but sends no media until echoes confirm it again.
-    Suspended(GrantId),
 }
 
 impl FloorStatus {
     /// Returns the grant that this station holds.
     pub fn grant(self) -> Option<GrantId> {
         match self {
-            Self::OnAir(grant) | Self::Blind(grant) | Self::Suspended(grant) => Some(grant),
+            Self::OnAir(grant) | Self::Blind(grant) => Some(grant),
             Self::Idle | Self::Waiting(_) => None,
         }
     }

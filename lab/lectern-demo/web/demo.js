@@ -6,14 +6,14 @@
  * @property {string} console_url
  * @property {"fade" | "cut" | "crash" | null} fault
  * @property {number} fault_remaining_s
- * @property {"idle" | "waiting" | "on_air" | "suspended" | null} floor `null` without a process.
+ * @property {"idle" | "waiting" | "on_air" | null} floor `null` without a process.
  * @property {{state: string, holder: string | null}[]} slots
  * @property {string | null} presenter
  */
 
 const POLL_INTERVAL_MS = 250;
 const FAULT_LABELS = { fade: "Fade", cut: "Cut off", crash: "Crashed" };
-const FLOOR_LABELS = { idle: "Listening", waiting: "Requesting", on_air: "On air", suspended: "No echo" };
+const FLOOR_LABELS = { idle: "Listening", waiting: "Requesting", on_air: "On air" };
 
 /** @type {Station[]} */
 let stations = [];

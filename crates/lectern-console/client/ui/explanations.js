@@ -79,11 +79,10 @@ export function explainFloor(session) {
     const warning = findOnAirWarning(session);
     return { level: warning ? "warning" : "live", phase: "On air", detail: warning ?? explainOnAir(session) };
   }
-  const isSuspended = own.floor === "suspended";
   const detail = problems.some(({ kind }) => kind === "no_echo")
     ? "No echo is heard. Check the uplink and the downlink."
-    : WAIT_REASONS[isSuspended ? "no_echo" : (own.wait_reason ?? "listening")];
-  return { level: "warning", phase: isSuspended ? "Suspended" : "Waiting", detail };
+    : WAIT_REASONS[own.wait_reason ?? "listening"];
+  return { level: "warning", phase: "Waiting", detail };
 }
 
 /**

@@ -108,8 +108,6 @@ pub enum FloorPhase {
     Waiting,
     /// The station holds a slot and sends media.
     OnAir,
-    /// The station holds a slot but sends no media until its echoes confirm the grant.
-    Suspended,
 }
 
 /// This station's own requests and capabilities.
@@ -152,7 +150,6 @@ impl StateResponse {
             FloorStatus::Idle => (FloorPhase::Idle, None),
             FloorStatus::Waiting(reason) => (FloorPhase::Waiting, Some(reason)),
             FloorStatus::OnAir(_) | FloorStatus::Blind(_) => (FloorPhase::OnAir, None),
-            FloorStatus::Suspended(_) => (FloorPhase::Suspended, None),
         };
         Self {
             name: info.name.clone(),

@@ -211,7 +211,7 @@ fn case_13_two_new_holders_elect_one_presenter() {
     }
 }
 
-/// Rejects: a suspended holder yields without sending a release.
+/// Rejects: a superseded holder yields without sending a release.
 #[test]
 fn case_14_superseded_holder_is_not_named_after_its_successor_releases() {
     for mut network in build_networks(6, 4) {

@@ -19,7 +19,7 @@ fn build_presenter_networks() -> impl Iterator<Item = Network> {
 }
 
 #[test]
-fn new_station_names_a_suspended_holder_after_a_single_announcement() {
+fn new_station_names_a_holder_without_echoes_after_a_single_announcement() {
     let mut network = Network::new(2, 1).with_holders(1);
     network.start_fault(0, CutDownlink, 3000);
     network.run_for(2000);
@@ -161,7 +161,7 @@ fn presenter_request_at_80_percent_loss_does_not_block_a_lower_one() {
 }
 
 #[test]
-fn suspended_successor_yields_to_a_predecessor_that_stays_on_air() {
+fn unheard_successor_yields_to_a_predecessor_that_stays_on_air() {
     let cases = [true, false].into_iter().flat_map(|has_collisions| {
         build_networks(2, 1).map(move |network| (network, has_collisions))
     });
