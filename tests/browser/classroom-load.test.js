@@ -25,8 +25,6 @@ const VIEWER_COUNT = IS_FULL_SIZE ? 500 : 25;
 /** Of each of three types: stalled, slow and reconnecting. */
 const FAULTY_COUNT = IS_FULL_SIZE ? 20 : 1;
 const DURATION_S = 8;
-/** The time before the measurement, in which `lectern load` connects its viewers. */
-const JOIN_MS = 3000;
 const AUDIO_FRAMES_PER_S = 4 * 100;
 const MAX_EXTRA_AUDIO_AGE_MS = 20;
 const MAX_MEMORY_MIB = 256;
@@ -89,12 +87,11 @@ describe(`a hall of ${VIEWER_COUNT} students`, () => {
     };
 
     single = await runLoad(hall.classroomUrl, 1, 3);
-    const loads = Promise.all([
-      runLoad(hall.classroomUrl, VIEWER_COUNT, DURATION_S, FAULTY_COUNT),
-      runLoad(presenterStation.url, 1, DURATION_S),
-    ]);
+    const load = runLoad(hall.classroomUrl, VIEWER_COUNT, DURATION_S, FAULTY_COUNT);
     const startTime = Date.now();
-    await sleep(JOIN_MS);
+    const countStudents = async () => (await hall.sendRequest("GET", "classroom")).student_count;
+    await Promise.race([load, waitUntil("the hall is full", async () => (await countStudents()) >= VIEWER_COUNT)]);
+    const loads = Promise.all([load, runLoad(presenterStation.url, 1, DURATION_S)]);
     const startCpuTimeS = readCpuTimeS(hall);
     await sleep(DURATION_S * 1000);
     cpuCores = (readCpuTimeS(hall) - startCpuTimeS) / DURATION_S;
@@ -113,10 +110,8 @@ describe(`a hall of ${VIEWER_COUNT} students`, () => {
   });
 
   it("gives every viewer every frame, beside stalled, slow and reconnecting ones", (context) => {
-    for (const [kind, report] of Object.entries(full)) {
-      context.diagnostic(`${kind}: ${JSON.stringify(report)}`);
-      assert.equal(report.missed_frame_count, 0, kind);
-    }
+    context.diagnostic(JSON.stringify(full));
+    for (const kind of ["audio", "screen", "video"]) assert.equal(full[kind].missed_frame_count, 0, kind);
     assert.ok(full.audio.frame_count >= 0.95 * AUDIO_FRAMES_PER_S * DURATION_S);
     assert.ok(full.screen.frame_count >= DURATION_S && full.video.frame_count >= 15 * DURATION_S);
   });

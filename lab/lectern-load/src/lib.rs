@@ -4,7 +4,7 @@ mod connection;
 mod report;
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::StreamExt;
@@ -13,8 +13,9 @@ use lectern_trace::{Micros, SECOND, read_observer_clock};
 use serde::Serialize;
 use serde_json::Value;
 use tokio::runtime::{Builder, Runtime};
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{sleep, timeout};
 use tokio_tungstenite::tungstenite::Message;
 
 use self::connection::Connector;
@@ -23,6 +24,7 @@ use self::report::{Arrival, estimate_clock_offset};
 
 /// The time in which the viewers connect, one after another.
 const JOIN_DURATION: Duration = Duration::from_secs(2);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(20);
 /// Every viewer is connected before the first measured frame, and until the last one has arrived.
 const MARGIN: Duration = Duration::from_secs(1);
 /// A slow viewer reads a third of a camera's frames per second.
@@ -52,6 +54,8 @@ pub struct LoadOptions {
 /// What the measured viewers received.
 #[derive(Debug, Serialize)]
 pub struct LoadReport {
+    /// The time until every viewer was connected. They start within two seconds.
+    pub join_duration_ms: u64,
     /// The audio of every speaker.
     pub audio: StreamReport,
     /// The first screen on air.
@@ -82,12 +86,10 @@ pub fn run_load(options: &LoadOptions) -> Result<LoadReport> {
     let (audio_runtime, picture_runtime) = (create_runtime(2)?, create_runtime(3)?);
     let [screen_path, video_path] = picture_runtime.block_on(find_picture_paths(&connector))?;
 
-    let start_time = read_observer_clock() + (JOIN_DURATION + MARGIN).as_micros() as Micros;
-    let period = start_time..start_time + Micros::from(options.duration_s) * SECOND;
-    let end_time = Instant::now()
-        + JOIN_DURATION
-        + 2 * MARGIN
-        + Duration::from_secs(options.duration_s.into());
+    let join_time = Instant::now();
+    // Each connection holds a sender until it is open.
+    let (connecting_sender, mut connecting) = mpsc::channel::<()>(1);
+    let (stop_sender, stop) = watch::channel(());
     let streams = [
         (&audio_runtime, "audio"),
         (&picture_runtime, &screen_path),
@@ -113,11 +115,20 @@ pub fn run_load(options: &LoadOptions) -> Result<LoadReport> {
                 connector.clone(),
                 path.into(),
                 delay,
-                end_time,
+                connecting_sender.clone(),
+                stop.clone(),
             ))
         };
         (0..options.viewer_count).map(spawn_connection).collect()
     });
+    drop(connecting_sender);
+    connecting.blocking_recv();
+    let join_duration_ms = join_time.elapsed().as_millis() as u64;
+    let start_time = read_observer_clock() + MARGIN.as_micros() as Micros;
+    let period = start_time..start_time + Micros::from(options.duration_s) * SECOND;
+    std::thread::sleep(2 * MARGIN + Duration::from_secs(options.duration_s.into()));
+    drop(stop_sender);
+
     let [audio, screen, video, events] =
         tasks.map(|tasks| picture_runtime.block_on(collect_results(tasks)));
     let (_, audio) = (events?, audio?);
@@ -125,6 +136,7 @@ pub fn run_load(options: &LoadOptions) -> Result<LoadReport> {
     let summarize =
         |connections: Vec<_>| StreamReport::new(&connections, clock_offset, period.clone());
     Ok(LoadReport {
+        join_duration_ms,
         audio: summarize(audio),
         screen: summarize(screen?),
         video: summarize(video?),
@@ -168,10 +180,12 @@ async fn record_arrivals(
     connector: Connector,
     path: String,
     delay: Duration,
-    end_time: Instant,
+    connecting: mpsc::Sender<()>,
+    mut stop: watch::Receiver<()>,
 ) -> Result<Vec<Arrival>> {
     sleep(delay).await;
-    let mut socket = timeout_at(end_time, connector.open_socket(&path)).await??;
+    let mut socket = timeout(CONNECT_TIMEOUT, connector.open_socket(&path)).await??;
+    drop(connecting);
     let mut arrivals = Vec::new();
     let receive_frames = async {
         loop {
@@ -184,7 +198,10 @@ async fn record_arrivals(
             }
         }
     };
-    let result: Result<()> = timeout_at(end_time, receive_frames).await.unwrap_or(Ok(()));
+    let result: Result<()> = tokio::select! {
+        result = receive_frames => result,
+        _ = stop.changed() => Ok(()),
+    };
     result.with_context(|| format!("/api/{path} failed"))?;
     Ok(arrivals)
 }
@@ -220,7 +237,7 @@ async fn run_faulty_connection(connector: Connector, path: String, delay: Durati
                 }
             }
             (Ok(socket), Fault::Reconnecting) => {
-                _ = timeout_at(Instant::now() + RECONNECT_INTERVAL, socket.count()).await;
+                _ = timeout(RECONNECT_INTERVAL, socket.count()).await;
             }
             (Err(_), _) => sleep(RECONNECT_INTERVAL).await,
         }
