@@ -63,7 +63,8 @@ pub fn start_console(
     let limits = ConnectionLimits::for_console(config.classroom.is_some());
     let read_state = Box::new(|station: &_| json!(StateResponse::read(station)));
     let context = Context {
-        fanout: Fanout::start("console", &station, limits, read_state).map_err(to_listen_error)?,
+        fanout: Fanout::start("console", &station, limits, read_state, true)
+            .map_err(to_listen_error)?,
         station,
         lease: FloorLease::default(),
         allows_host_paths: config.token.is_none(),

@@ -95,7 +95,8 @@ pub fn start_classroom(
         state::select_public_state(&StateResponse::read(station))
     });
     let limits = ConnectionLimits::for_classroom();
-    let fanout = Fanout::start("class", &station, limits, read_state).map_err(to_listen_error)?;
+    let fanout =
+        Fanout::start("class", &station, limits, read_state, false).map_err(to_listen_error)?;
     let context = StudentContext::new(station, fanout, questions);
     let assets =
         build_asset_router("classroom.html", None).expect("only a frame ancestor can be invalid");

@@ -88,7 +88,7 @@ async fn get_state(context: Context) -> Result<impl IntoResponse, ApiError> {
 }
 
 async fn open_events(request: ViewerRequest) -> Result<Response, ApiError> {
-    request.send_events(None::<fn()>)
+    request.send_events(|| {})
 }
 
 async fn list_questions(context: Context, student: Student) -> Result<Json<Value>, ApiError> {

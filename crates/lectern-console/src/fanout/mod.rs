@@ -82,11 +82,14 @@ impl MediaThread {
 
 impl Fanout {
     /// Starts the threads, whose names begin with `name`. They sleep while there is no viewer.
+    ///
+    /// With `has_pings`, viewers are pinged five times a second or more.
     pub fn start(
         name: &str,
         station: &StationHandle,
         limits: ConnectionLimits,
         read_state: StateReader,
+        has_pings: bool,
     ) -> io::Result<Arc<Self>> {
         let audio = MediaThread::spawn(
             station,
@@ -102,10 +105,12 @@ impl Fanout {
         )?;
         let (state_hub, requests) = mpsc::unbounded_channel();
         // This hub locks the station often, which a thread of low priority must not do.
-        audio
-            .thread
-            .handle
-            .spawn(run_state_hub(station.clone(), read_state, requests));
+        audio.thread.handle.spawn(run_state_hub(
+            station.clone(),
+            read_state,
+            has_pings,
+            requests,
+        ));
         Ok(Arc::new(Self {
             viewers: ConnectionPool::new(limits.viewer_count),
             station: station.clone(),
@@ -156,11 +161,8 @@ where
 }
 
 impl ViewerRequest {
-    /// Serves `/api/events`. With `on_pong`, the client is pinged, and each of its answers is reported.
-    pub fn send_events(
-        self,
-        on_pong: Option<impl Fn() + Send + Sync + 'static>,
-    ) -> Result<Response, ApiError> {
+    /// Serves `/api/events`. `on_pong` is called whenever the client answers a ping.
+    pub fn send_events(self, on_pong: impl Fn() + Send + 'static) -> Result<Response, ApiError> {
         let fanout = self.fanout.clone();
         let hub = fanout.state_hub.clone();
         self.accept(&fanout.viewers, &fanout.pictures.thread, |socket| {

@@ -1,7 +1,7 @@
 //! The server side of a WebSocket that only sends.
 //!
 //! A general WebSocket copies each message into a buffer per connection, which stays as large as
-//! the largest keyframe. This one writes shared payloads, a whole batch per system call.
+//! the largest keyframe. This one writes messages that were framed once for all connections.
 
 use std::io::{self, Cursor, IoSlice};
 use std::time::Duration;
@@ -66,8 +66,7 @@ impl Handshake {
                 stream: TokioIo::new(self.upgrade.await.map_err(io::Error::other)?),
                 input: Vec::new(),
                 input_window: (Instant::now(), 0),
-                headers: Vec::new(),
-                messages: Vec::new(),
+                output: Vec::new(),
             })
         })
     }
@@ -79,46 +78,49 @@ pub(super) struct ViewerSocket {
     input: Vec<u8>,
     /// The start of the current second, and the number of frames received in it.
     input_window: (Instant, u32),
-    /// The frame header and the prefix of each queued message.
-    headers: Vec<u8>,
-    /// The end of each queued message's part of `headers`, and its payload.
-    messages: Vec<(usize, Bytes)>,
+    /// Framed messages, or their parts.
+    output: Vec<Bytes>,
+}
+
+/// Appends the header of a message with `payload_length` bytes to `buffer`.
+pub(super) fn write_header(buffer: &mut Vec<u8>, opcode: OpCode, payload_length: usize) {
+    let header = FrameHeader {
+        opcode,
+        ..FrameHeader::default()
+    };
+    header
+        .format(payload_length as u64, buffer)
+        .expect("writing to a Vec cannot fail");
+}
+
+/// Returns a whole message.
+pub(super) fn encode_message(opcode: OpCode, payload: &[u8]) -> Vec<u8> {
+    let mut message = Vec::new();
+    write_header(&mut message, opcode, payload.len());
+    message.extend_from_slice(payload);
+    message
 }
 
 impl ViewerSocket {
-    /// Queues a message that consists of the `prefix` fields and `payload`.
-    pub fn queue_message(&mut self, opcode: OpCode, prefix: &[&[u8]], payload: Bytes) {
-        let length = prefix.iter().map(|field| field.len()).sum::<usize>() + payload.len();
-        let header = FrameHeader {
-            opcode,
-            ..FrameHeader::default()
-        };
-        header
-            .format(length as u64, &mut self.headers)
-            .expect("writing to a Vec cannot fail");
-        prefix
-            .iter()
-            .for_each(|field| self.headers.extend_from_slice(field));
-        self.messages.push((self.headers.len(), payload));
-    }
-
-    /// Sends the queued messages and then the items of `items`, until the connection ends.
+    /// Sends `first_items` and then `items`, which hold framed messages, until the connection ends.
     ///
     /// A client that misses an item is disconnected. `on_input` is called whenever the client sends data.
-    pub async fn forward_items<T: Clone>(
+    pub async fn forward_items(
         mut self,
-        mut items: broadcast::Receiver<T>,
-        queue_item: impl Fn(&mut Self, T),
+        first_items: Vec<Bytes>,
+        mut items: broadcast::Receiver<Bytes>,
         on_input: impl Fn(),
     ) -> io::Result<()> {
+        self.output = first_items;
         let mut buffer = [0; READ_BUFFER_BYTES];
         loop {
             self.flush_messages().await?;
             tokio::select! {
+                biased;
                 item = items.recv() => {
-                    queue_item(&mut self, item.map_err(io::Error::other)?);
+                    self.output.push(item.map_err(io::Error::other)?);
                     for _ in 0..items.len() {
-                        queue_item(&mut self, items.try_recv().map_err(io::Error::other)?);
+                        self.output.push(items.try_recv().map_err(io::Error::other)?);
                     }
                 }
                 length = self.stream.read(&mut buffer) => {
@@ -144,11 +146,11 @@ impl ViewerSocket {
                 _ if self.input_window.1 > MAX_INPUT_FRAMES_PER_SECOND => {
                     return Err(io::Error::other("the client exceeded the input frame rate"));
                 }
-                OpCode::Control(Control::Ping) => {
-                    self.queue_message(OpCode::Control(Control::Pong), &[], payload)
-                }
+                OpCode::Control(Control::Ping) => self
+                    .output
+                    .push(encode_message(OpCode::Control(Control::Pong), &payload).into()),
                 OpCode::Control(Control::Close) => {
-                    self.queue_message(opcode, &[], payload);
+                    self.output.push(encode_message(opcode, &payload).into());
                     return Ok(true);
                 }
                 _ => {}
@@ -158,15 +160,10 @@ impl ViewerSocket {
     }
 
     async fn flush_messages(&mut self) -> io::Result<()> {
-        if self.messages.is_empty() {
+        if self.output.is_empty() {
             return Ok(());
         }
-        let mut slices = Vec::with_capacity(2 * self.messages.len());
-        let mut header_start = 0;
-        for (header_end, payload) in &self.messages {
-            slices.extend([&self.headers[header_start..*header_end], payload].map(IoSlice::new));
-            header_start = *header_end;
-        }
+        let mut slices: Vec<_> = self.output.iter().map(|data| IoSlice::new(data)).collect();
         let write = async {
             let mut unsent = &mut slices[..];
             while !unsent.is_empty() {
@@ -178,8 +175,7 @@ impl ViewerSocket {
             self.stream.flush().await
         };
         timeout(WRITE_TIMEOUT, write).await??;
-        self.headers.clear();
-        self.messages.clear();
+        self.output.clear();
         Ok(())
     }
 }

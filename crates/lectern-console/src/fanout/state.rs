@@ -11,7 +11,7 @@ use tokio::sync::{broadcast, mpsc, oneshot};
 use tokio::time::{Instant, MissedTickBehavior, interval};
 use tungstenite::protocol::frame::coding::{Control, Data, OpCode};
 
-use super::socket::ViewerSocket;
+use super::socket::{ViewerSocket, encode_message, write_header};
 
 /// Comparing the views costs less than a subscription, which would wake the task for every frame.
 const VIEW_POLL_INTERVAL: Duration = Duration::from_millis(16);
@@ -23,13 +23,16 @@ const QUEUE_CAPACITY: usize = 256;
 
 /// Returns the state that a listener's clients may see.
 pub(crate) type StateReader = Box<dyn Fn(&StationHandle) -> Value + Send>;
-/// Asks for the whole state, and the changed fields from then on.
+/// Asks for the JSON of the whole state, and for framed messages with the changed fields from then on.
 pub(super) type StateRequest = oneshot::Sender<(Bytes, broadcast::Receiver<Bytes>)>;
 
 /// Answers `requests`, and polls the station only while it has connections.
+///
+/// With `has_pings`, each update is followed by a ping.
 pub(super) async fn run_state_hub(
     station: StationHandle,
     read_state: StateReader,
+    has_pings: bool,
     mut requests: mpsc::UnboundedReceiver<StateRequest>,
 ) {
     while let Some(first_request) = requests.recv().await {
@@ -46,7 +49,12 @@ pub(super) async fn run_state_hub(
             let min_age = UPDATE_INTERVAL_PER_CONNECTION * queue.receiver_count() as u32;
             if (new_views != views && age >= min_age) || age >= HEARTBEAT_INTERVAL {
                 let new_state = read_state(&station);
-                _ = queue.send(select_changed_fields(&state, &new_state).to_string().into());
+                let changes = select_changed_fields(&state, &new_state).to_string();
+                let mut messages = encode_message(OpCode::Data(Data::Text), changes.as_bytes());
+                if has_pings {
+                    write_header(&mut messages, OpCode::Control(Control::Ping), 0);
+                }
+                _ = queue.send(messages.into());
                 (views, state, update_time, state_text) =
                     (new_views, new_state, Instant::now(), None);
             }
@@ -79,25 +87,17 @@ pub(super) async fn request_state(
     reply.await.map_err(io::Error::other)
 }
 
-/// Sends the state and its changes. If there is an `on_pong`, each update is followed by a ping.
+/// Sends the state and its changes.
 pub(super) async fn send_updates(
-    mut socket: ViewerSocket,
+    socket: ViewerSocket,
     hub: mpsc::UnboundedSender<StateRequest>,
-    on_pong: Option<impl Fn()>,
+    on_pong: impl Fn(),
 ) -> io::Result<()> {
     let (state, updates) = request_state(&hub).await?;
-    let has_pings = on_pong.is_some();
-    let queue_update = |socket: &mut ViewerSocket, text| {
-        socket.queue_message(OpCode::Data(Data::Text), &[], text);
-        if has_pings {
-            socket.queue_message(OpCode::Control(Control::Ping), &[], Bytes::new());
-        }
-    };
-    queue_update(&mut socket, state);
+    let mut header = Vec::new();
+    write_header(&mut header, OpCode::Data(Data::Text), state.len());
     socket
-        .forward_items(updates, queue_update, || {
-            on_pong.iter().for_each(|callback| callback())
-        })
+        .forward_items(vec![header.into(), state], updates, on_pong)
         .await
 }
 

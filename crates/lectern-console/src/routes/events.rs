@@ -25,5 +25,5 @@ async fn open_events(
     request: ViewerRequest,
 ) -> Result<Response, ApiError> {
     // Browsers answer pings even while they throttle the scripts of a hidden tab.
-    request.send_events(Some(move || lease.renew(&client_id)))
+    request.send_events(move || lease.renew(&client_id))
 }
