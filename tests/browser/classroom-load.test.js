@@ -39,14 +39,16 @@ function readCpuTimeS(station) {
   return (userTicks + systemTicks) / 100;
 }
 
-/** Confines every thread of `station` to the last two cores that it may use. */
-function pinToTwoCores(station) {
+/** Gives `station` two cores. On a large host, all other processes of the test then avoid them. */
+function reserveTwoCores(station) {
   const ranges = /Cpus_allowed_list:\s*(.*)/.exec(readProcessFile(station, "status"))[1].split(",");
   const cores = ranges.flatMap((range) => {
     const [first, last = first] = range.split("-").map(Number);
     return Array.from({ length: last - first + 1 }, (_, index) => first + index);
   });
-  execFileSync("taskset", ["--all-tasks", "-cp", cores.slice(-2).join(), String(station.process.pid)]);
+  const setCores = ({ pid }, selected) => execFileSync("taskset", ["-acp", selected.join(), String(pid)]);
+  setCores(station.process, cores.slice(-2));
+  if (IS_FULL_SIZE) setCores(process, cores.slice(0, -2));
 }
 
 describe(`a hall of ${VIEWER_COUNT} students`, () => {
@@ -60,9 +62,9 @@ describe(`a hall of ${VIEWER_COUNT} students`, () => {
 
   before(async () => {
     network = await Network.start("clear");
-    const presenterStation = await network.startStation("Namur");
     hall = await startClassroomStation(network, "Mons", { record: join(network.directory, "recordings") });
-    pinToTwoCores(hall);
+    reserveTwoCores(hall);
+    const presenterStation = await network.startStation("Namur");
     for (const name of ["Arlon", "Dinant"]) {
       const inputs = { "audio-input": "generated", "video-input": IS_FULL_SIZE ? "generated" : null };
       await (await network.startStation(name, inputs)).sendRequest("POST", "floor", {});

@@ -8,14 +8,18 @@ export const STUDENT_TOKEN = "token+of/the=students";
 export const PHONE = { viewport: { width: 390, height: 844 }, hasTouch: true };
 
 /** Starts a station whose `classroomUrl` is the link that its console shows. */
-export async function startClassroomStation(network, name, options = {}) {
+export async function startClassroomStation(network, name, options = {}, wrapper = []) {
   const tokenFile = join(network.directory, "classroom.token");
   writeFileSync(tokenFile, `${STUDENT_TOKEN}\r\n`);
-  const station = await network.startStation(name, {
-    classroom: `${network.host}:0`,
-    "classroom-token-file": tokenFile,
-    ...options,
-  });
+  const station = await network.startStation(
+    name,
+    {
+      classroom: `${network.host}:0`,
+      "classroom-token-file": tokenFile,
+      ...options,
+    },
+    wrapper,
+  );
   [station.classroomUrl] = (await station.sendRequest("GET", "classroom")).links;
   return station;
 }

@@ -32,21 +32,26 @@ export class Network {
     return network;
   }
 
-  async startStation(name, options = {}) {
+  /** `wrapper` is a command that runs the station, such as `prlimit`. */
+  async startStation(name, options = {}, wrapper = []) {
     const index = this.#stationCount++;
     const station = {
       index,
       url: `http://${this.host}:${9100 + index}`,
       start: async () => {
-        station.process = await this.#spawnLectern("station", {
-          name,
-          "key-file": this.#keyFile,
-          uplink: `${this.host}:7000`,
-          downlink: `${this.host}:${7100 + index}`,
-          "uplink-source": `${this.host}:${8100 + index}`,
-          console: `${this.host}:${9100 + index}`,
-          ...options,
-        });
+        station.process = await this.#spawnLectern(
+          "station",
+          {
+            name,
+            "key-file": this.#keyFile,
+            uplink: `${this.host}:7000`,
+            downlink: `${this.host}:${7100 + index}`,
+            "uplink-source": `${this.host}:${8100 + index}`,
+            console: `${this.host}:${9100 + index}`,
+            ...options,
+          },
+          wrapper,
+        );
       },
       restart: async () => {
         station.process.kill("SIGKILL");
@@ -75,11 +80,12 @@ export class Network {
   }
 
   /** Resolves when the process has printed its first line, by which time its sockets are bound. */
-  async #spawnLectern(subcommand, options) {
+  async #spawnLectern(subcommand, options, wrapper = []) {
     const argumentList = Object.entries(options).flatMap(([name, value]) =>
       value === null ? [] : [`--${name}=${value}`],
     );
-    const child = spawn(LECTERN_PATH, [subcommand, ...argumentList]);
+    const [program, ...programArguments] = [...wrapper, LECTERN_PATH, subcommand, ...argumentList];
+    const child = spawn(program, programArguments);
     this.#processes.push(child);
     let errorOutput = "";
     child.stderr.on("data", (data) => (errorOutput += data));

@@ -1,0 +1,218 @@
+/** @file The students' page on a phone, and the operator's side of it. */
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { X509Certificate } from "node:crypto";
+import { once } from "node:events";
+import { readFileSync, statSync } from "node:fs";
+import { get } from "node:https";
+import { connect, createServer } from "node:net";
+import { join } from "node:path";
+import { after, before, describe, it } from "node:test";
+
+import { clickButton, launchBrowser, openConsole, waitForText, waitUntil } from "./support/browser.js";
+import { waitForInputToSettle } from "./support/campus.js";
+import { openFirefoxPage, openStudentPage, startClassroomStation, STUDENT_TOKEN } from "./support/classroom.js";
+import { launchFirefox } from "./support/firefox.js";
+import { Network } from "./support/network.js";
+
+const GENERATED_INPUTS = { "audio-input": "generated", "video-input": "generated" };
+
+/** Resolves to the status code of `url`, trusting only the certificate `ca` for `servername`. */
+async function getStatusCode(url, ca, servername) {
+  const [response] = await once(get(url, { ca, servername, agent: false }), "response");
+  return response.resume().statusCode;
+}
+
+describe("a classroom", () => {
+  let network, browser, presenter, hall, operator, ada;
+  const openStreams = new Set();
+
+  before(async () => {
+    network = await Network.start("clear");
+    presenter = await network.startStation("Namur", { ...GENERATED_INPUTS, "screen-input": "generated" });
+    const speaker = await network.startStation("Arlon", GENERATED_INPUTS);
+    hall = await startClassroomStation(network, "Mons", { classroom: `${network.host}:9443` });
+    await presenter.sendRequest("PUT", "screen", { screen: "static" });
+    for (const station of [presenter, speaker]) await station.sendRequest("POST", "floor", {});
+    await presenter.sendRequest("POST", "presenter");
+    browser = await launchBrowser(network);
+    operator = await openConsole(browser, hall.url);
+    await operator.locator('[aria-controls="classroom-panel"]').click();
+  });
+  after(async () => {
+    network.stop();
+    await browser?.close();
+  });
+
+  it("shows the operator a link, and a QR code of that link", async () => {
+    await waitForInputToSettle();
+    await clickButton(operator, "Show link and QR code");
+    assert.equal(await operator.locator("#classroom-link").textContent(), hall.classroomUrl);
+    const path = join(network.directory, "qr.png");
+    await operator.waitForFunction(() => document.querySelector("#classroom-qr").naturalWidth > 0);
+    await operator.locator("#classroom-dialog").screenshot({ path });
+    assert.equal(execFileSync("zbarimg", ["-q", "--raw", "--nodbus", path]).toString().trim(), hall.classroomUrl);
+    await operator.keyboard.press("Escape");
+  });
+
+  it("receives the screen and only the chosen camera, fits a phone, and is silent until asked", async () => {
+    ada = await openStudentPage(browser, "about:blank");
+    ada.on("websocket", (socket) => {
+      const { pathname } = new URL(socket.url());
+      if (pathname.includes("streams")) openStreams.add(pathname);
+      socket.on("close", () => openStreams.delete(pathname));
+    });
+    await ada.goto(hall.classroomUrl);
+    await ada.locator("#screen").waitFor();
+    await waitForText(ada, "#speaker-buttons .speaking", "Arlon");
+    await waitForText(ada, "#subtitle", "Presented by Namur");
+    const grants = Object.fromEntries((await hall.getState()).slots.map(({ holder, grant }) => [holder, grant]));
+    await ada.getByRole("button", { name: "Arlon" }).tap();
+    const expected = [`/api/streams/${grants.Arlon}/video`, `/api/streams/${grants.Namur}/screen`].sort().join();
+    await waitUntil("only two pictures are received", () => [...openStreams].sort().join() === expected);
+    await ada.locator("#camera-canvas").waitFor();
+    assert.equal(await ada.evaluate(() => document.documentElement.scrollWidth), 390);
+
+    assert.equal(await ada.evaluate(() => window.countAudibleMilliseconds(0)), 0);
+    await ada.locator("#sound").tap();
+    await ada.waitForFunction(() => window.countAudibleMilliseconds(0) > 100, null, { polling: 250 });
+  });
+
+  it("plays a static slide, the camera and the sound in Firefox", async (context) => {
+    const firefox = await launchFirefox();
+    context.after(() => firefox.close());
+    const page = await openFirefoxPage(firefox, hall.classroomUrl);
+    await page.waitForFunction(
+      () =>
+        window.screenSamples.at(-1)?.code > 0 && window.videoSamples.length > 30 && document.querySelector(".speaking"),
+    );
+    assert.equal(await page.evaluate(() => document.querySelector("#messages").textContent + window.decoderErrors), "");
+  });
+
+  it("sends only the questions that the operator chooses, under the student's name", async () => {
+    const bob = await openStudentPage(browser, hall.classroomUrl);
+    for (const [page, name] of [
+      [ada, "Ada <i>"],
+      [bob, "Bob"],
+    ]) {
+      await page.locator("aside:not([inert]) #student-name").fill(name);
+      await page.locator("#hand").tap();
+      await waitForText(page, "#own-questions", "Waiting for your campus");
+    }
+    await ada.locator("#question-text").fill("Why 400 ms?");
+    await waitForInputToSettle();
+    await ada.locator("#question-text").press("Enter");
+    await bob.locator("#hand").tap();
+    await waitForText(operator, "#student-questions", "Why 400 ms?");
+    await operator.locator("#student-questions li", { hasText: "Bob" }).waitFor({ state: "detached" });
+    assert.equal(await ada.locator("#hand").getAttribute("aria-pressed"), "true");
+    assert.equal((await hall.getState()).link.sent_packet_count, 0);
+
+    for (const [text, name] of [
+      ["Why 400 ms?", "Send on air"],
+      ["Raised a hand", "Decline"],
+    ]) {
+      await waitForInputToSettle();
+      await operator.locator("#student-questions li", { hasText: text }).getByRole("button", { name }).click();
+    }
+    await waitForText(ada, "#own-questions", "The presenter has it");
+    await waitForText(ada, "#own-questions", "did not send it");
+    await waitForText(bob, "#questions", "Ada <i>: Why 400 ms?");
+    const { questions } = await presenter.getState();
+    assert.deepEqual(
+      questions.map(({ asker, text }) => [asker, text]),
+      [["Mons", "Ada <i>: Why 400 ms?"]],
+    );
+    await bob.close();
+  });
+
+  it("plays without a dropout behind a network that stalls for 70 ms at a time", async (context) => {
+    const { hostname, port, search } = new URL(hall.classroomUrl);
+    const proxy = createServer({ noDelay: true }, (client) => {
+      const station = connect({ host: hostname, port, noDelay: true });
+      const stallTimer = setInterval(() => setTimeout(() => client.uncork(), 70) && client.cork(), 400);
+      for (const socket of [client, station]) socket.on("error", () => {}).on("close", () => clearInterval(stallTimer));
+      client.pipe(station);
+      station.on("data", (data) => client.write(data));
+    });
+    await once(proxy.listen(0, hostname), "listening");
+    const page = await openStudentPage(browser, `https://${hostname}:${proxy.address().port}/logo.svg${search}`);
+    context.after(() => page.close().then(() => proxy.close()));
+    await page.waitForLoadState();
+    const lateCount = await page.evaluate(async () => {
+      const { openAudioSocket } = await import("/media/frame-socket.js");
+      const leads = [];
+      openAudioSocket((_, { captureTime }) => leads.push(captureTime + 400 - performance.now()));
+      await new Promise((resolve) => setTimeout(resolve, 3000));
+      return leads.length > 400 ? leads.filter((lead) => lead < 0).length : Infinity;
+    });
+    assert.equal(lateCount, 0);
+  });
+
+  it("keeps its certificate across a restart, and the page returns and reports a lost question", async () => {
+    const path = join(network.directory, "classroom-certificate.pem");
+    assert.equal(statSync(path).mode & 0o777, 0o600);
+    const certificate = new X509Certificate(readFileSync(path)).toString();
+    await ada.locator("#question-text").fill("Is this kept?");
+    await ada.locator("#question-text").press("Enter");
+    await waitForText(ada, "#own-questions", "Is this kept?");
+    await hall.restart();
+    assert.equal(await getStatusCode(hall.classroomUrl, certificate), 200);
+    await waitForText(ada, "#messages", "The station restarted");
+    const restartTime = Date.now();
+    await ada.waitForFunction((time) => window.videoSamples.at(-1).time > time + 500, restartTime);
+    assert.deepEqual([...ada.errors, ...operator.errors], []);
+  });
+
+  it("tells a student past the limit that the station is full, and admits the student later", async (context) => {
+    const small = await startClassroomStation(network, "Dinant", {}, ["prlimit", "--nofile=320"]);
+    const { student_limit } = await small.sendRequest("GET", "classroom");
+    const crowd = await openStudentPage(browser, small.classroomUrl.replace("/?", "/logo.svg?"));
+    await crowd.waitForLoadState();
+    await crowd.evaluate((length) => {
+      window.sockets = Array.from({ length }, () => new WebSocket(`wss://${location.host}/api/events`));
+    }, student_limit);
+    await waitUntil(
+      "the hall is full",
+      async () => (await small.sendRequest("GET", "classroom")).student_count === student_limit,
+    );
+    const page = await openStudentPage(browser, small.classroomUrl);
+    context.after(() => page.close());
+    await waitForText(page, "#placeholder", `The station is full, with ${student_limit} viewers`);
+    await crowd.close();
+    await page.locator("#screen").waitFor();
+  });
+
+  it("serves the campus's certificate, and refuses settings that cannot work", async () => {
+    const [keyFile, certificateFile] = ["campus.key", "campus.crt"].map((name) => join(network.directory, name));
+    const host = "lectern.campus.example";
+    const request = `req -x509 -newkey rsa:2048 -nodes -subj /CN=campus -addext subjectAltName=DNS:${host}`;
+    execFileSync("openssl", [...request.split(" "), "-keyout", keyFile, "-out", certificateFile], { stdio: "ignore" });
+    const options = {
+      "classroom-host": host,
+      "classroom-certificate-file": certificateFile,
+      "classroom-private-key-file": keyFile,
+    };
+    const { classroomUrl } = await startClassroomStation(network, "Huy", options);
+    assert.match(classroomUrl, new RegExp(`^https://${host}:\\d+/\\?token=`));
+    assert.ok(classroomUrl.endsWith(STUDENT_TOKEN));
+    assert.equal(
+      await getStatusCode(classroomUrl.replace(host, network.host), readFileSync(certificateFile), host),
+      200,
+    );
+
+    const getPath = (name) => join(network.directory, name);
+    for (const [changes, message] of [
+      [{ "classroom-token-file": null }, /requires a token/],
+      [{ "console-token-file": getPath("classroom.token") }, /must differ/],
+      [{ "classroom-host": null }, /--classroom-host/],
+      [{ "classroom-host": "https://hall" }, /no scheme/],
+      [{ "classroom-private-key-file": null }, /private key/],
+      [{ "classroom-private-key-file": getPath("classroom-certificate.pem") }, /does not fit/],
+      [{ "classroom-certificate-file": keyFile }, /holds no certificate/],
+    ]) {
+      await assert.rejects(startClassroomStation(network, "Huy", { ...options, ...changes }), message);
+    }
+  });
+});
