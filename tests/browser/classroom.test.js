@@ -38,6 +38,8 @@ describe("a classroom", () => {
     await presenter.sendRequest("POST", "presenter");
     browser = await launchBrowser(network);
     operator = await openConsole(browser, hall.url);
+    await operator.locator('[aria-controls="classroom-panel"]').waitFor();
+    await waitForInputToSettle();
     await operator.locator('[aria-controls="classroom-panel"]').click();
   });
   after(async () => {
@@ -83,9 +85,10 @@ describe("a classroom", () => {
     const firefox = await launchFirefox();
     context.after(() => firefox.close());
     const page = await openFirefoxPage(firefox, hall.classroomUrl);
+    // The rows of a slide differ, unlike those of a blank canvas.
     await page.waitForFunction(
       () =>
-        window.screenSamples.at(-1)?.code > 0 && window.videoSamples.length > 30 && document.querySelector(".speaking"),
+        window.screenSamples.at(-1)?.isMixed && window.videoSamples.length > 30 && document.querySelector(".speaking"),
     );
     assert.equal(await page.evaluate(() => document.querySelector("#messages").textContent + window.decoderErrors), "");
   });

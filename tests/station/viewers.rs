@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use tungstenite::{HandshakeError, WebSocket};
 
 use crate::media::read_time;
-use crate::network::{TIMEOUT, TestNetwork, TestStation, run_to_success};
+use crate::network::{TIMEOUT, TOKEN, TestNetwork, TestStation, run_to_success};
 use crate::support::wait_until;
 
 const DESCRIPTOR_LIMIT: u64 = 1024;
@@ -164,4 +164,35 @@ fn second_client_that_requests_the_floor_and_closes_leaves_the_first_on_air() {
         first_client.read().unwrap();
     }
     assert!(read_grant(&station).is_some());
+}
+
+#[test]
+fn students_get_audio_early_while_the_rtp_output_keeps_its_pace() {
+    let mut network = TestNetwork::start(Profile::Clear, 2);
+    fs::write(network.get_path("token"), TOKEN).unwrap();
+    let (classroom, rtp_output) = (network.allocate_address(), network.rtp_output);
+    let options = format!(
+        "--audio-input generated --rtp-output {rtp_output} --classroom {classroom} --classroom-token-file token"
+    );
+    let station = network.start_station(0, &options);
+    let probe = network.start_probe(station.acquire_floor().slot, MediaKind::Audio);
+    let start_time = read_time();
+    let mut student = open_socket(classroom, &format!("audio?token={TOKEN}")).unwrap();
+    let received: Vec<_> = (0..100)
+        .map(|_| (student.read().unwrap().into_data().slice(32..), read_time()))
+        .collect();
+
+    let sent = probe.wait_for_frames(start_time, 130);
+    let mut leads: Vec<_> = received
+        .iter()
+        .map(|(data, time)| {
+            sent.iter()
+                .find(|frame| frame.data == data)
+                .unwrap()
+                .first_arrival_time
+                - *time
+        })
+        .collect();
+    leads.sort_unstable();
+    assert!((50..=90).contains(&leads[50].as_millis()), "{leads:?}");
 }

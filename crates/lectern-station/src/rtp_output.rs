@@ -1,5 +1,6 @@
 //! Sends the twelve streams of the RTP output.
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -13,12 +14,16 @@ use crate::views::Views;
 
 /// Allowance for the system call and for the error of the estimated capture time.
 const SEND_MARGIN: Duration = Duration::from_millis(2);
+/// How long before its deadline early audio is sent, which is when the station otherwise outputs it.
+const EARLY_AUDIO_LEAD: Duration = Duration::from_millis(35);
 
 pub(crate) struct RtpOutput {
     clock: Clock,
     playout_delay: Duration,
     pub socket: DatagramSender,
     multicast_ttl: u8,
+    /// The age before which audio is not sent, if the station outputs it early for browsers.
+    min_audio_age: Duration,
     /// Streams by slot and media kind.
     ports: Vec<[OutputPort; MediaKind::ALL.len()]>,
 }
@@ -28,6 +33,8 @@ struct OutputPort {
     port_offset: u16,
     /// The origin of the newest frame.
     source: Option<(GrantId, MediaKind)>,
+    /// Audio that is not yet due.
+    early_frames: VecDeque<OutputFrame>,
 }
 
 impl RtpOutput {
@@ -36,6 +43,7 @@ impl RtpOutput {
         ip_header: IpHeader,
         clock: Clock,
         playout_delay: Duration,
+        is_audio_early: bool,
     ) -> anyhow::Result<Self> {
         let base_ssrc = u32::from_ne_bytes(draw_random_bytes()?);
         let config = OutputConfig {
@@ -54,6 +62,7 @@ impl RtpOutput {
                 stream,
                 port_offset,
                 source: None,
+                early_frames: VecDeque::new(),
             }
         };
         Ok(Self {
@@ -61,6 +70,11 @@ impl RtpOutput {
             playout_delay,
             socket: DatagramSender::open(base_address, None, None, ip_header)?,
             multicast_ttl: ip_header.multicast_ttl,
+            min_audio_age: if is_audio_early {
+                playout_delay.saturating_sub(EARLY_AUDIO_LEAD)
+            } else {
+                Duration::ZERO
+            },
             ports: Slot::ALL
                 .map(|slot| MediaKind::ALL.map(|kind| create_port(slot, kind)))
                 .into(),
@@ -78,6 +92,27 @@ impl RtpOutput {
 
     /// Returns `false` if `frame` is audio that missed its deadline since `now` and was dropped.
     pub fn send_frame(&mut self, now: LocalTime, frame: &OutputFrame) -> bool {
+        if frame.kind != MediaKind::Audio || self.min_audio_age.is_zero() {
+            return self.send_due_frame(now, frame);
+        }
+        self.ports[frame.grant.slot.index()][frame.kind as usize]
+            .early_frames
+            .push_back(frame.clone());
+        self.send_due_audio(now, frame.grant.slot);
+        true
+    }
+
+    fn send_due_audio(&mut self, now: LocalTime, slot: Slot) {
+        let max_capture_time = now - self.min_audio_age;
+        while let Some(frame) = self.ports[slot.index()][MediaKind::Audio as usize]
+            .early_frames
+            .pop_front_if(|frame| frame.capture_time <= max_capture_time)
+        {
+            self.send_due_frame(now, &frame);
+        }
+    }
+
+    fn send_due_frame(&mut self, now: LocalTime, frame: &OutputFrame) -> bool {
         let port = &mut self.ports[frame.grant.slot.index()][frame.kind as usize];
         port.source = Some((frame.grant, frame.kind));
         port.stream.handle_frame(now, frame);
@@ -97,6 +132,9 @@ impl RtpOutput {
 
     /// Sends paced packets, and repeats the static screens that `views` still lists.
     pub fn handle_timeout(&mut self, now: LocalTime, views: &Views) {
+        for slot in Slot::ALL {
+            self.send_due_audio(now, slot);
+        }
         for port in self.ports.iter_mut().flatten() {
             let is_active = port
                 .source
@@ -110,7 +148,15 @@ impl RtpOutput {
         self.ports
             .iter()
             .flatten()
-            .filter_map(|port| port.stream.poll_timeout())
+            .flat_map(|port| {
+                [
+                    port.stream.poll_timeout(),
+                    port.early_frames
+                        .front()
+                        .map(|frame| frame.capture_time + self.min_audio_age),
+                ]
+            })
+            .flatten()
             .min()
     }
 }

@@ -86,7 +86,8 @@ fn load_certificate(chain_file: &Path, key_file: &Path) -> Result<TlsAcceptor> {
 }
 
 fn write_self_signed_certificate(path: &Path, host_names: Vec<String>) -> Result<()> {
-    let key = KeyPair::generate()?;
+    // A handshake with the default curve, P-384, costs several times as much.
+    let key = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
     let mut parameters = CertificateParams::new(host_names)?;
     parameters
         .distinguished_name

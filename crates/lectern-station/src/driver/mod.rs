@@ -30,8 +30,7 @@ use crate::{EventSink, StationError};
 
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
-/// Covers the jitter of a wireless network. Browsers play by capture time, so it changes no delay,
-/// but RTP players would take the later frames after a fade for jitter.
+/// Covers the jitter of a wireless network. Browsers play by capture time, so it changes no delay.
 const CLASSROOM_AUDIO_LOOKAHEAD: Duration = Duration::from_millis(80);
 
 pub(crate) struct Driver {
@@ -205,7 +204,7 @@ impl Driver {
         match self.has_realtime_consumer() {
             // Without pacing, a batch includes the audio that would otherwise wait for the next one.
             false => UNPACED_BATCH_INTERVAL,
-            true if self.has_classroom && self.rtp_output.is_none() => CLASSROOM_AUDIO_LOOKAHEAD,
+            true if self.has_classroom => CLASSROOM_AUDIO_LOOKAHEAD,
             true => Duration::ZERO,
         }
     }

@@ -44,6 +44,7 @@ pub(crate) fn build_driver(
             IpHeader::from_options(options),
             clock,
             info.playout_delay,
+            options.classroom.is_some(),
         )
         .with_context(|| format!("cannot open --rtp-output {address}"))
         .map_err(|error| options.locate_error(&["rtp_output"], error))
