@@ -16,14 +16,15 @@ const FAST_SUMMARY_INTERVAL: Duration = Duration::from_millis(33);
 /// Summaries that are sent at the shortest interval after a change.
 const FAST_SUMMARY_COUNT: u8 = 3;
 
-/// The size of a summary with a pointer, headers included.
-const SUMMARY_PACKET_BYTES: usize = PACKET_OVERHEAD_BYTES + 10;
+/// The size of a summary's body with a pointer and no other field.
+const POINTER_SUMMARY_BYTES: usize = 10;
 
 /// The state that this station announces whenever it holds a slot.
 #[derive(Debug)]
 pub(crate) struct Announcer {
     announcement: Announcement,
     last_summary_time: LocalTime,
+    last_summary_bytes: usize,
     pending_fast_summary_count: u8,
     pub carousel: Carousel,
 }
@@ -33,6 +34,7 @@ impl Announcer {
         Self {
             announcement: Announcement::default(),
             last_summary_time: now,
+            last_summary_bytes: 0,
             pending_fast_summary_count: 0,
             carousel: Carousel::new(now),
         }
@@ -78,6 +80,7 @@ impl Announcer {
             self.last_summary_time = now;
             self.pending_fast_summary_count = self.pending_fast_summary_count.saturating_sub(1);
             let body = StateBody::Summary(self.announcement.summary).to_bytes();
+            self.last_summary_bytes = body.len();
             self.carousel.record_packet(now, body.len());
             return Some(body);
         }
@@ -88,7 +91,9 @@ impl Announcer {
     fn get_summary_due_time(&self) -> LocalTime {
         let interval = if self.pending_fast_summary_count > 0 {
             let rate_bps = self.carousel.get_unreserved_rate_bps();
-            get_send_duration(SUMMARY_PACKET_BYTES, rate_bps).max(FAST_SUMMARY_INTERVAL)
+            let body_bytes = self.last_summary_bytes.max(POINTER_SUMMARY_BYTES);
+            get_send_duration(PACKET_OVERHEAD_BYTES + body_bytes, rate_bps)
+                .clamp(FAST_SUMMARY_INTERVAL, SUMMARY_INTERVAL)
         } else {
             SUMMARY_INTERVAL
         };

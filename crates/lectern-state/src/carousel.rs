@@ -13,6 +13,8 @@ const MIN_SUMMARY_RATE_BPS: u64 = 6_000;
 /// The rates to which a long cycle is stretched, unless that would exceed the cycle's deadline.
 const RECTANGLE_RATE_BPS: u64 = 16_000;
 const COLD_RATE_BPS: u64 = 60_000;
+/// The rate at which the answers and the replies each repeat, as far as the other items leave it.
+const BACKGROUND_RATE_BPS: u64 = 32_000;
 const MIN_CYCLE: Duration = Duration::from_millis(1500);
 /// The deadline of the cold cycle, as a constant plus the time of its text at a rate. `state_sync`
 /// allows 3 s and 4,000 bytes/s, and the difference covers both hops of a question. That rate and
@@ -29,7 +31,11 @@ fn get_rate_bps(byte_count: usize, duration: Duration) -> u64 {
 /// Returns the bytes of `item` that extend the limit of `state_sync`.
 fn count_text_bytes(item: &Item) -> usize {
     match item {
-        Item::Rectangles(..) => 0,
+        Item::Rectangles(..)
+        | Item::Poll(_)
+        | Item::Answers(_)
+        | Item::PollSubmission(_)
+        | Item::Replies(_) => 0,
         Item::Labels(labels) => labels.iter().map(String::len).sum(),
         Item::Description(text) | Item::Title(text) => text.len(),
         Item::Queue(list) | Item::Submissions(list) => {
@@ -37,6 +43,14 @@ fn count_text_bytes(item: &Item) -> usize {
             questions.map(|question| question.text.len()).sum()
         }
     }
+}
+
+/// Which cycle an item repeats in. A background item reserves no rate, so it delays no other item.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Class {
+    Rectangles,
+    Cold,
+    Background,
 }
 
 #[derive(Debug)]
@@ -53,8 +67,16 @@ impl Entry {
         self.last_due_time + self.symbol_interval
     }
 
-    fn is_cold(&self) -> bool {
-        self.encoder.item().kind() != ItemKind::Rectangles
+    fn get_class(&self) -> Class {
+        match self.encoder.item().kind() {
+            ItemKind::Rectangles => Class::Rectangles,
+            ItemKind::Answers | ItemKind::Replies => Class::Background,
+            _ => Class::Cold,
+        }
+    }
+
+    fn get_cycle_bytes(&self) -> usize {
+        self.encoder.get_cycle_symbol_count() * self.encoder.get_packet_bytes()
     }
 
     fn is_in_first_transfer(&self) -> bool {
@@ -142,21 +164,30 @@ impl Carousel {
     }
 
     /// Returns the reserved symbol that is most overdue, or else a symbol of the first transfer
-    /// that is nearest to its end.
+    /// that is nearest to its end, or else a background symbol.
     pub(crate) fn poll_body(&mut self, now: LocalTime) -> Option<Vec<u8>> {
         if self.poll_timeout()? > now {
             return None;
         }
-        let entries = self.entries.iter_mut();
-        let mut entry = entries.min_by_key(|entry| entry.get_due_time())?;
+        let find_due_index = |is_background: bool| {
+            let entries = self.entries.iter().enumerate();
+            entries
+                .filter(|(_, entry)| (entry.get_class() == Class::Background) == is_background)
+                .map(|(index, entry)| (entry.get_due_time(), index))
+                .min()
+                .and_then(|(due_time, index)| (due_time <= now).then_some(index))
+        };
+        let entries = self.entries.iter().enumerate();
+        let transfer_index = entries
+            .filter(|(_, entry)| entry.is_in_first_transfer())
+            .min_by_key(|(_, entry)| entry.encoder.get_first_transfer_bytes())
+            .map(|(index, _)| index);
+        let index = find_due_index(false)
+            .or(transfer_index)
+            .or(find_due_index(true))?;
+        let entry = &mut self.entries[index];
         if entry.get_due_time() <= now {
             entry.last_due_time = entry.get_due_time().max(now - MAX_CYCLE_LAG);
-        } else {
-            entry = self
-                .entries
-                .iter_mut()
-                .filter(|entry| entry.is_in_first_transfer())
-                .min_by_key(|entry| entry.encoder.get_first_transfer_bytes())?;
         }
         let body = entry.encoder.encode_next_symbol();
         self.record_packet(now, body.len());
@@ -167,14 +198,12 @@ impl Carousel {
     fn reserve_rates(&mut self) {
         let (mut rectangle_bytes, mut cold_bytes, mut text_bytes) = (0, 0, 0);
         for entry in &self.entries {
-            let encoder = &entry.encoder;
-            let cycle_bytes = encoder.get_cycle_symbol_count() * encoder.get_packet_bytes();
-            if entry.is_cold() {
-                cold_bytes += cycle_bytes;
-            } else {
-                rectangle_bytes += cycle_bytes;
+            match entry.get_class() {
+                Class::Rectangles => rectangle_bytes += entry.get_cycle_bytes(),
+                Class::Cold => cold_bytes += entry.get_cycle_bytes(),
+                Class::Background => {}
             }
-            text_bytes += count_text_bytes(encoder.item());
+            text_bytes += count_text_bytes(entry.encoder.item());
         }
         let packet_sizes = self
             .entries
@@ -198,10 +227,12 @@ impl Carousel {
             .max(get_send_duration(cold_bytes, max_cold_rate_bps));
         self.reserved_rate_bps = rectangle_rate_bps + get_rate_bps(cold_bytes, cold_cycle);
         for entry in &mut self.entries {
-            let cycle = if entry.is_cold() {
-                cold_cycle
-            } else {
-                rectangle_cycle
+            let cycle = match entry.get_class() {
+                Class::Rectangles => rectangle_cycle,
+                Class::Cold => cold_cycle,
+                Class::Background => {
+                    get_send_duration(entry.get_cycle_bytes(), BACKGROUND_RATE_BPS).max(MIN_CYCLE)
+                }
             };
             entry.symbol_interval = cycle / entry.encoder.get_cycle_symbol_count() as u32;
         }

@@ -17,6 +17,11 @@ impl Announcement {
     pub(crate) fn get_item(&self, kind: ItemKind) -> Option<&Item> {
         self.items[kind as usize].as_ref()
     }
+
+    /// Returns whether the item is announced and no version of it has arrived.
+    pub(crate) fn is_item_pending(&self, kind: ItemKind) -> bool {
+        self.summary.has_item[kind as usize] && self.get_item(kind).is_none()
+    }
 }
 
 /// The newest version of an item. Its decoder outlives completion, since updates may be appended.

@@ -164,7 +164,10 @@ impl ItemEncoder {
 
     /// A list of one symbol is replaced instead, since a receiver has no partial copy to lose.
     fn accepts_updates(&self) -> bool {
-        matches!(self.item, Item::Queue(_) | Item::Submissions(_)) && self.get_source_count() > 1
+        matches!(
+            self.item,
+            Item::Queue(_) | Item::Submissions(_) | Item::Answers(_)
+        ) && self.get_source_count() > 1
     }
 
     fn build_next_version(&self, item: Item) -> Self {

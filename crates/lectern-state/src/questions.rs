@@ -134,6 +134,46 @@ impl Questions {
         Ok(())
     }
 
+    /// Returns whether the question is this station's, also from before a restart, and is not withdrawn.
+    pub(crate) fn is_own_open_question(&self, id: QuestionId) -> bool {
+        match self.own_questions.iter().find(|own| own.question.id == id) {
+            Some(own) => own.status != QuestionStatus::Dismissed,
+            None => {
+                let mut questions = self.queue.questions.iter();
+                questions.any(|question| question.id == id && *question.asker == *self.station_name)
+            }
+        }
+    }
+
+    /// Inserts dismissed questions at their former indices, under new IDs. Only the presenter calls this.
+    pub(crate) fn restore_questions(&mut self, entries: Vec<(usize, Question)>) {
+        let mut questions = self.queue.questions.to_vec();
+        for (index, mut question) in entries {
+            self.withdrawn_ids.retain(|&id| id != question.id);
+            question.id = question.id.get_restored_id();
+            questions.insert(index.min(questions.len()), question);
+        }
+        self.set_queue(QuestionList {
+            questions: questions.into(),
+            dismissed_ids: self.queue.dismissed_ids.clone(),
+        });
+    }
+
+    /// Gives each own question that `queue` has restored its new ID. A withdrawal still holds.
+    fn follow_restored_questions(&mut self, queue: &QuestionList) {
+        for own in &mut self.own_questions {
+            let old_id = own.question.id;
+            let mut queued_ids = queue.questions.iter().map(|question| question.id);
+            if let Some(id) = queued_ids.find(|id| id.is_restored_from(old_id)) {
+                own.question.id = id;
+                match self.withdrawn_ids.iter_mut().find(|id| **id == old_id) {
+                    Some(withdrawn_id) => *withdrawn_id = id,
+                    None => own.status = QuestionStatus::Queued,
+                }
+            }
+        }
+    }
+
     /// Returns [`Self::get_submissions`] after the own questions that an earlier presenter queued.
     /// A new presenter's copy may lack those, and its queue takes a whole transfer to show that.
     pub(crate) fn get_hand_over_submissions(&self) -> QuestionList {
@@ -250,6 +290,7 @@ impl Questions {
 
     /// Replaces the queue and derives the status of the own questions from it.
     pub(crate) fn set_queue(&mut self, queue: QuestionList) {
+        self.follow_restored_questions(&queue);
         for own in self
             .own_questions
             .iter_mut()

@@ -4,16 +4,21 @@ use std::sync::Arc;
 
 use lectern_types::limits::{MAX_DESCRIPTION_BYTES, SLOT_COUNT};
 use lectern_types::{
-    CommandError, FloorView, Focus, FocusArea, GrantId, HolderState, LocalTime, MediaKind,
-    MediaSet, Pointer, PresenterStatus, QuestionId, SceneId, Slot, SlotState, StateView,
+    ChairCommand, ChairView, CommandError, CountdownId, FloorPolicy, FloorView, Focus, FocusArea,
+    GrantId, HolderState, LocalTime, MediaKind, MediaSet, Pointer, PollId, PresenterStatus,
+    QuestionId, SceneId, Slot, SlotState, SpeakerAction, StateView,
 };
-use lectern_wire::state::{Item, ItemKind, QuestionList, StateBody};
+use lectern_wire::state::{Item, ItemKind, QuestionList, SpeakerReport, StateBody};
 use lectern_wire::{Header, ParseError};
 
 use crate::announcer::Announcer;
+use crate::chair::Reports;
 use crate::collector::{Announcement, Collector};
-use crate::expiry::{Expiry, ExpiryTimers};
-use crate::questions::{Questions, SubmissionPhase};
+use crate::expiry::ExpiryTimers;
+use crate::questions::SubmissionPhase;
+use crate::seminar::Seminar;
+use crate::speaker::{Speaker, SpeakerContext};
+use crate::submission::{encode_submissions, parse_submission};
 use crate::title::{extract_title, find_title};
 use crate::validation::{check_focus_areas, check_limit, check_point};
 
@@ -25,9 +30,10 @@ pub struct SoftState {
     floor: FloorView,
     announcer: Announcer,
     collectors: [Option<Collector>; SLOT_COUNT],
-    questions: Questions,
-    /// The presenter whose queue `questions` holds.
-    queue_author: Option<GrantId>,
+    seminar: Seminar,
+    speaker: Speaker,
+    /// Whether the user requested the floor, as opposed to a slot for a submission.
+    is_floor_requested: bool,
     submission_phase: SubmissionPhase,
     expiry_timers: ExpiryTimers,
     /// The last title that a presenter announced, while any slot is held.
@@ -37,14 +43,15 @@ pub struct SoftState {
 }
 
 impl SoftState {
-    /// Creates empty state. `seed` must be random: question IDs count up from it.
+    /// Creates empty state. `seed` must be random: question and poll IDs count up from it.
     pub fn new(station_name: Arc<str>, now: LocalTime, seed: u64) -> Self {
         Self {
             floor: FloorView::default(),
             announcer: Announcer::new(now),
             collectors: Default::default(),
-            questions: Questions::new(station_name, QuestionId(seed)),
-            queue_author: None,
+            seminar: Seminar::new(station_name, seed),
+            speaker: Speaker::new(seed as u32),
+            is_floor_requested: false,
             submission_phase: SubmissionPhase::Idle,
             expiry_timers: ExpiryTimers::default(),
             title: Arc::default(),
@@ -58,7 +65,7 @@ impl SoftState {
         self.expiry_timers
             .handle_floor_view(now, &self.floor, &floor);
         if self.floor.presenter.is_some() {
-            self.questions.mark_own_questions();
+            self.seminar.questions.mark_own_questions();
         }
         self.floor = floor;
         let is_presenter = self.is_presenter();
@@ -71,8 +78,14 @@ impl SoftState {
         if !is_presenter {
             self.announcer
                 .set_items(now, build_focus_items(Vec::new(), SceneId::default()));
-            self.announcer
-                .set_items(now, [Item::Queue(QuestionList::default())]);
+            for item in [
+                Item::Queue(QuestionList::default()),
+                Item::Poll(None),
+                Item::Answers(None),
+                Item::Replies(Arc::default()),
+            ] {
+                self.announcer.set_items(now, [item]);
+            }
         }
         self.update_derived_state(now);
     }
@@ -124,6 +137,21 @@ impl SoftState {
         self.announcer
             .update_summary(|summary| summary.sources = sources);
         self.update_derived_state(now);
+    }
+
+    /// Tells whether the user has requested the floor.
+    pub fn set_floor_requested(&mut self, now: LocalTime, is_requested: bool) {
+        self.is_floor_requested = is_requested;
+        self.update_derived_state(now);
+    }
+
+    /// Notes that an own source delivered a frame, so that this speaker is not idle.
+    pub fn record_frame(&mut self, now: LocalTime) {
+        let was_idle = self.speaker.is_idle();
+        self.speaker.record_frame(now);
+        if was_idle {
+            self.update_derived_state(now);
+        }
     }
 
     /// Announces whether the input of the own source of `kind` has stopped delivering frames.
@@ -185,19 +213,112 @@ impl SoftState {
 
     /// Submits a question to the presenter, now or as soon as there is one.
     pub fn ask_question(&mut self, now: LocalTime, text: String) -> Result<(), CommandError> {
-        self.questions.ask_question(text)?;
+        self.seminar.check_not_ended()?;
+        self.seminar.questions.ask_question(text)?;
         self.update_derived_state(now);
         Ok(())
     }
 
     /// Withdraws an own question or, as the presenter, dismisses any question.
     pub fn dismiss_question(&mut self, now: LocalTime, id: QuestionId) -> Result<(), CommandError> {
-        self.questions.dismiss_question(id, self.is_presenter())?;
+        self.seminar.dismiss_question(id, self.is_presenter())?;
         self.update_derived_state(now);
         Ok(())
     }
 
-    /// Returns whether the station needs a slot in order to submit or withdraw a question.
+    /// Submits this station's votes for each option of the poll with `id`.
+    pub fn answer_poll(
+        &mut self,
+        now: LocalTime,
+        id: PollId,
+        counts: &[u32],
+    ) -> Result<(), CommandError> {
+        self.seminar.check_not_ended()?;
+        self.seminar.polls.answer_poll(id, counts)?;
+        self.update_derived_state(now);
+        Ok(())
+    }
+
+    /// Carries out an action of the presenter.
+    pub fn handle_chair_command(
+        &mut self,
+        now: LocalTime,
+        command: ChairCommand,
+    ) -> Result<(), CommandError> {
+        self.check_presenter()?;
+        let own_grant = self.floor.floor_status.grant();
+        let grants = Slot::ALL.map(|slot| self.get_slot_grant(slot));
+        let find_speaker =
+            |slot: Slot| grants[slot.index()].filter(|&grant| Some(grant) != own_grant);
+        self.seminar.handle_command(command, find_speaker)?;
+        self.update_derived_state(now);
+        Ok(())
+    }
+
+    /// Starts the own countdown, or keeps it running, because a console shows it.
+    pub fn confirm_countdown(
+        &mut self,
+        now: LocalTime,
+        id: CountdownId,
+    ) -> Result<(), CommandError> {
+        self.handle_timeout(now);
+        self.speaker.confirm_countdown(now, id)?;
+        self.update_derived_state(now);
+        Ok(())
+    }
+
+    /// Declines the own countdown.
+    pub fn decline_countdown(
+        &mut self,
+        now: LocalTime,
+        id: CountdownId,
+    ) -> Result<(), CommandError> {
+        self.speaker.decline_countdown(now, id)?;
+        self.update_derived_state(now);
+        Ok(())
+    }
+
+    /// Returns the action of a countdown that ran out, once.
+    pub fn poll_expired_action(&mut self) -> Option<SpeakerAction> {
+        self.speaker.poll_expired_action()
+    }
+
+    /// Returns the presenter's decisions that affect who gets a free slot.
+    pub fn get_floor_policy(&self) -> FloorPolicy {
+        self.view.chair.floor_policy
+    }
+
+    /// Returns whether there is a presenter that lacks a question, a withdrawal or an answer of the user.
+    pub fn has_submissions(&self) -> bool {
+        self.floor.presenter.is_some() && self.seminar.has_own_submissions()
+    }
+
+    /// Returns the pending submissions as bodies of at most 1,100 bytes, each of which may arrive
+    /// alone or repeatedly. There are none unless [`Self::has_submissions`].
+    pub fn get_submission_bodies(&self) -> Vec<Vec<u8>> {
+        if !self.has_submissions() {
+            return Vec::new();
+        }
+        encode_submissions(
+            self.get_question_submissions(),
+            self.seminar.polls.get_submission(),
+        )
+    }
+
+    /// Handles one of any station's [`Self::get_submission_bodies`]. Only the presenter uses it.
+    pub fn handle_submission_body(
+        &mut self,
+        now: LocalTime,
+        body: &[u8],
+    ) -> Result<(), ParseError> {
+        if self.is_presenter() {
+            self.seminar.apply_submission(&parse_submission(body)?);
+            self.update_derived_state(now);
+        }
+        Ok(())
+    }
+
+    /// Returns whether the station needs a slot for a question, a withdrawal or an answer.
     pub fn needs_slot(&self) -> bool {
         self.submission_phase.needs_slot()
     }
@@ -208,6 +329,7 @@ impl SoftState {
             .deadline()
             .into_iter()
             .chain(self.expiry_timers.poll_timeout())
+            .chain(self.speaker.poll_timeout())
             .min()
     }
 
@@ -248,10 +370,7 @@ impl SoftState {
         if self.floor.floor_status.grant() == Some(grant) {
             return Some(self.announcer.announcement());
         }
-        self.collectors[grant.slot.index()]
-            .as_ref()
-            .filter(|collector| collector.grant == grant)?
-            .announcement()
+        find_announcement(&self.collectors, grant)
     }
 
     fn get_presenter_announcement(&self) -> Option<(GrantId, &Announcement)> {
@@ -264,25 +383,21 @@ impl SoftState {
     }
 
     fn update_derived_state(&mut self, now: LocalTime) {
-        self.update_queue(now);
+        self.update_seminar(now);
+        self.update_speaker(now);
         self.update_title(now);
 
-        // Only the user's own questions justify a request for a slot.
-        let has_submissions =
-            self.floor.presenter.is_some() && self.questions.has_own_submissions();
+        // Only the user's own submissions justify a request for a slot.
         let holds_slot = self.floor.floor_status.grant().is_some();
-        self.submission_phase = self
-            .submission_phase
-            .advance(now, has_submissions, holds_slot);
-        let presenter = self.floor.presenter.as_ref();
-        let submissions = if presenter.is_some_and(|holder| Some(holder.grant) != self.queue_author)
-        {
-            self.questions.get_hand_over_submissions()
-        } else {
-            self.questions.get_submissions()
-        };
+        self.submission_phase =
+            self.submission_phase
+                .advance(now, self.has_submissions(), holds_slot);
         self.announcer
-            .set_items(now, [Item::Submissions(submissions)]);
+            .set_items(now, [Item::Submissions(self.get_question_submissions())]);
+        self.announcer.set_items(
+            now,
+            [Item::PollSubmission(self.seminar.polls.get_submission())],
+        );
 
         let view = self.build_view();
         self.is_view_changed |= view != self.view;
@@ -304,46 +419,92 @@ impl SoftState {
         }
     }
 
-    fn update_queue(&mut self, now: LocalTime) {
+    fn update_seminar(&mut self, now: LocalTime) {
         while let Some(expiry) = self.expiry_timers.poll_expiry(now) {
-            match expiry {
-                Expiry::SeminarEnded => self.questions.dismiss_all_questions(),
-                Expiry::QueueTimedOut => self.questions.expire_queue(),
-            }
+            self.seminar.handle_expiry(expiry);
         }
+        let own_grant = self.floor.floor_status.grant();
         if self.is_presenter() {
-            self.questions.apply_local_submissions();
-            for slot in Slot::ALL {
-                if let Some(submissions) = self.get_submissions(slot) {
-                    self.questions.apply_submissions(&submissions);
+            self.seminar.questions.apply_local_submissions();
+            let grants = Slot::ALL.map(|slot| self.get_slot_grant(slot));
+            for grant in grants
+                .into_iter()
+                .flatten()
+                .filter(|&grant| Some(grant) != own_grant)
+            {
+                let announcement = find_announcement(&self.collectors, grant);
+                for item in announcement
+                    .iter()
+                    .flat_map(|state| state.items.iter().flatten())
+                {
+                    self.seminar.apply_submission(item);
                 }
             }
-            self.announcer
-                .set_items(now, [Item::Queue(self.questions.queue().clone())]);
-            self.queue_author = self.floor.floor_status.grant();
-        } else if let Some((grant, announcement)) = self.get_presenter_announcement() {
-            let queue = match announcement.get_item(ItemKind::Queue) {
-                Some(Item::Queue(queue)) => queue.clone(),
-                _ if announcement.summary.has_item[ItemKind::Queue as usize] => return,
-                _ => QuestionList::default(),
-            };
-            self.questions.set_queue(queue);
-            self.queue_author = Some(grant);
+            for item in self.seminar.update_as_presenter(&self.get_reports()) {
+                self.announcer.set_items(now, [item]);
+            }
+            self.seminar.queue_author = own_grant;
+        } else {
+            let grant = self.get_presenter_announcement().map(|(grant, _)| grant);
+            let announcement = grant.and_then(|grant| find_announcement(&self.collectors, grant));
+            self.seminar.follow_presenter(grant.zip(announcement));
         }
+        let directives = self.is_presenter().then_some(self.seminar.directives);
+        self.announcer
+            .update_summary(|summary| summary.directives = directives.unwrap_or_default());
     }
 
-    fn get_submissions(&self, slot: Slot) -> Option<QuestionList> {
-        match self
-            .get_announcement(self.get_slot_grant(slot)?)?
-            .get_item(ItemKind::Submissions)?
-        {
-            Item::Submissions(submissions) => Some(submissions.clone()),
-            _ => None,
+    fn update_speaker(&mut self, now: LocalTime) {
+        let grant = self.floor.floor_status.grant();
+        let grant = grant.filter(|_| self.is_floor_requested);
+        let summary = self.announcer.announcement().summary;
+        let directives = self.seminar.directives;
+        let context = SpeakerContext {
+            grant,
+            has_audio: summary.sources.contains(MediaKind::Audio),
+            has_live_screen: summary.sources.contains(MediaKind::Screen)
+                && !summary.stalled_sources.contains(MediaKind::Screen),
+            are_all_slots_held: Slot::ALL
+                .iter()
+                .all(|&slot| self.get_slot_grant(slot).is_some()),
+            request: grant.and_then(|grant| {
+                directives.requests[grant.slot.index()]
+                    .filter(|request| request.nonce == grant.nonce)
+            }),
+        };
+        self.speaker.update_countdown(now, context);
+        let is_accepted = grant.is_some() && self.seminar.get_floor_policy().is_called;
+        let report = SpeakerReport {
+            is_idle: self.speaker.is_idle(),
+            accepted_call_id: directives.called_id.filter(|_| is_accepted),
+            countdown: self.speaker.get_reported_countdown(),
+        };
+        self.announcer
+            .update_summary(|summary| summary.report = report);
+    }
+
+    fn get_reports(&self) -> Reports {
+        Slot::ALL.map(|slot| {
+            let grant = self.get_slot_grant(slot)?;
+            let report = self
+                .get_announcement(grant)
+                .map(|state| state.summary.report);
+            Some((grant, report.unwrap_or_default()))
+        })
+    }
+
+    fn get_question_submissions(&self) -> QuestionList {
+        let presenter = self.floor.presenter.as_ref();
+        if presenter.is_some_and(|holder| Some(holder.grant) != self.seminar.queue_author) {
+            self.seminar.questions.get_hand_over_submissions()
+        } else {
+            self.seminar.questions.get_submissions()
         }
     }
 
     fn build_view(&self) -> StateView {
         let (presenter, announcement) = self.get_presenter_announcement().unzip();
+        let seminar = &self.seminar;
         StateView {
             holders: Slot::ALL.map(|slot| self.build_holder_state(slot)),
             presenter,
@@ -351,8 +512,24 @@ impl SoftState {
             own_description: get_description(self.announcer.announcement()),
             pointer: announcement.and_then(|announcement| announcement.summary.pointer),
             focus: announcement.map(build_focus).unwrap_or_default(),
-            questions: self.questions.queue().questions.clone(),
-            own_questions: self.questions.own_questions().into(),
+            questions: match seminar.is_ended {
+                true => Arc::default(),
+                false => seminar.questions.queue().questions.clone(),
+            },
+            own_questions: seminar.questions.own_questions().into(),
+            replies: seminar.replies.replies.clone(),
+            chair: ChairView {
+                called_id: seminar.directives.called_id,
+                floor_policy: seminar.get_floor_policy(),
+                is_ended: seminar.is_ended,
+                speakers: seminar.chair.build_speaker_states(&self.get_reports()),
+                own_countdown: self.speaker.countdown(),
+                own_countdown_end_time: self.speaker.get_end_time(),
+                undo_question_count: seminar.undo_history.get_question_count(),
+            },
+            poll: seminar.polls.get_shown_poll().filter(|_| !seminar.is_ended),
+            own_answer: seminar.polls.get_own_answer().filter(|_| !seminar.is_ended),
+            poll_records: seminar.polls.records().to_vec(),
         }
     }
 
@@ -367,6 +544,16 @@ impl SoftState {
             description: get_description(announcement),
         })
     }
+}
+
+fn find_announcement(
+    collectors: &[Option<Collector>; SLOT_COUNT],
+    grant: GrantId,
+) -> Option<&Announcement> {
+    collectors[grant.slot.index()]
+        .as_ref()
+        .filter(|collector| collector.grant == grant)?
+        .announcement()
 }
 
 fn get_description(announcement: &Announcement) -> Arc<str> {

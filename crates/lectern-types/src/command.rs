@@ -50,6 +50,24 @@ pub enum CommandError {
     /// No listed question has the given ID.
     #[error("no question has this ID")]
     NoSuchQuestion,
+    /// The current poll has another ID, or there is none.
+    #[error("this poll is not the current one")]
+    NoSuchPoll,
+    /// The poll is past the phase that the command requires.
+    #[error("this poll is already closed")]
+    PollClosed,
+    /// This station's open countdown has another ID, or there is none.
+    #[error("no open countdown has this ID")]
+    NoSuchCountdown,
+    /// No dismissal can be undone.
+    #[error("there is no dismissal to undo")]
+    NothingToUndo,
+    /// The presenter has ended the seminar.
+    #[error("the seminar has ended")]
+    SeminarEnded,
+    /// A poll, an answer or a reply breaks the given rule.
+    #[error("{0}")]
+    InvalidValue(&'static str),
     /// A rectangle has a negative width or height.
     #[error("focus area {0} has a negative width or height")]
     InvertedRectangle(usize),

@@ -1,5 +1,6 @@
 //! Plain data types shared by every Lectern crate.
 
+mod chair;
 mod command;
 mod encoded_page;
 mod event;
@@ -9,11 +10,13 @@ pub mod limits;
 mod media;
 mod parse_error;
 mod picture_size;
+mod poll;
 mod screen;
 mod state;
 mod stats;
 mod time;
 
+pub use chair::*;
 pub use command::*;
 pub use encoded_page::EncodedPage;
 pub use event::*;
@@ -22,6 +25,7 @@ pub use id::*;
 pub use media::*;
 pub use parse_error::*;
 pub use picture_size::*;
+pub use poll::*;
 pub use screen::*;
 pub use state::*;
 pub use stats::*;

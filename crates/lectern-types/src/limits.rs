@@ -28,3 +28,17 @@ pub const MAX_LABEL_BYTES: usize = 256;
 pub const MAX_QUESTION_BYTES: usize = 500;
 /// Maximum length of the question queue.
 pub const MAX_QUESTION_COUNT: usize = 150;
+/// Maximum UTF-8 length of the presenter's reply to a question.
+pub const MAX_REPLY_BYTES: usize = 500;
+/// Maximum UTF-8 length of a poll's question.
+pub const MAX_POLL_QUESTION_BYTES: usize = 300;
+/// Maximum number of a poll's options.
+pub const MAX_POLL_OPTION_COUNT: usize = 8;
+/// Maximum UTF-8 length of a poll's option.
+pub const MAX_POLL_OPTION_BYTES: usize = 80;
+/// Maximum number of one station's votes for one option.
+pub const MAX_VOTE_COUNT: usize = 9999;
+/// Maximum number of stations whose answers one poll counts.
+pub const MAX_ANSWER_COUNT: usize = 1024;
+/// How long a console shows a request before its station complies.
+pub const COUNTDOWN_DURATION: Duration = Duration::from_secs(15);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::SLOT_COUNT;
-use crate::{GrantId, MediaSet, SceneId};
+use crate::{ChairView, GrantId, MediaSet, OwnAnswer, Poll, PollRecord, SceneId};
 
 /// The coordinate of the right or bottom edge of the screen. The left or top edge is 0.
 pub const MAX_COORDINATE: u16 = 4095;
@@ -61,6 +61,26 @@ pub struct Focus {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct QuestionId(pub u64);
 
+impl QuestionId {
+    /// The bits above this many count how often the question was restored.
+    const ORIGIN_BIT_COUNT: u32 = 48;
+
+    /// Returns the ID under which a dismissed question is restored. A dismissed ID stays dismissed.
+    pub fn get_restored_id(self) -> Self {
+        Self(self.0.wrapping_add(1 << Self::ORIGIN_BIT_COUNT))
+    }
+
+    /// Returns whether this ID results from restoring `earlier_id` once or more.
+    pub fn is_restored_from(self, earlier_id: Self) -> bool {
+        self.is_same_question(earlier_id) && self.0.wrapping_sub(earlier_id.0) as i64 > 0
+    }
+
+    /// Returns whether the IDs are equal, or one is the result of restoring the other.
+    pub fn is_same_question(self, other: Self) -> bool {
+        (self.0 ^ other.0).trailing_zeros() >= Self::ORIGIN_BIT_COUNT
+    }
+}
+
 /// A typed question or a raised hand.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Question {
@@ -69,6 +89,15 @@ pub struct Question {
     /// The display name of the asking station.
     pub asker: String,
     /// The question. Empty text is a raised hand.
+    pub text: String,
+}
+
+/// The presenter's typed reply to a question.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Reply {
+    /// The question, which has left the queue.
+    pub question: Question,
+    /// The reply.
     pub text: String,
 }
 
@@ -127,4 +156,14 @@ pub struct StateView {
     pub questions: Arc<[Question]>,
     /// The questions that this station asked, oldest first.
     pub own_questions: Arc<[OwnQuestion]>,
+    /// The presenter's newest replies, oldest first.
+    pub replies: Arc<[Reply]>,
+    /// The presenter's other decisions, and the countdowns.
+    pub chair: ChairView,
+    /// The current poll, unless it was removed.
+    pub poll: Option<Arc<Poll>>,
+    /// This station's answer to `poll`, also one from before a restart.
+    pub own_answer: Option<OwnAnswer>,
+    /// The polls during which this station presented, oldest first.
+    pub poll_records: Vec<Arc<PollRecord>>,
 }

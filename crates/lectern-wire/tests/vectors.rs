@@ -5,7 +5,7 @@ use std::time::Duration;
 use lectern_types::*;
 use lectern_wire::field::write_field;
 use lectern_wire::media::*;
-use lectern_wire::state::{ItemKind, ItemSymbol, StateBody, Summary};
+use lectern_wire::state::{Directives, ItemKind, ItemSymbol, SpeakerReport, StateBody, Summary};
 use lectern_wire::*;
 
 const SUMMARY: Summary = Summary {
@@ -22,6 +22,17 @@ const SUMMARY: Summary = Summary {
         position: Point { x: 1, y: 4095 },
         scene: SceneId(2),
     }),
+    directives: Directives {
+        is_slot_reserved: false,
+        is_ended: false,
+        called_id: None,
+        requests: [None; 4],
+    },
+    report: SpeakerReport {
+        is_idle: false,
+        accepted_call_id: None,
+        countdown: None,
+    },
 };
 
 /// Returns the bytes of the code block that follows the text "Test vector: `introduction`".

@@ -5,20 +5,30 @@ use std::sync::Arc;
 use bytes::BufMut;
 use lectern_types::limits::{
     MAX_DESCRIPTION_BYTES, MAX_FOCUS_AREA_COUNT, MAX_LABEL_BYTES, MAX_NAME_BYTES,
-    MAX_QUESTION_BYTES, MAX_QUESTION_COUNT, MAX_TITLE_BYTES,
+    MAX_QUESTION_BYTES, MAX_QUESTION_COUNT, MAX_REPLY_BYTES, MAX_TITLE_BYTES,
 };
-use lectern_types::{Question, QuestionId, Rectangle, SceneId};
+use lectern_types::{Poll, Question, QuestionId, Rectangle, Reply, SceneId};
 
+use super::list::{read_list, read_string, write_list, write_string};
+use super::poll::{
+    AnswerList, MAX_ANSWER_LIST_BYTES, PollSubmission, read_answer_list, read_poll,
+    read_poll_submission, write_answer_list, write_poll, write_poll_submission,
+};
 use super::{read_point, write_point};
 use crate::{ParseError, Reader};
 
 /// Maximum number of dismissed questions in a [`QuestionList`].
 pub const MAX_DISMISSED_COUNT: usize = MAX_QUESTION_COUNT;
-/// Length of the largest item, which is a full [`QuestionList`].
-pub const MAX_ITEM_BYTES: usize =
-    4 + MAX_QUESTION_COUNT * (12 + MAX_NAME_BYTES + MAX_QUESTION_BYTES) + MAX_DISMISSED_COUNT * 8;
+/// Maximum number of replies that a presenter announces.
+pub const MAX_REPLY_COUNT: usize = 20;
+/// Length of the largest item, which is a full [`AnswerList`].
+pub const MAX_ITEM_BYTES: usize = MAX_ANSWER_LIST_BYTES;
+const _: () = assert!(
+    4 + MAX_QUESTION_COUNT * (12 + MAX_NAME_BYTES + MAX_QUESTION_BYTES) + MAX_DISMISSED_COUNT * 8
+        <= MAX_ITEM_BYTES
+);
 
-/// The byte that ends the zero padding before each update of a [`QuestionList`].
+/// The byte that ends the zero padding before each update of a list.
 const UPDATE_MARKER: u8 = 1;
 
 /// Identifies one of a holder's items. See the [`Item`] variant of the same name.
@@ -31,17 +41,25 @@ pub enum ItemKind {
     Queue,
     Submissions,
     Title,
+    Poll,
+    Answers,
+    PollSubmission,
+    Replies,
 }
 
 impl ItemKind {
     /// Every kind, in discriminant order.
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 10] = [
         Self::Rectangles,
         Self::Labels,
         Self::Description,
         Self::Queue,
         Self::Submissions,
         Self::Title,
+        Self::Poll,
+        Self::Answers,
+        Self::PollSubmission,
+        Self::Replies,
     ];
 }
 
@@ -102,6 +120,14 @@ pub enum Item {
     Submissions(QuestionList),
     /// The title that a presenter without a description has inherited.
     Title(Arc<str>),
+    /// The presenter's newest poll.
+    Poll(Option<Arc<Poll>>),
+    /// The answers that the presenter has counted.
+    Answers(Option<AnswerList>),
+    /// What the holder asks the presenter to count.
+    PollSubmission(Option<PollSubmission>),
+    /// The presenter's newest replies, oldest first.
+    Replies(Arc<[Reply]>),
 }
 
 impl Item {
@@ -114,6 +140,10 @@ impl Item {
             Self::Queue(_) => ItemKind::Queue,
             Self::Submissions(_) => ItemKind::Submissions,
             Self::Title(_) => ItemKind::Title,
+            Self::Poll(_) => ItemKind::Poll,
+            Self::Answers(_) => ItemKind::Answers,
+            Self::PollSubmission(_) => ItemKind::PollSubmission,
+            Self::Replies(_) => ItemKind::Replies,
         }
     }
 
@@ -126,6 +156,10 @@ impl Item {
             Self::Queue(list) | Self::Submissions(list) => {
                 list.questions.is_empty() && list.dismissed_ids.is_empty()
             }
+            Self::Poll(poll) => poll.is_none(),
+            Self::Answers(list) => list.is_none(),
+            Self::PollSubmission(submission) => submission.is_none(),
+            Self::Replies(replies) => replies.is_empty(),
         }
     }
 
@@ -157,6 +191,19 @@ impl Item {
             }
             ItemKind::Queue => Self::Queue(read_question_list(&mut reader)?),
             ItemKind::Submissions => Self::Submissions(read_question_list(&mut reader)?),
+            ItemKind::Poll => Self::Poll(Some(read_poll(&mut reader)?)),
+            ItemKind::Answers => Self::Answers(Some(read_answer_list(&mut reader)?)),
+            ItemKind::PollSubmission => {
+                Self::PollSubmission(Some(read_poll_submission(&mut reader)?))
+            }
+            ItemKind::Replies => {
+                Self::Replies(read_list(&mut reader, MAX_REPLY_COUNT, |reader| {
+                    Ok(Reply {
+                        question: read_question(reader)?,
+                        text: read_string(reader, MAX_REPLY_BYTES)?,
+                    })
+                })?)
+            }
         };
         reader.finish()?;
         Ok(item)
@@ -167,6 +214,11 @@ impl Item {
         match kind {
             ItemKind::Queue => parse_updated_list(bytes).map(Self::Queue),
             ItemKind::Submissions => parse_updated_list(bytes).map(Self::Submissions),
+            ItemKind::Answers => parse_updated_value(bytes, read_answer_list, |list, update| {
+                list.merge_answers(update.answers());
+                Ok(())
+            })
+            .map(|list| Self::Answers(Some(list))),
             _ => Self::parse(kind, bytes),
         }
     }
@@ -187,37 +239,55 @@ impl Item {
             }),
             Self::Description(text) | Self::Title(text) => bytes.put_slice(text.as_bytes()),
             Self::Queue(list) | Self::Submissions(list) => write_question_list(&mut bytes, list),
+            Self::Poll(Some(poll)) => write_poll(&mut bytes, poll),
+            Self::Answers(Some(list)) => write_answer_list(&mut bytes, list),
+            Self::PollSubmission(Some(submission)) => write_poll_submission(&mut bytes, submission),
+            Self::Poll(None) | Self::Answers(None) | Self::PollSubmission(None) => {}
+            Self::Replies(replies) => write_list(&mut bytes, replies, |bytes, reply| {
+                write_question(bytes, &reply.question);
+                write_string(bytes, &reply.text);
+            }),
         }
         bytes
     }
 
     /// Returns the bytes that turn an encoding of this item into one of `newer` when they are
-    /// appended after any number of zeros. Only a change of a [`QuestionList`] can have them.
+    /// appended after any number of zeros. Only a [`QuestionList`] or an [`AnswerList`] can have them.
     pub fn encode_update(&self, newer: &Self) -> Option<Vec<u8>> {
-        let ((Self::Queue(list), Self::Queue(newer_list))
-        | (Self::Submissions(list), Self::Submissions(newer_list))) = (self, newer)
-        else {
-            return None;
-        };
         let mut bytes = vec![UPDATE_MARKER];
-        write_question_list(&mut bytes, &list.find_update(newer_list)?);
+        match (self, newer) {
+            (Self::Queue(list), Self::Queue(newer_list))
+            | (Self::Submissions(list), Self::Submissions(newer_list)) => {
+                write_question_list(&mut bytes, &list.find_update(newer_list)?)
+            }
+            (Self::Answers(Some(list)), Self::Answers(Some(newer_list))) => {
+                write_answer_list(&mut bytes, &list.find_update(newer_list)?)
+            }
+            _ => return None,
+        }
         Some(bytes)
     }
 }
 
+fn write_question(bytes: &mut Vec<u8>, question: &Question) {
+    bytes.put_u64(question.id.0);
+    write_string(bytes, &question.asker);
+    write_string(bytes, &question.text);
+}
+
 fn write_question_list(bytes: &mut Vec<u8>, list: &QuestionList) {
-    write_list(bytes, &list.questions, |bytes, question| {
-        bytes.put_u64(question.id.0);
-        write_string(bytes, &question.asker);
-        write_string(bytes, &question.text);
-    });
+    write_list(bytes, &list.questions, write_question);
     write_list(bytes, &list.dismissed_ids, |bytes, id| bytes.put_u64(id.0));
 }
 
-/// Parses a list and merges every update that follows it.
-fn parse_updated_list(bytes: &[u8]) -> Result<QuestionList, ParseError> {
+/// Parses a value with `read_value`, and passes every update that follows it to `merge_update`.
+fn parse_updated_value<T>(
+    bytes: &[u8],
+    read_value: impl Fn(&mut Reader<'_>) -> Result<T, ParseError>,
+    merge_update: impl Fn(&mut T, T) -> Result<(), ParseError>,
+) -> Result<T, ParseError> {
     let reader = &mut Reader::new(bytes);
-    let mut list = read_question_list(reader)?;
+    let mut value = read_value(reader)?;
     while !reader.is_empty() {
         let mut marker = 0;
         while marker == 0 {
@@ -226,22 +296,31 @@ fn parse_updated_list(bytes: &[u8]) -> Result<QuestionList, ParseError> {
         if marker != UPDATE_MARKER {
             return Err(ParseError::Invalid("update marker"));
         }
-        list = list.merge_update(&read_question_list(reader)?);
+        merge_update(&mut value, read_value(reader)?)?;
+    }
+    Ok(value)
+}
+
+fn parse_updated_list(bytes: &[u8]) -> Result<QuestionList, ParseError> {
+    parse_updated_value(bytes, read_question_list, |list, update| {
+        *list = list.merge_update(&update);
         if list.questions.len() > MAX_QUESTION_COUNT {
             return Err(ParseError::Invalid("question count"));
         }
-    }
-    Ok(list)
+        Ok(())
+    })
+}
+
+fn read_question(reader: &mut Reader<'_>) -> Result<Question, ParseError> {
+    Ok(Question {
+        id: QuestionId(reader.read_u64()?),
+        asker: read_string(reader, MAX_NAME_BYTES)?,
+        text: read_string(reader, MAX_QUESTION_BYTES)?,
+    })
 }
 
 fn read_question_list(reader: &mut Reader<'_>) -> Result<QuestionList, ParseError> {
-    let questions = read_list(reader, MAX_QUESTION_COUNT, |reader| {
-        Ok(Question {
-            id: QuestionId(reader.read_u64()?),
-            asker: read_string(reader, MAX_NAME_BYTES)?,
-            text: read_string(reader, MAX_QUESTION_BYTES)?,
-        })
-    })?;
+    let questions = read_list(reader, MAX_QUESTION_COUNT, read_question)?;
     let dismissed_ids = read_list(reader, MAX_DISMISSED_COUNT, |reader| {
         reader.read_u64().map(QuestionId)
     })?;
@@ -249,40 +328,4 @@ fn read_question_list(reader: &mut Reader<'_>) -> Result<QuestionList, ParseErro
         questions,
         dismissed_ids,
     })
-}
-
-fn read_length(reader: &mut Reader<'_>, limit: usize) -> Result<usize, ParseError> {
-    let length = usize::from(reader.read_u16()?);
-    if length <= limit {
-        Ok(length)
-    } else {
-        Err(ParseError::Invalid("list or text length"))
-    }
-}
-
-fn read_list<T>(
-    reader: &mut Reader<'_>,
-    max_count: usize,
-    read_element: impl Fn(&mut Reader<'_>) -> Result<T, ParseError>,
-) -> Result<Arc<[T]>, ParseError> {
-    (0..read_length(reader, max_count)?)
-        .map(|_| read_element(reader))
-        .collect()
-}
-
-fn read_string(reader: &mut Reader<'_>, max_bytes: usize) -> Result<String, ParseError> {
-    let length = read_length(reader, max_bytes)?;
-    reader.read_text(length).map(String::from)
-}
-
-fn write_list<T>(bytes: &mut Vec<u8>, elements: &[T], write_element: impl Fn(&mut Vec<u8>, &T)) {
-    bytes.put_u16(elements.len() as u16);
-    for element in elements {
-        write_element(bytes, element);
-    }
-}
-
-fn write_string(bytes: &mut Vec<u8>, text: &str) {
-    bytes.put_u16(text.len() as u16);
-    bytes.put_slice(text.as_bytes());
 }

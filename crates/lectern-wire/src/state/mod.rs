@@ -1,11 +1,18 @@
 //! Bodies of state packets: a summary, or one symbol of an erasure-coded item.
 
+mod chair;
 mod item;
+mod list;
+mod poll;
 
 use bytes::BufMut;
 use lectern_types::{MAX_COORDINATE, MediaSet, Point, Pointer, SceneId};
 
-pub use item::{Item, ItemKind, MAX_DISMISSED_COUNT, MAX_ITEM_BYTES, QuestionList};
+pub use chair::{Directives, SpeakerReport, SpeakerRequest};
+pub use item::{
+    Item, ItemKind, MAX_DISMISSED_COUNT, MAX_ITEM_BYTES, MAX_REPLY_COUNT, QuestionList,
+};
+pub use poll::{Answer, AnswerList, PollSubmission};
 
 use crate::field::{write_field, write_varint};
 use crate::{ParseError, Reader};
@@ -37,6 +44,10 @@ pub struct Summary {
     pub has_item: [bool; ItemKind::ALL.len()],
     /// The pointer, unless it is hidden.
     pub pointer: Option<Pointer>,
+    /// The holder's decisions as the presenter.
+    pub directives: Directives,
+    /// The holder's response to the presenter.
+    pub report: SpeakerReport,
 }
 
 /// One source or repair symbol of one version of an item.
@@ -112,6 +123,7 @@ fn write_summary(body: &mut Vec<u8>, summary: &Summary) {
             value.put_u16(pointer.scene.0);
         });
     }
+    chair::write_chair_fields(body, &summary.directives, &summary.report);
 }
 
 fn parse_summary(mut reader: Reader<'_>) -> Result<Summary, ParseError> {
@@ -123,7 +135,7 @@ fn parse_summary(mut reader: Reader<'_>) -> Result<Summary, ParseError> {
         is_presenter_requested: flags & PRESENTER_REQUEST_FLAG != 0,
         stalled_sources: MediaSet::from_bits(flags >> STALLED_SHIFT),
         has_item: std::array::from_fn(|index| item_bits >> index & 1 != 0),
-        pointer: None,
+        ..Default::default()
     };
     while let Some((field_type, mut value)) = reader.read_field()? {
         if field_type == POINTER_FIELD {
@@ -132,6 +144,12 @@ fn parse_summary(mut reader: Reader<'_>) -> Result<Summary, ParseError> {
                 scene: SceneId(value.read_u16()?),
             });
         }
+        chair::read_chair_field(
+            field_type,
+            &mut value,
+            &mut summary.directives,
+            &mut summary.report,
+        )?;
     }
     Ok(summary)
 }

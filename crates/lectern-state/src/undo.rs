@@ -1,0 +1,47 @@
+//! The presenter's dismissals, which it can take back.
+
+use std::collections::VecDeque;
+
+use lectern_types::limits::MAX_QUESTION_COUNT;
+use lectern_types::{CommandError, Question, QuestionId};
+
+use crate::questions::Questions;
+use crate::validation::check_limit;
+
+const MAX_UNDO_DEPTH: usize = 20;
+
+/// The questions of each dismissal with their queue indices, oldest dismissal first.
+#[derive(Debug, Default)]
+pub(crate) struct UndoHistory(VecDeque<Vec<(usize, Question)>>);
+
+impl UndoHistory {
+    /// Records that the questions of `queue` that `is_dismissed` selects are about to be dismissed.
+    pub(crate) fn record_dismissal(
+        &mut self,
+        queue: &[Question],
+        is_dismissed: impl Fn(QuestionId) -> bool,
+    ) {
+        let entries = queue.iter().cloned().enumerate();
+        let entries = Vec::from_iter(entries.filter(|(_, question)| is_dismissed(question.id)));
+        if !entries.is_empty() {
+            self.0.push_back(entries);
+            self.0.drain(..self.0.len().saturating_sub(MAX_UNDO_DEPTH));
+        }
+    }
+
+    /// Returns the number of questions that [`Self::undo_dismissal`] would restore.
+    pub(crate) fn get_question_count(&self) -> usize {
+        self.0.back().map_or(0, Vec::len)
+    }
+
+    pub(crate) fn undo_dismissal(&mut self, questions: &mut Questions) -> Result<(), CommandError> {
+        let question_count = questions.queue().questions.len() + self.get_question_count();
+        check_limit(
+            "the length of the queue",
+            question_count,
+            MAX_QUESTION_COUNT,
+        )?;
+        questions.restore_questions(self.0.pop_back().ok_or(CommandError::NothingToUndo)?);
+        Ok(())
+    }
+}
