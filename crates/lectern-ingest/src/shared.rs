@@ -83,17 +83,18 @@ impl Shared {
         !self.location.is_file() && self.sink.read_time() > deadline
     }
 
+    pub fn get_failure(&self) -> Option<String> {
+        let (time, message) = self.lock_status().failure.clone()?;
+        (self.sink.read_time() - time < REPORT_DURATION).then_some(message)
+    }
+
     pub fn get_problem(&self, kind: MediaKind) -> Option<String> {
         let (location, content) = (&self.location, get_content_name(kind));
-        let is_stalled = self.is_stalled(kind);
-        let status = self.lock_status();
-        match &status.failure {
-            Some((time, message)) if self.sink.read_time() - *time < REPORT_DURATION => {
-                Some(message.clone())
-            }
-            _ if status.missing_media.contains(kind) => Some(format!("{location} has no {content}")),
-            _ => is_stalled.then(|| format!("no {content} is arriving at {location}")),
+        if self.lock_status().missing_media.contains(kind) {
+            return Some(format!("{location} has no {content}"));
         }
+        let stall = || format!("no {content} is arriving from {location}");
+        self.get_failure().or_else(|| self.is_stalled(kind).then(stall))
     }
 }
 

@@ -61,6 +61,11 @@ impl Ingest {
         self.0.get_problem(kind)
     }
 
+    /// Describes a failure of the last few seconds.
+    pub fn get_failure(&self) -> Option<String> {
+        self.0.get_failure()
+    }
+
     /// Returns whether a live source has sent no frame of `kind` for a second.
     pub fn is_stalled(&self, kind: MediaKind) -> bool {
         self.0.is_stalled(kind)

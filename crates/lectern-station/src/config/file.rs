@@ -10,6 +10,7 @@ use clap::error::{ContextKind, ErrorKind};
 use clap::{ArgMatches, Args, Command, FromArgMatches, Parser};
 use lectern_types::describe_toml_error;
 use toml::{Spanned, Value};
+use lectern_ingest::Location;
 
 use super::{InputSpec, StationOptions};
 
@@ -140,10 +141,15 @@ fn apply_entry(options: &mut StationOptions, key: &str, value: Value) -> Result<
 
 /// Makes the relative paths in `options` relative to `directory`.
 fn resolve_paths(options: &mut StationOptions, directory: &Path) {
-    let slide_directory = match &mut options.screen_input {
-        Some(InputSpec::Directory(path)) => Some(path),
+    let inputs = [
+        &mut options.audio_input,
+        &mut options.video_input,
+        &mut options.screen_input,
+    ];
+    let input_paths = inputs.map(|input| match input {
+        Some(InputSpec::Directory(path) | InputSpec::Media(Location::File(path))) => Some(path),
         _ => None,
-    };
+    });
     let paths = [
         options.key_file.as_mut(),
         options.console_token_file.as_mut(),
@@ -152,9 +158,8 @@ fn resolve_paths(options: &mut StationOptions, directory: &Path) {
         options.classroom_private_key_file.as_mut(),
         options.record.as_mut(),
         options.trace_file.as_mut(),
-        slide_directory,
     ];
-    for path in paths.into_iter().flatten() {
+    for path in paths.into_iter().chain(input_paths).flatten() {
         *path = directory.join(&*path);
     }
 }

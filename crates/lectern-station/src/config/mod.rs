@@ -87,13 +87,13 @@ pub struct StationOptions {
     #[arg(long, value_name = "FILE", value_parser = create_path_parser(), help_heading = "Classroom")]
     pub classroom_private_key_file: Option<PathBuf>,
 
-    /// `rtp://IP:PORT` (Opus) or `generated`
+    /// `udp://IP:PORT` (MPEG-TS), `srt://IP:PORT`, `rtmp://IP:PORT/PATH`, `rtp://IP:PORT` (Opus), `alsa:DEVICE`, `pulse:SOURCE`, a media file or `generated`
     #[arg(long, value_name = "INPUT", value_parser = parse_stream_input, help_heading = "Media")]
     pub audio_input: Option<InputSpec>,
-    /// `rtp://IP:PORT` (H.264) or `generated`
+    /// A stream as for --audio-input (H.264 over RTP), `/dev/videoN`, `x11:DISPLAY`, a media file or `generated`
     #[arg(long, value_name = "INPUT", value_parser = parse_stream_input, help_heading = "Media")]
     pub video_input: Option<InputSpec>,
-    /// `rtp://IP:PORT` (H.264), `generated` or a directory of PNG or JPEG images
+    /// The same, or a directory of PNG or JPEG images; a media file plays once, with its sound
     #[arg(long, value_name = "INPUT", value_parser = parse_screen_input, help_heading = "Media")]
     pub screen_input: Option<InputSpec>,
     /// Slot s is output as RTP to PORT + 6s (audio), + 2 (video) and + 4 (screen)

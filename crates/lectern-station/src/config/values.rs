@@ -3,8 +3,9 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::builder::{PathBufValueParser, TypedValueParser};
+use lectern_ingest::Location;
 use lectern_rtp::OUTPUT_PORT_COUNT;
 use lectern_types::limits::{MAX_NAME_BYTES, SLOT_COUNT};
 
@@ -15,8 +16,10 @@ pub enum InputSpec {
     Rtp(SocketAddr),
     /// Synthetic media.
     Generated,
-    /// A directory of slide images.
+    /// A screen's path: a directory of slide images, or a file.
     Directory(PathBuf),
+    /// A stream, a capture device or a media file, which ffmpeg decodes.
+    Media(Location),
 }
 
 pub(super) fn parse_host_name(text: &str) -> Result<String> {
@@ -77,16 +80,18 @@ pub(super) fn parse_stream_input(text: &str) -> Result<InputSpec> {
     match text.strip_prefix("rtp://") {
         Some(address) => Ok(InputSpec::Rtp(parse_address(address)?)),
         None if text == "generated" => Ok(InputSpec::Generated),
-        None => bail!("expected rtp://IP:PORT or generated"),
+        None => Ok(InputSpec::Media(match Location::parse(text)? {
+            Some(location) => location,
+            None => Location::File(expand_home(text.into())?),
+        })),
     }
 }
 
 pub(super) fn parse_screen_input(text: &str) -> Result<InputSpec> {
-    if text == "generated" || text.contains("://") {
-        parse_stream_input(text)
-    } else {
-        Ok(InputSpec::Directory(expand_home(text.into())?))
-    }
+    Ok(match parse_stream_input(text)? {
+        InputSpec::Media(Location::File(path)) => InputSpec::Directory(path),
+        spec => spec,
+    })
 }
 
 pub(super) fn create_path_parser() -> impl TypedValueParser<Value = PathBuf> {

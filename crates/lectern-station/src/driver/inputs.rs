@@ -27,6 +27,8 @@ impl Driver {
                 SourceAction::Start(kind) | SourceAction::Stop(kind) => self.reset_producer(kind),
             }
         }
+        self.reconcile_ingests();
+        self.reconcile_mixer();
     }
 
     /// A capture or an RTP stream outlasts a grant. An encoder of a configured source does not.
@@ -36,7 +38,11 @@ impl Driver {
             self.request_keyframe(kind);
         } else if !matches!(input.origin, Origin::Rtp(_)) {
             self.inputs.replace_producer(kind);
-            self.start_encoder(kind);
+            self.reconcile_ingests();
+            match kind {
+                MediaKind::Audio => self.reconcile_mixer(),
+                _ => self.start_encoder(kind),
+            }
         }
     }
 
@@ -90,7 +96,7 @@ impl Driver {
             );
         }
         if let Some(frame) = capture.frame.clone()
-            && let Err(error) = self.submit_frame(kind, frame)
+            && let Err(error) = self.send_frame(kind, frame)
         {
             self.report_input_incident(kind, error);
         }
@@ -112,8 +118,17 @@ impl Driver {
         }
     }
 
-    /// Passes the next frame of the current producer to the protocol.
+    /// Takes the next frame of an RTP input or a capture.
     pub fn submit_frame(&mut self, kind: MediaKind, frame: InputFrame) -> Result<(), FrameError> {
+        match &self.inputs.by_kind[kind as usize].mixer {
+            Some(mixer) => mixer.encoded_voice.push_frame(frame),
+            None => self.send_frame(kind, frame)?,
+        }
+        Ok(())
+    }
+
+    /// Passes the next frame of the current producer to the protocol.
+    fn send_frame(&mut self, kind: MediaKind, frame: InputFrame) -> Result<(), FrameError> {
         let input = &mut self.inputs.by_kind[kind as usize];
         input.has_keyframe |= frame.reference_distance == 0;
         if !input.has_keyframe {

@@ -41,18 +41,19 @@ impl Driver {
     }
 
     fn announce_screen_stall(&mut self) {
-        let Some(input) = self.inputs.get_rtp_input(MediaKind::Screen) else {
-            return;
+        let (kind, now) = (MediaKind::Screen, self.clock.read_time());
+        let is_stalled = match self.inputs.get_rtp_input(kind) {
+            Some(input) => input.is_screen_stalled(now),
+            None => self.inputs.find_ingest(kind).is_some_and(|ingest| ingest.is_stalled(kind)),
         };
-        let now = self.clock.read_time();
-        let is_stalled = input.is_screen_stalled(now);
         if std::mem::replace(&mut self.inputs.is_stall_announced, is_stalled) != is_stalled {
             self.station
-                .set_source_stalled(now, MediaKind::Screen, is_stalled);
+                .set_source_stalled(now, kind, is_stalled);
         }
     }
 
     pub fn check_inputs(&mut self, now: LocalTime) {
+        self.check_ingests(now);
         for kind in MediaKind::ALL {
             if let Some(input) = self.inputs.get_rtp_input(kind) {
                 input.report_problems(now, &mut self.diagnosis);

@@ -2,25 +2,34 @@
 
 mod admission;
 mod encoder;
+mod ingest;
 mod lifecycle;
+mod live_camera;
 mod live_screen;
+mod mixer;
 mod rtp;
 mod screen;
+mod sound_track;
 mod thread_pool;
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use lectern_codec::{SlideDirectory, SlideDirectoryFactory, SourceFactory};
+use lectern_ingest::Ingest;
 use lectern_types::{LocalTime, MediaKind, MediaRates, MediaSet, ScreenContent, ScreenSettings};
 
 use encoder::SourceConfig;
 pub(crate) use encoder::{CaptureSink, EncoderContext, EncoderControl, EncoderThread, ProducerId};
+use ingest::{IngestInput, find_clip};
 pub use lifecycle::{SourceAction, SourceLifecycle};
 use live_screen::PushedScreen;
+pub(crate) use mixer::Mixer;
 use rtp::RtpInput;
 pub use screen::ScreenUpdate;
+pub(crate) use sound_track::SoundTrack;
 
+use crate::clock::Clock;
 use crate::net::DatagramReceiver;
 use crate::{Generator, InputSpec, StationOptions};
 
@@ -32,6 +41,8 @@ pub(crate) enum Origin {
     Rtp(Box<RtpInput>),
     /// Raw media, which this station encodes.
     Source(Arc<dyn SourceFactory>),
+    /// The same, from the element of [`Inputs::ingests`] that has this medium.
+    Ingest,
 }
 
 #[derive(Default)]
@@ -42,6 +53,10 @@ pub(crate) struct Input {
     pub is_captured: bool,
     /// The pictures of that capture, if it supplies them raw.
     pub pushed_screen: Option<PushedScreen>,
+    /// The sound of that capture, if it is a screen that has any.
+    pub sound: Option<SoundTrack>,
+    /// Adds the screen's sound to this medium, which is the audio.
+    pub mixer: Option<Mixer>,
     pub encoder: Option<EncoderThread>,
     /// Whether the current producer has supplied a keyframe, without which its frames are dropped.
     pub has_keyframe: bool,
@@ -50,6 +65,7 @@ pub(crate) struct Input {
 
 pub(crate) struct Inputs {
     pub by_kind: [Input; MediaKind::ALL.len()],
+    pub ingests: Vec<IngestInput>,
     pub lifecycle: SourceLifecycle,
     /// Whether the protocol announces that the screen encoder has stopped.
     pub is_stall_announced: bool,
@@ -59,9 +75,10 @@ pub(crate) struct Inputs {
 }
 
 impl Inputs {
-    pub fn open(options: &StationOptions, rates: MediaRates, generator: Generator) -> Result<Self> {
+    pub fn open(options: &StationOptions, rates: MediaRates, generator: Generator, clock: Clock) -> Result<Self> {
         let mut inputs = Self {
             by_kind: Default::default(),
+            ingests: Vec::new(),
             lifecycle: SourceLifecycle::default(),
             is_stall_announced: false,
             screen_settings: ScreenSettings::default(),
@@ -73,12 +90,19 @@ impl Inputs {
             &options.video_input,
             &options.screen_input,
         ];
+        let locate_error = |kind: MediaKind, error: anyhow::Error| {
+            let name = kind.as_str();
+            let error = error.context(format!("cannot open --{name}-input"));
+            options.locate_error(&[&format!("{name}_input")], error)
+        };
         for (kind, spec) in MediaKind::ALL.into_iter().zip(specs) {
             let origin = inputs.open_origin(kind, spec.as_ref());
-            let name = kind.as_str();
-            inputs.by_kind[kind as usize].origin = origin
-                .with_context(|| format!("cannot open --{name}-input"))
-                .map_err(|error| options.locate_error(&[&format!("{name}_input")], error))?;
+            inputs.by_kind[kind as usize].origin = origin.map_err(|error| locate_error(kind, error))?;
+        }
+        for input in &mut inputs.ingests {
+            let kind = input.media.iter().next().unwrap_or(MediaKind::Screen);
+            let result = input.set_on_air(false, clock);
+            result.map_err(|error| locate_error(kind, error.into()))?;
         }
         Ok(inputs)
     }
@@ -90,6 +114,15 @@ impl Inputs {
                 Origin::Rtp(Box::new(RtpInput::bind(kind, address, self.rates)?))
             }
             Some(InputSpec::Generated) => Origin::Source(self.generator.get_factory()?),
+            Some(InputSpec::Media(location)) => {
+                IngestInput::add_location(&mut self.ingests, location.clone(), kind)?;
+                Origin::Ingest
+            }
+            Some(InputSpec::Directory(path)) if let Some(clip) = find_clip(path) => {
+                self.screen_settings.screen = ScreenContent::Directory(path.clone());
+                IngestInput::add_location(&mut self.ingests, clip, kind)?;
+                Origin::Ingest
+            }
             Some(InputSpec::Directory(path)) => {
                 self.screen_settings.screen = ScreenContent::Directory(path.clone());
                 SlideDirectory::open(path, &self.screen_settings)?;
@@ -105,13 +138,33 @@ impl Inputs {
             !matches!(input.origin, Origin::Rtp(_)),
             "the screen comes from RTP (--screen-input)"
         );
+        let is_screen = |input: &IngestInput| input.media.contains(MediaKind::Screen);
+        if let Some(ingest) = self.ingests.iter().find(|input| is_screen(input)) {
+            ensure!(
+                ingest.location.is_file() && ingest.media.iter().count() == 1,
+                "the screen comes from {} (--screen-input)",
+                ingest.location
+            );
+        }
+        let mut clip = None;
+        let had_clip = matches!(input.origin, Origin::Ingest);
         input.origin = match &settings.screen {
             ScreenContent::Off => Origin::None,
+            ScreenContent::Directory(path) if let Some(location) = find_clip(path) => {
+                clip = Some(IngestInput::new(location, MediaKind::Screen));
+                Origin::Ingest
+            }
             ScreenContent::Directory(path) => {
                 Origin::Source(Arc::new(SlideDirectoryFactory(path.clone())))
             }
             _ => Origin::Source(self.generator.get_factory()?),
         };
+        if (had_clip || clip.is_some()) && !input.is_captured {
+            self.replace_producer(MediaKind::Screen);
+            self.lifecycle.reset_source(MediaKind::Screen);
+        }
+        self.ingests.retain(|input| !is_screen(input));
+        self.ingests.extend(clip);
         self.screen_settings = settings;
         let input = &self.by_kind[MediaKind::Screen as usize];
         if let (Some(encoder), Some(source)) = (&input.encoder, self.find_source(MediaKind::Screen))
@@ -125,10 +178,19 @@ impl Inputs {
     /// Returns the source of `kind` that an encoder thread must be running now, if any.
     pub fn find_source(&self, kind: MediaKind) -> Option<SourceConfig> {
         let input = &self.by_kind[kind as usize];
-        let factory = match &input.origin {
-            _ if input.is_captured => Arc::new(input.pushed_screen.clone()?),
-            Origin::Source(factory) if self.lifecycle.is_running(kind) => factory.clone(),
-            _ => return None,
+        let factory: Option<Arc<dyn SourceFactory>> = match &input.origin {
+            _ if input.is_captured => input.pushed_screen.clone().map(|screen| Arc::new(screen) as _),
+            _ if !self.lifecycle.is_running(kind) => None,
+            Origin::Source(factory) => Some(factory.clone()),
+            Origin::Ingest => self.find_ingest_input(kind)?.get_factory(kind),
+            _ => None,
+        };
+        let factory = match &input.mixer {
+            Some(mixer) => Arc::new(Mixer {
+                raw_voice: factory,
+                ..mixer.clone()
+            }),
+            None => factory?,
         };
         Some(SourceConfig {
             factory,
@@ -136,13 +198,47 @@ impl Inputs {
         })
     }
 
+    /// Returns the media that are on air from their configured origin.
+    pub fn get_origins_on_air(&self) -> MediaSet {
+        let is_on_air = |&kind: &MediaKind| {
+            self.lifecycle.is_running(kind) && !self.by_kind[kind as usize].is_captured
+        };
+        MediaKind::ALL.into_iter().filter(is_on_air).collect()
+    }
+
+    /// Returns the input of `kind` if ffmpeg decodes it and no capture replaces it.
+    fn find_ingest_input(&self, kind: MediaKind) -> Option<&IngestInput> {
+        let input = self.ingests.iter().find(|input| input.media.contains(kind));
+        input.filter(|_| !self.by_kind[kind as usize].is_captured)
+    }
+
+    pub fn find_ingest(&self, kind: MediaKind) -> Option<&Ingest> {
+        self.find_ingest_input(kind)?.get_ingest()
+    }
+
+    fn find_clip_input(&self) -> Option<&IngestInput> {
+        self.find_ingest_input(MediaKind::Screen)
+            .filter(|input| input.has_screen_sound())
+    }
+
+    /// Returns the sound of the clip or the capture that is on air as the screen.
+    pub fn find_screen_sound(&self) -> Option<SoundTrack> {
+        let sound = self.by_kind[MediaKind::Screen as usize].sound.clone();
+        sound
+            .or_else(|| self.find_clip_input()?.get_sound())
+            .filter(|_| self.lifecycle.is_running(MediaKind::Screen))
+    }
+
     /// Returns the media that have a working producer.
     pub fn get_available_media(&self) -> MediaSet {
+        let has_screen_sound = self.by_kind[MediaKind::Screen as usize].sound.is_some()
+            || self.find_clip_input().is_some();
         let is_available = |&kind: &MediaKind| match &self.by_kind[kind as usize].origin {
             _ if self.by_kind[kind as usize].is_captured => true,
+            _ if kind == MediaKind::Audio && has_screen_sound => true,
             Origin::None => false,
             Origin::Rtp(input) => !input.is_refused(),
-            Origin::Source(_) => true,
+            Origin::Source(_) | Origin::Ingest => true,
         };
         MediaKind::ALL.into_iter().filter(is_available).collect()
     }

@@ -2,13 +2,16 @@
 
 use anyhow::Result;
 use lectern_codec::SlideDirectory;
-use lectern_types::{ScreenContent, ScreenSettings};
+use lectern_ingest::check_location;
+use lectern_types::{MediaKind, ScreenContent, ScreenSettings};
+
+use super::find_clip;
 
 /// A change of the screen source. An omitted field keeps its value.
 #[derive(Clone, Debug, Default, serde::Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ScreenUpdate {
-    /// `slides`, `static`, `scroll`, `motion`, `noise`, `off`, or the path of a directory of images.
+    /// `slides`, `static`, `scroll`, `motion`, `noise`, `off`, or the path of a directory of images or a media file.
     pub screen: Option<String>,
     /// The size in pixels, such as `1920x1080`.
     pub size: Option<String>,
@@ -28,7 +31,10 @@ impl ScreenUpdate {
         settings.slide_s = self.slide_s.unwrap_or(settings.slide_s);
         settings.validate()?;
         if let ScreenContent::Directory(path) = &settings.screen {
-            SlideDirectory::open(path, &settings)?;
+            match find_clip(path) {
+                Some(clip) => check_location(&clip, MediaKind::Screen)?,
+                None => _ = SlideDirectory::open(path, &settings)?,
+            }
         }
         Ok(settings)
     }
