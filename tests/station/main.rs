@@ -16,4 +16,5 @@ mod operation;
 mod players;
 mod recording;
 mod rtp_streams;
+mod studio;
 mod viewers;

@@ -33,7 +33,8 @@ impl ChangeFilter {
     pub fn admit_picture(&mut self, now: LocalTime, picture: &Arc<Picture>) -> bool {
         let reference = self.reference.as_ref();
         let noise = reference.and_then(|reference| measure_noise(reference, picture));
-        let is_recent = |time: Option<LocalTime>, window| time.is_some_and(|time| now - time < window);
+        let is_recent =
+            |time: Option<LocalTime>, window| time.is_some_and(|time| now - time < window);
         let is_admitted = match noise {
             None => {
                 self.change_times.rotate_right(1);

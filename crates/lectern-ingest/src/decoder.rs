@@ -43,7 +43,7 @@ impl Decoder {
         let mut arguments = build_input_arguments(&shared.location, media);
         let mut header_senders: [_; MediaKind::ALL.len()] = Default::default();
         let mut write_ends = Vec::new();
-        for kind in MediaKind::ALL.into_iter().filter(|&kind| media.contains(kind)) {
+        for kind in media.iter() {
             let (pipe, write_end) = io::pipe()?;
             enlarge_pipe(&pipe);
             arguments.extend(build_output_arguments(kind, write_end.as_raw_fd()));
@@ -147,8 +147,8 @@ impl TrackReader {
         let shared = &self.shared;
         let now = shared.sink.read_time();
         // A live screen with nothing to keep in sync with is sent as it arrives.
-        let is_urgent = !shared.location.is_file()
-            && shared.media == MediaSet::from_iter([MediaKind::Screen]);
+        let is_urgent =
+            !shared.location.is_file() && shared.media == MediaSet::from_iter([MediaKind::Screen]);
         let time = match header.timestamp_micros.filter(|_| !is_urgent) {
             Some(timestamp) => {
                 lock_mutex(&self.timeline).schedule_frame(now, header.kind, timestamp)

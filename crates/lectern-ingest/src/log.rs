@@ -64,7 +64,10 @@ impl LogParser {
 
     fn record_error(&mut self, message: &str) {
         let is_named = |&kind: &MediaKind| message.contains(get_stream_specifier(kind));
-        self.missing_kind = MediaKind::ALL.into_iter().find(is_named).or(self.missing_kind);
+        self.missing_kind = MediaKind::ALL
+            .into_iter()
+            .find(is_named)
+            .or(self.missing_kind);
         let message = message.trim().trim_start_matches("file:/dev/stdin: ");
         self.last_error = Some(message.chars().take(MAX_ERROR_LENGTH).collect());
     }

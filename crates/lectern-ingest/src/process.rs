@@ -59,10 +59,13 @@ impl Process {
         };
         // SAFETY: `prepare_child` makes only async-signal-safe system calls and does not allocate.
         unsafe { command.pre_exec(prepare_child) };
-        command.spawn().map(Self).map_err(|error| match error.kind() {
-            io::ErrorKind::NotFound => IngestError::MissingFfmpeg,
-            _ => error.into(),
-        })
+        command
+            .spawn()
+            .map(Self)
+            .map_err(|error| match error.kind() {
+                io::ErrorKind::NotFound => IngestError::MissingFfmpeg,
+                _ => error.into(),
+            })
     }
 
     /// Returns the lines of the log until the process exits.
@@ -94,10 +97,12 @@ pub(crate) fn enlarge_pipe(pipe: &impl AsFd) {
 
 /// Opens a regular file. Opening a FIFO could block forever.
 pub(crate) fn open_file(path: &Path) -> Result<File, IngestError> {
-    let result = path.metadata().and_then(|metadata| match metadata.is_file() {
-        true => File::open(path),
-        false => Err(io::Error::other("it is not a regular file")),
-    });
+    let result = path
+        .metadata()
+        .and_then(|metadata| match metadata.is_file() {
+            true => File::open(path),
+            false => Err(io::Error::other("it is not a regular file")),
+        });
     result.map_err(|error| IngestError::UnreadableFile(path.into(), error))
 }
 
@@ -127,7 +132,9 @@ fn check_file(location: &Location, path: &Path, kind: MediaKind) -> Result<(), I
     )));
     let mut process = Process::spawn(&arguments, open_file(path)?.into(), Vec::new())?;
     let mut log = LogParser::default();
-    process.take_log().for_each(|line| _ = log.parse_line(&line));
+    process
+        .take_log()
+        .for_each(|line| _ = log.parse_line(&line));
     let status = process.0.wait()?;
     let cause = match (log.missing_kind, log.last_error) {
         _ if status.success() => return Ok(()),

@@ -94,7 +94,8 @@ impl Shared {
             return Some(format!("{location} has no {content}"));
         }
         let stall = || format!("no {content} is arriving from {location}");
-        self.get_failure().or_else(|| self.is_stalled(kind).then(stall))
+        self.get_failure()
+            .or_else(|| self.is_stalled(kind).then(stall))
     }
 }
 

@@ -93,7 +93,10 @@ impl FrameFlusher {
                 continuity_counter: 0,
             });
         }
-        let video = self.video.as_mut().filter(|video| video.packet_id == packet_id)?;
+        let video = self
+            .video
+            .as_mut()
+            .filter(|video| video.packet_id == packet_id)?;
         let counter = packet[3] & 0x0f;
         let is_continuous = counter == (video.continuity_counter + 1) & 0x0f;
         video.continuity_counter = counter;
@@ -105,7 +108,9 @@ impl FrameFlusher {
             // The lost packets may include the start of this picture.
             (video.open_picture, video.picture_count) = (None, 0);
         }
-        let picture = video.open_picture.take_if(|_| adaptation_field.is_some_and(has_padding))?;
+        let picture = video
+            .open_picture
+            .take_if(|_| adaptation_field.is_some_and(has_padding))?;
         (video.is_suitable && video.picture_count > MIN_PICTURE_COUNT)
             .then(|| video.build_delimiter_packet(picture))
     }
@@ -126,7 +131,10 @@ impl VideoStream {
 
     /// ffmpeg gives the next picture this packet's timestamp, so that has to be predicted.
     fn build_delimiter_packet(&self, picture: PictureStart) -> Vec<u8> {
-        let interval = self.intervals.into_iter().fold(MAX_INTERVAL_TICKS, u64::min);
+        let interval = self
+            .intervals
+            .into_iter()
+            .fold(MAX_INTERVAL_TICKS, u64::min);
         let timestamp = (picture.timestamp + interval) & TIMESTAMP_MASK;
         let length = 8 + picture.delimiter.len() as u8;
         let mut payload = vec![0, 0, 1, picture.stream_id, 0, length, 0x80, 0x80, 5];
@@ -139,7 +147,14 @@ impl VideoStream {
         let field_length = (PACKET_BYTES - 5 - payload.len()) as u8;
         // The discontinuity flag lets the packet repeat the counter, so that later packets keep theirs.
         let control = 0x30 | self.continuity_counter;
-        let mut packet = vec![SYNC_BYTE, 0x40 | id_high, id_low, control, field_length, 0x80];
+        let mut packet = vec![
+            SYNC_BYTE,
+            0x40 | id_high,
+            id_low,
+            control,
+            field_length,
+            0x80,
+        ];
         packet.resize(PACKET_BYTES - payload.len(), 0xff);
         packet.extend(payload);
         packet
@@ -148,7 +163,18 @@ impl VideoStream {
 
 /// Parses a video PES header that has only a presentation timestamp and precedes a delimiter.
 fn parse_picture_start(payload: &[u8]) -> Option<PictureStart> {
-    let &[0, 0, 1, stream_id @ 0xe0..=0xef, _, _, _, 0x80..=0xbf, length, ref rest @ ..] = payload
+    let &[
+        0,
+        0,
+        1,
+        stream_id @ 0xe0..=0xef,
+        _,
+        _,
+        _,
+        0x80..=0xbf,
+        length,
+        ref rest @ ..,
+    ] = payload
     else {
         return None;
     };

@@ -144,12 +144,20 @@ impl UdpRelay {
         }
     }
 
-    fn handle_successor(&mut self, now: LocalTime, address: SocketAddr, length: usize) -> Reception {
+    fn handle_successor(
+        &mut self,
+        now: LocalTime,
+        address: SocketAddr,
+        length: usize,
+    ) -> Reception {
         let (_, data) = self.successor.get_or_insert((address, Vec::new()));
         if data.len() < MAX_QUEUE_BYTES {
             data.extend(&self.buffer[..length]);
         }
-        if self.sender.is_some_and(|(_, time)| now - time < TAKEOVER_TIMEOUT) {
+        if self
+            .sender
+            .is_some_and(|(_, time)| now - time < TAKEOVER_TIMEOUT)
+        {
             return Reception::Nothing;
         }
         self.queue.clear();

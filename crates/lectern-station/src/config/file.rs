@@ -8,9 +8,9 @@ use std::path::Path;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::error::{ContextKind, ErrorKind};
 use clap::{ArgMatches, Args, Command, FromArgMatches, Parser};
+use lectern_ingest::Location;
 use lectern_types::describe_toml_error;
 use toml::{Spanned, Value};
-use lectern_ingest::Location;
 
 use super::{InputSpec, StationOptions};
 

@@ -14,8 +14,11 @@ impl Driver {
             let is_on_air = input.media.iter().any(|kind| media_on_air.contains(kind));
             if let Err(error) = input.set_on_air(is_on_air, self.clock) {
                 for problem in input.media.iter().map(ProblemKind::from_input) {
-                    self.diagnosis
-                        .report_incident(self.clock.read_time(), problem, error.to_string());
+                    self.diagnosis.report_incident(
+                        self.clock.read_time(),
+                        problem,
+                        error.to_string(),
+                    );
                 }
             }
         }

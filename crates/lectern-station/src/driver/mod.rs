@@ -2,6 +2,7 @@
 
 mod batching;
 mod health;
+mod ingest;
 mod inputs;
 mod pages;
 mod rtp;

@@ -44,11 +44,13 @@ impl Driver {
         let (kind, now) = (MediaKind::Screen, self.clock.read_time());
         let is_stalled = match self.inputs.get_rtp_input(kind) {
             Some(input) => input.is_screen_stalled(now),
-            None => self.inputs.find_ingest(kind).is_some_and(|ingest| ingest.is_stalled(kind)),
+            None => self
+                .inputs
+                .find_ingest(kind)
+                .is_some_and(|ingest| ingest.is_stalled(kind)),
         };
         if std::mem::replace(&mut self.inputs.is_stall_announced, is_stalled) != is_stalled {
-            self.station
-                .set_source_stalled(now, kind, is_stalled);
+            self.station.set_source_stalled(now, kind, is_stalled);
         }
     }
 

@@ -29,7 +29,7 @@ pub(crate) fn build_driver(
     );
     let now = clock.read_time();
     let media_rates = get_media_rates(config.media.slot_rate_kbps);
-    let inputs = Inputs::open(options, media_rates, extensions.generator)?;
+    let inputs = Inputs::open(options, media_rates, extensions.generator, clock)?;
     let link = Link::open(options, now)?;
     let diagnosis = Diagnosis::new(link.describe_downlink()?, link.downlink.get_buffer_bytes());
     let info = StationInfo {

@@ -1,5 +1,7 @@
 //! An input that ffmpeg decodes: a stream, a capture device or a media file.
 
+use std::fs::File;
+use std::io::Read;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -15,8 +17,15 @@ use crate::clock::Clock;
 
 /// Returns the location of `path` if it is a screen's clip, and not a directory or a PDF file.
 pub(crate) fn find_clip(path: &Path) -> Option<Location> {
-    let is_pdf = path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("pdf"));
-    (path.is_file() && !is_pdf).then(|| Location::File(path.into()))
+    let has_pdf_name = path
+        .extension()
+        .is_some_and(|extension| extension.eq_ignore_ascii_case("pdf"));
+    let has_pdf_signature = || {
+        let mut signature = [0; 4];
+        _ = File::open(path).and_then(|mut file| file.read_exact(&mut signature));
+        signature == *b"%PDF"
+    };
+    (path.is_file() && !has_pdf_name && !has_pdf_signature()).then(|| Location::File(path.into()))
 }
 
 /// The sources that one run of a location feeds.

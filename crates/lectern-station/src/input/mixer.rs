@@ -59,7 +59,10 @@ impl Mixer {
 impl SourceFactory for Mixer {
     fn open_source(&self, request: &SourceRequest) -> Result<MediaSource, CodecError> {
         let raw_voice = self.raw_voice.as_ref();
-        let raw_voice = match raw_voice.map(|voice| voice.open_source(request)).transpose()? {
+        let raw_voice = match raw_voice
+            .map(|voice| voice.open_source(request))
+            .transpose()?
+        {
             Some(MediaSource::Audio(source)) => Some(source),
             _ => None,
         };
@@ -95,7 +98,10 @@ impl MixedSound {
             let lateness = self.capture_time + AUDIO_FRAME_DURATION - frame.capture_time;
             self.voice_delay = lateness.clamp(self.voice_delay, VOICE_DELAY_RANGE[1]);
             let mut samples = [0.0; MAX_PACKET_SAMPLES];
-            if let Ok(count) = self.decoder.decode(&frame.data, samples.len(), &mut samples) {
+            if let Ok(count) = self
+                .decoder
+                .decode(&frame.data, samples.len(), &mut samples)
+            {
                 let time = frame.capture_time + self.voice_delay;
                 self.decoded_voice.push_samples(time, &samples[..count]);
             }

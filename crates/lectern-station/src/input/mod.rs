@@ -75,7 +75,12 @@ pub(crate) struct Inputs {
 }
 
 impl Inputs {
-    pub fn open(options: &StationOptions, rates: MediaRates, generator: Generator, clock: Clock) -> Result<Self> {
+    pub fn open(
+        options: &StationOptions,
+        rates: MediaRates,
+        generator: Generator,
+        clock: Clock,
+    ) -> Result<Self> {
         let mut inputs = Self {
             by_kind: Default::default(),
             ingests: Vec::new(),
@@ -97,7 +102,8 @@ impl Inputs {
         };
         for (kind, spec) in MediaKind::ALL.into_iter().zip(specs) {
             let origin = inputs.open_origin(kind, spec.as_ref());
-            inputs.by_kind[kind as usize].origin = origin.map_err(|error| locate_error(kind, error))?;
+            inputs.by_kind[kind as usize].origin =
+                origin.map_err(|error| locate_error(kind, error))?;
         }
         for input in &mut inputs.ingests {
             let kind = input.media.iter().next().unwrap_or(MediaKind::Screen);
@@ -179,7 +185,10 @@ impl Inputs {
     pub fn find_source(&self, kind: MediaKind) -> Option<SourceConfig> {
         let input = &self.by_kind[kind as usize];
         let factory: Option<Arc<dyn SourceFactory>> = match &input.origin {
-            _ if input.is_captured => input.pushed_screen.clone().map(|screen| Arc::new(screen) as _),
+            _ if input.is_captured => input
+                .pushed_screen
+                .clone()
+                .map(|screen| Arc::new(screen) as _),
             _ if !self.lifecycle.is_running(kind) => None,
             Origin::Source(factory) => Some(factory.clone()),
             Origin::Ingest => self.find_ingest_input(kind)?.get_factory(kind),

@@ -88,7 +88,8 @@ fn resample(samples: &[f32], length: usize) -> impl Iterator<Item = f32> {
     let step = last_index as f64 / length.saturating_sub(1).max(1) as f64;
     (0..length).map(move |index| {
         let position = index as f64 * step;
-        let [left, right] = [0, 1].map(|offset| samples[(position as usize + offset).min(last_index)]);
+        let [left, right] =
+            [0, 1].map(|offset| samples[(position as usize + offset).min(last_index)]);
         left + (right - left) * position.fract() as f32
     })
 }
@@ -128,6 +129,9 @@ mod tests {
         track.push_samples(LocalTime::from_micros(100_000), &[0.5; 48]);
         let mut output = vec![0.0; 9600];
         track.mix_into(LocalTime::from_micros(0), &mut output);
-        assert_eq!([47, 48, 4799, 4800].map(|index| output[index]), [0.25, 0.0, 0.0, 0.5]);
+        assert_eq!(
+            [47, 48, 4799, 4800].map(|index| output[index]),
+            [0.25, 0.0, 0.0, 0.5]
+        );
     }
 }

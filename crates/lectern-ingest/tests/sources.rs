@@ -1,0 +1,311 @@
+//! Real encoders and files, decoded by a real ffmpeg.
+
+use std::net::{SocketAddr, TcpListener, UdpSocket};
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use lectern_ingest::{Ingest, Location, Sink, check_location};
+use lectern_picture::{Picture, PictureSize};
+use lectern_types::{LocalTime, MediaKind, MediaSet};
+use tempfile::TempDir;
+
+/// A picture that is white, and a tone that sounds, from 0.6 to 0.8 s of each second.
+const FLASH: &str =
+    "-f lavfi -i color=black:s=320x240:r=25,negate=enable='between(mod(t,1),0.59,0.79)'";
+const BEEP: &str = "-f lavfi -i aevalsrc='0.5*sin(4000*t)*between(mod(t,1),0.6,0.8)':s=44100";
+const X264: &str = "-c:v libx264 -preset ultrafast -tune zerolatency -threads 1";
+const CAMERA: &[MediaKind] = &[MediaKind::Audio, MediaKind::Video];
+
+struct Recorder {
+    start: Instant,
+    pictures: Mutex<Vec<(LocalTime, Arc<Picture>)>>,
+    samples: Mutex<Vec<(LocalTime, f32)>>,
+}
+
+impl Sink for Recorder {
+    fn read_time(&self) -> LocalTime {
+        LocalTime::default() + self.start.elapsed()
+    }
+
+    fn push_picture(&self, _: MediaKind, time: LocalTime, picture: Arc<Picture>) {
+        assert!(time <= self.read_time());
+        self.pictures.lock().unwrap().push((time, picture));
+    }
+
+    fn push_samples(&self, time: LocalTime, samples: &[f32]) {
+        let times = (0..).map(|index| time + Duration::from_secs(index) / 48_000);
+        self.samples
+            .lock()
+            .unwrap()
+            .extend(times.zip(samples.iter().copied()));
+    }
+}
+
+impl Recorder {
+    fn wait_for_picture(&self, size: PictureSize) -> Arc<Picture> {
+        wait_until(&format!("a picture of {size} arrives"), || {
+            let picture = self.pictures.lock().unwrap().last()?.1.clone();
+            (picture.get_size() == size).then_some(picture)
+        })
+    }
+
+    fn get_peak_level(&self) -> f32 {
+        let samples = self.samples.lock().unwrap();
+        samples.iter().fold(0.0, |peak, sample| sample.1.max(peak))
+    }
+
+    /// Returns by how much the fourth flash or a later one follows its beep, in milliseconds.
+    fn measure_lip_sync(&self) -> i64 {
+        let flash_time = wait_until("four flashes arrive", || {
+            let pictures = self.pictures.lock().unwrap();
+            let is_white = |picture: &Picture| picture.get_planes()[0][0] > 128;
+            let pairs = pictures.windows(2);
+            let mut flashes = pairs.filter(|pair| !is_white(&pair[0].1) && is_white(&pair[1].1));
+            Some(flashes.nth(3)?[1].0)
+        });
+        let beep_time = wait_until("the beep arrives", || {
+            let earliest_time = flash_time - Duration::from_millis(500);
+            let samples = self.samples.lock().unwrap();
+            let is_beep = |sample: &&(LocalTime, f32)| sample.0 > earliest_time && sample.1 > 0.2;
+            Some(samples.iter().find(is_beep)?.0)
+        });
+        (flash_time.as_micros() - beep_time.as_micros()) / 1000
+    }
+}
+
+fn start_ingest(location: Location, kinds: &[MediaKind]) -> (Ingest, Arc<Recorder>) {
+    let recorder = Arc::new(Recorder {
+        start: Instant::now(),
+        pictures: Mutex::default(),
+        samples: Mutex::default(),
+    });
+    let media = MediaSet::from_iter(kinds.iter().copied());
+    (
+        Ingest::start(location, media, recorder.clone()).unwrap(),
+        recorder,
+    )
+}
+
+#[track_caller]
+fn wait_until<T>(description: &str, mut poll: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + Duration::from_secs(25);
+    loop {
+        if let Some(value) = poll() {
+            return value;
+        }
+        assert!(Instant::now() < deadline, "timeout: {description}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+fn wait_for_problem(ingest: &Ingest, kind: MediaKind, text: &str) {
+    wait_until(text, || ingest.get_problem(kind)?.find(text));
+}
+
+struct Encoder(Child);
+
+impl Encoder {
+    fn start(arguments: &str) -> Self {
+        let mut command = Command::new("ffmpeg");
+        command
+            .args(["-v", "error", "-y"])
+            .args(arguments.split_whitespace());
+        Self(command.stdin(Stdio::null()).spawn().unwrap())
+    }
+
+    /// Starts the encoder again until the listener has opened its port.
+    fn connect(arguments: &str, recorder: &Recorder) -> Self {
+        let (mut encoder, start_time) = (Self::start(arguments), recorder.read_time());
+        wait_until("the encoder connects", || {
+            if encoder.0.try_wait().unwrap().is_some() {
+                encoder = Self::start(arguments);
+            }
+            let time = recorder.samples.lock().unwrap().last()?.0;
+            (time > start_time + Duration::from_secs(1)).then_some(())
+        });
+        encoder
+    }
+}
+
+impl Drop for Encoder {
+    fn drop(&mut self) {
+        _ = self.0.kill();
+        _ = self.0.wait();
+    }
+}
+
+fn encode_file(path: &Path, arguments: &str) -> Location {
+    let mut encoder = Encoder::start(&format!("{arguments} file:{}", path.display()));
+    assert!(encoder.0.wait().unwrap().success());
+    Location::File(path.into())
+}
+
+fn find_udp_address() -> SocketAddr {
+    UdpSocket::bind("127.0.0.1:0")
+        .unwrap()
+        .local_addr()
+        .unwrap()
+}
+
+#[test]
+fn a_transport_stream_stays_in_sync_and_survives_a_restart_with_other_codecs() {
+    let address = find_udp_address();
+    let (ingest, recorder) = start_ingest(Location::Udp(address), CAMERA);
+    let start_encoder =
+        |options: &str| Encoder::start(&format!("-re {options} -f mpegts udp://{address}"));
+    let encoder = start_encoder(&format!("{FLASH} -re {BEEP} {X264} -g 250 -c:a aac -ac 2"));
+    let offset_ms = recorder.measure_lip_sync();
+    assert!(offset_ms.abs() < 45, "{offset_ms}");
+    assert_eq!(ingest.get_problem(MediaKind::Audio), None);
+
+    let second_encoder = start_encoder(&format!("{FLASH} -s 160x120"));
+    wait_for_problem(&ingest, MediaKind::Video, "a second encoder");
+    recorder.wait_for_picture(PictureSize::new(320, 240));
+    drop((encoder, second_encoder));
+    wait_for_problem(&ingest, MediaKind::Video, "no picture is arriving");
+
+    let _encoder = start_encoder(&format!(
+        "{FLASH} -s 720x576 -aspect 16:9 -c:v mpeg2video -g 600"
+    ));
+    recorder.wait_for_picture(PictureSize::new(1024, 576));
+    wait_for_problem(&ingest, MediaKind::Audio, "has no sound");
+}
+
+#[test]
+fn srt_and_rtmp_stay_in_sync_and_accept_the_next_encoder() {
+    let tcp_address = TcpListener::bind("127.0.0.1:0")
+        .unwrap()
+        .local_addr()
+        .unwrap();
+    let cases = [
+        ("mpegts", format!("srt://{}", find_udp_address())),
+        ("flv", format!("rtmp://{tcp_address}/live/key")),
+    ];
+    std::thread::scope(|scope| {
+        for (format, url) in cases {
+            scope.spawn(move || {
+                let location = Location::parse(&url).unwrap().unwrap();
+                let (_ingest, recorder) = start_ingest(location, CAMERA);
+                let connect_encoder = |size: &str| {
+                    let options =
+                        format!("-s {size} -c:v libx264 -preset superfast -threads 1 -c:a aac");
+                    let arguments = format!("-re {FLASH} -re {BEEP} {options} -f {format} {url}");
+                    Encoder::connect(&arguments, &recorder)
+                };
+                let encoder = connect_encoder("320x240");
+                let offset_ms = recorder.measure_lip_sync();
+                assert!(offset_ms.abs() < 45, "{url}: {offset_ms}");
+                drop(encoder);
+                let _encoder = connect_encoder("240x320");
+                recorder.wait_for_picture(PictureSize::new(240, 320));
+            });
+        }
+    });
+}
+
+#[test]
+fn a_file_with_any_name_loops_in_sync_and_changes_size() {
+    let directory = TempDir::new().unwrap();
+    let path = directory.path().join("-i:concat:a|b%d.mp4");
+    let location = encode_file(
+        &path,
+        &format!("{FLASH} {BEEP} -t 2 -c:a pcm_s16le -f matroska"),
+    );
+    check_location(&location, MediaKind::Audio).unwrap();
+    let (_ingest, recorder) = start_ingest(location, CAMERA);
+
+    let parts = ["320x240", "1080x1920"].map(|size| {
+        let path = directory.path().join("part.ts");
+        encode_file(
+            &path,
+            &format!("{FLASH} -t 0.6 -s {size} -vf setsar=1,scale={size},setsar=1 {X264}"),
+        );
+        std::fs::read(path).unwrap()
+    });
+    let path = directory.path().join("both.ts");
+    std::fs::write(&path, parts.concat()).unwrap();
+    let (_resized_ingest, resized) = start_ingest(Location::File(path), &[MediaKind::Video]);
+    resized.wait_for_picture(PictureSize::new(320, 240));
+    resized.wait_for_picture(PictureSize::new(406, 720));
+    assert!(recorder.measure_lip_sync().abs() < 10);
+}
+
+#[test]
+fn colors_are_kept_in_every_format() {
+    let directory = TempDir::new().unwrap();
+    let size = PictureSize::new(64, 48);
+    let expected = [200, 60, 40];
+    for options in [
+        "-pix_fmt rgb24 -c:v png",
+        "-pix_fmt yuvj422p -c:v mjpeg",
+        "-vf scale=out_color_matrix=bt709 -pix_fmt yuv420p -c:v ffv1",
+        "-vf scale=out_color_matrix=bt601 -colorspace smpte170m -pix_fmt yuv420p -c:v libx264",
+        "-vf scale=out_color_matrix=bt709:out_range=pc -color_range pc -pix_fmt yuv444p10 -c:v ffv1",
+        "-vf scale=out_color_matrix=bt2020 -colorspace bt2020nc -pix_fmt yuv420p10 -c:v ffv1",
+    ] {
+        let input = format!("-f lavfi -i color=0xc83c28:s={size}:d=0.2,format=rgb24");
+        let location = encode_file(
+            &directory.path().join("a.mkv"),
+            &format!("{input} {options}"),
+        );
+        let (_ingest, recorder) = start_ingest(location, &[MediaKind::Screen]);
+        let pixel = &recorder.wait_for_picture(size).to_rgb()[..3];
+        let mut errors = pixel
+            .iter()
+            .zip(expected)
+            .map(|(actual, expected)| actual.abs_diff(expected));
+        assert!(errors.all(|error| error <= 4), "{options}: {pixel:?}");
+    }
+}
+
+#[test]
+fn sound_keeps_its_level_in_every_layout() {
+    let directory = TempDir::new().unwrap();
+    for (channels, layout, expected) in [
+        ("T", "mono", 0.5),
+        ("T|T", "stereo", 0.5),
+        ("0|T", "stereo", 0.25),
+        ("0|0|T|0|0|0", "5.1", 0.5),
+        ("0|0|0|0|0|T", "5.1(side)", 0.175),
+    ] {
+        let channels = channels.replace('T', "0.5*sin(4000*t)");
+        let arguments = format!("-f lavfi -i aevalsrc={channels}:c={layout}:s=32000:d=0.5");
+        let location = encode_file(&directory.path().join("a.flac"), &arguments);
+        let (_ingest, recorder) = start_ingest(location, &[MediaKind::Audio]);
+        wait_until("sound arrives", || {
+            recorder.samples.lock().unwrap().get(9600).copied()
+        });
+        let level = recorder.get_peak_level();
+        assert!((level / expected - 1.0).abs() < 0.2, "{layout}: {level}");
+    }
+}
+
+#[test]
+fn unusable_locations_are_refused_with_their_cause() {
+    let directory = TempDir::new().unwrap();
+    let text_path = directory.path().join("notes.mp4");
+    std::fs::write(&text_path, "not media").unwrap();
+    let sound = encode_file(&directory.path().join("a.wav"), &format!("{BEEP} -t 0.1"));
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let busy_location = Location::Rtmp(listener.local_addr().unwrap(), String::new());
+    for (location, expected) in [
+        (Location::File(text_path), "Invalid data"),
+        (
+            Location::File(directory.path().into()),
+            "not a regular file",
+        ),
+        (sound, "it has no picture"),
+        (Location::Alsa("default".into()), "has no picture"),
+        (busy_location, "Address already in use"),
+    ] {
+        let message = check_location(&location, MediaKind::Video)
+            .unwrap_err()
+            .to_string();
+        assert!(message.contains(expected), "{message}");
+    }
+    let device = directory.path().join("video0").display().to_string();
+    let (ingest, _) = start_ingest(Location::Camera(device), &[MediaKind::Video]);
+    wait_for_problem(&ingest, MediaKind::Video, "No such file");
+}

@@ -1,0 +1,164 @@
+//! Inputs that ffmpeg decodes and the station encodes.
+
+use std::time::Duration;
+
+use lectern_codec::{PictureSize, VideoDecoder};
+use lectern_rtp::RtpFrame;
+use lectern_station::ProblemKind;
+use lectern_trace::scenario::Profile;
+use lectern_types::MediaKind;
+use nix::sys::signal::kill;
+use nix::unistd::Pid;
+use serde_json::json;
+
+use crate::media::{RtpProbe, read_time};
+use crate::network::{TIMEOUT, TestNetwork, TestStation, run_to_success};
+use crate::support::{Signal, spawn_process, wait_until};
+
+/// Returns the amplitude of each frequency in the newest 20 frames of `probe`, by its strongest frame.
+fn measure_tones<const COUNT: usize>(probe: &RtpProbe, frequencies: [f32; COUNT]) -> [f32; COUNT] {
+    let mut decoder = opus_rs::OpusDecoder::new(48_000, 1).unwrap();
+    let mut amplitudes = [0.0; COUNT];
+    for frame in probe.wait_for_frames(read_time(), 20) {
+        let mut samples = [0.0; 480];
+        decoder.decode(&frame.data, 480, &mut samples).unwrap();
+        for (amplitude, frequency) in amplitudes.iter_mut().zip(frequencies) {
+            let [sine, cosine] = [f32::sin, f32::cos].map(|wave| {
+                let step = frequency * std::f32::consts::TAU / 48_000.0;
+                let products = samples.iter().zip(0_u16..);
+                products
+                    .map(|(sample, index)| sample * wave(step * f32::from(index)))
+                    .sum::<f32>()
+            });
+            *amplitude = (sine.hypot(cosine) / 240.0).max(*amplitude);
+        }
+    }
+    amplitudes
+}
+
+fn wait_for_tones<const COUNT: usize>(probe: &RtpProbe, tones: [(f32, bool); COUNT]) {
+    wait_until(&format!("the tones are {tones:?}"), TIMEOUT, || {
+        let amplitudes = measure_tones(probe, tones.map(|tone| tone.0));
+        let are_audible = amplitudes.map(|amplitude| (0.08..0.2).contains(&amplitude));
+        (are_audible == tones.map(|tone| tone.1)).then_some(())
+    });
+}
+
+fn decode_size(frames: &[RtpFrame]) -> Option<PictureSize> {
+    let mut decoder = VideoDecoder::new().unwrap();
+    let pictures = frames
+        .iter()
+        .filter_map(|frame| decoder.decode(&frame.data).ok());
+    pictures.last().map(|picture| picture.get_size())
+}
+
+fn list_children(station: &TestStation) -> Vec<Pid> {
+    let tasks = std::fs::read_dir(format!("/proc/{}/task", station.process.id())).unwrap();
+    let lists = tasks
+        .flatten()
+        .flat_map(|task| std::fs::read_to_string(task.path().join("children")));
+    let ids = lists.collect::<String>();
+    ids.split_whitespace()
+        .map(|id| Pid::from_raw(id.parse().unwrap()))
+        .collect()
+}
+
+#[test]
+fn one_stream_feeds_two_inputs_and_its_decoder_is_restarted_and_never_orphaned() {
+    let mut network = TestNetwork::start(Profile::Clear, 2);
+    let url = format!("udp://{}", network.allocate_address());
+    let mut sender = network.start_station(0, &format!("--audio-input {url} --video-input {url}"));
+    let _receiver = network.start_receiver(1);
+    let slot = sender.acquire_floor().slot;
+    let [audio, video] =
+        [MediaKind::Audio, MediaKind::Video].map(|kind| network.start_probe(slot, kind));
+    assert!(
+        sender
+            .wait_for_problem(ProblemKind::VideoInput)
+            .contains("no picture is arriving")
+    );
+
+    let _encoder = spawn_process(&mut network.create_command(&format!(
+        "ffmpeg -v error -re -f lavfi -i testsrc2=s=320x240:r=60 -re -f lavfi -i sine=1000 \
+         -c:v mpeg2video -c:a mp2 -f mpegts {url}"
+    )));
+    for (signal, expected) in [
+        (Signal::SIGKILL, "SIGKILL"),
+        (Signal::SIGSTOP, "stopped decoding"),
+    ] {
+        wait_for_tones(&audio, [(1000.0, true)]);
+        let frames = video.wait_for_frames(read_time(), 31);
+        assert_eq!(decode_size(&frames), Some(PictureSize::new(320, 240)));
+        assert!(
+            frames[30]
+                .rtp_timestamp
+                .wrapping_sub(frames[0].rtp_timestamp)
+                > 80_000
+        );
+        let [child] = list_children(&sender)[..] else {
+            panic!("expected one child process");
+        };
+        kill(child, signal).unwrap();
+        sender.wait_for_log(expected);
+        wait_until("the decoder is replaced", TIMEOUT, || {
+            list_children(&sender).into_iter().find(|&id| id != child)
+        });
+    }
+    wait_until("the problem ends", TIMEOUT, || {
+        sender
+            .find_problem(ProblemKind::VideoInput)
+            .is_none()
+            .then_some(())
+    });
+
+    let status_path = format!("/proc/{}/status", list_children(&sender)[0]);
+    sender.process.send_signal(Signal::SIGKILL);
+    wait_until("the decoder ends", Duration::from_secs(2), || {
+        let status = std::fs::read_to_string(&status_path);
+        status.map_or(Some(0), |status| status.find("zombie"))
+    });
+}
+
+#[test]
+fn a_speaker_talks_over_a_clip() {
+    let mut network = TestNetwork::start(Profile::Clear, 2);
+    run_to_success(&mut network.create_command(
+        "ffmpeg -f lavfi -i testsrc2=s=480x360:r=25 -f lavfi -i sine=1000 -t 20 -preset ultrafast clip.mp4",
+    ));
+    let url = format!("rtp://{}", network.allocate_address());
+    let sender = network.start_station(0, &format!("--screen-input clip.mp4 --audio-input {url}"));
+    let _receiver = network.start_receiver(1);
+    assert_eq!(list_children(&sender), []);
+    let slot = sender.acquire_floor().slot;
+    let [audio, screen] =
+        [MediaKind::Audio, MediaKind::Screen].map(|kind| network.start_probe(slot, kind));
+    wait_for_tones(&audio, [(1000.0, true), (3000.0, false)]);
+
+    let _microphone = spawn_process(&mut network.create_command(&format!(
+        "ffmpeg -v error -re -f lavfi -i sine=3000:r=48000:samples_per_frame=480 -c:a libopus \
+         -frame_duration 10 -sdp_file voice.sdp -f rtp {url}"
+    )));
+    wait_for_tones(&audio, [(1000.0, true), (3000.0, true)]);
+    let frames = screen.wait_for_frames(read_time(), 50);
+    assert_eq!(decode_size(&frames), Some(PictureSize::new(480, 360)));
+
+    sender.send_command("PUT", "/api/screen", json!({"screen": "off"}));
+    wait_for_tones(&audio, [(1000.0, false), (3000.0, true)]);
+    assert_eq!(list_children(&sender), []);
+    sender.send_command("PUT", "/api/screen", json!({"screen": "./clip.mp4"}));
+    wait_for_tones(&audio, [(1000.0, true), (3000.0, true)]);
+}
+
+#[test]
+fn a_missing_ffmpeg_is_named() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let options = format!("--video-input udp://{}", network.allocate_address());
+    let (mut command, _) = network.create_station_command(0, &options);
+    let output = command.env("PATH", network.get_path("")).output().unwrap();
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert_eq!(output.status.code(), Some(2));
+    assert!(
+        message.contains("--video-input") && message.contains("apt install ffmpeg"),
+        "{message}"
+    );
+}
