@@ -4,6 +4,7 @@ mod camera;
 mod canvas;
 mod clip;
 mod deck;
+mod deck_path;
 mod descriptor;
 mod document;
 mod figure;
@@ -25,6 +26,7 @@ use rand_chacha::ChaCha8Rng;
 pub use camera::CameraScene;
 pub use clip::{ClipEntry, record_clip};
 pub use deck::{DeckKind, create_deck};
+pub use deck_path::{GENERATED_PAGE_COUNT, get_deck_content, resolve_deck_path};
 pub use descriptor::ContentDescriptor;
 pub use sources::*;
 

@@ -116,6 +116,11 @@ impl StationClient {
         self.submit_request("PUT", "/api/screen", json!(settings))
     }
 
+    /// Turns the deck to the page with `page_index`, counted from 0.
+    pub fn show_page(&self, page_index: usize) -> Result<()> {
+        self.submit_request("PUT", "/api/deck/page", json!({ "page": page_index + 1 }))
+    }
+
     fn submit_request(&self, method: &str, path: &str, body: Value) -> Result<()> {
         let response = self
             .http

@@ -1,10 +1,9 @@
 //! Media that the real encoders produce once per process, for every simulated sender to replay.
 
-use std::sync::{Arc, Mutex, OnceLock};
-use std::thread;
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::Result;
 use lectern_codec::Pipeline;
 use lectern_generator::{
     ClipEntry, create_audio_pipeline, create_screen_pipeline, create_video_pipeline,
@@ -14,12 +13,13 @@ use lectern_trace::scenario::{Scenario, ScreenContent, ScreenSettings, Step, Tim
 use lectern_types::{LocalTime, MediaKind, MediaRates, MediaSet};
 use rayon::prelude::*;
 
+use crate::cache::EncodingCache;
+
 /// Length of a clip of moving content: a whole scroll cycle and the keyframe after it.
 const CLIP_DURATION: Duration = Duration::from_secs(7);
 const SLIDES_PER_CLIP: f64 = 20.0;
 /// Slides differ widely in size, so senders with the default screen are spread over this many decks.
 const DECK_COUNT: u64 = 4;
-const MAX_ENCODER_THREAD_COUNT: usize = 4;
 
 /// Everything that determines a clip.
 #[derive(Clone, Debug, PartialEq)]
@@ -38,10 +38,7 @@ impl ClipKey {
         station_index: usize,
     ) -> Self {
         let mut screen = screen.clone();
-        if !matches!(
-            screen.screen,
-            ScreenContent::Slides | ScreenContent::Directory(_)
-        ) {
+        if screen.screen != ScreenContent::Slides {
             screen.slide_s = ScreenSettings::default().slide_s;
         }
         let seed = if screen == ScreenSettings::default() {
@@ -72,9 +69,6 @@ impl ClipKey {
         let slide_interval = screen.validate()?;
         let duration = match &screen.screen {
             ScreenContent::Slides => slide_interval.mul_f64(SLIDES_PER_CLIP),
-            ScreenContent::Directory(path) => {
-                slide_interval * (path.read_dir()?.count() as u32 + 1)
-            }
             _ => CLIP_DURATION,
         };
         Ok((
@@ -108,34 +102,8 @@ pub(crate) fn is_keyframe(entry: &ClipEntry) -> bool {
 
 /// Returns the clip of `key`, recording it if this process has not done so yet.
 pub(crate) fn load_clip(key: &ClipKey) -> Result<Arc<Clip>> {
-    type CacheEntry = Arc<OnceLock<Result<Arc<Clip>>>>;
-    static CACHE: Mutex<Vec<(ClipKey, CacheEntry)>> = Mutex::new(Vec::new());
-
-    let mut cache = CACHE.lock().expect("no code panics with the lock held");
-    let entry = match cache.iter().find(|(other, _)| other == key) {
-        Some((_, entry)) => entry.clone(),
-        None => {
-            let entry = CacheEntry::default();
-            cache.push((key.clone(), entry.clone()));
-            entry
-        }
-    };
-    drop(cache);
-    let result = entry.get_or_init(|| record_on_own_pool(key).map(Arc::new));
-    result
-        .as_ref()
-        .cloned()
-        .map_err(|error| anyhow!("cannot encode media: {error:#}"))
-}
-
-/// A Rayon worker that waits for the encoder's subtasks runs other jobs of its pool, and one that
-/// loads the same clip would deadlock. The caller therefore blocks while a separate pool records.
-fn record_on_own_pool(key: &ClipKey) -> Result<Clip> {
-    let pool = rayon::ThreadPoolBuilder::new()
-        .num_threads(rayon::current_num_threads().min(MAX_ENCODER_THREAD_COUNT))
-        .build()?;
-    thread::scope(|scope| scope.spawn(|| pool.install(|| record_clip(key))).join())
-        .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    static CACHE: EncodingCache<ClipKey, Clip> = EncodingCache::new();
+    CACHE.get_or_encode(key, || record_clip(key))
 }
 
 fn record_clip(key: &ClipKey) -> Result<Clip> {
@@ -178,6 +146,9 @@ pub(crate) fn preload_clips(scenario: &Scenario) -> Result<()> {
         for key in media
             .iter()
             .filter(|&kind| get_available_media(screen).contains(kind))
+            .filter(|&kind| {
+                kind != MediaKind::Screen || !matches!(screen.screen, ScreenContent::Directory(_))
+            })
             .map(|kind| ClipKey::new(kind, rates, screen, station_index))
         {
             if !keys.contains(&key) {

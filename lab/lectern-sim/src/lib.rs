@@ -3,7 +3,9 @@
 //! The simulator runs the station state machine and the channel model of real runs, and writes the
 //! same evidence. A scenario and its seed determine every byte of that evidence.
 
+mod cache;
 mod clip;
+mod deck;
 pub mod explore;
 mod log_output;
 mod player;

@@ -9,7 +9,7 @@ use lectern_types::{InputFrame, LocalTime, MediaKind};
 use crate::clip::{Clip, is_keyframe};
 
 /// Returns the modelled time from a capture until its encoded frame reaches the protocol.
-fn get_encoding_delay(kind: MediaKind) -> Duration {
+pub(crate) fn get_encoding_delay(kind: MediaKind) -> Duration {
     match kind {
         MediaKind::Audio => AUDIO_FRAME_DURATION + Duration::from_micros(300),
         MediaKind::Video => Duration::from_millis(10),

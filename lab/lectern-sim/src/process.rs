@@ -7,7 +7,9 @@ use lectern_bus::model::Broadcast;
 use lectern_media::get_media_rates;
 use lectern_proto::{Station, StationConfig};
 use lectern_station::{Clock, SourceAction, SourceLifecycle};
-use lectern_trace::scenario::{Refusal, ScreenSettings, StationSetup, build_removal_command};
+use lectern_trace::scenario::{
+    PageTarget, Refusal, ScreenContent, ScreenSettings, StationSetup, build_removal_command,
+};
 use lectern_trace::{HEARTBEAT_INTERVAL, LogSource, Micros, ProcessId, StationLogWriter};
 use lectern_types::limits::DEFAULT_RECEIVE_BUFFER_BYTES;
 use lectern_types::{
@@ -16,6 +18,7 @@ use lectern_types::{
 };
 
 use crate::clip::{ClipKey, get_available_media, load_clip};
+use crate::deck::{DeckOutput, DeckPlayer};
 use crate::log_output::LogOutput;
 use crate::player::{ClipPlayer, ReplayedCapture};
 
@@ -53,6 +56,8 @@ pub(crate) struct Process {
     rates: MediaRates,
     media_seed: u64,
     players: [Option<ClipPlayer>; MediaKind::ALL.len()],
+    /// Replaces the screen's player.
+    deck: Option<DeckPlayer>,
 }
 
 impl Process {
@@ -86,6 +91,7 @@ impl Process {
             screen: ScreenSettings::default(),
             media_seed: setup.media_seed,
             players: Default::default(),
+            deck: None,
         }
     }
 
@@ -144,11 +150,35 @@ impl Process {
     }
 
     pub fn set_screen(&mut self, screen: ScreenSettings) -> Result<()> {
+        self.station.set_deck(0);
+        self.deck = match &screen.screen {
+            ScreenContent::Directory(path) => Some(DeckPlayer::open(
+                path,
+                &screen,
+                self.rates,
+                &mut self.station,
+            )?),
+            _ => None,
+        };
         self.screen = screen;
         self.players[MediaKind::Screen as usize] = None;
         self.lifecycle.reset_source(MediaKind::Screen);
         self.reconcile_players()?;
         self.flush_output()
+    }
+
+    /// The inner result is whether another page is shown now.
+    pub fn turn_page(&mut self, target: PageTarget) -> Result<Result<bool, Refusal>> {
+        let now = self.get_local_time();
+        let Some(deck) = &mut self.deck else {
+            return Ok(Err(Refusal::NoDeck));
+        };
+        let answer = deck.cursor.turn_page(target);
+        if let Ok(Some(page_index)) = answer {
+            deck.show_page(now, page_index)?;
+            self.flush_output()?;
+        }
+        Ok(answer.map(|page_index| page_index.is_some()))
     }
 
     pub fn finish_log(self) -> Result<LogSource> {
@@ -234,9 +264,41 @@ impl Process {
         }
     }
 
+    fn run_deck(&mut self) -> Result<()> {
+        let (now, kind) = (self.get_local_time(), MediaKind::Screen);
+        while let Some(deck) = &mut self.deck
+            && let Some(output) = deck.poll_output(now, &mut self.station)?
+        {
+            match output {
+                DeckOutput::Change(time, content_id) => {
+                    let capture_time = self.clock.to_host_time(time);
+                    self.log
+                        .record_screen_change(self.time, capture_time, &content_id);
+                }
+                DeckOutput::Capture(capture) => self.handle_capture(kind, capture),
+                DeckOutput::Page(frames) => {
+                    for ((frame, assignment), psnr_db) in frames {
+                        let capture_time = self.clock.to_host_time(frame.capture_time);
+                        self.log.record_input(
+                            self.time,
+                            kind,
+                            capture_time,
+                            &frame,
+                            Some(assignment),
+                        );
+                        self.log
+                            .record_psnr(self.time, kind, frame.rtp_timestamp, psnr_db as f32);
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Sends the due packets, logs the due events and sets the next wake-up.
     fn flush_output(&mut self) -> Result<()> {
         let now = self.get_local_time();
+        self.run_deck()?;
         while let Some(transmit) = self.station.poll_transmit(now) {
             self.transmits.push((self.time, transmit));
         }
@@ -244,12 +306,17 @@ impl Process {
             self.log.record_event(self.time, &event);
             self.apply_event(now, event)?;
         }
+        self.run_deck()?;
+        let deck_time = self.deck.as_ref().and_then(DeckPlayer::poll_timeout);
         let capture_times = self
             .players
             .iter()
             .flatten()
             .filter_map(ClipPlayer::poll_timeout);
-        let timeout = capture_times.chain(self.station.poll_timeout()).min();
+        let timeout = capture_times
+            .chain(deck_time)
+            .chain(self.station.poll_timeout())
+            .min();
         // Adding 1 makes up for the truncation of both clock conversions.
         let wake_time = timeout.map(|timeout| self.clock.to_host_time(timeout) + 1);
         self.wake_time =
@@ -282,10 +349,15 @@ impl Process {
             Event::KeyframeRequired(kind) => {
                 if let Some(player) = &mut self.players[kind as usize] {
                     player.request_keyframe(now);
+                } else if let (MediaKind::Screen, Some(deck)) = (kind, &mut self.deck) {
+                    deck.request_keyframe(now);
                 }
             }
             Event::MediaRatesChanged(rates) => {
                 self.rates = rates;
+                if let Some(deck) = &mut self.deck {
+                    deck.set_rates(now, rates, &mut self.station)?;
+                }
                 for kind in [MediaKind::Video, MediaKind::Screen] {
                     let key = self.get_clip_key(kind);
                     if let Some(player) = &mut self.players[kind as usize] {
@@ -306,11 +378,16 @@ impl Process {
         let (now, media) = (self.get_local_time(), get_available_media(&self.screen));
         let grant = self.grant.map(|(grant, _)| grant);
         while let Some(action) = self.lifecycle.poll_action(media, grant) {
-            match action {
-                SourceAction::Announce(media) => self
+            let deck = self.deck.as_mut();
+            match (action, deck) {
+                (SourceAction::Start(MediaKind::Screen), Some(deck)) => {
+                    deck.start_source(now, self.rates)?
+                }
+                (SourceAction::Stop(MediaKind::Screen), Some(deck)) => deck.stop_source(),
+                (SourceAction::Announce(media), _) => self
                     .station
                     .handle_command(now, Command::RequestFloor(media))?,
-                SourceAction::Start(kind) => {
+                (SourceAction::Start(kind), _) => {
                     let key = self.get_clip_key(kind);
                     self.players[kind as usize] = Some(ClipPlayer::new(
                         kind,
@@ -319,7 +396,7 @@ impl Process {
                         self.media_seed,
                     ));
                 }
-                SourceAction::Stop(kind) => self.players[kind as usize] = None,
+                (SourceAction::Stop(kind), _) => self.players[kind as usize] = None,
             }
         }
         Ok(())

@@ -221,6 +221,18 @@ impl<'a> Simulation<'a> {
                 self.log_event(RunnerEvent::from_screen_settings(station, &settings));
                 self.get_process(index)?.set_screen(settings)?;
             }
+            Step::TurnPage(target) => match self.get_process(index)?.turn_page(target)? {
+                // The conversion to the station's clock and back can lose 1 µs.
+                Ok(true) => self.runner_log.append(&RunnerRecord {
+                    time: time - 1,
+                    event: RunnerEvent::PageTurn {
+                        station,
+                        latency: 1,
+                    },
+                }),
+                Ok(false) => {}
+                Err(refusal) => return Ok(Some(refusal.to_string())),
+            },
             Step::HandOverPresenter(target) => {
                 return match self.processes[target]
                     .as_ref()

@@ -126,6 +126,13 @@ pub enum RunnerEvent {
     },
     /// The run is about to end before its scenario does.
     Interruption,
+    /// The command that turns a deck to another page was about to be submitted. The station accepted it.
+    PageTurn {
+        /// The station.
+        station: StationIndex,
+        /// The time until the response arrived.
+        latency: Micros,
+    },
 }
 
 /// A scripted change to one station's link.

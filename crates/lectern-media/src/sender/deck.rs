@@ -96,9 +96,8 @@ impl MediaSender {
 
     /// Returns the object for this packet, and the video repair that may be combined with it.
     fn select_object(&mut self, now: LocalTime) -> Option<(ObjectSelection, Option<RepairWindow>)> {
-        if self.thin_scheduler.is_some() {
-            self.pages.packet_credit -= 1.0;
-            (self.pages.packet_credit > -1.0).then_some(())?;
+        if let Some(scheduler) = &mut self.thin_scheduler {
+            scheduler.take_packet_credit()?;
             return Some((self.pages.select_thinned(now)?, None));
         }
         let can_video_wait = self.scheduler.can_video_wait(now, &self.streams);

@@ -300,8 +300,10 @@ impl MediaSender {
         let scheduler = self.thin_scheduler.as_mut()?;
         if is_due {
             self.audio.start_burst(now);
-            scheduler.start_burst(now, &mut self.streams[SCREEN]);
-            self.pages.packet_credit = 0.09 * self.pages.start_thinned_burst(now).unwrap_or(0.0);
+            match self.pages.start_thinned_burst(now) {
+                Some(packet_rate) => scheduler.start_page_burst(now, packet_rate),
+                None => scheduler.start_burst(now, &mut self.streams[SCREEN]),
+            }
         }
         Some(scheduler.burst_time)
     }

@@ -6,11 +6,10 @@ use lectern_types::{LocalTime, PagePosition};
 use lectern_wire::media::{ObjectId, SYMBOL_BYTES};
 
 use super::scheduler::{FADE_DURATION, MAX_LEAD_PACKET_COUNT};
+use super::thinning::{JOIN_DURATION, TRANSFER_DURATION};
 use crate::deck::Deck;
 use crate::object::Carousel;
 
-const TRANSFER_DURATION: Duration = Duration::from_millis(500);
-const JOIN_DURATION: Duration = Duration::from_millis(1000);
 /// The interval between the copies of a new turn, which is the wait after the end of a fade.
 const TURN_INTERVAL: Duration = Duration::from_millis(4);
 /// Time after a turn for which [`TURN_INTERVAL`] applies. Later intervals grow with the turn's age.
@@ -75,7 +74,6 @@ pub(super) struct PageScheduler {
     carousel_credit: f64,
     repair_credit: f64,
     thinned_count: usize,
-    pub packet_credit: f64,
 }
 
 impl PageScheduler {
@@ -90,7 +88,6 @@ impl PageScheduler {
             carousel_credit: 0.0,
             repair_credit: 0.0,
             thinned_count: 0,
-            packet_credit: 0.0,
         }
     }
 

@@ -11,7 +11,7 @@ use super::repair::RepairWindow;
 use super::scheduler::Selection;
 use super::stream::StreamQueue;
 use super::{SCREEN, Streams};
-use crate::link::DESIGN_LOSS_RATE;
+use crate::link::count_transfer_packets;
 
 /// The longest time between two bursts.
 pub(super) const MAX_BURST_INTERVAL: Duration = Duration::from_millis(100);
@@ -23,19 +23,11 @@ const BURST_ADVANCES_MS: [u64; 7] = [0, 9, 3, 14, 5, 0, 11];
 /// The largest share of the slot that the screen takes.
 const MAX_SCREEN_SHARE: f64 = 0.4;
 /// The time in which a new picture is sent. A receiver may lose one of three within the 2 s limit.
-const TRANSFER_DURATION: Duration = Duration::from_millis(500);
+pub(super) const TRANSFER_DURATION: Duration = Duration::from_millis(500);
 /// The time in which repair delivers a whole picture to a station that joins.
-const JOIN_DURATION: Duration = Duration::from_millis(1150);
-/// Repair beyond a transfer's mean loss, in standard deviations.
-const DEVIATION_COUNT: f64 = 3.0;
+pub(super) const JOIN_DURATION: Duration = Duration::from_millis(1150);
 /// Time before the end of a transfer at which the next one's keyframe is requested.
 const KEYFRAME_LEAD_TIME: Duration = Duration::from_millis(150);
-
-/// Returns the packets that deliver `symbol_count` symbols through random loss.
-fn count_transfer_packets(symbol_count: usize) -> usize {
-    let loss_count = symbol_count as f64 * DESIGN_LOSS_RATE;
-    symbol_count + (loss_count + DEVIATION_COUNT * loss_count.sqrt()).ceil() as usize
-}
 
 /// The schedule of a thinned stream.
 #[derive(Debug)]
@@ -80,9 +72,7 @@ impl ThinScheduler {
 
     /// Starts a burst and sets the number of its screen packets.
     pub fn start_burst(&mut self, now: LocalTime, screen: &mut StreamQueue) {
-        let interval = (now - self.burst_time).min(MAX_BURST_INTERVAL);
-        self.burst_time = now;
-        self.burst_count += 1;
+        let interval = self.advance_burst_time(now);
         let Some(position) = self.update_target(screen) else {
             self.packet_credit = 0.0;
             return;
@@ -96,7 +86,7 @@ impl ThinScheduler {
             rate = rate.max(self.transfer_packet_rate);
         }
         rate = rate.min(self.max_packet_rate);
-        self.packet_credit = self.packet_credit.fract() + rate * interval.as_secs_f64();
+        self.set_packet_credit(rate, interval);
         let lead_count = self.packet_credit + rate * KEYFRAME_LEAD_TIME.as_secs_f64();
         let newest = screen.frames.len() - 1;
         if self.transfer_packet_count as f64 <= lead_count
@@ -108,12 +98,30 @@ impl ThinScheduler {
         }
     }
 
+    /// Starts a burst for a page of a deck, which needs `packet_rate` packets per second.
+    pub fn start_page_burst(&mut self, now: LocalTime, packet_rate: f64) {
+        let interval = self.advance_burst_time(now);
+        self.set_packet_credit(packet_rate.min(self.max_packet_rate), interval);
+    }
+
+    /// Takes one of the current burst's screen packets, if any is left.
+    pub fn take_packet_credit(&mut self) -> Option<()> {
+        (self.packet_credit >= 1.0).then(|| self.packet_credit -= 1.0)
+    }
+
+    /// Returns the time that the burst at `now` must make up for.
+    fn advance_burst_time(&mut self, now: LocalTime) -> Duration {
+        self.burst_count += 1;
+        (now - std::mem::replace(&mut self.burst_time, now)).min(MAX_BURST_INTERVAL)
+    }
+
+    fn set_packet_credit(&mut self, packet_rate: f64, interval: Duration) {
+        self.packet_credit = self.packet_credit.fract() + packet_rate * interval.as_secs_f64();
+    }
+
     /// Returns the next screen packet of the current burst.
     pub fn select_packet(&mut self, streams: &mut Streams) -> Option<Selection> {
-        if self.packet_credit < 1.0 {
-            return None;
-        }
-        self.packet_credit -= 1.0;
+        self.take_packet_credit()?;
         let stream = SCREEN;
         let target = self.update_target(&mut streams[stream])?;
         self.transfer_packet_count = self.transfer_packet_count.saturating_sub(1);

@@ -60,7 +60,10 @@ impl Truth {
         {
             Some(log) if process.is_sender() => {
                 let grants = asker_grants.get(&index).cloned().unwrap_or_default();
-                Sender::read(log, run.origin, grants).map_err(CheckError::in_log(process.id))
+                let mut sender = Sender::read(log, run.origin, grants)
+                    .map_err(CheckError::in_log(process.id))?;
+                sender.add_page_turns(&process.page_turns);
+                Ok::<_, CheckError>(sender)
             }
             _ => Ok(Sender::default()),
         };

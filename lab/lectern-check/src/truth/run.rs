@@ -52,6 +52,8 @@ pub struct Process {
     pub pauses: TimeSet,
     pub commands: Vec<TimedCommand>,
     pub screen_settings: Timeline<ScreenSettings>,
+    /// The time from each command that turned a page until its response.
+    pub page_turns: Vec<Span>,
     pub usage: Vec<Usage>,
     pub unexpected_exit: Option<String>,
 }
@@ -189,6 +191,10 @@ impl Run {
                     .screen_settings
                     .set_value(time, settings);
             }
+            RunnerEvent::PageTurn { station, latency } => {
+                let turns = &mut self.get_current_process(station)?.page_turns;
+                turns.push(time..time + latency);
+            }
             RunnerEvent::Usage {
                 station,
                 cpu_time,
@@ -246,6 +252,7 @@ impl Process {
             pauses: TimeSet::default(),
             commands: Vec::new(),
             screen_settings: Timeline::default(),
+            page_turns: Vec::new(),
             usage: Vec::new(),
             unexpected_exit: None,
         }

@@ -8,6 +8,7 @@ use lectern_trace::{
 use lectern_types::{FloorStatus, FloorView, GrantId, MediaKind, PresenterStatus, QuestionId};
 
 use super::Frame;
+use crate::time_set::Span;
 use crate::timeline::Timeline;
 
 /// The number of newest frames of a grant among which a PSNR record finds its frame.
@@ -59,6 +60,20 @@ impl Sender {
             .iter_mut()
             .for_each(|times| times.sort());
         Ok(sender)
+    }
+
+    /// Makes each turn a screen change at the time of its command, whatever the process logged.
+    /// It replaces the change that the process logged while it handled the command.
+    pub fn add_page_turns(&mut self, turns: &[Span]) {
+        for turn in turns {
+            let index = self
+                .screen_changes
+                .partition_point(|&time| time < turn.start);
+            match self.screen_changes.get_mut(index) {
+                Some(time) if *time <= turn.end => *time = turn.start,
+                _ => self.screen_changes.insert(index, turn.start),
+            }
+        }
     }
 
     fn apply_event(&mut self, time: Micros, event: StationEvent, origin: Micros) {

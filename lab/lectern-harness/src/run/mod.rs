@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use lectern_bus::{Bus, BusConfig, Delivery, Hub, HubConfig, RelayConfig};
-use lectern_codec::{ScreenContent, ScreenSettings, SlideDirectory};
+use lectern_codec::ScreenContent;
 use lectern_trace::scenario::Scenario;
 use lectern_trace::{BUS_LOG_FILE_NAME, KEY_FILE_NAME, read_observer_clock};
 
@@ -98,11 +98,11 @@ pub fn run_share(config: &RunConfig, share: Option<&HostShare>) -> Result<()> {
         .and(observers.finish().context("an observer failed"))
 }
 
-/// Fails on an unusable image directory, in place of which a station would show generated slides.
+/// Fails on an unusable deck, in place of which a station would show generated slides.
 fn validate_events(scenario: &Scenario) -> Result<()> {
     for event in &scenario.events {
         if let Some(ScreenContent::Directory(path)) = event.action.screen() {
-            SlideDirectory::open(path, &ScreenSettings::default())
+            worker::open_deck(path)
                 .with_context(|| format!("invalid `screen` at {:?}", event.time))?;
         }
     }

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::path::PathBuf;
 
 use anyhow::{Result, anyhow};
-use lectern_trace::scenario::StationSetup;
+use lectern_trace::scenario::{DeckCursor, StationSetup};
 use lectern_trace::{Micros, ProcessId, RunnerEvent, get_station_log_path};
 
 use super::context::RunContext;
@@ -13,6 +13,7 @@ use crate::{ChildProcess, StationClient};
 
 pub struct StationProcess {
     pub child: ChildProcess,
+    pub deck_cursor: DeckCursor,
     id: ProcessId,
     client: StationClient,
     is_ready: bool,
@@ -49,6 +50,7 @@ impl StationProcess {
         });
         Ok(Self {
             child: context.process_group.spawn_process(&mut command)?,
+            deck_cursor: DeckCursor::default(),
             id,
             client: StationClient::new(ports.console),
             is_ready: false,

@@ -1,12 +1,18 @@
 //! One thread per station executes that station's steps in order, so a slow station delays no other.
 
 use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::thread::{self, Scope};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use lectern_trace::scenario::{Refusal, StationSetup, Step, TimedStep, build_removal_command};
+use lectern_deck::Document;
+use lectern_generator::resolve_deck_path;
+use lectern_trace::scenario::{
+    DeckCursor, PageTarget, Refusal, ScreenContent, ScreenSettings, StationSetup, Step, TimedStep,
+    build_removal_command,
+};
 use lectern_trace::{ProcessId, RunnerEvent, StationIndex, read_observer_clock};
 use lectern_types::{Command, Slot};
 
@@ -69,6 +75,13 @@ pub fn start_worker<'scope>(
         .spawn_scoped(scope, move || worker.run_jobs(&jobs))
         .context("cannot start a worker thread")?;
     Ok(job_sender)
+}
+
+/// Returns the file or directory that a scenario's deck names, and its number of pages.
+pub fn open_deck(path: &Path) -> Result<(PathBuf, usize)> {
+    let path = resolve_deck_path(path)?;
+    let page_count = Document::open(&path)?.get_page_count();
+    Ok((path, page_count))
 }
 
 struct Worker<'scope, 'env> {
@@ -202,16 +215,8 @@ impl Worker<'_, '_> {
             }
             Step::Pause => self.send_signal(Signal::SIGSTOP, RunnerEvent::Pause(station)),
             Step::Resume => self.send_signal(Signal::SIGCONT, RunnerEvent::Resume(station)),
-            Step::SetScreen(settings) => {
-                let client = self.connect_client()?;
-                let time = read_observer_clock();
-                client.set_screen(settings)?;
-
-                self.context
-                    .log
-                    .record_event_at(time, RunnerEvent::from_screen_settings(station, settings));
-                Ok(())
-            }
+            Step::SetScreen(settings) => self.set_screen(settings.clone()),
+            Step::TurnPage(target) => self.turn_page(*target),
             Step::ReleaseFloor => {
                 self.submit_command(&Command::ReleaseFloor)?;
                 self.set_process_priority(self.get_base_priority());
@@ -235,6 +240,37 @@ impl Worker<'_, '_> {
                     .expect("every other step of a worker is a command"),
             ),
         }
+    }
+
+    fn set_screen(&mut self, mut settings: ScreenSettings) -> Result<()> {
+        let mut page_count = 0;
+        if let ScreenContent::Directory(path) = &mut settings.screen {
+            (*path, page_count) = open_deck(path)?;
+        }
+        let process = self.process.as_mut().ok_or(Refusal::NotRunning)?;
+        let client = process.connect_client()?;
+        let time = read_observer_clock();
+        client.set_screen(&settings)?;
+        process.deck_cursor = DeckCursor::new(page_count);
+        let event = RunnerEvent::from_screen_settings(self.station, &settings);
+        self.context.log.record_event_at(time, event);
+        Ok(())
+    }
+
+    fn turn_page(&mut self, target: PageTarget) -> Result<()> {
+        let process = self.process.as_mut().ok_or(Refusal::NotRunning)?;
+        let Some(page_index) = process.deck_cursor.turn_page(target)? else {
+            return Ok(());
+        };
+        let client = process.connect_client()?;
+        let time = read_observer_clock();
+        client.show_page(page_index)?;
+        let event = RunnerEvent::PageTurn {
+            station: self.station,
+            latency: read_observer_clock() - time,
+        };
+        self.context.log.record_event_at(time, event);
+        Ok(())
     }
 
     fn start_process(&mut self, setup: &StationSetup) -> Result<()> {

@@ -2,21 +2,23 @@
 
 mod file;
 mod meter;
+mod pages;
 
 use std::io;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use lectern_codec::Capture;
+use lectern_codec::{Capture, Picture};
 use lectern_generator::GeneratedSources;
 use lectern_station::{EventSink, Extensions, Generator, StationOptions};
 use lectern_trace::{Micros, StationLogWriter};
-use lectern_types::{Event, FrameIndex, GrantId, InputFrame, MediaKind};
+use lectern_types::{EncodedPage, Event, FrameIndex, GrantId, InputFrame, MediaKind};
 use rand::TryRngCore;
 use rand::rngs::OsRng;
 
 use file::TraceFile;
 use meter::MeterThread;
+use pages::PageMeter;
 
 /// Returns the extensions that `--media-seed` and `--trace-file` in `options` select.
 pub fn build_station_extensions(options: &StationOptions) -> Result<Extensions> {
@@ -34,6 +36,7 @@ pub fn build_station_extensions(options: &StationOptions) -> Result<Extensions> 
         extensions.event_sink = Some(Box::new(TraceSink {
             log: StationLogWriter::new(file),
             meters: Default::default(),
+            page_meter: PageMeter::default(),
         }));
     }
     Ok(extensions)
@@ -42,10 +45,15 @@ pub fn build_station_extensions(options: &StationOptions) -> Result<Extensions> 
 struct TraceSink {
     log: StationLogWriter<TraceFile>,
     meters: [Option<MeterThread>; MediaKind::ALL.len()],
+    page_meter: PageMeter,
 }
 
 impl TraceSink {
     fn record_measurements(&mut self, now: Micros) {
+        for (rtp_timestamp, psnr_db) in self.page_meter.take_results() {
+            self.log
+                .record_psnr(now, MediaKind::Screen, rtp_timestamp, psnr_db);
+        }
         for (kind, meter) in MediaKind::ALL.into_iter().zip(&self.meters) {
             for (rtp_timestamp, psnr_db) in meter.iter().flat_map(MeterThread::iter_results) {
                 self.log.record_psnr(now, kind, rtp_timestamp, psnr_db);
@@ -91,6 +99,10 @@ impl EventSink for TraceSink {
         self.measure_frame(kind, capture);
     }
 
+    fn record_page(&mut self, page: &EncodedPage, picture: &Arc<Picture>) {
+        self.page_meter.submit_page(page, picture);
+    }
+
     fn record_input(
         &mut self,
         now: Micros,
@@ -101,6 +113,9 @@ impl EventSink for TraceSink {
     ) {
         self.log
             .record_input(now, kind, capture_time, frame, assignment);
+        if kind == MediaKind::Screen {
+            self.page_meter.record_frame(frame);
+        }
     }
 
     fn record_heartbeat(&mut self, now: Micros, local_drop_count: u64) -> io::Result<()> {

@@ -6,6 +6,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use lectern_generator::{DeckKind, GENERATED_PAGE_COUNT, get_deck_content};
 use lectern_trace::scenario::{
     Action, ChannelSettings, Collision, Link, PictureSize, Profile, Scenario, ScenarioEvent,
     ScreenContent, StationSet, StationSettings,
@@ -29,9 +30,12 @@ const RESTARTING_RECEIVER_COUNT: u32 = 2;
 /// A storm can excuse every sample of a few short grants, so one more speaker follows for this long.
 const STORM_EXTENSION: Duration = Duration::from_secs(20);
 
+/// The share of the scenarios that have decks.
+const DECK_PROBABILITY: f64 = 0.3;
+
 type DrawAction = fn(&mut Generator) -> Action;
 
-/// Every scenario action but `set_slot_rate` and those of questions, with its relative frequency.
+/// Every scenario action but `set_slot_rate`, `show_page` and those of questions, with its relative frequency.
 const ACTIONS: [(DrawAction, u32); 14] = [
     (Generator::draw_floor_request, 5),
     (|_| Action::ReleaseFloor, 2),
@@ -135,6 +139,7 @@ pub fn generate_scenario(seed: u64) -> Scenario {
         generator.add_speaker(duration);
     }
     generator.add_questions();
+    generator.add_decks();
     generator.scenario.events.sort_by_key(|event| event.time);
     generator.scenario
 }
@@ -299,6 +304,7 @@ impl Generator {
             Action::RequestFloor {
                 media,
                 screen: None,
+                is_live: None,
                 hold: None,
             },
         );
@@ -325,11 +331,49 @@ impl Generator {
         });
     }
 
+    /// Replaces the generated slides of some scenarios by decks, and adds jumps and quick presses.
+    fn add_decks(&mut self) {
+        if !self.rng.random_bool(DECK_PROBABILITY) {
+            return;
+        }
+        for index in 0..self.scenario.events.len() {
+            let kind = self.choose_uniform(&[DeckKind::Ordinary, DeckKind::Dense]);
+            let is_live_deck = self.rng.random_bool(0.05);
+            let event = &mut self.scenario.events[index];
+            let (Action::RequestFloor {
+                screen, is_live, ..
+            }
+            | Action::SetScreen {
+                screen, is_live, ..
+            }) = &mut event.action
+            else {
+                continue;
+            };
+            if !matches!(
+                screen,
+                None | Some(ScreenContent::Slides | ScreenContent::Static)
+            ) {
+                continue;
+            }
+            (*screen, *is_live) = (Some(get_deck_content(kind)), Some(is_live_deck));
+            let (start_time, stations) = (event.time, event.stations.clone());
+            for _ in 0..self.rng.random_range(0..3) {
+                let mut time = self.draw_event_time().max(start_time);
+                for _ in 0..self.choose_uniform(&[1, 10]) {
+                    let page = self.rng.random_range(1..=GENERATED_PAGE_COUNT);
+                    self.add_event(time, stations.iter().copied(), Action::ShowPage { page });
+                    time += self.draw_duration(0.01..0.4);
+                }
+            }
+        }
+    }
+
     fn draw_floor_request(&mut self) -> Action {
         let random_media = MediaSet::from_bits(self.rng.random());
         Action::RequestFloor {
             media: self.choose_uniform(&[MediaSet::ALL, random_media]),
             screen: self.draw_optional(0.7, Self::draw_screen_content),
+            is_live: None,
             hold: self.draw_optional(0.3, |generator| generator.draw_duration(0.1..15.0)),
         }
     }
@@ -342,6 +386,7 @@ impl Generator {
             size: self.draw_optional(0.2, |generator| generator.choose_uniform(&sizes)),
             slide_s: self
                 .draw_optional(0.3, |generator| generator.choose_uniform(&[0.3, 1.0, 5.0])),
+            is_live: None,
         }
     }
 

@@ -148,11 +148,13 @@ fn list_simpler_actions(action: &Action) -> Vec<Action> {
         Action::RequestFloor {
             media,
             ref screen,
+            is_live,
             hold,
         } => {
             let create_request = |media, screen, hold| Action::RequestFloor {
                 media,
                 screen,
+                is_live,
                 hold,
             };
             let subsets = media

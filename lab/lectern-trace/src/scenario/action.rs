@@ -60,6 +60,8 @@ pub enum Action {
         media: MediaSet,
         /// New screen content.
         screen: Option<ScreenContent>,
+        /// Whether the station gets a deck's pages only as they appear.
+        is_live: Option<bool>,
         /// Time from winning the slot until releasing it.
         #[serde(rename = "hold_s", serialize_with = "seconds::serialize_option")]
         hold: Option<Duration>,
@@ -81,6 +83,13 @@ pub enum Action {
         size: Option<PictureSize>,
         /// Mean time between slide changes.
         slide_s: Option<f64>,
+        /// Whether the station gets a deck's pages only as they appear.
+        is_live: Option<bool>,
+    },
+    /// Jumps to a page of the deck.
+    ShowPage {
+        /// The page, counted from 1.
+        page: usize,
     },
     /// Feeds generated pointer positions.
     MovePointer {

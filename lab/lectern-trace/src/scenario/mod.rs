@@ -3,6 +3,7 @@
 mod action;
 mod channel;
 mod content;
+mod deck;
 mod fields;
 mod parse;
 mod seconds;
@@ -23,6 +24,7 @@ use crate::{MILLISECOND, Micros, RunInfo};
 pub use action::{Action, Link, ScenarioEvent, StationSet};
 pub use channel::{Bounds, ChannelSettings, Collision, Profile};
 pub use content::StationSetup;
+pub use deck::{DeckCursor, PageTarget};
 pub use fields::ScenarioError;
 pub use lectern_types::{PictureSize, ScreenContent, ScreenSettings};
 pub use step::{Refusal, Step, TimedStep, build_removal_command};
@@ -105,12 +107,12 @@ impl Scenario {
         }
     }
 
-    /// Parses TOML text without accessing the file system. Image directories stay as written.
+    /// Parses TOML text without accessing the file system. Paths of decks stay as written.
     pub fn parse(text: &str) -> Result<Self, ScenarioError> {
         parse::parse_scenario(text, None)
     }
 
-    /// Reads a file. Its image directories must exist, and become absolute paths.
+    /// Reads a file. Its decks must exist, and become absolute paths.
     pub fn load(path: &Path) -> Result<Self, LoadError> {
         let text =
             std::fs::read_to_string(path).map_err(|error| LoadError::Read(path.into(), error))?;

@@ -46,12 +46,16 @@ const STATION_KEYS: &[&str] = &[
     "playout_delay_ms",
 ];
 const EVENT_KEYS: &[&str] = &["at_s", "stations", "spread_s", "action"];
-const ACTION_KEYS: [(&str, &[&str]); 17] = [
-    ("request_floor", &["media", "screen", "hold_s"]),
+/// A deck under this directory is generated, so the scenario needs no file.
+const GENERATED_DECK_PREFIX: &str = "generated:";
+
+const ACTION_KEYS: [(&str, &[&str]); 18] = [
+    ("request_floor", &["media", "screen", "is_live", "hold_s"]),
     ("release_floor", &[]),
     ("request_presenter", &[]),
     ("release_presenter", &["to"]),
-    ("set_screen", &["screen", "size", "slide_s"]),
+    ("set_screen", &["screen", "size", "slide_s", "is_live"]),
+    ("show_page", &["page"]),
     ("move_pointer", &["rate_hz", "duration_s"]),
     ("set_focus", &["count", "label_bytes"]),
     ("set_description", &["bytes"]),
@@ -66,7 +70,7 @@ const ACTION_KEYS: [(&str, &[&str]); 17] = [
     ("set_slot_rate", &["slot_rate_kbps", "duration_s"]),
 ];
 
-/// Parses `text`, resolving image directories against `base_directory` if it is given.
+/// Parses `text`, resolving the paths of decks against `base_directory` if it is given.
 pub fn parse_scenario(text: &str, base_directory: Option<&Path>) -> Result<Scenario> {
     let mut table = Table::parse(text)?;
     table.check_keys(ROOT_KEYS)?;
@@ -195,6 +199,7 @@ impl EventParser<'_> {
                     .read_optional("media", Field::deserialize)?
                     .unwrap_or(default_media),
                 screen: table.read_optional("screen", |field| self.parse_screen(field))?,
+                is_live: table.read_optional("is_live", Field::deserialize)?,
                 hold: table.read_optional("hold_s", Field::to_duration)?,
             },
             "release_floor" => Action::ReleaseFloor,
@@ -207,6 +212,10 @@ impl EventParser<'_> {
                 size: table.read_optional("size", Field::deserialize)?,
                 slide_s: table
                     .read_optional("slide_s", |field| field.to_number(0.1..=MAX_SECONDS))?,
+                is_live: table.read_optional("is_live", Field::deserialize)?,
+            },
+            "show_page" => Action::ShowPage {
+                page: table.read_required("page", |field| field.to_integer(1..=u16::MAX.into()))?,
             },
             "move_pointer" => Action::MovePointer {
                 rate_hz: table.read_required("rate_hz", |field| field.to_number(0.001..=1000.0))?,
@@ -274,14 +283,15 @@ impl EventParser<'_> {
 
     fn parse_screen(&self, field: &Field) -> Result<ScreenContent> {
         match (field.deserialize()?, self.base_directory) {
-            (ScreenContent::Directory(path), Some(base_directory)) => {
+            (ScreenContent::Directory(path), Some(base_directory))
+                if !path.starts_with(GENERATED_DECK_PREFIX) =>
+            {
                 let path = base_directory.join(path);
-                path.read_dir()
-                    .and_then(|_| path.canonicalize())
+                path.canonicalize()
                     .map(ScreenContent::Directory)
                     .map_err(|error| {
                         field.build_error(format!(
-                            "cannot read directory {}: {error}",
+                            "cannot read the deck {}: {error}",
                             path.display()
                         ))
                     })

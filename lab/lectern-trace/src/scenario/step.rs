@@ -7,7 +7,7 @@ use lectern_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{ScreenSettings, StationSetup};
+use super::{PageTarget, ScreenSettings, StationSetup};
 use crate::LinkFault;
 
 /// One operation on one station, with all generated content filled in.
@@ -34,6 +34,8 @@ pub enum Step {
     HandOverPresenter(usize),
     /// Replaces the screen settings.
     SetScreen(ScreenSettings),
+    /// Turns the deck to another page.
+    TurnPage(PageTarget),
     /// Moves the pointer.
     SetPointer(Point),
     /// Replaces the focus areas.
@@ -60,6 +62,7 @@ impl Step {
             Self::RequestPresenter => "request_presenter",
             Self::ReleasePresenter | Self::HandOverPresenter(_) => "release_presenter",
             Self::SetScreen(_) => "set_screen",
+            Self::TurnPage(_) => "show_page",
             Self::SetPointer(_) => "move_pointer",
             Self::SetFocus(_) => "set_focus",
             Self::SetDescription(_) => "set_description",
@@ -124,6 +127,12 @@ pub enum Refusal {
     /// `remove_question` found no question.
     #[error("the station has no open question that it may remove")]
     NoQuestion,
+    /// `show_page` found no deck.
+    #[error("the station's screen is not a deck")]
+    NoDeck,
+    /// `show_page` named a page beyond this number of pages.
+    #[error("the deck has only {0} pages")]
+    NoSuchPage(usize),
 }
 
 /// A step that is due.

@@ -13,6 +13,8 @@ pub enum Trigger {
     FloorRequest,
     /// The given position, after the first, of a pointer movement.
     PointerSample(u64),
+    /// The end of `slide_s`, if no other turn has followed the one with the given number.
+    PageEnd(u64),
     /// The end of the given incarnation's pause.
     PauseEnd(u32),
     /// The end of `hold_s` of the floor request with the given number.
@@ -45,6 +47,8 @@ pub struct StationState {
     pub original_index: usize,
     pub resume_time: Option<Duration>,
     pub screen: ScreenSettings,
+    /// Incremented by every step that changes the screen or turns its page.
+    pub turn_number: u64,
     /// Incremented by every step that ends or replaces a floor request.
     pub request_number: u64,
     /// The hold time and the release that wait for a grant.
@@ -61,6 +65,7 @@ impl StationState {
         self.is_running = false;
         self.resume_time = None;
         self.screen = ScreenSettings::default();
+        self.turn_number += 1;
         self.end_request();
     }
 

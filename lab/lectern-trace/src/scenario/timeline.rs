@@ -7,6 +7,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::content::{self, Stream};
+use super::deck::{PageTarget, build_station_settings, is_deck};
 use super::task::{StationState, Task, Trigger};
 use super::{Action, Refusal, Scenario, ScreenSettings, StationSetup, Step, TimedStep};
 use crate::LinkFault;
@@ -73,9 +74,17 @@ impl Timeline {
                 continue;
             }
             let refusal = self.find_refusal(&task);
-            let step = self.build_step(&task);
+            let mut step = self.build_step(&task);
+            let previous_screen = build_station_settings(&self.stations[task.station_index].screen);
             if refusal.is_none() {
                 self.apply_step(time, &task, &step);
+            }
+            if let Step::SetScreen(settings) = &mut step {
+                *settings = build_station_settings(settings);
+                // An open deck keeps its page.
+                if is_deck(settings) && *settings == previous_screen {
+                    continue;
+                }
             }
             return Some(TimedStep {
                 time,
@@ -124,14 +133,15 @@ impl Timeline {
                 trigger: Trigger::Scripted,
             };
             if let Action::RequestFloor {
-                screen: screen @ Some(_),
-                ..
+                screen, is_live, ..
             } = event.action.clone()
+                && (screen.is_some() || is_live.is_some())
             {
                 let action = Action::SetScreen {
                     screen,
                     size: None,
                     slide_s: None,
+                    is_live,
                 };
                 self.queue_task(
                     time,
@@ -143,6 +153,21 @@ impl Timeline {
                 );
             }
             self.queue_task(time, task);
+        }
+    }
+
+    /// Replaces the station's pending page turn by one `slide_s` after `time`, if it has a deck.
+    fn queue_page_end(&mut self, time: Duration, task: &Task) {
+        let station = &mut self.stations[task.station_index];
+        station.turn_number += 1;
+        if is_deck(&station.screen) {
+            let turn = Task {
+                action: Action::ShowPage { page: 0 },
+                trigger: Trigger::PageEnd(station.turn_number),
+                ..*task
+            };
+            let slide_duration = Duration::from_secs_f64(station.screen.slide_s);
+            self.queue_task(time + slide_duration, turn);
         }
     }
 
@@ -173,6 +198,7 @@ impl Timeline {
             Trigger::PauseEnd(start_count) => {
                 station.is_running && station.start_count == start_count
             }
+            Trigger::PageEnd(turn_number) => station.turn_number == turn_number,
             Trigger::HoldEnd(request_number) => station.request_number == request_number,
         };
         let Some(resume_time) = station
@@ -214,12 +240,17 @@ impl Timeline {
                 screen,
                 size,
                 slide_s,
+                is_live,
             } => Step::SetScreen(ScreenSettings {
                 screen: screen.unwrap_or_else(|| station.screen.screen.clone()),
                 size: size.unwrap_or(station.screen.size),
                 slide_s: slide_s.unwrap_or(station.screen.slide_s),
-                is_live: false,
+                is_live: is_live.unwrap_or(station.screen.is_live),
             }),
+            Action::ShowPage { .. } if matches!(task.trigger, Trigger::PageEnd(_)) => {
+                Step::TurnPage(PageTarget::Next)
+            }
+            Action::ShowPage { page } => Step::TurnPage(PageTarget::Number(page)),
             Action::MovePointer { rate_hz, .. } => {
                 let elapsed = Duration::from_secs_f64(task.sample_index() as f64 / rate_hz);
                 Step::SetPointer(content::generate_pointer_position(rng, elapsed))
@@ -278,7 +309,11 @@ impl Timeline {
         match (step, &task.action) {
             (Step::Start(_), _) => station.start_process(),
             (Step::Resume, _) => station.resume_time = None,
-            (Step::SetScreen(settings), _) => station.screen = settings.clone(),
+            (Step::SetScreen(settings), _) => {
+                station.screen = settings.clone();
+                self.queue_page_end(time, task);
+            }
+            (Step::TurnPage(_), _) => self.queue_page_end(time, task),
             (Step::ReleaseFloor, _) => station.end_request(),
             (_, Action::RequestFloor { hold, .. }) => {
                 station.end_request();

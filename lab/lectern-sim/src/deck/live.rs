@@ -1,0 +1,64 @@
+//! Shows a deck's pages through the real encoder of a live screen.
+
+use std::sync::mpsc::{self, Receiver, Sender};
+
+use anyhow::Result;
+use lectern_codec::{LivePicture, LiveScreenPipeline, LiveScreenSource, Pipeline, QualityMeter};
+use lectern_types::{LocalTime, MediaKind, MediaRates};
+
+use super::encoding::PreparedPage;
+use crate::player::{ReplayedCapture, get_encoding_delay};
+
+struct PictureQueue(Receiver<LivePicture>);
+
+impl LiveScreenSource for PictureQueue {
+    fn poll_picture(&mut self) -> Option<LivePicture> {
+        self.0.try_iter().last()
+    }
+}
+
+pub(super) struct LiveEncoder {
+    pub pipeline: LiveScreenPipeline,
+    pictures: Sender<LivePicture>,
+    meter: QualityMeter,
+}
+
+impl LiveEncoder {
+    pub fn new(now: LocalTime, rates: MediaRates) -> Result<Self> {
+        let (pictures, receiver) = mpsc::channel();
+        Ok(Self {
+            pipeline: LiveScreenPipeline::new(Box::new(PictureQueue(receiver)), now, rates),
+            pictures,
+            meter: QualityMeter::new()?,
+        })
+    }
+
+    pub fn show_page(&mut self, capture_time: LocalTime, page: &PreparedPage) -> Result<()> {
+        for picture in page.picture.iter().cloned() {
+            _ = self.pictures.send(LivePicture {
+                capture_time,
+                picture,
+                is_scene_change: true,
+            });
+        }
+        Ok(self.pipeline.render()?)
+    }
+
+    pub fn poll_timeout(&self) -> Option<LocalTime> {
+        Some(self.pipeline.get_next_capture_time()? + get_encoding_delay(MediaKind::Screen))
+    }
+
+    pub fn encode_capture(&mut self) -> Result<ReplayedCapture> {
+        let capture = self.pipeline.encode()?;
+        self.pipeline.render()?;
+        let psnr_db = (capture.frame.as_ref().zip(capture.picture))
+            .map(|(frame, picture)| self.meter.measure(&frame.data, &picture))
+            .transpose()?;
+        Ok(ReplayedCapture {
+            time: capture.time,
+            frame: capture.frame,
+            change: None,
+            psnr_db,
+        })
+    }
+}
