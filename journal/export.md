@@ -47,7 +47,8 @@ With four cameras and a moving screen, 90 s still took 21 to 23 s on a host with
 slides 15 to 17 s. Three more changes were made. Decoding 30 s of one camera took 1.60 s, 1.24 s without its non-reference
 frames, and 0.99 s without the loop filter too, which a tile of 360 pixels does not show. Long segments now start first. The
 result was 14 to 16 s and 10 to 11 s, but the host's load had halved, so only part of that is the changes' gain. x264
-without adaptive quantization, partitions and subpixel search saved 15% of its time for 37% more bytes, and was rejected.
+without adaptive quantization, partitions and subpixel search saved 15% of its time for 37% more bytes, and was rejected. A later run of the final
+code, with other processes competing for its four cores, took 20.3 s and 15.5 s.
 
 ## Chapters
 
