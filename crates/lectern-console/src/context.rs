@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{FromRef, State};
 use lectern_station::StationHandle;
-use lectern_types::Command;
+use lectern_types::{ChairCommand, Command};
 use serde_json::{Value, json};
 
 use crate::classroom::Classroom;
@@ -46,4 +46,11 @@ pub(crate) type CommandResult = Result<Json<Value>, ApiError>;
 pub(crate) fn execute_command(station: &StationHandle, command: Command) -> CommandResult {
     station.execute_command(command)?;
     Ok(Json(json!({})))
+}
+
+pub(crate) fn execute_chair_command(
+    station: &StationHandle,
+    command: ChairCommand,
+) -> CommandResult {
+    execute_command(station, Command::Chair(command))
 }

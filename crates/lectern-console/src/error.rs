@@ -87,9 +87,15 @@ impl ApiError {
 impl From<StationError> for ApiError {
     fn from(error: StationError) -> Self {
         let status = match &error {
-            StationError::Command(CommandError::NoSuchQuestion) => StatusCode::NOT_FOUND,
             StationError::Command(
-                CommandError::InvertedRectangle(_) | CommandError::LimitExceeded { .. },
+                CommandError::NoSuchQuestion
+                | CommandError::NoSuchPoll
+                | CommandError::NoSuchCountdown,
+            ) => StatusCode::NOT_FOUND,
+            StationError::Command(
+                CommandError::InvalidValue(_)
+                | CommandError::InvertedRectangle(_)
+                | CommandError::LimitExceeded { .. },
             )
             | StationError::InvalidInput(_) => StatusCode::BAD_REQUEST,
             StationError::Stopping => StatusCode::SERVICE_UNAVAILABLE,

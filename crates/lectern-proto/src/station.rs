@@ -152,6 +152,10 @@ impl Station {
             Command::SetDescription(text) => self.state.set_description(now, text)?,
             Command::AskQuestion(text) => self.state.ask_question(now, text)?,
             Command::DismissQuestion(id) => self.state.dismiss_question(now, id)?,
+            Command::AnswerPoll { id, counts } => self.state.answer_poll(now, id, &counts)?,
+            Command::ConfirmCountdown(id) => self.state.confirm_countdown(now, id)?,
+            Command::DeclineCountdown(id) => self.state.decline_countdown(now, id)?,
+            Command::Chair(command) => self.state.handle_chair_command(now, command)?,
         }
         self.propagate_changes(now);
         Ok(())
@@ -175,6 +179,7 @@ impl Station {
         match &mut self.sender {
             Some((grant, sender)) if self.requested_sources.unwrap_or_default().contains(kind) => {
                 self.has_pending_media = true;
+                self.state.record_frame(now);
                 Ok(Some((*grant, sender.handle_frame(now, kind, frame)?)))
             }
             _ => Ok(None),
@@ -394,7 +399,7 @@ impl Station {
             }
         }
         self.requested_sources = requested_sources;
-        self.state.set_sources(now, sources);
+        self.state.set_sources(now, requested_sources);
         if self.state.needs_slot() {
             self.queue_floor_event(now);
         }

@@ -132,16 +132,11 @@ impl SoftState {
             .record_arbitration_packet(now, body_bytes);
     }
 
-    /// Replaces the own source list.
-    pub fn set_sources(&mut self, now: LocalTime, sources: MediaSet) {
+    /// Replaces the own source list. It is `None` unless the user has requested the floor.
+    pub fn set_sources(&mut self, now: LocalTime, sources: Option<MediaSet>) {
+        self.is_floor_requested = sources.is_some();
         self.announcer
-            .update_summary(|summary| summary.sources = sources);
-        self.update_derived_state(now);
-    }
-
-    /// Tells whether the user has requested the floor.
-    pub fn set_floor_requested(&mut self, now: LocalTime, is_requested: bool) {
-        self.is_floor_requested = is_requested;
+            .update_summary(|summary| summary.sources = sources.unwrap_or_default());
         self.update_derived_state(now);
     }
 

@@ -1,6 +1,8 @@
 //! User actions and the reasons for refusing them.
 
-use crate::{FocusArea, MediaSet, Point, QuestionId, SceneId, Slot};
+use crate::{
+    ChairCommand, CountdownId, FocusArea, MediaSet, Point, PollId, QuestionId, SceneId, Slot,
+};
 
 /// An action of a station's user.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -35,6 +37,19 @@ pub enum Command {
     AskQuestion(String),
     /// Removes a question from the queue, or cancels an own question that has not arrived.
     DismissQuestion(QuestionId),
+    /// Sends this station's answer to the open poll, or replaces its earlier one.
+    AnswerPoll {
+        /// The poll that the user saw.
+        id: PollId,
+        /// The votes for each option.
+        counts: Vec<u32>,
+    },
+    /// Tells that a console shows this station's countdown, which runs only while that is repeated.
+    ConfirmCountdown(CountdownId),
+    /// Declines this station's countdown.
+    DeclineCountdown(CountdownId),
+    /// An action of the presenter.
+    Chair(ChairCommand),
 }
 
 /// The reason for refusing a [`Command`]. A refused command changes nothing.

@@ -9,6 +9,7 @@ use lectern_trace::scenario::ScreenSettings;
 use lectern_types::Command;
 use serde_json::{Value, json};
 
+use crate::seminar_client::{build_chair_request, format_poll_path};
 use crate::{ChildProcess, HttpClient};
 
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(30);
@@ -108,6 +109,23 @@ impl StationClient {
                 &format!("/api/questions/{:016x}", id.0),
                 Value::Null,
             ),
+            Command::AnswerPoll { id, counts } => self.submit_request(
+                "PUT",
+                &format_poll_path(*id, "answer"),
+                json!({ "counts": counts }),
+            ),
+            Command::ConfirmCountdown(id) => self.submit_request(
+                "PUT",
+                &format!("/api/countdowns/{}/shown", id.0),
+                Value::Null,
+            ),
+            Command::DeclineCountdown(id) => {
+                self.submit_request("DELETE", &format!("/api/countdowns/{}", id.0), Value::Null)
+            }
+            Command::Chair(command) => {
+                let (method, path, body) = build_chair_request(command);
+                self.submit_request(method, &path, body)
+            }
         }
     }
 

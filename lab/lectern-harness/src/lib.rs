@@ -18,6 +18,7 @@ mod run;
 mod run_config;
 mod runner_log;
 mod scheduling;
+mod seminar_client;
 mod station_trace;
 mod stop;
 

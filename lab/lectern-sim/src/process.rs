@@ -8,7 +8,8 @@ use lectern_media::get_media_rates;
 use lectern_proto::{Station, StationConfig};
 use lectern_station::{Clock, SourceAction, SourceLifecycle};
 use lectern_trace::scenario::{
-    PageTarget, Refusal, ScreenContent, ScreenSettings, StationSetup, build_removal_command,
+    PageTarget, Refusal, ScreenContent, ScreenSettings, SeminarView, StationSetup,
+    build_removal_command,
 };
 use lectern_trace::{HEARTBEAT_INTERVAL, LogSource, Micros, ProcessId, StationLogWriter};
 use lectern_types::limits::DEFAULT_RECEIVE_BUFFER_BYTES;
@@ -147,6 +148,26 @@ impl Process {
                 .iter()
                 .map(|own| (own.question.id, own.status)),
         )
+    }
+
+    pub fn build_seminar_view(&self) -> SeminarView {
+        let view = &self.state_view;
+        let (questions, countdown) = (view.questions.iter(), view.chair.own_countdown);
+        let mut grants = view
+            .chair
+            .speakers
+            .iter()
+            .flatten()
+            .map(|speaker| speaker.grant);
+        SeminarView {
+            questions: Vec::from_iter(questions.map(|entry| (entry.id, entry.text.is_empty()))),
+            poll: view.poll.as_ref().map(|poll| (poll.id, poll.options.len())),
+            is_called: view.chair.floor_policy.is_called,
+            countdown,
+            speaker_slot: grants
+                .find(|&grant| Some(grant) != self.grant.map(|(own_grant, _)| own_grant))
+                .map(|grant| grant.slot),
+        }
     }
 
     pub fn set_screen(&mut self, screen: ScreenSettings) -> Result<()> {

@@ -250,6 +250,15 @@ impl<'a> Simulation<'a> {
                     Err(refusal) => Ok(Some(refusal.to_string())),
                 };
             }
+            Step::Seminar(action, seed) => {
+                let view = self.get_process(index)?.build_seminar_view();
+                return match action.build_command(&view, seed) {
+                    Ok(command) => {
+                        command.map_or(Ok(None), |command| self.submit_command(index, command))
+                    }
+                    Err(refusal) => Ok(Some(refusal.to_string())),
+                };
+            }
             step => {
                 return self
                     .submit_command(index, step.to_command().context("the step has no command")?);

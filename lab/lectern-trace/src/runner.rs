@@ -3,11 +3,13 @@
 use std::fmt;
 use std::time::Duration;
 
-use lectern_types::{Command, MediaSet, Point, QuestionId, Slot};
+use lectern_types::{
+    ChairCommand, Command, CountdownId, MediaSet, Point, PollId, QuestionId, Slot,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::scenario::{Link, ScreenSettings};
-use crate::{Digest, LogRecord, LogWriter, Micros, StationIndex};
+use crate::{Digest, LogRecord, LogWriter, Micros, StationIndex, Votes, pad_votes};
 
 /// Writes a runner log.
 pub type RunnerLogWriter<W> = LogWriter<RunnerRecord, W>;
@@ -215,6 +217,24 @@ pub enum CommandSummary {
     AskQuestion(Digest),
     /// See [`Command::DismissQuestion`].
     DismissQuestion(QuestionId),
+    /// See [`Command::AnswerPoll`].
+    AnswerPoll(PollId, Votes),
+    /// See [`Command::ConfirmCountdown`].
+    ConfirmCountdown(CountdownId),
+    /// See [`Command::DeclineCountdown`].
+    DeclineCountdown(CountdownId),
+    /// See [`ChairCommand::CallOn`].
+    CallOn(Option<QuestionId>),
+    /// See [`ChairCommand::ReserveSlot`].
+    ReserveSlot(bool),
+    /// See [`ChairCommand::SetSeminarEnded`].
+    SetSeminarEnded(bool),
+    /// See [`ChairCommand::ClearQuestions`].
+    ClearQuestions,
+    /// See [`ChairCommand::UndoDismissal`].
+    UndoDismissal,
+    /// A request to a speaker or a change of the poll, whose effect the station logs show.
+    OtherChairCommand,
 }
 
 impl From<&Command> for CommandSummary {
@@ -233,6 +253,20 @@ impl From<&Command> for CommandSummary {
             Command::SetDescription(text) => Self::SetDescription(Digest::from_text(text)),
             Command::AskQuestion(text) => Self::AskQuestion(Digest::from_text(text)),
             Command::DismissQuestion(id) => Self::DismissQuestion(*id),
+            Command::AnswerPoll { id, counts } => Self::AnswerPoll(*id, pad_votes(counts)),
+            Command::ConfirmCountdown(id) => Self::ConfirmCountdown(*id),
+            Command::DeclineCountdown(id) => Self::DeclineCountdown(*id),
+            Command::Chair(command) => match *command {
+                ChairCommand::CallOn(id) => Self::CallOn(id),
+                ChairCommand::ReserveSlot(is_reserved) => Self::ReserveSlot(is_reserved),
+                ChairCommand::SetSeminarEnded(is_ended) => Self::SetSeminarEnded(is_ended),
+                ChairCommand::ReplyToQuestion(id, _) => Self::DismissQuestion(id),
+                ChairCommand::ClearQuestions(_) => Self::ClearQuestions,
+                ChairCommand::UndoDismissal => Self::UndoDismissal,
+                ChairCommand::AskSpeaker(..)
+                | ChairCommand::OpenPoll { .. }
+                | ChairCommand::SetPollPhase(..) => Self::OtherChairCommand,
+            },
         }
     }
 }

@@ -1,6 +1,6 @@
 //! 64-bit identifiers as JSON strings, because JavaScript numbers hold only 53 bits.
 
-use lectern_types::{GrantId, QuestionId, Slot};
+use lectern_types::{GrantId, PollId, QuestionId, Slot};
 use serde::{Deserialize, Serialize};
 
 /// A grant, written as the slot index, a hyphen and 16 hexadecimal digits.
@@ -12,6 +12,11 @@ pub struct GrantText(pub GrantId);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct QuestionIdText(pub QuestionId);
+
+/// A poll ID, written as 16 hexadecimal digits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct PollIdText(pub PollId);
 
 impl From<GrantText> for String {
     fn from(grant: GrantText) -> Self {
@@ -44,8 +49,25 @@ impl TryFrom<String> for QuestionIdText {
     type Error = String;
 
     fn try_from(text: String) -> Result<Self, String> {
-        u64::from_str_radix(&text, 16)
-            .map(|id| Self(QuestionId(id)))
-            .map_err(|_| format!("the question ID {text:?} is not 16 hexadecimal digits"))
+        parse_id(&text, "question").map(|id| Self(QuestionId(id)))
     }
+}
+
+impl From<PollIdText> for String {
+    fn from(id: PollIdText) -> Self {
+        format!("{:016x}", id.0.0)
+    }
+}
+
+impl TryFrom<String> for PollIdText {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        parse_id(&text, "poll").map(|id| Self(PollId(id)))
+    }
+}
+
+fn parse_id(text: &str, noun: &str) -> Result<u64, String> {
+    u64::from_str_radix(text, 16)
+        .map_err(|_| format!("the {noun} ID {text:?} is not 16 hexadecimal digits"))
 }

@@ -1,11 +1,15 @@
 //! The JSON bodies of the HTTP API, for the server and for Rust clients.
 
+mod chair;
 mod geometry;
 mod id;
+mod poll;
 mod request;
 mod state;
 
+pub use chair::*;
 pub use geometry::*;
 pub use id::*;
+pub use poll::*;
 pub use request::*;
 pub use state::*;

@@ -5,12 +5,15 @@ use std::sync::Arc;
 use lectern_station::StationHandle;
 use lectern_types::limits::SLOT_COUNT;
 use lectern_types::{
-    FloorStatus, FloorView, LinkStats, MediaKind, MediaRates, MediaSet, PresenterStatus, Question,
-    QuestionStatus, SceneId, Slot, SlotState, StateView, WaitReason,
+    Countdown, FloorStatus, FloorView, LinkStats, MediaKind, MediaRates, MediaSet, OwnAnswer,
+    PresenterStatus, Question, QuestionStatus, SceneId, Slot, SlotState, StateView, WaitReason,
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Area, GrantText, Position, QuestionIdText};
+use super::{
+    Area, CountdownResponse, GrantText, PollRecordResponse, PollResponse, Position, QuestionIdText,
+    ReplyResponse,
+};
 
 /// Everything that a station shows.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -31,6 +34,18 @@ pub struct StateResponse {
     pub focus: FocusResponse,
     /// The question queue, oldest first.
     pub questions: Vec<QuestionResponse>,
+    /// The presenter's newest replies, oldest first.
+    pub replies: Vec<ReplyResponse>,
+    /// The hand or question whose station is asked to go on air.
+    pub called_question: Option<QuestionIdText>,
+    /// Whether the presenter keeps one slot free for questions.
+    pub slot_reserved: bool,
+    /// Whether the last presenter has ended the seminar.
+    pub seminar_ended: bool,
+    /// The current poll.
+    pub poll: Option<PollResponse>,
+    /// The polls during which this station presented, oldest first.
+    pub poll_records: Vec<PollRecordResponse>,
     /// This station's own requests and capabilities.
     pub own: OwnStatus,
     /// Reception counters.
@@ -70,6 +85,10 @@ pub struct SlotResponse {
     pub screen_stalled: bool,
     /// Whether the holder is waiting for the presenter role.
     pub presenter_requested: bool,
+    /// Whether the holder has had no live source for a minute.
+    pub idle: bool,
+    /// The holder's countdown. The presenter keeps the outcome of its last request.
+    pub countdown: Option<Countdown>,
     /// The holder's session description, whose first line is the title.
     pub description: Option<Arc<str>>,
 }
@@ -129,6 +148,14 @@ pub struct OwnStatus {
     pub description: Arc<str>,
     /// The questions that this station asked, oldest first.
     pub questions: Vec<QuestionResponse>,
+    /// Whether the presenter calls on this station.
+    pub called: bool,
+    /// This station's answer to the current poll.
+    pub answer: Option<OwnAnswer>,
+    /// This station's newest countdown.
+    pub countdown: Option<CountdownResponse>,
+    /// The number of questions that `POST /api/questions/undo` would restore.
+    pub undo_question_count: usize,
     /// Whether the station has an uplink.
     pub can_transmit: bool,
     /// The inputs given on the command line or in the configuration file.
@@ -169,6 +196,14 @@ impl StateResponse {
                 .iter()
                 .map(|question| QuestionResponse::new(question, QuestionStatus::Queued))
                 .collect(),
+            replies: state.replies.iter().map(Into::into).collect(),
+            called_question: state.chair.called_id.map(QuestionIdText),
+            slot_reserved: state.chair.floor_policy.is_slot_reserved,
+            seminar_ended: state.chair.is_ended,
+            poll: state.poll.as_deref().map(Into::into),
+            poll_records: Vec::from_iter(
+                state.poll_records.iter().map(|record| (&**record).into()),
+            ),
             own: OwnStatus {
                 floor: floor_phase,
                 blind: matches!(floor.floor_status, FloorStatus::Blind(_)),
@@ -182,6 +217,10 @@ impl StateResponse {
                     .iter()
                     .map(|own| QuestionResponse::new(&own.question, own.status))
                     .collect(),
+                called: state.chair.floor_policy.is_called,
+                answer: state.own_answer.clone(),
+                countdown: CountdownResponse::new(&state.chair, station.get_time()),
+                undo_question_count: state.chair.undo_question_count,
                 can_transmit: info.can_transmit,
                 configured_inputs: info.configured_inputs,
                 media_rates: status.media_rates,
@@ -205,6 +244,8 @@ impl SlotResponse {
         let announced = state.holders[slot.index()]
             .as_ref()
             .filter(|announced| Some(announced.grant) == grant);
+        let speaker =
+            state.chair.speakers[slot.index()].filter(|speaker| Some(speaker.grant) == grant);
         Self {
             state: occupancy,
             holder: holder.map(|holder| holder.name.clone()),
@@ -215,6 +256,8 @@ impl SlotResponse {
                 .is_some_and(|announced| announced.stalled_sources.contains(MediaKind::Screen)),
             presenter_requested: announced
                 .is_some_and(|announced| announced.is_presenter_requested),
+            idle: speaker.is_some_and(|speaker| speaker.is_idle),
+            countdown: speaker.and_then(|speaker| speaker.countdown),
             description: announced.map(|announced| announced.description.clone()),
         }
     }

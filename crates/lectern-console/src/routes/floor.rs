@@ -75,6 +75,10 @@ async fn request_floor(
     let media = request
         .media
         .unwrap_or(station.get_info().configured_inputs);
+    // A request that a countdown ended has left its owners behind.
+    if station.get_requested_media().is_none() {
+        lease.clear();
+    }
     let response = execute_command(&station, Command::RequestFloor(media))?;
     add_lease_owner(station, &lease, query.client_id);
     Ok(response)

@@ -1,8 +1,10 @@
 //! The operator's HTTP API, with one module per subject.
 
+mod chair;
 mod classroom;
 mod events;
 mod floor;
+mod polls;
 mod presenter;
 mod questions;
 mod screen;
@@ -13,9 +15,11 @@ use crate::context::Routes;
 /// Lists every route of the operator's API.
 pub(crate) fn list_routes() -> Routes {
     [
+        chair::list_routes(),
         classroom::list_routes(),
         events::list_routes(),
         floor::list_routes(),
+        polls::list_routes(),
         presenter::list_routes(),
         questions::list_routes(),
         screen::list_routes(),

@@ -2,16 +2,18 @@
 
 use axum::extract::Path;
 use axum::routing::{delete, post};
-use lectern_types::Command;
+use lectern_types::{ChairCommand, Command};
 
-use crate::api::{QuestionIdText, QuestionRequest};
+use crate::api::{ClearRequest, QuestionIdText, QuestionRequest, ReplyRequest};
 use crate::body::{JsonBody, NoFields};
-use crate::context::{CommandResult, Routes, Station, execute_command};
+use crate::context::{CommandResult, Routes, Station, execute_chair_command, execute_command};
 use crate::error::ApiError;
 
 pub(super) fn list_routes() -> Routes {
     vec![
-        ("/api/questions", post(ask_question)),
+        ("/api/questions", post(ask_question).delete(clear_questions)),
+        ("/api/questions/undo", post(undo_dismissal)),
+        ("/api/questions/{id}/reply", post(reply_to_question)),
         ("/api/questions/{id}", delete(dismiss_question)),
     ]
 }
@@ -30,4 +32,25 @@ async fn dismiss_question(
 ) -> CommandResult {
     let QuestionIdText(id) = id.try_into().map_err(ApiError::bad_request)?;
     execute_command(&station, Command::DismissQuestion(id))
+}
+
+async fn reply_to_question(
+    station: Station,
+    Path(id): Path<String>,
+    JsonBody(request): JsonBody<ReplyRequest>,
+) -> CommandResult {
+    let QuestionIdText(id) = id.try_into().map_err(ApiError::bad_request)?;
+    execute_chair_command(&station, ChairCommand::ReplyToQuestion(id, request.text))
+}
+
+async fn clear_questions(
+    station: Station,
+    JsonBody(request): JsonBody<ClearRequest>,
+) -> CommandResult {
+    let ids = request.ids.map(|ids| ids.iter().map(|id| id.0).collect());
+    execute_chair_command(&station, ChairCommand::ClearQuestions(ids))
+}
+
+async fn undo_dismissal(station: Station, _: JsonBody<NoFields>) -> CommandResult {
+    execute_chair_command(&station, ChairCommand::UndoDismissal)
 }

@@ -50,16 +50,7 @@ async fn get_sdp(
     Path(index): Path<String>,
     Query(query): Query<SdpQuery>,
 ) -> Result<impl IntoResponse, ApiError> {
-    let slot = index
-        .parse::<u8>()
-        .ok()
-        .and_then(|index| Slot::try_from(index).ok())
-        .ok_or_else(|| {
-            ApiError::new(
-                StatusCode::NOT_FOUND,
-                format!("slot {index:?} is outside the range 0 to 3"),
-            )
-        })?;
+    let slot = parse_slot(&index)?;
     let media = query
         .media
         .map(|kinds| serde_json::from_value::<MediaSet>(kinds.split(',').collect()))
@@ -69,4 +60,15 @@ async fn get_sdp(
         [(header::CONTENT_TYPE, "application/sdp")],
         station.get_sdp(slot, media)?,
     ))
+}
+
+pub(super) fn parse_slot(index: &str) -> Result<Slot, ApiError> {
+    let slot = index.parse::<u8>().ok();
+    slot.and_then(|index| Slot::try_from(index).ok())
+        .ok_or_else(|| {
+            ApiError::new(
+                StatusCode::NOT_FOUND,
+                format!("slot {index:?} is outside the range 0 to 3"),
+            )
+        })
 }

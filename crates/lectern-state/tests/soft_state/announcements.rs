@@ -47,7 +47,7 @@ fn state_arrives_in_time_and_within_budget_under_a_1000_hz_pointer() {
         let description = "d".repeat(description_bytes);
         let label = "l".repeat(label_bytes);
         let areas = build_areas(area_count, &label);
-        network.stations[0].set_sources(network.now, MediaSet::ALL);
+        network.stations[0].set_sources(network.now, Some(MediaSet::ALL));
         network.stations[0]
             .set_description(network.now, description.clone())
             .unwrap();

@@ -1,6 +1,6 @@
 //! Decides which sources are announced and which run. The daemon and the simulator share it.
 
-use lectern_types::{Command, GrantId, MediaKind, MediaSet};
+use lectern_types::{Command, GrantId, MediaKind, MediaSet, SpeakerAction};
 
 /// What the owner of a [`SourceLifecycle`] must do next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,6 +36,17 @@ impl SourceLifecycle {
             _ => {}
         }
         Some(command)
+    }
+
+    /// Returns the user's command that an expired countdown for `action` stands for.
+    pub fn build_countdown_command(&self, action: SpeakerAction) -> Option<Command> {
+        let kinds = self.requested_media?.iter();
+        Some(match action {
+            SpeakerAction::Mute => {
+                Command::RequestFloor(kinds.filter(|&kind| kind != MediaKind::Audio).collect())
+            }
+            SpeakerAction::Release => Command::ReleaseFloor,
+        })
     }
 
     /// Returns the media that the user asked to send, while a floor request stands.

@@ -5,7 +5,7 @@ use std::sync::mpsc::{Receiver, Sender};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use lectern_trace::scenario::{Step, TimedStep, Timeline};
+use lectern_trace::scenario::{SeminarAction, Step, TimedStep, Timeline};
 use lectern_trace::{Micros, RunnerEvent, StationIndex, read_observer_clock};
 
 use super::context::RunContext;
@@ -142,7 +142,7 @@ impl<'a> Scheduler<'a> {
                 self.context.log.record_event(event);
                 bus.apply_fault(index, fault, duration);
             }
-            Step::RequestFloor(_) => {
+            Step::RequestFloor(_) | Step::Seminar(SeminarAction::AcceptCall, _) => {
                 self.send_job(index, Job::Execute(timed_step));
                 self.send_job(index, Job::WatchGrant);
             }

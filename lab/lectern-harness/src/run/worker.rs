@@ -18,6 +18,7 @@ use lectern_types::{Command, Slot};
 
 use super::context::RunContext;
 use super::station_process::StationProcess;
+use crate::seminar_client::build_seminar_view;
 use crate::{Priority, Signal, StationClient};
 
 /// Time between checks of a process's resource use and exit status.
@@ -233,6 +234,11 @@ impl Worker<'_, '_> {
                     state.questions.iter().map(|question| question.id.0),
                     state.own.questions.iter().map(|own| (own.id.0, own.status)),
                 )?)
+            }
+            Step::Seminar(action, seed) => {
+                let view = build_seminar_view(&self.connect_client()?.get_state()?);
+                let command = action.build_command(&view, *seed)?;
+                command.map_or(Ok(()), |command| self.submit_command(&command))
             }
             _ => self.submit_command(
                 &step

@@ -6,7 +6,8 @@ use std::time::Duration;
 use lectern_types::MediaSet;
 use serde::{Deserialize, Serialize};
 
-use super::{PictureSize, ScreenContent, seconds};
+use super::seminar::CONFIRMATION_RATE_HZ;
+use super::{PictureSize, ScreenContent, SeminarAction, seconds};
 
 /// One `[[event]]` table.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -168,9 +169,23 @@ pub enum Action {
         #[serde(rename = "duration_s", with = "seconds")]
         duration: Duration,
     },
+    /// Chairs the seminar, or responds to the presenter.
+    #[serde(untagged)]
+    Seminar(SeminarAction),
 }
 
 impl Action {
+    /// Returns the rate and the duration of an action that repeats.
+    pub(super) fn get_repetition(&self) -> Option<(f64, Duration)> {
+        match *self {
+            Self::MovePointer { rate_hz, duration } => Some((rate_hz, duration)),
+            Self::Seminar(SeminarAction::OpenConsole { duration }) => {
+                Some((CONFIRMATION_RATE_HZ, duration))
+            }
+            _ => None,
+        }
+    }
+
     /// Returns the value of the `screen` key.
     pub fn screen(&self) -> Option<&ScreenContent> {
         match self {

@@ -7,6 +7,7 @@ mod deck;
 mod fields;
 mod parse;
 mod seconds;
+mod seminar;
 mod step;
 mod task;
 #[cfg(test)]
@@ -27,6 +28,7 @@ pub use content::StationSetup;
 pub use deck::{DeckCursor, PageTarget};
 pub use fields::ScenarioError;
 pub use lectern_types::{PictureSize, ScreenContent, ScreenSettings};
+pub use seminar::{SeminarAction, SeminarView};
 pub use step::{Refusal, Step, TimedStep, build_removal_command};
 pub use timeline::Timeline;
 

@@ -9,6 +9,7 @@ use lectern_types::limits::{
 use lectern_types::{MediaKind, MediaSet};
 
 use super::fields::{Field, MAX_SECONDS, Result, Table};
+use super::seminar::{SEMINAR_ACTION_KEYS, SeminarAction};
 use super::{
     Action, ChannelSettings, MAX_STATION_COUNT, Profile, Scenario, ScenarioEvent, ScreenContent,
     StationSet, StationSettings,
@@ -171,9 +172,10 @@ impl EventParser<'_> {
         let mut table = field.to_table()?;
         let (action_name, action_keys) = table.read_required("action", |field| {
             let name: String = field.deserialize()?;
-            let entry = ACTION_KEYS.into_iter().find(|entry| entry.0 == name);
+            let entries = ACTION_KEYS.into_iter().chain(SEMINAR_ACTION_KEYS);
+            let entry = entries.clone().find(|entry| entry.0 == name);
             entry.ok_or_else(|| {
-                let names = ACTION_KEYS.map(|entry| entry.0).join(", ");
+                let names = Vec::from_iter(entries.map(|entry| entry.0)).join(", ");
                 field.build_error(format!("unknown action {name:?}, expected one of {names}"))
             })
         })?;
@@ -265,7 +267,7 @@ impl EventParser<'_> {
                 })? as u32,
                 duration: read_duration(table)?,
             },
-            _ => unreachable!("action {name} is in ACTION_KEYS but has no parser"),
+            _ => Action::Seminar(SeminarAction::parse(name, table)?),
         })
     }
 

@@ -7,7 +7,7 @@ use lectern_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{PageTarget, ScreenSettings, StationSetup};
+use super::{PageTarget, ScreenSettings, SeminarAction, StationSetup};
 use crate::LinkFault;
 
 /// One operation on one station, with all generated content filled in.
@@ -46,6 +46,8 @@ pub enum Step {
     AskQuestion(String),
     /// Removes the question that [`build_removal_command`] selects from the station's view.
     RemoveQuestion,
+    /// Submits what [`SeminarAction::build_command`] returns for the station's view and this seed.
+    Seminar(SeminarAction, u64),
     /// Applies a fault to the link for the given time.
     LinkFault(LinkFault, Duration),
 }
@@ -68,6 +70,7 @@ impl Step {
             Self::SetDescription(_) => "set_description",
             Self::AskQuestion(_) => "ask_question",
             Self::RemoveQuestion => "remove_question",
+            Self::Seminar(action, _) => action.into(),
             Self::LinkFault(LinkFault::Cut(_), _) => "cut",
             Self::LinkFault(LinkFault::Fade(_), _) => "fade",
             Self::LinkFault(LinkFault::Loss(_), _) => "set_loss",
@@ -127,6 +130,9 @@ pub enum Refusal {
     /// `remove_question` found no question.
     #[error("the station has no open question that it may remove")]
     NoQuestion,
+    /// The station does not show the named target of a [`SeminarAction`].
+    #[error("the station shows no {0}")]
+    NoTarget(&'static str),
     /// `show_page` found no deck.
     #[error("the station's screen is not a deck")]
     NoDeck,

@@ -11,8 +11,8 @@ pub enum Trigger {
     Scripted,
     /// The `screen` key of a floor request, which is not listed as refused by itself.
     FloorRequest,
-    /// The given position, after the first, of a pointer movement.
-    PointerSample(u64),
+    /// The given repetition, after the first, of a pointer movement or an open console.
+    Sample(u64),
     /// The end of `slide_s`, if no other turn has followed the one with the given number.
     PageEnd(u64),
     /// The end of the given incarnation's pause.
@@ -33,7 +33,7 @@ pub struct Task {
 impl Task {
     pub fn sample_index(&self) -> u64 {
         match self.trigger {
-            Trigger::PointerSample(index) => index,
+            Trigger::Sample(index) => index,
             _ => 0,
         }
     }

@@ -18,7 +18,7 @@ const DESCRIPTION_LINE_BYTES: usize = 56;
 ///
 /// The timeline tracks which stations run, and schedules restarts, resumptions and the releases of
 /// `hold_s`. A user action on a paused station is deferred until it resumes, except for pointer
-/// positions, which are skipped.
+/// positions and a console's confirmations, which are skipped.
 pub struct Timeline {
     scenario: Scenario,
     /// Keyed by time, priority (0 first) and insertion order.
@@ -69,7 +69,7 @@ impl Timeline {
     pub fn poll_step(&mut self, now: Duration) -> Option<TimedStep> {
         while self.poll_timeout()? <= now {
             let ((time, ..), task) = self.queue.pop_first()?;
-            self.queue_next_pointer_sample(time, &task);
+            self.queue_next_sample(time, &task);
             if self.skip_or_defer_task(&task) {
                 continue;
             }
@@ -171,14 +171,14 @@ impl Timeline {
         }
     }
 
-    fn queue_next_pointer_sample(&mut self, time: Duration, task: &Task) {
-        let Action::MovePointer { rate_hz, duration } = task.action else {
+    fn queue_next_sample(&mut self, time: Duration, task: &Task) {
+        let Some((rate_hz, duration)) = task.action.get_repetition() else {
             return;
         };
         let interval = Duration::from_secs_f64(1.0 / rate_hz);
         let next_index = task.sample_index() + 1;
         if (next_index as f64) < duration.as_secs_f64() * rate_hz {
-            let trigger = Trigger::PointerSample(next_index);
+            let trigger = Trigger::Sample(next_index);
             self.queue_task(
                 time + interval,
                 Task {
@@ -194,7 +194,7 @@ impl Timeline {
         let station = &self.stations[task.station_index];
         let is_current = match task.trigger {
             Trigger::Scripted => true,
-            Trigger::FloorRequest | Trigger::PointerSample(_) => station.is_running,
+            Trigger::FloorRequest | Trigger::Sample(_) => station.is_running,
             Trigger::PauseEnd(start_count) => {
                 station.is_running && station.start_count == start_count
             }
@@ -207,7 +207,7 @@ impl Timeline {
         else {
             return !is_current;
         };
-        if !matches!(task.action, Action::MovePointer { .. }) {
+        if task.action.get_repetition().is_none() {
             self.queue_urgent_task(resume_time, task.clone());
         }
         true
@@ -267,6 +267,7 @@ impl Timeline {
                 Step::AskQuestion(content::generate_text(rng, bytes, usize::MAX))
             }
             Action::RemoveQuestion => Step::RemoveQuestion,
+            Action::Seminar(action) => Step::Seminar(action, task.content_seed),
             Action::Kill { .. } => Step::Kill,
             Action::Start { clone_of } => {
                 let original_index =

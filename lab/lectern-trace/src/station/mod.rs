@@ -2,9 +2,11 @@
 
 mod reader;
 mod record;
+mod seminar;
 mod stored;
 mod writer;
 
 pub use reader::*;
 pub use record::*;
+pub use seminar::{AnswersSummary, SeminarSummary, Votes, pad_votes};
 pub use writer::*;

@@ -3,10 +3,11 @@
 use lectern_types::limits::SLOT_COUNT;
 use lectern_types::{
     FloorView, FrameIndex, GrantId, MediaKind, MediaSet, Pointer, QuestionId, SceneId,
+    SpeakerAction,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Micros};
+use crate::{AnswersSummary, Digest, Micros, SeminarSummary};
 
 /// One entry of a station log.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -58,6 +59,12 @@ pub enum StationEvent {
         /// Datagrams that the downlink socket dropped since the process started.
         local_drop_count: u64,
     },
+    /// The shown poll or the end of the seminar changed.
+    Seminar(Box<SeminarSummary>),
+    /// The shown answers to a poll changed.
+    Answers(Box<AnswersSummary>),
+    /// A countdown ran out, and the station is about to comply.
+    CountdownExpired(SpeakerAction),
 }
 
 /// A frame that a station output.

@@ -10,8 +10,8 @@ use lectern_types::{
 
 use super::stored::{StoredEvent, StoredRecord, StreamPositions};
 use crate::{
-    Digest, HolderSummary, InputRecord, LogWriter, MILLISECOND, Micros, OutputRecord, StateSummary,
-    StationEvent, hash_content, truncate_hash,
+    Digest, HolderSummary, InputRecord, LogWriter, MILLISECOND, Micros, OutputRecord,
+    SeminarSummary, StateSummary, StationEvent, hash_content, truncate_hash,
 };
 
 /// The period at which a running station calls [`StationLogWriter::record_heartbeat`].
@@ -156,6 +156,16 @@ impl<W: Write> StationLogWriter<W> {
         }
         if view.pointer != self.state.pointer {
             self.append(now, StationEvent::Pointer(view.pointer));
+        }
+        for record in &view.poll_records {
+            if !self.state.poll_records.contains(record) {
+                self.append(now, StationEvent::Answers(Box::new((&**record).into())));
+                self.log.write_block();
+            }
+        }
+        let seminar = SeminarSummary::from(view);
+        if seminar != SeminarSummary::from(&self.state) {
+            self.append(now, StationEvent::Seminar(Box::new(seminar)));
         }
         self.state = view.clone();
     }
