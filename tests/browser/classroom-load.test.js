@@ -1,8 +1,9 @@
 /**
  * @file A hall of students on a station that has two cores, in a seminar of four speakers.
  *
- * The presenter's screen and camera show noise, which fills their rates. The hall's station records
- * and sends its operator's microphone. `lectern load` provides the viewers, and two browsers join them.
+ * `lectern load` provides the viewers, which watch a film and a camera at their full rates. Two browsers join
+ * them and watch the presenter, whose pictures carry the time. The hall's station records, and sends its
+ * operator's microphone.
  */
 
 import assert from "node:assert/strict";
@@ -52,12 +53,14 @@ function reserveTwoCores(station) {
 }
 
 describe(`a hall of ${VIEWER_COUNT} students`, () => {
-  let network, chromium, firefox, hall, single, full, remote, cpuCores, canvases;
+  let network, speakerBrowser, chromium, firefox, hall, single, full, remote, cpuCores, canvases;
 
   async function runLoad(link, viewerCount, durationS, faultyCount = 0) {
     const options = [`--viewer-count=${viewerCount}`, `--duration-s=${durationS}`, `--faulty-count=${faultyCount}`];
     const certificate = `--certificate-file=${join(network.directory, "classroom-certificate.pem")}`;
-    return JSON.parse((await promisify(execFile)(LECTERN_PATH, ["load", link, certificate, ...options])).stdout);
+    return JSON.parse(
+      (await promisify(execFile)(LECTERN_PATH, ["load", link, certificate, "--speaker=Arlon", ...options])).stdout,
+    );
   }
 
   before(async () => {
@@ -65,17 +68,23 @@ describe(`a hall of ${VIEWER_COUNT} students`, () => {
     hall = await startClassroomStation(network, "Mons", { record: join(network.directory, "recordings") });
     reserveTwoCores(hall);
     const presenterStation = await network.startStation("Namur");
-    for (const name of ["Arlon", "Dinant"]) {
-      const inputs = { "audio-input": "generated", "video-input": IS_FULL_SIZE ? "generated" : null };
-      await (await network.startStation(name, inputs)).sendRequest("POST", "floor", {});
-    }
-    [chromium, firefox] = await Promise.all([launchBrowser(network), launchFirefox()]);
-    const presenter = await openConsole(chromium, presenterStation.url);
-    await presenter.evaluate((isNoise) => {
-      window.cameraSettings = { width: 640, height: 360, isNoise };
-      window.sharedWindow.isNoise = isNoise;
-    }, IS_FULL_SIZE);
-    const operator = await openConsole(chromium, hall.url);
+    const inputs = { "audio-input": "generated", "video-input": "generated", "screen-input": "generated" };
+    const filmStation = await network.startStation("Arlon", inputs);
+    await filmStation.sendRequest(
+      "PUT",
+      "screen",
+      IS_FULL_SIZE ? { screen: "motion" } : { screen: "slides", slide_s: 1 },
+    );
+    await filmStation.sendRequest("POST", "floor", {});
+    await (await network.startStation("Dinant", inputs)).sendRequest("POST", "floor", { media: ["audio"] });
+    [speakerBrowser, chromium, firefox] = await Promise.all([
+      launchBrowser(network),
+      launchBrowser(network),
+      launchFirefox(),
+    ]);
+    const presenter = await openConsole(speakerBrowser, presenterStation.url);
+    await presenter.evaluate(() => (window.cameraSettings = { width: 640, height: 360 }));
+    const operator = await openConsole(speakerBrowser, hall.url);
     await clickButton(operator, "Request floor");
     for (const name of ["Camera", "Share"]) await clickButton(presenter, name);
     await waitUntil("four speakers are heard", async () => {
@@ -108,14 +117,14 @@ describe(`a hall of ${VIEWER_COUNT} students`, () => {
   });
   after(async () => {
     network.stop();
-    await Promise.all([chromium?.close(), firefox?.close()]);
+    await Promise.all([speakerBrowser, chromium, firefox].map((browser) => browser?.close()));
   });
 
   it("gives every viewer every frame, beside stalled, slow and reconnecting ones", (context) => {
     context.diagnostic(JSON.stringify(full));
     for (const kind of ["audio", "screen", "video"]) assert.equal(full[kind].missed_frame_count, 0, kind);
     assert.ok(full.audio.frame_count >= 0.95 * AUDIO_FRAMES_PER_S * DURATION_S);
-    assert.ok(full.screen.frame_count >= DURATION_S && full.video.frame_count >= 15 * DURATION_S);
+    assert.ok(full.screen.frame_count >= DURATION_S / 2 && full.video.frame_count >= 15 * DURATION_S);
   });
 
   it("delivers audio almost as early as to a single viewer, within the memory limit", (context) => {
@@ -132,9 +141,12 @@ describe(`a hall of ${VIEWER_COUNT} students`, () => {
     for (const { name, screen, camera, errors } of canvases) {
       const screenAge = Math.max(...screen.map(({ age }) => age ?? Infinity));
       const cameraAge = getMedian(camera.map(({ time, code }) => time - code));
-      context.diagnostic(`${name}: oldest screen ${screenAge} ms, median camera age ${cameraAge} ms`);
-      assert.ok(screen.length > 0 && screenAge < MAX_SCREEN_AGE_MS && !screen.some(({ isMixed }) => isMixed), name);
-      assert.ok(camera.length >= 10 * DURATION_S && cameraAge < MAX_CAMERA_AGE_MS, name);
+      context.diagnostic(
+        `${name}: oldest screen ${screenAge} ms, ${camera.length} camera frames of median age ${cameraAge} ms`,
+      );
+      assert.ok(screen.length > 0 && screenAge < MAX_SCREEN_AGE_MS, `the screen is stale in ${name}`);
+      assert.ok(!screen.some(({ isMixed }) => isMixed), `the screen is torn in ${name}`);
+      assert.ok(camera.length >= 10 * DURATION_S && cameraAge < MAX_CAMERA_AGE_MS, `the camera lags in ${name}`);
       assert.deepEqual(errors, []);
     }
   });

@@ -130,7 +130,7 @@ describe("a classroom", () => {
     await bob.close();
   });
 
-  it("plays without a dropout behind a network that stalls for 70 ms at a time", async (context) => {
+  it("delivers all audio before its deadline behind a network that stalls for 70 ms at a time", async (context) => {
     const { hostname, port, search } = new URL(hall.classroomUrl);
     const proxy = createServer({ noDelay: true }, (client) => {
       const station = connect({ host: hostname, port, noDelay: true });

@@ -40,6 +40,9 @@ pub struct LoadOptions {
     /// PEM file with the certificate to trust, for an https link
     #[arg(long, value_name = "FILE")]
     certificate_file: Option<PathBuf>,
+    /// Name of the speaker whose screen and camera are watched [default: the first of each]
+    #[arg(long, value_name = "NAME")]
+    speaker: Option<String>,
     /// Viewers that are measured
     #[arg(long, value_name = "N", default_value_t = 500, value_parser = clap::value_parser!(u32).range(1..=10_000))]
     viewer_count: u32,
@@ -58,9 +61,9 @@ pub struct LoadReport {
     pub join_duration_ms: u64,
     /// The audio of every speaker.
     pub audio: StreamReport,
-    /// The first screen on air.
+    /// The screen.
     pub screen: StreamReport,
-    /// The first camera on air.
+    /// The camera.
     pub video: StreamReport,
 }
 
@@ -84,7 +87,8 @@ pub fn run_load(options: &LoadOptions) -> Result<LoadReport> {
     let connector = Connector::new(&options.link, options.certificate_file.as_deref())?;
     // Real viewers are separate computers, so one viewer's pictures must not delay another's audio.
     let (audio_runtime, picture_runtime) = (create_runtime(2)?, create_runtime(3)?);
-    let [screen_path, video_path] = picture_runtime.block_on(find_picture_paths(&connector))?;
+    let [screen_path, video_path] =
+        picture_runtime.block_on(find_picture_paths(&connector, options.speaker.as_deref()))?;
 
     let join_time = Instant::now();
     // Each connection holds a sender until it is open.
@@ -156,16 +160,17 @@ async fn collect_results(
     try_join_all(tasks).await?.into_iter().collect()
 }
 
-/// Returns the paths of the first screen and the first camera in the station's state.
-async fn find_picture_paths(connector: &Connector) -> Result<[String; 2]> {
+/// Returns the paths of the first screen and the first camera on air, of `speaker` if there is one.
+async fn find_picture_paths(connector: &Connector, speaker: Option<&str>) -> Result<[String; 2]> {
     let message = connector.open_socket("events").await?.next().await;
     let state: Value =
         serde_json::from_slice(&message.context("the station sent no state")??.into_data())?;
     let [screen, video] = ["screen", "video"].map(|kind| {
         let has_source = |slot: &&Value| {
-            slot["sources"]
-                .as_array()
-                .is_some_and(|kinds| kinds.contains(&kind.into()))
+            speaker.is_none_or(|name| slot["holder"] == name)
+                && slot["sources"]
+                    .as_array()
+                    .is_some_and(|kinds| kinds.contains(&kind.into()))
         };
         let grant = state["slots"].as_array()?.iter().find(has_source)?["grant"].as_str()?;
         Some(format!("streams/{grant}/{kind}"))
