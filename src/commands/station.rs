@@ -22,7 +22,10 @@ pub type Arguments = OptionSources;
 pub fn run_command(arguments: Arguments, log: &Log) -> Result<ExitCode> {
     let options = arguments.load_options()?;
     log.install_subscriber(options.log_level);
-    Daemon::start(&options, build_station_extensions(&options)?)?.run_until_signal(|handle| {
+    let mut extensions = build_station_extensions(&options)?;
+    // This path names the running program even after an upgrade has replaced its file.
+    extensions.deck_isolation = lectern_deck::Isolation::Process("/proc/self/exe".into());
+    Daemon::start(&options, extensions)?.run_until_signal(|handle| {
         let classroom = open_classroom(&options, handle.clone())?;
         let console = open_console(&options, handle, classroom.clone())?;
         let output = QueuedStream::open(std::io::stdout());

@@ -22,5 +22,5 @@ pub use pipeline::{
     AudioPipeline, Capture, LiveScreenPipeline, Pipeline, ScreenPipeline, VideoPipeline,
     create_pipeline,
 };
-pub use slides::{SlideDirectory, SlideDirectoryFactory, SlideFiles, load_image};
+pub use slides::{SlideDirectory, SlideFiles, load_image};
 pub use source::*;

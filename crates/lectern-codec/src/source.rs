@@ -129,4 +129,6 @@ pub struct LivePicture {
     pub picture: Arc<Picture>,
     /// Whether it is unrelated to the previous picture, like a new slide.
     pub is_scene_change: bool,
+    /// See [`ScreenSource::get_content_id`]. A picture that cannot be rendered again has none.
+    pub content_id: Option<String>,
 }

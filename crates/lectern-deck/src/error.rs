@@ -41,6 +41,9 @@ pub enum DeckError {
     /// The renderer was blocked or got no CPU time.
     #[error("rendering did not finish within {} s; the disk or the computer is too busy", MAX_WALL_TIME.as_secs())]
     Timeout,
+    /// The renderer could not start or was ended from outside, so another attempt may succeed.
+    #[error("the renderer did not run: {0}")]
+    Interrupted(String),
     /// A failure of the operating system, an image decoder or the encoder.
     #[error("{0}")]
     Other(String),

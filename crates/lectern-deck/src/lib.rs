@@ -16,5 +16,6 @@ mod worker;
 pub use document::{DeckSummary, Document, MAX_DECK_BYTES, MAX_PAGE_COUNT, RenderedPage};
 pub use encoding::encode_page;
 pub use error::DeckError;
+pub use pdf::is_document_file;
 pub use renderer::{Isolation, Renderer};
 pub use worker::{WORKER_SUBCOMMAND, run_worker};

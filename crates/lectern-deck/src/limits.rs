@@ -83,8 +83,9 @@ pub(crate) fn explain_exit(status: ExitStatus) -> DeckError {
         Some(libc::SIGALRM) => DeckError::Timeout,
         // Rust aborts when an allocation fails or the stack overflows.
         Some(libc::SIGABRT) => DeckError::MemoryLimit,
+        Some(libc::SIGKILL | libc::SIGTERM) => DeckError::Interrupted(status.to_string()),
         _ => DeckError::Other(format!(
-            "it is damaged, or its renderer was stopped ({status})"
+            "it is damaged: the renderer failed on it ({status})"
         )),
     }
 }

@@ -1,5 +1,7 @@
 //! Opens and renders PDF files with `hayro`.
 
+use std::fs::File;
+use std::io::Read;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
@@ -19,6 +21,16 @@ use crate::{DeckError, MAX_DECK_BYTES};
 const OFFICE_SIGNATURES: [&[u8]; 2] = [b"PK\x03\x04", b"\xd0\xcf\x11\xe0"];
 /// The header and the end-of-file marker must be this near to their ends of the file.
 const MARKER_RANGE_BYTES: usize = 1024;
+
+/// Returns whether the regular file at `path` is meant as a PDF or is an office file, and so is no clip.
+pub fn is_document_file(path: &Path) -> bool {
+    let mut signature = [0; 4];
+    _ = File::open(path).and_then(|mut file| file.read_exact(&mut signature));
+    path.extension()
+        .is_some_and(|extension| extension.eq_ignore_ascii_case("pdf"))
+        || signature == *b"%PDF"
+        || OFFICE_SIGNATURES.contains(&&signature[..])
+}
 
 pub(crate) struct PdfFile(Pdf);
 

@@ -4,6 +4,7 @@ use std::io;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use lectern_types::{EncodedPage, PictureSize};
@@ -14,6 +15,7 @@ use crate::{DeckError, DeckSummary, RenderedPage, WORKER_SUBCOMMAND};
 
 /// A worker caches every content stream that it has read, so it is replaced after this many pages.
 const MAX_REQUEST_COUNT: usize = 50;
+const IDLE_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// Where a deck's pages are rendered.
 #[derive(Clone, Debug, Default)]
@@ -42,9 +44,10 @@ impl Renderer {
         }
     }
 
-    /// Ends the worker process, which frees its memory. The next request starts another.
-    pub fn stop_worker(&mut self) {
-        self.process = None;
+    /// Ends a worker that has been idle for a while, which frees its memory. A request starts another.
+    pub fn stop_idle_worker(&mut self) {
+        self.process
+            .take_if(|process| process.response_time.elapsed() >= IDLE_TIMEOUT);
     }
 
     /// Opens the deck.
@@ -118,6 +121,7 @@ impl Renderer {
 struct WorkerProcess {
     child: Child,
     request_count: usize,
+    response_time: Instant,
 }
 
 impl WorkerProcess {
@@ -132,17 +136,20 @@ impl WorkerProcess {
             // A terminal's signals are for the station. The worker ends when its input closes.
             .process_group(0)
             .spawn()
-            .map_err(|error| DeckError::Other(format!("cannot start the renderer: {error}")))?;
+            .map_err(|error| DeckError::Interrupted(error.to_string()))?;
         Ok(Self {
             child,
             request_count: 0,
+            response_time: Instant::now(),
         })
     }
 
     fn exchange_messages(&mut self, request: Request) -> io::Result<Result<Response, DeckError>> {
         self.request_count += 1;
         write_message(self.child.stdin.as_mut().expect("stdin is piped"), &request)?;
-        read_message(self.child.stdout.as_mut().expect("stdout is piped"))
+        let response = read_message(self.child.stdout.as_mut().expect("stdout is piped"));
+        self.response_time = Instant::now();
+        response
     }
 }
 

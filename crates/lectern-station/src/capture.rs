@@ -88,6 +88,7 @@ impl CaptureInput {
                     capture_time,
                     picture: Arc::new(picture),
                     is_scene_change,
+                    content_id: None,
                 });
             if is_first {
                 driver.start_encoder(kind);

@@ -11,6 +11,7 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGXFSZ};
 use signal_hook::iterator::Signals;
 
 use crate::config::read_key_file;
+use crate::deck::DeckService;
 use crate::driver::build_driver;
 use crate::priority::request_real_time_priority;
 use crate::shared::Shared;
@@ -31,8 +32,9 @@ pub struct Daemon {
 impl Daemon {
     /// Binds the sockets and starts the protocol thread. The options of the console and of `extensions` are left to the caller.
     pub fn start(options: &StationOptions, extensions: Extensions) -> Result<Self> {
+        let decks = DeckService::new(options, extensions.deck_isolation.clone());
         let (info, driver) = build_driver(options, extensions)?;
-        let shared = Shared::new(info, driver)?;
+        let shared = Shared::new(info, driver, decks)?;
         let thread_shared = shared.clone();
         let has_rtp_output = options.rtp_output.is_some();
         let protocol_thread = thread::Builder::new()
@@ -43,11 +45,18 @@ impl Daemon {
                 }
                 thread_shared.run_protocol_loop()
             })?;
-        Ok(Self {
+        let daemon = Self {
             shared,
             key_file: options.key_file.clone().unwrap_or_default(),
             protocol_thread: Some(protocol_thread),
-        })
+        };
+        daemon.shared.restore_deck().map_err(|error| {
+            options.locate_error(
+                &["screen_input"],
+                error.context("cannot open --screen-input"),
+            )
+        })?;
+        Ok(daemon)
     }
 
     /// Returns the interface for clients.

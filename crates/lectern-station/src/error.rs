@@ -14,6 +14,12 @@ pub enum StationError {
     /// A setting or a frame is invalid.
     #[error("{0}")]
     InvalidInput(String),
+    /// An upload exceeds its limit.
+    #[error("{0}")]
+    TooLarge(String),
+    /// The command requires a deck.
+    #[error("no deck is open")]
+    NoDeck,
     /// An SDP file requires an RTP output.
     #[error("this station was started without --rtp-output")]
     NoRtpOutput,

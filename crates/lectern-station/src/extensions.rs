@@ -14,6 +14,8 @@ use crate::clock::Micros;
 pub struct Extensions {
     /// The sources of `generated` inputs and of the named screen contents.
     pub generator: Generator,
+    /// Where the pages of decks are rendered.
+    pub deck_isolation: lectern_deck::Isolation,
     /// Receives everything that the station is fed and outputs.
     pub event_sink: Option<Box<dyn EventSink>>,
 }

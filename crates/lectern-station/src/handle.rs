@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
+use lectern_types::limits::SLOT_COUNT;
 use lectern_types::{Command, FloorView, LocalTime, MediaKind, MediaSet, Slot, StateView};
 
 use crate::metrics::render_metrics;
 use crate::shared::Shared;
-use crate::{CaptureInput, ScreenUpdate, StationError, StationInfo, StationStatus, Subscription};
+use crate::{CaptureInput, ShownDeckView, StationError, StationInfo, StationStatus, Subscription};
 
 /// A cloneable reference to a running station. Its methods wait only for a briefly held lock.
 #[derive(Clone)]
@@ -77,14 +79,31 @@ impl StationHandle {
         Ok(output.format_sdp(slot, media.unwrap_or(MediaSet::ALL)))
     }
 
-    /// Changes the content of the screen source. A directory is checked before anything changes.
-    pub fn set_screen(&self, update: ScreenUpdate) -> Result<(), StationError> {
-        let current_settings = self.0.lock_driver().inputs.screen_settings.clone();
-        let settings = update
-            .apply_to(current_settings)
-            .map_err(StationError::from_cause)?;
+    /// Returns the media of a floor request that names none: the configured inputs and an open deck.
+    pub fn get_default_media(&self) -> MediaSet {
+        let deck_kind = self
+            .0
+            .lock_driver()
+            .inputs
+            .deck
+            .as_ref()
+            .map(|_| MediaKind::Screen);
         self.0
-            .access_driver(|driver| driver.set_screen_settings(settings))
+            .info
+            .configured_inputs
+            .iter()
+            .chain(deck_kind)
+            .collect()
+    }
+
+    /// Returns, for each slot, the pages of its holder's deck that this station has output.
+    pub fn get_shown_decks(&self) -> [Option<ShownDeckView>; SLOT_COUNT] {
+        self.0.lock_driver().shown_pages.get_views()
+    }
+
+    /// Returns the H.264 keyframe of one of those pages, counted from 1.
+    pub fn get_shown_page(&self, slot: Slot, page: usize) -> Option<Bytes> {
+        self.0.lock_driver().shown_pages.get_keyframe(slot, page)
     }
 
     /// Returns the current reference chains, and a bounded queue of all later frames.

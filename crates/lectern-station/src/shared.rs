@@ -10,12 +10,14 @@ use nix::sys::eventfd::EventFd;
 
 use crate::StationInfo;
 use crate::clock::Clock;
+use crate::deck::DeckService;
 use crate::driver::Driver;
 use crate::input::{CaptureSink, ProducerId};
 
 pub(crate) struct Shared {
     pub info: StationInfo,
     pub clock: Clock,
+    pub decks: DeckService,
     driver: Mutex<Driver>,
     /// Interrupts the protocol thread's wait.
     waker: EventFd,
@@ -35,13 +37,18 @@ impl CaptureSink for Shared {
 }
 
 impl Shared {
-    pub fn new(info: StationInfo, mut driver: Driver) -> nix::Result<Arc<Self>> {
+    pub fn new(
+        info: StationInfo,
+        mut driver: Driver,
+        decks: DeckService,
+    ) -> nix::Result<Arc<Self>> {
         let waker = EventFd::new()?;
         Ok(Arc::new_cyclic(|shared: &Weak<Self>| {
             driver.capture_sink = Some(shared.clone());
             Self {
                 info,
                 clock: driver.clock,
+                decks,
                 driver: Mutex::new(driver),
                 waker,
             }

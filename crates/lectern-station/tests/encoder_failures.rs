@@ -153,6 +153,7 @@ fn encoders_recover_from_thread_exhaustion_and_from_a_panic() {
     let extensions = Extensions {
         generator: Generator(Some(Arc::new(screen.clone()))),
         event_sink: Some(Box::new(counter.clone())),
+        ..Extensions::default()
     };
     let daemon = Daemon::start(&options, extensions).unwrap();
     let station = daemon.get_handle();

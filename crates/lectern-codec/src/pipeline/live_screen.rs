@@ -16,13 +16,15 @@ const MIN_FRAME_INTERVAL: Duration = Duration::from_millis(50);
 /// A screen captured elsewhere, such as in a browser. Only its newest picture is encoded.
 ///
 /// Like a [`ScreenPipeline`](crate::ScreenPipeline), it stays within the screen rate and ends each run
-/// of changes with a keyframe. Its captures have no content ID.
+/// of changes with a keyframe.
 pub struct LiveScreenPipeline {
     source: Box<dyn LiveScreenSource>,
     encoder: ScreenEncoder,
     /// The origin of RTP timestamps.
     start: LocalTime,
     picture: Option<Arc<Picture>>,
+    /// The content ID of `picture`, until a capture has reported it.
+    unreported_id: Option<String>,
     change_time: LocalTime,
     earliest_frame_time: LocalTime,
 }
@@ -35,6 +37,7 @@ impl LiveScreenPipeline {
             encoder: ScreenEncoder::new(start, rates.screen_kbps, ScreenMode::Still),
             start,
             picture: None,
+            unreported_id: None,
             change_time: start,
             earliest_frame_time: start,
         }
@@ -47,6 +50,7 @@ impl LiveScreenPipeline {
             capture_time,
             picture,
             is_scene_change,
+            content_id,
         }) = update.filter(|update| self.picture.as_ref() != Some(&update.picture))
         else {
             return;
@@ -59,6 +63,7 @@ impl LiveScreenPipeline {
         });
         self.encoder.record_change(is_scene_change);
         self.picture = Some(picture);
+        self.unreported_id = content_id;
         self.change_time = capture_time;
         self.confirm_picture(capture_time);
     }
@@ -112,9 +117,10 @@ impl Pipeline for LiveScreenPipeline {
             self.encoder.request_keyframe();
         }
         Ok(match self.encoder.encode(capture.time, &picture)? {
-            Some(frame) => {
-                Capture::from_picture(self.start, capture.time - self.start, frame, picture)
-            }
+            Some(frame) => Capture {
+                change: capture.change,
+                ..Capture::from_picture(self.start, capture.time - self.start, frame, picture)
+            },
             None => capture,
         })
     }
@@ -124,7 +130,10 @@ impl Pipeline for LiveScreenPipeline {
             .get_next_capture_time()
             .unwrap_or(self.earliest_frame_time);
         self.earliest_frame_time = time + MIN_FRAME_INTERVAL;
-        Capture::without_frame(time)
+        Capture {
+            change: self.unreported_id.take(),
+            ..Capture::without_frame(time)
+        }
     }
 
     fn set_rates(&mut self, rates: MediaRates) {

@@ -4,10 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use super::image_file::{check_image_header, load_image};
-use crate::{
-    CodecError, MediaSource, Picture, PictureSize, ScreenMode, ScreenSettings, ScreenSource,
-    SourceFactory, SourceRequest,
-};
+use crate::{CodecError, Picture, PictureSize, ScreenMode, ScreenSettings, ScreenSource};
 
 /// The extensions of slides. The format is read from a file's content.
 const SLIDE_EXTENSIONS: [&str; 12] = [
@@ -50,6 +47,11 @@ impl SlideFiles {
         })
     }
 
+    /// Returns whether `path` is named like an image, of a supported format or not.
+    pub fn has_image_extension(path: &Path) -> bool {
+        is_visible_file(path, &SLIDE_EXTENSIONS) || is_visible_file(path, &UNSUPPORTED_EXTENSIONS)
+    }
+
     /// Describes the images that are left out because of their format.
     pub fn describe_unsupported_files(&self) -> Option<String> {
         let (path, other_paths) = self.unsupported_paths.split_first()?;
@@ -60,16 +62,6 @@ impl SlideFiles {
         Some(format!(
             "cannot use the image {path:?}{others}: the format is not supported; convert it to PNG or JPEG"
         ))
-    }
-}
-
-/// Opens the [`SlideDirectory`] at a path.
-pub struct SlideDirectoryFactory(pub PathBuf);
-
-impl SourceFactory for SlideDirectoryFactory {
-    fn open_source(&self, request: &SourceRequest) -> Result<MediaSource, CodecError> {
-        let slides = SlideDirectory::open(&self.0, &request.screen)?;
-        Ok(MediaSource::Screen(Box::new(slides)))
     }
 }
 

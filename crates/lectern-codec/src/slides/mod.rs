@@ -3,5 +3,5 @@
 mod directory;
 mod image_file;
 
-pub use directory::{SlideDirectory, SlideDirectoryFactory, SlideFiles};
+pub use directory::{SlideDirectory, SlideFiles};
 pub use image_file::load_image;

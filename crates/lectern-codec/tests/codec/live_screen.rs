@@ -41,6 +41,7 @@ fn create_live_screen() -> (
             let picture = Arc::new(picture);
             sender
                 .send(LivePicture {
+                    content_id: None,
                     capture_time,
                     picture,
                     is_scene_change,

@@ -71,7 +71,7 @@ impl TestStation {
         configure(&mut options, &mut config);
         let extensions = Extensions {
             generator: Generator(Some(Arc::new(GeneratedSources { seed: 1 }))),
-            event_sink: None,
+            ..Extensions::default()
         };
         let daemon = Daemon::start(&options, extensions).unwrap();
         let classroom = options.classroom.map(|address| {

@@ -157,6 +157,7 @@ fn resolve_paths(options: &mut StationOptions, directory: &Path) {
         options.classroom_certificate_file.as_mut(),
         options.classroom_private_key_file.as_mut(),
         options.record.as_mut(),
+        options.state_directory.as_mut(),
         options.trace_file.as_mut(),
     ];
     for path in paths.into_iter().chain(input_paths).flatten() {

@@ -93,7 +93,7 @@ pub struct StationOptions {
     /// A stream as for --audio-input (H.264 over RTP), `/dev/videoN`, `x11:DISPLAY`, a media file or `generated`
     #[arg(long, value_name = "INPUT", value_parser = parse_stream_input, help_heading = "Media")]
     pub video_input: Option<InputSpec>,
-    /// The same, or a directory of PNG or JPEG images; a media file plays once, with its sound
+    /// The same, a PDF file or a directory of images; a media file plays once, with its sound
     #[arg(long, value_name = "INPUT", value_parser = parse_screen_input, help_heading = "Media")]
     pub screen_input: Option<InputSpec>,
     /// Slot s is output as RTP to PORT + 6s (audio), + 2 (video) and + 4 (screen)
@@ -102,6 +102,9 @@ pub struct StationOptions {
     /// Directory in which to record the seminar
     #[arg(long, value_name = "DIRECTORY", value_parser = create_path_parser(), help_heading = "Media")]
     pub record: Option<PathBuf>,
+    /// Directory that keeps an uploaded deck and its page through a restart [default: $STATE_DIRECTORY, or ~/.local/state/lectern]
+    #[arg(long, value_name = "DIRECTORY", value_parser = create_path_parser(), help_heading = "Media")]
+    pub state_directory: Option<PathBuf>,
 
     /// File for the station log that `lectern check` reads
     #[arg(long, value_name = "FILE", value_parser = create_path_parser(), help_heading = "Testing")]

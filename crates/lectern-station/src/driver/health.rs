@@ -69,6 +69,7 @@ impl Driver {
             self.diagnosis.check_recording(now, recorder.get_status());
         }
         self.check_inputs(now);
+        self.check_deck();
         for kind in MediaKind::ALL {
             self.start_encoder(kind);
         }

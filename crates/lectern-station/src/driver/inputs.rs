@@ -7,11 +7,12 @@ use lectern_proto::FrameError;
 use lectern_types::{Command, InputFrame, MediaKind, MediaRates, ScreenSettings};
 
 use super::Driver;
+use crate::ProblemKind;
 use crate::clock::read_host_clock;
+use crate::deck::OpenDeck;
 use crate::input::{
     EncoderContext, EncoderControl, EncoderThread, Origin, ProducerId, SourceAction,
 };
-use crate::{ProblemKind, StationError};
 
 impl Driver {
     /// Announces the requested media that are available, and runs exactly the encoders that are on air.
@@ -36,6 +37,10 @@ impl Driver {
         let input = &self.inputs.by_kind[kind as usize];
         if input.is_captured {
             self.request_keyframe(kind);
+        } else if self.inputs.find_deck(kind).is_some() {
+            self.inputs.replace_producer(kind);
+            self.restart_deck();
+            self.start_encoder(kind);
         } else if !matches!(input.origin, Origin::Rtp(_)) {
             self.inputs.replace_producer(kind);
             self.reconcile_ingests();
@@ -74,12 +79,17 @@ impl Driver {
         }
     }
 
-    pub fn set_screen_settings(&mut self, settings: ScreenSettings) -> Result<(), StationError> {
+    /// Applies `settings`, with the `deck` that they describe if any. Returns the previous deck.
+    pub fn set_screen_settings(
+        &mut self,
+        settings: ScreenSettings,
+        deck: Option<OpenDeck>,
+    ) -> anyhow::Result<Option<OpenDeck>> {
         self.inputs
-            .set_screen_settings(self.clock.read_time(), settings)
-            .map_err(StationError::from_cause)?;
+            .set_screen_settings(self.clock.read_time(), settings)?;
+        let old_deck = self.replace_deck(deck);
         self.reconcile_inputs();
-        Ok(())
+        Ok(old_deck)
     }
 
     pub fn submit_capture(&mut self, producer: ProducerId, capture: &Capture) {
@@ -108,6 +118,7 @@ impl Driver {
         for encoder in inputs.filter_map(|input| input.encoder.as_ref()) {
             encoder.send_control(EncoderControl::SetRates(rates));
         }
+        self.adapt_deck_to_rate();
     }
 
     pub fn request_keyframe(&mut self, kind: MediaKind) {
@@ -115,6 +126,9 @@ impl Driver {
         input.has_keyframe_request = true;
         if let Some(encoder) = &input.encoder {
             encoder.send_control(EncoderControl::RequestKeyframe(self.clock.read_time()));
+        }
+        if kind == MediaKind::Screen {
+            self.repeat_page();
         }
     }
 

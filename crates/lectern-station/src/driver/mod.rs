@@ -1,6 +1,7 @@
 //! Connects the protocol state machine to the sockets, the clock, the inputs and the outputs.
 
 mod batching;
+mod deck;
 mod health;
 mod ingest;
 mod inputs;
@@ -26,6 +27,7 @@ use crate::diagnosis::Diagnosis;
 use crate::input::{CaptureSink, Inputs};
 use crate::link::Link;
 use crate::rtp_output::RtpOutput;
+use crate::shown_pages::ShownPages;
 use crate::views::Views;
 use crate::{EventSink, StationError};
 
@@ -41,6 +43,7 @@ pub(crate) struct Driver {
     pub station: Station,
     pub inputs: Inputs,
     pub views: Views,
+    pub shown_pages: ShownPages,
     pub diagnosis: Diagnosis,
     pub rtp_output: Option<RtpOutput>,
     pub recorder: Option<Recorder>,
@@ -122,7 +125,10 @@ impl Driver {
         match &event {
             Event::KeyframeRequired(kind) => self.request_keyframe(*kind),
             Event::MediaRatesChanged(rates) => self.set_media_rates(*rates),
-            Event::FloorChanged(floor) => log_floor_change(&self.views.floor, floor),
+            Event::FloorChanged(floor) => {
+                log_floor_change(&self.views.floor, floor);
+                self.shown_pages.handle_floor_change(floor);
+            }
             Event::Frame(frame) => {
                 self.record_frame(now, frame);
                 if self
@@ -146,6 +152,10 @@ impl Driver {
     }
 
     fn record_frame(&mut self, now: LocalTime, frame: &OutputFrame) {
+        if frame.kind == MediaKind::Screen {
+            let position = self.station.get_page_position(frame.grant.slot);
+            self.shown_pages.record_frame(frame, position);
+        }
         if frame.kind == MediaKind::Video {
             let deadline = frame.capture_time + self.playout_delay + LIP_SYNC_LIMIT;
             self.media_arrivals

@@ -9,7 +9,6 @@ use lectern_types::{EncodedPage, LocalTime, MediaKind};
 use super::Driver;
 use crate::clock::read_host_clock;
 
-#[allow(dead_code)]
 impl Driver {
     /// Adds `page`, the encoding of `picture`, to the deck that is sent ahead.
     pub fn add_page(

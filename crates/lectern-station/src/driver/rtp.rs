@@ -14,7 +14,7 @@ impl Driver {
                 .lifecycle
                 .get_requested_media()
                 .is_some_and(|media| media.contains(kind))
-                && !self.inputs.by_kind[kind as usize].is_captured;
+                && !self.inputs.is_origin_replaced(kind);
             let Some(input) = self.inputs.get_rtp_input(kind) else {
                 continue;
             };

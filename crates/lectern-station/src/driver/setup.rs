@@ -58,6 +58,7 @@ pub(crate) fn build_driver(
         station: Station::new(config, now, draw_random_bytes()?),
         inputs,
         views: Views::default(),
+        shown_pages: Default::default(),
         diagnosis,
         rtp_output: rtp_output.transpose()?,
         recorder: recorder.transpose()?,

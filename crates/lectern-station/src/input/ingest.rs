@@ -1,7 +1,5 @@
 //! An input that ffmpeg decodes: a stream, a capture device or a media file.
 
-use std::fs::File;
-use std::io::Read;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -15,17 +13,9 @@ use super::live_screen::PushedScreen;
 use super::{Mixer, SoundTrack};
 use crate::clock::Clock;
 
-/// Returns the location of `path` if it is a screen's clip, and not a directory or a PDF file.
+/// Returns the location of `path` if it is a screen's clip, and not a directory or a document.
 pub(crate) fn find_clip(path: &Path) -> Option<Location> {
-    let has_pdf_name = path
-        .extension()
-        .is_some_and(|extension| extension.eq_ignore_ascii_case("pdf"));
-    let has_pdf_signature = || {
-        let mut signature = [0; 4];
-        _ = File::open(path).and_then(|mut file| file.read_exact(&mut signature));
-        signature == *b"%PDF"
-    };
-    (path.is_file() && !has_pdf_name && !has_pdf_signature()).then(|| Location::File(path.into()))
+    (path.is_file() && !lectern_deck::is_document_file(path)).then(|| Location::File(path.into()))
 }
 
 /// The sources that one run of a location feeds.
@@ -44,6 +34,7 @@ impl Sink for Outputs {
     fn push_picture(&self, kind: MediaKind, capture_time: LocalTime, picture: Arc<Picture>) {
         match kind {
             MediaKind::Screen => self.screen.push_picture(LivePicture {
+                content_id: None,
                 capture_time,
                 picture,
                 is_scene_change: false,

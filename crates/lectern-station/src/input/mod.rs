@@ -15,21 +15,23 @@ mod thread_pool;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use lectern_codec::{SlideDirectory, SlideDirectoryFactory, SourceFactory};
+use lectern_codec::SourceFactory;
 use lectern_ingest::Ingest;
 use lectern_types::{LocalTime, MediaKind, MediaRates, MediaSet, ScreenContent, ScreenSettings};
 
 use encoder::SourceConfig;
 pub(crate) use encoder::{CaptureSink, EncoderContext, EncoderControl, EncoderThread, ProducerId};
-use ingest::{IngestInput, find_clip};
+use ingest::IngestInput;
+pub(crate) use ingest::find_clip;
 pub use lifecycle::{SourceAction, SourceLifecycle};
-use live_screen::PushedScreen;
+pub(crate) use live_screen::PushedScreen;
 pub(crate) use mixer::Mixer;
 use rtp::RtpInput;
 pub use screen::ScreenUpdate;
 pub(crate) use sound_track::SoundTrack;
 
 use crate::clock::Clock;
+use crate::deck::OpenDeck;
 use crate::net::DatagramReceiver;
 use crate::{Generator, InputSpec, StationOptions};
 
@@ -43,6 +45,8 @@ pub(crate) enum Origin {
     Source(Arc<dyn SourceFactory>),
     /// The same, from the element of [`Inputs::ingests`] that has this medium.
     Ingest,
+    /// The deck that the screen settings name, which is opened as [`Inputs::deck`].
+    Deck,
 }
 
 #[derive(Default)]
@@ -66,6 +70,8 @@ pub(crate) struct Input {
 pub(crate) struct Inputs {
     pub by_kind: [Input; MediaKind::ALL.len()],
     pub ingests: Vec<IngestInput>,
+    /// Replaces the screen's origin, and is itself replaced by a client's capture.
+    pub deck: Option<OpenDeck>,
     pub lifecycle: SourceLifecycle,
     /// Whether the protocol announces that the screen encoder has stopped.
     pub is_stall_announced: bool,
@@ -84,6 +90,7 @@ impl Inputs {
         let mut inputs = Self {
             by_kind: Default::default(),
             ingests: Vec::new(),
+            deck: None,
             lifecycle: SourceLifecycle::default(),
             is_stall_announced: false,
             screen_settings: ScreenSettings::default(),
@@ -131,8 +138,7 @@ impl Inputs {
             }
             Some(InputSpec::Directory(path)) => {
                 self.screen_settings.screen = ScreenContent::Directory(path.clone());
-                SlideDirectory::open(path, &self.screen_settings)?;
-                Origin::Source(Arc::new(SlideDirectoryFactory(path.clone())))
+                Origin::Deck
             }
         })
     }
@@ -160,9 +166,7 @@ impl Inputs {
                 clip = Some(IngestInput::new(location, MediaKind::Screen));
                 Origin::Ingest
             }
-            ScreenContent::Directory(path) => {
-                Origin::Source(Arc::new(SlideDirectoryFactory(path.clone())))
-            }
+            ScreenContent::Directory(_) => Origin::Deck,
             _ => Origin::Source(self.generator.get_factory()?),
         };
         if (had_clip || clip.is_some()) && !input.is_captured {
@@ -190,6 +194,10 @@ impl Inputs {
                 .clone()
                 .map(|screen| Arc::new(screen) as _),
             _ if !self.lifecycle.is_running(kind) => None,
+            _ if let Some(deck) = self.find_deck(kind) => deck
+                .spec
+                .is_live
+                .then(|| Arc::new(deck.live_screen.clone()) as _),
             Origin::Source(factory) => Some(factory.clone()),
             Origin::Ingest => self.find_ingest_input(kind)?.get_factory(kind),
             _ => None,
@@ -207,18 +215,27 @@ impl Inputs {
         })
     }
 
+    /// Returns the open deck if `kind` is the screen.
+    pub fn find_deck(&self, kind: MediaKind) -> Option<&OpenDeck> {
+        self.deck.as_ref().filter(|_| kind == MediaKind::Screen)
+    }
+
+    /// Returns whether a capture or a deck replaces the configured origin of `kind`.
+    pub fn is_origin_replaced(&self, kind: MediaKind) -> bool {
+        self.by_kind[kind as usize].is_captured || self.find_deck(kind).is_some()
+    }
+
     /// Returns the media that are on air from their configured origin.
     pub fn get_origins_on_air(&self) -> MediaSet {
-        let is_on_air = |&kind: &MediaKind| {
-            self.lifecycle.is_running(kind) && !self.by_kind[kind as usize].is_captured
-        };
+        let is_on_air =
+            |&kind: &MediaKind| self.lifecycle.is_running(kind) && !self.is_origin_replaced(kind);
         MediaKind::ALL.into_iter().filter(is_on_air).collect()
     }
 
-    /// Returns the input of `kind` if ffmpeg decodes it and no capture replaces it.
+    /// Returns the input of `kind` if ffmpeg decodes it and nothing replaces it.
     fn find_ingest_input(&self, kind: MediaKind) -> Option<&IngestInput> {
         let input = self.ingests.iter().find(|input| input.media.contains(kind));
-        input.filter(|_| !self.by_kind[kind as usize].is_captured)
+        input.filter(|_| !self.is_origin_replaced(kind))
     }
 
     pub fn find_ingest(&self, kind: MediaKind) -> Option<&Ingest> {
@@ -243,11 +260,11 @@ impl Inputs {
         let has_screen_sound = self.by_kind[MediaKind::Screen as usize].sound.is_some()
             || self.find_clip_input().is_some();
         let is_available = |&kind: &MediaKind| match &self.by_kind[kind as usize].origin {
-            _ if self.by_kind[kind as usize].is_captured => true,
+            _ if self.is_origin_replaced(kind) => true,
             _ if kind == MediaKind::Audio && has_screen_sound => true,
             Origin::None => false,
             Origin::Rtp(input) => !input.is_refused(),
-            Origin::Source(_) | Origin::Ingest => true,
+            Origin::Source(_) | Origin::Ingest | Origin::Deck => true,
         };
         MediaKind::ALL.into_iter().filter(is_available).collect()
     }

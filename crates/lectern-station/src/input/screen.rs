@@ -1,7 +1,6 @@
 //! Changes to the content of the screen source.
 
 use anyhow::Result;
-use lectern_codec::SlideDirectory;
 use lectern_ingest::check_location;
 use lectern_types::{MediaKind, ScreenContent, ScreenSettings};
 
@@ -11,12 +10,14 @@ use super::find_clip;
 #[derive(Clone, Debug, Default, serde::Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ScreenUpdate {
-    /// `slides`, `static`, `scroll`, `motion`, `noise`, `off`, or the path of a directory of images or a media file.
+    /// `slides`, `static`, `scroll`, `motion`, `noise`, `off`, or the path of a PDF file, a directory of images or a media file.
     pub screen: Option<String>,
     /// The size in pixels, such as `1920x1080`.
     pub size: Option<String>,
     /// The time between slides in seconds.
     pub slide_s: Option<f64>,
+    /// Whether a deck's pages are encoded only as they appear, instead of being sent ahead.
+    pub is_live: Option<bool>,
 }
 
 impl ScreenUpdate {
@@ -30,11 +31,11 @@ impl ScreenUpdate {
         }
         settings.slide_s = self.slide_s.unwrap_or(settings.slide_s);
         settings.validate()?;
-        if let ScreenContent::Directory(path) = &settings.screen {
-            match find_clip(path) {
-                Some(clip) => check_location(&clip, MediaKind::Screen)?,
-                None => _ = SlideDirectory::open(path, &settings)?,
-            }
+        settings.is_live = self.is_live.unwrap_or(settings.is_live);
+        if let ScreenContent::Directory(path) = &settings.screen
+            && let Some(clip) = find_clip(path)
+        {
+            check_location(&clip, MediaKind::Screen)?;
         }
         Ok(settings)
     }

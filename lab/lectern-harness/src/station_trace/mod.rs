@@ -27,7 +27,7 @@ pub fn build_station_extensions(options: &StationOptions) -> Result<Extensions> 
         .map_or_else(|| OsRng.try_next_u64(), Ok)?;
     let mut extensions = Extensions {
         generator: Generator(Some(Arc::new(GeneratedSources { seed }))),
-        event_sink: None,
+        ..Extensions::default()
     };
     if let Some(path) = &options.trace_file {
         let file = TraceFile::create(path)

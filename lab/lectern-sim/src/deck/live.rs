@@ -36,6 +36,7 @@ impl LiveEncoder {
     pub fn show_page(&mut self, capture_time: LocalTime, page: &PreparedPage) -> Result<()> {
         for picture in page.picture.iter().cloned() {
             _ = self.pictures.send(LivePicture {
+                content_id: None,
                 capture_time,
                 picture,
                 is_scene_change: true,

@@ -1,0 +1,126 @@
+//! The station's own deck: upload, page turns and previews.
+
+use std::future::poll_fn;
+use std::pin::Pin;
+
+use axum::Json;
+use axum::body::{Body, HttpBody};
+use axum::extract::{DefaultBodyLimit, FromRequest, Multipart, Path, Query, Request, State};
+use axum::http::header::{CONTENT_TYPE};
+use axum::response::IntoResponse;
+use axum::routing::{get, put};
+use bytes::Bytes;
+use lectern_station::{DeckUpload, DeckView, StationError};
+use serde::Deserialize;
+use serde_json::json;
+
+use crate::body::{JsonBody, NoFields};
+use crate::context::{CommandResult, Routes, Station, run_blocking};
+use crate::error::ApiError;
+
+const DEFAULT_NAME: &str = "deck.pdf";
+
+pub(super) fn list_routes() -> Routes {
+    // `DeckUpload` has its own limit, and the body goes to the disk as it arrives.
+    let upload_route = put(open_deck).layer(DefaultBodyLimit::disable());
+    vec![
+        ("/api/deck", upload_route.get(get_deck).delete(close_deck)),
+        ("/api/deck/page", put(turn_page)),
+        ("/api/deck/pages/{page}", get(get_preview)),
+    ]
+}
+
+#[derive(Deserialize)]
+struct UploadQuery {
+    name: Option<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct PageRequest {
+    page: usize,
+}
+
+#[derive(Deserialize)]
+struct PreviewQuery {
+    deck_id: Option<String>,
+    width: Option<u32>,
+}
+
+async fn get_deck(station: Station) -> Json<Option<DeckView>> {
+    Json(station.get_deck())
+}
+
+async fn open_deck(
+    State(station): Station,
+    Query(query): Query<UploadQuery>,
+    request: Request,
+) -> Result<Json<DeckView>, ApiError> {
+    DeckUpload::check_size(request.body().size_hint().lower())?;
+    let content_type = request.headers().get(CONTENT_TYPE);
+    let is_form = content_type.is_some_and(|value| value.as_bytes().starts_with(b"multipart/form-data"));
+    let upload_station = station.clone();
+    let upload = run_blocking(move || upload_station.start_upload()).await?;
+    let upload = if is_form {
+        receive_form(upload, request).await?
+    } else {
+        let name = query.name.unwrap_or_else(|| DEFAULT_NAME.into());
+        receive_file(upload, name, request.into_body()).await?
+    };
+    Ok(Json(run_blocking(move || station.open_upload(upload)).await?))
+}
+
+async fn receive_file(upload: DeckUpload, name: String, mut body: Body) -> Result<DeckUpload, ApiError> {
+    let mut upload = update_upload(upload, move |upload| upload.start_file(&name)).await?;
+    while let Some(frame) = poll_fn(|context| Pin::new(&mut body).poll_frame(context)).await {
+        let data = frame.map_err(describe_body_error)?.into_data();
+        upload = write_data(upload, data.unwrap_or_default()).await?;
+    }
+    Ok(upload)
+}
+
+async fn receive_form(mut upload: DeckUpload, request: Request) -> Result<DeckUpload, ApiError> {
+    let mut form = Multipart::from_request(request, &()).await.map_err(describe_body_error)?;
+    while let Some(mut field) = form.next_field().await.map_err(describe_body_error)? {
+        let name = field.file_name().unwrap_or_default().to_owned();
+        upload = update_upload(upload, move |upload| upload.start_file(&name)).await?;
+        while let Some(data) = field.chunk().await.map_err(describe_body_error)? {
+            upload = write_data(upload, data).await?;
+        }
+    }
+    Ok(upload)
+}
+
+async fn write_data(upload: DeckUpload, data: Bytes) -> Result<DeckUpload, ApiError> {
+    update_upload(upload, move |upload| upload.write_data(&data)).await
+}
+
+async fn update_upload(
+    mut upload: DeckUpload,
+    operation: impl FnOnce(&mut DeckUpload) -> Result<(), StationError> + Send + 'static,
+) -> Result<DeckUpload, ApiError> {
+    run_blocking(move || operation(&mut upload).map(|()| upload)).await
+}
+
+fn describe_body_error(error: impl std::fmt::Display) -> ApiError {
+    ApiError::bad_request(format!("cannot read the request body: {error}"))
+}
+
+async fn close_deck(State(station): Station, _: JsonBody<NoFields>) -> CommandResult {
+    run_blocking(move || station.close_upload()).await?;
+    Ok(Json(json!({})))
+}
+
+async fn turn_page(station: Station, JsonBody(request): JsonBody<PageRequest>) -> CommandResult {
+    station.turn_page(request.page)?;
+    Ok(Json(json!({})))
+}
+
+async fn get_preview(
+    State(station): Station,
+    Path(page): Path<usize>,
+    Query(query): Query<PreviewQuery>,
+) -> Result<impl IntoResponse, ApiError> {
+    let render_preview = move || station.render_preview(query.deck_id.as_deref(), page, query.width);
+    Ok(([(CONTENT_TYPE, "image/jpeg")], run_blocking(render_preview).await?))
+}

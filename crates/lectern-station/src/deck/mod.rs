@@ -1,0 +1,15 @@
+//! The station's own deck: its position, the threads that prepare its pages, and its storage.
+//!
+//! A turn to a page that the protocol already has runs on the caller's thread. Everything that
+//! renders, encodes or touches a disk runs without the driver's lock.
+
+mod commands;
+mod open_deck;
+mod store;
+mod threads;
+mod upload;
+
+pub(crate) use commands::DeckService;
+pub use open_deck::DeckView;
+pub(crate) use open_deck::{OpenDeck, PageRecord, PreparedPage};
+pub use upload::DeckUpload;

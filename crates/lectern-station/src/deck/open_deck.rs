@@ -1,0 +1,176 @@
+//! The state of the deck that is open.
+
+use std::path::PathBuf;
+use std::sync::mpsc::SyncSender;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use lectern_deck::{RenderedPage, Renderer};
+use lectern_types::{EncodedPage, LocalTime, PictureSize};
+use serde::{Deserialize, Serialize};
+
+use super::store::DeckDirectory;
+use crate::StationError;
+use crate::input::PushedScreen;
+
+/// The most problems of one deck that are listed.
+const MAX_PROBLEM_COUNT: usize = 5;
+
+/// What a deck is made from, and how it is shown.
+#[derive(Clone)]
+pub(crate) struct DeckSpec {
+    /// A PDF file or a directory of images.
+    pub path: PathBuf,
+    pub name: String,
+    pub bounds: PictureSize,
+    /// The time after which a page turns by itself.
+    pub slide_interval: Option<Duration>,
+    /// Whether pages go through the live screen's encoder instead of being sent ahead.
+    pub is_live: bool,
+    pub origin: DeckOrigin,
+    /// Holds an upload's files, and the position that a restart restores.
+    pub directory: Option<Arc<DeckDirectory>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum DeckOrigin {
+    /// `--screen-input`.
+    Configuration,
+    /// `PUT /api/screen`, whose settings last until the station stops.
+    Settings,
+    Upload,
+}
+
+/// What is known about a page that has been rendered.
+#[derive(Clone, Default)]
+pub(crate) struct PageRecord {
+    /// `None` if the page cannot be shown.
+    pub content_id: Option<String>,
+    pub problem: Option<String>,
+}
+
+/// A rendered page, and its keyframes unless the deck is live.
+pub(crate) type PreparedPage = (RenderedPage, Option<EncodedPage>);
+
+pub(crate) struct OpenDeck {
+    pub id: u64,
+    pub spec: DeckSpec,
+    pub pages: Vec<Option<PageRecord>>,
+    pub page_index: usize,
+    /// The page at which the deck was opened.
+    pub first_index: usize,
+    /// The time of the turn to `page_index`, until that page is shown.
+    pub pending_turn_time: Option<LocalTime>,
+    /// The page that was shown last. It stays while the current one is pending or has failed.
+    pub shown_index: Option<usize>,
+    /// When the next page is due, if the deck is on air and advances by itself.
+    pub next_turn_time: Option<LocalTime>,
+    /// The screen rate for which pages are encoded.
+    pub screen_kbps: u32,
+    pub max_page_bytes: usize,
+    /// Describes files that are left out, or a file that has changed and no longer opens.
+    pub warning: Option<String>,
+    /// Of a live deck: the encoder's source, and a page that is ready for it.
+    pub live_screen: PushedScreen,
+    pub live_page: Option<(usize, RenderedPage)>,
+    /// For thumbnails and for larger previews, so that neither waits for the other.
+    pub preview_renderers: Arc<[Mutex<Renderer>; 2]>,
+    /// The deck's threads end when these are dropped.
+    pub wakers: Vec<SyncSender<()>>,
+}
+
+impl OpenDeck {
+    pub fn wake_threads(&self) {
+        for waker in &self.wakers {
+            _ = waker.try_send(());
+        }
+    }
+
+    pub fn has_failed(&self, page_index: usize) -> bool {
+        self.pages[page_index]
+            .as_ref()
+            .is_some_and(|record| record.content_id.is_none())
+    }
+
+    pub fn has_live_page(&self, page_index: usize) -> bool {
+        self.live_page
+            .as_ref()
+            .is_some_and(|(index, _)| *index == page_index)
+    }
+
+    /// Returns the page that belongs on the screen: the current one or, if it has failed, the last one shown.
+    pub fn find_pending_index(&self) -> Option<usize> {
+        match self.has_failed(self.page_index) {
+            true => self.shown_index.filter(|&index| !self.has_failed(index)),
+            false => Some(self.page_index),
+        }
+    }
+
+    /// Converts `page`, counted from 1, to an index.
+    pub fn find_page_index(&self, page: usize) -> Result<usize, StationError> {
+        let page_count = self.pages.len();
+        page.checked_sub(1)
+            .filter(|&index| index < page_count)
+            .ok_or_else(|| {
+                StationError::from_cause(format!(
+                    "there is no page {page}: the deck has pages 1 to {page_count}"
+                ))
+            })
+    }
+
+    /// Lists the warning and the first problems of pages, starting at the current one.
+    pub fn list_problems(&self) -> Vec<String> {
+        let (earlier_pages, later_pages) = self.pages.split_at(self.page_index);
+        let records = later_pages.iter().chain(earlier_pages).flatten();
+        let problems = records.filter_map(|record| record.problem.as_ref());
+        let problems = self.warning.iter().chain(problems);
+        problems
+            .take(MAX_PROBLEM_COUNT)
+            .map(|text| self.spec.hide_upload_path(text))
+            .collect()
+    }
+
+    pub fn get_view(&self) -> DeckView {
+        DeckView {
+            id: format!("{:016x}", self.id),
+            name: self.spec.name.clone(),
+            page: self.page_index + 1,
+            page_count: self.pages.len(),
+            prepared_page_count: self.pages.iter().flatten().count(),
+            is_uploaded: self.spec.origin == DeckOrigin::Upload,
+            is_advancing: self.spec.slide_interval.is_some(),
+            problems: self.list_problems(),
+        }
+    }
+}
+
+impl DeckSpec {
+    /// Shortens the paths of uploaded images in `message` to the names that the user knows.
+    pub fn hide_upload_path(&self, message: &str) -> String {
+        match self.origin {
+            DeckOrigin::Upload => message.replace(&format!("{}/", self.path.display()), ""),
+            _ => message.to_owned(),
+        }
+    }
+}
+
+/// The station's own deck.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeckView {
+    /// Changes whenever a deck is opened or its file changes.
+    pub id: String,
+    /// The name of the file or the directory.
+    pub name: String,
+    /// The current page, counted from 1.
+    pub page: usize,
+    /// The number of pages.
+    pub page_count: usize,
+    /// The number of pages that have been rendered.
+    pub prepared_page_count: usize,
+    /// Whether a client uploaded the deck, as opposed to naming a path.
+    pub is_uploaded: bool,
+    /// Whether the pages turn by themselves.
+    pub is_advancing: bool,
+    /// Files and pages that cannot be shown, or not in full.
+    pub problems: Vec<String>,
+}

@@ -1,0 +1,268 @@
+//! Turns the pages of the open deck, and shows each one as soon as it is ready.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use lectern_codec::LivePicture;
+use lectern_deck::DeckError;
+use lectern_types::{Command, EncodedPage, LocalTime, MediaKind};
+
+use super::Driver;
+use crate::StationError;
+use crate::deck::{OpenDeck, PageRecord, PreparedPage};
+
+const SCREEN: MediaKind = MediaKind::Screen;
+const MIN_SLIDE_INTERVAL: Duration = Duration::from_millis(100);
+/// A change of the screen rate by this factor has large pages encoded again. Stations then lose
+/// the pages that they have received, so small changes are ignored.
+const REENCODING_RATE_FACTOR: f64 = 2.0;
+/// A page is large if it takes this long at the lower of the two rates.
+const LARGE_PAGE_S: f64 = 0.5;
+
+impl Driver {
+    /// Makes `deck`, or else the screen's origin, the screen. A client's capture still overrides it.
+    ///
+    /// Returns the previous deck, which must be dropped without the lock.
+    #[must_use]
+    pub fn replace_deck(&mut self, deck: Option<OpenDeck>) -> Option<OpenDeck> {
+        let old_deck = std::mem::replace(&mut self.inputs.deck, deck);
+        if old_deck.is_some() || self.inputs.deck.is_some() {
+            self.reset_pages();
+            if !self.inputs.by_kind[SCREEN as usize].is_captured {
+                self.restart_screen();
+            }
+        }
+        old_deck
+    }
+
+    /// Ends a client's screen capture, and adds the screen to the floor request if there is one.
+    pub fn put_deck_on_air(&mut self) {
+        if self.inputs.by_kind[SCREEN as usize].is_captured {
+            self.restart_screen();
+        }
+        if let Some(media) = self.inputs.lifecycle.get_requested_media() {
+            let media = media.iter().chain([SCREEN]).collect();
+            self.inputs
+                .lifecycle
+                .handle_command(Command::RequestFloor(media));
+            self.reconcile_inputs();
+        }
+    }
+
+    fn restart_screen(&mut self) {
+        self.inputs.replace_producer(SCREEN);
+        self.inputs.lifecycle.reset_source(SCREEN);
+        self.reconcile_inputs();
+    }
+
+    /// Discards the protocol's pages, so that they are encoded at the current screen rate.
+    fn reset_pages(&mut self) {
+        let Some(deck) = &mut self.inputs.deck else {
+            return self.station.set_deck(0);
+        };
+        self.station.set_deck(if deck.spec.is_live {
+            0
+        } else {
+            deck.pages.len()
+        });
+        (deck.screen_kbps, deck.max_page_bytes) = (self.inputs.rates.screen_kbps, 0);
+        deck.shown_index = None;
+        deck.pending_turn_time = Some(self.clock.read_time());
+        deck.wake_threads();
+    }
+
+    /// Has the pages encoded again if their sizes no longer suit the screen rate.
+    pub fn adapt_deck_to_rate(&mut self) {
+        let Some(deck) = &self.inputs.deck else {
+            return;
+        };
+        let [old_kbps, new_kbps] = [deck.screen_kbps, self.inputs.rates.screen_kbps].map(f64::from);
+        let lower_kbps = old_kbps.min(new_kbps);
+        if old_kbps.max(new_kbps) >= REENCODING_RATE_FACTOR * lower_kbps
+            && deck.max_page_bytes as f64 > LARGE_PAGE_S * 125.0 * lower_kbps
+        {
+            self.reset_pages();
+        }
+    }
+
+    /// Shows the current page on a screen source that has just started, and starts or stops the timer.
+    pub fn restart_deck(&mut self) {
+        let now = self.clock.read_time();
+        let is_running = self.inputs.lifecycle.is_running(SCREEN);
+        if let Some(deck) = &mut self.inputs.deck {
+            let interval = deck.spec.slide_interval.filter(|_| is_running);
+            deck.next_turn_time = interval.map(|interval| now + interval.max(MIN_SLIDE_INTERVAL));
+            deck.pending_turn_time = Some(now);
+            deck.wake_threads();
+            self.show_pending_page();
+        }
+    }
+
+    /// Shows `page`, counted from 1, and stops the deck from advancing by itself.
+    pub fn turn_page(&mut self, command_time: LocalTime, page: usize) -> Result<(), StationError> {
+        let deck = self.inputs.deck.as_mut().ok_or(StationError::NoDeck)?;
+        let index = deck.find_page_index(page)?;
+        (deck.spec.slide_interval, deck.next_turn_time) = (None, None);
+        self.select_page(command_time, index);
+        Ok(())
+    }
+
+    fn select_page(&mut self, time: LocalTime, index: usize) {
+        let Some(deck) = &mut self.inputs.deck else {
+            return;
+        };
+        deck.wake_threads();
+        if std::mem::replace(&mut deck.page_index, index) != index {
+            // A page that cannot be shown leaves the previous one on air.
+            let is_unchanged = deck.has_failed(index) && deck.pending_turn_time.is_none();
+            deck.pending_turn_time = (!is_unchanged).then_some(time);
+            self.show_pending_page();
+        }
+    }
+
+    /// Completes the pending turn, unless its page is not ready or a client's capture is the screen.
+    fn show_pending_page(&mut self) {
+        let is_captured = self.inputs.by_kind[SCREEN as usize].is_captured;
+        let Some(deck) = self.inputs.deck.as_mut().filter(|_| !is_captured) else {
+            return;
+        };
+        let Some((time, index)) = deck.pending_turn_time.zip(deck.find_pending_index()) else {
+            return;
+        };
+        let content_id = deck.pages[index]
+            .as_ref()
+            .and_then(|record| record.content_id.clone());
+        if let Some((_, page)) = deck
+            .live_page
+            .take_if(|(ready_index, _)| *ready_index == index)
+        {
+            (deck.pending_turn_time, deck.shown_index) = (None, Some(index));
+            deck.live_screen.push_picture(LivePicture {
+                capture_time: time,
+                picture: Arc::new(page.picture),
+                is_scene_change: true,
+                content_id,
+            });
+            deck.wake_threads();
+        } else if self.station.has_page(index) {
+            (deck.pending_turn_time, deck.shown_index) = (None, Some(index));
+            if let Err(error) = self.show_page(index, time, content_id.as_deref()) {
+                self.report_input_incident(SCREEN, error);
+            }
+        }
+    }
+
+    /// Answers a keyframe request with the page that is on the screen, if there is one.
+    pub fn repeat_page(&mut self) {
+        let is_captured = self.inputs.by_kind[SCREEN as usize].is_captured;
+        let deck = self
+            .inputs
+            .deck
+            .as_ref()
+            .filter(|deck| !is_captured && !deck.spec.is_live);
+        if let Some(index) = deck.and_then(|deck| deck.shown_index)
+            && let Err(error) = self.show_page(index, self.clock.read_time(), None)
+        {
+            self.report_input_incident(SCREEN, error);
+        }
+    }
+
+    /// Turns the page if that is due, and returns the page that a turn is waiting for.
+    pub fn poll_urgent_page(&mut self) -> Option<usize> {
+        let now = self.clock.read_time();
+        let is_captured = self.inputs.by_kind[SCREEN as usize].is_captured;
+        let deck = self.inputs.deck.as_mut()?;
+        if let Some(time) = deck.next_turn_time.take_if(|time| *time <= now)
+            && let Some(interval) = deck.spec.slide_interval.filter(|_| !is_captured)
+        {
+            deck.next_turn_time = Some((time + interval).max(now + MIN_SLIDE_INTERVAL));
+            let index = (deck.page_index + 1) % deck.pages.len();
+            self.select_page(now, index);
+        }
+        let deck = self.inputs.deck.as_ref()?;
+        deck.pending_turn_time?;
+        deck.find_pending_index()
+            .filter(|&index| !self.station.has_page(index) && !deck.has_live_page(index))
+    }
+
+    /// Returns the page to prepare in the background.
+    pub fn find_page_ahead(&mut self) -> Option<usize> {
+        let deck = self.inputs.deck.as_ref()?;
+        if !deck.spec.is_live {
+            return self.station.find_missing_page();
+        }
+        let index = (deck.page_index + 1) % deck.pages.len();
+        (deck.pending_turn_time.is_none() && !deck.has_live_page(index) && !deck.has_failed(index))
+            .then_some(index)
+    }
+
+    /// Takes the result of preparing page `index` for `screen_kbps`.
+    pub fn handle_prepared_page(
+        &mut self,
+        index: usize,
+        screen_kbps: u32,
+        result: Result<PreparedPage, DeckError>,
+    ) {
+        let Some(deck) = self
+            .inputs
+            .deck
+            .as_mut()
+            .filter(|deck| deck.screen_kbps == screen_kbps)
+        else {
+            return;
+        };
+        if self.station.has_page(index) {
+            return;
+        }
+        let number = index + 1;
+        deck.pages[index] = Some(match &result {
+            Ok((page, _)) => PageRecord {
+                content_id: Some(page.content_id.clone()),
+                problem: page
+                    .warning
+                    .as_ref()
+                    .map(|warning| format!("page {number}: {warning}")),
+            },
+            Err(error) => PageRecord {
+                content_id: None,
+                problem: Some(format!("page {number} cannot be shown: {error}")),
+            },
+        });
+        let result = match result {
+            Ok((page, Some(encoded))) => {
+                deck.max_page_bytes = deck.max_page_bytes.max(encoded.data.len());
+                self.add_page(index, encoded, &Arc::new(page.picture))
+            }
+            Ok((page, None)) => {
+                deck.live_page = Some((index, page));
+                Ok(())
+            }
+            Err(_) if deck.spec.is_live => Ok(()),
+            // The placeholder is never shown. It keeps the protocol from asking for the page again.
+            Err(_) => {
+                let data = Bytes::from_static(&[0]);
+                self.station.add_page(
+                    index,
+                    &EncodedPage {
+                        data,
+                        preview: None,
+                    },
+                )
+            }
+        };
+        if let Err(error) = result {
+            self.report_input_incident(SCREEN, error);
+        }
+        self.show_pending_page();
+        self.adapt_deck_to_rate();
+    }
+
+    /// Lists the deck's most relevant problem among the station's.
+    pub fn check_deck(&mut self) {
+        let problems = self.inputs.deck.as_ref().map(OpenDeck::list_problems);
+        if let Some(message) = problems.unwrap_or_default().into_iter().next() {
+            self.report_input_incident(SCREEN, message);
+        }
+    }
+}
