@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{FromRef, State};
-use lectern_station::StationHandle;
+use axum::http::StatusCode;
+use lectern_station::{StationError, StationHandle};
 use lectern_types::{ChairCommand, Command};
 use serde_json::{Value, json};
 
@@ -42,6 +43,14 @@ pub(crate) type Station = State<StationHandle>;
 
 /// An accepted command answers with `{}`.
 pub(crate) type CommandResult = Result<Json<Value>, ApiError>;
+
+/// Runs `operation` on another thread, because the console's own also receives captured audio.
+pub(crate) async fn run_blocking<T: Send + 'static>(
+    operation: impl FnOnce() -> Result<T, StationError> + Send + 'static,
+) -> Result<T, ApiError> {
+    let result = tokio::task::spawn_blocking(operation).await;
+    Ok(result.map_err(|error| ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, error))??)
+}
 
 pub(crate) fn execute_command(station: &StationHandle, command: Command) -> CommandResult {
     station.execute_command(command)?;

@@ -98,6 +98,7 @@ impl From<StationError> for ApiError {
                 | CommandError::LimitExceeded { .. },
             )
             | StationError::InvalidInput(_) => StatusCode::BAD_REQUEST,
+            StationError::TooLarge(_) => StatusCode::PAYLOAD_TOO_LARGE,
             StationError::Stopping => StatusCode::SERVICE_UNAVAILABLE,
             _ => StatusCode::CONFLICT,
         };

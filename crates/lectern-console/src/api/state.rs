@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lectern_station::StationHandle;
+use lectern_station::{DeckView, ShownDeckView, StationHandle};
 use lectern_types::limits::SLOT_COUNT;
 use lectern_types::{
     Countdown, FloorStatus, FloorView, LinkStats, MediaKind, MediaRates, MediaSet, OwnAnswer,
@@ -46,6 +46,11 @@ pub struct StateResponse {
     pub poll: Option<PollResponse>,
     /// The polls during which this station presented, oldest first.
     pub poll_records: Vec<PollRecordResponse>,
+    /// This station's own deck, whether or not it is on air.
+    pub deck: Option<DeckView>,
+    /// The pages that each slot's holder has shown.
+    #[serde(default)]
+    pub shown_decks: [Option<ShownDeckView>; SLOT_COUNT],
     /// This station's own requests and capabilities.
     pub own: OwnStatus,
     /// Reception counters.
@@ -204,6 +209,8 @@ impl StateResponse {
             poll_records: Vec::from_iter(
                 state.poll_records.iter().map(|record| (&**record).into()),
             ),
+            deck: station.get_deck(),
+            shown_decks: station.get_shown_decks(),
             own: OwnStatus {
                 floor: floor_phase,
                 blind: matches!(floor.floor_status, FloorStatus::Blind(_)),

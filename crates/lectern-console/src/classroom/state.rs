@@ -39,6 +39,7 @@ pub(super) fn select_public_state(state: &StateResponse) -> Value {
         "presenter_grant": state.presenter_grant,
         "pointer": state.pointer,
         "focus": state.focus,
+        "shown_decks": state.shown_decks,
         "questions": state.questions,
         "playout_delay_ms": state.own.playout_delay_ms,
         "link": {

@@ -15,13 +15,14 @@ use std::time::Duration;
 
 use axum::extract::{FromRef, FromRequestParts, Path, State};
 use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
 use axum::http::request::Parts;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Json};
 use bytes::Bytes;
 use lectern_station::StationHandle;
-use lectern_types::MediaKind;
+use lectern_types::{MediaKind, Slot};
 use serde_json::{Value, json};
 use tokio::sync::mpsc;
 
@@ -220,6 +221,7 @@ where
             get(async |request: ViewerRequest| request.send_media(Selection::AllAudio)),
         ),
         ("/api/streams/{grant}/{kind}", get(open_stream)),
+        ("/api/slots/{slot}/pages/{page}", get(get_shown_page)),
     ]
 }
 
@@ -228,6 +230,30 @@ async fn open_stream(
     request: ViewerRequest,
 ) -> Result<Response, ApiError> {
     request.send_media(Selection::Stream(grant.0, kind))
+}
+
+/// Answers with the keyframe of a page that has been on air.
+async fn get_shown_page(
+    State(fanout): State<Arc<Fanout>>,
+    Extension(ClientAddress(address)): Extension<ClientAddress>,
+    Path((slot_index, page)): Path<(usize, usize)>,
+) -> Result<impl IntoResponse, ApiError> {
+    if !fanout.connection_limiter.try_acquire(address) {
+        return Err(ApiError::new(
+            StatusCode::TOO_MANY_REQUESTS,
+            "this address asks for pages too often",
+        ));
+    }
+    let keyframe = Slot::ALL
+        .get(slot_index)
+        .and_then(|&slot| fanout.station.get_shown_page(slot, page));
+    let keyframe = keyframe.ok_or_else(|| {
+        ApiError::new(
+            StatusCode::NOT_FOUND,
+            format!("slot {slot_index} has not shown page {page} at this station"),
+        )
+    })?;
+    Ok(([(CONTENT_TYPE, "video/h264")], keyframe))
 }
 
 /// Tells a page why its WebSocket failed, which browsers do not reveal.

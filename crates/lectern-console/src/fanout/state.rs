@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lectern_station::StationHandle;
-use lectern_types::{FloorView, MediaSet, StateView};
+use lectern_types::FloorView;
 use serde_json::{Map, Value};
 use tokio::sync::{broadcast, mpsc, oneshot};
 use tokio::time::{Instant, MissedTickBehavior, interval};
@@ -67,7 +67,7 @@ pub(super) async fn run_state_hub(
 }
 
 /// Returns the parts of the state whose changes are sent at once. Ages change all the time.
-fn read_views(station: &StationHandle) -> (FloorView, StateView, Option<MediaSet>) {
+fn read_views(station: &StationHandle) -> impl PartialEq + use<> {
     let floor = FloorView {
         silence_ms: Default::default(),
         ..station.get_floor_view()
@@ -76,6 +76,8 @@ fn read_views(station: &StationHandle) -> (FloorView, StateView, Option<MediaSet
         floor,
         station.get_state_view(),
         station.get_requested_media(),
+        station.get_deck().map(|deck| (deck.id, deck.page)),
+        station.get_shown_decks(),
     )
 }
 

@@ -6,7 +6,7 @@ use std::pin::Pin;
 use axum::Json;
 use axum::body::{Body, HttpBody};
 use axum::extract::{DefaultBodyLimit, FromRequest, Multipart, Path, Query, Request, State};
-use axum::http::header::{CONTENT_TYPE};
+use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::routing::{get, put};
 use bytes::Bytes;
@@ -58,7 +58,8 @@ async fn open_deck(
 ) -> Result<Json<DeckView>, ApiError> {
     DeckUpload::check_size(request.body().size_hint().lower())?;
     let content_type = request.headers().get(CONTENT_TYPE);
-    let is_form = content_type.is_some_and(|value| value.as_bytes().starts_with(b"multipart/form-data"));
+    let is_form =
+        content_type.is_some_and(|value| value.as_bytes().starts_with(b"multipart/form-data"));
     let upload_station = station.clone();
     let upload = run_blocking(move || upload_station.start_upload()).await?;
     let upload = if is_form {
@@ -67,10 +68,16 @@ async fn open_deck(
         let name = query.name.unwrap_or_else(|| DEFAULT_NAME.into());
         receive_file(upload, name, request.into_body()).await?
     };
-    Ok(Json(run_blocking(move || station.open_upload(upload)).await?))
+    Ok(Json(
+        run_blocking(move || station.open_upload(upload)).await?,
+    ))
 }
 
-async fn receive_file(upload: DeckUpload, name: String, mut body: Body) -> Result<DeckUpload, ApiError> {
+async fn receive_file(
+    upload: DeckUpload,
+    name: String,
+    mut body: Body,
+) -> Result<DeckUpload, ApiError> {
     let mut upload = update_upload(upload, move |upload| upload.start_file(&name)).await?;
     while let Some(frame) = poll_fn(|context| Pin::new(&mut body).poll_frame(context)).await {
         let data = frame.map_err(describe_body_error)?.into_data();
@@ -80,7 +87,9 @@ async fn receive_file(upload: DeckUpload, name: String, mut body: Body) -> Resul
 }
 
 async fn receive_form(mut upload: DeckUpload, request: Request) -> Result<DeckUpload, ApiError> {
-    let mut form = Multipart::from_request(request, &()).await.map_err(describe_body_error)?;
+    let mut form = Multipart::from_request(request, &())
+        .await
+        .map_err(describe_body_error)?;
     while let Some(mut field) = form.next_field().await.map_err(describe_body_error)? {
         let name = field.file_name().unwrap_or_default().to_owned();
         upload = update_upload(upload, move |upload| upload.start_file(&name)).await?;
@@ -121,6 +130,10 @@ async fn get_preview(
     Path(page): Path<usize>,
     Query(query): Query<PreviewQuery>,
 ) -> Result<impl IntoResponse, ApiError> {
-    let render_preview = move || station.render_preview(query.deck_id.as_deref(), page, query.width);
-    Ok(([(CONTENT_TYPE, "image/jpeg")], run_blocking(render_preview).await?))
+    let render_preview =
+        move || station.render_preview(query.deck_id.as_deref(), page, query.width);
+    Ok((
+        [(CONTENT_TYPE, "image/jpeg")],
+        run_blocking(render_preview).await?,
+    ))
 }

@@ -72,9 +72,7 @@ async fn request_floor(
     Query(query): Query<FloorQuery>,
     JsonBody(request): JsonBody<FloorRequest>,
 ) -> CommandResult {
-    let media = request
-        .media
-        .unwrap_or(station.get_info().configured_inputs);
+    let media = request.media.unwrap_or_else(|| station.get_default_media());
     // A request that a countdown ended has left its owners behind.
     if station.get_requested_media().is_none() {
         lease.clear();
@@ -106,7 +104,7 @@ async fn change_sources(
             "this station has not requested the floor",
         )
     })?;
-    let media = change.apply(current, station.get_info().configured_inputs);
+    let media = change.apply(current, station.get_default_media());
     let response = execute_command(&station, Command::RequestFloor(media))?;
     if query.client_id.is_some() {
         add_lease_owner(station, &lease, query.client_id);

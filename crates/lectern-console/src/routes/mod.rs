@@ -2,6 +2,7 @@
 
 mod chair;
 mod classroom;
+mod deck;
 mod events;
 mod floor;
 mod polls;
@@ -17,6 +18,7 @@ pub(crate) fn list_routes() -> Routes {
     [
         chair::list_routes(),
         classroom::list_routes(),
+        deck::list_routes(),
         events::list_routes(),
         floor::list_routes(),
         polls::list_routes(),

@@ -9,7 +9,7 @@ use lectern_station::ScreenUpdate;
 use serde_json::json;
 
 use crate::body::JsonBody;
-use crate::context::{CommandResult, Context, Routes};
+use crate::context::{CommandResult, Context, Routes, run_blocking};
 use crate::error::ApiError;
 
 pub(super) fn list_routes() -> Routes {
@@ -31,9 +31,6 @@ async fn set_screen(
             "a console with a token does not accept a directory as the screen; use --screen-input",
         ));
     }
-    // Listing a directory can block, and this thread also receives captured audio.
-    tokio::task::spawn_blocking(move || context.station.set_screen(update))
-        .await
-        .map_err(|error| ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, error))??;
+    run_blocking(move || context.station.set_screen(update)).await?;
     Ok(Json(json!({})))
 }
