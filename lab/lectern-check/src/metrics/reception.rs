@@ -18,6 +18,7 @@ const LOSS_FLOOR_MARGIN: Micros = 10 * MILLISECOND;
 #[derive(Clone, Debug, Default)]
 pub struct Reception {
     screen_delay: Histogram,
+    screen_delay_floor: Histogram,
     video_freezes: Histogram,
     screen_psnr_db: Mean,
     screen_psnr_min_db: Option<f64>,
@@ -34,9 +35,13 @@ impl Reception {
         match stream.source.kind {
             MediaKind::Audio => self.add_audio(truth, receiver, stream, &measured),
             MediaKind::Video => self.add_video(truth, stream, &measured),
-            MediaKind::Screen => measured
-                .iter()
-                .for_each(|span| self.add_screen(stream, &span)),
+            MediaKind::Screen => {
+                let faded = find_faded_send_times(truth, receiver, stream);
+                for span in measured.iter() {
+                    self.add_screen(stream, &span);
+                    self.add_screen_floor(truth, stream, &span, &faded);
+                }
+            }
         }
     }
 
@@ -48,12 +53,7 @@ impl Reception {
         measured: &TimeSet,
     ) {
         let (limit, channel_delay) = (truth.run.info.playout_delay, truth.run.info.channel_delay);
-        let downlink_fades = &truth.get_link(receiver.process.id.station).downlink_fades;
-        let uplink_fades = &truth
-            .get_link(truth.get_holder(stream.grant).id.station)
-            .uplink_fades;
-        let faded_send_times =
-            &downlink_fades.offset_bounds(-channel_delay, -channel_delay) | uplink_fades;
+        let faded_send_times = find_faded_send_times(truth, receiver, stream);
         let last_send_offset =
             (limit - channel_delay - LOSS_FLOOR_MARGIN).max(AUDIO_FRAME_DURATION);
         let unrecoverable =
@@ -116,6 +116,20 @@ impl Reception {
         }
     }
 
+    /// Adds the delay of one packet that is sent as soon as no fade is in its way.
+    fn add_screen_floor(&mut self, truth: &Truth, stream: &Stream, span: &Span, faded: &TimeSet) {
+        for &change_time in stream.source.find_captures(span) {
+            let mut fades = faded.iter();
+            let fade = fades.find(|fade| fade.contains(&change_time));
+            let arrival_time =
+                fade.map_or(change_time, |fade| fade.end) + truth.run.info.channel_delay;
+            if arrival_time < span.end {
+                self.screen_delay_floor
+                    .add_samples(arrival_time - change_time, 1);
+            }
+        }
+    }
+
     fn lower_min_psnr(&mut self, psnr_db: Option<f64>) {
         self.screen_psnr_min_db = self
             .screen_psnr_min_db
@@ -126,6 +140,7 @@ impl Reception {
 
     pub fn merge(&mut self, other: &Self) {
         self.screen_delay.merge(&other.screen_delay);
+        self.screen_delay_floor.merge(&other.screen_delay_floor);
         self.video_freezes.merge(&other.video_freezes);
         self.screen_psnr_db.merge(other.screen_psnr_db);
         self.lower_min_psnr(other.screen_psnr_min_db);
@@ -141,6 +156,7 @@ impl Reception {
         };
         let mut samples = Samples::default();
         samples.add_durations("screen_delay", &self.screen_delay);
+        samples.add_durations("screen_delay_floor", &self.screen_delay_floor);
         samples.add_durations("video_freeze", &self.video_freezes);
         samples.add_mean("screen_psnr_db", self.screen_psnr_db);
         for (name, share) in [
@@ -159,4 +175,14 @@ impl Reception {
         metrics.insert("screen_psnr_min_db".to_owned(), self.screen_psnr_min_db);
         metrics
     }
+}
+
+/// Returns the send times at which a fade at either end destroys a packet of `stream`.
+fn find_faded_send_times(truth: &Truth, receiver: &Receiver, stream: &Stream) -> TimeSet {
+    let channel_delay = truth.run.info.channel_delay;
+    let downlink_fades = &truth.get_link(receiver.process.id.station).downlink_fades;
+    let uplink_fades = &truth
+        .get_link(truth.get_holder(stream.grant).id.station)
+        .uplink_fades;
+    &downlink_fades.offset_bounds(-channel_delay, -channel_delay) | uplink_fades
 }

@@ -8,10 +8,11 @@ use super::{Histogram, Mean};
 use crate::report::Metrics;
 
 /// The name of each percentile metric, of its distribution, and its percentile.
-const PERCENTILE_METRICS: [(&str, &str, f64); 12] = [
+const PERCENTILE_METRICS: [(&str, &str, f64); 13] = [
     ("screen_delay_p50_ms", "screen_delay", 50.0),
     ("screen_delay_p99_ms", "screen_delay", 99.0),
     ("screen_delay_max_ms", "screen_delay", 100.0),
+    ("screen_delay_floor_p99_ms", "screen_delay_floor", 99.0),
     ("video_freeze_p99_ms", "video_freeze", 99.0),
     ("join_p99_ms", "join", 99.0),
     ("join_max_ms", "join", 100.0),
