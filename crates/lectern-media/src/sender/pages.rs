@@ -19,18 +19,23 @@ const MAX_TURN_INTERVAL: Duration = Duration::from_millis(100);
 const CAROUSEL_SHARE: f64 = 0.35;
 /// The time in which a neighbouring page that no station has is sent.
 const FIRST_TRANSFER_DURATION: Duration = Duration::from_millis(1500);
+/// The longest second burst of a delivered page that is worth its cost to video.
+const MAX_UNCOMBINED_BURST_COUNT: usize = 44;
 /// How far a refresh may fall behind its schedule and still catch up.
 const MAX_REFRESH_LAG: Duration = Duration::from_millis(200);
 
 /// What a station that joins gets, most urgent first: the page's offset from the current one,
 /// whether it is the full frame of a page with a preview, and the milliseconds for one transfer.
 const REFRESHES: [(isize, bool, u64); 5] = [
-    (0, false, 1000),
-    (1, false, 2000),
-    (1, true, 4500),
+    (0, false, 1400),
+    (1, false, 1900),
+    (1, true, 3500),
     (0, true, 4500),
-    (-1, false, 4500),
+    (-1, false, 6000),
 ];
+
+/// The refreshes that go before the carousel's share.
+const PRIORITY_REFRESH_COUNT: usize = 3;
 
 /// The object of which a packet carries a symbol.
 #[derive(Clone, Copy, Debug)]
@@ -181,9 +186,12 @@ impl PageScheduler {
             self.repair_credit -= 1.0;
             return None;
         }
-        // Only the shown page goes before the carousel's share.
         let is_carousel_due = self.carousel_credit >= 1.0;
-        let refresh_count = if is_carousel_due { 1 } else { REFRESHES.len() };
+        let refresh_count = if is_carousel_due {
+            PRIORITY_REFRESH_COUNT
+        } else {
+            REFRESHES.len()
+        };
         let (id, is_urgent) = match self.select_refresh(now, refresh_count) {
             Some(id) => (id, true),
             None if is_carousel_due || repair_share == 0.0 => {
@@ -258,7 +266,7 @@ impl PageScheduler {
             id,
             start_time: now + FADE_DURATION - packet_interval * lead_count as u32,
             remaining_count: first.remaining_count + lead_count,
-            is_combined: false,
+            is_combined: is_delivered && first.remaining_count > MAX_UNCOMBINED_BURST_COUNT,
         };
         self.bursts = [Some(first), Some(second)];
     }

@@ -119,8 +119,7 @@ impl Reception {
     /// Adds the delay of one packet that is sent as soon as no fade is in its way.
     fn add_screen_floor(&mut self, truth: &Truth, stream: &Stream, span: &Span, faded: &TimeSet) {
         for &change_time in stream.source.find_captures(span) {
-            let mut fades = faded.iter();
-            let fade = fades.find(|fade| fade.contains(&change_time));
+            let fade = faded.find_span(change_time);
             let arrival_time =
                 fade.map_or(change_time, |fade| fade.end) + truth.run.info.channel_delay;
             if arrival_time < span.end {
