@@ -17,8 +17,8 @@ const QUEUE_LENGTH: usize = 90;
 /// A camera below 12 pictures a second is repeated, because its encoder counts frames between keyframes.
 const REPETITION_INTERVAL: Duration = Duration::from_millis(85);
 const MAX_REPETITION_COUNT: usize = 25;
-/// Keeps the capture times of a backlog distinct.
-const MIN_PICTURE_INTERVAL: Duration = Duration::from_millis(1);
+/// Pictures that are closer than this are a backlog, which would exceed the encoder's rate.
+const MIN_PICTURE_INTERVAL: Duration = Duration::from_millis(12);
 
 pub(crate) type PictureQueue = SyncSender<(LocalTime, Arc<Picture>)>;
 
@@ -67,15 +67,14 @@ fn pace_camera(shared: &Shared, pictures: &Receiver<(LocalTime, Arc<Picture>)>) 
         let due_picture = next.take_if(is_due);
         repetition_count = due_picture.as_ref().map_or(repetition_count + 1, |_| 0);
         if let Some((time, picture)) = due_picture.or(repetition) {
-            let time = previous.map_or(time, |(previous_time, _)| {
-                time.max(previous_time + MIN_PICTURE_INTERVAL)
-            });
-            if !shared.wait_until(time) {
-                return;
+            let is_backlog =
+                |(previous_time, _): &(LocalTime, _)| time - *previous_time < MIN_PICTURE_INTERVAL;
+            if !previous.as_ref().is_some_and(is_backlog) && shared.wait_until(time) {
+                previous = Some((time, picture.clone()));
+                shared
+                    .sink
+                    .push_picture(MediaKind::Video, limit_lateness(shared, time), picture);
             }
-            let time = limit_lateness(shared, time);
-            previous = Some((time, picture.clone()));
-            shared.sink.push_picture(MediaKind::Video, time, picture);
         }
     }
 }

@@ -190,7 +190,7 @@ fn srt_and_rtmp_stay_in_sync_and_accept_the_next_encoder() {
                 let (_ingest, recorder) = start_ingest(location, CAMERA);
                 let connect_encoder = |size: &str| {
                     let options =
-                        format!("-s {size} -c:v libx264 -preset superfast -threads 1 -c:a aac");
+                        format!("-vf scale={size},setsar=1 -c:v libx264 -preset superfast -threads 1 -c:a aac");
                     let arguments = format!("-re {FLASH} -re {BEEP} {options} -f {format} {url}");
                     Encoder::connect(&arguments, &recorder)
                 };

@@ -28,7 +28,9 @@ pub use clip::{ClipEntry, record_clip};
 pub use deck::{DeckKind, create_deck};
 pub use deck_path::{GENERATED_PAGE_COUNT, get_deck_content, resolve_deck_path};
 pub use descriptor::ContentDescriptor;
+pub use screen::iter_screen_contents;
 pub use sources::*;
+pub use speech::SpeechSynthesizer;
 
 /// Returns an independent generator for each `seed`, `purpose` (at most 16 bytes) and `index`.
 pub(crate) fn create_rng(seed: u64, purpose: &str, index: u64) -> ChaCha8Rng {

@@ -14,6 +14,22 @@ use crate::descriptor::{ContentDescriptor, Generator, Origin};
 const SCROLL_CAPTURE_COUNT: u64 = 45;
 const SCROLL_CYCLE_CAPTURE_COUNT: u64 = 60;
 
+/// Returns what the generated screen of `settings` shows, `frame_rate` times a second.
+pub fn iter_screen_contents(
+    settings: &ScreenSettings,
+    seed: u64,
+    frame_rate: u32,
+) -> Result<impl Iterator<Item = ContentDescriptor> + use<>, InvalidValue> {
+    let mut screen = GeneratedScreen::new(settings, seed)?;
+    Ok((0..).map(move |index| {
+        let offset = Duration::from_secs(index) / frame_rate;
+        while Duration::from_millis(100 * (screen.capture_index + 1)) <= offset {
+            screen.advance(offset);
+        }
+        screen.get_descriptor()
+    }))
+}
+
 /// The sequence of generated pictures for one [`ScreenSettings`].
 pub(crate) struct GeneratedScreen {
     generator: Generator,

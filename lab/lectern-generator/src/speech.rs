@@ -51,7 +51,7 @@ impl Resonator {
 }
 
 /// An endless voice.
-pub(crate) struct SpeechSynthesizer {
+pub struct SpeechSynthesizer {
     rng: ChaCha8Rng,
     base_pitch_hz: f32,
     pitch_hz: f32,
@@ -63,6 +63,7 @@ pub(crate) struct SpeechSynthesizer {
 }
 
 impl SpeechSynthesizer {
+    /// Creates the voice that `seed` selects.
     pub fn new(seed: u64) -> Self {
         let mut rng = create_rng(seed, "speech", 0);
         let base_pitch_hz = rng.random_range(95.0..220.0);

@@ -17,6 +17,8 @@ const AUDIO_SENDER_CORES: f64 = 0.1;
 const VIDEO_CORES: f64 = 0.5;
 const SLIDE_CORES: f64 = 0.05;
 const MOVING_SCREEN_CORES: f64 = 0.8;
+/// A sender's cost with an outside encoder, and the decoding of its stream, relative to that without.
+const STUDIO_COST_FACTOR: f64 = 3.0;
 const STATION_MIB: u64 = 8;
 const SENDER_MIB: u64 = 150;
 /// The estimate's uncertainty between processors. A host is refused only beyond it.
@@ -103,7 +105,7 @@ fn estimate_encoder_cores(scenario: &Scenario) -> Vec<f64> {
     }
     let mut encoder_cores = vec![0.0_f64; scenario.station_count];
     for event in &scenario.events {
-        let Action::RequestFloor { media, .. } = event.action else {
+        let Action::RequestFloor { media, input, .. } = event.action else {
             continue;
         };
         for &index in event.stations.iter() {
@@ -112,7 +114,8 @@ fn estimate_encoder_cores(scenario: &Scenario) -> Vec<f64> {
                 MediaKind::Video => VIDEO_CORES,
                 MediaKind::Screen => screen_cores[index],
             });
-            encoder_cores[index] = encoder_cores[index].max(source_cores.sum());
+            let factor = input.map_or(1.0, |_| STUDIO_COST_FACTOR);
+            encoder_cores[index] = encoder_cores[index].max(factor * source_cores.sum::<f64>());
         }
     }
     encoder_cores

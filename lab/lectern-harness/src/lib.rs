@@ -21,6 +21,7 @@ mod scheduling;
 mod seminar_client;
 mod station_trace;
 mod stop;
+pub mod studio;
 
 pub use address::{PortAllocator, draw_loopback_address};
 pub use capacity::HostRequirement;

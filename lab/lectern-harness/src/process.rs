@@ -36,9 +36,12 @@ impl ProcessGroup {
 
     /// Starts `command` in the group, with no standard input.
     pub fn spawn_process(&self, command: &mut Command) -> Result<ChildProcess> {
-        command
-            .process_group(self.watchdog.id() as i32)
-            .stdin(Stdio::null());
+        self.spawn_with_input(command.stdin(Stdio::null()))
+    }
+
+    /// Starts `command` in the group, with the standard input that it has.
+    pub(crate) fn spawn_with_input(&self, command: &mut Command) -> Result<ChildProcess> {
+        command.process_group(self.watchdog.id() as i32);
         let child = command
             .spawn()
             .with_context(|| format!("cannot start {:?}", command.get_program()))?;

@@ -48,9 +48,7 @@ impl Scheduling {
     /// Partitions this process's cores if the receivers of `requirement` keep most of them busy.
     pub(crate) fn new(requirement: HostRequirement) -> nix::Result<Self> {
         let allowed_cores = sched_getaffinity(Pid::this())?;
-        let cores: Vec<_> = (0..CpuSet::count())
-            .filter(|&core| allowed_cores.is_set(core) == Ok(true))
-            .collect();
+        let cores = list_cores(allowed_cores);
         let Some(reserved_count) = count_reserved_cores(requirement, cores.len()) else {
             return Ok(Self::default());
         };
@@ -82,6 +80,26 @@ impl Scheduling {
                 entries.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
             thread_ids.for_each(|thread_id| self.apply_to_task(priority, thread_id));
         }
+    }
+
+    /// Calls `start_process`, whose child may use only `core_count` cores. `index` selects which.
+    pub(crate) fn confine_process<T>(
+        core_count: usize,
+        index: usize,
+        start_process: impl FnOnce() -> T,
+    ) -> nix::Result<T> {
+        let thread = Pid::from_raw(0);
+        let allowed_cores = sched_getaffinity(thread)?;
+        let cores = list_cores(allowed_cores);
+        let mut selected_cores = CpuSet::new();
+        let groups: Vec<_> = cores.chunks_exact(core_count.min(cores.len())).collect();
+        for &core in groups[index % groups.len()] {
+            selected_cores.set(core)?;
+        }
+        sched_setaffinity(thread, &selected_cores)?;
+        let result = start_process();
+        sched_setaffinity(thread, &allowed_cores)?;
+        Ok(result)
     }
 
     /// Calls `function` on a new thread of `priority`, and returns its result.
@@ -124,6 +142,12 @@ impl Scheduling {
         };
         _ = sched_setaffinity(Pid::from_raw(thread_id), &cores);
     }
+}
+
+fn list_cores(cores: CpuSet) -> Vec<usize> {
+    (0..CpuSet::count())
+        .filter(|&core| cores.is_set(core) == Ok(true))
+        .collect()
 }
 
 /// Returns `None` if the host has idle cores to spare, or if the receivers are not its main load.

@@ -49,6 +49,10 @@ pub fn simulate_scenario(
     config: SimulationConfig,
     mut report_progress: impl FnMut(Duration),
 ) -> Result<Evidence> {
+    anyhow::ensure!(
+        scenario.iter_outside_inputs().next().is_none(),
+        "`input` starts real encoders, which cannot run in virtual time; use `lectern run`"
+    );
     preload_clips(scenario)?;
     let run_info = scenario.to_run_info(config.title.into(), true);
     let window = run_info.channel_delay.clamp(MIN_WINDOW, MAX_WINDOW);

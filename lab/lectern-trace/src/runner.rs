@@ -4,7 +4,7 @@ use std::fmt;
 use std::time::Duration;
 
 use lectern_types::{
-    ChairCommand, Command, CountdownId, MediaSet, Point, PollId, QuestionId, Slot,
+    ChairCommand, Command, CountdownId, MediaKind, MediaSet, Point, PollId, QuestionId, Slot,
 };
 use serde::{Deserialize, Serialize};
 
@@ -134,6 +134,24 @@ pub enum RunnerEvent {
         station: StationIndex,
         /// The time until the response arrived.
         latency: Micros,
+    },
+    /// A camera picture or a changed screen was about to be written to a station's outside encoder.
+    Handover {
+        /// The station.
+        station: StationIndex,
+        /// The medium.
+        kind: MediaKind,
+    },
+    /// A frame of a station with an outside encoder shows the picture of the handover at this time.
+    FrameSource {
+        /// The sender.
+        process: ProcessId,
+        /// The medium.
+        kind: MediaKind,
+        /// The number of earlier frames of that medium that the process accepted.
+        index: u32,
+        /// Luma PSNR against that picture, where it was measured.
+        psnr_db: Option<f32>,
     },
 }
 

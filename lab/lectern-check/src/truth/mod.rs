@@ -9,6 +9,7 @@ mod run;
 mod sender;
 mod source;
 mod state;
+mod studio;
 mod traffic;
 
 use std::collections::BTreeMap;
@@ -25,6 +26,7 @@ pub use self::run::{Process, ProcessIndex, Run, Usage};
 pub use self::sender::Sender;
 pub use self::source::{Frame, Source};
 pub use self::state::{ExpectedState, StateItem};
+pub use self::studio::StudioStream;
 pub use self::traffic::GrantTraffic;
 use crate::CheckError;
 use crate::time_set::{ALL_TIME, Span, TimeSet};
@@ -60,8 +62,13 @@ impl Truth {
         {
             Some(log) if process.is_sender() => {
                 let grants = asker_grants.get(&index).cloned().unwrap_or_default();
-                let mut sender = Sender::read(log, run.origin, grants)
-                    .map_err(CheckError::in_log(process.id))?;
+                let mut sender = Sender::read(
+                    log,
+                    run.origin,
+                    grants,
+                    run.build_studio_streams(process.id),
+                )
+                .map_err(CheckError::in_log(process.id))?;
                 sender.add_page_turns(&process.page_turns);
                 Ok::<_, CheckError>(sender)
             }

@@ -9,6 +9,7 @@ use lectern_trace::{
 };
 use lectern_types::{MediaKind, MediaSet};
 
+use super::studio::{FrameSources, StudioStream};
 use crate::CheckError;
 use crate::findings::to_seconds;
 use crate::report::RefusedAction;
@@ -38,6 +39,8 @@ pub struct Run {
     pub overloads: Vec<(Micros, String)>,
     /// The largest error of a time measured across hosts, in a run on several.
     pub clock_error: Option<Micros>,
+    handover_times: BTreeMap<(StationIndex, MediaKind), Vec<Micros>>,
+    frame_sources: BTreeMap<(ProcessId, MediaKind), FrameSources>,
     remote_stations: BTreeSet<StationIndex>,
     process_indices: BTreeMap<StationIndex, Vec<ProcessIndex>>,
 }
@@ -118,6 +121,24 @@ impl Run {
         self.processes
             .iter()
             .filter(|process| !self.remote_stations.contains(&process.id.station))
+    }
+
+    /// Returns the pictures that the outside encoders of `process` were fed, by `MediaKind`.
+    pub fn build_studio_streams(
+        &self,
+        process: ProcessId,
+    ) -> [Option<StudioStream>; MediaKind::ALL.len()] {
+        MediaKind::ALL.map(|kind| {
+            Some(StudioStream {
+                handover_times: self.handover_times.get(&(process.station, kind))?.clone(),
+                frame_sources: self
+                    .frame_sources
+                    .get(&(process, kind))
+                    .cloned()
+                    .unwrap_or_default(),
+                frame_count: 0,
+            })
+        })
     }
 
     fn get_current_process(&mut self, station: StationIndex) -> Option<&mut Process> {
@@ -215,6 +236,21 @@ impl Run {
             } => {
                 let faults = self.link_faults.entry(station).or_default();
                 faults.push((time..time + duration, fault));
+            }
+            RunnerEvent::Handover { station, kind } => {
+                self.handover_times
+                    .entry((station, kind))
+                    .or_default()
+                    .push(time);
+            }
+            RunnerEvent::FrameSource {
+                process,
+                kind,
+                index,
+                psnr_db,
+            } => {
+                let sources = self.frame_sources.entry((process, kind)).or_default();
+                sources.insert(index, (time, psnr_db));
             }
             RunnerEvent::Interruption => self.is_interrupted = true,
             RunnerEvent::HostOverload(reason) => self.overloads.push((time, reason)),

@@ -7,7 +7,7 @@ use lectern_trace::{
 };
 use lectern_types::{FloorStatus, FloorView, GrantId, MediaKind, PresenterStatus, QuestionId};
 
-use super::Frame;
+use super::{Frame, StudioStream};
 use crate::time_set::Span;
 use crate::timeline::Timeline;
 
@@ -35,6 +35,7 @@ pub struct Sender {
     pub skipped_times: [Vec<Micros>; MediaKind::ALL.len()],
     /// The accepted frames, until [`super::Source`] takes them.
     pub frames: BTreeMap<(GrantId, MediaKind), Vec<Frame>>,
+    studio_streams: [Option<StudioStream>; MediaKind::ALL.len()],
     last_grant: Option<GrantId>,
     asker_grants: BTreeSet<GrantId>,
 }
@@ -45,14 +46,23 @@ impl Sender {
         log: &LogSource,
         origin: Micros,
         asker_grants: BTreeSet<GrantId>,
+        studio_streams: [Option<StudioStream>; MediaKind::ALL.len()],
     ) -> Result<Self, LogError> {
         let mut sender = Self {
             asker_grants,
+            studio_streams,
             ..Self::default()
         };
         for record in StationLogReader::new(log.open()?)? {
             let record = record?;
             sender.apply_event(record.time - origin, record.event, origin);
+        }
+        let [_, video, screen] = std::mem::take(&mut sender.studio_streams);
+        if let Some(stream) = video {
+            sender.capture_times[MediaKind::Video as usize] = stream.handover_times;
+        }
+        if let Some(stream) = screen {
+            sender.screen_changes = stream.handover_times;
         }
         sender.screen_changes.sort();
         sender
@@ -91,7 +101,9 @@ impl Sender {
                 rtp_timestamp,
                 psnr_db,
             } => {
-                if let Some(frame) = self.find_recent_frame(kind, rtp_timestamp) {
+                if self.studio_streams[kind as usize].is_none()
+                    && let Some(frame) = self.find_recent_frame(kind, rtp_timestamp)
+                {
                     frame.psnr_db = Some(psnr_db);
                 }
             }
@@ -128,19 +140,23 @@ impl Sender {
         self.capture_times[input.kind as usize].push(capture_time);
         if let Some((grant, index)) = input.assignment {
             self.last_grant = Some(grant);
+            let mut frame = Frame {
+                capture_time,
+                input_time,
+                index,
+                rtp_timestamp: input.rtp_timestamp,
+                hash: input.hash,
+                byte_count: input.byte_count,
+                reference_distance: input.reference_distance,
+                psnr_db: None,
+            };
+            if let Some(stream) = &mut self.studio_streams[input.kind as usize] {
+                stream.retime_frame(input.kind, &mut frame);
+            }
             self.frames
                 .entry((grant, input.kind))
                 .or_default()
-                .push(Frame {
-                    capture_time,
-                    input_time,
-                    index,
-                    rtp_timestamp: input.rtp_timestamp,
-                    hash: input.hash,
-                    byte_count: input.byte_count,
-                    reference_distance: input.reference_distance,
-                    psnr_db: None,
-                });
+                .push(frame);
         }
     }
 

@@ -1,17 +1,23 @@
 //! The state that the threads of a run share.
 
 use std::collections::BTreeMap;
+use std::sync::OnceLock;
 
 use lectern_bus::Bus;
 
 use crate::observer::Observers;
 use crate::runner_log::RunnerLog;
+use crate::studio::StudioConfig;
 use crate::{ProcessGroup, RunConfig, Scheduling, StationLauncher, StationPorts};
 
 pub struct RunContext<'a> {
     pub config: &'a RunConfig,
     /// The stations of this host, by index.
     pub ports: BTreeMap<usize, StationPorts>,
+    /// The studios of those that have an outside encoder.
+    pub studios: BTreeMap<usize, StudioConfig>,
+    /// The first failure of a studio.
+    pub studio_error: OnceLock<anyhow::Error>,
     pub launcher: StationLauncher,
     pub process_group: ProcessGroup,
     pub scheduling: Scheduling,

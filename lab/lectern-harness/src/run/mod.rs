@@ -1,17 +1,19 @@
 //! One run: set-up, the threads that play the scenario, and tear-down.
 
 mod context;
+mod provenance;
 mod scheduler;
 mod station_process;
+mod station_studio;
 mod worker;
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::sync::mpsc;
+use std::sync::{OnceLock, mpsc};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use lectern_bus::{Bus, BusConfig, Delivery, Hub, HubConfig, RelayConfig};
 use lectern_codec::ScreenContent;
 use lectern_trace::scenario::Scenario;
@@ -23,6 +25,7 @@ use crate::observer::Observers;
 use crate::prefault::PrefaultedMemory;
 use crate::runner_log::RunnerLog;
 use crate::stop::StopSignal;
+use crate::studio::StudioConfig;
 use crate::{
     HostRequirement, HostShare, Interrupt, PortAllocator, Priority, ProcessGroup, RunConfig,
     Scheduling, StationLauncher, StationPorts, claim_output_directory,
@@ -63,6 +66,12 @@ pub fn run_share(config: &RunConfig, share: Option<&HostShare>) -> Result<()> {
         .clone()
         .map(|index| Ok((index, StationPorts::allocate(&mut allocator)?)))
         .collect::<Result<_>>()?;
+    let mut studios = BTreeMap::new();
+    for index in stations.clone() {
+        if let Some((input, media)) = scenario.find_outside_input(index) {
+            studios.insert(index, StudioConfig::allocate(input, media, &mut allocator)?);
+        }
+    }
     let scheduling = Scheduling::new(requirement).context("cannot list the available cores")?;
     // The tick depends on all cores, not on those to which the bus is confined.
     let delivery = Delivery::for_station_count(stations.len());
@@ -86,12 +95,20 @@ pub fn run_share(config: &RunConfig, share: Option<&HostShare>) -> Result<()> {
         log: RunnerLog::create(output_directory)?,
         scheduling,
         ports,
+        studios,
+        studio_error: OnceLock::new(),
         bus: &bus,
     };
     let result = play_timeline(&context, cluster.as_mut());
-    let RunContext { log, observers, .. } = context;
+    let RunContext {
+        log,
+        observers,
+        studio_error,
+        ..
+    } = context;
     // Every log is completed even after a failure, so that `lectern check` can read it.
     result
+        .and(studio_error.into_inner().map_or(Ok(()), Err))
         .and_then(|()| cluster.map_or(Ok(()), |cluster| cluster.finish_exchange(&log)))
         .and(log.flush())
         .and(bus.stop().context("the bus failed"))
@@ -105,6 +122,14 @@ fn validate_events(scenario: &Scenario) -> Result<()> {
             worker::open_deck(path)
                 .with_context(|| format!("invalid `screen` at {:?}", event.time))?;
         }
+    }
+    for (input, index) in scenario.iter_outside_inputs() {
+        ensure!(
+            scenario
+                .find_outside_input(index)
+                .is_some_and(|first| first.0 == input),
+            "station {index} has two different values of `input`"
+        );
     }
     let late_count = scenario
         .events

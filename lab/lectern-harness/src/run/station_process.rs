@@ -2,14 +2,20 @@
 
 use std::fs::{self, File};
 use std::path::PathBuf;
+use std::process::Stdio;
 
 use anyhow::{Result, anyhow};
 use lectern_trace::scenario::{DeckCursor, StationSetup};
 use lectern_trace::{Micros, ProcessId, RunnerEvent, get_station_log_path};
+use lectern_types::MediaKind;
+use lectern_types::limits::SLOT_COUNT;
 
 use super::context::RunContext;
 use crate::host::{parse_kib_field, read_cpu_time};
-use crate::{ChildProcess, StationClient};
+use crate::{ChildProcess, Scheduling, StationClient};
+
+/// A station with an outside encoder, and its decoders, get the cores of a campus's host.
+const STUDIO_SENDER_CORE_COUNT: usize = 4;
 
 pub struct StationProcess {
     pub child: ChildProcess,
@@ -28,9 +34,20 @@ impl StationProcess {
         let trace_path = get_station_log_path(&context.config.output_directory, id);
         let error_log_path = trace_path.with_extension("log");
         let rtp_output = context.observers.get_rtp_address(station_index);
-        let mut command = context
-            .launcher
-            .build_command(&setup.name, ports, setup.media_seed);
+        let studio = context.studios.get(&station_index);
+        let launcher = &context.launcher;
+        let mut command = match studio {
+            None => launcher.build_command(&setup.name, ports, setup.media_seed),
+            Some(studio) => {
+                let format_input =
+                    |kind: MediaKind| format!("--{}-input={}", kind.as_str(), studio.get_url(kind));
+                let mut command = launcher.build_base_command(&setup.name, ports);
+                command
+                    .args(studio.media.iter().map(format_input))
+                    .stdout(Stdio::null());
+                command
+            }
+        };
         command
             .args([
                 format!("--slot-rate-kbps={}", scenario.channel.slot_rate_kbps),
@@ -48,8 +65,17 @@ impl StationProcess {
             process: id,
             name: setup.name.clone(),
         });
+        let mut start_process = || context.process_group.spawn_process(&mut command);
+        let child = match studio {
+            None => start_process(),
+            // The seed spreads the senders of runs that share a host.
+            Some(_) => {
+                let index = station_index + SLOT_COUNT * usize::from(scenario.seed as u8);
+                Scheduling::confine_process(STUDIO_SENDER_CORE_COUNT, index, start_process)?
+            }
+        };
         Ok(Self {
-            child: context.process_group.spawn_process(&mut command)?,
+            child: child?,
             deck_cursor: DeckCursor::default(),
             id,
             client: StationClient::new(ports.console),

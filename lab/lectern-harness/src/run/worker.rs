@@ -17,7 +17,9 @@ use lectern_trace::{ProcessId, RunnerEvent, StationIndex, read_observer_clock};
 use lectern_types::{Command, Slot};
 
 use super::context::RunContext;
+use super::provenance::record_provenance;
 use super::station_process::StationProcess;
+use super::station_studio::StationStudio;
 use crate::seminar_client::build_seminar_view;
 use crate::{Priority, Signal, StationClient};
 
@@ -69,6 +71,7 @@ pub fn start_worker<'scope>(
         station: station_index as StationIndex,
         start_count: 0,
         process: None,
+        studio: None,
         refused_pointer_events: BTreeSet::new(),
     };
     let builder = thread::Builder::new().name(format!("worker-{station_index}"));
@@ -92,6 +95,7 @@ struct Worker<'scope, 'env> {
     station: StationIndex,
     start_count: u32,
     process: Option<StationProcess>,
+    studio: Option<StationStudio<'scope>>,
     /// The `move_pointer` events whose refusal has been listed.
     refused_pointer_events: BTreeSet<usize>,
 }
@@ -126,6 +130,18 @@ impl Worker<'_, '_> {
             self.set_delivery(false);
             process.child.terminate(TERMINATION_TIMEOUT);
         }
+        if let Some(StationStudio { studio, .. }) = self.studio.take() {
+            self.context
+                .scheduling
+                .apply_to_thread(Priority::Background);
+            let result = studio.finish().and_then(|handovers| {
+                record_provenance(self.context, self.station, self.start_count, &handovers)
+            });
+            if let Err(error) = result {
+                let error = error.context(format!("the studio of station {} failed", self.station));
+                _ = self.context.studio_error.set(error);
+            }
+        }
     }
 
     /// Returns the station's priority while it holds no slot.
@@ -136,6 +152,8 @@ impl Worker<'_, '_> {
             .get_rtp_address(self.station as usize)
         {
             Some(_) => Priority::Sender,
+            // Its decoders and its studio start before its grant.
+            None if self.context.studios.contains_key(&(self.station as usize)) => Priority::Sender,
             None => Priority::Receiver,
         }
     }
@@ -216,6 +234,12 @@ impl Worker<'_, '_> {
             }
             Step::Pause => self.send_signal(Signal::SIGSTOP, RunnerEvent::Pause(station)),
             Step::Resume => self.send_signal(Signal::SIGCONT, RunnerEvent::Resume(station)),
+            Step::SetScreen(settings) if let Some(studio) = &mut self.studio => {
+                studio.set_screen(settings)
+            }
+            Step::TurnPage(target) if let Some(studio) = &mut self.studio => {
+                studio.turn_page(*target)
+            }
             Step::SetScreen(settings) => self.set_screen(settings.clone()),
             Step::TurnPage(target) => self.turn_page(*target),
             Step::ReleaseFloor => {
@@ -290,6 +314,11 @@ impl Worker<'_, '_> {
             StationProcess::spawn(self.context, id, setup)
                 .with_context(|| format!("cannot start {id}"))?,
         );
+        if let Some(&config) = self.context.studios.get(&(self.station as usize)) {
+            let start_studio =
+                || StationStudio::start(self.scope, self.context, config, setup.media_seed);
+            self.studio.get_or_insert_with(start_studio);
+        }
         Ok(())
     }
 

@@ -1,22 +1,26 @@
 //! What the lab plugs into a station process: generated media, and the log behind `--trace-file`.
 
 mod file;
+mod frames;
 mod meter;
 mod pages;
 
 use std::io;
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use lectern_codec::{Capture, Picture};
 use lectern_generator::GeneratedSources;
-use lectern_station::{EventSink, Extensions, Generator, StationOptions};
+use lectern_station::{EventSink, Extensions, Generator, InputSpec, StationOptions};
 use lectern_trace::{Micros, StationLogWriter};
 use lectern_types::{EncodedPage, Event, FrameIndex, GrantId, InputFrame, MediaKind};
 use rand::TryRngCore;
 use rand::rngs::OsRng;
 
 use file::TraceFile;
+use frames::FrameWriter;
+pub(crate) use frames::{FRAME_FILE_EXTENSION, SentFrame};
 use meter::MeterThread;
 use pages::PageMeter;
 
@@ -30,11 +34,21 @@ pub fn build_station_extensions(options: &StationOptions) -> Result<Extensions> 
         ..Extensions::default()
     };
     if let Some(path) = &options.trace_file {
-        let file = TraceFile::create(path)
-            .with_context(|| format!("cannot create --trace-file {}", path.display()))
-            .map_err(|error| options.locate_error(&["trace_file"], error))?;
+        let create_file = |path: &Path| {
+            TraceFile::create(path)
+                .with_context(|| format!("cannot create --trace-file {}", path.display()))
+                .map_err(|error| options.locate_error(&["trace_file"], error))
+        };
+        let file = create_file(path)?;
+        let has_outside_encoder = [&options.video_input, &options.screen_input]
+            .iter()
+            .any(|input| matches!(input, Some(InputSpec::Rtp(_) | InputSpec::Media(_))));
+        let frame_file = has_outside_encoder
+            .then(|| create_file(&path.with_extension(FRAME_FILE_EXTENSION)))
+            .transpose()?;
         extensions.event_sink = Some(Box::new(TraceSink {
             log: StationLogWriter::new(file),
+            frame_writer: frame_file.map(FrameWriter::new),
             meters: Default::default(),
             page_meter: PageMeter::default(),
         }));
@@ -44,6 +58,8 @@ pub fn build_station_extensions(options: &StationOptions) -> Result<Extensions> 
 
 struct TraceSink {
     log: StationLogWriter<TraceFile>,
+    /// Present if the runner, which has the original pictures, measures the frames.
+    frame_writer: Option<FrameWriter<TraceFile>>,
     meters: [Option<MeterThread>; MediaKind::ALL.len()],
     page_meter: PageMeter,
 }
@@ -96,7 +112,9 @@ impl EventSink for TraceSink {
         if capture.frame.is_none() && kind != MediaKind::Screen {
             self.log.record_skipped_capture(now, kind, capture_time);
         }
-        self.measure_frame(kind, capture);
+        if self.frame_writer.is_none() {
+            self.measure_frame(kind, capture);
+        }
     }
 
     fn record_page(&mut self, page: &EncodedPage, picture: &Arc<Picture>) {
@@ -113,6 +131,12 @@ impl EventSink for TraceSink {
     ) {
         self.log
             .record_input(now, kind, capture_time, frame, assignment);
+        if let (Some(writer), Some(_)) = (&mut self.frame_writer, assignment)
+            && kind != MediaKind::Audio
+        {
+            // The checker counts a frame that is missing from the file as one that shows nothing.
+            _ = writer.write_frame(kind, frame);
+        }
         if kind == MediaKind::Screen {
             self.page_meter.record_frame(frame);
         }

@@ -305,6 +305,7 @@ impl Generator {
                 media,
                 screen: None,
                 is_live: None,
+                input: None,
                 hold: None,
             },
         );
@@ -374,6 +375,7 @@ impl Generator {
             media: self.choose_uniform(&[MediaSet::ALL, random_media]),
             screen: self.draw_optional(0.7, Self::draw_screen_content),
             is_live: None,
+            input: None,
             hold: self.draw_optional(0.3, |generator| generator.draw_duration(0.1..15.0)),
         }
     }

@@ -149,12 +149,14 @@ fn list_simpler_actions(action: &Action) -> Vec<Action> {
             media,
             ref screen,
             is_live,
+            input,
             hold,
         } => {
             let create_request = |media, screen, hold| Action::RequestFloor {
                 media,
                 screen,
                 is_live,
+                input,
                 hold,
             };
             let subsets = media

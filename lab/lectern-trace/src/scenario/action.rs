@@ -7,7 +7,7 @@ use lectern_types::MediaSet;
 use serde::{Deserialize, Serialize};
 
 use super::seminar::CONFIRMATION_RATE_HZ;
-use super::{PictureSize, ScreenContent, SeminarAction, seconds};
+use super::{OutsideInput, PictureSize, ScreenContent, SeminarAction, seconds};
 
 /// One `[[event]]` table.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -63,6 +63,8 @@ pub enum Action {
         screen: Option<ScreenContent>,
         /// Whether the station gets a deck's pages only as they appear.
         is_live: Option<bool>,
+        /// The protocol of an outside encoder that supplies the media.
+        input: Option<OutsideInput>,
         /// Time from winning the slot until releasing it.
         #[serde(rename = "hold_s", serialize_with = "seconds::serialize_option")]
         hold: Option<Duration>,

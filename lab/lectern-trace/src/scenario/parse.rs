@@ -51,7 +51,10 @@ const EVENT_KEYS: &[&str] = &["at_s", "stations", "spread_s", "action"];
 const GENERATED_DECK_PREFIX: &str = "generated:";
 
 const ACTION_KEYS: [(&str, &[&str]); 18] = [
-    ("request_floor", &["media", "screen", "is_live", "hold_s"]),
+    (
+        "request_floor",
+        &["media", "screen", "is_live", "input", "hold_s"],
+    ),
     ("release_floor", &[]),
     ("request_presenter", &[]),
     ("release_presenter", &["to"]),
@@ -202,6 +205,7 @@ impl EventParser<'_> {
                     .unwrap_or(default_media),
                 screen: table.read_optional("screen", |field| self.parse_screen(field))?,
                 is_live: table.read_optional("is_live", Field::deserialize)?,
+                input: table.read_optional("input", Field::deserialize)?,
                 hold: table.read_optional("hold_s", Field::to_duration)?,
             },
             "release_floor" => Action::ReleaseFloor,
