@@ -372,7 +372,13 @@ impl Polls {
         }
         let mut records = self.records.iter_mut();
         match records.find(|record| record.poll.id == current.poll.id) {
-            Some(record) if current.is_record_stale => *record = Arc::new(current.build_record()),
+            Some(record) if current.is_record_stale => {
+                // A poll that returns after another one starts without its answers.
+                let new_record = current.build_record();
+                if new_record.answers.len() >= record.answers.len() {
+                    *record = Arc::new(new_record);
+                }
+            }
             None if is_presenter => {
                 self.records.push(Arc::new(current.build_record()));
                 let excess_count = self.records.len().saturating_sub(MAX_RECORD_COUNT);

@@ -15,8 +15,8 @@ use crate::promises::questions::Delivery;
 use crate::promises::single_sender::FollowedTimes;
 use crate::promises::{
     agreement, audio_playout, control_budget, floor_progress, floor_stability, frame_integrity,
-    late_join, media_continuity, questions, screen_freshness, silent_receivers, single_sender,
-    state_sync,
+    late_join, media_continuity, poll_tally, questions, screen_freshness, silent_receivers,
+    single_sender, state_sync,
 };
 use crate::truth::{Process, Truth};
 use crate::validity::observer_agreement::{self, Observations};
@@ -98,6 +98,7 @@ fn evaluate_process<'a>(
     state_sync::check_playback(truth, &playback, findings);
     questions::check_playback(truth, &playback, findings);
     questions::check_deliveries(deliveries, &playback, findings);
+    poll_tally::check_playback(truth, &playback, findings);
     reporting::check_playback(&playback, findings);
     host_overload::check_playback(&playback, findings);
     evaluation
@@ -139,6 +140,7 @@ impl Evaluation {
         for lease in leases {
             floor_stability::check_lease(truth, lease, receivers, &mut self.findings);
         }
+        floor_stability::check_countdowns(truth, &mut self.findings);
         floor_progress::check_run(truth, &mut self.findings);
         self.followed_times
             .check_overlaps(truth, &mut self.findings);
@@ -157,6 +159,7 @@ impl Evaluation {
     fn check_channel(&mut self, truth: &Truth) {
         let findings = &mut self.findings;
         silent_receivers::check_run(truth, findings);
+        poll_tally::check_run(truth, findings);
         reporting::check_run(truth, findings);
         self.observations.check_station_count(truth, findings);
         let control_share = control_budget::check_run(truth, findings);

@@ -25,6 +25,7 @@ pub enum Check {
     FloorStability,
     FloorProgress,
     StateSync,
+    PollTally,
     ControlBudget,
     Reporting,
     ObserverAgreement,
@@ -71,6 +72,9 @@ impl Check {
             }
             Self::StateSync => {
                 "Pointer, focus areas, source lists, descriptions and questions reach every station in time."
+            }
+            Self::PollTally => {
+                "A poll counts each answer that a user gave exactly once, through restarts and hand-overs."
             }
             Self::ControlBudget => "Control traffic takes under 5% of the channel.",
             Self::Reporting => "The run reached its end, and every running station kept its log.",

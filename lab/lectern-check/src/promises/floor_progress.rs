@@ -4,7 +4,7 @@ use lectern_trace::{CommandSummary, Micros, SECOND};
 
 use crate::findings::{Check, Findings, format_span};
 use crate::terms::SHORT_OUTAGE;
-use crate::time_set::{TimeSet, get_length};
+use crate::time_set::{ALL_TIME, TimeSet, get_length};
 use crate::timeline::Timeline;
 use crate::truth::{Process, ProcessIndex, Role, RoleGrant, Truth};
 
@@ -14,6 +14,7 @@ const MAX_BACKOFF: Micros = 60 * SECOND;
 pub fn check_run(truth: &Truth, findings: &mut Findings) {
     let roles =
         Vec::from_iter(Role::iter_all().map(|role| (role, find_granted_times(truth, role))));
+    let reserved_times = find_reserved_times(truth, &roles);
     for (index, process) in truth
         .run
         .processes
@@ -27,7 +28,7 @@ pub fn check_run(truth: &Truth, findings: &mut Findings) {
             .filter(|role_grant| truth.grants[role_grant.grant].holder == index)
             .map(|role_grant| role_grant.period.span.clone())
             .collect();
-        let slot_requests = &process.find_floor_request_times() - &holdings;
+        let slot_requests = &(&process.find_floor_request_times() - &holdings) - &reserved_times;
         let presenter_requests = find_presenter_requests(truth, index);
         for (role, occupied) in &roles {
             let requests = if *role == Role::Presenter {
@@ -60,6 +61,36 @@ pub fn check_run(truth: &Truth, findings: &mut Findings) {
             }
         }
     }
+}
+
+/// Returns the instants at which a presenter reserves a slot and only one is free.
+fn find_reserved_times(truth: &Truth, roles: &[(Role, TimeSet)]) -> TimeSet {
+    let reservations = truth.iter_role_grants(Role::Presenter).map(|presenter| {
+        let commands = truth
+            .get_holder(&truth.grants[presenter.grant])
+            .commands
+            .iter();
+        let changes = commands.filter_map(|entry| match entry.command {
+            CommandSummary::ReserveSlot(is_reserved) => Some((entry.submit_time, is_reserved)),
+            CommandSummary::SetSeminarEnded(true) => Some((entry.submit_time, false)),
+            _ => None,
+        });
+        let times =
+            Timeline::from_iter(changes).select_times(&ALL_TIME, |&is_reserved| is_reserved);
+        &times & &presenter.leases
+    });
+    let (mut one_free, mut two_free) = (TimeSet::default(), TimeSet::default());
+    for (_, occupied) in roles.iter().filter(|(role, _)| *role != Role::Presenter) {
+        let free = occupied.complement_within(&ALL_TIME);
+        two_free = &two_free | &(&one_free & &free);
+        one_free = &one_free | &free;
+    }
+    &TimeSet::from_iter(reservations) - &two_free
+}
+
+/// Returns the instants at which `process` need not make progress.
+pub fn find_exempt_times(truth: &Truth, process: &Process) -> TimeSet {
+    &find_outages(truth, process) | &find_backoffs(truth, process)
 }
 
 fn find_granted_times(truth: &Truth, role: Role) -> TimeSet {

@@ -6,7 +6,7 @@ use crate::findings::{Check, Findings, describe_outages, format_time};
 use crate::lease::Lease;
 use crate::playback::Receiver;
 use crate::time_set::{FOREVER, Span};
-use crate::truth::Truth;
+use crate::truth::{Truth, is_countdown_accepted};
 
 const OUTAGE_WINDOW: Micros = 7 * SECOND;
 const MAX_OUTAGE_DURATION: Micros = SECOND;
@@ -22,6 +22,22 @@ pub fn check_lease(truth: &Truth, lease: &Lease, receivers: &[Receiver], finding
     check_holder(truth, lease, findings);
     for receiver in receivers {
         check_receiver(truth, lease, &protected, receiver, findings);
+    }
+}
+
+/// Checks that a station complies only with a countdown that a console showed and its user let run out.
+pub fn check_countdowns(truth: &Truth, findings: &mut Findings) {
+    for (process, sender) in truth.run.processes.iter().zip(&truth.senders) {
+        let countdowns = sender.expired_countdowns.iter();
+        for &(time, action) in countdowns.filter(|&&(time, _)| time < truth.run.end) {
+            let is_accepted = is_countdown_accepted(process, time);
+            findings.check_sample(Check::FloorStability, time, is_accepted, || {
+                format!(
+                    "{} complied with a countdown ({action:?}) that no console had shown for 15 s, or that its user had declined.",
+                    process.id
+                )
+            });
+        }
     }
 }
 

@@ -8,6 +8,7 @@ pub mod floor_stability;
 pub mod frame_integrity;
 pub mod late_join;
 pub mod media_continuity;
+pub mod poll_tally;
 pub mod questions;
 pub mod screen_freshness;
 pub mod silent_receivers;

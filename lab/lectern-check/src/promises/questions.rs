@@ -8,7 +8,7 @@ use crate::findings::{Check, Findings, describe_outages, format_time};
 use crate::playback::Playback;
 use crate::terms::{CONVERGENCE_LIMIT, find_transfer_exemptions, get_cold_extension};
 use crate::time_set::{FOREVER, Span, TimeSet};
-use crate::truth::{Grant, Process, ProcessIndex, Role, RoleGrant, Truth};
+use crate::truth::{Grant, Process, ProcessIndex, Role, RoleGrant, Sender, Truth};
 
 /// A question that a user asked.
 #[derive(Debug)]
@@ -65,31 +65,43 @@ impl Delivery {
     }
 }
 
-/// Lists the questions of the process `index`.
+/// Lists the questions of the process `index`. A presenter's undo asks a question again.
 pub fn list_asked_questions(truth: &Truth, index: ProcessIndex) -> Vec<AskedQuestion> {
-    let mut unmatched = truth.senders[index].own_questions.clone();
+    let sender = &truth.senders[index];
+    let mut unmatched = sender.own_questions.clone();
     let entries = truth.run.processes[index].commands.iter();
-    entries
-        .filter_map(|entry| {
-            let CommandSummary::AskQuestion(text) = entry.command else {
-                return None;
-            };
-            let id = unmatched
-                .extract_if(.., |own| own.1 == text)
-                .next()
-                .map(|own| own.0);
-            Some(AskedQuestion {
-                ask_time: entry.submit_time,
-                text,
-                id,
-                dismissal_time: id.map_or(FOREVER, |id| find_dismissal_time(truth, id)),
-            })
+    let asked = entries.filter_map(|entry| {
+        let CommandSummary::AskQuestion(text) = entry.command else {
+            return None;
+        };
+        let own = unmatched.extract_if(.., |own| own.1 == text).next();
+        Some((entry.submit_time, own.map(|own| own.0), text))
+    });
+    let restored = sender.restored_questions.iter();
+    let restored = restored
+        .filter(|&&(time, _)| find_command_time(truth, CommandSummary::UndoDismissal) <= time)
+        .map(|&(time, (id, text))| (time, Some(id), text));
+    asked
+        .chain(restored)
+        .map(|(ask_time, id, text)| AskedQuestion {
+            ask_time,
+            text,
+            id,
+            dismissal_time: id.map_or(FOREVER, |id| find_dismissal_time(truth, sender, id)),
         })
         .collect()
 }
 
-fn find_dismissal_time(truth: &Truth, id: QuestionId) -> Micros {
-    find_command_time(truth, CommandSummary::DismissQuestion(id))
+/// The end of a seminar also closes a question that never reached the queue, when `asker` shows that.
+fn find_dismissal_time(truth: &Truth, asker: &Sender, id: QuestionId) -> Micros {
+    let end_time = find_command_time(truth, CommandSummary::SetSeminarEnded(true));
+    let open_times = asker
+        .open_own_questions
+        .select_times(&(end_time..FOREVER), |list| {
+            list.iter().any(|own| own.0 == id)
+        });
+    let closing_time = open_times.iter().next().map_or(FOREVER, |span| span.end);
+    find_command_time(truth, CommandSummary::DismissQuestion(id)).min(closing_time)
 }
 
 /// Returns when any user first submitted `command`, or [`FOREVER`].
@@ -336,7 +348,9 @@ fn check_submission(
     let (asker_grant, presenter_grant) =
         (&truth.grants[asker.grant], &truth.grants[presenter.grant]);
     let open = question.ask_time..question.dismissal_time.min(truth.run.end);
-    let submissions = (&asker.leases & &presenter.leases).clip(&open);
+    let seminar = &truth.senders[presenter_grant.holder].seminar;
+    let submissions = &(&asker.leases & &presenter.leases)
+        & &seminar.select_times(&open, |seminar| !seminar.is_ended);
     let checked = find_checked_times(truth, &submissions, asker, presenter, findings);
     let omissions = truth.senders[presenter_grant.holder]
         .questions

@@ -1,8 +1,9 @@
-//! A station transmits only from its user's floor request until 5 s after the release.
+//! A station transmits only while something of its user's is pending, and for 5 s after that.
 
 use lectern_trace::{CommandSummary, Micros, SECOND};
 use lectern_types::QuestionId;
 
+use super::poll_tally::find_sending_times;
 use super::questions::{find_dismissal_deadline, list_asked_questions};
 use crate::findings::{Check, Findings, format_time};
 use crate::time_set::{FOREVER, TimeSet};
@@ -23,7 +24,11 @@ pub fn check_run(truth: &Truth, findings: &mut Findings) {
             continue;
         };
         let process = &truth.run.processes[index];
-        let requests = &process.find_floor_request_times() | &find_question_times(truth, index);
+        let requests = TimeSet::from_iter([
+            process.find_floor_request_times(),
+            find_question_times(truth, index),
+            find_answer_times(truth, index),
+        ]);
         findings.add_violations(
             Check::SilentReceivers,
             &(&send_times - &requests.offset_bounds(0, RELEASE_LIMIT)),
@@ -40,6 +45,22 @@ pub fn check_run(truth: &Truth, findings: &mut Findings) {
             },
         );
     }
+}
+
+/// An answer is a floor request while its station shows it as pending, which `poll_tally` bounds.
+fn find_answer_times(truth: &Truth, index: ProcessIndex) -> TimeSet {
+    let commands = truth.run.processes[index].commands.iter();
+    commands
+        .filter_map(|entry| match entry.command {
+            CommandSummary::AnswerPoll(id, _) => Some(find_sending_times(
+                truth,
+                index,
+                id,
+                &(entry.submit_time..FOREVER),
+            )),
+            _ => None,
+        })
+        .collect()
 }
 
 /// A question is a floor request while the queue lacks it, and its withdrawal while the queue lists it.
@@ -80,7 +101,7 @@ fn find_question_times(truth: &Truth, index: ProcessIndex) -> TimeSet {
         });
     let withdrawals = iter_dismissals().map(|(time, id)| {
         queues.select_times(&(time..FOREVER), |queue| {
-            queue.iter().any(|listed| listed.0 == id)
+            queue.iter().any(|listed| listed.0.is_same_question(id))
         })
     });
     submissions.chain(withdrawals).collect()

@@ -152,14 +152,19 @@ fn parse_announced_role(body: &[u8]) -> Option<AnnouncedRole> {
     }
 }
 
-/// Returns, for each process whose user asked a question, the grants under which it transmitted.
+/// Returns, for each process whose user asked a question or answered a poll, the grants under which it transmitted.
 pub fn read_asker_grants(
     log: &LogSource,
     run: &Run,
 ) -> Result<BTreeMap<ProcessIndex, BTreeSet<GrantId>>, LogError> {
     let askers = run.processes.iter().enumerate().filter(|(_, process)| {
         let mut entries = process.commands.iter();
-        entries.any(|entry| matches!(entry.command, CommandSummary::AskQuestion(_)))
+        entries.any(|entry| {
+            matches!(
+                entry.command,
+                CommandSummary::AskQuestion(_) | CommandSummary::AnswerPoll(..)
+            )
+        })
     });
     let mut grants = BTreeMap::from_iter(askers.map(|(index, _)| (index, BTreeSet::new())));
     if grants.is_empty() {

@@ -3,6 +3,7 @@
 mod channel;
 mod election;
 mod grant;
+mod implied;
 mod link;
 mod role;
 mod run;
@@ -20,6 +21,7 @@ use rayon::prelude::*;
 
 pub use self::channel::{Channel, ControlPacket};
 pub use self::grant::{Grant, GrantIndex};
+pub use self::implied::is_countdown_accepted;
 pub use self::link::Link;
 pub use self::role::{GrantPeriod, Role, RoleGrant};
 pub use self::run::{Process, ProcessIndex, Run, Usage};
@@ -53,7 +55,7 @@ pub struct Truth {
 
 impl Truth {
     pub fn read(evidence: &Evidence) -> Result<Self, CheckError> {
-        let run = Run::read(&evidence.runner_log)?;
+        let mut run = Run::read(&evidence.runner_log)?;
         let asker_grants = channel::read_asker_grants(&evidence.bus_log, &run)
             .map_err(CheckError::in_log("the bus"))?;
         let read_sender = |(index, process): (ProcessIndex, &Process)| match evidence
@@ -80,6 +82,9 @@ impl Truth {
             .enumerate()
             .map(read_sender)
             .collect::<Result<_, _>>()?;
+        for (process, sender) in run.processes.iter_mut().zip(&senders) {
+            implied::add_implied_commands(process, sender);
+        }
         let reported_grants = list_reported_grants(&senders);
         let holders = reported_grants
             .iter()

@@ -303,7 +303,9 @@ impl Process {
         self.commands.iter().any(|entry| {
             matches!(
                 entry.command,
-                CommandSummary::RequestFloor(_) | CommandSummary::AskQuestion(_)
+                CommandSummary::RequestFloor(_)
+                    | CommandSummary::AskQuestion(_)
+                    | CommandSummary::AnswerPoll(..)
             )
         })
     }

@@ -3,9 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lectern_trace::{
-    Digest, InputRecord, LogError, LogSource, Micros, StationEvent, StationLogReader,
+    AnswersSummary, Digest, InputRecord, LogError, LogSource, Micros, SeminarSummary, StationEvent,
+    StationLogReader,
 };
-use lectern_types::{FloorStatus, FloorView, GrantId, MediaKind, PresenterStatus, QuestionId};
+use lectern_types::{
+    FloorStatus, FloorView, GrantId, MediaKind, PresenterStatus, QuestionId, SpeakerAction,
+};
 
 use super::{Frame, StudioStream};
 use crate::time_set::Span;
@@ -27,6 +30,14 @@ pub struct Sender {
     pub own_questions: Vec<(QuestionId, Digest)>,
     /// Those that it does not show as dismissed.
     pub open_own_questions: Timeline<Vec<(QuestionId, Digest)>>,
+    /// The own questions that a presenter restored, each with the time at which it was first shown.
+    pub restored_questions: Vec<(Micros, (QuestionId, Digest))>,
+    /// The poll and the own answer that the process shows.
+    pub seminar: Timeline<SeminarSummary>,
+    /// Each change of the answers that the process shows as a present or former presenter.
+    pub answers: Vec<(Micros, AnswersSummary)>,
+    /// The countdowns with which the process complied.
+    pub expired_countdowns: Vec<(Micros, SpeakerAction)>,
     /// The capture times of new screen pictures.
     pub screen_changes: Vec<Micros>,
     /// The capture time of every frame, sent or not, by `MediaKind`.
@@ -118,13 +129,28 @@ impl Sender {
             StationEvent::State(state) => {
                 self.questions.set_value(time, state.questions);
                 for &question in &state.own_questions {
-                    if !self.own_questions.contains(&question) {
-                        self.own_questions.push(question);
-                    }
+                    self.add_own_question(time, question);
                 }
                 self.open_own_questions.set_value(time, state.own_questions);
             }
+            StationEvent::Seminar(seminar) => self.seminar.set_value(time, *seminar),
+            StationEvent::Answers(answers) => self.answers.push((time, *answers)),
+            StationEvent::CountdownExpired(action) => self.expired_countdowns.push((time, action)),
             _ => {}
+        }
+    }
+
+    fn add_own_question(&mut self, time: Micros, question: (QuestionId, Digest)) {
+        let mut earlier_ids = self.own_questions.iter().map(|earlier| earlier.0);
+        match earlier_ids.find(|&id| id.is_same_question(question.0)) {
+            None => self.own_questions.push(question),
+            Some(id) if id == question.0 => {}
+            Some(_)
+                if self
+                    .restored_questions
+                    .iter()
+                    .any(|entry| entry.1 == question) => {}
+            Some(_) => self.restored_questions.push((time, question)),
         }
     }
 

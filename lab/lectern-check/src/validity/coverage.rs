@@ -74,6 +74,10 @@ pub fn check_run(truth: &Truth, findings: &mut Findings) {
                 })
             })
     });
+    let has_tally = truth
+        .senders
+        .iter()
+        .any(|sender| !sender.answers.is_empty());
     let promises = [
         (Check::SingleSender, has_source),
         (Check::Agreement, has_station),
@@ -86,6 +90,7 @@ pub fn check_run(truth: &Truth, findings: &mut Findings) {
         (Check::FloorStability, has_witness),
         (Check::FloorProgress, has_request),
         (Check::StateSync, has_source),
+        (Check::PollTally, has_tally),
         (Check::ControlBudget, has_request || has_source),
     ];
     for (promise, _) in promises

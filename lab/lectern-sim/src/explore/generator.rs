@@ -19,6 +19,8 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use super::seminar::add_seminar_events;
+
 /// The first grants on a silent channel begin at about this time.
 const FIRST_GRANT_S: f64 = 5.0;
 /// Time after the last event in which its consequences are checked.
@@ -35,7 +37,7 @@ const DECK_PROBABILITY: f64 = 0.3;
 
 type DrawAction = fn(&mut Generator) -> Action;
 
-/// Every scenario action but `set_slot_rate`, `show_page` and those of questions, with its relative frequency.
+/// Every scenario action but `set_slot_rate`, `show_page` and those of questions and of chairing, with its relative frequency.
 const ACTIONS: [(DrawAction, u32); 14] = [
     (Generator::draw_floor_request, 5),
     (|_| Action::ReleaseFloor, 2),
@@ -140,15 +142,16 @@ pub fn generate_scenario(seed: u64) -> Scenario {
     }
     generator.add_questions();
     generator.add_decks();
+    add_seminar_events(&mut generator);
     generator.scenario.events.sort_by_key(|event| event.time);
     generator.scenario
 }
 
-struct Generator {
-    rng: ChaCha8Rng,
-    scenario: Scenario,
+pub(super) struct Generator {
+    pub rng: ChaCha8Rng,
+    pub scenario: Scenario,
     /// The stations below this index request the floor at the start, and get most events.
-    speaker_count: usize,
+    pub speaker_count: usize,
 }
 
 impl Generator {
@@ -317,7 +320,7 @@ impl Generator {
         }
     }
 
-    fn add_event(
+    pub fn add_event(
         &mut self,
         time: Duration,
         stations: impl IntoIterator<Item = usize>,
@@ -406,7 +409,7 @@ impl Generator {
         self.rng.random_range(0..count)
     }
 
-    fn draw_stations(&mut self) -> StationSet {
+    pub fn draw_stations(&mut self) -> StationSet {
         match self.rng.random_range(0..20) {
             0 => (0..self.scenario.station_count).collect(),
             1 => (0..self.speaker_count).collect(),
@@ -415,13 +418,13 @@ impl Generator {
         }
     }
 
-    fn draw_event_time(&mut self) -> Duration {
+    pub fn draw_event_time(&mut self) -> Duration {
         let start_s = self.choose_weighted(&[(FIRST_GRANT_S, 3), (0.0, 1)]);
         self.draw_duration(start_s..self.scenario.duration.as_secs_f64() - SETTLING_S)
     }
 
     /// Favours lengths near the round trip and near the 5 s after which a silent holder loses its grant.
-    fn draw_fault_duration(&mut self) -> Duration {
+    pub fn draw_fault_duration(&mut self) -> Duration {
         let seconds = self.choose_weighted(&[
             (0.001..0.6, 3),
             (0.6..4.4, 3),
@@ -432,12 +435,12 @@ impl Generator {
     }
 
     /// Returns whole milliseconds, which keep the scenario file readable.
-    fn draw_duration(&mut self, seconds: Range<f64>) -> Duration {
+    pub fn draw_duration(&mut self, seconds: Range<f64>) -> Duration {
         Duration::from_millis((self.rng.random_range(seconds) * 1000.0) as u64)
     }
 
     /// Returns 0, `limit` or a log-uniform value between them.
-    fn draw_size(&mut self, limit: usize) -> usize {
+    pub fn draw_size(&mut self, limit: usize) -> usize {
         let size = (limit as f64).powf(self.rng.random()) as usize;
         self.choose_weighted(&[(0, 1), (size, 6), (limit, 2)])
     }
@@ -450,14 +453,14 @@ impl Generator {
         self.rng.random_bool(probability).then(|| draw(self))
     }
 
-    fn choose_uniform<T: Clone>(&mut self, values: &[T]) -> T {
+    pub fn choose_uniform<T: Clone>(&mut self, values: &[T]) -> T {
         values
             .choose(&mut self.rng)
             .expect("`values` is not empty")
             .clone()
     }
 
-    fn choose_weighted<T: Clone>(&mut self, choices: &[(T, u32)]) -> T {
+    pub fn choose_weighted<T: Clone>(&mut self, choices: &[(T, u32)]) -> T {
         let choice = choices.choose_weighted(&mut self.rng, |choice| choice.1);
         choice.expect("`choices` has a positive weight").0.clone()
     }

@@ -166,6 +166,7 @@ impl<W: Write> StationLogWriter<W> {
         let seminar = SeminarSummary::from(view);
         if seminar != SeminarSummary::from(&self.state) {
             self.append(now, StationEvent::Seminar(Box::new(seminar)));
+            self.log.write_block();
         }
         self.state = view.clone();
     }

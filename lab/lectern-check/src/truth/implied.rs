@@ -1,0 +1,80 @@
+//! The commands that users gave indirectly: a countdown that ran out, and dismissals in bulk.
+
+use lectern_trace::{CommandSummary, MILLISECOND, Micros, SECOND};
+use lectern_types::{MediaKind, SpeakerAction};
+
+use super::run::TimedCommand;
+use super::{Process, Sender};
+use crate::time_set::ALL_TIME;
+
+const COUNTDOWN_DURATION: Micros = 15 * SECOND;
+/// The longest time for which one confirmation shows that a console is open.
+const CONFIRMATION_DURATION: Micros = 2 * SECOND;
+/// Covers the drift of a station's clock over a countdown.
+const CLOCK_MARGIN: Micros = 20 * MILLISECOND;
+
+/// Returns whether a console showed one countdown for the 15 s before `time`, and its user did not decline.
+pub fn is_countdown_accepted(process: &Process, time: Micros) -> bool {
+    let commands = process.commands.iter().rev();
+    let (mut shown_time, mut shown_id) = (time, None);
+    for entry in commands.filter(|entry| entry.submit_time <= time) {
+        match entry.command {
+            CommandSummary::ConfirmCountdown(id)
+                if *shown_id.get_or_insert(id) == id
+                    && shown_time <= entry.response_time + CONFIRMATION_DURATION + CLOCK_MARGIN =>
+            {
+                shown_time = entry.submit_time
+            }
+            CommandSummary::ConfirmCountdown(_) | CommandSummary::DeclineCountdown(_) => break,
+            _ => {}
+        }
+    }
+    time - shown_time >= COUNTDOWN_DURATION - CLOCK_MARGIN
+}
+
+/// Adds the commands that the user of `process` gave indirectly, as `sender` records them.
+pub fn add_implied_commands(process: &mut Process, sender: &Sender) {
+    for &(time, action) in &sender.expired_countdowns {
+        let media = *process.build_floor_requests().get_value(time);
+        if let Some(media) = media.filter(|_| is_countdown_accepted(process, time)) {
+            let kinds = media.iter().filter(|&kind| kind != MediaKind::Audio);
+            let command = match action {
+                SpeakerAction::Mute => CommandSummary::RequestFloor(kinds.collect()),
+                SpeakerAction::Release => CommandSummary::ReleaseFloor,
+            };
+            insert_command(process, time, command);
+        }
+    }
+    let mut previous_queue: &[_] = &[];
+    for (span, queue) in sender.questions.iter_segments(&ALL_TIME) {
+        for &(id, text) in previous_queue.iter().filter(|entry| !queue.contains(entry)) {
+            let mut commands = process.commands.iter();
+            let is_dismissed = commands.any(|entry| match entry.command {
+                CommandSummary::ClearQuestions | CommandSummary::SetSeminarEnded(true) => {
+                    (entry.submit_time..=entry.response_time).contains(&span.start)
+                }
+                // A hand is lowered when its station accepts the call.
+                CommandSummary::CallOn(called_id) => {
+                    called_id == Some(id) && text.byte_count == 0 && entry.submit_time <= span.start
+                }
+                _ => false,
+            });
+            if is_dismissed {
+                insert_command(process, span.start, CommandSummary::DismissQuestion(id));
+            }
+        }
+        previous_queue = queue;
+    }
+}
+
+fn insert_command(process: &mut Process, time: Micros, command: CommandSummary) {
+    let commands = &mut process.commands;
+    commands.insert(
+        commands.partition_point(|entry| entry.submit_time <= time),
+        TimedCommand {
+            submit_time: time,
+            response_time: time,
+            command,
+        },
+    );
+}
