@@ -159,12 +159,10 @@ impl HolderState {
                 && (rival.verified_time + DELIVERY_SKEW > self.verified_time
                     || self.is_unheard(now))
         });
+        // Only reception counts: during a gap, the uplink may have returned.
         let is_uplink_cut = self.is_unheard(now)
-            && !now.is_within(GRANT_TIMEOUT, self.last_echo_time)
-            && channel.last_arrival_time
-                >= self
-                    .get_reception_start(channel)
-                    .map(|time| time + LONG_WAIT);
+            && channel.last_arrival_time >= Some(self.last_echo_time + GRANT_TIMEOUT)
+            && channel.last_arrival_time >= channel.last_gap_end_time.map(|time| time + LONG_WAIT);
         // A successor may have started and fallen silent, and its packets may have overflowed the socket.
         let was_paused = !now.is_within(LONG_LEASE, self.last_send_time);
         self.has_predecessor || has_successor || is_uplink_cut || was_paused
@@ -191,11 +189,6 @@ impl HolderState {
             self.last_table_time = Some(now.time);
         }
         is_table_due
-    }
-
-    /// Returns since when the station has received without an echo and without a medium gap.
-    fn get_reception_start(&self, channel: &Channel) -> Option<LocalTime> {
-        channel.last_gap_end_time.max(Some(self.last_echo_time))
     }
 
     fn record_echo(&mut self, echo: Echo) {

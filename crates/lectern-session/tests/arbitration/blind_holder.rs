@@ -121,3 +121,15 @@ fn slot_is_not_free_after_a_release_while_a_silent_predecessor_holds_it() {
             == SlotState::Free)
     );
 }
+
+#[test]
+fn holder_keeps_its_grant_if_its_downlink_fails_as_its_uplink_returns() {
+    for mut network in build_networks(2, 2) {
+        let grant = network.stations[0].get_grant();
+        network.start_fault(0, CutUplink, 6000);
+        network.run_for(6030);
+        network.start_fault(0, CutDownlink, 5000);
+        network.run_for(8000);
+        assert_eq!(network.stations[0].get_grant(), grant);
+    }
+}
