@@ -270,3 +270,61 @@ same times in both, and asserts the checker's verdicts.
    lose their uplinks at 27.5 s in both runs, and N starts at 28.3 s. A receives the same in both, so it sends the same, and it must send, because a cut downlink alone
    does not make it silent. That is all that N receives. At 32 s, run a requires N to name A. Run b requires `unknown`, since B has been silent for only 4.5 s.
    We fail b. We had rejected this proof because the other three holders could relay B, but they can be cut off with it.
+
+## Rebuild for the corrected `agreement`
+
+Everything above describes 0.2.0. The four proofs showed that its wording of `agreement` could not be met, and the wording changed. **The fall in
+`agreement` failures is therefore no gain of the protocol.** The scenarios of the proofs' runs b now pass, under new names in `scenarios/arbitration/`.
+
+| | 0.2.0 | Rebuilt |
+|---|--:|--:|
+| Source lines of `lectern-session` | 2,995 | LINES |
+| Duration constants | 58 | 29 |
+| Cold start, seeds 201 to 400: median, p99 (ms) | 5,917, 7,625 | 5,917, 7,625 |
+RUSH
+About 120 of the lines went to `lectern-proto`, where one counter of sequence gaps now serves the statistics and the lossy-downlink rule.
+
+Deleted: naming delays, the 7.8 s naming, age reports, the count of 40 conflicting echoes, unverified leases, the suspended state, a table's power to remove a grant, and the 100 ms poll.
+Every comparison with the clock now goes through `Timer`, which remembers the earliest future deadline.
+
+### Delivery jitter
+
+A modem that delivers every 100 ms ended every run, because runs were measured between arrivals.
+
+| Option | Result |
+|---|---|
+| Scale all gaps and runs by a per-station setting | Reasoned only. Unsafe when two stations differ, and it slows every network that raises its playout delay. |
+| Measure runs in send time, and start leases at the arrival less its jitter | Built. No setting, and no cost on a steady channel. 125 ms is the margin that medium and long runs already had, within 5 ms. |
+
+Two rules had to follow. Short gaps no longer move a silence start repeatedly, or a burst modem would never allow a takeover. Relayed ages count from the nominal
+time, or each hop of a relay loop would extend a dead grant by the jitter. Both were found by reasoning, and `jitter.rs` tests the takeover.
+
+### All media for 5 s after any echo
+
+We first sent all media only under a lease, whose longest is 5.2 s. But a holder earns that 1.1 s after its win, and not at all at 90% loss, while the promise counts 5 s from any echo.
+The promise contradicts strict exclusion. A winner whose downlink is cut at its win receives the same as one whose uplink is also cut for 2.5 s, so both send for 5 s. A rival that
+waited those 5 s after every reservation would miss the 10 s of `floor_progress` on a silent channel. So the lease no longer gates media. It ranks grants, and receivers follow the
+rank. Two full-rate senders need separate cuts of both links of one station; the model check found one such placement, with 60 ms of overlap.
+
+Following by rank is not enough for `single_sender`: a station that starts while the successor is in a fade hears only the predecessor. The hold-down covers that.
+
+### What failed
+
+| Found by | Failure | Fix |
+|---|---|---|
+| Model check | A presenter read an acceptance after a pause, 3 s past the end of its offer | The deadline comes first |
+| A returning holder, scripted | The view dropped an expiring grant 280 ms into a gap. Blind packets make a returned holder established sooner. | 145 ms |
+| Seeds 682, 696, 857 | Wrong guess: that omitting stale grants from tables served only the old wording. New stations timed them out early. | One rule in place of three |
+| `recovery.rs` | A certain table then removed an established grant that its sender had missed | Tables remove nothing |
+| Seed 2114 | The view named an expiring grant again for 5 ms after a gap | It stays dropped |
+| Seed 2469 | A slot was `free` after a release, while the predecessor held it | The release makes it uncertain |
+| Seed 774 | A rival's reservation stopped a returning holder's video for 2 s | Only announcements do |
+| Seed 10085 | A holder inferred a cut uplink during a gap that hid its return. The same rule was in 0.2.0. | Only arrivals count |
+| Seeds 128, 403, 494, 495 | A returned holder's screen was 50 to 80 ms late, because the hold-down dropped its packets | They are kept unless a rival was heard |
+
+The wait before all media resume without a lease has no value that meets both promises. `agreement` needs 2.25 s if a successor has just fallen silent, and `late_join` about 1.4 s
+if a fade takes the keyframe. With 2.5 s, 7 of 1,050 scenarios failed `late_join`. With 2 s, 4 of 3,000 did. 1.8 s fails the test of the silent successor. We chose 1.9 s.
+Not tried: one camera keyframe in the thinned stream as soon as echoes return, which should meet both.
+
+The thinned screen took 30% of the slot at most, and repeated a picture in 1.5 s: 13 of 3,000 scenarios had a stale screen. With 40% and 1 s, and the reservation fix above, 3 of those 13 had. A slide then
+took 21% of the slot, and the worst screen delay in `links/blind-predecessor` rose from 363 to 471 ms. We chose 40% and 1.15 s, which stays under 20%.
