@@ -278,10 +278,13 @@ Everything above describes 0.2.0. The four proofs showed that its wording of `ag
 
 | | 0.2.0 | Rebuilt |
 |---|--:|--:|
-| Source lines of `lectern-session` | 2,995 | LINES |
+| Source lines of `lectern-session` | 2,995 | 2,737 |
 | Duration constants | 58 | 29 |
 | Cold start, seeds 201 to 400: median, p99 (ms) | 5,917, 7,625 | 5,917, 7,625 |
-RUSH
+| `question-rush`, seeds 201 to 204: median of access p50 and of p99, worst p99 (ms) | 1,344, 2,229, 2,591 | 1,321, 2,467, 2,614 |
+| The same with 200 stations, seeds 201 to 220 | 1,334, 2,203, 3,183 | 1,331, 2,189, 2,929 |
+| Audio lost by listeners in a 40 s fade of the lecturer's downlink, at 3% loss | All but 1.5 s | Under 0.01% |
+
 About 120 of the lines went to `lectern-proto`, where one counter of sequence gaps now serves the statistics and the lossy-downlink rule.
 
 Deleted: naming delays, the 7.8 s naming, age reports, the count of 40 conflicting echoes, unverified leases, the suspended state, a table's power to remove a grant, and the 100 ms poll.
@@ -304,7 +307,8 @@ time, or each hop of a relay loop would extend a dead grant by the jitter. Both 
 We first sent all media only under a lease, whose longest is 5.2 s. But a holder earns that 1.1 s after its win, and not at all at 90% loss, while the promise counts 5 s from any echo.
 The promise contradicts strict exclusion. A winner whose downlink is cut at its win receives the same as one whose uplink is also cut for 2.5 s, so both send for 5 s. A rival that
 waited those 5 s after every reservation would miss the 10 s of `floor_progress` on a silent channel. So the lease no longer gates media. It ranks grants, and receivers follow the
-rank. Two full-rate senders need separate cuts of both links of one station; the model check found one such placement, with 60 ms of overlap.
+rank. The model check found three ways to two full-rate senders: separate cuts of both links of a winner, two winners that pause in turn, and an unheard winner whose uplink returns as a rival wins.
+The last two end within one channel delay, which the model check asserts.
 
 Following by rank is not enough for `single_sender`: a station that starts while the successor is in a fade hears only the predecessor. The hold-down covers that.
 
@@ -328,3 +332,5 @@ Not tried: one camera keyframe in the thinned stream as soon as echoes return, w
 
 The thinned screen took 30% of the slot at most, and repeated a picture in 1.5 s: 13 of 3,000 scenarios had a stale screen. With 40% and 1 s, and the reservation fix above, 3 of those 13 had. A slide then
 took 21% of the slot, and the worst screen delay in `links/blind-predecessor` rose from 363 to 471 ms. We chose 40% and 1.15 s, which stays under 20%.
+
+Of seeds 10,000 to 12,999, played before the last fix of the table above, 11 failed: seed 10085, seven on video after a long uplink cut, two on a stale screen and one on audio continuity.

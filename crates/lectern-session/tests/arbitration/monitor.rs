@@ -12,6 +12,8 @@ const ESTABLISHMENT_DELAY: Micros = 500 * MILLISECOND;
 const SILENCE_LIMIT: Micros = 5 * SECOND;
 /// The time without a fault in which a holder must learn that such a silence ended its grant.
 const RECOVERY_TIME: Micros = 8 * SECOND;
+/// The time until a holder hears a rival that has just won.
+const CHANNEL_DELAY: Micros = 270 * MILLISECOND;
 /// A station with more than 1 s of outage in this window may stop naming a holder.
 const OUTAGE_WINDOW: Micros = 7 * SECOND;
 
@@ -46,7 +48,7 @@ pub struct Monitor {
     /// The first violation and its time.
     pub violation: Option<(Violation, Micros)>,
     /// The first and the last time at which the media of two stations filled one slot. A station
-    /// with no lease and a cut downlink doesn't count, since it cannot learn of a rival.
+    /// with no lease doesn't count while a cut downlink hides its rival.
     pub full_rate_overlap: Option<Range<Micros>>,
     held_grants: Vec<HeldGrant>,
     /// The grant and the send time of the last media that any station output, by slot index.
@@ -77,10 +79,11 @@ impl Monitor {
         });
     }
 
-    /// A holder that resumes from a pause may send until the next announcement of its successor arrives.
+    /// A holder may go on sending until the next announcement of its rival arrives.
     pub fn has_full_rate_overlap(&self) -> bool {
         let overlap = self.full_rate_overlap.as_ref();
-        overlap.is_some_and(|overlap| overlap.end - overlap.start > 2 * MEDIA_INTERVAL)
+        overlap
+            .is_some_and(|overlap| overlap.end - overlap.start > CHANNEL_DELAY + 2 * MEDIA_INTERVAL)
     }
 
     pub fn handle_output(&mut self, grant: GrantId, send_time: Micros) {
