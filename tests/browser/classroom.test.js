@@ -130,6 +130,34 @@ describe("a classroom", () => {
     await bob.close();
   });
 
+  it("sends the students' answers as one tally when the operator says so, and shows the result", async () => {
+    await presenter.sendRequest("POST", "polls", { question: "Is it <b>clear</b>?", options: ["Yes", "No"] });
+    const bob = await openStudentPage(browser, hall.classroomUrl);
+    for (const [page, name] of [
+      [ada, "Yes"],
+      [bob, "Yes"],
+      [ada, "No"],
+    ]) {
+      await page.locator("#poll-options").getByRole("button", { name }).tap();
+      await page.locator("#poll-options").getByRole("button", { name, pressed: true }).waitFor();
+      await waitForInputToSettle();
+    }
+    await bob.reload();
+    await bob.getByRole("button", { name: "Yes", pressed: true }).waitFor();
+    await waitForText(operator, "#student-tally-status", "Answers: 2. Network addresses: 1. Not sent.");
+    const { poll, own } = await hall.getState();
+    assert.equal(own.answer, null);
+
+    await clickButton(operator, "Send answers");
+    await waitForText(operator, "#student-tally-status", "Counted");
+    const { answers } = await presenter.sendRequest("GET", `polls/${poll.id}`);
+    assert.deepEqual(answers, [{ name: "Mons", counts: [1, 1] }]);
+    await presenter.sendRequest("PUT", `polls/${poll.id}/phase`, { phase: "published" });
+    await waitForText(bob, "#poll-result", "Yes1No1");
+    assert.equal(await bob.locator("#poll-question").textContent(), "Is it <b>clear</b>?");
+    await bob.close();
+  });
+
   it("delivers all audio before its deadline behind a network that stalls for 70 ms at a time", async (context) => {
     const { hostname, port, search } = new URL(hall.classroomUrl);
     const proxy = createServer({ noDelay: true }, (client) => {

@@ -37,6 +37,8 @@ export class Session {
   updateTime = -Infinity;
   /** @type {Speaker[]} */
   speakers = [];
+  /** The number of connections so far. The station may have restarted before each. */
+  connectionCount = 0;
   /** The number of states received on the current connection. */
   #stateCount = 0;
   /**
@@ -62,7 +64,10 @@ export class Session {
     setInterval(renderPage, RENDER_INTERVAL_MS);
     for (const type of ["visibilitychange", "click"]) document.addEventListener(type, renderPage);
     new ReconnectingSocket(`events?client_id=${CLIENT_ID}`, {
-      onOpen: () => (this.#stateCount = 0),
+      onOpen: () => {
+        this.#stateCount = 0;
+        this.connectionCount++;
+      },
       onRefusal: (refusal) => {
         this.refusal = refusal;
         if (refusal && !renderViews) showPlaceholder("You are not connected", refusal);

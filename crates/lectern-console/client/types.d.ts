@@ -31,6 +31,22 @@ interface Question {
   status: "sending" | "queued" | "dismissed";
 }
 
+interface Reply {
+  id: string;
+  asker: string;
+  question: string;
+  text: string;
+}
+
+interface Poll {
+  id: string;
+  kind: "poll" | "roll_call";
+  question: string;
+  options: string[];
+  phase: "open" | "closed" | "published";
+  result: { counts: number[]; station_count: number } | null;
+}
+
 interface StudentQuestion {
   id: number;
   name: string;
@@ -45,6 +61,7 @@ interface ClassroomStatus {
   student_count: number;
   student_limit: number;
   questions: StudentQuestion[];
+  answers: { poll_id: string; counts: number[]; address_count: number } | null;
 }
 
 interface OwnStatus {
@@ -56,6 +73,7 @@ interface OwnStatus {
   grant: string | null;
   presenter: "idle" | "waiting" | "presenting";
   questions: Question[];
+  answer: { counts: number[]; status: "sending" | "counted" | "missed" } | null;
   can_transmit: boolean;
   configured_inputs: MediaKind[];
   media_rates: { video_kbps: number };
@@ -88,6 +106,9 @@ interface StationState {
   pointer: (ScreenPosition & { scene: number }) | null;
   focus: { grant: string | null; scene: number; areas: FocusArea[] };
   questions: Question[];
+  replies: Reply[];
+  poll: Poll | null;
+  seminar_ended: boolean;
   own: OwnStatus;
   link: LinkStats;
   local_drop_count: number;

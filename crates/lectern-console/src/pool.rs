@@ -43,6 +43,10 @@ impl ConnectionPool {
         self.lock().count
     }
 
+    pub fn count_connections(&self, address: IpAddr) -> usize {
+        self.lock().by_address.get(&address).map_or(0, Vec::len)
+    }
+
     /// Returns whether [`Self::acquire_permit`] would succeed now.
     pub fn has_room_for(&self, address: IpAddr) -> bool {
         let mut entries = self.lock();

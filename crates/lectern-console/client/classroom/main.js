@@ -8,6 +8,7 @@ import { Session } from "../session.js";
 import { findElement, setPressed, setText, showPlaceholder } from "../ui/dom.js";
 import { Stage } from "../ui/stage.js";
 import { CameraView } from "./camera-view.js";
+import { PollView } from "./poll-view.js";
 import { QuestionsView } from "./questions-view.js";
 
 /**
@@ -44,7 +45,7 @@ function startViews(session) {
   // A hall of phones must not drown the room's loudspeakers, or feed its microphone.
   audio.isMuted = true;
   const stage = new Stage(session);
-  const views = [stage, new CameraView(session, audio, stage), new QuestionsView(session)];
+  const views = [stage, new CameraView(session, audio, stage), new PollView(session), new QuestionsView(session)];
   const renderViews = () => {
     audio.update(session);
     renderHeading(session);

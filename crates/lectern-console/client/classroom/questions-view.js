@@ -54,7 +54,16 @@ export class QuestionsView {
       ),
     );
     setPressed("#hand", this.#findHand() !== undefined);
-    const { questions } = this.#session.state;
+    const { questions, replies } = this.#session.state;
+    findElement("#answered").hidden = replies.length === 0;
+    renderList("#replies", replies.toReversed(), ({ question, text }) =>
+      createElement(
+        "li",
+        {},
+        createElement("small", { dir: "auto" }, question),
+        createElement("p", { dir: "auto" }, text),
+      ),
+    );
     findElement("#queue").hidden = questions.length === 0;
     renderList("#questions", questions, ({ asker, text }) =>
       createElement(

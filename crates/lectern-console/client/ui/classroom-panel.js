@@ -2,6 +2,7 @@
 
 import { sendCommand } from "../api.js";
 import { reconcileMap } from "../reconcile.js";
+import { renderTally } from "./classroom-tally.js";
 import { createElement, findElement, insertChildAt, renderList, setText } from "./dom.js";
 
 const POLL_INTERVAL_MS = 500;
@@ -32,8 +33,9 @@ export class ClassroomPanel {
     findElement('[aria-controls="classroom-panel"]').hidden = status === null;
     if (!status) return;
     const { questions, student_count, student_limit } = status;
-    findElement("#student-question-count").hidden = questions.length === 0;
-    setText("#student-question-count", String(questions.length));
+    const waitingCount = questions.length + Number(renderTally(this.#session.state, status.answers));
+    findElement("#student-question-count").hidden = waitingCount === 0;
+    setText("#student-question-count", String(waitingCount));
     setText("#student-count", `${student_count} connected, of at most ${student_limit}.`);
     findElement("#no-student-questions").hidden = questions.length > 0;
     findElement("#decline-all").hidden = questions.length < 2;

@@ -1,5 +1,6 @@
 //! The students' listener. It has its own token, threads, routes and page, and shares none with the console.
 
+mod answers;
 mod certificate;
 mod links;
 mod questions;
@@ -13,6 +14,7 @@ use std::sync::Arc;
 use axum::middleware;
 use lectern_station::StationHandle;
 
+use self::answers::BallotBox;
 pub use self::certificate::CertificateSource;
 use self::links::Links;
 use self::questions::QuestionInbox;
@@ -89,15 +91,18 @@ pub fn start_classroom(
     let acceptor = acceptor.map_err(|error| ClassroomError::Certificate(format!("{error:#}")))?;
 
     let questions = Arc::new(QuestionInbox::default());
-    let inbox = questions.clone();
+    let answers = Arc::new(BallotBox::default());
+    let (inbox, ballot_box) = (questions.clone(), answers.clone());
     let read_state = Box::new(move |station: &StationHandle| {
-        inbox.update_statuses(&station.get_state_view().own_questions);
+        let view = station.get_state_view();
+        inbox.update_statuses(&view.own_questions);
+        ballot_box.update_poll(view.poll);
         state::select_public_state(&StateResponse::read(station))
     });
     let limits = ConnectionLimits::for_classroom();
     let fanout =
         Fanout::start("class", &station, limits, read_state, false).map_err(to_listen_error)?;
-    let context = StudentContext::new(station, fanout, questions);
+    let context = StudentContext::new(station, fanout, questions, answers);
     let assets =
         build_asset_router("classroom.html", None).expect("only a frame ancestor can be invalid");
     let router = build_router(routes::list_routes(), context.clone(), MAX_BODY_BYTES)

@@ -205,9 +205,13 @@ impl QuestionInbox {
             .iter_mut()
             .filter(|question| question.sent_id.is_some())
         {
-            let own = own_questions
-                .iter()
-                .find(|own| Some(own.question.id) == question.sent_id);
+            // A question whose dismissal was undone has a new ID.
+            let own = own_questions.iter().find(|own| {
+                question
+                    .sent_id
+                    .is_some_and(|id| own.question.id.is_same_question(id))
+            });
+            question.sent_id = own.map(|own| own.question.id).or(question.sent_id);
             question.status = match own.map(|own| own.status) {
                 Some(QuestionStatus::Sending) => Status::Sending,
                 Some(QuestionStatus::Queued) => Status::Queued,

@@ -10,10 +10,14 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get};
 use lectern_station::StationHandle;
+use lectern_types::PollId;
+use serde::Deserialize;
 use serde_json::{Value, json};
 
+use super::answers::BallotBox;
 use super::questions::{QuestionInbox, StudentQuestion, StudentQuestionRequest, parse_question_id};
 use super::student::{Student, StudentId};
+use crate::api::PollIdText;
 use crate::body::JsonBody;
 use crate::error::ApiError;
 use crate::fanout::{Fanout, ViewerRequest};
@@ -28,6 +32,7 @@ pub(crate) struct StudentContext {
     pub station: StationHandle,
     pub fanout: Arc<Fanout>,
     pub questions: Arc<QuestionInbox>,
+    pub answers: Arc<BallotBox>,
     limiters: Arc<(RateLimiter<IpAddr>, RateLimiter<StudentId>)>,
 }
 
@@ -42,6 +47,7 @@ impl StudentContext {
         station: StationHandle,
         fanout: Arc<Fanout>,
         questions: Arc<QuestionInbox>,
+        answers: Arc<BallotBox>,
     ) -> Self {
         // An address may be a whole hall that answers a poll at once.
         let by_address = RateLimiter::new(1200, Duration::from_millis(50));
@@ -50,8 +56,16 @@ impl StudentContext {
             station,
             fanout,
             questions,
+            answers,
             limiters: Arc::new((by_address, by_student)),
         }
+    }
+
+    /// Parses a poll ID, and reads the state, which brings the ballot box up to date.
+    async fn prepare_poll(&self, id: String) -> Result<PollId, ApiError> {
+        let PollIdText(id) = id.try_into().map_err(ApiError::bad_request)?;
+        self.fanout.read_state().await?;
+        Ok(id)
     }
 
     /// Counts a command of `student`, and refuses it if the student or its address sends too many.
@@ -76,6 +90,7 @@ pub(crate) fn list_routes() -> Routes<StudentContext> {
         ("/api/events", get(open_events)),
         ("/api/questions", get(list_questions).post(ask_question)),
         ("/api/questions/{id}", delete(withdraw_question)),
+        ("/api/polls/{id}/answer", get(get_answer).put(answer_poll)),
     ];
     [routes, crate::fanout::list_routes()].concat()
 }
@@ -117,5 +132,35 @@ async fn withdraw_question(
     context
         .questions
         .withdraw_question(&context.station, student.id, parse_question_id(&id)?)?;
+    Ok(Json(json!({})))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct VoteRequest {
+    option: usize,
+}
+
+async fn get_answer(
+    context: Context,
+    student: Student,
+    Path(id): Path<String>,
+) -> Result<Json<Value>, ApiError> {
+    let id = context.prepare_poll(id).await?;
+    Ok(Json(
+        json!({"option": context.answers.get_vote(student.id, id)?}),
+    ))
+}
+
+async fn answer_poll(
+    context: Context,
+    student: Student,
+    Path(id): Path<String>,
+    JsonBody(VoteRequest { option }): JsonBody<VoteRequest>,
+) -> Result<Json<Value>, ApiError> {
+    context.check_command_rate(student)?;
+    let id = context.prepare_poll(id).await?;
+    let page_count = context.fanout.viewers.count_connections(student.address);
+    context.answers.cast_vote(student, id, option, page_count)?;
     Ok(Json(json!({})))
 }

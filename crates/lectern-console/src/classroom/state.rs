@@ -41,6 +41,9 @@ pub(super) fn select_public_state(state: &StateResponse) -> Value {
         "focus": state.focus,
         "shown_decks": state.shown_decks,
         "questions": state.questions,
+        "replies": state.replies,
+        "poll": state.poll,
+        "seminar_ended": state.seminar_ended,
         "playout_delay_ms": state.own.playout_delay_ms,
         "link": {
             "slots": ages.collect::<Value>(),

@@ -1,4 +1,4 @@
-//! The operator's side of the classroom: its link, and the students' questions.
+//! The operator's side of the classroom: its link, and the students' questions and answers.
 
 use std::sync::Arc;
 
@@ -58,6 +58,7 @@ async fn get_classroom(State(context): State<Context>) -> Json<Value> {
         "student_count": viewers.get_count(),
         "student_limit": viewers.capacity,
         "questions": classroom.context.questions.list_waiting_questions(),
+        "answers": classroom.context.answers.get_tally(),
     }))
 }
 

@@ -12,13 +12,16 @@ use crate::support::{
 
 const METHODS: [&str; 7] = ["GET", "HEAD", "POST", "PUT", "PATCH", "DELETE", "OPTIONS"];
 /// Everything that the classroom answers, other than with 404 or 405. `HEAD` goes with `GET`.
-const STUDENT_REQUESTS: [&str; 9] = [
+const STUDENT_REQUESTS: [&str; 12] = [
     "GET /",
     "GET /api/audio",
     "GET /api/events",
     "GET /api/state",
     "GET /api/streams/{grant}/{kind}",
     "GET /api/viewers",
+    "GET /api/slots/{slot}/pages/{page}",
+    "GET /api/polls/{id}/answer",
+    "PUT /api/polls/{id}/answer",
     "GET /api/questions",
     "POST /api/questions",
     "DELETE /api/questions/{id}",
