@@ -71,6 +71,8 @@ pub struct LinkEstimate {
     loss: EventRate,
     previous_delays: DelayRange,
     current_delays: DelayRange,
+    /// A delay that the sender may cause before any echo shows it.
+    pub probe_delay: Duration,
 }
 
 impl LinkEstimate {
@@ -107,7 +109,8 @@ impl LinkEstimate {
     pub fn get_max_delay(&self) -> Duration {
         let delays = self.previous_delays.merge(self.current_delays);
         let range = delays.highest.saturating_sub(delays.lowest);
-        delays.highest + range * UNSAMPLED_DELAY_FACTOR / delays.echo_count.max(1)
+        let unsampled_delay = range * UNSAMPLED_DELAY_FACTOR / delays.echo_count.max(1);
+        (delays.highest + unsampled_delay).max(delays.lowest.min(delays.highest) + self.probe_delay)
     }
 }
 

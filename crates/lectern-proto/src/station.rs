@@ -500,7 +500,9 @@ impl Station {
                 .set_channel_delay(followed.channel_delay);
         }
         sender.adapt_to_uplink(now, &self.uplink.controller);
-        sender.set_link_estimate(self.monitor.get_estimate());
+        let mut link = self.monitor.get_estimate();
+        link.probe_delay = self.uplink.controller.get_probe_delay();
+        sender.set_link_estimate(link);
         self.body_buffer.clear();
         let kind = sender.poll_packet(now, &mut self.body_buffer);
         self.has_pending_media = kind.is_some();

@@ -3,6 +3,7 @@
 //! Only a queue in front of the slot counts as evidence, so loss alone never lowers the estimate.
 //! `journal/link-adaptation.md` has the measurements.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use lectern_types::LocalTime;
@@ -11,26 +12,36 @@ use lectern_types::LocalTime;
 const WINDOW_DURATION: Duration = Duration::from_millis(125);
 /// A longer gap between the send times of two echoes is a fade or an idle slot.
 const MAX_ECHO_GAP: Duration = Duration::from_millis(80);
-/// The lowest queueing delay that is not taken for jitter, and what a jittery link adds to it.
+/// The lowest queueing delay that is not taken for jitter.
 const MIN_QUEUE_THRESHOLD: Duration = Duration::from_millis(12);
-const MAX_JITTER_THRESHOLD: Duration = Duration::from_millis(40);
+/// Jitter that keeps the packet order raises a full slot's delay by about the square of its noise,
+/// in units of this.
+const NOISE_SCALE: Duration = Duration::from_millis(4);
+const MAX_NOISE: Duration = Duration::from_millis(19);
+/// The share of the noise that is remembered for one window.
+const NOISE_DECAY: f64 = 0.99;
 /// The shortest queue from which a modem is assumed to drop packets.
 const MIN_OVERFLOW_DELAY: Duration = Duration::from_millis(50);
-/// Measured capacities in this range of the current estimate leave it as it is.
-const TOLERATED_RATIOS: std::ops::Range<f64> = 0.96..1.06;
 /// The share of a measured capacity that is used. The rest covers the error of the measurement.
 const UTILIZATION: f64 = 0.98;
+/// The same for an overflowing queue, whose losses are hard to tell from the downlink's.
+const OVERFLOW_UTILIZATION: f64 = 0.92;
+/// The shares that are used after successive drains left the delay unchanged. If the last one
+/// changes nothing either, the delay is no queue.
+const RETRY_UTILIZATIONS: [f64; 2] = [0.9, 0.75];
 /// The lowest estimate. Audio and control traffic need about this much.
 const MIN_RATE_KBPS: f64 = 400.0;
 /// The share of the estimate below which the sender does not fill the slot.
 const SATURATION_SHARE: f64 = 0.7;
 /// A probe sends this many times as fast as the estimate.
 const PROBE_GAIN: f64 = 1.5;
-/// The queue that a probe builds if the estimate is right, in queue thresholds.
-const PROBE_QUEUE_FACTOR: f64 = 2.5;
+/// The queue that a probe builds if the estimate is right.
+pub(super) const PROBE_QUEUE_DELAY: Duration = Duration::from_millis(30);
 const MAX_PROBE_DURATION: Duration = Duration::from_millis(500);
-/// The time from a measured queue to the next probe.
-const PROBE_INTERVAL: Duration = Duration::from_secs(3);
+/// A probe that raises the delay by less than this has not reached the capacity.
+const MIN_PROBE_RISE: Duration = Duration::from_millis(4);
+/// The time from a probe that reached the capacity to the next one.
+const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// The share of the slot that is left idle while a queue drains.
 const DRAIN_SHARE: f64 = 0.25;
 const MAX_DRAINED_DELAY: Duration = Duration::from_millis(500);
@@ -55,7 +66,6 @@ struct Window {
     end: Echo,
     echoed_bit_count: u64,
     min_delay: Duration,
-    max_delay: Duration,
 }
 
 impl Window {
@@ -65,7 +75,6 @@ impl Window {
             end: start,
             echoed_bit_count: 0,
             min_delay: Duration::MAX,
-            max_delay: Duration::ZERO,
         }
     }
 
@@ -78,13 +87,27 @@ impl Window {
     }
 }
 
-/// A departure from the estimate, after which the next windows show its effect.
+/// A burst above the estimate, one window at the estimate, and a drain of what the burst added.
 #[derive(Clone, Copy, Debug)]
-enum Action {
-    /// Sends faster, to find out whether the capacity has risen.
-    Probe { rate_kbps: f64 },
-    /// Sends more slowly, to remove a queue.
-    Drain { queue_delay: Duration },
+struct Probe {
+    rate_kbps: f64,
+    start_time: LocalTime,
+    burst_end_time: LocalTime,
+    /// The first and the newest echo of the burst and the window. A late sender sends less than planned.
+    echoes: Option<[Echo; 2]>,
+    /// The lowest delay just before the probe, and in its window.
+    start_delay: Duration,
+    end_delay: Duration,
+}
+
+/// The response to a delay that may be a queue.
+#[derive(Clone, Copy, Debug)]
+struct Backoff {
+    queue_delay: Duration,
+    /// The drains in a row that left the delay unchanged.
+    retry_count: usize,
+    /// The estimate before the first of them.
+    previous_kbps: f64,
 }
 
 #[derive(Debug)]
@@ -93,14 +116,20 @@ pub(super) struct CapacityEstimator {
     capacity_kbps: f64,
     /// The delay of an empty queue.
     base_delay: Duration,
+    /// The largest recent fall of the lowest delay from one window to the next.
+    noise: Duration,
     /// The share of the sent bits that comes back while there is no queue.
     delivery_ratio: f64,
     previous_window: Option<Window>,
     window: Option<Window>,
-    /// The newest action, until its effect is known.
-    action: Option<Action>,
-    action_end_time: LocalTime,
+    /// Each lasts until its effect is known.
+    probe: Option<Probe>,
+    backoff: Option<Backoff>,
+    /// When the sender leaves a part of the slot idle. No window starts before its end.
+    drain_period: Range<LocalTime>,
     next_probe_time: LocalTime,
+    /// Whether the newest probe stayed below the capacity.
+    pub is_rising: bool,
 }
 
 impl CapacityEstimator {
@@ -109,12 +138,15 @@ impl CapacityEstimator {
             configured_kbps: configured_kbps.into(),
             capacity_kbps: configured_kbps.into(),
             base_delay: Duration::MAX,
+            noise: Duration::ZERO,
             delivery_ratio: 1.0,
             previous_window: None,
             window: None,
-            action: None,
-            action_end_time: now,
+            probe: None,
+            backoff: None,
+            drain_period: now..now,
             next_probe_time: now,
+            is_rising: false,
         }
     }
 
@@ -125,26 +157,26 @@ impl CapacityEstimator {
 
     /// Returns the rate at which to send at `now`.
     pub fn get_send_rate_kbps(&self, now: LocalTime) -> u32 {
-        (match self.action.filter(|_| now < self.action_end_time) {
-            Some(Action::Probe { rate_kbps }) => rate_kbps,
-            Some(Action::Drain { .. }) => self.capacity_kbps * (1.0 - DRAIN_SHARE),
-            None => self.capacity_kbps,
+        (match self.probe {
+            Some(probe) if now < probe.burst_end_time => probe.rate_kbps,
+            _ if self.drain_period.contains(&now) => self.capacity_kbps * (1.0 - DRAIN_SHARE),
+            _ => self.capacity_kbps,
         }) as u32
     }
 
     pub fn record_echo(&mut self, now: LocalTime, echo: Echo) {
         self.base_delay = self.base_delay.min(echo.delay);
+        self.update_probe(now, echo);
         let is_continued =
             |window: &&mut Window| echo.send_time - window.end.send_time <= MAX_ECHO_GAP;
         let Some(window) = self.window.as_mut().filter(is_continued) else {
             self.previous_window = None;
-            self.window = (echo.send_time >= self.action_end_time).then(|| Window::new(echo));
+            self.window = (echo.send_time >= self.drain_period.end).then(|| Window::new(echo));
             return;
         };
         window.end = echo;
         window.echoed_bit_count += echo.bit_count;
         window.min_delay = window.min_delay.min(echo.delay);
-        window.max_delay = window.max_delay.max(echo.delay);
         if window.get_duration() >= WINDOW_DURATION {
             let complete = std::mem::replace(window, Window::new(echo));
             if let Some(previous) = self.previous_window.replace(complete) {
@@ -162,78 +194,117 @@ impl CapacityEstimator {
             return;
         }
         let [first_queue, queue_delay] = windows.map(|window| window.min_delay - self.base_delay);
-        let spread = (first.max_delay - first.min_delay).min(second.max_delay - second.min_delay);
-        let threshold = MIN_QUEUE_THRESHOLD + (spread / 2).min(MAX_JITTER_THRESHOLD);
+        // A queue that the sender fills does not shrink, so a fall of the delay is jitter.
+        let fall = first_queue.saturating_sub(queue_delay).min(MAX_NOISE);
+        self.noise = self.noise.mul_f64(NOISE_DECAY).max(fall);
+        let threshold = MIN_QUEUE_THRESHOLD
+            + self
+                .noise
+                .mul_f64(2.0 + self.noise.div_duration_f64(NOISE_SCALE));
         if queue_delay <= threshold {
             self.delivery_ratio +=
                 (echoed_kbps / sent_kbps - self.delivery_ratio) * DELIVERY_RATIO_WEIGHT;
-            self.raise_capacity(now, threshold);
+            self.backoff = None;
+            self.start_probe(now, second.min_delay);
         } else if first_queue > threshold {
             // The modem was busy throughout, so what it passed on is the capacity.
-            let growth = (queue_delay.as_secs_f64() - first_queue.as_secs_f64())
-                / first.get_duration().as_secs_f64();
-            let accepted_kbps = match queue_delay < MIN_OVERFLOW_DELAY {
-                true => sent_kbps,
-                false => sent_kbps.min(echoed_kbps / self.delivery_ratio),
+            let growth = queue_delay.saturating_sub(first_queue + self.noise);
+            let accepted_kbps = echoed_kbps / self.delivery_ratio;
+            let has_overflow = queue_delay >= MIN_OVERFLOW_DELAY
+                && accepted_kbps < sent_kbps * OVERFLOW_UTILIZATION;
+            let accepted_kbps = if has_overflow {
+                accepted_kbps * OVERFLOW_UTILIZATION
+            } else {
+                sent_kbps
             };
-            self.handle_queue(
-                now,
-                queue_delay,
-                accepted_kbps / (1.0 + growth.max(-0.5)),
-                sent_kbps,
-            );
+            let stretch = 1.0 + growth.div_duration_f64(first.get_duration());
+            self.handle_queue(now, queue_delay, accepted_kbps / stretch);
         }
     }
 
-    /// Adopts a part of the rate of a probe that left no queue, and starts the next probe.
-    fn raise_capacity(&mut self, now: LocalTime, threshold: Duration) {
-        if let Some(Action::Probe { rate_kbps }) = self.action.take() {
-            self.capacity_kbps = match rate_kbps < self.configured_kbps {
-                true => self.capacity_kbps.midpoint(rate_kbps),
-                false => rate_kbps,
-            };
-        }
-        if self.capacity_kbps < self.configured_kbps && now >= self.next_probe_time {
-            let rate_kbps = self.configured_kbps.min(self.capacity_kbps * PROBE_GAIN);
-            let excess_share = rate_kbps / self.capacity_kbps - 1.0;
-            let duration_s = threshold.as_secs_f64() * PROBE_QUEUE_FACTOR / excess_share;
-            let duration =
-                Duration::from_secs_f64(duration_s.min(MAX_PROBE_DURATION.as_secs_f64()));
-            self.start_action(now + duration, Action::Probe { rate_kbps });
-        }
-    }
-
-    fn handle_queue(
-        &mut self,
-        now: LocalTime,
-        queue_delay: Duration,
-        measured_kbps: f64,
-        sent_kbps: f64,
-    ) {
-        let is_as_estimated = TOLERATED_RATIOS.contains(&(measured_kbps / sent_kbps));
-        if let Some(Action::Drain {
-            queue_delay: drained_delay,
-        }) = self.action
-            && queue_delay > drained_delay.mul_f64(0.8)
-            && is_as_estimated
-        {
-            // Draining changed nothing, so the path itself has become longer.
+    fn handle_queue(&mut self, now: LocalTime, queue_delay: Duration, measured_kbps: f64) {
+        let is_unchanged =
+            |backoff: &Backoff| queue_delay + self.noise > backoff.queue_delay.mul_f64(0.8);
+        let (retry_count, previous_kbps) = match self.backoff.take().filter(is_unchanged) {
+            Some(backoff) => (backoff.retry_count + 1, backoff.previous_kbps),
+            None => (0, self.capacity_kbps),
+        };
+        let mut utilizations = [UTILIZATION].into_iter().chain(RETRY_UTILIZATIONS);
+        let Some(utilization) = utilizations.nth(retry_count) else {
             self.base_delay += queue_delay;
-            self.action = None;
+            self.capacity_kbps = previous_kbps;
+            return;
+        };
+        let rate_kbps = measured_kbps.min(self.capacity_kbps) * utilization;
+        self.capacity_kbps = rate_kbps.max(MIN_RATE_KBPS).min(self.configured_kbps);
+        self.backoff = Some(Backoff {
+            queue_delay,
+            retry_count,
+            previous_kbps,
+        });
+        self.next_probe_time = now;
+        self.start_drain(now, queue_delay.min(MAX_DRAINED_DELAY));
+    }
+
+    fn start_probe(&mut self, now: LocalTime, start_delay: Duration) {
+        if self.capacity_kbps == self.configured_kbps || now < self.next_probe_time {
             return;
         }
-        if !is_as_estimated {
-            self.capacity_kbps = (measured_kbps * UTILIZATION)
-                .max(MIN_RATE_KBPS)
-                .min(self.configured_kbps);
-        }
-        self.next_probe_time = now + PROBE_INTERVAL;
-        let duration = queue_delay.min(MAX_DRAINED_DELAY).div_f64(DRAIN_SHARE);
-        self.start_action(now + duration, Action::Drain { queue_delay });
+        let rate_kbps = self.configured_kbps.min(self.capacity_kbps * PROBE_GAIN);
+        let excess_share = rate_kbps / self.capacity_kbps - 1.0;
+        let queue_delay = PROBE_QUEUE_DELAY.min(MAX_PROBE_DURATION.mul_f64(excess_share));
+        let probe = Probe {
+            rate_kbps,
+            start_time: now,
+            burst_end_time: now + queue_delay.div_f64(excess_share),
+            echoes: None,
+            start_delay,
+            end_delay: Duration::MAX,
+        };
+        self.probe = Some(probe);
+        self.start_drain(probe.burst_end_time + WINDOW_DURATION, queue_delay);
     }
 
-    fn start_action(&mut self, end_time: LocalTime, action: Action) {
-        (self.action, self.action_end_time) = (Some(action), end_time);
+    /// At the end of a probe's window, raises the estimate to the rate that the modem passed on.
+    fn update_probe(&mut self, now: LocalTime, echo: Echo) {
+        let Some(probe) = self
+            .probe
+            .as_mut()
+            .filter(|probe| echo.send_time >= probe.start_time)
+        else {
+            return;
+        };
+        let [first, last] = probe.echoes.get_or_insert([echo; 2]);
+        if echo.send_time < probe.burst_end_time + WINDOW_DURATION {
+            *last = echo;
+            if echo.send_time >= probe.burst_end_time {
+                probe.end_delay = probe.end_delay.min(echo.delay);
+            }
+            return;
+        }
+        let bit_count = last.total_sent_bit_count - first.total_sent_bit_count;
+        let duration = last.send_time - first.send_time;
+        let rise = probe
+            .end_delay
+            .saturating_sub(probe.start_delay + self.noise.saturating_sub(MIN_PROBE_RISE));
+        self.probe = None;
+        if duration < WINDOW_DURATION {
+            // A fade has hidden much of the probe.
+            return;
+        }
+        let mut rate_kbps = bit_count as f64 / duration.saturating_add(rise).as_secs_f64() / 1000.0;
+        self.is_rising = rise < MIN_PROBE_RISE;
+        if !self.is_rising {
+            rate_kbps *= UTILIZATION;
+            self.next_probe_time = now + PROBE_INTERVAL;
+        } else if rate_kbps > self.configured_kbps * UTILIZATION {
+            rate_kbps = self.configured_kbps;
+        }
+        self.capacity_kbps = self.capacity_kbps.max(rate_kbps).min(self.configured_kbps);
+    }
+
+    fn start_drain(&mut self, start_time: LocalTime, queue_delay: Duration) {
+        self.drain_period = start_time..start_time + queue_delay.div_f64(DRAIN_SHARE);
         (self.previous_window, self.window) = (None, None);
     }
 }

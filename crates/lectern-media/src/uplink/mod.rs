@@ -1,6 +1,7 @@
 //! Paces a station's packets, and learns from their echoes how many and how large they may be.
 
 mod capacity;
+mod mtu;
 mod pacer;
 
 use std::collections::VecDeque;
@@ -11,15 +12,16 @@ use lectern_types::limits::IP_UDP_HEADER_BYTES;
 use lectern_wire::WireTime;
 use lectern_wire::media::MAX_SOURCE_PACKET_BYTES;
 
-use self::capacity::{CapacityEstimator, Echo};
+use self::capacity::{CapacityEstimator, Echo, PROBE_QUEUE_DELAY};
+use self::mtu::BlackHoleDetector;
 pub use self::pacer::Pacer;
 
 /// The time for which a sent packet is remembered. It exceeds any channel delay with its queue.
 const LOG_DURATION: Duration = Duration::from_secs(3);
-/// Echoes in a row, each after a large packet that had none, that show a path with a small MTU.
-const BLACK_HOLE_ECHO_COUNT: u32 = 10;
 /// The usable rate is a multiple of this, so that encoders keep their settings.
 const RATE_STEP_KBPS: u32 = 125;
+/// A capacity of at least this share of the configured rate only reduces the repair.
+const MIN_FULL_RATE_PERCENT: u64 = 94;
 
 #[derive(Clone, Copy, Debug)]
 struct SentPacket {
@@ -39,8 +41,7 @@ pub struct UplinkController {
     total_bit_count: u64,
     /// The packets that were sent after the newest echoed one, oldest first.
     log: VecDeque<SentPacket>,
-    /// Echoes since that of a large packet that followed a large packet without one.
-    black_hole_echo_count: u32,
+    black_hole: BlackHoleDetector,
 }
 
 fn count_bits(datagram_bytes: usize) -> u64 {
@@ -62,7 +63,7 @@ impl UplinkController {
             usable_kbps: slot_rate_kbps,
             total_bit_count: 0,
             log: VecDeque::new(),
-            black_hole_echo_count: 0,
+            black_hole: BlackHoleDetector::default(),
         }
     }
 
@@ -82,9 +83,14 @@ impl UplinkController {
         self.usable_kbps
     }
 
+    /// Returns the delay that probes for more capacity may add without notice.
+    pub fn get_probe_delay(&self) -> Duration {
+        PROBE_QUEUE_DELAY * u32::from(self.estimator.get_capacity_kbps() < self.configured_kbps)
+    }
+
     /// Returns whether the path drops large packets. That stays true until the station restarts.
     pub fn has_small_mtu(&self) -> bool {
-        self.black_hole_echo_count >= BLACK_HOLE_ECHO_COUNT
+        self.black_hole.is_detected
     }
 
     /// Accounts for a packet of any kind, with a UDP payload of `datagram_bytes`, sent at `now`.
@@ -117,14 +123,9 @@ impl UplinkController {
             return;
         };
         let packet = self.log[position];
-        let follows_large_loss = self.log.range(..position).any(is_large);
+        let lost_packets = self.log.range(..position).map(is_large);
+        self.black_hole.record_echo(is_large(&packet), lost_packets);
         self.log.drain(..=position);
-        if !self.has_small_mtu() {
-            self.black_hole_echo_count = match is_large(&packet) {
-                true => 0,
-                false => self.black_hole_echo_count + u32::from(follows_large_loss),
-            };
-        }
         let echo = Echo {
             send_time: packet.send_time,
             delay: arrival_time - packet.send_time,
@@ -135,15 +136,19 @@ impl UplinkController {
         self.update_usable_rate();
     }
 
-    /// Follows a falling capacity at once, and a rising one by more than a step.
+    /// Follows a falling capacity at once, and a rising one when it has stopped rising.
     fn update_usable_rate(&mut self) {
         let capacity_kbps = self.estimator.get_capacity_kbps();
-        if capacity_kbps == self.configured_kbps {
-            self.usable_kbps = capacity_kbps;
-        } else if !(self.usable_kbps..self.usable_kbps + 2 * RATE_STEP_KBPS)
-            .contains(&capacity_kbps)
+        let has_risen =
+            !self.estimator.is_rising && capacity_kbps > self.usable_kbps + RATE_STEP_KBPS * 3 / 2;
+        if u64::from(capacity_kbps) * 100 >= u64::from(self.configured_kbps) * MIN_FULL_RATE_PERCENT
         {
+            self.usable_kbps = self.configured_kbps;
+        } else if capacity_kbps < self.usable_kbps || has_risen {
             self.usable_kbps = capacity_kbps / RATE_STEP_KBPS * RATE_STEP_KBPS;
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

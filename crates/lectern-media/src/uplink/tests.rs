@@ -1,0 +1,235 @@
+//! A sender that fills its slot, behind a modem with a queue of 100 ms.
+
+use rand::prelude::*;
+use rand_chacha::ChaCha8Rng;
+
+use super::*;
+
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, Debug)]
+struct Path {
+    capacity_kbps: u64,
+    delay_ms: u64,
+    jitter_ms: u64,
+    /// The period of delivery.
+    burst_ms: i64,
+    loss_rate: f64,
+    /// Whether the downlink fades for 200 ms in every 3 s.
+    has_fades: bool,
+    mtu_bytes: usize,
+}
+
+const CLEAR: Path = Path {
+    capacity_kbps: 5000,
+    delay_ms: 270,
+    jitter_ms: 2,
+    burst_ms: 1,
+    loss_rate: 0.03,
+    has_fades: false,
+    mtu_bytes: 1500,
+};
+
+struct Link {
+    now: LocalTime,
+    controller: UplinkController,
+    modem_ready_time: LocalTime,
+    in_flight: VecDeque<(LocalTime, LocalTime, usize)>,
+    random: ChaCha8Rng,
+}
+
+/// What the modem saw in one period.
+#[derive(Debug, Default)]
+struct Usage {
+    rate_kbps: u64,
+    max_queue_delay: Duration,
+    min_usable_kbps: u32,
+}
+
+impl Link {
+    /// Returns a link that has carried 2 s of traffic on `path`.
+    fn start(seed: u64, path: Path) -> Self {
+        let now = LocalTime::default();
+        let mut link = Self {
+            now,
+            controller: UplinkController::new(5000, now),
+            modem_ready_time: now,
+            in_flight: VecDeque::new(),
+            random: ChaCha8Rng::seed_from_u64(seed),
+        };
+        link.send_for(2, path);
+        link
+    }
+
+    fn send_for(&mut self, duration_s: u64, path: Path) -> Usage {
+        let end_time = self.now + Duration::from_secs(duration_s);
+        let mut usage = Usage {
+            min_usable_kbps: u32::MAX,
+            ..Usage::default()
+        };
+        let mut bit_count = 0;
+        while self.now < end_time {
+            let datagram_bytes = *[100, 320, 1390, 1410, 1410]
+                .choose(&mut self.random)
+                .unwrap();
+            self.controller.record_packet(self.now, datagram_bytes);
+            bit_count += count_bits(datagram_bytes);
+            usage.max_queue_delay = usage.max_queue_delay.max(self.modem_ready_time - self.now);
+            self.transmit_packet(path, datagram_bytes);
+            self.now = self.now.max(self.controller.get_ready_time());
+            while let Some((arrival_time, send_time, bytes)) =
+                self.in_flight.pop_front_if(|echo| echo.0 <= self.now)
+            {
+                self.controller
+                    .record_echo(self.now, arrival_time, send_time.into(), bytes);
+            }
+            usage.min_usable_kbps = usage
+                .min_usable_kbps
+                .min(self.controller.get_usable_rate_kbps());
+        }
+        Usage {
+            rate_kbps: bit_count / duration_s / 1000,
+            ..usage
+        }
+    }
+
+    fn transmit_packet(&mut self, path: Path, datagram_bytes: usize) {
+        if self.modem_ready_time - self.now > MAX_QUEUE_DELAY
+            || datagram_bytes + IP_UDP_HEADER_BYTES > path.mtu_bytes
+        {
+            return;
+        }
+        let air_time =
+            Duration::from_micros(count_bits(datagram_bytes) * 1000 / path.capacity_kbps);
+        self.modem_ready_time = self.modem_ready_time.max(self.now) + air_time;
+        let delay_micros =
+            1000 * path.delay_ms + self.random.random_range(0..=1000 * path.jitter_ms);
+        let arrival_ms =
+            (self.modem_ready_time + Duration::from_micros(delay_micros)).as_micros() / 1000;
+        let arrival_time =
+            LocalTime::from_micros((arrival_ms / path.burst_ms + 1) * path.burst_ms * 1000);
+        let previous_time = self.in_flight.back().map_or(arrival_time, |echo| echo.0);
+        let is_faded = path.has_fades && arrival_ms % 3000 < 200;
+        if !is_faded && !self.random.random_bool(path.loss_rate) {
+            self.in_flight
+                .push_back((arrival_time.max(previous_time), self.now, datagram_bytes));
+        }
+    }
+}
+
+#[test]
+fn sender_follows_a_fall_within_2_s_and_climbs_back() {
+    let paths = [
+        CLEAR,
+        Path {
+            jitter_ms: 10,
+            ..CLEAR
+        },
+        Path {
+            burst_ms: 20,
+            ..CLEAR
+        },
+        Path {
+            loss_rate: 0.3,
+            ..CLEAR
+        },
+        Path {
+            has_fades: true,
+            ..CLEAR
+        },
+    ];
+    for (seed, path) in (0..20).flat_map(|seed| paths.map(|path| (seed, path))) {
+        for capacity_kbps in [2000, 3000, 4000, 4500, 4850] {
+            let (mut link, slow_path) = (
+                Link::start(seed, path),
+                Path {
+                    capacity_kbps,
+                    ..path
+                },
+            );
+            link.send_for(2, slow_path);
+            let usage = link.send_for(30, slow_path);
+            let context = format!("seed {seed}, {slow_path:?}: {usage:?}");
+            assert!(
+                usage.max_queue_delay < Duration::from_millis(90),
+                "{context}"
+            );
+            assert!(usage.rate_kbps > capacity_kbps * 9 / 10, "{context}");
+            link.send_for(15, path);
+            let usage = link.send_for(5, path);
+            assert!(
+                usage.rate_kbps > 4970 && usage.min_usable_kbps == 5000,
+                "{context}, {usage:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn loss_and_bursts_never_slow_the_sender() {
+    for (seed, loss_rate, burst_ms) in
+        (0..20).flat_map(|seed| [(seed, 0.5, 1), (seed, 0.9, 1), (seed, 0.05, 125)])
+    {
+        let path = Path {
+            loss_rate,
+            burst_ms,
+            has_fades: true,
+            ..CLEAR
+        };
+        let mut link = Link::start(seed, Path { burst_ms, ..CLEAR });
+        let usage = link.send_for(60, path);
+        assert!(
+            usage.rate_kbps > 4970 && usage.min_usable_kbps == 5000,
+            "seed {seed}, {path:?}: {usage:?}"
+        );
+        assert!(!link.controller.has_small_mtu(), "seed {seed}, {path:?}");
+    }
+}
+
+#[test]
+fn longer_or_jittery_path_is_not_taken_for_a_slow_slot() {
+    for seed in 0..20 {
+        for path in [
+            Path {
+                delay_ms: 330,
+                ..CLEAR
+            },
+            Path {
+                jitter_ms: 25,
+                ..CLEAR
+            },
+        ] {
+            let mut link = Link::start(seed, CLEAR);
+            link.send_for(15, path);
+            let usage = link.send_for(30, path);
+            assert!(
+                usage.rate_kbps > 4900 && usage.min_usable_kbps == 5000,
+                "seed {seed}, {path:?}: {usage:?}"
+            );
+        }
+    }
+}
+
+/// Such jitter is sometimes taken for a queue, until drains or probes show otherwise.
+#[test]
+fn jitter_of_100_ms_costs_little_capacity() {
+    let path = Path {
+        jitter_ms: 100,
+        ..CLEAR
+    };
+    let measure_rate_kbps = |seed| Link::start(seed, path).send_for(120, path).rate_kbps;
+    let mean_rate_kbps = (0..20).map(measure_rate_kbps).sum::<u64>() / 20;
+    assert!(mean_rate_kbps > 4750, "{mean_rate_kbps} kbit/s");
+}
+
+#[test]
+fn path_that_drops_repair_packets_has_a_small_mtu() {
+    for (mtu_bytes, expected) in [(1280, true), (1400, true), (1420, true), (1492, false)] {
+        let link = Link::start(0, Path { mtu_bytes, ..CLEAR });
+        assert_eq!(
+            link.controller.has_small_mtu(),
+            expected,
+            "MTU of {mtu_bytes}"
+        );
+    }
+}
