@@ -129,9 +129,11 @@ async fn withdraw_question(
     Path(id): Path<String>,
 ) -> Result<Json<Value>, ApiError> {
     context.check_command_rate(student)?;
+    let (questions, id) = (context.questions.clone(), parse_question_id(&id)?);
     context
-        .questions
-        .withdraw_question(&context.station, student.id, parse_question_id(&id)?)?;
+        .fanout
+        .access_station(move |station| questions.withdraw_question(station, student.id, id))
+        .await??;
     Ok(Json(json!({})))
 }
 

@@ -130,6 +130,22 @@ impl Fanout {
             .map_err(|error| ApiError::new(StatusCode::SERVICE_UNAVAILABLE, error))
     }
 
+    /// Runs `operation` on a thread of normal priority. One of low priority could be preempted while it
+    /// locks the station, and so delay what the station sends.
+    pub async fn access_station<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&StationHandle) -> T + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let station = self.station.clone();
+        let task = self
+            .audio
+            .thread
+            .handle
+            .spawn(async move { operation(&station) });
+        task.await
+            .map_err(|error| ApiError::new(StatusCode::SERVICE_UNAVAILABLE, error))
+    }
+
     fn describe_overload(&self) -> ApiError {
         let message = format!(
             "the station is at its limit of {} viewers; try again later",
@@ -244,9 +260,9 @@ async fn get_shown_page(
             "this address asks for pages too often",
         ));
     }
-    let keyframe = Slot::ALL
-        .get(slot_index)
-        .and_then(|&slot| fanout.station.get_shown_page(slot, page));
+    let keyframe = fanout
+        .access_station(move |station| station.get_shown_page(*Slot::ALL.get(slot_index)?, page))
+        .await?;
     let keyframe = keyframe.ok_or_else(|| {
         ApiError::new(
             StatusCode::NOT_FOUND,

@@ -179,11 +179,21 @@ fn every_route_refuses_a_client_without_its_own_listeners_token() {
 fn student_token_reaches_only_the_student_routes_and_changes_nothing_on_air() {
     let hall = Hall::start();
     let own_status = hall.read_as_operator("/api/floor");
+    // An operator's fixed path under `/api/questions/` is read as the ID of a student's question.
+    let is_misread = |request: &str, response: &Response| {
+        !request.ends_with("{id}")
+            && response.status == 404
+            && response
+                .body
+                .contains("is not the ID of a student's question")
+    };
     let is_absent =
         |response: &Response| response.status == 405 || response.body.contains("no route matches");
     let answered: BTreeSet<_> = try_every_request(hall.address, Some(STUDENT_TOKEN))
         .into_iter()
-        .filter(|(request, response)| !is_absent(response) && !request.starts_with("HEAD"))
+        .filter(|(request, response)| {
+            !is_absent(response) && !is_misread(request, response) && !request.starts_with("HEAD")
+        })
         .map(|(request, _)| request)
         .collect();
     let expected = STUDENT_REQUESTS.into_iter().chain(["GET /classroom.html"]);
