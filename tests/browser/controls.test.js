@@ -79,7 +79,7 @@ describe("the console's controls", () => {
     const selectFile = (name, mimeType) =>
       page.locator("#slide-files").setInputFiles({ name, mimeType, buffer: Buffer.from("text") });
     await selectFile("talk.pdf", "application/pdf");
-    await waitForText(page, "#messages", "Export the slides as PNG or JPEG");
+    await waitForText(page, "#messages", /talk.pdf.*not a PDF file/);
     await selectFile("truncated.png", "image/png");
     await waitForText(page, "#messages", "truncated.png");
     assert.equal((await station.getState()).own.floor, "idle");

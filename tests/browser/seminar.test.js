@@ -219,13 +219,14 @@ describe("a seminar in rain", () => {
     assert.ok(time - loadTime < 3000, `the slide took ${time - loadTime} ms`);
   });
 
-  it("keeps the grant, the role and the microphone after the lecturer's reload", async () => {
+  it("keeps the grant, the role, the slide and the microphone after the lecturer's reload", async () => {
     const { grant } = (await lecturerStation.getState()).own;
     await lecturer.reload();
-    await waitForText(lecturer, "#messages", "open your slides again");
+    await waitForText(lecturer, "#slide-position", "Slide 3 of 3");
     await waitForAudio(student, Date.now() + 8000);
     const { own } = await lecturerStation.getState();
     assert.deepEqual([own.grant, own.presenter], [grant, "presenting"]);
+    await waitForScreenSample(student, Date.now(), ({ code, isMarkedFrozen }) => code === 10 && !isMarkedFrozen);
   });
 
   it("hands the role over with the question queue, and without the old focus", async () => {

@@ -29,18 +29,32 @@ let previousCommand = Promise.resolve();
  */
 export function sendCommand(method, path, body = {}) {
   const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
-  const command = previousCommand.then(async () => {
-    const response = await fetch(`/api/${path}`, {
-      method,
-      body: method === "GET" ? null : JSON.stringify(body),
-      signal,
-    }).catch((cause) => {
-      throw new Error("The station is not responding.", { cause });
-    });
-    const result = await response.json();
-    if (!response.ok) throw new RefusalError(`The station refused: ${result.error}.`, response.status);
-    return result;
-  });
+  const options = { method, body: method === "GET" ? null : JSON.stringify(body), signal };
+  const command = previousCommand.then(() => sendRequest(path, options));
   previousCommand = command.catch(() => {});
   return command;
+}
+
+/**
+ * Uploads files. It has no timeout, and commands do not wait for it.
+ * @param {string} method
+ * @param {string} path The path after `/api/`.
+ * @param {FormData} body
+ */
+export function sendFiles(method, path, body) {
+  return sendRequest(path, { method, body });
+}
+
+/**
+ * @param {string} path
+ * @param {RequestInit} options
+ * @returns {Promise<unknown>}
+ */
+async function sendRequest(path, options) {
+  const response = await fetch(`/api/${path}`, options).catch((cause) => {
+    throw new Error("The station is not responding.", { cause });
+  });
+  const result = await response.json();
+  if (!response.ok) throw new RefusalError(`The station refused: ${result.error}.`, response.status);
+  return result;
 }

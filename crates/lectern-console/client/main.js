@@ -3,6 +3,7 @@
 import { AudioOutput } from "./audio/output.js";
 import { FloorRequest } from "./capture/floor-request.js";
 import { Sources } from "./capture/sources.js";
+import { DeckTools } from "./deck/deck-tools.js";
 import { installActivationGuard, recordLayout } from "./input/activation.js";
 import { installFocusRule, restoreFocus } from "./input/focus.js";
 import { installShortcuts } from "./input/shortcuts.js";
@@ -42,6 +43,7 @@ function startViews(session) {
   const app = { session, sources, floor, audio: new AudioOutput(), stage: new Stage(session) };
   const tiles = new SpeakerTiles(app);
   const views = [
+    new DeckTools(app),
     app.stage,
     tiles,
     new Pointing(app),

@@ -97,6 +97,23 @@ interface LinkStats {
   echo_delay_ms: number | null;
 }
 
+interface DeckState {
+  id: string;
+  name: string;
+  page: number;
+  page_count: number;
+  is_uploaded: boolean;
+  is_replaced_by_capture: boolean;
+  problems: string[];
+}
+
+interface ShownDeck {
+  id: number;
+  page: number | null;
+  page_count: number;
+  shown_pages: number[];
+}
+
 interface StationState {
   name: string;
   slots: SlotState[];
@@ -109,6 +126,8 @@ interface StationState {
   replies: Reply[];
   poll: Poll | null;
   seminar_ended: boolean;
+  deck: DeckState | null;
+  shown_decks: (ShownDeck | null)[];
   own: OwnStatus;
   link: LinkStats;
   local_drop_count: number;

@@ -94,14 +94,25 @@ export function waitForScreenSample(page, startTime, predicate) {
 /** Selects one image per slide number, named "Slide N.png", whose barcode is that number. */
 export async function openSlides(page, slideNumbers) {
   const images = await page.evaluate((numbers) => numbers.map(window.renderSlide), slideNumbers);
-  const [chooser] = await Promise.all([page.waitForEvent("filechooser"), clickButton(page, "Slides")]);
-  await chooser.setFiles(
-    images.map((image, index) => ({
-      name: `Slide ${slideNumbers[index]}.png`,
-      mimeType: "image/png",
-      buffer: Buffer.from(image, "base64"),
-    })),
-  );
+  const files = images.map((image, index) => ({
+    name: `Slide ${slideNumbers[index]}.png`,
+    mimeType: "image/png",
+    buffer: Buffer.from(image, "base64"),
+  }));
+  await openSlideFiles(page, files);
+}
+
+/** Opens `files` with the Slides button, and waits until they are the station's deck. */
+export async function openSlideFiles(page, files) {
+  const response = page.waitForResponse((response) => response.url().endsWith("/api/deck"));
+  // While the station shows a deck, as for an earlier test's console, the button would stop it.
+  if ((await page.locator("#share-slides").getAttribute("aria-pressed")) === "true") {
+    await page.locator("#slide-files").setInputFiles(files);
+  } else {
+    const [chooser] = await Promise.all([page.waitForEvent("filechooser"), clickButton(page, "Slides")]);
+    await chooser.setFiles(files);
+  }
+  await response;
 }
 
 /** Moves the mouse to fractions of the shared screen's width and height. */

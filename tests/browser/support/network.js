@@ -48,6 +48,7 @@ export class Network {
             downlink: `${this.host}:${7100 + index}`,
             "uplink-source": `${this.host}:${8100 + index}`,
             console: `${this.host}:${9100 + index}`,
+            "state-directory": this.directory,
             ...options,
           },
           wrapper,

@@ -67,7 +67,7 @@
     const canvas = document.querySelector("#screen-canvas");
     if (!canvas) return;
     const time = Date.now();
-    const isVisible = canvas.checkVisibility();
+    const isVisible = screenCodes !== null && canvas.checkVisibility();
     const box = canvas.getBoundingClientRect();
     window.screenSamples.push({
       time,

@@ -51,17 +51,11 @@ export class Capture {
     this.#videoKbps = videoKbps;
   }
 
-  /** @param {MediaStreamTrack} track Replaces the previous track or slide. */
+  /** @param {MediaStreamTrack} track Replaces the previous track. */
   sendTrack(track) {
     this.#replaceTrack(track);
     const stream = readTrack(track, this.#trackController.signal);
     this.#sendRequest({ type: "stream", stream }, [stream]);
-  }
-
-  /** @param {VideoFrame} picture Replaces the previous track or slide. */
-  sendSlide(picture) {
-    this.#replaceTrack(null);
-    this.#sendRequest({ type: "slide", picture }, [picture]);
   }
 
   /** Stops the device at once, and resolves when the station has withdrawn the source. */

@@ -85,8 +85,7 @@ export class FloorRequest {
     const { requested_media: media, grant } = this.#session.state.own;
     this.#wasPresenter = saved.isPresenter;
     if (media && saved.grant && saved.grant !== grant) return this.#forgetRequest();
-    if (saved.captured.includes("screen"))
-      showNotice("The reload stopped your screen. Share it or open your slides again.");
+    if (saved.captured.includes("screen")) showNotice("The reload stopped your screen. Share it again.");
     this.isLost = !media;
     if (!media) return;
     await Promise.all([

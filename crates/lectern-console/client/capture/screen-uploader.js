@@ -32,7 +32,7 @@ export class ScreenUploader {
   #context = /** @type {OffscreenCanvasRenderingContext2D} */ (
     new OffscreenCanvas(1, 1).getContext("2d", { alpha: false, willReadFrequently: true })
   );
-  /** @type {{picture: VideoFrame, isSlide: boolean} | null} */
+  /** @type {VideoFrame | null} */
   #newest = null;
   #isNewestSent = false;
   /** @type {ImageData | null} */
@@ -53,17 +53,16 @@ export class ScreenUploader {
   /**
    * Replaces any picture that has not been sent yet.
    * @param {VideoFrame} picture
-   * @param {boolean} isSlide A slide starts a new scene however little it differs.
    */
-  encode(picture, isSlide = false) {
-    this.#newest?.picture.close();
-    this.#newest = { picture, isSlide };
+  encode(picture) {
+    this.#newest?.close();
+    this.#newest = picture;
     this.#isNewestSent = false;
     this.#sendNewestPicture();
   }
 
   close() {
-    this.#newest?.picture.close();
+    this.#newest?.close();
     this.#newest = null;
   }
 
@@ -71,9 +70,9 @@ export class ScreenUploader {
     if (this.#socket.isNewConnection) [this.#isNewestSent, this.#sentImage] = [false, null];
     if (!this.#newest || this.#isNewestSent || !this.#socket.hasCapacity(1)) return;
     this.#isNewestSent = true;
-    const image = this.#readPixels(this.#newest.picture);
+    const image = this.#readPixels(this.#newest);
     if (!isDifferent(image, this.#sentImage, 0)) return;
-    const isSceneChange = this.#detectSceneChange(image, this.#newest.isSlide);
+    const isSceneChange = this.#detectSceneChange(image);
     this.#sentImage = image;
 
     const message = new Uint8Array(HEADER_BYTES + image.data.length);
@@ -88,11 +87,10 @@ export class ScreenUploader {
   /**
    * Motion stays in one scene, or no pointer could arrive in time for the scene that it names.
    * @param {ImageData} image
-   * @param {boolean} isSlide
    */
-  #detectSceneChange(image, isSlide) {
-    if (!isSlide && !isDifferent(image, this.#changedImage, SCENE_CHANGE_RATIO)) return false;
-    const isMotion = !isSlide && performance.now() - this.#changeTime < MOTION_INTERVAL_MS;
+  #detectSceneChange(image) {
+    if (!isDifferent(image, this.#changedImage, SCENE_CHANGE_RATIO)) return false;
+    const isMotion = performance.now() - this.#changeTime < MOTION_INTERVAL_MS;
     this.#changedImage = image;
     this.#changeTime = performance.now();
     if (isMotion) postMessage({ type: "motion" });

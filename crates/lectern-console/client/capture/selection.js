@@ -5,7 +5,7 @@
  * `own.requested_media` is the one record of what is switched on, and this choice follows it.
  */
 
-/** @typedef {"off" | "station" | "browser"} Selection Muted, the station's own input, or a capture. */
+/** @typedef {"off" | "station" | "browser" | "deck"} Selection Muted, the station's own input, a capture, or uploaded slides. */
 
 /**
  * @param {MediaKind} kind

@@ -5,12 +5,11 @@
  */
 
 import { CLIENT_ID, RefusalError, sendCommand } from "../api.js";
+import { uploadDeck } from "../deck/deck.js";
 import { showNotice } from "../notices.js";
 import { Capture } from "./capture.js";
 import { getSelectedDevice, openTrack, SOURCE_NAMES, STATION_INPUT } from "./devices.js";
 import { getSelection, saveSelection } from "./selection.js";
-
-/** @import { SlideDeck } from "./slide-deck.js" */
 
 /** @type {MediaKind[]} */
 export const MEDIA_KINDS = ["audio", "video", "screen"];
@@ -19,8 +18,6 @@ const HTTP_CONFLICT = 409;
 const MOTION_ECHO_MS = 1000;
 
 export class Sources {
-  /** @type {SlideDeck | null} */
-  deck = null;
   /** Whether this tab is an owner of the floor request, which the state may not show yet. */
   isFloorExpected = false;
   #session;
@@ -34,6 +31,8 @@ export class Sources {
   /** Resolves when the station has withdrawn every closed capture. */
   #withdrawals = Promise.resolve();
   #previousMedia;
+  /** Whether the shared screen interrupted the deck, which then returns when the sharing ends. */
+  #isDeckInterrupted = false;
 
   /** @param {import("../session.js").Session} session */
   constructor(session) {
@@ -60,8 +59,16 @@ export class Sources {
   /** @returns {"station" | "slides" | "display" | null} */
   get screenMode() {
     if (!this.isEnabled("screen")) return null;
-    if (this.#captures.has("screen")) return this.deck ? "slides" : "display";
+    if (this.#captures.has("screen")) return "display";
+    if (this.#session.state.deck?.is_uploaded) return this.isDeckShown ? "slides" : null;
     return this.isStarting("screen") ? null : "station";
+  }
+
+  /** Whether the station's deck is its screen, now or with the next floor request. */
+  get isDeckShown() {
+    const { deck, own } = this.#session.state;
+    const isScreen = (own.requested_media ?? this.listReadyMedia()).includes("screen");
+    return isScreen && deck !== null && !deck.is_replaced_by_capture;
   }
 
   get isScreenMoving() {
@@ -77,9 +84,11 @@ export class Sources {
    * station would send its configured input instead.
    */
   listReadyMedia() {
-    const { own } = this.#session.state;
+    const { own, deck } = this.#session.state;
     return MEDIA_KINDS.filter((kind) => {
       if (getSelection(kind) === "off") return false;
+      // Slides that an earlier lecturer left on the station do not go on air with a question.
+      if (kind === "screen" && deck?.is_uploaded && !this.#captures.has(kind)) return getSelection(kind) === "deck";
       const isStationInput = getSelection(kind) === "station" && getSelectedDevice(kind, own) === STATION_INPUT;
       return this.#captures.get(kind)?.isOpen ?? isStationInput;
     });
@@ -113,6 +122,7 @@ export class Sources {
       if (deviceId === STATION_INPUT) {
         saveSelection(kind, "station");
         this.#closeCapture(kind);
+        if (kind === "screen") await sendCommand("DELETE", "deck");
         await this.#withdrawals;
         return true;
       }
@@ -121,8 +131,8 @@ export class Sources {
         track?.stop();
         return false;
       }
-      if (kind === "screen") this.deck = null;
-      track.onended = () => this.disable(kind);
+      if (kind === "screen") this.#isDeckInterrupted = this.isDeckShown && this.#session.isFloorRequested;
+      track.onended = () => (kind === "screen" ? this.stopSharing() : this.disable(kind));
       this.#openCapture(kind).sendTrack(track);
       return true;
     });
@@ -144,31 +154,30 @@ export class Sources {
   /** Stops this computer's devices, which does not count as muting them. */
   closeCaptures() {
     this.#starts.clear();
+    if (getSelection("screen") === "deck") saveSelection("screen", "browser");
     for (const kind of MEDIA_KINDS) this.#closeCapture(kind);
   }
 
-  /** @param {SlideDeck} deck Its current slide becomes the screen. */
-  openDeck(deck) {
-    return this.#startSource("screen", async (isCancelled) => {
-      const picture = await deck.decodeSlide();
-      if (isCancelled()) {
-        picture.close();
-        return false;
-      }
-      this.#openCapture("screen").sendSlide(picture);
-      this.deck = deck;
-      return true;
-    });
+  /** Ends the sharing of a screen, and returns to the slides that it interrupted. */
+  stopSharing() {
+    return this.#isDeckInterrupted && this.#session.state.deck ? this.showDeck() : this.disable("screen");
   }
 
-  /** @param {number} offset The number of slides to move by. */
-  async changeSlide(offset) {
-    const { deck } = this;
-    if (!deck?.moveBy(offset)) return;
-    const { index } = deck;
-    const picture = await deck.decodeSlide();
-    if (this.deck === deck && deck.index === index) this.#captures.get("screen")?.sendSlide(picture);
-    else picture.close();
+  /**
+   * Makes the station's deck the screen. A failed upload changes nothing.
+   * @param {File[]} [files] They replace the deck.
+   */
+  showDeck(files) {
+    return this.#startSource("screen", async (isCancelled) => {
+      const deck = files && (await uploadDeck(files));
+      // The floor request that follows needs the deck, which the pushed state may not have yet.
+      if (deck && deck.id !== this.#session.state.deck?.id) this.#session.state.deck = deck;
+      if (isCancelled()) return false;
+      saveSelection("screen", this.#session.state.deck?.is_uploaded ? "deck" : "station");
+      this.#closeCapture("screen");
+      await this.#withdrawals;
+      return true;
+    });
   }
 
   /**
@@ -222,11 +231,15 @@ export class Sources {
 
   /** @param {MediaKind} kind */
   #openCapture(kind) {
+    /** @type {Capture} */
     const capture =
       this.#captures.get(kind) ??
       new Capture(kind, this.#session.state.own.media_rates.video_kbps, {
         onReconnect: () => getSelection(kind) !== "off" && this.#sendChange({ add: [kind] }),
-        onError: (message) => showNotice(`The ${SOURCE_NAMES[kind]} is not being sent: ${message}.`),
+        // An uploaded deck takes the screen over from this capture just before the capture is closed.
+        onError: (message) =>
+          (kind === "screen" && this.isStarting(kind) && capture.isOpen) ||
+          showNotice(`The ${SOURCE_NAMES[kind]} is not being sent: ${message}.`),
       });
     this.#captures.set(kind, capture);
     saveSelection(kind, "browser");
@@ -238,7 +251,6 @@ export class Sources {
     const withdrawal = this.#captures.get(kind)?.close();
     if (!withdrawal) return;
     this.#captures.delete(kind);
-    if (kind === "screen") this.deck = null;
     this.#withdrawals = this.#withdrawals.then(() => withdrawal);
   }
 }

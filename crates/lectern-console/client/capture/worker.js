@@ -8,7 +8,7 @@ import { UploadSocket } from "./upload-socket.js";
 /**
  * @typedef {object} Encoder
  * @property {boolean} isClosed
- * @property {(input: any, isSlide?: boolean) => void} encode Takes ownership of `input`.
+ * @property {(input: any) => void} encode Takes ownership of `input`.
  * @property {() => void} close
  */
 
@@ -16,7 +16,6 @@ import { UploadSocket } from "./upload-socket.js";
  * @typedef {{type: "open", kind: MediaKind, videoKbps: number}
  *   | {type: "rate", videoKbps: number}
  *   | {type: "stream", stream: ReadableStream<AudioData | VideoFrame>}
- *   | {type: "slide", picture: VideoFrame}
  *   | {type: "close"}} CaptureRequest
  */
 
@@ -65,10 +64,6 @@ onmessage = async (/** @type {MessageEvent<CaptureRequest>} */ { data: request }
       break;
     case "stream":
       await encodeStream(request.stream);
-      break;
-    case "slide":
-      currentStream = null;
-      getEncoder().encode(request.picture, true);
       break;
     case "close":
       await socket.close();

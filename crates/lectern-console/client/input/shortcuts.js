@@ -5,7 +5,8 @@
  * that button wherever the focus is, except in a text field or a dialog. A character key waits for
  * `COMMIT_DELAY_MS`, and is cancelled if it turns out to begin a word. `data-shortcut` changes that:
  * an `immediate` shortcut is harmless and does not wait, and an `isolated` one, which changes what is
- * on air, also needs that interval without another character before it.
+ * on air, also needs that interval without another character before it. A digit that is not part of a
+ * word goes to the field with `data-digits`.
  */
 
 import { showNotice } from "../notices.js";
@@ -35,12 +36,16 @@ const isCharacter = ({ key }) => key.length === 1 || key === "Dead";
 
 /** @param {string} shortcut */
 function findButton(shortcut) {
-  const buttons = [...document.querySelectorAll("button")];
-  return buttons.find((button) => button.getAttribute("aria-keyshortcuts")?.split(" ").includes(shortcut));
+  const buttons = [...document.querySelectorAll("button")].filter((button) =>
+    button.getAttribute("aria-keyshortcuts")?.split(" ").includes(shortcut),
+  );
+  // Of two buttons with one key, the presenter's comes first, and it is not in the stage.
+  const availableButtons = buttons.filter(isAvailable);
+  return availableButtons.find((button) => !button.closest("#stage")) ?? availableButtons.at(0) ?? buttons.at(0);
 }
 
-/** @param {HTMLButtonElement | undefined} button */
-const isAvailable = (button) => button !== undefined && !button.closest("[hidden]");
+/** @param {Element | null | undefined} control */
+const isAvailable = (control) => Boolean(control && !control.closest("[hidden]"));
 
 class ShortcutDispatcher {
   /**
@@ -71,6 +76,12 @@ class ShortcutDispatcher {
     if (isTextField(target) && this.#handleFieldKey(event, target)) return;
     const button = findButton(getShortcut(event));
     const isTyping = performance.now() < this.#typingEndTime;
+    const numberField = /** @type {HTMLElement | null} */ (document.querySelector("[data-digits]"));
+    if (/^\d$/.test(event.key) && !isTyping && this.#sequence.length === 0 && isAvailable(numberField)) {
+      // The browser then types the digit into the field.
+      numberField?.focus();
+      return;
+    }
     // Space activates a focused button when it is released, unless this event is cancelled.
     if (isAvailable(button) || (isCharacter(event) && isTyping)) event.preventDefault();
     if (event.repeat) return;

@@ -2,9 +2,12 @@
 
 import { sendCommand } from "../api.js";
 import { DEFAULT_DEVICE, STATION_INPUT } from "../capture/devices.js";
-import { SlideDeck } from "../capture/slide-deck.js";
+import { listDroppedFiles } from "../deck/deck.js";
+import { showNotice } from "../notices.js";
 import { findElement, setPressed, setText } from "./dom.js";
 import { explainFloor } from "./explanations.js";
+
+const SLOW_UPLOAD_MS = 1000;
 
 export class SpeakerTools {
   #session;
@@ -24,22 +27,23 @@ export class SpeakerTools {
     findElement("#camera").onclick = () => sources.toggle("video");
     findElement("#present").onclick = () =>
       session.state.own.presenter === "idle" ? floor.request(true) : sendCommand("DELETE", "presenter");
-    findElement("#previous-slide").onclick = () => sources.changeSlide(-1);
-    findElement("#next-slide").onclick = () => sources.changeSlide(1);
+    findElement("#resume-deck").onclick = () => this.#presentScreen(sources.showDeck());
+    findElement("#close-deck").onclick = () => sendCommand("DELETE", "deck");
     const screenActions = {
       display: () => this.#presentScreen(sources.enable("screen", DEFAULT_DEVICE)),
       station: () => sources.enable("screen", STATION_INPUT),
       slides: () => fileInput.click(),
     };
     for (const [mode, startScreen] of Object.entries(screenActions)) {
-      findElement(`#share-${mode}`).onclick = () =>
-        sources.screenMode === mode ? sources.disable("screen") : startScreen();
+      const stopScreen = () => (mode === "display" ? sources.stopSharing() : sources.disable("screen"));
+      findElement(`#share-${mode}`).onclick = () => (sources.screenMode === mode ? stopScreen() : startScreen());
     }
     fileInput.onchange = () => {
       const files = [...(fileInput.files ?? [])];
       fileInput.value = "";
-      if (files.length > 0) this.#presentScreen(sources.openDeck(new SlideDeck(files)));
+      this.#presentFiles(files);
     };
+    this.#installDropTarget();
   }
 
   render() {
@@ -61,8 +65,25 @@ export class SpeakerTools {
     for (const mode of ["display", "station", "slides"]) setPressed(`#share-${mode}`, sources.screenMode === mode);
     findElement("#share-station").hidden =
       !state.own.configured_inputs.includes("screen") && sources.screenMode !== "station";
-    findElement("#slide-tools").hidden = !sources.deck;
-    if (sources.deck) setText("#slide-position", `Slide ${sources.deck.index + 1} of ${sources.deck.files.length}`);
+  }
+
+  /** Takes every dropped file, which the browser would otherwise open in place of the console. */
+  #installDropTarget() {
+    for (const type of /** @type {const} */ (["dragover", "dragleave", "drop"])) {
+      addEventListener(type, async (event) => {
+        if (!event.dataTransfer?.types.includes("Files")) return;
+        event.preventDefault();
+        document.body.classList.toggle("dropping", type === "dragover" && this.#session.state.own.can_transmit);
+        if (type === "drop") await this.#presentFiles(await listDroppedFiles(event.dataTransfer));
+      });
+    }
+  }
+
+  /** @param {File[]} files */
+  async #presentFiles(files) {
+    if (files.length === 0) return;
+    const timer = setTimeout(() => showNotice("Opening the slides…", "info"), SLOW_UPLOAD_MS);
+    await this.#presentScreen(this.#sources.showDeck(files).finally(() => clearTimeout(timer)));
   }
 
   /**

@@ -1,5 +1,6 @@
 /** @file The large screen, or an explanation of why there is none. */
 
+import { PageHistory } from "../deck/page-history.js";
 import { PicturePlayer } from "../media/picture-player.js";
 import { findElement, formatDuration, setText, showPlaceholder } from "./dom.js";
 import { explainEmptyStage, explainFreeze } from "./explanations.js";
@@ -15,6 +16,8 @@ const FROZEN_SILENCE_MS = 600;
 /** The end of an outage can be reported before its first frame arrives on the other socket. */
 const BANNER_HOLD_MS = 500;
 
+/** @typedef {{image: HTMLImageElement, page: number}} OwnPage */
+
 export class Stage {
   /**
    * The speaker whose screen the user selected in place of the presenter's.
@@ -26,6 +29,14 @@ export class Stage {
   #session;
   #screen = findElement("#screen");
   #canvas = findElement("#screen-canvas", HTMLCanvasElement);
+  #history = new PageHistory(() => this.#renderPicture());
+  /** @type {OwnPage | null} */
+  #ownPage = null;
+  /**
+   * The own page or the earlier page that is shown in place of the canvas.
+   * @type {HTMLImageElement | HTMLCanvasElement | null}
+   */
+  #cover = null;
   /** @type {PicturePlayer | undefined} */
   #player;
   /** @type {string | null} */
@@ -52,6 +63,17 @@ export class Stage {
     return performance.now() - Math.max(this.#player.drawnFrame.captureTime, this.#confirmedTime);
   }
 
+  /** @param {OwnPage | null} ownPage Stands for this station's screen, whether or not its echo arrives. */
+  setOwnPage(ownPage) {
+    const isChanged = ownPage?.image !== this.#ownPage?.image;
+    this.#ownPage = ownPage;
+    if (isChanged) this.render();
+  }
+
+  get #visibleOwnPage() {
+    return !this.speaker || this.speaker.isOwn ? this.#ownPage : null;
+  }
+
   render() {
     const session = this.#session;
     this.#selectSpeaker();
@@ -62,7 +84,9 @@ export class Stage {
     } else if (typeof reportedAge === "number" && speaker?.isHeard && this.#player) {
       this.#confirmedTime = Math.min(session.updateTime, performance.now() - this.#player.getLag()) - reportedAge;
     }
-    findElement("#main").dataset.layout = speaker ? "screen" : session.speakers.length > 0 ? "speakers" : "empty";
+    this.#history.render(session.state, speaker);
+    const hasScreen = speaker || this.#visibleOwnPage;
+    findElement("#main").dataset.layout = hasScreen ? "screen" : session.speakers.length > 0 ? "speakers" : "empty";
     const [title, text] = explainEmptyStage(session, speaker);
     showPlaceholder(title, text);
     findElement("#stage-caption").hidden = !speaker;
@@ -105,12 +129,19 @@ export class Stage {
       age !== null && (age > FROZEN_SCREEN_AGE_MS || Math.min(age, this.#getSilence()) > FROZEN_SILENCE_MS);
     const captureTime = this.#player?.drawnFrame?.captureTime ?? NaN;
     if (isStale) this.#lastFreeze = { time: performance.now(), captureTime };
+    const cover = this.#renderCover();
     const isFrozen =
-      this.#lastFreeze.captureTime === captureTime && performance.now() - this.#lastFreeze.time < BANNER_HOLD_MS;
-    this.#screen.hidden = age === null;
+      !cover &&
+      this.#lastFreeze.captureTime === captureTime &&
+      performance.now() - this.#lastFreeze.time < BANNER_HOLD_MS;
+    this.#screen.hidden = age === null && !cover;
     this.#screen.classList.toggle("frozen", isFrozen);
-    this.#screen.style.setProperty("--aspect-ratio", String(this.#canvas.width / this.#canvas.height));
-    findElement("#placeholder").hidden = age !== null;
+    const { width, height } =
+      cover instanceof HTMLImageElement
+        ? { width: cover.naturalWidth, height: cover.naturalHeight }
+        : (cover ?? this.#canvas);
+    this.#screen.style.setProperty("--aspect-ratio", String(width / height));
+    findElement("#placeholder").hidden = !this.#screen.hidden;
     findElement("#frozen-banner").hidden = !isFrozen;
     if (isFrozen && this.speaker) {
       setText(
@@ -118,6 +149,24 @@ export class Stage {
         `Not live. This picture is ${formatDuration(age)} old: ${explainFreeze(this.#session, this.speaker)}.`,
       );
     }
-    renderOverlay(this.#session.state, this.drawnScene);
+    renderOverlay(this.#session.state, this.#isCoverDifferent() ? null : this.drawnScene);
+  }
+
+  #renderCover() {
+    const cover = this.#visibleOwnPage?.image ?? this.#history.canvas;
+    if (cover !== this.#cover) {
+      if (this.#cover?.parentNode === this.#screen) this.#cover.remove();
+      if (cover) this.#canvas.after(cover);
+      this.#cover = cover;
+    }
+    return cover;
+  }
+
+  /** Returns whether the cover shows another page than the canvas, to which the pointer and the focus refer. */
+  #isCoverDifferent() {
+    const ownPage = this.#visibleOwnPage;
+    if (!ownPage) return this.#cover !== null;
+    const echo = this.speaker && this.#session.state.shown_decks[this.speaker.slot];
+    return echo ? echo.page !== ownPage.page : false;
   }
 }

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
 use lectern_deck::{Isolation, Renderer};
-use lectern_types::{ScreenContent, ScreenSettings};
+use lectern_types::{MediaKind, ScreenContent, ScreenSettings};
 
 use super::open_deck::{DeckOrigin, DeckSpec, OpenDeck};
 use super::store::{DeckDirectory, DeckStore, SavedPosition};
@@ -44,7 +44,9 @@ impl DeckService {
 impl StationHandle {
     /// Returns the station's own deck, if one is open.
     pub fn get_deck(&self) -> Option<DeckView> {
-        Some(self.0.lock_driver().inputs.deck.as_ref()?.get_view())
+        let inputs = &self.0.lock_driver().inputs;
+        let is_captured = inputs.by_kind[MediaKind::Screen as usize].is_captured;
+        Some(inputs.deck.as_ref()?.get_view(is_captured))
     }
 
     /// Turns to `page`, counted from 1. From then on the deck does not advance by itself.
@@ -74,7 +76,7 @@ impl StationHandle {
             .0
             .load_deck(spec, 0)
             .map_err(StationError::from_cause)?;
-        let view = deck.get_view();
+        let view = deck.get_view(false);
         self.0.replace_deck(Some(deck));
         self.0.access_driver(|driver| driver.put_deck_on_air());
         self.0.save_position();
@@ -113,7 +115,7 @@ impl StationHandle {
         let (renderers, index, bounds) = {
             let driver = self.0.lock_driver();
             let deck = driver.inputs.deck.as_ref();
-            let deck = deck.filter(|deck| deck_id.is_none_or(|id| id == deck.get_view().id));
+            let deck = deck.filter(|deck| deck_id.is_none_or(|id| id == deck.format_id()));
             let deck = deck.ok_or(StationError::NoDeck)?;
             let index = deck.find_page_index(page)?;
             if deck.has_failed(index) {

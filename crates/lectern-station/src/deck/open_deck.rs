@@ -130,9 +130,14 @@ impl OpenDeck {
             .collect()
     }
 
-    pub fn get_view(&self) -> DeckView {
+    pub fn format_id(&self) -> String {
+        format!("{:016x}", self.id)
+    }
+
+    pub fn get_view(&self, is_replaced_by_capture: bool) -> DeckView {
         DeckView {
-            id: format!("{:016x}", self.id),
+            id: self.format_id(),
+            is_replaced_by_capture,
             name: self.spec.name.clone(),
             page: self.page_index + 1,
             page_count: self.pages.len(),
@@ -171,6 +176,8 @@ pub struct DeckView {
     pub is_uploaded: bool,
     /// Whether the pages turn by themselves.
     pub is_advancing: bool,
+    /// Whether a client's shared screen is sent in place of the deck.
+    pub is_replaced_by_capture: bool,
     /// Files and pages that cannot be shown, or not in full.
     pub problems: Vec<String>,
 }
