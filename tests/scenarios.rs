@@ -45,7 +45,7 @@ fn invalid_scenario_is_refused_before_anything_is_written() {
         ),
         (
             r#"event = [{ at_s = 0, stations = 0, action = "set_screen", screen = "./absent" }]"#,
-            "line 3: `screen`: cannot read directory",
+            "line 3: `screen`: cannot read the deck",
         ),
     ] {
         let run = ScenarioRun::prepare(&format!("{IDLE_SCENARIO}{line}"));

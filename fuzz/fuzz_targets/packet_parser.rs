@@ -4,7 +4,7 @@
 
 use lectern_wire::bundle::split_datagram;
 use lectern_wire::control::{Claim, Control};
-use lectern_wire::media::{AudioEntry, Fragment, FrameHeader, SymbolBody};
+use lectern_wire::media::{AudioEntry, Fragment, FrameHeader, PageTurn, SymbolBody};
 use lectern_wire::state::{Item, ItemKind, StateBody};
 use lectern_wire::{Header, NetworkKey, Opener, Reader};
 
@@ -22,7 +22,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         assert!(opener.open_packet(packet).is_err());
     }
 
-    assert_round_trip!(bytes, Header, Claim, Control, StateBody);
+    assert_round_trip!(bytes, Header, Claim, Control, StateBody, PageTurn);
     for kind in ItemKind::ALL {
         if let Ok(item) = Item::parse(kind, bytes) {
             assert_eq!(item.to_bytes(), bytes);

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use lectern_proto::{Station, StationConfig};
-use lectern_types::{Command, GrantId, InputFrame, LocalTime, MediaKind, MediaSet, Slot, SourceId};
+use lectern_types::{Command, EncodedPage, GrantId, InputFrame, LocalTime, MediaKind, MediaSet, Slot, SourceId};
 use lectern_wire::{MAX_BODY_BYTES, NetworkKey, Opener, PacketKind, Sealer, WireTime};
 use libfuzzer_sys::arbitrary::{self, Arbitrary};
 
@@ -29,6 +29,15 @@ enum Step<'a> {
         length: u16,
         reference_distance: u8,
         is_discardable: bool,
+    },
+    SetDeck {
+        page_count: u8,
+    },
+    AddPage {
+        page_index: u8,
+        length: u16,
+        preview_length: Option<u16>,
+        is_shown: bool,
     },
     SetDescription {
         length: u16,
@@ -70,6 +79,7 @@ impl<'a> Network<'a> {
         sender
             .handle_command(now, Command::RequestPresenter)
             .unwrap();
+        sender.set_deck(u8::MAX.into());
         let (opener, sealer) = (Opener::new(KEY.into()), Sealer::new(KEY));
         Self {
             now,
@@ -107,6 +117,23 @@ impl<'a> Network<'a> {
                     select_element(&MediaKind::ALL, kind),
                     frame,
                 );
+            }
+            Step::SetDeck { page_count } => self.sender.set_deck(page_count.into()),
+            Step::AddPage {
+                page_index,
+                length,
+                preview_length,
+                is_shown,
+            } => {
+                let create_data = |length: u16| vec![page_index; length.into()].into();
+                let page = EncodedPage {
+                    data: create_data(length),
+                    preview: preview_length.map(create_data),
+                };
+                let _ = self.sender.add_page(page_index.into(), &page);
+                if is_shown {
+                    let _ = self.sender.show_page(self.now, page_index.into(), self.now);
+                }
             }
             Step::SetDescription { length } => {
                 self.sender

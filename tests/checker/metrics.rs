@@ -222,3 +222,22 @@ fn sender_on_another_host_is_not_measured_as_a_receiver() {
         &[("screen_delay_max_ms", 500.0), ("clock_error_ms", 1.5)],
     );
 }
+
+#[test]
+fn page_turn_counts_from_its_command_whatever_the_sender_logs() {
+    // The sender logs a change at 10 s, and none at 20.2 s.
+    for (command_s, latency_s, expected_ms) in [(9.7, 0.35, 800.0), (20.2, 0.001, 1300.0)] {
+        let mut records = build_ideal_run();
+        let (station, latency) = (0, to_micros(latency_s));
+        records.add_runner_event(command_s, RunnerEvent::PageTurn { station, latency });
+        assert_metrics(&records, &[("screen_delay_max_ms", expected_ms)]);
+    }
+}
+
+#[test]
+fn fades_set_the_floor_of_the_screen_delay() {
+    let mut records = build_ideal_run();
+    assert_metrics(&records, &[("screen_delay_floor_p99_ms", 270.0)]);
+    records.add_impairment(0, ImpairmentKind::UplinkFade, 19.95, 20.15);
+    assert_metrics(&records, &[("screen_delay_floor_p99_ms", 420.0)]);
+}

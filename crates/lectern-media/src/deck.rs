@@ -151,10 +151,12 @@ impl Deck {
         })
     }
 
-    /// Returns the page at `offset` from the current one, if it has been added.
+    /// Returns the page at `offset` from the current one, if it has been added. The first page
+    /// follows the last, because a deck that advances by itself loops.
     pub(crate) fn get_page(&self, offset: isize) -> Option<&EncryptedPage> {
         let index = self.position.page_index.checked_add_signed(offset)?;
-        self.pages.get(&index)
+        self.pages
+            .get(&index.checked_rem(self.position.page_count)?)
     }
 
     /// Iterates over the objects of all pages, most urgent first.

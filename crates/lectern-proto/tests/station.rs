@@ -1,5 +1,8 @@
 //! Tests of whole stations on a lossless channel with 270 ms of delay.
 
+#[path = "station/deck.rs"]
+mod deck;
+
 use std::collections::VecDeque;
 use std::time::Duration;
 

@@ -41,6 +41,7 @@ fn read_vector(introduction: &str) -> Vec<u8> {
         include_str!("../../../docs/protocol.md"),
         include_str!("../../../docs/protocol-media.md"),
         include_str!("../../../docs/protocol-state.md"),
+        include_str!("../../../docs/protocol-decks.md"),
     );
     let (_, text) = pages
         .split_once(&format!("Test vector: {introduction}"))
@@ -179,4 +180,42 @@ fn unknown_types_are_unsupported_and_not_invalid() {
     ] {
         assert!(matches!(error, ParseError::Unsupported(_)), "{error}");
     }
+}
+
+#[test]
+fn object_header_matches_its_vector() {
+    let body = SymbolBody::Object {
+        seed: 7,
+        window: Window::new(),
+        object: ObjectHeader {
+            id: ObjectId(5),
+            object_bytes: 50_000,
+            is_urgent: true,
+            symbol_number: 40,
+        },
+        symbol: &[9],
+    };
+    let bytes = [read_vector("symbol 40"), vec![9]].concat();
+    let mut written = Vec::new();
+    body.write(&mut written);
+    assert_eq!(written, bytes);
+    assert_eq!(SymbolBody::parse(&bytes), Ok(body));
+}
+
+/// The object's bytes were computed with Python's `cryptography`.
+#[test]
+fn page_turn_and_its_object_match_their_vectors() {
+    let turn = PageTurn::parse(&read_vector("the third of 30 pages")).unwrap();
+    let (position, key) = (turn.position, turn.full.key);
+    assert_eq!(
+        (position.deck_id, position.page_index, position.page_count),
+        (1, 2, 30)
+    );
+    assert_eq!((turn.full.object_id, turn.preview), (ObjectId(5), None));
+    assert_eq!(turn.to_bytes(), read_vector("the third of 30 pages"));
+
+    let object = read_vector("the object");
+    assert_eq!(key.encrypt_page(&[0, 0, 1, 0x65]), object);
+    assert_eq!(key.decrypt_page(&object), Some(vec![0, 0, 1, 0x65]));
+    assert_eq!(PageKey([3; 32]).decrypt_page(&object), None);
 }

@@ -20,7 +20,7 @@ const CAROUSEL_SHARE: f64 = 0.35;
 /// The time in which a neighbouring page that no station has is sent.
 const FIRST_TRANSFER_DURATION: Duration = Duration::from_millis(1500);
 /// The longest second burst of a delivered page that is worth its cost to video.
-const MAX_UNCOMBINED_BURST_COUNT: usize = 44;
+const MAX_SECOND_BURST_COUNT: usize = 44;
 /// How far a refresh may fall behind its schedule and still catch up.
 const MAX_REFRESH_LAG: Duration = Duration::from_millis(200);
 
@@ -266,9 +266,10 @@ impl PageScheduler {
             id,
             start_time: now + FADE_DURATION - packet_interval * lead_count as u32,
             remaining_count: first.remaining_count + lead_count,
-            is_combined: is_delivered && first.remaining_count > MAX_UNCOMBINED_BURST_COUNT,
+            is_combined: false,
         };
-        self.bursts = [Some(first), Some(second)];
+        let has_second = !is_delivered || first.remaining_count <= MAX_SECOND_BURST_COUNT;
+        self.bursts = [Some(first), has_second.then_some(second)];
     }
 
     /// Returns the object of the most urgent of the first `refresh_count` refreshes that is due.

@@ -244,3 +244,32 @@ fn error_for_carriage_returns_contains_none() {
         "{error:?}"
     );
 }
+
+#[test]
+fn deck_turns_slide_s_after_its_last_turn_until_it_is_replaced() {
+    let scenario = parse_body(
+        r#"event = [
+        { at_s = 0, stations = 0, action = "request_floor", screen = "a/b.pdf" },
+        { at_s = 7, stations = 0, action = "show_page", page = 9 },
+        { at_s = 13, stations = 0, action = "set_screen", slide_s = 2 },
+        { at_s = 16, stations = 0, action = "pause", duration_s = 3 },
+        { at_s = 22, stations = 0, action = "set_screen", screen = "slides" }]"#,
+    );
+    let expected = "0 SetScreen, 0 RequestFloor, 5 TurnPage, 7 TurnPage, 12 TurnPage, 15 TurnPage, \
+        16 Pause, 19 Resume, 19 TurnPage, 21 TurnPage, 22 SetScreen";
+    assert_eq!(
+        summarize_steps(&mut Timeline::new(&scenario.unwrap()), 60),
+        expected
+    );
+}
+
+#[test]
+fn deck_cursor_wraps_and_refuses_a_missing_page() {
+    let turn = DeckCursor::default().turn_page(PageTarget::Next);
+    assert_eq!(turn, Err(Refusal::NoDeck));
+    let mut cursor = DeckCursor::new(3);
+    let targets = [4, 3, 3].map(PageTarget::Number);
+    let turns = targets.map(|target| cursor.turn_page(target));
+    assert_eq!(turns, [Err(Refusal::NoSuchPage(3)), Ok(Some(2)), Ok(None)]);
+    assert_eq!(cursor.turn_page(PageTarget::Next), Ok(Some(0)));
+}
