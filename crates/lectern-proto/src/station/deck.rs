@@ -66,6 +66,13 @@ impl Station {
         self.receivers[slot.index()].get_page_position()
     }
 
+    /// Returns whether the screen of any followed holder is a page of a deck.
+    pub fn is_any_page_shown(&self) -> bool {
+        Slot::ALL.into_iter().any(|slot| {
+            self.get_page_position(slot).is_some() && self.floor.get_followed_grant(slot).is_some()
+        })
+    }
+
     /// Returns the most memory that the received pages take.
     pub fn get_page_cache_bytes(&self) -> usize {
         self.receivers

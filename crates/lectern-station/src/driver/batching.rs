@@ -13,6 +13,8 @@ use lectern_types::{LocalTime, Slot};
 pub(super) const BATCH_INTERVAL: Duration = Duration::from_millis(10);
 /// The interval of a station that feeds neither an RTP output nor a browser, so pacing is irrelevant.
 pub(super) const UNPACED_BATCH_INTERVAL: Duration = Duration::from_millis(20);
+/// Replaces it while a deck is shown. A page turn is one packet, which waits half of this on average.
+pub(super) const DECK_BATCH_INTERVAL: Duration = Duration::from_millis(12);
 /// Silences in a slot that count as a fade. After a longer one, its holder has stopped sending.
 const FADE_DURATIONS: Range<Duration> = Duration::from_millis(50)..Duration::from_secs(1);
 /// Time after a fade in which audio copies arrive just before their deadlines.

@@ -19,7 +19,7 @@ use lectern_record::Recorder;
 use lectern_types::limits::LIP_SYNC_LIMIT;
 use lectern_types::{Command, Event, FloorStatus, FloorView, LocalTime, MediaKind, OutputFrame};
 
-use batching::{BATCH_INTERVAL, MediaArrivals, UNPACED_BATCH_INTERVAL};
+use batching::{BATCH_INTERVAL, DECK_BATCH_INTERVAL, MediaArrivals, UNPACED_BATCH_INTERVAL};
 pub(crate) use setup::build_driver;
 
 use crate::clock::{Clock, read_host_clock};
@@ -204,6 +204,8 @@ impl Driver {
             && !self.station.is_packet_urgent();
         let interval = if self.has_realtime_consumer() {
             BATCH_INTERVAL
+        } else if self.station.is_any_page_shown() {
+            DECK_BATCH_INTERVAL
         } else {
             UNPACED_BATCH_INTERVAL
         };
