@@ -1,6 +1,8 @@
 //! Tests of soft state between stations whose arbitration is scripted.
 
 mod announcements;
+mod chairing;
 mod network;
+mod polls;
 mod questions;
 mod streams;

@@ -83,6 +83,14 @@ impl Network {
         self.poll_views();
     }
 
+    /// Gives a command to the presenter at `index`, and waits until every station has its effect.
+    pub fn run_chair_command(&mut self, index: usize, command: ChairCommand) {
+        self.stations[index]
+            .handle_chair_command(self.now, command)
+            .unwrap();
+        self.advance_ms(1500);
+    }
+
     /// Asserts that station 0 sent at most 118 kbit in every second.
     pub fn assert_within_budget(&self) {
         for (index, (start_time, _)) in self.sent_packets.iter().enumerate() {

@@ -1,0 +1,186 @@
+//! Polls through loss, restarts, hand-overs and equal names.
+
+use lectern_state::SoftState;
+use lectern_types::{
+    AnswerStatus, ChairCommand, CommandError, PollId, PollKind, PollPhase, PollRecord,
+};
+
+use crate::network::Network;
+
+fn build_opening(options: &[&str]) -> ChairCommand {
+    ChairCommand::OpenPoll {
+        kind: PollKind::Poll,
+        question: "Which?".into(),
+        options: options.iter().map(|&option| option.into()).collect(),
+    }
+}
+
+fn open_poll(station_count: u64) -> (Network, PollId) {
+    let mut network = Network::new(station_count);
+    network.run_chair_command(0, build_opening(&["A", "B"]));
+    let id = network.views[1].poll.as_ref().unwrap().id;
+    (network, id)
+}
+
+fn restart_station(network: &mut Network, index: usize, name: &str) {
+    let seed = network.now.as_micros() as u64;
+    network.stations[index] = SoftState::new(name.into(), network.now, seed);
+    network.views[index] = Default::default();
+}
+
+fn enter_answer(network: &mut Network, index: usize, id: PollId, counts: [u32; 2]) {
+    network.stations[index]
+        .answer_poll(network.now, id, &counts)
+        .unwrap();
+}
+
+/// Gives slots to `holder_indices` for 3 s, and then leaves the first of them presenting alone.
+fn grant_slots(network: &mut Network, holder_indices: &[usize]) {
+    network.set_floor(holder_indices, Some(holder_indices[0]));
+    network.advance_ms(3000);
+    network.set_floor(&holder_indices[..1], Some(holder_indices[0]));
+}
+
+fn get_record(network: &Network, index: usize) -> &PollRecord {
+    network.views[index].poll_records.last().unwrap()
+}
+
+fn get_status(network: &Network, index: usize) -> Option<AnswerStatus> {
+    Some(network.views[index].own_answer.as_ref()?.status)
+}
+
+#[test]
+fn answers_are_counted_replaced_and_published() {
+    let (mut network, id) = open_poll(8);
+    assert!(network.stations.iter().all(|station| !station.needs_slot()));
+    enter_answer(&mut network, 1, id, [1, 0]);
+    enter_answer(&mut network, 2, id, [12, 30]);
+    grant_slots(&mut network, &[0, 1, 2]);
+    enter_answer(&mut network, 1, id, [0, 1]);
+    grant_slots(&mut network, &[0, 1]);
+    let tally = get_record(&network, 0).tally.clone();
+    assert_eq!((&tally.counts[..], tally.station_count), (&[12, 31][..], 2));
+    assert_eq!(get_status(&network, 1), Some(AnswerStatus::Counted));
+    assert!(network.views[5].poll_records.is_empty());
+    assert_eq!(network.views[5].poll.as_ref().unwrap().result, None);
+
+    enter_answer(&mut network, 3, id, [1, 0]);
+    network.run_chair_command(0, ChairCommand::SetPollPhase(id, PollPhase::Published));
+    grant_slots(&mut network, &[0, 3]);
+    assert_eq!(get_status(&network, 3), Some(AnswerStatus::Missed));
+    assert!(!network.stations[3].needs_slot());
+    for view in &network.views {
+        assert_eq!(view.poll.as_ref().unwrap().result.as_ref(), Some(&tally));
+    }
+
+    network.run_chair_command(0, ChairCommand::SetPollPhase(id, PollPhase::Removed));
+    assert!(network.views.iter().all(|view| view.poll.is_none()));
+    assert_eq!(get_record(&network, 0).tally, tally);
+}
+
+#[test]
+fn restarted_station_replaces_its_earlier_answer() {
+    let (mut network, id) = open_poll(4);
+    for counts in [[1, 0], [2, 0]] {
+        enter_answer(&mut network, 1, id, counts);
+        grant_slots(&mut network, &[0, 1]);
+    }
+    // The new process holds another slot, as the test's grants are fixed for each slot.
+    restart_station(&mut network, 1, "unused");
+    restart_station(&mut network, 2, "station-1");
+    grant_slots(&mut network, &[0]);
+    assert_eq!(network.views[2].own_answer.as_ref().unwrap().counts, [2, 0]);
+    assert!(!network.stations[2].needs_slot());
+    enter_answer(&mut network, 2, id, [0, 1]);
+    grant_slots(&mut network, &[0, 2]);
+    assert_eq!(get_record(&network, 0).tally.counts, [0, 1]);
+}
+
+#[test]
+fn running_stations_with_one_name_both_count() {
+    let (mut network, id) = open_poll(4);
+    restart_station(&mut network, 2, "station-1");
+    grant_slots(&mut network, &[0]);
+    enter_answer(&mut network, 1, id, [1, 0]);
+    enter_answer(&mut network, 2, id, [0, 1]);
+    for _ in 0..2 {
+        grant_slots(&mut network, &[0, 1, 2]);
+    }
+    assert_eq!(get_record(&network, 0).tally.counts, [1, 1]);
+    assert!(network.stations.iter().all(|station| !station.needs_slot()));
+}
+
+#[test]
+fn hand_over_keeps_the_answers_without_a_transmission() {
+    let (mut network, id) = open_poll(4);
+    enter_answer(&mut network, 1, id, [1, 0]);
+    grant_slots(&mut network, &[0, 1]);
+    grant_slots(&mut network, &[2]);
+    assert_eq!(get_record(&network, 2).tally.counts, [1, 0]);
+    assert!(!network.stations[1].needs_slot());
+}
+
+#[test]
+fn presenter_without_a_copy_gets_the_closed_poll_and_a_departed_station_s_answer() {
+    let (mut network, id) = open_poll(4);
+    enter_answer(&mut network, 1, id, [1, 0]);
+    enter_answer(&mut network, 2, id, [0, 5]);
+    grant_slots(&mut network, &[0, 1, 2]);
+    network.run_chair_command(0, ChairCommand::SetPollPhase(id, PollPhase::Closed));
+    restart_station(&mut network, 2, "unused");
+    restart_station(&mut network, 3, "station-0");
+    grant_slots(&mut network, &[3]);
+    assert!(network.stations[1].needs_slot());
+    assert!(!network.stations[0].needs_slot());
+    grant_slots(&mut network, &[3, 1]);
+    let record = get_record(&network, 3);
+    assert_eq!(record.tally.counts, [1, 5]);
+    assert_eq!(record.poll.phase, PollPhase::Closed);
+    assert_eq!(get_status(&network, 1), Some(AnswerStatus::Counted));
+}
+
+#[test]
+fn thousand_answers_in_submission_bodies_are_acknowledged_within_the_budget() {
+    let (mut network, id) = open_poll(1001);
+    for index in 1..=1000 {
+        enter_answer(&mut network, index, id, [1, 0]);
+        for body in network.stations[index].get_submission_bodies() {
+            for _ in 0..2 {
+                network.stations[0]
+                    .handle_submission_body(network.now, &body)
+                    .unwrap();
+            }
+        }
+        if index % 10 == 0 {
+            network.advance_ms(50);
+        }
+    }
+    assert_eq!(get_record(&network, 0).tally.counts, [1000, 0]);
+    network.advance_ms(6000);
+    assert!(network.stations.iter().all(|station| !station.has_submissions()));
+    network.assert_within_budget();
+}
+
+#[test]
+fn invalid_polls_and_answers_are_refused() {
+    let (mut network, id) = open_poll(2);
+    let (now, long_option) = (network.now, "o".repeat(81));
+    let nine_options = ["1", "2", "3", "4", "5", "6", "7", "8", "9"];
+    for options in [&["A"][..], &["A", " "], &["A", "A"], &["A", &long_option], &nine_options] {
+        let result = network.stations[0].handle_chair_command(now, build_opening(options));
+        assert!(result.is_err(), "{options:?}");
+    }
+    let station = &mut network.stations[1];
+    assert_eq!(
+        station.handle_chair_command(now, build_opening(&["A", "B"])),
+        Err(CommandError::NotPresenter)
+    );
+    for counts in [&[1][..], &[0, 0], &[1, 0, 0], &[10_000, 0]] {
+        assert!(station.answer_poll(now, id, counts).is_err(), "{counts:?}");
+    }
+    assert_eq!(
+        station.answer_poll(now, PollId(id.0 + 1), &[1, 0]),
+        Err(CommandError::NoSuchPoll)
+    );
+    assert!(!station.needs_slot());
+}
