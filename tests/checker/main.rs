@@ -1,6 +1,7 @@
 //! Tests that the checker catches violations, and that its metrics match hand-computed values.
 
 mod agreement;
+mod chairing;
 mod command;
 mod exemptions;
 mod ideal_run;

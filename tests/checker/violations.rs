@@ -51,7 +51,7 @@ fn hide_commands(predicate: fn(StationIndex, CommandSummary) -> bool) -> Records
 #[test]
 fn control_run_has_samples_of_every_promise() {
     let report = CONTROL.assert_passes();
-    assert_eq!(report.promises.len(), 12);
+    assert_eq!(report.promises.len(), 13);
     assert!(
         report.promises.values().all(|tally| tally.checked > 0),
         "{report}"

@@ -11,11 +11,14 @@ import { findMissingDecoder } from "./media/support.js";
 import { showUnhandledErrors } from "./notices.js";
 import { Session } from "./session.js";
 import { Announcements } from "./ui/announcements.js";
+import { ChairTools } from "./ui/chair-tools.js";
 import { ClassroomPanel } from "./ui/classroom-panel.js";
 import { openDevicesDialog } from "./ui/devices-dialog.js";
 import { findElement, showPlaceholder } from "./ui/dom.js";
 import { LinkPanel } from "./ui/link-panel.js";
 import { Pointing } from "./ui/pointing.js";
+import { PollPanel } from "./ui/poll-panel.js";
+import { Prompts } from "./ui/prompts.js";
 import { QuestionsPanel } from "./ui/questions-panel.js";
 import { SessionPanel } from "./ui/session-panel.js";
 import { SpeakerTiles } from "./ui/speaker-tiles.js";
@@ -47,9 +50,12 @@ function startViews(session) {
     app.stage,
     tiles,
     new Pointing(app),
+    new Prompts(app),
     new SpeakerTools(app),
     new ViewTools(app),
     new QuestionsPanel(session),
+    new PollPanel(session),
+    new ChairTools(session),
     new ClassroomPanel(session),
     new SessionPanel(session),
     new LinkPanel(app, tiles),

@@ -2,6 +2,17 @@
 
 type MediaKind = "audio" | "video" | "screen";
 
+interface Countdown {
+  id: number;
+  action: "mute" | "release";
+  cause: "presenter" | "idle";
+  status: "pending" | "running" | "no_console" | "declined" | "complied";
+}
+
+interface OwnCountdown extends Countdown {
+  remaining_ms: number;
+}
+
 interface SlotState {
   state: "held" | "free" | "unknown";
   holder: string | null;
@@ -10,6 +21,8 @@ interface SlotState {
   silence_ms: number | null;
   screen_stalled: boolean;
   presenter_requested: boolean;
+  idle: boolean;
+  countdown: Countdown | null;
   description: string | null;
 }
 
@@ -47,6 +60,10 @@ interface Poll {
   result: { counts: number[]; station_count: number } | null;
 }
 
+interface PollRecord extends Poll {
+  tally: NonNullable<Poll["result"]>;
+}
+
 interface StudentQuestion {
   id: number;
   name: string;
@@ -74,6 +91,9 @@ interface OwnStatus {
   presenter: "idle" | "waiting" | "presenting";
   questions: Question[];
   answer: { counts: number[]; status: "sending" | "counted" | "missed" } | null;
+  called: boolean;
+  countdown: OwnCountdown | null;
+  undo_question_count: number;
   can_transmit: boolean;
   configured_inputs: MediaKind[];
   media_rates: { video_kbps: number };
@@ -125,6 +145,9 @@ interface StationState {
   questions: Question[];
   replies: Reply[];
   poll: Poll | null;
+  poll_records: PollRecord[];
+  called_question: string | null;
+  slot_reserved: boolean;
   seminar_ended: boolean;
   deck: DeckState | null;
   shown_decks: (ShownDeck | null)[];

@@ -425,6 +425,9 @@ impl Station {
             self.view_events
                 .push_back(Event::StateChanged(Box::new(view)));
         }
+        if let Some(action) = self.state.poll_expired_action() {
+            self.view_events.push_back(Event::CountdownExpired(action));
+        }
     }
 
     fn apply_floor_view(&mut self, now: LocalTime) {

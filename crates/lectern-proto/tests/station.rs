@@ -118,7 +118,9 @@ impl Network {
                     Event::Frame(frame) => outputs.frames.push(frame),
                     Event::FloorChanged(view) => outputs.floor_views.push(*view),
                     Event::StateChanged(view) => outputs.state = *view,
-                    Event::KeyframeRequired(_) | Event::MediaRatesChanged(_) => {}
+                    Event::KeyframeRequired(_)
+                    | Event::MediaRatesChanged(_)
+                    | Event::CountdownExpired(_) => {}
                 }
             }
         }

@@ -1,6 +1,6 @@
 //! Outputs of the station state machine.
 
-use crate::{FloorView, MediaKind, MediaRates, OutputFrame, Slot, StateView};
+use crate::{FloorView, MediaKind, MediaRates, OutputFrame, Slot, SpeakerAction, StateView};
 
 /// Something that the driver of a station must act on or show.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -15,6 +15,8 @@ pub enum Event {
     KeyframeRequired(MediaKind),
     /// The slot's capacity changed, and the local encoders must keep to these rates.
     MediaRatesChanged(MediaRates),
+    /// The user let a countdown run out, and the driver must now issue the command for this action.
+    CountdownExpired(SpeakerAction),
 }
 
 /// A packet to send on the uplink now.

@@ -367,6 +367,11 @@ impl Process {
                 }
             }
             Event::StateChanged(view) => self.state_view = *view,
+            Event::CountdownExpired(action) => {
+                if let Some(command) = self.lifecycle.build_countdown_command(action) {
+                    self.execute_command(command)??;
+                }
+            }
             Event::KeyframeRequired(kind) => {
                 if let Some(player) = &mut self.players[kind as usize] {
                     player.request_keyframe(now);

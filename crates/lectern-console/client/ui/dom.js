@@ -89,3 +89,12 @@ export function formatDuration(durationMs) {
   if (durationMs < 120_000) return `${(durationMs / 1000).toFixed(durationMs < 10_000 ? 1 : 0)} s`;
   return `${Math.round(durationMs / 60_000)} min`;
 }
+
+/**
+ * @param {number} count
+ * @param {string} singular
+ * @param {string} plural
+ */
+export function formatCount(count, singular, plural = `${singular}s`) {
+  return `${count} ${count === 1 ? singular : plural}`;
+}

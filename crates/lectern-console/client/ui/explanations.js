@@ -79,6 +79,13 @@ export function explainFloor(session) {
     const warning = findOnAirWarning(session);
     return { level: warning ? "warning" : "live", phase: "On air", detail: warning ?? explainOnAir(session) };
   }
+  const freeCount = slots.filter((slot) => slot.state !== "held").length;
+  if (session.state.slot_reserved && freeCount === 1 && !own.called && own.wait_reason !== "claiming")
+    return {
+      level: "warning",
+      phase: "Waiting",
+      detail: "The last slot is kept free for questions. Your request stays open.",
+    };
   const detail = problems.some(({ kind }) => kind === "no_echo")
     ? "No echo is heard. Check the uplink and the downlink."
     : WAIT_REASONS[own.wait_reason ?? "listening"];
@@ -109,6 +116,7 @@ export function explainFreeze(session, speaker) {
 export function explainTile(session, speaker, videoLagMs) {
   const outageMs = getOutageDuration(session, speaker);
   if (outageMs !== null) return `No ${speaker.isOwn ? "echo" : "signal"} for ${formatDuration(outageMs)}`;
+  if (session.state.slots[speaker.slot].idle) return "Idle: nothing sent for over a minute";
   const audioStallMs = getStallDuration(session, speaker, "audio");
   if (audioStallMs !== null) return `No sound for ${formatDuration(audioStallMs)}`;
   if (videoLagMs !== null && videoLagMs > LIVE_TIMEOUT_MS) return `Not live: ${formatDuration(videoLagMs)} old`;
@@ -137,6 +145,8 @@ export function explainEmptyStage(session, speaker) {
   if (session.isFloorRequested)
     return ["Going on air…", "Winning a slot takes several seconds when nobody else is on air."];
   const invitation = own.can_transmit ? " To start one, request the floor or open your slides." : "";
+  if (session.state.seminar_ended)
+    return ["The seminar has ended", `The next one appears here by itself.${invitation}`];
   const silenceMs = getLinkSilence(session) ?? 0;
   if (isSignalLost(session) && silenceMs < MAX_FADE_DURATION_MS) {
     return [
@@ -152,7 +162,7 @@ export function explainEmptyStage(session, speaker) {
 }
 
 /**
- * Returns why this station cannot deliver a question or a withdrawal now, or null if it can.
+ * Returns why this station cannot deliver a question, a withdrawal or an answer now, or null if it can.
  * @param {Session} session
  */
 function findDeliveryObstacle(session) {
@@ -174,4 +184,38 @@ export function explainQuestion(session, { status }) {
   if (status === "dismissed") return obstacle ? `Withdrawing: waiting for ${obstacle}` : "Withdrawing…";
   if (session.state.questions.length >= MAX_QUEUE_LENGTH) return "Waiting for room in the queue";
   return obstacle ? `Waiting for ${obstacle}` : "Sending…";
+}
+
+/**
+ * Returns the status of this station's answer to the current poll.
+ * @param {Session} session
+ */
+export function explainAnswer(session) {
+  const { own, poll } = session.state;
+  const isOpen = poll?.phase === "open";
+  if (!own.answer) return isOpen && !own.can_transmit ? "This station has no uplink, so it cannot answer." : "";
+  if (own.answer.status === "counted")
+    return `✓ Your answer is counted.${isOpen && poll.kind === "poll" ? " You can still change it." : ""}`;
+  if (own.answer.status === "missed") return "Your last answer did not arrive in time.";
+  const obstacle = findDeliveryObstacle(session);
+  return obstacle ? `Your answer is waiting for ${obstacle}.` : "Sending your answer…";
+}
+
+/** @param {Countdown | null} countdown */
+export function isCountdownOpen(countdown) {
+  return countdown !== null && countdown.status !== "declined" && countdown.status !== "complied";
+}
+
+/**
+ * Returns what the presenter sees of a speaker's countdown.
+ * @param {Countdown} countdown
+ */
+export function explainCountdown({ action, status }) {
+  return {
+    pending: `Asking to ${action}…`,
+    running: `Counting down to ${action}`,
+    no_console: `No console: will not ${action}`,
+    declined: `Declined to ${action}`,
+    complied: "",
+  }[status];
 }

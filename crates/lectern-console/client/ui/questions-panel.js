@@ -2,9 +2,10 @@
 
 import { sendCommand } from "../api.js";
 import { limitText } from "../input/text-limit.js";
+import { showNotice } from "../notices.js";
 import { reconcileMap } from "../reconcile.js";
-import { createElement, findElement, insertChildAt, renderList, setPressed, setText } from "./dom.js";
-import { explainQuestion } from "./explanations.js";
+import { createElement, findElement, formatCount, insertChildAt, renderList, setPressed, setText } from "./dom.js";
+import { createItem, isOwnQuestion, QueueRow } from "./queue-row.js";
 
 const MAX_QUESTION_BYTES = 500;
 const MAX_CLOSED_COUNT = 20;
@@ -13,24 +14,31 @@ const MAX_CLOSED_COUNT = 20;
 const dismissQuestion = (question) => sendCommand("DELETE", `questions/${question.id}`);
 
 /**
- * @param {Question} question
- * @param {HTMLElement[]} controls Follow the name of the asker.
+ * Dismisses only the questions that the user saw, and none that arrive meanwhile.
+ * @param {Question[]} questions
  */
-function createItem({ asker, text }, ...controls) {
-  return createElement(
-    "li",
-    {},
-    createElement("div", {}, createElement("bdi", {}, asker), ...controls),
-    createElement("p", { dir: "auto", className: text ? "" : "raised-hand" }, text || "Raised a hand"),
-  );
-}
+const clearQuestions = (questions) => sendCommand("DELETE", "questions", { ids: questions.map(({ id }) => id) });
+
+/** @param {Question} question */
+const isHand = (question) => question.text === "";
+
+/**
+ * A restored question differs from its original only in the first four digits of its ID.
+ * @param {string} id
+ */
+const getOriginalId = (id) => id.slice(4);
 
 export class QuestionsPanel {
   #session;
   #input = findElement("#question-text", HTMLInputElement);
   #setInputText = limitText(this.#input, MAX_QUESTION_BYTES);
-  /** @type {Map<string, HTMLLIElement>} */
-  #items = new Map();
+  /** @type {Map<string, QueueRow>} */
+  #rows = new Map();
+  /**
+   * The questions of this station that have a reply, from the first render on.
+   * @type {string[] | null}
+   */
+  #replyIds = null;
   /**
    * The questions that this page closed, oldest first. They stay readable in case that was a mistake.
    * @type {Question[]}
@@ -46,23 +54,30 @@ export class QuestionsPanel {
       this.#askQuestion();
     };
     findElement("#hand").onclick = () => this.#toggleHand();
+    findElement("#undo-dismissal").onclick = () => sendCommand("POST", "questions/undo");
+    findElement("#lower-hands").onclick = () => clearQuestions(session.state.questions.filter(isHand));
+    findElement("#clear-queue").onclick = () => clearQuestions(session.state.questions);
   }
 
   render() {
     const { state, isPresenting } = this.#session;
     const openQuestions = this.#listOpenQuestions();
     this.#renderOpenQuestions(openQuestions);
-    const knownQuestions = indexById([...state.own.questions, ...this.#closedQuestions]);
-    const closedQuestions = [...knownQuestions.values()].filter(({ id }) => !openQuestions.has(id)).reverse();
-    renderList("#closed-questions", closedQuestions, (question) =>
-      createItem(question, createElement("span", {}, "Closed")),
-    );
+    this.#renderClosedQuestions(openQuestions);
+    this.#announceReplies();
     findElement("#no-questions").hidden = openQuestions.size > 0;
     // A draft stays visible if the presenter role arrives while it is being typed.
-    findElement("#question-form").hidden = !state.own.can_transmit || (isPresenting && this.#input.value === "");
+    findElement("#question-form").hidden =
+      !state.own.can_transmit ||
+      ((isPresenting || (state.seminar_ended && state.presenter !== null)) && this.#input.value === "");
     findElement("#question-count").hidden = state.questions.length === 0;
     setText("#question-count", String(state.questions.length));
     setPressed("#hand", this.#findRaisedHand() !== undefined);
+    findElement("#questions-panel").classList.toggle("chairing", isPresenting);
+    findElement("#queue-tools").hidden = !isPresenting;
+    findElement("#undo-dismissal", HTMLButtonElement).disabled = state.own.undo_question_count === 0;
+    findElement("#lower-hands", HTMLButtonElement).disabled = !state.questions.some(isHand);
+    findElement("#clear-queue", HTMLButtonElement).disabled = state.questions.length === 0;
   }
 
   /** Returns the queue, followed by this station's questions that have not arrived, by ID. */
@@ -77,42 +92,69 @@ export class QuestionsPanel {
 
   /** @param {Map<string, Question>} questions */
   #renderOpenQuestions(questions) {
-    const createOpenItem = (/** @type {string} */ id) => {
+    const createRow = (/** @type {string} */ id) => {
       const question = /** @type {Question} */ (questions.get(id));
-      const button = createElement("button", { onclick: () => this.#closeQuestion(question) });
-      return createItem(question, createElement("span", {}), button);
+      return new QueueRow(this.#session, question, () => this.#closeQuestion(question));
     };
-    reconcileMap(this.#items, [...questions.keys()], createOpenItem, (item) => item.remove());
-    const list = findElement("#questions");
-    for (const [index, question] of [...questions.values()].entries()) {
-      const item = /** @type {HTMLLIElement} */ (this.#items.get(question.id));
-      const isNew = !item.isConnected;
-      insertChildAt(list, item, index);
-      this.#renderStatus(item, question);
-      if (isNew && question.status === "sending") item.scrollIntoView({ block: "nearest" });
+    reconcileMap(this.#rows, [...questions.keys()], createRow, (row) => row.element.remove());
+    const entries = [...questions.values()];
+    this.#renderRows("#hands", "#hands-heading", "raised hand", entries.filter(isHand));
+    this.#renderRows(
+      "#typed-questions",
+      "#typed-heading",
+      "question",
+      entries.filter((entry) => !isHand(entry)),
+    );
+  }
+
+  /**
+   * @param {string} listSelector
+   * @param {string} headingSelector
+   * @param {string} noun
+   * @param {Question[]} questions
+   */
+  #renderRows(listSelector, headingSelector, noun, questions) {
+    const [list, heading] = [findElement(listSelector), findElement(headingSelector)];
+    list.hidden = heading.hidden = questions.length === 0;
+    setText(heading, formatCount(questions.length, noun));
+    for (const [index, question] of questions.entries()) {
+      const row = /** @type {QueueRow} */ (this.#rows.get(question.id));
+      const isNew = !row.element.isConnected;
+      insertChildAt(list, row.element, index);
+      row.render(question);
+      if (isNew && question.status === "sending") row.element.scrollIntoView({ block: "nearest" });
     }
   }
 
   /**
-   * A restarted station recognizes its earlier questions only by its name.
-   * @param {Question} question
+   * Lists the replies, and then the other closed questions that this page knows, each newest first.
+   * @param {Map<string, Question>} openQuestions
    */
-  #isOwn(question) {
-    return question.asker === this.#session.state.name;
+  #renderClosedQuestions(openQuestions) {
+    const { own, replies } = this.#session.state;
+    const listedIds = new Set([...openQuestions.keys(), ...replies.map(({ id }) => id)].map(getOriginalId));
+    const known = new Map(
+      [...own.questions, ...this.#closedQuestions].map((entry) => [getOriginalId(entry.id), entry]),
+    );
+    const entries = [
+      ...[...known].filter(([id]) => !listedIds.has(id)).map(([, { asker, text }]) => ({ asker, text, reply: "" })),
+      ...replies.map(({ asker, question, text }) => ({ asker, text: question, reply: text })),
+    ];
+    renderList("#closed-questions", entries.reverse(), (entry) => {
+      const item = createItem(entry, createElement("span", {}, entry.reply ? "Answered" : "Closed"));
+      if (entry.reply) item.append(createElement("p", { dir: "auto", className: "reply" }, entry.reply));
+      return item;
+    });
   }
 
-  /**
-   * @param {HTMLLIElement} item
-   * @param {Question} question
-   */
-  #renderStatus(item, question) {
-    const { state, isPresenting } = this.#session;
-    const isOwn = this.#isOwn(question) && state.own.can_transmit;
-    item.className = question.status;
-    setText(findElement("span", HTMLElement, item), isOwn ? explainQuestion(this.#session, question) : "");
-    const button = findElement("button", HTMLElement, item);
-    button.hidden = question.status === "dismissed" || !(isPresenting || isOwn);
-    setText(button, isPresenting ? "Done" : "Withdraw");
+  /** Shows a reply to this station's question at once, since a long queue hides the list of replies. */
+  #announceReplies() {
+    const { replies, name } = this.#session.state;
+    const ownReplies = replies.filter(({ asker }) => asker === name);
+    for (const { id, text } of ownReplies) {
+      if (this.#replyIds?.includes(id) === false) showNotice(`The presenter replied: ${text}`, "info");
+    }
+    this.#replyIds = ownReplies.map(({ id }) => id);
   }
 
   /** @param {Question} question */
@@ -144,7 +186,7 @@ export class QuestionsPanel {
 
   #findRaisedHand() {
     return [...this.#listOpenQuestions().values()].find(
-      (question) => this.#isOwn(question) && question.text === "" && question.status !== "dismissed",
+      (question) => isOwnQuestion(this.#session, question) && isHand(question) && question.status !== "dismissed",
     );
   }
 }

@@ -4,6 +4,7 @@ import { sendCommand } from "../api.js";
 import { reconcileMap } from "../reconcile.js";
 import { CameraPicture } from "./camera-picture.js";
 import { findElement, insertChildAt, setText } from "./dom.js";
+import { explainCountdown, isCountdownOpen } from "./explanations.js";
 
 /** @import { Speaker } from "../session.js" */
 /** @import { App } from "../main.js" */
@@ -47,11 +48,38 @@ class SpeakerTile {
       hidden: !session.isPresenting || speaker.isOwn || !speaker.isHeard,
       onclick: () => sendCommand("DELETE", "presenter", { to_slot: speaker.slot }),
     });
+    this.#renderRequests(speaker);
   }
 
   close() {
     this.picture.close();
     this.element.remove();
+  }
+
+  /**
+   * Shows the presenter's buttons for asking this speaker to mute or release, and the response.
+   * @param {Speaker} speaker
+   */
+  #renderRequests({ slot, sources, isOwn, isHeard }) {
+    const { state, isPresenting } = this.#app.session;
+    const { countdown } = state.slots[slot];
+    const canAsk = isPresenting && !isOwn && isHeard;
+    const status = canAsk && countdown ? explainCountdown(countdown) : "";
+    setText(this.#findPart(".request-status"), status);
+    this.#findPart(".request-status").hidden = status === "";
+    this.#findPart(".requests").hidden = !canAsk;
+    const isAsked = isCountdownOpen(countdown) && countdown?.cause === "presenter";
+    this.#findPart(".requests span").hidden = isAsked;
+    for (const action of ["mute", "release"]) {
+      Object.assign(this.#findPart(`.ask-${action}`), {
+        hidden: isAsked || (action === "mute" && !sources.includes("audio")),
+        onclick: () => sendCommand("PUT", `slots/${slot}/request`, { action }),
+      });
+    }
+    Object.assign(this.#findPart(".cancel-request"), {
+      hidden: !isAsked,
+      onclick: () => sendCommand("DELETE", `slots/${slot}/request`),
+    });
   }
 
   /** @param {string} selector */

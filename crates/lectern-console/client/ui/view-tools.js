@@ -73,7 +73,7 @@ export class ViewTools {
       const panel = findElement(`#${button.getAttribute("aria-controls")}`);
       panel.hidden = button !== selectedButton;
       button.ariaExpanded = String(!panel.hidden);
-      if (!panel.hidden) panel.querySelector("input")?.focus();
+      if (!panel.hidden) panel.querySelector(/** @type {"input"} */ (":scope > form input"))?.focus();
     }
   }
 }

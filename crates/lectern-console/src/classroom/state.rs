@@ -15,6 +15,7 @@ pub(super) fn select_public_state(state: &StateResponse) -> Value {
             "grant": slot.grant,
             "sources": slot.sources,
             "screen_stalled": slot.screen_stalled,
+            "idle": slot.idle,
             "description": slot.description,
         })
     });

@@ -20,7 +20,12 @@ fn queue_questions(texts: &[&str]) -> (Network, Vec<QuestionId>) {
     network.set_floor(&[0, 3], Some(0));
     network.advance_ms(2000);
     network.set_floor(&[0], Some(0));
-    let ids = Vec::from_iter(network.views[0].questions.iter().map(|question| question.id));
+    let ids = Vec::from_iter(
+        network.views[0]
+            .questions
+            .iter()
+            .map(|question| question.id),
+    );
     (network, ids)
 }
 
@@ -34,7 +39,8 @@ fn assert_queue(network: &Network, expected_texts: &[&str]) {
 
 fn start_speaker(holder_indices: &[usize]) -> Network {
     let mut network = Network::new(6);
-    network.stations[SPEAKER].set_sources(network.now, Some(MediaSet::from_iter([MediaKind::Audio])));
+    network.stations[SPEAKER]
+        .set_sources(network.now, Some(MediaSet::from_iter([MediaKind::Audio])));
     network.set_floor(holder_indices, Some(0));
     network
 }
@@ -65,14 +71,22 @@ fn call_reaches_only_its_station_and_ends_when_that_is_on_air() {
     network.run_chair_command(0, ChairCommand::CallOn(Some(ids[0])));
     for (index, station) in network.stations.iter().enumerate() {
         let policy = station.get_floor_policy();
-        assert_eq!((policy.is_called, policy.is_other_called), (index == 3, index != 3));
+        assert_eq!(
+            (policy.is_called, policy.is_other_called),
+            (index == 3, index != 3)
+        );
         assert!(!station.needs_slot());
     }
     network.stations[3].set_sources(network.now, Some(MediaSet::ALL));
     network.set_floor(&[0, 3], Some(0));
     network.advance_ms(2500);
     assert_queue(&network, &["Why?"]);
-    assert!(network.views.iter().all(|view| view.chair.called_id.is_none()));
+    assert!(
+        network
+            .views
+            .iter()
+            .all(|view| view.chair.called_id.is_none())
+    );
 }
 
 #[test]
@@ -80,15 +94,24 @@ fn countdown_expires_only_after_a_console_showed_it_for_15_s_without_a_gap() {
     let mut network = start_speaker(&[0, SPEAKER]);
     ask_speaker(&mut network, Some(SpeakerAction::Mute));
     assert_eq!(show_countdown(&mut network, 10_000), None);
-    assert_eq!(get_presenter_status(&network), Some(CountdownStatus::Running));
+    assert_eq!(
+        get_presenter_status(&network),
+        Some(CountdownStatus::Running)
+    );
     for _ in 0..20 {
         network.advance_ms(1000);
     }
-    assert_eq!(get_presenter_status(&network), Some(CountdownStatus::NoConsole));
+    assert_eq!(
+        get_presenter_status(&network),
+        Some(CountdownStatus::NoConsole)
+    );
     assert_eq!(show_countdown(&mut network, 14_500), None);
     assert_eq!(show_countdown(&mut network, 500), Some(SpeakerAction::Mute));
     network.advance_ms(2000);
-    assert_eq!(get_presenter_status(&network), Some(CountdownStatus::Complied));
+    assert_eq!(
+        get_presenter_status(&network),
+        Some(CountdownStatus::Complied)
+    );
 }
 
 #[test]
@@ -103,7 +126,10 @@ fn declined_cancelled_or_orphaned_request_never_expires() {
         Err(CommandError::NoSuchCountdown)
     );
     network.advance_ms(2000);
-    assert_eq!(get_presenter_status(&network), Some(CountdownStatus::Declined));
+    assert_eq!(
+        get_presenter_status(&network),
+        Some(CountdownStatus::Declined)
+    );
 
     ask_speaker(&mut network, Some(SpeakerAction::Release));
     assert_eq!(show_countdown(&mut network, 1000), None);
@@ -132,7 +158,10 @@ fn idle_speaker_is_shown_to_all_and_counts_down_only_while_all_slots_are_held() 
     network.advance_ms(3000);
     let countdown = network.views[SPEAKER].chair.own_countdown.unwrap();
     assert_eq!(countdown.cause, CountdownCause::Idle);
-    assert_eq!(show_countdown(&mut network, 15_000), Some(SpeakerAction::Release));
+    assert_eq!(
+        show_countdown(&mut network, 15_000),
+        Some(SpeakerAction::Release)
+    );
 
     network.stations[SPEAKER].record_frame(network.now);
     network.advance_ms(1000);
@@ -145,7 +174,10 @@ fn undo_restores_the_order_and_the_asker_s_status() {
     network.run_chair_command(0, ChairCommand::ReplyToQuestion(ids[1], "Yes.".into()));
     assert_queue(&network, &["First?", "Third?"]);
     for view in &network.views {
-        assert_eq!((&*view.replies[0].question.text, &*view.replies[0].text), ("Second?", "Yes."));
+        assert_eq!(
+            (&*view.replies[0].question.text, &*view.replies[0].text),
+            ("Second?", "Yes.")
+        );
     }
     network.run_chair_command(0, ChairCommand::ClearQuestions(None));
     assert_queue(&network, &[]);
@@ -157,7 +189,10 @@ fn undo_restores_the_order_and_the_asker_s_status() {
     network.advance_ms(2000);
     assert_queue(&network, &["First?", "Second?", "Third?"]);
     let own_questions = &network.views[3].own_questions;
-    assert_eq!(Vec::from_iter(own_questions.iter().map(|own| own.status)), [QuestionStatus::Queued; 3]);
+    assert_eq!(
+        Vec::from_iter(own_questions.iter().map(|own| own.status)),
+        [QuestionStatus::Queued; 3]
+    );
     assert_eq!(
         network.stations[0].handle_chair_command(network.now, ChairCommand::UndoDismissal),
         Err(CommandError::NothingToUndo)

@@ -157,7 +157,12 @@ fn thousand_answers_in_submission_bodies_are_acknowledged_within_the_budget() {
     }
     assert_eq!(get_record(&network, 0).tally.counts, [1000, 0]);
     network.advance_ms(6000);
-    assert!(network.stations.iter().all(|station| !station.has_submissions()));
+    assert!(
+        network
+            .stations
+            .iter()
+            .all(|station| !station.has_submissions())
+    );
     network.assert_within_budget();
 }
 
@@ -166,7 +171,13 @@ fn invalid_polls_and_answers_are_refused() {
     let (mut network, id) = open_poll(2);
     let (now, long_option) = (network.now, "o".repeat(81));
     let nine_options = ["1", "2", "3", "4", "5", "6", "7", "8", "9"];
-    for options in [&["A"][..], &["A", " "], &["A", "A"], &["A", &long_option], &nine_options] {
+    for options in [
+        &["A"][..],
+        &["A", " "],
+        &["A", "A"],
+        &["A", &long_option],
+        &nine_options,
+    ] {
         let result = network.stations[0].handle_chair_command(now, build_opening(options));
         assert!(result.is_err(), "{options:?}");
     }

@@ -125,6 +125,12 @@ impl Driver {
         match &event {
             Event::KeyframeRequired(kind) => self.request_keyframe(*kind),
             Event::MediaRatesChanged(rates) => self.set_media_rates(*rates),
+            Event::CountdownExpired(action) => {
+                if let Some(command) = self.inputs.lifecycle.build_countdown_command(*action) {
+                    let result = self.execute_command(command);
+                    tracing::info!(?action, ?result, "complying with a countdown that ran out");
+                }
+            }
             Event::FloorChanged(floor) => {
                 log_floor_change(&self.views.floor, floor);
                 self.shown_pages.handle_floor_change(floor);

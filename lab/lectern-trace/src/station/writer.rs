@@ -49,6 +49,10 @@ impl<W: Write> StationLogWriter<W> {
                 self.log.write_block();
             }
             Event::StateChanged(view) => self.record_state(now, view),
+            &Event::CountdownExpired(action) => {
+                self.append(now, StationEvent::CountdownExpired(action));
+                self.log.write_block();
+            }
             Event::KeyframeRequired(_) | Event::MediaRatesChanged(_) => {}
         }
     }
