@@ -24,6 +24,7 @@ event = [
     { at_s = 11, stations = 1, action = "cut", link = "down", duration_s = 10 },
     { at_s = 12, stations = 0, action = "set_focus", count = 2, label_bytes = 10 },
     { at_s = 12, stations = 0, action = "set_description", bytes = 8000 },
+    { at_s = 12, stations = 0, action = "open_roll_call" },
     { at_s = 12, stations = 2, action = "start" },
     { at_s = 12, stations = 2, action = "cut", link = "down", duration_s = 4 },
     { at_s = 12, stations = 3, action = "cut", link = "up", duration_s = 12 },

@@ -2,7 +2,7 @@
 
 import { sendCommand } from "../api.js";
 import { limitText } from "../input/text-limit.js";
-import { createElement, setText } from "./dom.js";
+import { createElement, findElement, setText } from "./dom.js";
 import { explainQuestion } from "./explanations.js";
 
 /** @import { Session } from "../session.js" */
@@ -81,15 +81,11 @@ export class QueueRow {
       this.#replyForm = null;
       return;
     }
-    const input = createElement("input", {
-      ariaLabel: "Reply",
-      placeholder: "Reply to every campus",
-      autocomplete: "off",
-      dir: "auto",
-      required: true,
-    });
-    const form = document.createElement("form");
-    form.append(input, createElement("button", { className: "primary" }, "Send"));
+    const form = document.importNode(
+      findElement("form", HTMLFormElement, findElement("#reply-template", HTMLTemplateElement).content),
+      true,
+    );
+    const input = findElement("input", HTMLInputElement, form);
     limitText(input, MAX_REPLY_BYTES);
     form.onsubmit = (event) => {
       event.preventDefault();
