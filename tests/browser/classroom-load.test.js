@@ -20,13 +20,16 @@ import { openFirefoxPage, openStudentPage, startClassroomStation } from "./suppo
 import { launchFirefox } from "./support/firefox.js";
 import { LECTERN_PATH, Network } from "./support/network.js";
 
-/** The viewers, the browsers and the other speakers need about ten cores. A smaller host gets a smaller hall. */
+/**
+ * The viewers, the browsers and the other speakers need about ten cores. A smaller host gets a smaller hall,
+ * which watches small pictures of the presenter, with a generated microphone and without Firefox.
+ */
 const IS_FULL_SIZE = availableParallelism() >= 12;
 const VIEWER_COUNT = IS_FULL_SIZE ? 500 : 25;
 /** Of each of three types: stalled, slow and reconnecting. */
 const FAULTY_COUNT = IS_FULL_SIZE ? 20 : 1;
 const DURATION_S = 8;
-const AUDIO_FRAMES_PER_S = 4 * 100;
+const AUDIO_FRAMES_PER_S = 100;
 const MAX_EXTRA_AUDIO_AGE_MS = 20;
 const MAX_MEMORY_MIB = 256;
 const MAX_SCREEN_AGE_MS = 2000;
@@ -53,39 +56,52 @@ function reserveTwoCores(station) {
 }
 
 describe(`a hall of ${VIEWER_COUNT} students`, () => {
-  let network, speakerBrowser, chromium, firefox, hall, single, full, remote, cpuCores, canvases;
+  let network, browsers, hall, single, full, remote, cpuCores, canvases;
 
   async function runLoad(link, viewerCount, durationS, faultyCount = 0) {
     const options = [`--viewer-count=${viewerCount}`, `--duration-s=${durationS}`, `--faulty-count=${faultyCount}`];
     const certificate = `--certificate-file=${join(network.directory, "classroom-certificate.pem")}`;
     return JSON.parse(
-      (await promisify(execFile)(LECTERN_PATH, ["load", link, certificate, "--speaker=Arlon", ...options])).stdout,
+      (
+        await promisify(execFile)(LECTERN_PATH, [
+          "load",
+          link,
+          certificate,
+          `--speaker=${IS_FULL_SIZE ? "Arlon" : "Namur"}`,
+          ...options,
+        ])
+      ).stdout,
     );
   }
 
   before(async () => {
     network = await Network.start("clear");
-    hall = await startClassroomStation(network, "Mons", { record: join(network.directory, "recordings") });
+    const inputs = { "audio-input": "generated", "video-input": "generated", "screen-input": "generated" };
+    hall = await startClassroomStation(network, "Mons", {
+      record: join(network.directory, "recordings"),
+      "audio-input": IS_FULL_SIZE ? null : "generated",
+    });
     reserveTwoCores(hall);
     const presenterStation = await network.startStation("Namur");
-    const inputs = { "audio-input": "generated", "video-input": "generated", "screen-input": "generated" };
     const filmStation = await network.startStation("Arlon", inputs);
-    await filmStation.sendRequest(
-      "PUT",
-      "screen",
-      IS_FULL_SIZE ? { screen: "motion" } : { screen: "slides", slide_s: 1 },
-    );
-    await filmStation.sendRequest("POST", "floor", {});
+    await filmStation.sendRequest("PUT", "screen", { screen: "motion" });
+    await filmStation.sendRequest("POST", "floor", IS_FULL_SIZE ? {} : { media: ["audio"] });
     await (await network.startStation("Dinant", inputs)).sendRequest("POST", "floor", { media: ["audio"] });
-    [speakerBrowser, chromium, firefox] = await Promise.all([
-      launchBrowser(network),
-      launchBrowser(network),
-      launchFirefox(),
-    ]);
-    const presenter = await openConsole(speakerBrowser, presenterStation.url);
-    await presenter.evaluate(() => (window.cameraSettings = { width: 640, height: 360 }));
-    const operator = await openConsole(speakerBrowser, hall.url);
-    await clickButton(operator, "Request floor");
+    // Pages of one browser share its compositor, and would delay each other.
+    const launchers = [launchBrowser, launchBrowser, ...(IS_FULL_SIZE ? [launchBrowser, launchFirefox] : [])];
+    browsers = await Promise.all(launchers.map((launch) => launch(network)));
+    const [speakerBrowser, chromium, operatorBrowser, firefox] = browsers;
+    const presenter = await openConsole(speakerBrowser, presenterStation.url, { width: 800, height: 450 });
+    await presenter.evaluate(
+      (scale) => {
+        window.cameraSettings = { width: 320 * scale, height: 180 * scale };
+        Object.assign(window.sharedWindow, { width: 640 * scale, height: 360 * scale });
+      },
+      IS_FULL_SIZE ? 2 : 1,
+    );
+    if (IS_FULL_SIZE)
+      await clickButton(await openConsole(operatorBrowser, hall.url, { width: 800, height: 450 }), "Request floor");
+    else await hall.sendRequest("POST", "floor", {});
     for (const name of ["Camera", "Share"]) await clickButton(presenter, name);
     await waitUntil("four speakers are heard", async () => {
       const { slots, presenter: name } = await hall.getState();
@@ -94,7 +110,7 @@ describe(`a hall of ${VIEWER_COUNT} students`, () => {
     });
     const pages = {
       Chromium: await openStudentPage(chromium, hall.classroomUrl),
-      Firefox: await openFirefoxPage(firefox, hall.classroomUrl),
+      ...(firefox && { Firefox: await openFirefoxPage(firefox, hall.classroomUrl) }),
     };
 
     single = await runLoad(hall.classroomUrl, 1, 3);
@@ -117,14 +133,14 @@ describe(`a hall of ${VIEWER_COUNT} students`, () => {
   });
   after(async () => {
     network.stop();
-    await Promise.all([speakerBrowser, chromium, firefox].map((browser) => browser?.close()));
+    await Promise.all(browsers?.map((browser) => browser.close()) ?? []);
   });
 
   it("gives every viewer every frame, beside stalled, slow and reconnecting ones", (context) => {
     context.diagnostic(JSON.stringify(full));
     for (const kind of ["audio", "screen", "video"]) assert.equal(full[kind].missed_frame_count, 0, kind);
-    assert.ok(full.audio.frame_count >= 0.95 * AUDIO_FRAMES_PER_S * DURATION_S);
-    assert.ok(full.screen.frame_count >= DURATION_S / 2 && full.video.frame_count >= 15 * DURATION_S);
+    assert.ok(full.audio.frame_count >= 0.95 * 4 * AUDIO_FRAMES_PER_S * DURATION_S);
+    assert.ok(full.screen.frame_count >= DURATION_S && full.video.frame_count >= 15 * DURATION_S);
   });
 
   it("delivers audio almost as early as to a single viewer, within the memory limit", (context) => {
@@ -137,7 +153,7 @@ describe(`a hall of ${VIEWER_COUNT} students`, () => {
     assert.ok(memoryMib <= MAX_MEMORY_MIB);
   });
 
-  it("shows a whole, current screen and camera in Chromium and Firefox", (context) => {
+  it(`shows a whole, current screen and camera in Chromium${IS_FULL_SIZE ? " and Firefox" : ""}`, (context) => {
     for (const { name, screen, camera, errors } of canvases) {
       const screenAge = Math.max(...screen.map(({ age }) => age ?? Infinity));
       const cameraAge = getMedian(camera.map(({ time, code }) => time - code));
@@ -153,8 +169,10 @@ describe(`a hall of ${VIEWER_COUNT} students`, () => {
 
   it("leaves what the station sends and records untouched", async (context) => {
     const { recording, local_drop_count } = await hall.sendRequest("GET", "status");
-    context.diagnostic(`another campus heard ${remote.audio.frame_count} of ${AUDIO_FRAMES_PER_S * DURATION_S} frames`);
-    assert.ok(remote.audio.frame_count >= 0.995 * AUDIO_FRAMES_PER_S * DURATION_S);
+    const slot = Number.parseInt((await hall.getState()).own.grant);
+    const heardCount = remote.audio.frame_counts_by_slot[slot];
+    context.diagnostic(`another campus heard ${heardCount} of the hall's ${AUDIO_FRAMES_PER_S * DURATION_S} frames`);
+    assert.ok(heardCount >= 0.995 * AUDIO_FRAMES_PER_S * DURATION_S);
     assert.ok(recording.written_bytes > 0);
     assert.deepEqual([recording.dropped_frame_count, local_drop_count], [0, 0]);
   });

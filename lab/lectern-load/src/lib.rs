@@ -221,7 +221,7 @@ fn parse_arrival(message: &[u8], has_grant: bool) -> Result<Arrival> {
     );
     let header = &message[start..];
     Ok(Arrival {
-        slot: if has_grant { message[0] } else { 0 },
+        slot: has_grant.then(|| message[0]),
         time: read_observer_clock(),
         send_time: Micros::from_be_bytes(header[..8].try_into()?),
         capture_time: Micros::from_be_bytes(header[8..16].try_into()?),

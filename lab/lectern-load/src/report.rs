@@ -8,8 +8,8 @@ use serde::Serialize;
 /// One frame at one viewer.
 #[derive(Clone, Copy)]
 pub(crate) struct Arrival {
-    /// Distinguishes the speakers on one connection.
-    pub slot: u8,
+    /// The slot index of an audio frame.
+    pub slot: Option<u8>,
     /// On this host's clock.
     pub time: Micros,
     /// On the station's clock.
@@ -25,6 +25,8 @@ pub(crate) struct Arrival {
 pub struct StreamReport {
     /// The frames that any viewer received.
     pub frame_count: usize,
+    /// The same by slot index, for audio.
+    pub frame_counts_by_slot: [usize; 4],
     /// How many of those frames the viewers missed, in all.
     pub missed_frame_count: usize,
     /// The rate to all viewers together.
@@ -70,6 +72,8 @@ impl StreamReport {
         let byte_count: usize = list_arrivals().map(|arrival| arrival.byte_count).sum();
         Self {
             frame_count: frames.len(),
+            frame_counts_by_slot: [0, 1, 2, 3]
+                .map(|slot| frames.iter().filter(|frame| frame.0 == Some(slot)).count()),
             missed_frame_count: (frames.len() * connections.len()).saturating_sub(ages.len()),
             total_mbit_per_s: 8.0 * byte_count as f64 / (period.end - period.start) as f64,
             age_p50_ms: get_percentile(50),
