@@ -11,7 +11,7 @@ mod pipeline;
 mod slides;
 mod source;
 
-pub use encoding::VIDEO_FRAME_RATE;
+pub use encoding::{ScreenMode, VIDEO_FRAME_RATE, encode_largest_keyframe, encode_sharp_keyframe};
 pub use error::CodecError;
 pub use h264::{EncoderConfig, H264Encoder};
 pub use lectern_picture::{

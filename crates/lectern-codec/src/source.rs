@@ -46,7 +46,7 @@ pub enum MediaSource {
     Audio(Box<dyn Source<AudioSamples>>),
     /// Camera pictures, 30 a second.
     Video(Box<dyn Source<Arc<Picture>>>),
-    /// A screen that is sampled 10 times a second.
+    /// A screen that is sampled at a fixed rate.
     Screen(Box<dyn ScreenSource>),
     /// A screen that supplies each picture when it appears.
     LiveScreen(Box<dyn LiveScreenSource>),
@@ -83,21 +83,12 @@ pub trait Source<Media>: Send {
     }
 }
 
-/// How screen content changes over time, which selects the encoder and its limits.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ScreenMode {
-    /// Unrelated pictures that each stay for a while.
-    Still,
-    /// Text that moves.
-    Scrolling,
-    /// Full-frame motion.
-    Film,
-}
-
-/// A screen whose pictures are known in advance.
+/// A screen that is sampled at a fixed rate. Its encoder sees each picture only at its capture time.
 pub trait ScreenSource: Send {
-    /// Returns how the pictures change.
-    fn get_mode(&self) -> ScreenMode;
+    /// Returns the captures per second.
+    fn get_frame_rate(&self) -> u32 {
+        10
+    }
 
     /// Names the picture of the next capture. Equal names mean equal pictures.
     fn get_content_id(&self) -> String;
@@ -118,6 +109,11 @@ pub trait ScreenSource: Send {
 pub trait LiveScreenSource: Send {
     /// Returns the newest picture, unless it has been returned before.
     fn poll_picture(&mut self) -> Option<LivePicture>;
+
+    /// Returns the capture time of the newest picture that was replaced before it was polled, once.
+    fn take_skipped_time(&mut self) -> Option<LocalTime> {
+        None
+    }
 }
 
 /// One picture of a [`LiveScreenSource`].
@@ -127,7 +123,7 @@ pub struct LivePicture {
     pub capture_time: LocalTime,
     /// The picture.
     pub picture: Arc<Picture>,
-    /// Whether it is unrelated to the previous picture, like a new slide.
+    /// Whether it starts a scene however little it differs, like a deck's next page.
     pub is_scene_change: bool,
     /// See [`ScreenSource::get_content_id`]. A picture that cannot be rendered again has none.
     pub content_id: Option<String>,

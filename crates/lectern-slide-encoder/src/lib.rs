@@ -64,6 +64,11 @@ impl SlideFrame {
         convert_error_to_psnr(self.squared_error, self.size.get_pixel_count())
     }
 
+    /// Returns the size of the access unit.
+    pub fn count_bytes(&self) -> usize {
+        self.write_access_unit(self.size).data.len()
+    }
+
     fn write_access_unit(&self, display_size: PictureSize) -> AccessUnit {
         let is_keyframe = self.header.keyframe_id.is_some();
         let mut data = if is_keyframe {

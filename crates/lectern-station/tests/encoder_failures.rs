@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use lectern_codec::{
-    Capture, CodecError, MediaSource, Picture, PictureSize, ScreenMode, ScreenSource,
-    SourceFactory, SourceRequest,
+    Capture, CodecError, MediaSource, Picture, PictureSize, ScreenSource, SourceFactory,
+    SourceRequest,
 };
 use lectern_generator::GeneratedSources;
 use lectern_station::*;
@@ -37,10 +37,6 @@ impl SourceFactory for FaultyScreen {
 }
 
 impl ScreenSource for FaultyScreen {
-    fn get_mode(&self) -> ScreenMode {
-        ScreenMode::Still
-    }
-
     fn get_content_id(&self) -> String {
         format!("{:?}", self.offset)
     }

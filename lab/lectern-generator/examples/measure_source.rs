@@ -26,6 +26,9 @@ struct Arguments {
     /// Saves the encoded frames to this Annex B file.
     #[arg(long)]
     h264_file: Option<PathBuf>,
+    /// Also prints each frame.
+    #[arg(long)]
+    verbose: bool,
 }
 
 fn create_source(arguments: &Arguments) -> Result<Box<dyn Pipeline>> {
@@ -89,6 +92,15 @@ fn main() -> Result<()> {
         let encode_ms = encode_start.elapsed().as_secs_f64() * 1000.0;
         let decoded = decoder.decode(&frame.data)?;
         let size_kb = frame.data.len() as f64 / 1000.0;
+        let psnr_db = compute_psnr(&picture, &decoded);
+        if arguments.verbose {
+            println!(
+                "{:6} ms  distance {}  {size_kb:6.1} kB  {psnr_db:.1} dB  {encode_ms:.0} ms to encode  {}",
+                capture.time.as_micros() / 1000,
+                frame.reference_distance,
+                decoded.get_size()
+            );
+        }
         // A refresh repeats a picture that stations already show, so it ends no delay.
         let prefix = if arguments.content != "video" && capture.change.is_none() {
             "refresh_"
@@ -109,7 +121,7 @@ fn main() -> Result<()> {
                 },
                 size_kb,
             ),
-            ("psnr_db", compute_psnr(&picture, &decoded)),
+            ("psnr_db", psnr_db),
         ] {
             series
                 .entry(format!("{prefix}{name}"))

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lectern_codec::{CodecError, Picture, PictureSize, ScreenMode, ScreenSource};
+use lectern_codec::{CodecError, Picture, PictureSize, ScreenSource};
 use lectern_types::{InvalidValue, ScreenContent, ScreenSettings};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
@@ -94,14 +94,6 @@ impl GeneratedScreen {
 }
 
 impl ScreenSource for GeneratedScreen {
-    fn get_mode(&self) -> ScreenMode {
-        match self.generator {
-            Generator::Slide => ScreenMode::Still,
-            Generator::Document => ScreenMode::Scrolling,
-            Generator::Film | Generator::Noise => ScreenMode::Film,
-        }
-    }
-
     fn get_content_id(&self) -> String {
         self.get_descriptor().to_string()
     }

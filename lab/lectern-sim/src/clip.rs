@@ -17,6 +17,8 @@ use crate::cache::EncodingCache;
 
 /// Length of a clip of moving content: a whole scroll cycle and the keyframe after it.
 const CLIP_DURATION: Duration = Duration::from_secs(7);
+/// The encoder starts endless motion as a still picture, which a loop must not repeat.
+const MOTION_START_DURATION: Duration = Duration::from_secs(2);
 const SLIDES_PER_CLIP: f64 = 20.0;
 /// Slides differ widely in size, so senders with the default screen are spread over this many decks.
 const DECK_COUNT: u64 = 4;
@@ -108,17 +110,26 @@ pub(crate) fn load_clip(key: &ClipKey) -> Result<Arc<Clip>> {
 
 fn record_clip(key: &ClipKey) -> Result<Clip> {
     let (mut pipeline, duration) = key.create_pipeline()?;
+    if let ClipKey::Screen(_, screen, _) = key
+        && matches!(screen.screen, ScreenContent::Motion | ScreenContent::Noise)
+    {
+        lectern_generator::record_clip(pipeline.as_mut(), MOTION_START_DURATION)?;
+    }
     let mut entries = lectern_generator::record_clip(pipeline.as_mut(), duration)?;
     for index in 1..entries.len() {
         if entries[index].change.is_none() {
             entries[index].change = entries[index - 1].change.clone();
         }
     }
+    let is_still = matches!(key, ClipKey::Screen(..))
+        && entries
+            .iter()
+            .all(|entry| entry.change == entries[0].change);
     // The first keyframe takes the place of the last, which keeps the rate and the keyframe interval.
     let loop_index = entries
         .iter()
         .rposition(is_keyframe)
-        .filter(|&index| index > 0);
+        .filter(|&index| index > 0 && !is_still);
     let period = loop_index.map(|index| entries[index].offset);
     entries.truncate(loop_index.unwrap_or(entries.len()));
     Ok(Clip { entries, period })

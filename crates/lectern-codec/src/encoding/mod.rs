@@ -1,10 +1,16 @@
-//! Encoding policy: quantizers, keyframes, reference structure and size limits.
+//! Encoding policy: modes, quantizers, keyframes, reference structure and size limits.
 
+mod difference;
+mod limited;
+mod mode;
 mod rate_control;
 mod screen;
+mod sharp;
 mod still;
 mod video;
 
-pub(crate) use screen::{SCREEN_FRAME_RATE, ScreenEncoder};
+pub use mode::ScreenMode;
+pub(crate) use screen::ScreenEncoder;
+pub use sharp::{encode_largest_keyframe, encode_sharp_keyframe};
 pub use video::VIDEO_FRAME_RATE;
 pub(crate) use video::VideoEncoder;

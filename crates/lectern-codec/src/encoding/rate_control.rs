@@ -5,6 +5,14 @@ const QUANTIZER_STEPS_PER_HALVING: f64 = 6.0;
 /// The weight of the newest delta frame in the running estimate of their complexity.
 const DELTA_SMOOTHING: f64 = 0.15;
 
+/// A size limit is never below this, which any picture meets at the smallest resolution.
+const MIN_FRAME_LIMIT_BYTES: f64 = 1000.0;
+
+/// Returns the size limit, in bytes, of a frame that may take `size_s` seconds at `rate_kbps`.
+pub(super) fn convert_to_frame_limit(size_s: f64, rate_kbps: u32) -> f64 {
+    (size_s * 125.0 * f64::from(rate_kbps)).max(MIN_FRAME_LIMIT_BYTES)
+}
+
 /// Returns the quantizer increase that is expected to divide a frame's size by `ratio`.
 pub(super) fn get_quantizer_step(ratio: f64) -> f64 {
     QUANTIZER_STEPS_PER_HALVING * ratio.log2()
@@ -45,6 +53,11 @@ impl RateController {
     pub fn set_frame_bytes(&mut self, frame_bytes: f64) {
         self.group_bytes = frame_bytes * (self.delta_frame_count + 1.0);
         self.excess_bytes = 0.0;
+    }
+
+    /// Changes the frame rate: the same group now has `group_length` frames, which is more than 1.
+    pub fn set_group_length(&mut self, group_length: f64) {
+        self.delta_frame_count = group_length - 1.0;
     }
 
     /// Returns the quantizer for the next frame, which can be outside the range of H.264.

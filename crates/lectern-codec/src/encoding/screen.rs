@@ -1,130 +1,135 @@
-//! Encodes screen content within a rate, a frame size limit and a chain size limit.
+//! Decides when a screen gets a frame, and of which kind, within its rate and its size limits.
 
-use std::borrow::Cow;
+use std::sync::Arc;
 use std::time::Duration;
 
 use lectern_types::{InputFrame, LocalTime};
 
-use super::rate_control::{RateController, get_quantizer_step};
-use super::still::{PendingFrame, QualityLimit, StillEncoder};
-use crate::{AccessUnit, CodecError, EncoderConfig, H264Encoder, Picture, PictureSize, ScreenMode};
+use super::limited::{FrameRequest, LimitedEncoder, MAX_FRAME_RATE};
+use super::mode::{Change, MAX_RUN_GAP, ModeSelector, ScreenMode};
+use super::rate_control::convert_to_frame_limit;
+use super::still::PendingFrame;
+use crate::{AccessUnit, CodecError, Picture};
 
-/// Screen captures per second.
-pub(crate) const SCREEN_FRAME_RATE: u32 = 10;
-
-/// The target of moving content as a fraction of the screen rate. The accepted range is 0.95 to 1.
-const RATE_FRACTION: f64 = 0.96;
 /// The size limit of a still picture, in seconds at the screen rate. With the channel delay, a
 /// fade and repair, such a frame still arrives within 2 s.
 const MAX_STILL_FRAME_S: f64 = 0.8;
-/// The size up to which a still picture of low PSNR gets a quantizer finer than the usual finest.
-const MAX_REFINED_FRAME_S: f64 = 0.25;
 /// The size limit of a frame that other frames follow closely and must wait for.
 const MAX_MOVING_FRAME_S: f64 = 0.45;
 /// The size limit of a keyframe and all its delta frames, which a late joiner must collect.
 const MAX_CHAIN_S: f64 = 1.25;
-/// Captures are skipped while more than this much earlier output is waiting for the channel.
-const MAX_BACKLOG_S: f64 = 0.45;
-/// Above this quantizer, halving the resolution gives the better picture.
-const MAX_QUANTIZER: u8 = 46;
-/// The size limit is never below this, which any picture meets at the smallest resolution.
-const MIN_FRAME_LIMIT_BYTES: f64 = 1000.0;
-const MAX_HALVING_COUNT: u8 = 8;
-/// Added to the quantizer at each position of a film's chain, which evens out the frame sizes.
-const FILM_QUANTIZER_OFFSETS: [u8; 5] = [4, 2, 1, 0, 0];
-/// Gives a receiver two keyframes, instead of one, between a fade and the 2 s freshness limit.
-const SCROLLING_GROUP_LENGTH: u32 = 7;
+/// Pictures are skipped while more than this much earlier output is waiting for the channel.
+const MAX_MOVING_BACKLOG: Duration = Duration::from_millis(450);
+const MAX_STILL_BACKLOG: Duration = Duration::from_millis(100);
+/// The least mean time between still frames, and the most that the rate of motion is planned for.
+const STILL_FRAME_INTERVAL: Duration = Duration::from_millis(100);
+/// The weight of the newest interval in the mean time between frames.
+const INTERVAL_SMOOTHING: f64 = 0.25;
+/// A picture is sharpened by the keyframe that ends its chain if its predecessor stayed this long, and
+/// else after this time. A sharp keyframe would delay a change that follows closely.
+const SHARPENING_DELAY: Duration = Duration::from_secs(3);
+/// The chain duration of a sharp picture with only small changes, such as a blinking caret.
+const SHARP_CHAIN_DURATION: Duration = Duration::from_secs(5);
 
-impl ScreenMode {
-    /// Returns the captures from the start of a chain to the keyframe that replaces it. A film leaves
-    /// little capacity for repair, so after a fade the next keyframe is the fastest recovery.
-    fn get_group_length(self) -> u32 {
-        match self {
-            Self::Still => SCREEN_FRAME_RATE,
-            Self::Scrolling => SCROLLING_GROUP_LENGTH,
-            Self::Film => FILM_QUANTIZER_OFFSETS.len() as u32,
-        }
-    }
-
-    /// Returns the usual finest quantizer. Text has about 42 dB at its value, and a film uses all of its rate.
-    fn get_min_quantizer(self) -> u8 {
-        match self {
-            Self::Still => 31,
-            Self::Scrolling => 30,
-            Self::Film => 18,
-        }
-    }
-
-    fn get_initial_quantizer(self) -> u8 {
-        if self == Self::Film {
-            33
-        } else {
-            self.get_min_quantizer()
-        }
-    }
-}
-
-/// The encoder of one screen stream.
+/// The encoder of one screen stream, whatever its origin.
 pub(crate) struct ScreenEncoder {
-    bytes_per_second: f64,
-    mode: ScreenMode,
-    /// At most one of the two encoders has a reference picture: the one that made the last frame.
-    motion_encoder: Option<H264Encoder>,
-    still_encoder: StillEncoder,
-    rate_controller: RateController,
-    /// How many times the resolution is halved before encoding.
-    halving_count: u8,
+    screen_kbps: u32,
+    selector: ModeSelector,
+    encoder: LimitedEncoder,
+    picture: Option<Arc<Picture>>,
+    pending_frame: PendingFrame,
+    /// The time of the last large change.
+    change_time: Option<LocalTime>,
+    /// When the picture gets a sharp keyframe, or `None` if the chain starts with one.
+    sharpening_time: Option<LocalTime>,
     /// When a channel at the screen rate has sent all frames so far.
     drain_time: LocalTime,
     /// When a keyframe replaces the chain, if the chain has delta frames.
     keyframe_time: LocalTime,
-    chain_bytes: usize,
-    delta_frame_count: usize,
-    pending_frame: PendingFrame,
+    frame_time: LocalTime,
+    /// The mean time between frames.
+    frame_interval: Duration,
+    /// The time of the last frame on a schedule of the highest frame rate.
+    scheduled_time: Option<LocalTime>,
+    chain_bytes: f64,
+    chain_length: usize,
 }
 
 impl ScreenEncoder {
-    pub fn new(start: LocalTime, screen_kbps: u32, mode: ScreenMode) -> Self {
-        let bytes_per_second = convert_rate(screen_kbps);
+    pub fn new(start: LocalTime, screen_kbps: u32) -> Self {
         Self {
-            bytes_per_second,
-            mode,
-            motion_encoder: None,
-            still_encoder: StillEncoder::default(),
-            rate_controller: create_rate_controller(bytes_per_second, mode),
-            halving_count: 0,
+            screen_kbps,
+            selector: ModeSelector::default(),
+            encoder: LimitedEncoder::new(screen_kbps),
+            picture: None,
+            pending_frame: PendingFrame {
+                is_keyframe: true,
+                ..PendingFrame::default()
+            },
+            change_time: None,
+            sharpening_time: None,
             drain_time: start,
             keyframe_time: start,
-            chain_bytes: 0,
-            delta_frame_count: 0,
-            pending_frame: PendingFrame {
-                is_change: true,
-                is_scene_change: true,
-                is_keyframe: true,
-            },
+            frame_time: start,
+            frame_interval: STILL_FRAME_INTERVAL,
+            scheduled_time: None,
+            chain_bytes: 0.0,
+            chain_length: 0,
         }
     }
 
     /// Prepares for unrelated content. The backlog of the previous content still counts.
-    pub fn reset_content(&mut self, mode: ScreenMode) {
-        self.mode = mode;
-        self.set_halving_count(0);
+    pub fn reset_content(&mut self) {
+        self.selector = ModeSelector::default();
+        self.change_time = None;
+        self.scheduled_time = None;
     }
 
     /// Changes the rate. The resolution is chosen again.
     pub fn set_rate(&mut self, screen_kbps: u32) {
-        self.bytes_per_second = convert_rate(screen_kbps);
-        self.set_halving_count(0);
+        if screen_kbps > self.screen_kbps {
+            self.postpone_sharpening(self.frame_time);
+        }
+        self.screen_kbps = screen_kbps;
+        self.encoder.reconfigure(self.get_mode(), screen_kbps);
     }
 
     pub fn get_mode(&self) -> ScreenMode {
-        self.mode
+        self.encoder.get_mode()
     }
 
-    /// Records that the picture has changed since the last frame.
-    pub fn record_change(&mut self, is_scene_change: bool) {
+    pub fn get_picture(&self) -> Option<&Arc<Picture>> {
+        self.picture.as_ref()
+    }
+
+    /// Records a picture that was replaced before it could be submitted.
+    pub fn record_skipped_picture(&mut self, time: LocalTime) {
+        self.selector.record_skipped_picture(time);
+    }
+
+    /// Makes `picture` the screen's from `time`. With `is_scene_change` it starts a scene even if
+    /// its pixels show none.
+    pub fn submit_picture(
+        &mut self,
+        time: LocalTime,
+        picture: Arc<Picture>,
+        is_scene_change: bool,
+    ) {
+        let change = self.selector.record_picture(time, &picture);
+        self.set_mode(self.selector.get_mode(time));
+        self.picture = Some(picture);
         self.pending_frame.is_change = true;
-        self.pending_frame.is_scene_change |= is_scene_change;
+        self.pending_frame.is_scene_change |= is_scene_change || change == Change::Scene;
+        if is_scene_change || change != Change::Small || self.get_mode() != ScreenMode::Still {
+            let chain_duration = ScreenMode::Still.get_chain_duration();
+            let previous_time = self.change_time.replace(time);
+            let delay = match previous_time {
+                Some(previous) if time - previous >= SHARPENING_DELAY => chain_duration,
+                _ => SHARPENING_DELAY,
+            };
+            self.sharpening_time = Some(time + delay);
+            self.keyframe_time = self.keyframe_time.min(time + chain_duration);
+        }
     }
 
     pub fn request_keyframe(&mut self) {
@@ -133,196 +138,141 @@ impl ScreenEncoder {
 
     /// Does the work for the next frame that does not depend on its picture.
     pub fn prepare_reference(&mut self) -> Result<(), CodecError> {
-        self.still_encoder.prepare_reference()
+        match self.get_mode() {
+            ScreenMode::Still => self.encoder.prepare_reference(),
+            _ => Ok(()),
+        }
     }
 
-    /// Returns when the backlog leaves room for the pending frame, if there is one.
-    pub fn get_pending_time(&self) -> Option<LocalTime> {
-        let max_backlog_s = if self.mode == ScreenMode::Still {
-            0.1
-        } else {
-            MAX_BACKLOG_S
+    /// Returns when the next frame is due if no other picture is submitted, which can be in the past.
+    pub fn get_frame_time(&self) -> Option<LocalTime> {
+        self.picture.as_ref()?;
+        let (max_backlog, rest_time) = match self.get_mode() {
+            ScreenMode::Still => (MAX_STILL_BACKLOG, self.sharpening_time),
+            _ => (MAX_MOVING_BACKLOG, self.selector.get_motion_end()),
         };
-        (self.pending_frame != PendingFrame::default())
-            .then(|| self.drain_time - Duration::from_secs_f64(max_backlog_s))
+        // While motion goes on, its next picture becomes the keyframe.
+        let chain_end = self.keyframe_time.max(self.frame_time + MAX_RUN_GAP);
+        let chain_end = (self.chain_length > 1).then_some(chain_end);
+        let rest_time = rest_time.into_iter().chain(chain_end).min();
+        let mut earliest_time = self.drain_time - max_backlog;
+        if let Some(time) = self.scheduled_time {
+            // Waiting only half an interval keeps jitter in the pictures' times from adding delay.
+            earliest_time = earliest_time.max(time + self.get_min_interval() / 2);
+        }
+        if self.pending_frame != PendingFrame::default() {
+            return Some(earliest_time);
+        }
+        Some(rest_time?.max(earliest_time))
     }
 
-    /// Returns when a keyframe is due to replace the chain, if the chain has delta frames.
-    pub fn get_keyframe_time(&self) -> Option<LocalTime> {
-        (self.delta_frame_count > 0).then_some(self.keyframe_time)
-    }
-
-    /// Encodes `picture` if a frame is due at `now`. The caller sets the frame's timestamps.
+    /// Returns a frame and its picture if one is due at `now`. The caller sets the frame's timestamps.
     pub fn encode(
         &mut self,
         now: LocalTime,
-        picture: &Picture,
-    ) -> Result<Option<InputFrame>, CodecError> {
-        if self.get_keyframe_time().is_some_and(|time| time <= now) {
-            self.request_keyframe();
-        }
-        if self.get_pending_time().is_none_or(|time| time > now) {
+    ) -> Result<Option<(InputFrame, Arc<Picture>)>, CodecError> {
+        let is_due = self.get_frame_time().is_some_and(|time| time <= now);
+        let Some(picture) = self.picture.clone().filter(|_| is_due) else {
             return Ok(None);
-        }
-        if self.mode == ScreenMode::Still {
-            self.set_halving_count(0);
-        } else if self.is_resolution_too_high(picture.get_size()) {
-            self.set_halving_count(self.halving_count + 1);
-        }
-        let unit = self.encode_within_limits(picture, self.get_frame_limit(now))?;
-        // After a rest on a keyframe, the interval starts again at the first delta frame.
-        if unit.is_keyframe || now >= self.keyframe_time {
-            self.keyframe_time =
-                now + Duration::from_secs(self.mode.get_group_length().into()) / SCREEN_FRAME_RATE;
-        }
-        if unit.is_keyframe {
-            self.chain_bytes = 0;
-            self.delta_frame_count = 0;
-        }
-        self.chain_bytes += unit.data.len();
-        self.delta_frame_count += usize::from(!unit.is_keyframe);
-        self.drain_time = self.drain_time.max(now)
-            + Duration::from_secs_f64(unit.data.len() as f64 / self.bytes_per_second);
-
-        Ok(Some(InputFrame {
+        };
+        // Motion can end on a coarse or downscaled frame, so a still keyframe follows it.
+        let is_resting = self.pending_frame == PendingFrame::default();
+        self.set_mode(if is_resting {
+            ScreenMode::Still
+        } else {
+            self.selector.get_mode(now)
+        });
+        let interval = (now - self.frame_time).min(STILL_FRAME_INTERVAL);
+        self.frame_interval = self.frame_interval.mul_f64(1.0 - INTERVAL_SMOOTHING)
+            + interval.mul_f64(INTERVAL_SMOOTHING);
+        let is_chain_over = self.chain_length > 1 && now >= self.keyframe_time;
+        let is_sharpening_due = self
+            .sharpening_time
+            .map_or(is_chain_over, |time| now >= time);
+        let is_urgent = self.pending_frame.is_keyframe || self.pending_frame.is_scene_change;
+        let unit = if is_sharpening_due && !is_urgent {
+            self.sharpening_time = None;
+            self.encoder.sharpen_picture(&picture)
+        } else {
+            self.pending_frame.is_keyframe |= is_chain_over;
+            let unit = self.encoder.encode(&picture, self.create_request(now))?;
+            if unit.is_keyframe && self.sharpening_time.is_none_or(|time| time <= now) {
+                self.postpone_sharpening(now);
+            }
+            unit
+        };
+        self.record_frame(now, &unit);
+        let frame = InputFrame {
             is_scene_change: std::mem::take(&mut self.pending_frame).is_scene_change,
             reference_distance: u16::from(!unit.is_keyframe),
             data: unit.data.into(),
             ..InputFrame::default()
-        }))
+        };
+        Ok(Some((frame, picture)))
     }
 
-    /// Returns whether moving content of `size` cannot be encoded in real time or within the rate.
-    fn is_resolution_too_high(&self, size: PictureSize) -> bool {
-        let is_too_slow = self.get_coded_size(size).get_pixel_count()
-            > PictureSize::new(2048, 1280).get_pixel_count();
-        let is_over_rate = self.rate_controller.get_quantizer() > f64::from(MAX_QUANTIZER) + 3.0;
-        (is_too_slow || is_over_rate) && self.halving_count < MAX_HALVING_COUNT
+    fn postpone_sharpening(&mut self, now: LocalTime) {
+        self.sharpening_time = Some(now + SHARPENING_DELAY);
     }
 
-    fn get_frame_limit(&self, now: LocalTime) -> f64 {
-        let was_idle = self.chain_bytes == 0 || now - self.drain_time > Duration::from_millis(200);
-        let limit_s = if self.mode == ScreenMode::Still && was_idle {
+    fn set_mode(&mut self, mode: ScreenMode) {
+        if mode != self.get_mode() {
+            self.encoder.reconfigure(mode, self.screen_kbps);
+            self.pending_frame.is_change = true;
+        }
+    }
+
+    fn get_min_interval(&self) -> Duration {
+        match self.get_mode() {
+            ScreenMode::Still => STILL_FRAME_INTERVAL,
+            _ => Duration::from_secs(1) / MAX_FRAME_RATE,
+        }
+    }
+
+    fn create_request(&self, now: LocalTime) -> FrameRequest {
+        let was_idle = self.chain_length == 0 || now - self.drain_time > Duration::from_millis(200);
+        let limit_s = if self.get_mode() == ScreenMode::Still && was_idle {
             MAX_STILL_FRAME_S
         } else {
             MAX_MOVING_FRAME_S
         };
-        (limit_s * self.bytes_per_second).max(MIN_FRAME_LIMIT_BYTES)
-    }
-
-    fn get_coded_size(&self, size: PictureSize) -> PictureSize {
-        size.scale_by(0.5_f32.powi(self.halving_count.into()))
-            .to_encodable()
-    }
-
-    fn set_halving_count(&mut self, halving_count: u8) {
-        self.halving_count = halving_count;
-        self.rate_controller = create_rate_controller(self.bytes_per_second, self.mode);
-    }
-
-    fn get_quantizer(&self) -> u8 {
-        (self.rate_controller.get_quantizer().round() as u8)
-            .clamp(self.mode.get_min_quantizer(), MAX_QUANTIZER)
-    }
-
-    /// Encodes `picture` repeatedly, more coarsely each time, until it fits `limit_bytes` and its
-    /// chain's limit. Every retry is a keyframe, because the rejected frame is never sent.
-    fn encode_within_limits(
-        &mut self,
-        picture: &Picture,
-        limit_bytes: f64,
-    ) -> Result<AccessUnit, CodecError> {
-        let chain_room = MAX_CHAIN_S * self.bytes_per_second - self.chain_bytes as f64;
-        let mut quantizer = self.get_quantizer();
-        loop {
-            let excess_ratio = match self.encode_once(picture, quantizer) {
-                Ok(unit) => {
-                    let byte_count = unit.data.len() as f64;
-                    if byte_count <= limit_bytes && (unit.is_keyframe || byte_count <= chain_room) {
-                        self.rate_controller.record_frame(
-                            unit.data.len(),
-                            quantizer,
-                            unit.is_keyframe,
-                        );
-                        return Ok(unit);
-                    }
-                    byte_count / limit_bytes
-                }
-                // OpenH264 fails when incompressible content overflows its output buffer.
-                Err(_) if self.halving_count < MAX_HALVING_COUNT => f64::INFINITY,
-                Err(error) => return Err(error),
-            };
-            self.request_keyframe();
-            // Keyframes of text shrink more slowly than the model predicts, hence the factor.
-            quantizer =
-                quantizer.saturating_add((1.6 * get_quantizer_step(excess_ratio)).ceil() as u8);
-            if quantizer > MAX_QUANTIZER {
-                self.set_halving_count(self.halving_count + 1);
-                quantizer = self.get_quantizer();
-            }
+        FrameRequest {
+            pending: self.pending_frame,
+            max_bytes: convert_to_frame_limit(limit_s, self.screen_kbps),
+            max_delta_bytes: MAX_CHAIN_S * self.get_byte_rate() - self.chain_bytes,
+            chain_length: self.chain_length,
+            frame_interval: self.frame_interval,
         }
     }
 
-    fn encode_once(&mut self, picture: &Picture, quantizer: u8) -> Result<AccessUnit, CodecError> {
-        let size = self.get_coded_size(picture.get_size());
-        let picture = if size == picture.get_size() {
-            Cow::Borrowed(picture)
-        } else {
-            Cow::Owned(picture.resize(size))
-        };
-        if self.mode == ScreenMode::Still {
-            self.motion_encoder = None;
-            let is_unconstrained =
-                quantizer == self.mode.get_min_quantizer() && self.halving_count == 0;
-            let refinement_s = if is_unconstrained {
-                MAX_REFINED_FRAME_S
-            } else {
-                0.0
-            };
-            let limit = QualityLimit {
-                min_quantizer: quantizer,
-                refinement_bytes: refinement_s * self.bytes_per_second,
-            };
-            return self
-                .still_encoder
-                .encode(&picture, limit, self.pending_frame);
-        }
-        self.still_encoder = StillEncoder::default();
-        let config = EncoderConfig {
-            is_screen_mode: self.mode == ScreenMode::Scrolling,
-            has_cabac: true,
-            slice_count: (size.height / 256).clamp(1, 4) as u8,
-            ..EncoderConfig::new(size, SCREEN_FRAME_RATE)
-        };
-        let reusable_encoder = self
-            .motion_encoder
-            .take()
-            .filter(|encoder| encoder.get_config() == config);
-        let mut encoder = reusable_encoder.map_or_else(|| H264Encoder::new(config), Ok)?;
-        let is_keyframe = self.pending_frame.is_keyframe;
-        let position = if is_keyframe {
-            0
-        } else {
-            self.delta_frame_count + 1
-        };
-        let offset = FILM_QUANTIZER_OFFSETS
-            .get(position)
-            .filter(|_| self.mode == ScreenMode::Film)
-            .unwrap_or(&0);
-        let unit = encoder.encode(&picture, quantizer + offset, is_keyframe)?;
-        self.motion_encoder = Some(encoder);
-        Ok(unit)
+    fn get_byte_rate(&self) -> f64 {
+        125.0 * f64::from(self.screen_kbps.max(1))
     }
-}
 
-fn convert_rate(screen_kbps: u32) -> f64 {
-    f64::from(screen_kbps.max(1)) * 125.0
-}
-
-fn create_rate_controller(bytes_per_second: f64, mode: ScreenMode) -> RateController {
-    RateController::new(
-        bytes_per_second * RATE_FRACTION / f64::from(SCREEN_FRAME_RATE),
-        mode.get_group_length(),
-        mode.get_initial_quantizer(),
-    )
+    fn record_frame(&mut self, now: LocalTime, unit: &AccessUnit) {
+        // After a rest on a keyframe, the chain's duration counts from its first delta frame.
+        let has_rested = self.chain_length == 1 && now - self.frame_time > MAX_RUN_GAP;
+        if unit.is_keyframe || has_rested {
+            self.keyframe_time = now
+                + match self.sharpening_time {
+                    Some(_) => self.get_mode().get_chain_duration(),
+                    None => SHARP_CHAIN_DURATION,
+                };
+        }
+        if unit.is_keyframe {
+            (self.chain_bytes, self.chain_length) = (0.0, 0);
+        }
+        // A sharp keyframe can be larger, but a slot sends it half as fast again as the screen rate.
+        let max_bytes = convert_to_frame_limit(MAX_STILL_FRAME_S, self.screen_kbps);
+        let byte_count = (unit.data.len() as f64).min(max_bytes);
+        self.chain_bytes += byte_count;
+        self.chain_length += 1;
+        self.drain_time =
+            self.drain_time.max(now) + Duration::from_secs_f64(byte_count / self.get_byte_rate());
+        self.frame_time = now;
+        let next_time = self
+            .scheduled_time
+            .map(|time| time + self.get_min_interval());
+        self.scheduled_time = Some(next_time.unwrap_or(now).max(now));
+    }
 }

@@ -2,11 +2,11 @@
 
 use lectern_slide_encoder::{Analysis, FramePlan, SlideEncoder, SlideFrame};
 
+use super::encode_sharp_keyframe;
 use crate::{AccessUnit, CodecError, Picture};
 
-/// The mean luma PSNR that slides must have.
+/// The luma PSNR that a new slide must have.
 const REQUIRED_PSNR_DB: f64 = 40.0;
-const MAX_SURPLUS_DB: f64 = 1.0;
 /// Leaves room for estimation error.
 const TARGET_PSNR_DB: f64 = REQUIRED_PSNR_DB + 0.4;
 /// A frame below this is encoded again. The required minimum is 38 dB.
@@ -52,8 +52,6 @@ pub(super) struct QualityLimit {
 #[derive(Default)]
 pub(super) struct StillEncoder {
     encoder: SlideEncoder,
-    /// By how much recent slides exceeded the required PSNR in sum, which a slide may fall short by.
-    surplus_db: f64,
 }
 
 impl StillEncoder {
@@ -89,16 +87,18 @@ impl StillEncoder {
             )
         } else {
             self.prepare_reference()?;
-            let frame = self.encode_change(
+            self.encode_change(
                 &analysis,
                 limit,
                 self.encoder.has_reference(picture.get_size()),
-            );
-            self.surplus_db = (self.surplus_db + frame.get_psnr_db() - REQUIRED_PSNR_DB)
-                .clamp(0.0, MAX_SURPLUS_DB);
-            frame
+            )
         };
         Ok(self.encoder.commit_frame(frame))
+    }
+
+    /// Encodes `picture` as a keyframe of a deck's quality.
+    pub fn sharpen_picture(&mut self, picture: &Picture, screen_kbps: u32) -> AccessUnit {
+        encode_sharp_keyframe(&mut self.encoder, picture, screen_kbps)
     }
 
     /// Encodes with the plan that a sample suggests, or with [`COMMON_PLAN`] if that is close.
@@ -114,7 +114,7 @@ impl StillEncoder {
             let frame = self
                 .encoder
                 .encode_frame(analysis, COMMON_PLAN, URGENT_SLICE_COUNT);
-            if frame.get_psnr_db() + self.surplus_db >= REQUIRED_PSNR_DB {
+            if frame.get_psnr_db() >= REQUIRED_PSNR_DB {
                 return frame;
             }
             plan = correct_plan(COMMON_PLAN, frame.get_psnr_db());

@@ -1,17 +1,14 @@
 //! A live screen, encoded as H.264.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use lectern_types::{LocalTime, MediaRates};
 
 use crate::encoding::ScreenEncoder;
-use crate::{Capture, CodecError, LivePicture, LiveScreenSource, Picture, Pipeline, ScreenMode};
+use crate::{Capture, CodecError, LiveScreenSource, Pipeline, ScreenMode};
 
-/// A screen that has not changed for this long is encoded as a still picture.
-const IDLE_TIMEOUT: Duration = Duration::from_millis(700);
-/// Below the 100 ms capture interval, so that jitter in the caller's captures adds no delay.
-const MIN_FRAME_INTERVAL: Duration = Duration::from_millis(50);
+/// A capture that the caller skips is due again after this time.
+const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 /// A screen captured elsewhere, such as in a browser. Only its newest picture is encoded.
 ///
@@ -22,10 +19,8 @@ pub struct LiveScreenPipeline {
     encoder: ScreenEncoder,
     /// The origin of RTP timestamps.
     start: LocalTime,
-    picture: Option<Arc<Picture>>,
-    /// The content ID of `picture`, until a capture has reported it.
+    /// The content ID of the newest picture, until a capture has reported it.
     unreported_id: Option<String>,
-    change_time: LocalTime,
     earliest_frame_time: LocalTime,
 }
 
@@ -34,70 +29,45 @@ impl LiveScreenPipeline {
     pub fn new(source: Box<dyn LiveScreenSource>, start: LocalTime, rates: MediaRates) -> Self {
         Self {
             source,
-            encoder: ScreenEncoder::new(start, rates.screen_kbps, ScreenMode::Still),
+            encoder: ScreenEncoder::new(start, rates.screen_kbps),
             start,
-            picture: None,
             unreported_id: None,
-            change_time: start,
             earliest_frame_time: start,
         }
     }
 
+    /// Returns the mode that the pictures so far have selected.
+    pub fn get_mode(&self) -> ScreenMode {
+        self.encoder.get_mode()
+    }
+
     /// Takes the source's newest picture. One that equals the current picture is ignored.
     fn poll_source(&mut self) {
-        let update = self.source.poll_picture();
-        let Some(LivePicture {
-            capture_time,
-            picture,
-            is_scene_change,
-            content_id,
-        }) = update.filter(|update| self.picture.as_ref() != Some(&update.picture))
-        else {
+        let Some(update) = self.source.poll_picture() else {
             return;
         };
-        let was_idle = self.picture.is_none() || capture_time - self.change_time >= IDLE_TIMEOUT;
-        self.set_mode(if was_idle {
-            ScreenMode::Still
-        } else {
-            ScreenMode::Scrolling
-        });
-        self.encoder.record_change(is_scene_change);
-        self.picture = Some(picture);
-        self.unreported_id = content_id;
-        self.change_time = capture_time;
-        self.confirm_picture(capture_time);
+        let skipped_time = self.source.take_skipped_time();
+        if self.encoder.get_picture() == Some(&update.picture) {
+            return;
+        }
+        if let Some(time) = skipped_time {
+            self.encoder.record_skipped_picture(time);
+        }
+        self.encoder
+            .submit_picture(update.capture_time, update.picture, update.is_scene_change);
+        self.unreported_id = update.content_id;
+        self.confirm_picture(update.capture_time);
     }
 
     /// Records that the picture is still on the screen at `now`.
     fn confirm_picture(&mut self, now: LocalTime) {
         self.earliest_frame_time = self.earliest_frame_time.max(now);
     }
-
-    fn set_mode(&mut self, mode: ScreenMode) {
-        if mode != self.encoder.get_mode() {
-            self.encoder.reset_content(mode);
-        }
-    }
 }
 
 impl Pipeline for LiveScreenPipeline {
     fn get_next_capture_time(&self) -> Option<LocalTime> {
-        self.picture.as_ref()?;
-        let idle_time = self.change_time + IDLE_TIMEOUT;
-        // Motion can end on a coarse or downscaled keyframe, so a still one always follows it.
-        let keyframe_time = match self.encoder.get_mode() {
-            ScreenMode::Still => self
-                .encoder
-                .get_keyframe_time()
-                .map(|time| time.max(idle_time)),
-            _ => Some(idle_time),
-        };
-        Some(
-            self.encoder
-                .get_pending_time()
-                .or(keyframe_time)?
-                .max(self.earliest_frame_time),
-        )
+        Some(self.encoder.get_frame_time()?.max(self.earliest_frame_time))
     }
 
     fn render(&mut self) -> Result<(), CodecError> {
@@ -107,17 +77,8 @@ impl Pipeline for LiveScreenPipeline {
 
     fn encode(&mut self) -> Result<Capture, CodecError> {
         let capture = self.skip();
-        let Some(picture) = self.picture.clone() else {
-            return Ok(capture);
-        };
-        if capture.time - self.change_time >= IDLE_TIMEOUT
-            && self.encoder.get_mode() != ScreenMode::Still
-        {
-            self.set_mode(ScreenMode::Still);
-            self.encoder.request_keyframe();
-        }
-        Ok(match self.encoder.encode(capture.time, &picture)? {
-            Some(frame) => Capture {
+        Ok(match self.encoder.encode(capture.time)? {
+            Some((frame, picture)) => Capture {
                 change: capture.change,
                 ..Capture::from_picture(self.start, capture.time - self.start, frame, picture)
             },
@@ -129,7 +90,7 @@ impl Pipeline for LiveScreenPipeline {
         let time = self
             .get_next_capture_time()
             .unwrap_or(self.earliest_frame_time);
-        self.earliest_frame_time = time + MIN_FRAME_INTERVAL;
+        self.earliest_frame_time = time + RETRY_INTERVAL;
         Capture {
             change: self.unreported_id.take(),
             ..Capture::without_frame(time)

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use lectern_types::{LocalTime, MediaRates};
 
-use crate::encoding::{SCREEN_FRAME_RATE, ScreenEncoder};
-use crate::{Capture, CodecError, MediaSource, Picture, Pipeline, ScreenMode, ScreenSource};
+use crate::encoding::ScreenEncoder;
+use crate::{Capture, CodecError, MediaSource, Picture, Pipeline, ScreenSource};
 
-/// A screen that is captured 10 times a second and emits frames only while it changes.
+/// A screen that is sampled at a fixed rate and emits frames only while it changes.
 ///
 /// The last frame before a screen rests is always a keyframe.
 pub struct ScreenPipeline {
@@ -21,6 +21,8 @@ pub struct ScreenPipeline {
     capture_index: u64,
     last_capture_time: Option<LocalTime>,
     reported_id: Option<String>,
+    /// The time of the last reported change, until the encoder has its picture.
+    unsubmitted_time: Option<LocalTime>,
     /// The newest picture that could be read, and its content ID.
     rendered_content: Option<(String, Arc<Picture>)>,
     /// The ID of the next capture's content if it cannot be read, and the error message.
@@ -31,20 +33,21 @@ impl ScreenPipeline {
     /// Creates a pipeline whose first capture is at `start`.
     pub fn new(source: Box<dyn ScreenSource>, start: LocalTime, rates: MediaRates) -> Self {
         Self {
-            encoder: ScreenEncoder::new(start, rates.screen_kbps, source.get_mode()),
+            encoder: ScreenEncoder::new(start, rates.screen_kbps),
             source,
             start,
             source_start: start,
             capture_index: 0,
             last_capture_time: None,
             reported_id: None,
+            unsubmitted_time: None,
             rendered_content: None,
             failure: None,
         }
     }
 
     fn get_offset(&self) -> Duration {
-        Duration::from_secs(self.capture_index) / SCREEN_FRAME_RATE
+        Duration::from_secs(self.capture_index) / self.source.get_frame_rate()
     }
 
     /// Makes `rendered_content` what the next capture shows. Each failure is returned once.
@@ -82,7 +85,10 @@ impl Pipeline for ScreenPipeline {
         let Some((_, picture)) = self.rendered_content.clone() else {
             return Ok(capture);
         };
-        let Some(frame) = self.encoder.encode(capture.time, &picture)? else {
+        if self.unsubmitted_time.take().is_some() {
+            self.encoder.submit_picture(capture.time, picture, false);
+        }
+        let Some((frame, picture)) = self.encoder.encode(capture.time)? else {
             return Ok(capture);
         };
         Ok(Capture {
@@ -98,8 +104,9 @@ impl Pipeline for ScreenPipeline {
             None => Some(self.source.get_content_id()),
         };
         if shown_id != self.reported_id {
-            self.encoder
-                .record_change(self.source.get_mode() == ScreenMode::Still);
+            if let Some(time) = self.unsubmitted_time.replace(capture.time) {
+                self.encoder.record_skipped_picture(time);
+            }
             self.reported_id.clone_from(&shown_id);
             capture.change = shown_id;
         }
@@ -127,12 +134,12 @@ impl Pipeline for ScreenPipeline {
         let earliest_time = self
             .last_capture_time
             .map_or(self.start, |time| time + Duration::from_millis(1));
-        self.encoder.reset_content(source.get_mode());
-        self.encoder.record_change(true);
+        self.encoder.reset_content();
         self.source = source;
         self.source_start = now.max(earliest_time);
         self.capture_index = 0;
         self.reported_id = None;
+        self.unsubmitted_time = None;
         self.rendered_content = None;
         self.failure = None;
         None

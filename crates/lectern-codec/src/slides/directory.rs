@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use super::image_file::{check_image_header, load_image};
-use crate::{CodecError, Picture, PictureSize, ScreenMode, ScreenSettings, ScreenSource};
+use crate::{CodecError, Picture, PictureSize, ScreenSettings, ScreenSource};
 
 /// The extensions of slides. The format is read from a file's content.
 const SLIDE_EXTENSIONS: [&str; 12] = [
@@ -92,10 +92,6 @@ impl SlideDirectory {
 }
 
 impl ScreenSource for SlideDirectory {
-    fn get_mode(&self) -> ScreenMode {
-        ScreenMode::Still
-    }
-
     fn get_content_id(&self) -> String {
         format!("image:{}:{}", self.bounds, self.get_path().display())
     }

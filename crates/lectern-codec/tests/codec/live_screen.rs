@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use lectern_codec::{
     Capture, LivePicture, LiveScreenPipeline, LiveScreenSource, Picture, PictureSize, Pipeline,
-    QualityMeter,
+    QualityMeter, ScreenMode,
 };
 use lectern_generator::ContentDescriptor;
 use lectern_types::LocalTime;
@@ -84,6 +84,11 @@ fn an_unchanged_picture_is_encoded_again_only_on_request() {
     );
     assert_eq!(encode_until(&mut source, START).len(), 1);
     let now = START + Duration::from_secs(60);
+    assert_eq!(
+        encode_until(&mut source, now).len(),
+        1,
+        "the sharp keyframe"
+    );
     set_picture(&mut source, now, render_picture("slide:640x360:1:0"), false);
     assert_eq!(source.get_next_capture_time(), None);
     source.request_keyframe(now);
@@ -107,6 +112,8 @@ fn text_after_noise_settles_on_a_legible_keyframe() {
         captures.extend(encode_until(&mut source, now));
     }
     captures.extend(encode_until(&mut source, START + Duration::from_secs(4)));
+    let sharp_captures = encode_until(&mut source, START + Duration::from_secs(7));
+    assert_eq!(sharp_captures.len(), 1);
     assert_eq!(source.get_next_capture_time(), None);
 
     let frames: Vec<_> = captures
@@ -120,4 +127,101 @@ fn text_after_noise_settles_on_a_legible_keyframe() {
         .measure(&frames.last().unwrap().data, &picture)
         .unwrap();
     assert!(psnr_db >= 38.0, "{psnr_db} dB");
+}
+
+/// Supplies `pictures` at `frame_rate` from `start`, and returns the captures and the final mode.
+fn play_pictures(
+    (source, set_picture): &mut (
+        LiveScreenPipeline,
+        impl Fn(&mut LiveScreenPipeline, LocalTime, Picture, bool),
+    ),
+    start: LocalTime,
+    frame_rate: u32,
+    pictures: impl Iterator<Item = Picture>,
+) -> (Vec<Capture>, ScreenMode) {
+    let mut captures = Vec::new();
+    for (index, picture) in pictures.enumerate() {
+        let now = start + Duration::from_secs(index as u64) / frame_rate;
+        captures.extend(encode_until(source, now - Duration::from_micros(1)));
+        set_picture(source, now, picture, false);
+        captures.extend(encode_until(source, now));
+    }
+    (captures, source.get_mode())
+}
+
+fn get_capture_frames(captures: &[Capture]) -> Vec<lectern_types::InputFrame> {
+    let frames = captures.iter().map(|capture| capture.frame.clone());
+    frames.flatten().collect()
+}
+
+#[test]
+fn the_pixels_select_each_mode_in_turn() {
+    let mut screen = create_live_screen();
+    let mut start = START;
+    for (kind, step, frame_rate, count, expected) in [
+        ("slide", 1, 2, 5, ScreenMode::Still),
+        ("film", 1, 25, 25, ScreenMode::Film),
+        ("document", 12, 25, 25, ScreenMode::Scrolling),
+        ("film", 1, 10, 10, ScreenMode::Film),
+        ("slide", 1, 1, 2, ScreenMode::Still),
+        ("slide", 7, 30, 2, ScreenMode::Still),
+        ("document", 30, 10, 3, ScreenMode::Scrolling),
+    ] {
+        let pictures =
+            (1..=count).map(|index| render_picture(&format!("{kind}:960x540:1:{}", step * index)));
+        let (_, mode) = play_pictures(&mut screen, start, frame_rate, pictures);
+        assert_eq!(mode, expected, "{count} of {kind} at {frame_rate} a second");
+        start += Duration::from_secs(count) / frame_rate;
+        if expected == ScreenMode::Still {
+            start += Duration::from_secs(1);
+        }
+    }
+}
+
+#[test]
+fn a_film_keeps_up_to_30_frames_a_second_and_fills_the_rate_in_one_scene() {
+    for (frame_rate, expected_rate) in [(24, 24), (30, 30), (60, 30)] {
+        let pictures =
+            (0..6 * frame_rate).map(|index| render_picture(&format!("film:1280x720:1:{index}")));
+        let (captures, _) = play_pictures(&mut create_live_screen(), START, frame_rate, pictures);
+        let mut frames = get_capture_frames(&captures);
+        assert!(frames[1..].iter().all(|frame| !frame.is_scene_change));
+        let last_time = frames.last().unwrap().capture_time;
+        frames.retain(|frame| last_time - frame.capture_time < Duration::from_millis(3990));
+        assert!(
+            frames.len().abs_diff(4 * expected_rate) <= 1,
+            "{} frames",
+            frames.len()
+        );
+        let rate_kbps = count_bytes(&frames) / 125 / 4;
+        assert!((1800..2100).contains(&rate_kbps), "{rate_kbps} kbit/s");
+    }
+}
+
+#[test]
+fn a_blinking_caret_leaves_a_slide_sharp_and_in_its_scene() {
+    let slide = render_picture("slide:1920x1080:1:0");
+    let pictures = (0..24).map(|index| {
+        let mut picture = slide.clone();
+        for row in picture.planes[0].iter_rows_mut().skip(900).take(30) {
+            row[900..902].fill(16 + 200 * (index % 2));
+        }
+        picture
+    });
+    let (captures, mode) = play_pictures(&mut create_live_screen(), START, 2, pictures);
+    assert_eq!(mode, ScreenMode::Still);
+    let mut meter = QualityMeter::new().unwrap();
+    for capture in &captures {
+        let frame = capture.frame.as_ref().unwrap();
+        let psnr_db = meter
+            .measure(&frame.data, capture.picture.as_ref().unwrap())
+            .unwrap();
+        let offset = capture.time - START;
+        assert_eq!(frame.is_scene_change, offset.is_zero());
+        assert!(
+            offset.as_secs() < 4 || psnr_db > 45.5,
+            "{psnr_db} dB at {offset:?}"
+        );
+    }
+    assert!(count_bytes(&get_capture_frames(&captures)) < 500_000);
 }

@@ -80,14 +80,7 @@ fn new_slides_are_small_legible_frames_that_match_their_descriptors() {
             changes.push(entry.clone());
         }
     }
-    assert!(clip.iter().all(|entry| entry.psnr_db.unwrap() >= 38.0));
-    assert!(
-        changes[1..]
-            .iter()
-            .filter_map(|entry| entry.psnr_db)
-            .sum::<f64>()
-            >= 40.0 * (changes.len() - 1) as f64
-    );
+    assert!(clip.iter().all(|entry| entry.psnr_db.unwrap() >= 40.0));
     assert!(count_bytes(&get_frames(&changes[1..])) < 18_000 * (changes.len() - 1));
     assert!(
         changes
@@ -99,19 +92,21 @@ fn new_slides_are_small_legible_frames_that_match_their_descriptors() {
 }
 
 #[test]
-fn a_slide_settles_on_a_keyframe_after_one_second() {
-    let frames = get_frames(&record_screen(ScreenContent::Slides, 8));
+fn a_slide_settles_on_a_sharp_keyframe_after_one_second() {
+    let clip = record_screen(ScreenContent::Slides, 8);
+    let frames = get_frames(&clip);
     assert_eq!(
         frames
             .iter()
             .map(|frame| frame.reference_distance)
             .collect::<Vec<_>>(),
-        [0, 1, 0]
+        [0, 0, 1, 0]
     );
     assert_eq!(
-        frames[2].capture_time - frames[1].capture_time,
+        frames[3].capture_time - frames[2].capture_time,
         Duration::from_secs(1)
     );
+    assert!(clip[1].psnr_db >= Some(46.0) && clip[3].psnr_db >= Some(46.0));
 }
 
 #[test]
@@ -134,10 +129,11 @@ fn output_does_not_depend_on_thread_count_or_timing() {
 }
 
 #[test]
-fn a_static_screen_emits_one_keyframe_and_another_only_on_request() {
+fn a_static_screen_emits_two_keyframes_and_another_only_on_request() {
     let mut source = create_screen(ScreenContent::Static);
     assert!(source.encode().unwrap().frame.is_some());
-    assert!((0..100).all(|_| source.encode().unwrap().frame.is_none()));
+    let frames = (0..100).filter_map(|_| source.encode().unwrap().frame);
+    assert_eq!(frames.count(), 1);
     source.request_keyframe(START);
     let capture = source.encode().unwrap();
     let frame = capture.frame.unwrap();
@@ -168,7 +164,8 @@ fn motion_fills_the_screen_rate() {
         let mut source =
             create_screen_pipeline(START, 2, rates, ScreenContent::Motion.into()).unwrap();
         let frames = get_frames(&record_clip(&mut source, Duration::from_secs(10)).unwrap());
-        assert_eq!(frames.len(), 100);
+        // The second picture can wait for the first, which is encoded as a slide.
+        assert!(frames.len() >= 99);
         assert_rate(&frames, 10, rates.screen_kbps);
         assert_limits(&frames);
     }

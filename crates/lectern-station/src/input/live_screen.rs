@@ -6,6 +6,7 @@ use std::task::Waker;
 use lectern_codec::{
     CodecError, LivePicture, LiveScreenSource, MediaSource, SourceFactory, SourceRequest,
 };
+use lectern_types::LocalTime;
 
 /// The newest picture of a screen. It is kept, so that a restarted encoder sends it again.
 #[derive(Clone, Default)]
@@ -15,6 +16,7 @@ pub(crate) struct PushedScreen(Arc<Mutex<State>>);
 struct State {
     picture: Option<LivePicture>,
     is_unread: bool,
+    skipped_time: Option<LocalTime>,
     waker: Option<Waker>,
 }
 
@@ -22,11 +24,10 @@ impl PushedScreen {
     /// Replaces the picture. A scene change in a picture that was never read carries over.
     pub fn push_picture(&self, mut picture: LivePicture) {
         let mut state = self.lock_state();
-        picture.is_scene_change |= state.is_unread
-            && state
-                .picture
-                .as_ref()
-                .is_some_and(|unread| unread.is_scene_change);
+        if let Some(unread) = state.picture.take().filter(|_| state.is_unread) {
+            picture.is_scene_change |= unread.is_scene_change;
+            state.skipped_time = Some(unread.capture_time);
+        }
         state.picture = Some(picture);
         state.is_unread = true;
         if let Some(waker) = &state.waker {
@@ -52,5 +53,9 @@ impl LiveScreenSource for PushedScreen {
     fn poll_picture(&mut self) -> Option<LivePicture> {
         let mut state = self.lock_state();
         std::mem::take(&mut state.is_unread).then(|| state.picture.clone())?
+    }
+
+    fn take_skipped_time(&mut self) -> Option<LocalTime> {
+        self.lock_state().skipped_time.take()
     }
 }
