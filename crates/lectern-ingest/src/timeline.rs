@@ -18,11 +18,12 @@ const HYSTERESIS: i64 = 20 * MILLISECOND;
 /// The time that decoding a file runs ahead at its start.
 const FILE_START_DELAY: i64 = 250 * MILLISECOND;
 
-/// The range of arrival time minus timestamp during [`BUCKET_DURATION`].
+/// Arrival time minus timestamp during [`BUCKET_DURATION`].
 struct Bucket {
     start: i64,
     min_offset: i64,
-    max_offset: i64,
+    /// The most by which an offset exceeded an earlier one. A backlog that drains adds nothing to it.
+    max_rise: i64,
 }
 
 /// The recent arrivals of one medium, newest first.
@@ -34,14 +35,15 @@ impl Arrivals {
         match self.0.front_mut() {
             Some(bucket) if now - bucket.start < BUCKET_DURATION => {
                 bucket.min_offset = bucket.min_offset.min(offset);
-                bucket.max_offset = bucket.max_offset.max(offset);
+                bucket.max_rise = bucket.max_rise.max(offset - bucket.min_offset);
             }
-            _ => {
+            previous => {
+                let max_rise = previous.map_or(0, |bucket| (offset - bucket.min_offset).max(0));
                 self.0.truncate(BUCKET_COUNT - 1);
                 self.0.push_front(Bucket {
                     start: now,
                     min_offset: offset,
-                    max_offset: offset,
+                    max_rise,
                 });
             }
         }
@@ -54,13 +56,12 @@ impl Arrivals {
         recent_buckets.map(|bucket| bucket.min_offset).min()
     }
 
-    /// Returns the third largest range. A single stall, or the backlog at the start, can span two buckets.
+    /// Returns the third largest rise, so that a single stall leaves no delay.
     fn get_jitter(&self) -> i64 {
-        let get_range = |bucket: &Bucket| bucket.max_offset - bucket.min_offset;
-        let mut ranges: Vec<_> = self.0.iter().map(get_range).collect();
-        ranges.sort_unstable();
-        let index = ranges.len().saturating_sub(3);
-        ranges.get(index).map_or(0, |&range| range.min(MAX_JITTER))
+        let mut rises: Vec<_> = self.0.iter().map(|bucket| bucket.max_rise).collect();
+        rises.sort_unstable();
+        let index = rises.len().saturating_sub(3);
+        rises.get(index).map_or(0, |&rise| rise.min(MAX_JITTER))
     }
 }
 

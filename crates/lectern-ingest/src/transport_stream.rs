@@ -63,13 +63,13 @@ impl FrameFlusher {
                 continue;
             }
             output.extend(packet);
-            output.extend(self.inspect_packet(packet).iter().flatten());
+            output.extend(self.inspect_packet(packet).unwrap_or_default());
             rest = following;
         }
         self.partial_packet = rest.to_vec();
     }
 
-    /// Returns the packet to insert after `packet`.
+    /// Returns the packets to insert after `packet`.
     fn inspect_packet(&mut self, packet: &[u8; PACKET_BYTES]) -> Option<Vec<u8>> {
         let packet_id = u16::from_be_bytes([packet[1] & 0x1f, packet[2]]);
         let is_start = packet[1] & 0x40 != 0;
@@ -111,8 +111,14 @@ impl FrameFlusher {
         let picture = video
             .open_picture
             .take_if(|_| adaptation_field.is_some_and(has_padding))?;
-        (video.is_suitable && video.picture_count > MIN_PICTURE_COUNT)
-            .then(|| video.build_delimiter_packet(picture))
+        (video.is_suitable && video.picture_count > MIN_PICTURE_COUNT).then(|| {
+            // ffmpeg outputs one PES packet per transport packet, so an empty one ends the picture's.
+            [
+                video.build_packet(&[0]),
+                video.build_packet(&video.build_delimiter(picture)),
+            ]
+            .concat()
+        })
     }
 }
 
@@ -129,8 +135,8 @@ impl VideoStream {
         self.picture_count = self.picture_count.saturating_add(1);
     }
 
-    /// ffmpeg gives the next picture this packet's timestamp, so that has to be predicted.
-    fn build_delimiter_packet(&self, picture: PictureStart) -> Vec<u8> {
+    /// ffmpeg gives the next picture this PES packet's timestamp, so that has to be predicted.
+    fn build_delimiter(&self, picture: PictureStart) -> Vec<u8> {
         let interval = self
             .intervals
             .into_iter()
@@ -143,6 +149,11 @@ impl VideoStream {
             payload.extend(((timestamp >> shift << 1) as u16 | 1).to_be_bytes());
         }
         payload.extend(picture.delimiter);
+        payload
+    }
+
+    /// Returns a transport packet that starts a PES packet with `payload`.
+    fn build_packet(&self, payload: &[u8]) -> Vec<u8> {
         let [id_high, id_low] = self.packet_id.to_be_bytes();
         let field_length = (PACKET_BYTES - 5 - payload.len()) as u8;
         // The discontinuity flag lets the packet repeat the counter, so that later packets keep theirs.

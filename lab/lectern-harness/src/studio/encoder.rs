@@ -1,9 +1,12 @@
-//! One ffmpeg process of a studio, which reads raw media from pipes.
+//! One ffmpeg process of a studio, which reads one raw medium from a pipe.
+//!
+//! A process that multiplexed the camera with its sound would hold each picture for about 75 ms,
+//! which would count as the station's delay.
 
-use std::io::{self, PipeWriter};
+use std::io::{self, PipeWriter, Write};
 use std::process::{Command, Stdio};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use lectern_codec::{PictureSize, SAMPLE_RATE, VIDEO_FRAME_RATE};
 use lectern_trace::scenario::OutsideInput;
 use lectern_types::MediaKind;
@@ -37,65 +40,52 @@ fn get_codec_options(input: OutsideInput, kind: MediaKind) -> String {
     format!("{X264_OPTIONS} {options}")
 }
 
-/// The raw media of an encoder: its kind, and its size unless it is sound.
-pub(super) type RawInput = (MediaKind, Option<PictureSize>);
-
 /// An encoder that is killed when it is dropped.
-pub(super) struct Encoder(ChildProcess);
+pub(super) struct Encoder {
+    _process: ChildProcess,
+    pipe: PipeWriter,
+}
 
 impl Encoder {
-    /// Starts one encoder for `inputs`, which in MPEG-TS must have one destination, and returns the
-    /// pipe of each by `MediaKind`.
+    /// Starts an encoder of pictures of `size`, or of sound without it.
     pub fn spawn(
         group: &ProcessGroup,
         config: StudioConfig,
-        inputs: &[RawInput],
-    ) -> Result<(Self, [Option<PipeWriter>; MediaKind::ALL.len()])> {
-        let mut arguments = "-v error -nostdin ".to_owned();
-        let mut outputs = String::new();
-        let mut pipes: [_; MediaKind::ALL.len()] = Default::default();
-        let mut command = Command::new("ffmpeg");
-        command.stdin(Stdio::null());
-        for (index, &(kind, size)) in inputs.iter().enumerate() {
-            let (reader, writer) = io::pipe()?;
-            // A pipe of the default size works too.
-            _ = fcntl(&writer, FcntlArg::F_SETPIPE_SZ(PIPE_BYTES));
-            pipes[kind as usize] = Some(writer);
-            // ffmpeg writes nothing to its standard output, so that can carry an input.
-            match index {
-                0 => command.stdout(reader),
-                _ => command.stdin(reader),
-            };
-            let format = match size {
-                Some(size) => {
-                    let frame_rate = get_frame_rate(config.input, kind);
-                    format!("rawvideo -threads 1 -video_size {size} -framerate {frame_rate}")
-                }
-                None => format!("f32le -ar {SAMPLE_RATE} -ac 1"),
-            };
-            arguments += &format!("-probesize 32 -f {format} -i pipe:{} ", 1 - index);
-            let url = config.get_url(kind);
-            outputs += &format!("-map {index} {} ", get_codec_options(config.input, kind));
-            match config.input {
-                OutsideInput::Rtp => outputs += &format!("-sdp_file /dev/null -f rtp {url} "),
-                OutsideInput::Mpegts if index + 1 < inputs.len() => {}
-                OutsideInput::Mpegts => {
-                    outputs += &format!("-muxdelay 0 -f mpegts {url}?pkt_size=1316")
-                }
+        kind: MediaKind,
+        size: Option<PictureSize>,
+    ) -> Result<Self> {
+        let (reader, writer) = io::pipe()?;
+        // A pipe of the default size works too.
+        _ = fcntl(&writer, FcntlArg::F_SETPIPE_SZ(PIPE_BYTES));
+        let raw_format = match size {
+            Some(size) => {
+                let frame_rate = get_frame_rate(config.input, kind);
+                format!("rawvideo -threads 1 -video_size {size} -framerate {frame_rate}")
             }
-        }
-        command.args((arguments + &outputs).split_whitespace());
+            None => format!("f32le -ar {SAMPLE_RATE} -ac 1"),
+        };
+        let (codec, url) = (get_codec_options(config.input, kind), config.get_url(kind));
+        let output = match config.input {
+            OutsideInput::Rtp => format!("rtp {url}"),
+            OutsideInput::Mpegts => format!("mpegts -muxdelay 0 {url}?pkt_size=1316"),
+        };
+        let arguments = format!(
+            "-v error -nostdin -probesize 32 -f {raw_format} -i pipe:0 {codec} -f {output}"
+        );
+        let mut command = Command::new("ffmpeg");
+        command
+            .args(arguments.split_whitespace())
+            .stdin(reader)
+            .stdout(Stdio::null());
         let process = group.spawn_with_input(&mut command);
-        Ok((
-            Self(process.context("the scenario's `input` needs ffmpeg")?),
-            pipes,
-        ))
+        Ok(Self {
+            _process: process.context("the scenario's `input` needs ffmpeg")?,
+            pipe: writer,
+        })
     }
 
-    pub fn check_process(&mut self) -> Result<()> {
-        match self.0.poll_exit_status() {
-            Some(status) => bail!("a studio's encoder ended with {status}"),
-            None => Ok(()),
-        }
+    pub fn write_parts(&mut self, parts: &[&[u8]]) -> Result<()> {
+        let result = parts.iter().try_for_each(|part| self.pipe.write_all(part));
+        result.context("an encoder has ended")
     }
 }

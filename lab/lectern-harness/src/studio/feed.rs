@@ -1,12 +1,11 @@
 //! Hands raw pictures and sound to a studio's encoders in real time.
 
-use std::io::{PipeWriter, Write};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, TryRecvError};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use lectern_codec::{AUDIO_FRAME_DURATION, AudioSamples, Picture, PictureSize, ScreenSettings};
 use lectern_generator::{CameraScene, ContentDescriptor, SpeechSynthesizer, iter_screen_contents};
 use lectern_trace::{Micros, read_observer_clock};
@@ -76,87 +75,64 @@ impl Handover {
     }
 }
 
+/// The parameters of one medium's thread.
+#[derive(Clone, Copy)]
+pub(super) struct Feed<'a> {
+    pub group: &'a ProcessGroup,
+    pub config: StudioConfig,
+    pub kind: MediaKind,
+    pub seed: u64,
+    pub start: Instant,
+}
+
+impl Feed<'_> {
+    fn spawn_encoder(self, size: Option<PictureSize>) -> Result<Encoder> {
+        Encoder::spawn(self.group, self.config, self.kind, size)
+    }
+
+    fn get_offset(self, picture_index: usize) -> Duration {
+        Duration::from_secs(picture_index as u64) / get_frame_rate(self.config.input, self.kind)
+    }
+}
+
 fn sleep_until(time: Instant) {
     thread::sleep(time.saturating_duration_since(Instant::now()));
 }
 
-fn write_picture(pipe: &mut PipeWriter, picture: &Picture) -> Result<()> {
-    let result = picture
-        .get_planes()
-        .iter()
-        .try_for_each(|plane| pipe.write_all(plane));
-    result.context("a studio's encoder has ended")
+/// Feeds speech until `stop`.
+pub(super) fn feed_sound(feed: Feed, stop: &StopSignal) -> Result<Vec<Handover>> {
+    let mut encoder = feed.spawn_encoder(None)?;
+    let mut synthesizer = SpeechSynthesizer::new(feed.seed);
+    let mut end_time = feed.start;
+    while stop.wait_interval(end_time.saturating_duration_since(Instant::now())) {
+        let samples: AudioSamples = std::array::from_fn(|_| synthesizer.generate_sample());
+        encoder.write_parts(&[samples.map(f32::to_le_bytes).as_flattened()])?;
+        end_time += AUDIO_FRAME_DURATION;
+    }
+    Ok(Vec::new())
 }
 
-/// Feeds the sound and the camera until `stop`.
-pub(super) fn feed_speaker(
-    group: &ProcessGroup,
-    config: StudioConfig,
-    seed: u64,
-    start: Instant,
-    stop: &StopSignal,
-) -> Result<Vec<Handover>> {
-    let scene = Arc::new(CameraScene::new(seed));
-    let camera_size = scene.render(Duration::ZERO).get_size();
-    let inputs = [
-        (MediaKind::Video, Some(camera_size)),
-        (MediaKind::Audio, None),
-    ];
-    let inputs: Vec<_> = inputs
-        .into_iter()
-        .filter(|input| config.media.contains(input.0))
-        .collect();
-    if inputs.is_empty() {
-        return Ok(Vec::new());
-    }
-    let (mut encoder, [sound_pipe, mut camera_pipe, _]) = Encoder::spawn(group, config, &inputs)?;
-    let start = start.max(Instant::now());
-    // This thread ends when the encoder does.
-    thread::spawn(move || sound_pipe.map(|pipe| feed_speech(pipe, seed, start)));
-    let frame_rate = get_frame_rate(config.input, MediaKind::Video);
+/// Feeds the camera until `stop`.
+pub(super) fn feed_camera(feed: Feed, stop: &StopSignal) -> Result<Vec<Handover>> {
+    let scene = Arc::new(CameraScene::new(feed.seed));
+    let mut encoder = feed.spawn_encoder(Some(scene.render(Duration::ZERO).get_size()))?;
     let mut handovers = Vec::new();
     while stop.wait_interval(Duration::ZERO) {
-        encoder.check_process()?;
-        let Some(pipe) = &mut camera_pipe else {
-            thread::sleep(AUDIO_FRAME_DURATION);
-            continue;
-        };
         let number = handovers.len();
-        let offset = Duration::from_secs(number as u64) / frame_rate;
+        let offset = feed.get_offset(number);
         let content = Content::Camera(scene.clone(), offset);
         let picture = content.render_picture(number)?;
-        sleep_until(start + offset);
+        sleep_until(feed.start + offset);
         handovers.push(Handover::new(number, content));
-        write_picture(pipe, &picture)?;
+        encoder.write_parts(&picture.get_planes())?;
     }
     Ok(handovers)
 }
 
-fn feed_speech(mut pipe: PipeWriter, seed: u64, start: Instant) -> std::io::Result<()> {
-    let mut synthesizer = SpeechSynthesizer::new(seed);
-    let mut end_time = start;
-    loop {
-        let samples: AudioSamples = std::array::from_fn(|_| synthesizer.generate_sample());
-        end_time += AUDIO_FRAME_DURATION;
-        sleep_until(end_time);
-        pipe.write_all(samples.map(f32::to_le_bytes).as_flattened())?;
-    }
-}
-
 /// Feeds the screen until `programs` is closed. A change of size restarts the encoder.
-pub(super) fn feed_screen(
-    group: &ProcessGroup,
-    config: StudioConfig,
-    seed: u64,
-    start: Instant,
-    programs: &Receiver<ScreenProgram>,
-) -> Result<Vec<Handover>> {
-    let kind = MediaKind::Screen;
+pub(super) fn feed_screen(feed: Feed, programs: &Receiver<ScreenProgram>) -> Result<Vec<Handover>> {
     let mut handovers = Vec::<Handover>::new();
-    if !config.media.contains(kind) {
-        return Ok(handovers);
-    }
-    let frame_rate = get_frame_rate(config.input, kind);
+    let (seed, frame_rate) = (feed.seed, get_frame_rate(feed.config.input, feed.kind));
     let open_program = |program| -> Result<Box<dyn Iterator<Item = Content>>> {
         Ok(match program {
             ScreenProgram::Page(picture) => Box::new(std::iter::repeat(Content::Page(picture))),
@@ -185,21 +161,13 @@ pub(super) fn feed_screen(
             picture = content.render_picture(handovers.len())?;
             output.take_if(|_| picture.get_size() != previous_size);
         }
-        let (encoder, pipes) = match &mut output {
-            Some(output) => output,
-            None => output.insert(Encoder::spawn(
-                group,
-                config,
-                &[(kind, Some(picture.get_size()))],
-            )?),
+        let encoder = match &mut output {
+            Some(encoder) => encoder,
+            None => output.insert(feed.spawn_encoder(Some(picture.get_size()))?),
         };
-        encoder.check_process()?;
-        sleep_until(start + Duration::from_secs(index) / frame_rate);
+        sleep_until(feed.start + feed.get_offset(index));
         handovers.extend(change.map(|content| Handover::new(handovers.len(), content)));
-        pipes
-            .iter_mut()
-            .flatten()
-            .try_for_each(|pipe| write_picture(pipe, &picture))?;
+        encoder.write_parts(&picture.get_planes())?;
     }
     Ok(handovers)
 }

@@ -13,6 +13,7 @@ use anyhow::{Result, anyhow};
 use lectern_trace::scenario::OutsideInput;
 use lectern_types::{MediaKind, MediaSet};
 
+use feed::{Feed, feed_camera, feed_screen, feed_sound};
 pub use feed::{Handover, ScreenProgram};
 pub use stamp::read_stamp;
 
@@ -29,7 +30,7 @@ pub struct StudioConfig {
     pub input: OutsideInput,
     /// The media.
     pub media: MediaSet,
-    /// The destination of each medium. In MPEG-TS, the sound and the camera share one.
+    /// The destination of each medium.
     pub addresses: [SocketAddr; MediaKind::ALL.len()],
 }
 
@@ -42,16 +43,10 @@ impl StudioConfig {
     ) -> Result<Self> {
         // An RTP sender also uses the following port.
         let [audio, video, screen] = MediaKind::ALL.map(|_| allocator.allocate_ports(2));
-        let video = video?;
-        let audio = if input == OutsideInput::Rtp {
-            audio?
-        } else {
-            video
-        };
         Ok(Self {
             input,
             media,
-            addresses: [audio, video, screen?],
+            addresses: [audio?, video?, screen?],
         })
     }
 
@@ -71,9 +66,8 @@ pub type Handovers = [Vec<Handover>; MediaKind::ALL.len()];
 /// A running studio. Its encoders end when it is dropped.
 pub struct Studio<'scope> {
     screen_programs: Sender<ScreenProgram>,
-    stop_sender: Sender<()>,
-    camera_thread: ScopedJoinHandle<'scope, Result<Vec<Handover>>>,
-    screen_thread: ScopedJoinHandle<'scope, Result<Vec<Handover>>>,
+    stop_senders: [Sender<()>; 2],
+    threads: [Option<ScopedJoinHandle<'scope, Result<Vec<Handover>>>>; MediaKind::ALL.len()],
 }
 
 impl<'scope> Studio<'scope> {
@@ -86,14 +80,26 @@ impl<'scope> Studio<'scope> {
     ) -> Self {
         let start = Instant::now() + START_DELAY;
         let (screen_programs, programs) = mpsc::channel();
-        let (stop_sender, stop) = StopSignal::new();
+        let [(sound_sender, sound_stop), (camera_sender, camera_stop)] =
+            [(); 2].map(|()| StopSignal::new());
+        let [sound, camera, screen] = MediaKind::ALL.map(|kind| {
+            let feed = Feed {
+                group,
+                config,
+                kind,
+                seed,
+                start,
+            };
+            config.media.contains(kind).then_some(feed)
+        });
         Self {
             screen_programs,
-            stop_sender,
-            camera_thread: scope
-                .spawn(move || feed::feed_speaker(group, config, seed, start, &stop)),
-            screen_thread: scope
-                .spawn(move || feed::feed_screen(group, config, seed, start, &programs)),
+            stop_senders: [sound_sender, camera_sender],
+            threads: [
+                sound.map(|feed| scope.spawn(move || feed_sound(feed, &sound_stop))),
+                camera.map(|feed| scope.spawn(move || feed_camera(feed, &camera_stop))),
+                screen.map(|feed| scope.spawn(move || feed_screen(feed, &programs))),
+            ],
         }
     }
 
@@ -105,12 +111,11 @@ impl<'scope> Studio<'scope> {
 
     /// Ends the encoders. Fails if one of them ended earlier.
     pub fn finish(self) -> Result<Handovers> {
-        drop((self.screen_programs, self.stop_sender));
-        let [camera, screen] = [self.camera_thread, self.screen_thread].map(|thread| {
-            thread
-                .join()
-                .map_err(|_| anyhow!("a studio thread panicked"))?
+        drop((self.screen_programs, self.stop_senders));
+        let [sound, camera, screen] = self.threads.map(|thread| match thread {
+            Some(thread) => thread.join().map_err(|_| anyhow!("a thread panicked"))?,
+            None => Ok(Vec::new()),
         });
-        Ok([Vec::new(), camera?, screen?])
+        Ok([sound?, camera?, screen?])
     }
 }
