@@ -309,3 +309,25 @@ fn unusable_locations_are_refused_with_their_cause() {
     let (ingest, _) = start_ingest(Location::Camera(device), &[MediaKind::Video]);
     wait_for_problem(&ingest, MediaKind::Video, "No such file");
 }
+
+#[test]
+fn the_last_picture_of_a_transport_stream_is_decoded_without_waiting_for_another() {
+    let directory = TempDir::new().unwrap();
+    for codec in [
+        X264,
+        "-c:v libx265 -preset ultrafast -tune zerolatency -x265-params log-level=0",
+    ] {
+        let path = directory.path().join("a.ts");
+        encode_file(&path, &format!("{FLASH} -frames:v 41 {codec}"));
+        let address = find_udp_address();
+        let (_ingest, recorder) = start_ingest(Location::Udp(address), &[MediaKind::Screen]);
+        let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+        for datagram in std::fs::read(&path).unwrap().chunks(1472) {
+            socket.send_to(datagram, address).unwrap();
+        }
+        // Picture 40 is the first of the second flash.
+        wait_until(codec, || {
+            (recorder.pictures.lock().unwrap().len() == 4).then_some(())
+        });
+    }
+}

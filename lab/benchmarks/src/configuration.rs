@@ -1,6 +1,8 @@
 //! The tuned GStreamer set-ups, as pipeline descriptions.
 
-use lectern_types::MediaKind;
+use std::net::SocketAddr;
+
+use lectern_types::{MediaKind, PictureSize};
 
 const MTU_BYTES: u32 = 1200;
 /// One RaptorQ symbol holds a whole packet and its header.
@@ -139,7 +141,25 @@ pub const CONFIGURATIONS: [Configuration; 3] = [
     },
 ];
 
+/// Describes a pipeline from a studio's MPEG-TS at `address` to an `appsink` named `output`.
+pub fn describe_decoder(address: SocketAddr) -> String {
+    format!(
+        "udpsrc address={} port={} buffer-size=8000000 ! tsdemux latency=0 ! h264parse \
+         ! avdec_h264 thread-type=slice max-threads=4 ! video/x-raw,format=I420 \
+         ! appsink name=output sync=false async=false",
+        address.ip(),
+        address.port()
+    )
+}
+
 impl StreamSettings {
+    pub fn get_size(&self) -> PictureSize {
+        match self.kind {
+            MediaKind::Screen => PictureSize::FULL_HD,
+            _ => PictureSize::new(1280, 720),
+        }
+    }
+
     /// Returns the number of RTP flows. Flow 0 carries the media and the others carry repair.
     pub fn count_flows(&self) -> u8 {
         match self.repair {
@@ -149,7 +169,7 @@ impl StreamSettings {
         }
     }
 
-    pub fn get_frame_rate(&self) -> u32 {
+    fn get_frame_rate(&self) -> u32 {
         match self.kind {
             MediaKind::Audio => 100,
             MediaKind::Video => 30,
@@ -172,12 +192,8 @@ impl StreamSettings {
                 "audio/x-opus,channel-mapping-family=0,channels=1,rate=48000 ! rtpopuspay"
                     .to_owned()
             }
-            MediaKind::Video => {
-                self.describe_h264_encoding("width=1280,height=720", VIDEO_RATE_CONTROL)
-            }
-            MediaKind::Screen => {
-                self.describe_h264_encoding("width=1920,height=1080", SCREEN_RATE_CONTROL)
-            }
+            MediaKind::Video => self.describe_h264_encoding(VIDEO_RATE_CONTROL),
+            MediaKind::Screen => self.describe_h264_encoding(SCREEN_RATE_CONTROL),
         };
         let repair = match self.repair {
             Repair::Redundancy { distance } => format!("rtpredenc distance={distance}"),
@@ -209,13 +225,13 @@ impl StreamSettings {
         description
     }
 
-    fn describe_h264_encoding(&self, size: &str, rate_control: &str) -> String {
+    fn describe_h264_encoding(&self, rate_control: &str) -> String {
         let Self {
             keyframe_interval,
             slice_count,
             ..
         } = self;
-        let frame_rate = self.get_frame_rate();
+        let (PictureSize { width, height }, frame_rate) = (self.get_size(), self.get_frame_rate());
         // With a packet for each slice, an unchanged screen completes its FEC blocks sooner.
         let aggregate_mode = if *slice_count > 1 {
             "none"
@@ -223,7 +239,7 @@ impl StreamSettings {
             "zero-latency"
         };
         format!(
-            "video/x-raw,format=I420,{size},framerate={frame_rate}/1 \
+            "video/x-raw,format=I420,width={width},height={height},framerate={frame_rate}/1 \
              ! {X264_ELEMENT} {rate_control} key-int-max={keyframe_interval} \
              option-string=\"slices={slice_count}:scenecut=0\" \
              ! {H264_CAPS} ! rtph264pay aggregate-mode={aggregate_mode}"

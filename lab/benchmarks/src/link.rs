@@ -8,9 +8,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use lectern_bus::model::Channel;
-use lectern_trace::scenario::Scenario;
-use lectern_trace::{Micros, StationIndex};
-use lectern_types::{MediaKind, Slot};
+use lectern_harness::studio::{Studio, StudioConfig};
+use lectern_harness::{PortAllocator, ProcessGroup};
+use lectern_trace::scenario::{OutsideInput, Scenario};
+use lectern_trace::{Micros, StationIndex, read_observer_clock};
+use lectern_types::{MediaKind, MediaSet, Slot};
 
 use crate::configuration::Configuration;
 use crate::receiver::StreamReceiver;
@@ -21,7 +23,7 @@ const POLL_INTERVAL: Duration = Duration::from_micros(200);
 /// A packet enters the uplink this long before the slot is free, so that the slot never idles.
 const PACER_LEAD_MICROS: Micros = 1000;
 const IP_UDP_HEADER_BYTES: usize = 28;
-/// The time that senders get to render their first pictures.
+/// The time that the studios and their decoders get to start.
 const SETUP_TIME: Duration = Duration::from_secs(1);
 /// Senders continue for this long, so that the last scored frames can still be repaired or replaced.
 const DRAIN_TIME: Duration = Duration::from_secs(5);
@@ -65,12 +67,45 @@ impl Pacer {
 
 /// Runs stations 0 to 3 as senders and every station as a receiver, and returns each stream's record.
 pub fn run_seminar(configuration: &Configuration, scenario: &Scenario) -> Result<Vec<Recording>> {
+    let group = ProcessGroup::new()?;
+    let mut allocator = PortAllocator::default();
+    let media = MediaSet::from_iter([MediaKind::Video, MediaKind::Screen]);
+    let configs =
+        Slot::ALL.map(|_| StudioConfig::allocate(OutsideInput::Mpegts, media, &mut allocator));
+    let configs = configs.into_iter().collect::<Result<Vec<_>>>()?;
+    let seeds = Slot::ALL.map(|slot| {
+        scenario
+            .draw_station_setup(slot.index(), slot.index(), 0)
+            .media_seed
+    });
+    thread::scope(|scope| {
+        let mut studios = Vec::new();
+        let mut recordings = run_stations(configuration, scenario, &configs, seeds, || {
+            let start_studio = |(&config, seed)| Studio::start(scope, &group, config, seed);
+            studios.extend(configs.iter().zip(seeds).map(start_studio));
+        })?;
+        let handovers = studios
+            .into_iter()
+            .map(Studio::finish)
+            .collect::<Result<Vec<_>>>()?;
+        for (recording, handovers) in recordings.iter_mut().zip(handovers.into_iter().flatten()) {
+            recording.handovers = handovers;
+        }
+        Ok(recordings)
+    })
+}
+
+/// Calls `start_studios` once the pipelines exist. The recordings have no handovers yet.
+fn run_stations(
+    configuration: &Configuration,
+    scenario: &Scenario,
+    studios: &[StudioConfig],
+    media_seeds: [u64; Slot::ALL.len()],
+    start_studios: impl FnOnce(),
+) -> Result<Vec<Recording>> {
     let (packet_sender, packets) = mpsc::channel();
     let (mut senders, mut receivers) = (Vec::new(), Vec::new());
-    for slot in Slot::ALL {
-        let media_seed = scenario
-            .draw_station_setup(slot.index(), slot.index(), 0)
-            .media_seed;
+    for media_seed in media_seeds {
         for settings in configuration.streams {
             senders.push(StreamSender::new(
                 settings,
@@ -86,16 +121,18 @@ pub fn run_seminar(configuration: &Configuration, scenario: &Scenario) -> Result
         }
     }
     let (start, duration) = (Instant::now() + SETUP_TIME, scenario.duration + DRAIN_TIME);
+    let observer_start = read_observer_clock() + SETUP_TIME.as_micros() as Micros;
     let feeders: Vec<_> = senders
         .into_iter()
-        .map(|sender| {
+        .zip(studios.iter().flat_map(|studio| studio.addresses))
+        .map(|(sender, address)| {
             (
                 sender.settings,
-                sender.media_seed,
-                thread::spawn(move || sender.feed_captures(start, duration)),
+                thread::spawn(move || sender.feed_stream(address, start, duration)),
             )
         })
         .collect();
+    start_studios();
     let mut lateness_micros = thread::scope(|scope| {
         let spawn_deliverer = |stream_receivers| {
             let (queue, deliveries) = mpsc::channel();
@@ -122,22 +159,28 @@ pub fn run_seminar(configuration: &Configuration, scenario: &Scenario) -> Result
     .concat();
     lateness_micros.sort_unstable();
     if let Some(p99_micros) = lateness_micros.get(lateness_micros.len() * 99 / 100) {
-        eprintln!("Delivery lateness p99: {p99_micros} µs (above 5000 the host is overloaded)");
+        eprintln!(
+            "{}: delivery lateness p99: {p99_micros} µs (above 5000 the host is overloaded)",
+            configuration.name
+        );
     }
-    let recordings = feeders.into_iter().zip(&receivers).map(
-        |((settings, media_seed, feeder), stream_receivers)| {
-            Ok(Recording {
-                settings,
-                media_seed,
-                start,
-                sent_frames: feeder.join().expect("the feeder thread does not panic")?,
-                received_frames: stream_receivers
-                    .iter()
-                    .map(StreamReceiver::take_frames)
-                    .collect::<Result<_>>()?,
-            })
-        },
-    );
+    let recordings =
+        feeders
+            .into_iter()
+            .zip(&receivers)
+            .map(|((settings, feeder), stream_receivers)| {
+                Ok(Recording {
+                    settings,
+                    handovers: Vec::new(),
+                    start,
+                    observer_start,
+                    sent_frames: feeder.join().expect("the feeder thread does not panic")?,
+                    received_frames: stream_receivers
+                        .iter()
+                        .map(StreamReceiver::take_frames)
+                        .collect::<Result<_>>()?,
+                })
+            });
     recordings.collect()
 }
 

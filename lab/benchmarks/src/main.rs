@@ -1,4 +1,4 @@
-//! Compares Lectern with GStreamer on the same clips, channel and seeds, both in real time.
+//! Compares Lectern with GStreamer on the same outside input, channel and seeds, both in real time.
 
 mod configuration;
 mod link;
@@ -9,20 +9,26 @@ mod score;
 mod sender;
 
 use std::fs;
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
+use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use lectern_check::{JSON_REPORT_FILE_NAME, Report};
 use lectern_trace::scenario::Scenario;
 
-use crate::configuration::CONFIGURATIONS;
+use crate::configuration::{CONFIGURATIONS, Configuration};
 use crate::output::Outcome;
 
-const SCENARIO_FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/slides.toml");
+const SCENARIO_FILE: &str = concat!(
+    env!("CARGO_MANIFEST_DIR"),
+    "/../../scenarios/studio-slides.toml"
+);
 
-/// Runs Lectern and each GStreamer configuration in turn, prints a table and plots the screen delay.
+/// Runs Lectern and each GStreamer configuration, prints a table and plots the screen delay.
 #[derive(Parser)]
 struct Arguments {
     /// The lectern executable.
@@ -34,6 +40,12 @@ struct Arguments {
     /// Runs only the systems whose name contains this text.
     #[arg(long, default_value = "")]
     filter: String,
+    /// The length of each run, in place of the scenario's.
+    #[arg(long, value_parser = clap::value_parser!(u64).range(10..=3600))]
+    duration_s: Option<u64>,
+    /// How many systems run at once. Each needs about 14 otherwise idle cores.
+    #[arg(long, default_value = "1")]
+    jobs: NonZeroUsize,
     /// Where to write the plot.
     #[arg(long, default_value = "docs/images/screen-delay.svg")]
     plot_file: PathBuf,
@@ -44,31 +56,46 @@ fn main() -> Result<()> {
     gst::init()?;
     gstraptorq::plugin_register_static()?;
     let mut scenario = Scenario::load(SCENARIO_FILE.as_ref())?;
+    scenario.duration = arguments
+        .duration_s
+        .map_or(scenario.duration, Duration::from_secs);
+    let systems = std::iter::once(None).chain(CONFIGURATIONS.iter().map(Some));
+    let systems = systems.filter(|&system| get_name(system).contains(&arguments.filter));
+    let seeds = arguments.seeds.iter();
+    let runs: Vec<_> = seeds
+        .flat_map(|&seed| systems.clone().map(move |system| (seed, system)))
+        .collect();
+    let run_system = |&(seed, system): &(u64, Option<&Configuration>)| {
+        let scenario = Scenario {
+            seed,
+            ..scenario.clone()
+        };
+        eprintln!(
+            "Running {} with seed {seed} for {:?}",
+            get_name(system),
+            scenario.duration
+        );
+        match system {
+            None => run_lectern(&arguments, &scenario),
+            Some(configuration) => {
+                let recordings = link::run_seminar(configuration, &scenario)?;
+                score::score_recordings(configuration.name, &scenario, &recordings)
+            }
+        }
+    };
     let mut outcomes = Vec::new();
-    for &seed in &arguments.seeds {
-        scenario.seed = seed;
-        if "Lectern".contains(&arguments.filter) {
-            eprintln!(
-                "Running Lectern with seed {seed} for {:?}",
-                scenario.duration
-            );
-            outcomes.push(run_lectern(&arguments, seed)?);
-        }
-        for configuration in CONFIGURATIONS
-            .iter()
-            .filter(|configuration| configuration.name.contains(&arguments.filter))
-        {
-            eprintln!(
-                "Running {} with seed {seed} for {:?}",
-                configuration.name, scenario.duration
-            );
-            let recordings = link::run_seminar(configuration, &scenario)?;
-            outcomes.push(score::score_recordings(
-                configuration.name,
-                &scenario,
-                &recordings,
-            )?);
-        }
+    for batch in runs.chunks(arguments.jobs.get()) {
+        let results = thread::scope(|scope| {
+            let threads: Vec<_> = batch
+                .iter()
+                .map(|run| scope.spawn(|| run_system(run)))
+                .collect();
+            let results = threads
+                .into_iter()
+                .map(|thread| thread.join().expect("a run does not panic"));
+            results.collect::<Result<Vec<_>>>()
+        });
+        outcomes.extend(results?);
     }
     ensure!(
         !outcomes.is_empty(),
@@ -79,16 +106,19 @@ fn main() -> Result<()> {
     output::draw_plot(&outcomes, &arguments.plot_file)
 }
 
-fn run_lectern(arguments: &Arguments, seed: u64) -> Result<Outcome> {
+/// `None` stands for Lectern.
+fn get_name(system: Option<&Configuration>) -> &'static str {
+    system.map_or("Lectern", |configuration| configuration.name)
+}
+
+fn run_lectern(arguments: &Arguments, scenario: &Scenario) -> Result<Outcome> {
     let output_directory = tempfile::tempdir()?;
+    let scenario_file = tempfile::NamedTempFile::new()?;
+    fs::write(&scenario_file, scenario.to_toml())?;
     let status = Command::new(&arguments.lectern_binary)
-        .args([
-            "run",
-            SCENARIO_FILE,
-            "--seed",
-            &seed.to_string(),
-            "--output",
-        ])
+        .args(["--log-level=warn", "run"])
+        .arg(scenario_file.path())
+        .arg("--output")
         .arg(output_directory.path())
         .stdout(Stdio::null())
         .status()
@@ -107,7 +137,7 @@ fn run_lectern(arguments: &Arguments, seed: u64) -> Result<Outcome> {
         .context("the report has no screen_delay distribution")?;
     Ok(Outcome {
         system,
-        seed,
+        seed: scenario.seed,
         metrics: report.metrics,
         screen_delay,
     })

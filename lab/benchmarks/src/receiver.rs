@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, mpsc};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use gst_app::AppSrc;
@@ -16,7 +16,8 @@ use crate::pipeline::Pipeline;
 /// A frame as it left the depayloader, whole or not.
 pub struct ReceivedFrame {
     pub time: Instant,
-    pub index: usize,
+    /// Its timestamp.
+    pub offset: Duration,
     pub digest: Digest,
 }
 
@@ -51,14 +52,12 @@ impl StreamReceiver {
             }
         })?;
         let (frame_sender, frames) = mpsc::channel();
-        let frame_ticks = settings.get_clock_rate() / settings.get_frame_rate();
         pipeline.consume_buffers("output", move |data| {
-            let index =
-                ((rtp_timestamp.load(Ordering::Relaxed) + frame_ticks / 2) / frame_ticks) as usize;
+            let ticks = rtp_timestamp.load(Ordering::Relaxed);
             // A send fails only after the run has ended.
             let _ = frame_sender.send(ReceivedFrame {
                 time: Instant::now(),
-                index,
+                offset: Duration::from_secs(ticks.into()) / settings.get_clock_rate(),
                 digest: compute_digest(settings.kind, &data),
             });
         })?;

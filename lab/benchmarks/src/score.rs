@@ -1,11 +1,12 @@
 //! Computes Lectern's metrics from what GStreamer sent and output.
 
-use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use lectern_check::Distribution;
 use lectern_codec::{VideoDecoder, compute_psnr};
+use lectern_harness::studio::{Handover, VIDEO_SAMPLING_PERIOD};
+use lectern_trace::Micros;
 use lectern_trace::scenario::Scenario;
 use lectern_types::MediaKind;
 use rayon::prelude::*;
@@ -13,18 +14,23 @@ use rayon::prelude::*;
 use crate::configuration::StreamSettings;
 use crate::output::Outcome;
 use crate::receiver::{ReceivedFrame, compute_digest};
-use crate::sender::{SentFrame, generate_pictures};
+use crate::sender::SentFrame;
 
 /// A source's first seconds are left out, as in Lectern's own metrics.
 const WARM_UP: Duration = Duration::from_secs(3);
+/// Exceeds the rounding error of an RTP timestamp.
+const TIMESTAMP_TOLERANCE: Duration = Duration::from_micros(100);
 const LIP_SYNC_LIMIT_MS: f64 = 90.0;
 
 /// What happened to one stream.
 pub struct Recording {
     pub settings: StreamSettings,
-    pub media_seed: u64,
-    /// The capture time of frame 0.
+    /// The pictures that the studio was fed.
+    pub handovers: Vec<Handover>,
+    /// The origin of all offsets.
     pub start: Instant,
+    /// `start` on the observer clock.
+    pub observer_start: Micros,
     pub sent_frames: Vec<SentFrame>,
     /// The output of each station.
     pub received_frames: Vec<Vec<ReceivedFrame>>,
@@ -41,56 +47,83 @@ struct Samples {
 
 impl Recording {
     fn collect_samples(&self, duration: Duration) -> Result<Samples> {
-        let frame_rate = self.settings.get_frame_rate();
-        let scored =
-            (WARM_UP * frame_rate).as_secs() as usize..(duration * frame_rate).as_secs() as usize;
+        let kind = self.settings.kind;
         ensure!(
-            self.sent_frames.len() >= scored.end,
+            self.sent_frames
+                .last()
+                .is_some_and(|frame| frame.offset >= duration),
             "the {} encoder did not keep up with real time",
-            self.settings.kind.as_str()
+            kind.as_str()
         );
-        let byte_count: usize = self.sent_frames[scored.clone()]
+        let scored = WARM_UP..duration;
+        let frames = self
+            .sent_frames
             .iter()
-            .map(|frame| frame.data.len())
-            .sum();
-        let (changed_indices, psnrs_db) = if self.settings.kind == MediaKind::Audio {
-            (scored.collect(), Vec::new())
-        } else {
-            self.measure_changes(scored)?
+            .filter(|frame| scored.contains(&frame.offset));
+        let byte_count: usize = frames.map(|frame| frame.data.len()).sum();
+        let capture_offsets: Vec<_> = match kind {
+            MediaKind::Audio => self.sent_frames.iter().map(|frame| frame.offset).collect(),
+            _ => self
+                .handovers
+                .iter()
+                .map(|handover| self.get_offset(handover))
+                .collect(),
         };
+        // The time of each capture, and the first frame that shows it or, on a screen, a newer one.
+        let captures: Vec<_> = (0..)
+            .zip(capture_offsets)
+            .filter(|(_, offset)| scored.contains(offset))
+            .map(|(number, offset)| {
+                let index = self
+                    .sent_frames
+                    .partition_point(|frame| frame.number < number);
+                let is_shown =
+                    |frame: &SentFrame| frame.number == number || kind == MediaKind::Screen;
+                (
+                    offset,
+                    self.sent_frames
+                        .get(index)
+                        .is_some_and(is_shown)
+                        .then_some(index),
+                )
+            })
+            .collect();
         let mut delays_ms = Vec::new();
         for received_frames in &self.received_frames {
             let output_times_ms = self.compute_output_times(received_frames);
-            delays_ms.extend(changed_indices.iter().map(|&index| {
-                output_times_ms[index] - 1000.0 * index as f64 / f64::from(frame_rate)
+            delays_ms.extend(captures.iter().map(|(offset, index)| {
+                index.map_or(f64::INFINITY, |index| output_times_ms[index])
+                    - 1000.0 * offset.as_secs_f64()
             }));
         }
+        let indices = captures.iter().filter_map(|(_, index)| *index);
         Ok(Samples {
             delays_ms,
-            psnrs_db,
+            psnrs_db: match kind {
+                MediaKind::Audio => Vec::new(),
+                MediaKind::Video => self.measure_psnrs(indices.step_by(VIDEO_SAMPLING_PERIOD))?,
+                MediaKind::Screen => self.measure_psnrs(indices)?,
+            },
             rate_kbps: byte_count as f64 / 125.0 / (duration - WARM_UP).as_secs_f64(),
         })
     }
 
-    /// Returns the indices in `scored` at which the picture changed, and the PSNR of those frames.
-    fn measure_changes(&self, scored: Range<usize>) -> Result<(Vec<usize>, Vec<f64>)> {
-        let mut decoder = VideoDecoder::new()?;
-        let mut changes = Vec::new();
-        for (index, (frame, picture)) in self.sent_frames[..scored.end]
-            .iter()
-            .zip(generate_pictures(self.settings, self.media_seed)?)
-            .enumerate()
-        {
+    fn get_offset(&self, handover: &Handover) -> Duration {
+        Duration::from_micros((handover.time - self.observer_start).max(0) as u64)
+    }
+
+    /// Returns the PSNR against the studio's picture of the frames at `indices`, which ascend.
+    fn measure_psnrs(&self, indices: impl Iterator<Item = usize>) -> Result<Vec<f64>> {
+        let (mut decoder, mut indices) = (VideoDecoder::new()?, indices.peekable());
+        let mut psnrs_db = Vec::new();
+        for (index, frame) in self.sent_frames.iter().enumerate() {
             let decoded = decoder.decode(&frame.data)?;
-            if let Some(picture) = picture?.filter(|_| scored.contains(&index)) {
-                ensure!(
-                    frame.is_keyframe || self.settings.kind != MediaKind::Screen,
-                    "the slide change at frame {index} is not a keyframe"
-                );
-                changes.push((index, compute_psnr(&picture, &decoded)));
+            while indices.next_if_eq(&index).is_some() {
+                let source = self.handovers[frame.number].render_picture()?;
+                psnrs_db.push(compute_psnr(&source, &decoded));
             }
         }
-        Ok(changes.into_iter().unzip())
+        Ok(psnrs_db)
     }
 
     /// Returns when one station output each frame bit-exact and with its whole reference chain, in
@@ -98,12 +131,14 @@ impl Recording {
     fn compute_output_times(&self, received_frames: &[ReceivedFrame]) -> Vec<f64> {
         let mut times_ms = vec![f64::INFINITY; self.sent_frames.len()];
         for frame in received_frames {
-            let is_intact = self.sent_frames.get(frame.index).is_some_and(|sent| {
-                (sent.is_keyframe || times_ms[frame.index - 1].is_finite())
+            let is_earlier = |sent: &SentFrame| sent.offset + TIMESTAMP_TOLERANCE < frame.offset;
+            let index = self.sent_frames.partition_point(is_earlier);
+            let is_intact = self.sent_frames.get(index).is_some_and(|sent| {
+                (sent.is_keyframe || times_ms[index - 1].is_finite())
                     && frame.digest == compute_digest(self.settings.kind, &sent.data)
             });
-            if is_intact && times_ms[frame.index].is_infinite() {
-                times_ms[frame.index] = (frame.time - self.start).as_secs_f64() * 1000.0;
+            if is_intact && times_ms[index].is_infinite() {
+                times_ms[index] = (frame.time - self.start).as_secs_f64() * 1000.0;
             }
         }
         if self.settings.kind == MediaKind::Screen {
@@ -202,8 +237,10 @@ mod tests {
     fn score_damaged_chain(kind: MediaKind) -> Vec<f64> {
         let start = Instant::now();
         let create_slice = |payload: u8| vec![0, 0, 0, 1, 0x41, payload];
-        let sent_frames = [true, false, false, true]
-            .map(|is_keyframe| SentFrame {
+        let sent_frames = [(0, true), (1, false), (2, false), (3, true)]
+            .map(|(number, is_keyframe)| SentFrame {
+                offset: Duration::from_secs(number as u64),
+                number,
                 data: create_slice(1),
                 is_keyframe,
             })
@@ -213,13 +250,14 @@ mod tests {
             .enumerate()
             .map(|(index, payload)| ReceivedFrame {
                 time: start + Duration::from_secs(index as u64),
-                index,
+                offset: Duration::from_secs(index as u64),
                 digest: compute_digest(kind, &create_slice(payload)),
             })
             .collect();
         let recording = Recording {
             settings: CONFIGURATIONS[0].streams[kind as usize],
-            media_seed: 0,
+            handovers: Vec::new(),
+            observer_start: 0,
             start,
             sent_frames,
             received_frames: Vec::new(),

@@ -1,17 +1,27 @@
-//! One GStreamer sender pipeline, fed in real time with Lectern's generated media.
+//! One GStreamer sender pipeline, fed in real time from a studio.
 
+use std::net::SocketAddr;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use gst::prelude::*;
 use gst_app::AppSrc;
-use lectern_codec::{AUDIO_FRAME_DURATION, Picture, ScreenSettings, Pipeline as _};
-use lectern_generator::{CameraScene, ContentDescriptor, create_audio_pipeline, create_screen_pipeline};
-use lectern_types::{LocalTime, MediaKind, MediaRates};
+use lectern_codec::{AUDIO_FRAME_DURATION, Pipeline as _};
+use lectern_generator::create_audio_pipeline;
+use lectern_harness::studio::read_stamp;
+use lectern_types::{LocalTime, MediaKind};
 
-use crate::configuration::StreamSettings;
+use crate::configuration::{StreamSettings, describe_decoder};
 use crate::pipeline::{Pipeline, copy_buffer};
+
+/// Selects every third picture of a screen that arrives at 30 a second.
+const SCREEN_INTERVAL: Duration = Duration::from_millis(85);
+/// Keeps the RTP timestamps of pictures that are decoded together distinct.
+const MIN_INTERVAL: Duration = Duration::from_millis(1);
+
+/// The `offset` and the `number` of each [`SentFrame`].
+type Captures = Vec<(Duration, usize)>;
 
 /// An RTP packet from a sender pipeline.
 pub struct Packet {
@@ -26,65 +36,18 @@ pub struct Packet {
 pub struct SentFrame {
     pub data: Vec<u8>,
     pub is_keyframe: bool,
-}
-
-/// An endless sequence of captures, with `None` for each one that equals its predecessor.
-type Captures<T> = Box<dyn Iterator<Item = Result<Option<T>>>>;
-
-/// Returns the video or screen of the station with `media_seed`.
-pub fn generate_pictures(settings: StreamSettings, media_seed: u64) -> Result<Captures<Picture>> {
-    if settings.kind == MediaKind::Video {
-        let scene = CameraScene::new(media_seed);
-        return Ok(Box::new((0..).map(move |index| {
-            Ok(Some(scene.render(
-                Duration::from_secs(index) / settings.get_frame_rate(),
-            )))
-        })));
-    }
-    // The source only reports changes here, so its rates have no effect.
-    let rates = MediaRates {
-        video_kbps: 0,
-        screen_kbps: 0,
-    };
-    let mut source = create_screen_pipeline(
-        LocalTime::default(),
-        media_seed,
-        rates,
-        ScreenSettings::default(),
-    )?;
-    Ok(Box::new(std::iter::repeat_with(move || {
-        Ok(source
-            .skip()
-            .change
-            .map(|id| id.parse::<ContentDescriptor>()?.render())
-            .transpose()?)
-    })))
-}
-
-/// Returns the input buffers of a stream: Opus frames, or raw pictures for GStreamer to encode.
-fn generate_buffers(settings: StreamSettings, media_seed: u64) -> Result<Captures<gst::Buffer>> {
-    if settings.kind == MediaKind::Audio {
-        let mut source = create_audio_pipeline(LocalTime::default(), media_seed)?;
-        return Ok(Box::new(std::iter::repeat_with(move || {
-            Ok(source
-                .encode()?
-                .frame
-                .map(|frame| gst::Buffer::from_slice(frame.data)))
-        })));
-    }
-    Ok(Box::new(generate_pictures(settings, media_seed)?.map(
-        |picture| {
-            Ok(picture?.map(|picture| gst::Buffer::from_slice(picture.get_planes().concat())))
-        },
-    )))
+    /// Its timestamp.
+    pub offset: Duration,
+    /// The index of the audio frame, or the number of the studio's picture.
+    pub number: usize,
 }
 
 /// The sender of one stream.
 pub struct StreamSender {
     pub settings: StreamSettings,
-    pub media_seed: u64,
+    media_seed: u64,
     pipeline: Pipeline,
-    frames: mpsc::Receiver<SentFrame>,
+    frames: mpsc::Receiver<(Vec<u8>, bool)>,
 }
 
 impl StreamSender {
@@ -110,10 +73,8 @@ impl StreamSender {
         }
         let (frame_sender, frames) = mpsc::channel();
         pipeline.probe_input("payloader", move |buffer| {
-            let _ = frame_sender.send(SentFrame {
-                data: copy_buffer(buffer),
-                is_keyframe: !buffer.flags().contains(gst::BufferFlags::DELTA_UNIT),
-            });
+            let is_keyframe = !buffer.flags().contains(gst::BufferFlags::DELTA_UNIT);
+            let _ = frame_sender.send((copy_buffer(buffer), is_keyframe));
         })?;
         Ok(Self {
             settings,
@@ -123,43 +84,97 @@ impl StreamSender {
         })
     }
 
-    /// Feeds the captures from `start` for `duration`, each rendered before its capture time.
-    pub fn feed_captures(self, start: Instant, duration: Duration) -> Result<Vec<SentFrame>> {
+    /// Feeds the stream from `start` for `duration`. Pictures come from a studio that sends to `address`.
+    pub fn feed_stream(
+        self,
+        address: SocketAddr,
+        start: Instant,
+        duration: Duration,
+    ) -> Result<Vec<SentFrame>> {
         let input: AppSrc = self.pipeline.get_element("input")?;
-        // Repair packets are scheduled from the base time, which must therefore be that of capture 0.
+        // Repair packets are scheduled from the base time, which must therefore be that of offset 0.
         let base_time =
             gst::SystemClock::obtain().time() + gst::ClockTime::try_from(start - Instant::now())?;
         self.pipeline
             .get_element::<gst::Element>("repair")?
             .set_base_time(base_time);
-        let frame_rate = self.settings.get_frame_rate();
-        let capture_length = if self.settings.kind == MediaKind::Audio {
-            AUDIO_FRAME_DURATION
-        } else {
-            Duration::ZERO
+        let captures = match self.settings.kind {
+            MediaKind::Audio => self.feed_sound(&input, start, duration)?,
+            _ => self.feed_pictures(&input, address, start, duration)?,
         };
-        let offsets = (0..)
-            .map(|index| Duration::from_secs(index) / frame_rate)
-            .take_while(|&offset| offset < duration);
-        let mut buffer = gst::Buffer::new();
-        for (offset, capture) in offsets.zip(generate_buffers(self.settings, self.media_seed)?) {
-            if let Some(changed_buffer) = capture? {
-                buffer = changed_buffer;
-                if self.settings.kind == MediaKind::Screen {
-                    let request = gst::Structure::builder("GstForceKeyUnit")
-                        .field("all-headers", true)
-                        .build();
-                    ensure!(
-                        input.send_event(gst::event::CustomDownstream::new(request)),
-                        "appsrc refused the keyframe request"
-                    );
-                }
-            }
-            buffer.make_mut().set_pts(gst::ClockTime::try_from(offset)?);
-            std::thread::sleep(start + offset + capture_length - Instant::now());
-            input.push_buffer(buffer.clone())?;
-        }
         self.pipeline.check_errors()?;
-        Ok(self.frames.try_iter().collect())
+        let frames = self.frames.try_iter().zip(captures);
+        Ok(frames
+            .map(|((data, is_keyframe), (offset, number))| SentFrame {
+                data,
+                is_keyframe,
+                offset,
+                number,
+            })
+            .collect())
     }
+
+    /// Lectern's sound is timed from after its decoding, so GStreamer gets Opus frames at that point.
+    fn feed_sound(&self, input: &AppSrc, start: Instant, duration: Duration) -> Result<Captures> {
+        let mut source = create_audio_pipeline(LocalTime::default(), self.media_seed)?;
+        let offsets = (0..).map(|index| AUDIO_FRAME_DURATION * index);
+        let captures: Captures = offsets
+            .take_while(|&offset| offset < duration)
+            .zip(0..)
+            .collect();
+        for &(offset, _) in &captures {
+            let frame = source.encode()?.frame.context("speech has no gaps")?;
+            std::thread::sleep(start + offset + AUDIO_FRAME_DURATION - Instant::now());
+            push_buffer(input, offset, frame.data.into())?;
+        }
+        Ok(captures)
+    }
+
+    /// A new slide is encoded at once as a keyframe, and an unchanged one at the screen's frame rate.
+    fn feed_pictures(
+        &self,
+        input: &AppSrc,
+        address: SocketAddr,
+        start: Instant,
+        duration: Duration,
+    ) -> Result<Captures> {
+        let decoder = Pipeline::launch_description(&describe_decoder(address))?;
+        let (picture_sender, pictures) = mpsc::channel();
+        decoder.consume_buffers("output", move |data| _ = picture_sender.send(data))?;
+        let is_screen = self.settings.kind == MediaKind::Screen;
+        let mut captures = Captures::new();
+        while let Ok(data) = pictures.recv_timeout(start + duration - Instant::now()) {
+            let Some(offset) = Instant::now().checked_duration_since(start) else {
+                continue;
+            };
+            let number =
+                read_stamp(self.settings.get_size(), &data).context("a stamp is illegible")?;
+            let (previous_offset, previous_number) = captures.last().copied().unzip();
+            let is_change = previous_number != Some(number);
+            if !is_change && previous_offset.is_some_and(|time| offset < time + SCREEN_INTERVAL) {
+                continue;
+            }
+            if is_change && is_screen {
+                let request = gst::Structure::builder("GstForceKeyUnit")
+                    .field("all-headers", true)
+                    .build();
+                ensure!(
+                    input.send_event(gst::event::CustomDownstream::new(request)),
+                    "appsrc refused the keyframe request"
+                );
+            }
+            let offset = previous_offset.map_or(offset, |time| offset.max(time + MIN_INTERVAL));
+            captures.push((offset, number));
+            push_buffer(input, offset, data)?;
+        }
+        decoder.check_errors()?;
+        Ok(captures)
+    }
+}
+
+fn push_buffer(input: &AppSrc, offset: Duration, data: Vec<u8>) -> Result<()> {
+    let mut buffer = gst::Buffer::from_mut_slice(data);
+    buffer.make_mut().set_pts(gst::ClockTime::try_from(offset)?);
+    input.push_buffer(buffer)?;
+    Ok(())
 }

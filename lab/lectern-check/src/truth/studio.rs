@@ -48,3 +48,43 @@ impl StudioStream {
         };
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use lectern_types::FrameIndex;
+
+    use super::*;
+
+    #[test]
+    fn a_frame_is_no_newer_than_its_picture_whatever_its_station_logged() {
+        for (kind, expected) in [
+            (MediaKind::Video, [99, 100, 100, 200]),
+            (MediaKind::Screen, [99, 199, 199, 500]),
+        ] {
+            let mut stream = StudioStream {
+                handover_times: vec![100, 200],
+                frame_sources: [(1, (100, Some(40.0))), (3, (200, None))].into(),
+                frame_count: 0,
+            };
+            let frames = [(); 4].map(|()| {
+                let mut frame = Frame {
+                    capture_time: 500,
+                    input_time: 500,
+                    index: FrameIndex(0),
+                    rtp_timestamp: 0,
+                    hash: 0,
+                    byte_count: 0,
+                    reference_distance: 0,
+                    psnr_db: Some(99.0),
+                };
+                stream.retime_frame(kind, &mut frame);
+                frame
+            });
+            assert_eq!(frames.map(|frame| frame.capture_time), expected);
+            assert_eq!(
+                frames.map(|frame| frame.psnr_db),
+                [None, Some(40.0), None, None]
+            );
+        }
+    }
+}

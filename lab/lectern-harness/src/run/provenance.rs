@@ -10,10 +10,7 @@ use rayon::prelude::*;
 
 use super::context::RunContext;
 use crate::station_trace::{FRAME_FILE_EXTENSION, SentFrame};
-use crate::studio::{Handovers, read_stamp};
-
-/// The PSNR of one camera frame in this many is measured. It is prime, so that all temporal layers count.
-const VIDEO_SAMPLING_PERIOD: usize = 7;
+use crate::studio::{Handovers, VIDEO_SAMPLING_PERIOD, read_stamp};
 
 /// Logs `handovers`, and the picture and PSNR of each frame of the station's `process_count` processes.
 pub fn record_provenance(
@@ -71,7 +68,7 @@ fn record_chain(
             continue;
         };
         let find_handover = |number| Some((number, handovers[frame.kind as usize].get(number)?));
-        let Some((number, handover)) = read_stamp(&picture).and_then(find_handover) else {
+        let Some((number, handover)) = read_stamp(picture.get_size(), picture.get_planes()[0]).and_then(find_handover) else {
             continue;
         };
         let is_measured = frame.kind == MediaKind::Screen || number % VIDEO_SAMPLING_PERIOD == 0;

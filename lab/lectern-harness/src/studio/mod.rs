@@ -20,6 +20,8 @@ pub use stamp::read_stamp;
 use crate::stop::StopSignal;
 use crate::{PortAllocator, ProcessGroup};
 
+/// The PSNR of one camera picture in this many is measured. It is prime, so that all temporal layers count.
+pub const VIDEO_SAMPLING_PERIOD: usize = 7;
 /// The time that ffmpeg gets to start before its first picture.
 const START_DELAY: Duration = Duration::from_millis(300);
 

@@ -1,6 +1,6 @@
 //! Writes a picture's number into its top left corner, where it survives encoding and scaling.
 
-use lectern_codec::Picture;
+use lectern_codec::{Picture, PictureSize};
 
 const NUMBER_BIT_COUNT: usize = 22;
 const CHECK_BIT_COUNT: usize = 6;
@@ -25,10 +25,10 @@ pub(super) fn write_stamp(picture: &mut Picture, number: usize) {
     }
 }
 
-/// Returns the number of a studio's picture, unless its stamp is illegible.
-pub fn read_stamp(picture: &Picture) -> Option<usize> {
-    let width = picture.get_size().width as usize;
-    let row = picture.planes[0].get_row(width / CELLS_PER_ROW / 2);
+/// Returns the number of a studio's picture of `size`, unless its stamp is illegible.
+pub fn read_stamp(size: PictureSize, luma: &[u8]) -> Option<usize> {
+    let width = size.width as usize;
+    let row = luma.chunks_exact(width).nth(width / CELLS_PER_ROW / 2)?;
     let read_bit = |index| usize::from(row[(2 * index + 1) * width / (2 * CELLS_PER_ROW)] > 136);
     let indices = 0..NUMBER_BIT_COUNT + CHECK_BIT_COUNT;
     let code: usize = indices.map(|index| read_bit(index) << index).sum();
@@ -38,18 +38,17 @@ pub fn read_stamp(picture: &Picture) -> Option<usize> {
 
 #[cfg(test)]
 mod tests {
-    use lectern_codec::PictureSize;
-
     use super::*;
 
     #[test]
     fn a_stamp_survives_scaling() {
         let mut picture = Picture::new(PictureSize::new(1440, 1080));
-        assert_eq!(read_stamp(&picture), None);
+        let read_number = |picture: &Picture| read_stamp(picture.get_size(), picture.get_planes()[0]);
+        assert_eq!(read_number(&picture), None);
         for number in [0, 1, 216_000] {
             write_stamp(&mut picture, number);
             assert_eq!(
-                read_stamp(&picture.resize(PictureSize::new(360, 270))),
+                read_number(&picture.resize(PictureSize::new(360, 270))),
                 Some(number)
             );
         }
