@@ -3,6 +3,7 @@
 use std::net::{SocketAddr, TcpListener, UdpSocket};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
+use std::sync::atomic::{AtomicU16, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -142,16 +143,21 @@ fn encode_file(path: &Path, arguments: &str) -> Location {
     Location::File(path.into())
 }
 
-fn find_udp_address() -> SocketAddr {
-    UdpSocket::bind("127.0.0.1:0")
-        .unwrap()
-        .local_addr()
-        .unwrap()
+/// Returns a loopback address that is private to this process. A socket that probed for a free port
+/// could live on in a child that another thread is starting.
+fn allocate_address() -> SocketAddr {
+    static NEXT_PORT: AtomicU16 = AtomicU16::new(12_000);
+    let [_, high, middle, low] = std::process::id().to_be_bytes();
+    (
+        [127, 0x80 | high, middle, low],
+        NEXT_PORT.fetch_add(1, Ordering::Relaxed),
+    )
+        .into()
 }
 
 #[test]
 fn a_transport_stream_stays_in_sync_and_survives_a_restart_with_other_codecs() {
-    let address = find_udp_address();
+    let address = allocate_address();
     let (ingest, recorder) = start_ingest(Location::Udp(address), CAMERA);
     let start_encoder =
         |options: &str| Encoder::start(&format!("-re {options} -f mpegts udp://{address}"));
@@ -175,13 +181,9 @@ fn a_transport_stream_stays_in_sync_and_survives_a_restart_with_other_codecs() {
 
 #[test]
 fn srt_and_rtmp_stay_in_sync_and_accept_the_next_encoder() {
-    let tcp_address = TcpListener::bind("127.0.0.1:0")
-        .unwrap()
-        .local_addr()
-        .unwrap();
     let cases = [
-        ("mpegts", format!("srt://{}", find_udp_address())),
-        ("flv", format!("rtmp://{tcp_address}/live/key")),
+        ("mpegts", format!("srt://{}", allocate_address())),
+        ("flv", format!("rtmp://{}/live/key", allocate_address())),
     ];
     std::thread::scope(|scope| {
         for (format, url) in cases {
@@ -319,7 +321,7 @@ fn the_last_picture_of_a_transport_stream_is_decoded_without_waiting_for_another
     ] {
         let path = directory.path().join("a.ts");
         encode_file(&path, &format!("{FLASH} -frames:v 41 {codec}"));
-        let address = find_udp_address();
+        let address = allocate_address();
         let (_ingest, recorder) = start_ingest(Location::Udp(address), &[MediaKind::Screen]);
         let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
         for datagram in std::fs::read(&path).unwrap().chunks(1472) {

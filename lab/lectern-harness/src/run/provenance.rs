@@ -68,7 +68,9 @@ fn record_chain(
             continue;
         };
         let find_handover = |number| Some((number, handovers[frame.kind as usize].get(number)?));
-        let Some((number, handover)) = read_stamp(picture.get_size(), picture.get_planes()[0]).and_then(find_handover) else {
+        let Some((number, handover)) =
+            read_stamp(picture.get_size(), picture.get_planes()[0]).and_then(find_handover)
+        else {
             continue;
         };
         let is_measured = frame.kind == MediaKind::Screen || number % VIDEO_SAMPLING_PERIOD == 0;

@@ -43,7 +43,8 @@ mod tests {
     #[test]
     fn a_stamp_survives_scaling() {
         let mut picture = Picture::new(PictureSize::new(1440, 1080));
-        let read_number = |picture: &Picture| read_stamp(picture.get_size(), picture.get_planes()[0]);
+        let read_number =
+            |picture: &Picture| read_stamp(picture.get_size(), picture.get_planes()[0]);
         assert_eq!(read_number(&picture), None);
         for number in [0, 1, 216_000] {
             write_stamp(&mut picture, number);
