@@ -259,7 +259,7 @@ fn generated_scenarios_are_valid_files_and_use_every_action() {
                 .map(|step| step.step.action_name()),
         );
     }
-    assert_eq!(action_names.len(), 33, "{action_names:?}");
+    assert_eq!(action_names.len(), 34, "{action_names:?}");
 }
 
 #[test]

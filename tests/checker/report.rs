@@ -73,7 +73,7 @@ fn run_with_nobody_on_air_names_the_promises_that_it_did_not_exercise() {
             .as_array()
             .unwrap()
             .len(),
-        10
+        11
     );
     assert_eq!(
         run.read_file("report.html")
