@@ -1,0 +1,52 @@
+//! The scenarios of `scenarios/links` in the simulator: modems and paths that differ from the default.
+
+mod support;
+
+use lectern_sim::explore::simulate_and_check;
+use support::run::{assert_seeds_pass, load_scenario};
+
+/// Asserts that every promise holds, and that each metric is within its range.
+fn assert_metrics(name: &str, limits: &[(&str, std::ops::Range<f64>)]) {
+    let _cores = support::reserve_cores(1);
+    let report = simulate_and_check(&load_scenario(&format!("links/{name}"))).unwrap();
+    assert!(report.passed, "{:#?}", report.violations);
+    for (metric, range) in limits {
+        let value = report.get_metric(metric).unwrap();
+        assert!(range.contains(&value), "{metric} is {value}");
+    }
+}
+
+#[test]
+fn slot_that_falls_to_2000_kbps_keeps_audio_and_slides() {
+    assert_metrics("capacity-fall", &[("screen_psnr_min_db", 32.0..99.0), ("video_loss_percent", 0.0..3.0)]);
+}
+
+#[test]
+fn path_mtu_of_1280_bytes_carries_all_media() {
+    assert_metrics("small-mtu", &[("video_loss_percent", 0.0..0.5), ("join_max_ms", 0.0..2000.0)]);
+}
+
+#[test]
+fn burst_delivery_carries_all_media() {
+    assert_metrics("burst-delivery", &[("audio_loss_percent", 0.0..0.5), ("video_loss_percent", 0.0..0.5)]);
+}
+
+#[test]
+fn jitter_of_100_ms_carries_all_media() {
+    assert_metrics("high-jitter", &[("audio_loss_percent", 0.0..1.0), ("video_loss_percent", 0.0..0.5)]);
+}
+
+#[test]
+fn control_traffic_scales_with_the_slot() {
+    assert_seeds_pass(load_scenario("links/small-slot"), 1..=5);
+}
+
+#[test]
+fn blind_holder_keeps_audio_screen_and_pointer_on_air() {
+    assert_seeds_pass(load_scenario("links/blind-holder"), 1..=3);
+}
+
+#[test]
+fn successor_keeps_its_audio_and_slides_beside_a_blind_predecessor() {
+    assert_seeds_pass(load_scenario("links/blind-predecessor"), 1..=3);
+}
