@@ -18,22 +18,46 @@ fn assert_metrics(name: &str, limits: &[(&str, std::ops::Range<f64>)]) {
 
 #[test]
 fn slot_that_falls_to_2000_kbps_keeps_audio_and_slides() {
-    assert_metrics("capacity-fall", &[("screen_psnr_min_db", 32.0..99.0), ("video_loss_percent", 0.0..3.0)]);
+    assert_metrics(
+        "capacity-fall",
+        &[
+            ("screen_psnr_min_db", 32.0..99.0),
+            ("video_loss_percent", 0.0..3.0),
+        ],
+    );
 }
 
 #[test]
 fn path_mtu_of_1280_bytes_carries_all_media() {
-    assert_metrics("small-mtu", &[("video_loss_percent", 0.0..0.5), ("join_max_ms", 0.0..2000.0)]);
+    assert_metrics(
+        "small-mtu",
+        &[
+            ("video_loss_percent", 0.0..0.5),
+            ("join_max_ms", 0.0..2000.0),
+        ],
+    );
 }
 
 #[test]
 fn burst_delivery_carries_all_media() {
-    assert_metrics("burst-delivery", &[("audio_loss_percent", 0.0..0.5), ("video_loss_percent", 0.0..0.5)]);
+    assert_metrics(
+        "burst-delivery",
+        &[
+            ("audio_loss_percent", 0.0..0.5),
+            ("video_loss_percent", 0.0..0.5),
+        ],
+    );
 }
 
 #[test]
 fn jitter_of_100_ms_carries_all_media() {
-    assert_metrics("high-jitter", &[("audio_loss_percent", 0.0..1.0), ("video_loss_percent", 0.0..0.5)]);
+    assert_metrics(
+        "high-jitter",
+        &[
+            ("audio_loss_percent", 0.0..1.0),
+            ("video_loss_percent", 0.0..0.5),
+        ],
+    );
 }
 
 #[test]

@@ -8,6 +8,7 @@ mod configuration;
 mod export;
 mod faults;
 mod inputs;
+mod links;
 mod logging;
 mod media;
 mod multicast;

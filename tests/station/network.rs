@@ -11,7 +11,7 @@ use lectern_bus::{Bus, BusConfig, Delivery, StationAddress};
 use lectern_console::api::StateResponse;
 use lectern_rtp::{OUTPUT_PORT_COUNT, get_port_offset};
 use lectern_station::ProblemKind;
-use lectern_trace::scenario::Profile;
+use lectern_trace::scenario::ChannelSettings;
 use lectern_types::{GrantId, MediaKind, Slot};
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -41,7 +41,7 @@ pub struct TestNetwork {
 }
 
 impl TestNetwork {
-    pub fn start(profile: Profile, core_count: usize) -> Self {
+    pub fn start(channel: impl Into<ChannelSettings>, core_count: usize) -> Self {
         let cores = reserve_cores(core_count);
         let mut ports = PortAllocator::default();
         let mut allocate_address = || ports.allocate_ports(1).unwrap();
@@ -52,7 +52,7 @@ impl TestNetwork {
             })
             .collect();
         let config = BusConfig {
-            channel: profile.into(),
+            channel: channel.into(),
             seed: 1,
             uplink: ports.allocate_ports(4).unwrap(),
             stations: addresses.clone(),

@@ -139,6 +139,9 @@ impl MediaSender {
         } else if let Some(scheduler) = self.thin_scheduler.take() {
             self.streams[SCREEN].pinned_index = None;
             if now - scheduler.start_time > MAX_THINNED_BACKLOG {
+                self.streams
+                    .iter_mut()
+                    .for_each(|stream| stream.resume(now));
                 self.request_keyframes(now);
             }
         }
@@ -300,6 +303,7 @@ impl MediaSender {
         let scheduler = self.thin_scheduler.as_mut()?;
         if is_due {
             self.audio.start_burst(now);
+            scheduler.excess_loss_rate = self.link.get_excess_loss_rate();
             match self.pages.start_thinned_burst(now) {
                 Some(packet_rate) => scheduler.start_page_burst(now, packet_rate),
                 None => scheduler.start_burst(now, &mut self.streams[SCREEN]),

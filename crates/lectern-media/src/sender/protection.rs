@@ -5,7 +5,7 @@ use super::frame::QueuedFrame;
 use crate::link::DESIGN_LOSS_RATE;
 
 /// The highest excess loss rate whose protection fits a slot beside a film.
-const MAX_EXCESS_LOSS_RATE: f64 = 0.05;
+pub(super) const MAX_EXCESS_LOSS_RATE: f64 = 0.05;
 /// Protection of a moving screen's keyframe beyond its mean loss, in standard deviations.
 /// Receivers that a fade hit depend on that keyframe, and little idle capacity follows it.
 const KEYFRAME_DEVIATION_COUNT: f64 = 4.0;

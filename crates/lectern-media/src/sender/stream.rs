@@ -59,6 +59,15 @@ impl StreamQueue {
         };
     }
 
+    /// Prepares the frames that were held back. They go out in case the source supplies no keyframe,
+    /// but they are not overdue, and the next keyframe supersedes them at once.
+    pub fn resume(&mut self, now: LocalTime) {
+        for frame in self.frames.iter_mut().filter(|frame| !frame.is_sent()) {
+            frame.queue_time = now;
+            frame.send_deadline = now + MIN_LIFETIME * u32::from(frame.is_keyframe());
+        }
+    }
+
     /// Cuts the newest keyframe and its successors into new symbols, and sends them again.
     pub fn set_symbol_bytes(&mut self, now: LocalTime, symbol_bytes: usize) {
         let keyframe_position = self.find_newest_keyframe().unwrap_or_default();

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use lectern_types::{FrameIndex, LocalTime};
 
+use super::protection::MAX_EXCESS_LOSS_RATE;
 use super::repair::RepairWindow;
 use super::scheduler::Selection;
 use super::stream::StreamQueue;
@@ -37,6 +38,8 @@ pub(super) struct ThinScheduler {
     /// When the newest burst began.
     pub burst_time: LocalTime,
     burst_count: usize,
+    /// See [`crate::LinkEstimate::get_excess_loss_rate`].
+    pub excess_loss_rate: f64,
     /// The highest rate of screen packets, per second.
     max_packet_rate: f64,
     /// The screen packets that the current burst may still take.
@@ -54,6 +57,7 @@ impl ThinScheduler {
             start_time: now,
             burst_time: now - MAX_BURST_INTERVAL,
             burst_count: 0,
+            excess_loss_rate: 0.0,
             max_packet_rate: MAX_SCREEN_SHARE / packet_interval.as_secs_f64(),
             packet_credit: 0.0,
             target_index: None,
@@ -80,8 +84,7 @@ impl ThinScheduler {
         let chain_count = screen
             .get_chain(position)
             .map(|frame| frame.get_symbol_count());
-        let mut rate =
-            count_transfer_packets(chain_count.sum()) as f64 / JOIN_DURATION.as_secs_f64();
+        let mut rate = self.count_packets(chain_count.sum()) as f64 / JOIN_DURATION.as_secs_f64();
         if self.transfer_packet_count > 0 {
             rate = rate.max(self.transfer_packet_rate);
         }
@@ -146,7 +149,7 @@ impl ThinScheduler {
         if Some(position) != current {
             self.target_index = Some(screen.frames[position].header.index);
             screen.pinned_index = self.target_index;
-            self.transfer_packet_count = count_transfer_packets(count_unsent(screen, position));
+            self.transfer_packet_count = self.count_packets(count_unsent(screen, position));
             self.transfer_packet_rate =
                 self.transfer_packet_count as f64 / TRANSFER_DURATION.as_secs_f64();
         }
@@ -167,8 +170,14 @@ impl ThinScheduler {
         })
     }
 
+    /// Returns the packets that deliver `symbol_count` symbols through random and excess loss.
+    fn count_packets(&self, symbol_count: usize) -> usize {
+        let excess_count = symbol_count as f64 * self.excess_loss_rate.min(MAX_EXCESS_LOSS_RATE);
+        count_transfer_packets(symbol_count + (excess_count + excess_count.sqrt()) as usize)
+    }
+
     fn is_affordable(&self, screen: &StreamQueue, position: usize) -> bool {
-        let packet_count = count_transfer_packets(count_unsent(screen, position));
+        let packet_count = self.count_packets(count_unsent(screen, position));
         packet_count as f64 <= self.max_packet_rate * TRANSFER_DURATION.as_secs_f64()
     }
 }

@@ -8,7 +8,7 @@ use lectern_types::LocalTime;
 /// need the rest.
 const MAX_VIDEO_SHARE: f64 = 0.45;
 /// The time of unused rate that a later frame may spend.
-const MAX_CREDIT_DURATION: Duration = Duration::from_millis(500);
+const MAX_CREDIT_DURATION: Duration = Duration::from_secs(1);
 
 /// A token bucket. Only a keyframe may overdraw it.
 #[derive(Debug)]

@@ -1,5 +1,6 @@
 //! Tests of the sender and receiver together.
 
+mod adaptation;
 mod audio;
 mod clips;
 mod clocks;
