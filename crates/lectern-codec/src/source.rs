@@ -24,6 +24,11 @@ pub type AudioSamples = [f32; SAMPLE_RATE as usize / 100];
 pub trait SourceFactory: Send + Sync {
     /// Opens a source of `request.kind`.
     fn open_source(&self, request: &SourceRequest) -> Result<MediaSource, CodecError>;
+
+    /// Checks that a screen with `settings` can be opened. Unlike opening, this must be quick.
+    fn check_screen(&self, _settings: &ScreenSettings) -> Result<(), CodecError> {
+        Ok(())
+    }
 }
 
 /// The parameters of [`SourceFactory::open_source`].

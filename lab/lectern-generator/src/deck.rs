@@ -105,7 +105,7 @@ fn draw_page(kind: DeckKind, seed: u64, index: usize) -> (Content, Option<Vec<u8
             Some(encode_with_grain(text.to_rgb(), [0.95, 0.93, 0.87], rng))
         }
         (DeckKind::Dense, _) => {
-            let landscape = Film::new(IMAGE_SIZE, rng.random()).render(0);
+            let landscape = Film::new(IMAGE_SIZE, rng.random()).render(0.0);
             Some(encode_with_grain(landscape.to_rgb(), [1.0; 3], rng))
         }
     };

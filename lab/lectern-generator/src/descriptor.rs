@@ -22,17 +22,26 @@ pub(crate) enum Generator {
     Slide,
     Document,
     Film,
+    /// [`Self::Film`] at 25 pictures a second.
+    SmoothFilm,
     Noise,
 }
 
 impl Generator {
-    const ALL: [Self; 4] = [Self::Slide, Self::Document, Self::Film, Self::Noise];
+    const ALL: [Self; 5] = [
+        Self::Slide,
+        Self::Document,
+        Self::Film,
+        Self::SmoothFilm,
+        Self::Noise,
+    ];
 
     fn as_str(self) -> &'static str {
         match self {
             Self::Slide => "slide",
             Self::Document => "document",
             Self::Film => "film",
+            Self::SmoothFilm => "film25",
             Self::Noise => "noise",
         }
     }
@@ -82,7 +91,8 @@ impl ContentDescriptor {
             } => Ok(match generator {
                 Generator::Slide => render_slide(size, seed, position),
                 Generator::Document => DOCUMENTS.get_scene(size, seed).render(position),
-                Generator::Film => FILMS.get_scene(size, seed).render(position),
+                Generator::Film => FILMS.get_scene(size, seed).render(position as f64),
+                Generator::SmoothFilm => FILMS.get_scene(size, seed).render(0.4 * position as f64),
                 Generator::Noise => render_noise(size, seed, position),
             }),
         }

@@ -20,7 +20,7 @@ const FOLIAGE_COLORS: [u32; 5] = [0x2f5d2a, 0x477a30, 0x6b8f35, 0x27503a, 0xa58a
 struct Strip {
     top: f32,
     height: f32,
-    /// Leftward movement per frame.
+    /// Leftward movement per step.
     speed: f64,
     /// The amplitude and the vertical wavelength of the horizontal oscillation.
     wave: (f32, f32),
@@ -100,13 +100,14 @@ impl Film {
         }
     }
 
-    pub fn render(&self, frame_index: u64) -> Picture {
+    /// Renders the film after `step_count` steps of 100 ms.
+    pub fn render(&self, step_count: f64) -> Picture {
         let mut picture = Picture::new(self.size);
-        let wave_phase = (frame_index % 17) as f32 / 17.0;
+        let wave_phase = (step_count % 17.0) as f32 / 17.0;
         for (strip, layer) in STRIPS.iter().zip(&self.layers) {
             let period = (layer.get_size().width - OVERLAP) as f32;
             let (amplitude, wavelength) = (strip.wave.0 * self.scale, strip.wave.1 * self.scale);
-            let distance = frame_index as f64 * strip.speed * f64::from(self.scale);
+            let distance = step_count * strip.speed * f64::from(self.scale);
             let mut left = -((distance % f64::from(period)) as f32) - amplitude;
             while left - amplitude < self.size.width as f32 {
                 layer.draw_onto(&mut picture, strip.top * self.scale, |y| {

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use lectern_codec::{CodecError, Picture, PictureSize, ScreenSource};
-use lectern_types::{InvalidValue, ScreenContent, ScreenSettings};
+use lectern_trace::scenario::GeneratedContent;
+use lectern_types::{InvalidValue, ScreenSettings};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
@@ -23,7 +24,7 @@ pub fn iter_screen_contents(
     let mut screen = GeneratedScreen::new(settings, seed)?;
     Ok((0..).map(move |index| {
         let offset = Duration::from_secs(index) / frame_rate;
-        while Duration::from_millis(100 * (screen.capture_index + 1)) <= offset {
+        while Duration::from_secs(screen.capture_index + 1) / screen.get_frame_rate() <= offset {
             screen.advance(offset);
         }
         screen.get_descriptor()
@@ -49,17 +50,18 @@ pub(crate) struct GeneratedScreen {
 impl GeneratedScreen {
     pub fn new(settings: &ScreenSettings, seed: u64) -> Result<Self, InvalidValue> {
         let slide_interval = settings.validate()?;
-        let generator = match &settings.screen {
-            ScreenContent::Slides | ScreenContent::Static => Generator::Slide,
-            ScreenContent::Scroll => Generator::Document,
-            ScreenContent::Motion => Generator::Film,
-            ScreenContent::Noise => Generator::Noise,
-            other => return Err(InvalidValue::new("screen", other, "generated content")),
+        let content = GeneratedContent::try_from(&settings.screen)?;
+        let generator = match content {
+            GeneratedContent::Slides | GeneratedContent::Static => Generator::Slide,
+            GeneratedContent::Scroll => Generator::Document,
+            GeneratedContent::Motion => Generator::Film,
+            GeneratedContent::Film => Generator::SmoothFilm,
+            GeneratedContent::Noise => Generator::Noise,
         };
         let mut screen = Self {
             generator,
             size: settings.size,
-            slide_interval: (settings.screen == ScreenContent::Slides).then_some(slide_interval),
+            slide_interval: (content == GeneratedContent::Slides).then_some(slide_interval),
             seed,
             rng: create_rng(seed, "timeline", 0),
             capture_index: 0,
@@ -94,6 +96,13 @@ impl GeneratedScreen {
 }
 
 impl ScreenSource for GeneratedScreen {
+    fn get_frame_rate(&self) -> u32 {
+        match self.generator {
+            Generator::SmoothFilm => 25,
+            _ => 10,
+        }
+    }
+
     fn get_content_id(&self) -> String {
         self.get_descriptor().to_string()
     }
@@ -116,7 +125,7 @@ impl ScreenSource for GeneratedScreen {
                 }
                 self.position += self.scroll_speed;
             }
-            Generator::Film | Generator::Noise => self.position += 1,
+            Generator::Film | Generator::SmoothFilm | Generator::Noise => self.position += 1,
             _ => {}
         }
     }

@@ -33,6 +33,10 @@ impl SourceFactory for GeneratedSources {
             MediaKind::Screen => MediaSource::Screen(open_screen(seed, &request.screen)?),
         })
     }
+
+    fn check_screen(&self, settings: &ScreenSettings) -> Result<(), CodecError> {
+        Ok(GeneratedScreen::new(settings, self.seed).map(drop)?)
+    }
 }
 
 /// Returns encoded speech whose first sample is captured at `start`.

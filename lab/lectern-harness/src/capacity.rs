@@ -1,7 +1,7 @@
 //! Estimates the host that a scenario needs.
 
 use anyhow::{Result, ensure};
-use lectern_trace::scenario::{Action, Scenario, ScreenContent};
+use lectern_trace::scenario::{Action, GeneratedContent, Scenario};
 use lectern_types::MediaKind;
 use lectern_types::limits::SLOT_COUNT;
 
@@ -94,8 +94,8 @@ impl HostRequirement {
 fn estimate_encoder_cores(scenario: &Scenario) -> Vec<f64> {
     let mut screen_cores = vec![SLIDE_CORES; scenario.station_count];
     for event in &scenario.events {
-        if let Some(ScreenContent::Scroll | ScreenContent::Motion | ScreenContent::Noise) =
-            event.action.screen()
+        if let Some(Ok(content)) = event.action.screen().map(GeneratedContent::try_from)
+            && content.is_moving()
         {
             event
                 .stations

@@ -9,7 +9,9 @@ use lectern_generator::{
     ClipEntry, create_audio_pipeline, create_screen_pipeline, create_video_pipeline,
 };
 use lectern_media::get_media_rates;
-use lectern_trace::scenario::{Scenario, ScreenContent, ScreenSettings, Step, TimedStep, Timeline};
+use lectern_trace::scenario::{
+    GeneratedContent, Scenario, ScreenContent, ScreenSettings, Step, TimedStep, Timeline,
+};
 use lectern_types::{LocalTime, MediaKind, MediaRates, MediaSet};
 use rayon::prelude::*;
 
@@ -40,7 +42,7 @@ impl ClipKey {
         station_index: usize,
     ) -> Self {
         let mut screen = screen.clone();
-        if screen.screen != ScreenContent::Slides {
+        if screen.screen != GeneratedContent::Slides.into() {
             screen.slide_s = ScreenSettings::default().slide_s;
         }
         let seed = if screen == ScreenSettings::default() {
@@ -69,8 +71,8 @@ impl ClipKey {
             Self::Screen(rates, screen, seed) => (*rates, screen, *seed),
         };
         let slide_interval = screen.validate()?;
-        let duration = match &screen.screen {
-            ScreenContent::Slides => slide_interval.mul_f64(SLIDES_PER_CLIP),
+        let duration = match GeneratedContent::try_from(&screen.screen) {
+            Ok(GeneratedContent::Slides) => slide_interval.mul_f64(SLIDES_PER_CLIP),
             _ => CLIP_DURATION,
         };
         Ok((
@@ -111,7 +113,8 @@ pub(crate) fn load_clip(key: &ClipKey) -> Result<Arc<Clip>> {
 fn record_clip(key: &ClipKey) -> Result<Clip> {
     let (mut pipeline, duration) = key.create_pipeline()?;
     if let ClipKey::Screen(_, screen, _) = key
-        && matches!(screen.screen, ScreenContent::Motion | ScreenContent::Noise)
+        && GeneratedContent::try_from(&screen.screen)
+            .is_ok_and(|content| content.is_moving() && content != GeneratedContent::Scroll)
     {
         lectern_generator::record_clip(pipeline.as_mut(), MOTION_START_DURATION)?;
     }

@@ -22,13 +22,6 @@ fn invalid_values_are_named_in_the_error() {
             "{message}"
         );
     }
-    assert!(
-        "slide"
-            .parse::<ScreenContent>()
-            .unwrap_err()
-            .to_string()
-            .contains("slides, static")
-    );
 }
 
 proptest! {

@@ -8,6 +8,10 @@ use lectern_types::InputFrame;
 
 use crate::support::*;
 
+fn create_settings(name: &str) -> ScreenSettings {
+    ScreenContent::Generated(name.into()).into()
+}
+
 fn create_slide_settings(interval_ms: u64) -> ScreenSettings {
     ScreenSettings {
         slide_s: interval_ms as f64 / 1000.0,
@@ -63,7 +67,7 @@ fn slides_differ_and_take_72_kb_as_plain_keyframes_at_quantizer_30() {
 
 #[test]
 fn new_slides_are_small_legible_frames_that_match_their_descriptors() {
-    let clip = record_screen(ScreenContent::Slides, 60);
+    let clip = record_screen(create_settings("slides"), 60);
     let mut decoder = VideoDecoder::new().unwrap();
     let mut changes = Vec::new();
     for entry in &clip {
@@ -93,7 +97,7 @@ fn new_slides_are_small_legible_frames_that_match_their_descriptors() {
 
 #[test]
 fn a_slide_settles_on_a_sharp_keyframe_after_one_second() {
-    let clip = record_screen(ScreenContent::Slides, 8);
+    let clip = record_screen(create_settings("slides"), 8);
     let frames = get_frames(&clip);
     assert_eq!(
         frames
@@ -117,8 +121,8 @@ fn output_does_not_depend_on_thread_count_or_timing() {
         .unwrap();
     for settings in [
         create_slide_settings(500),
-        ScreenContent::Scroll.into(),
-        ScreenContent::Motion.into(),
+        create_settings("scroll"),
+        create_settings("motion"),
     ] {
         assert!(
             record_screen(settings.clone(), 2)
@@ -130,7 +134,7 @@ fn output_does_not_depend_on_thread_count_or_timing() {
 
 #[test]
 fn a_static_screen_emits_two_keyframes_and_another_only_on_request() {
-    let mut source = create_screen(ScreenContent::Static);
+    let mut source = create_screen(create_settings("static"));
     assert!(source.encode().unwrap().frame.is_some());
     let frames = (0..100).filter_map(|_| source.encode().unwrap().frame);
     assert_eq!(frames.count(), 1);
@@ -142,7 +146,7 @@ fn a_static_screen_emits_two_keyframes_and_another_only_on_request() {
 
 #[test]
 fn scrolling_settles_on_a_keyframe() {
-    let clip = record_screen(ScreenContent::Scroll, 6);
+    let clip = record_screen(create_settings("scroll"), 6);
     let frames = get_frames(&clip);
     assert_limits(&frames);
     assert!(frames.len() >= 40, "{} frames", frames.len());
@@ -162,7 +166,7 @@ fn scrolling_settles_on_a_keyframe() {
 fn motion_fills_the_screen_rate() {
     for rates in [FULL_RATES, REDUCED_RATES] {
         let mut source =
-            create_screen_pipeline(START, 2, rates, ScreenContent::Motion.into()).unwrap();
+            create_screen_pipeline(START, 2, rates, create_settings("motion")).unwrap();
         let frames = get_frames(&record_clip(&mut source, Duration::from_secs(10)).unwrap());
         // The second picture can wait for the first, which is encoded as a slide.
         assert!(frames.len() >= 99);
@@ -173,7 +177,7 @@ fn motion_fills_the_screen_rate() {
 
 #[test]
 fn noise_and_rapid_slides_stay_within_the_rate_and_report_every_change() {
-    for settings in [ScreenContent::Noise.into(), create_slide_settings(50)] {
+    for settings in [create_settings("noise"), create_slide_settings(50)] {
         let clip = record_screen(settings, 5);
         let frames = get_frames(&clip);
         assert_eq!(
@@ -194,7 +198,7 @@ fn noise_and_rapid_slides_stay_within_the_rate_and_report_every_change() {
 
 #[test]
 fn a_skipped_change_is_reported_once_and_encoded_at_the_next_capture() {
-    let mut source = create_screen(ScreenContent::Slides);
+    let mut source = create_screen(create_settings("slides"));
     assert!(source.skip().change.is_some());
     let capture = source.encode().unwrap();
     assert!(capture.change.is_none() && capture.frame.unwrap().is_scene_change);
@@ -202,7 +206,7 @@ fn a_skipped_change_is_reported_once_and_encoded_at_the_next_capture() {
 
 #[test]
 fn new_settings_apply_at_once_for_every_content_and_size() {
-    let mut source = create_screen(ScreenContent::Static);
+    let mut source = create_screen(create_settings("static"));
     let mut decoder = VideoDecoder::new().unwrap();
     let mut now = START;
     for content in ["slides", "static", "scroll", "motion", "noise"] {
@@ -236,4 +240,6 @@ fn new_settings_apply_at_once_for_every_content_and_size() {
 fn invalid_settings_are_refused() {
     let error = open_screen(1, &create_slide_settings(0)).err().unwrap();
     assert!(error.to_string().contains("slide_s"), "{error}");
+    let error = open_screen(1, &create_settings("slide")).err().unwrap();
+    assert!(error.to_string().contains("slides, static"), "{error}");
 }

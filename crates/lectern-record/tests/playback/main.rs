@@ -35,7 +35,7 @@ fn convert_to_time(seconds: u64) -> LocalTime {
 
 fn build_settings(size: &str) -> ScreenSettings {
     ScreenSettings {
-        screen: ScreenContent::Motion,
+        screen: ScreenContent::Generated("motion".into()),
         size: size.parse::<PictureSize>().unwrap(),
         ..Default::default()
     }
@@ -75,7 +75,7 @@ fn encode_talk(screen_start_s: u64, end_s: u64) -> Vec<OutputFrame> {
 /// Returns audio and slides that change about every `slide_s`.
 fn encode_slides(slide_s: u64, end_s: u64) -> Vec<OutputFrame> {
     let settings = ScreenSettings {
-        screen: ScreenContent::Slides,
+        screen: ScreenContent::Generated("slides".into()),
         slide_s: slide_s as f64,
         ..build_settings("640x368")
     };

@@ -77,7 +77,10 @@ fn static_slides_have_a_steady_frame_rate_and_keyframes_to_seek_to() {
 
 #[test]
 fn openh264_delta_frames_decode_after_repetitions() {
-    for content in [ScreenContent::Motion, ScreenContent::Scroll] {
+    for content in [
+        ScreenContent::Generated("motion".into()),
+        ScreenContent::Generated("scroll".into()),
+    ] {
         let settings = ScreenSettings {
             screen: content,
             ..build_settings("320x180")

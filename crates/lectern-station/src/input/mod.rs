@@ -167,7 +167,11 @@ impl Inputs {
                 Origin::Ingest
             }
             ScreenContent::Directory(_) => Origin::Deck,
-            _ => Origin::Source(self.generator.get_factory()?),
+            ScreenContent::Generated(_) => {
+                let factory = self.generator.get_factory()?;
+                factory.check_screen(&settings)?;
+                Origin::Source(factory)
+            }
         };
         if (had_clip || clip.is_some()) && !input.is_captured {
             self.replace_producer(MediaKind::Screen);

@@ -10,7 +10,7 @@ use super::find_clip;
 #[derive(Clone, Debug, Default, serde::Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ScreenUpdate {
-    /// `slides`, `static`, `scroll`, `motion`, `noise`, `off`, or the path of a PDF file, a directory of images or a media file.
+    /// `off`, a name of generated content, or the path of a PDF file, a directory of images or a media file.
     pub screen: Option<String>,
     /// The size in pixels, such as `1920x1080`.
     pub size: Option<String>,

@@ -204,7 +204,7 @@ impl Run {
                 slide_s,
             } => {
                 let settings = ScreenSettings {
-                    screen: screen.try_into().ok()?,
+                    screen: screen.into(),
                     slide_s,
                     ..ScreenSettings::default()
                 };

@@ -1,6 +1,6 @@
 //! Every running station reports its heartbeats, its captures and the grants under which it sends media.
 
-use lectern_trace::scenario::{ScreenContent, ScreenSettings};
+use lectern_trace::scenario::{GeneratedContent, ScreenContent, ScreenSettings};
 use lectern_trace::{HEARTBEAT_INTERVAL, Micros, SECOND};
 use lectern_types::MediaKind;
 
@@ -106,9 +106,10 @@ fn check_captures(truth: &Truth, grant: &Grant, source: &Source, findings: &mut 
 
 /// Returns the longest time for which a slide stays, 0 for moving content, or `None` if it may never change.
 fn get_max_idle_time(kind: MediaKind, settings: &ScreenSettings) -> Option<Micros> {
-    match (kind, &settings.screen) {
-        (MediaKind::Screen, ScreenContent::Static | ScreenContent::Directory(_)) => None,
-        (MediaKind::Screen, ScreenContent::Slides) => {
+    match (kind, GeneratedContent::try_from(&settings.screen)) {
+        (MediaKind::Screen, _) if matches!(settings.screen, ScreenContent::Directory(_)) => None,
+        (MediaKind::Screen, Ok(GeneratedContent::Static)) => None,
+        (MediaKind::Screen, Ok(GeneratedContent::Slides)) => {
             Some((MAX_SLIDE_INTERVAL_RATIO * settings.slide_s * SECOND as f64) as Micros)
         }
         _ => Some(0),

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use lectern_generator::{DeckKind, GENERATED_PAGE_COUNT, get_deck_content};
 use lectern_trace::scenario::{
-    Action, ChannelSettings, Collision, Link, PictureSize, Profile, Scenario, ScenarioEvent,
-    ScreenContent, StationSet, StationSettings,
+    Action, ChannelSettings, Collision, GeneratedContent, Link, PictureSize, Profile, Scenario,
+    ScenarioEvent, ScreenContent, StationSet, StationSettings,
 };
 use lectern_types::limits::{
     MAX_DESCRIPTION_BYTES, MAX_FOCUS_AREA_COUNT, MAX_LABEL_BYTES, MAX_QUESTION_BYTES, SLOT_COUNT,
@@ -196,7 +196,7 @@ impl Generator {
             let mut request = self.draw_floor_request();
             if let (true, Action::RequestFloor { media, screen, .. }) = (is_full_load, &mut request)
             {
-                (*media, *screen) = (MediaSet::ALL, Some(ScreenContent::Motion));
+                (*media, *screen) = (MediaSet::ALL, Some(GeneratedContent::Motion.into()));
             }
             self.add_event(time, [station], request);
             if self.rng.random_bool(0.4) {
@@ -353,10 +353,9 @@ impl Generator {
             else {
                 continue;
             };
-            if !matches!(
-                screen,
-                None | Some(ScreenContent::Slides | ScreenContent::Static)
-            ) {
+            if !screen.as_ref().is_none_or(|screen| {
+                GeneratedContent::try_from(screen).is_ok_and(|content| !content.is_moving())
+            }) {
                 continue;
             }
             (*screen, *is_live) = (Some(get_deck_content(kind)), Some(is_live_deck));
@@ -396,7 +395,8 @@ impl Generator {
     }
 
     fn draw_screen_content(&mut self) -> ScreenContent {
-        self.choose_uniform(&ScreenContent::NAMED)
+        let names = ["slides", "static", "scroll", "motion", "noise", "off"];
+        self.choose_uniform(&names).to_owned().into()
     }
 
     fn draw_link(&mut self) -> Link {

@@ -11,8 +11,8 @@ use lectern_types::{MediaKind, MediaSet};
 use super::fields::{Field, MAX_SECONDS, Result, Table};
 use super::seminar::{SEMINAR_ACTION_KEYS, SeminarAction};
 use super::{
-    Action, ChannelSettings, MAX_STATION_COUNT, Profile, Scenario, ScenarioEvent, ScreenContent,
-    StationSet, StationSettings,
+    Action, ChannelSettings, GeneratedContent, MAX_STATION_COUNT, Profile, Scenario, ScenarioEvent,
+    ScreenContent, StationSet, StationSettings,
 };
 use crate::UPLINK_RATE_RANGE_KBPS;
 
@@ -302,6 +302,9 @@ impl EventParser<'_> {
                         ))
                     })
             }
+            (content @ ScreenContent::Generated(_), _) => GeneratedContent::try_from(&content)
+                .map(Into::into)
+                .map_err(|error| field.build_error(error.to_string())),
             (content, _) => Ok(content),
         }
     }
