@@ -24,13 +24,13 @@ pub(crate) fn count_transfer_packets(symbol_count: usize) -> usize {
 
 /// The moving average of an event per packet.
 #[derive(Clone, Copy, Debug, Default)]
-struct EventRate {
-    rate: f64,
+pub(crate) struct EventRate {
+    pub rate: f64,
     sample_count: u32,
 }
 
 impl EventRate {
-    fn add_sample(&mut self, has_event: bool) {
+    pub fn add_sample(&mut self, has_event: bool) {
         self.sample_count = RATE_SAMPLE_COUNT.min(self.sample_count + 1);
         self.rate += (f64::from(has_event) - self.rate) / f64::from(self.sample_count);
     }

@@ -127,11 +127,13 @@ impl Carousel {
         Some((header, symbol))
     }
 
-    /// Returns the object that has waited longest, among those without a pass in this cycle.
+    /// Returns the object that has waited longest, among those without a pass in this cycle. Of
+    /// the new ones, those that have not been sent on request go first.
     fn find_next_object(&self) -> Option<ObjectId> {
         let objects = self.objects.iter();
         let waiting = objects.filter(|(_, object)| object.pass_index <= self.cycle_start);
-        let next = waiting.min_by_key(|(_, object)| (object.pass_index, object.rank));
+        let next = waiting
+            .min_by_key(|&(&id, object)| (object.pass_index, self.is_delivered(id), object.rank));
         next.map(|(&id, _)| id)
     }
 }

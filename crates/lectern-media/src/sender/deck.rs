@@ -100,11 +100,11 @@ impl MediaSender {
             scheduler.take_packet_credit()?;
             return Some((self.pages.select_thinned(now)?, None));
         }
-        let can_video_wait = self.scheduler.can_video_wait(now, &self.streams);
-        let burst = can_video_wait
-            .then(|| self.pages.select_burst(now))
+        let is_idle = !self.scheduler.has_pending_frame(now, &self.streams);
+        let burst = (is_idle || self.scheduler.can_video_wait(now, &self.streams))
+            .then(|| self.pages.select_burst(now, is_idle))
             .flatten();
-        if burst.is_none() && self.scheduler.has_pending_frame(now, &self.streams) {
+        if burst.is_none() && !is_idle {
             return None;
         }
         let (window, repair_share) = match build_video_fill(now, &self.streams) {

@@ -108,6 +108,7 @@ impl MediaSender {
 
     /// Adapts the schedule to the capacity and the MTU that `uplink` has found.
     pub fn adapt_to_uplink(&mut self, now: LocalTime, uplink: &UplinkController) {
+        self.pages.echo_loss_rate = uplink.get_echo_loss_rate();
         let rate_kbps = uplink.get_usable_rate_kbps();
         let symbol_bytes = if uplink.has_small_mtu() {
             SMALL_SYMBOL_BYTES

@@ -17,10 +17,13 @@ const DENSE_TURN_DURATION: Duration = Duration::from_millis(250);
 const MAX_TURN_INTERVAL: Duration = Duration::from_millis(100);
 /// The share of the idle packets that go to the carousel, at least.
 const CAROUSEL_SHARE: f64 = 0.35;
-/// The time in which a neighbouring page that no station has is sent.
-const FIRST_TRANSFER_DURATION: Duration = Duration::from_millis(1500);
-/// The longest second burst of a delivered page that is worth its cost to video.
-const MAX_SECOND_BURST_COUNT: usize = 44;
+/// A refresh is this many times as fast while no station has its object.
+const FIRST_TRANSFER_SPEEDUP: u32 = 3;
+/// The echo loss rate from which a station that joins may never get a whole window of video, as
+/// in collisions with a thinned stream. The shown page is then not combined.
+const MAX_COMBINED_LOSS_RATE: f64 = 0.1;
+/// The longest second burst of a delivered page that goes before video.
+const MAX_PREEMPTIVE_BURST_COUNT: usize = 32;
 /// How far a refresh may fall behind its schedule and still catch up.
 const MAX_REFRESH_LAG: Duration = Duration::from_millis(200);
 
@@ -53,6 +56,8 @@ struct Burst {
     start_time: LocalTime,
     remaining_count: usize,
     is_combined: bool,
+    /// Whether it goes before video that can wait.
+    is_preemptive: bool,
 }
 
 /// The page that is on air.
@@ -68,6 +73,7 @@ struct ShownPage {
 #[derive(Debug)]
 pub(super) struct PageScheduler {
     pub carousel: Carousel,
+    pub echo_loss_rate: f64,
     shown: Option<ShownPage>,
     /// The first burst of a page that has been replaced. Finishing it keeps a station that lacks
     /// every page fresh while pages turn faster than they can be sent.
@@ -85,6 +91,7 @@ impl PageScheduler {
     pub fn new(now: LocalTime) -> Self {
         Self {
             carousel: Carousel::new(SYMBOL_BYTES),
+            echo_loss_rate: 0.0,
             shown: None,
             previous_burst: None,
             bursts: [None; 2],
@@ -161,12 +168,13 @@ impl PageScheduler {
         true
     }
 
-    /// Returns the object of a burst that is due.
-    pub fn select_burst(&mut self, now: LocalTime) -> Option<ObjectSelection> {
+    /// Returns the object of a burst that is due. `is_idle` is whether no frame has a packet to send.
+    pub fn select_burst(&mut self, now: LocalTime, is_idle: bool) -> Option<ObjectSelection> {
         let mut entries = [&mut self.previous_burst]
             .into_iter()
             .chain(&mut self.bursts);
-        let entry = entries.find(|entry| entry.is_some_and(|burst| burst.start_time <= now))?;
+        let is_due = |burst: Burst| burst.start_time <= now && (is_idle || burst.is_preemptive);
+        let entry = entries.find(|entry| entry.is_some_and(is_due))?;
         let mut burst = entry.take()?;
         burst.remaining_count -= 1;
         *entry = Some(burst).filter(|burst| burst.remaining_count > 0);
@@ -203,7 +211,7 @@ impl PageScheduler {
         Some(ObjectSelection {
             id,
             is_urgent,
-            is_combined: self.carousel.is_delivered(id),
+            is_combined: self.can_combine(id),
         })
     }
 
@@ -224,11 +232,14 @@ impl PageScheduler {
     /// Returns the object for a packet of a thinned stream, which sends no page ahead.
     pub fn select_thinned(&mut self, now: LocalTime) -> Option<ObjectSelection> {
         self.bursts[1] = None;
-        let id = self.select_burst(now).map(|burst| burst.id).or_else(|| {
-            let ids = self.list_thinned_ids();
-            self.thinned_count += 1;
-            Some(ids[self.thinned_count.checked_rem(ids.len())?])
-        })?;
+        let id = self
+            .select_burst(now, true)
+            .map(|burst| burst.id)
+            .or_else(|| {
+                let ids = self.list_thinned_ids();
+                self.thinned_count += 1;
+                Some(ids[self.thinned_count.checked_rem(ids.len())?])
+            })?;
         Some(ObjectSelection {
             id,
             is_urgent: true,
@@ -254,7 +265,8 @@ impl PageScheduler {
             id,
             start_time: now,
             remaining_count: self.carousel.count_transfer_symbols(id),
-            is_combined: is_delivered,
+            is_combined: self.can_combine(id),
+            is_preemptive: true,
         };
         let lead_count = if is_delivered {
             0
@@ -267,9 +279,15 @@ impl PageScheduler {
             start_time: now + FADE_DURATION - packet_interval * lead_count as u32,
             remaining_count: first.remaining_count + lead_count,
             is_combined: false,
+            is_preemptive: !is_delivered || first.remaining_count <= MAX_PREEMPTIVE_BURST_COUNT,
         };
-        let has_second = !is_delivered || first.remaining_count <= MAX_SECOND_BURST_COUNT;
-        self.bursts = [Some(first), has_second.then_some(second)];
+        self.bursts = [Some(first), Some(second)];
+    }
+
+    fn can_combine(&self, id: ObjectId) -> bool {
+        let is_shown = Some(id) == self.refresh_ids[0];
+        self.carousel.is_delivered(id)
+            && !(is_shown && self.echo_loss_rate > MAX_COMBINED_LOSS_RATE)
     }
 
     /// Returns the object of the most urgent of the first `refresh_count` refreshes that is due.
@@ -278,7 +296,7 @@ impl PageScheduler {
         let (index, id) = due_indices.find_map(|index| Some((index, self.refresh_ids[index]?)))?;
         let mut duration = Duration::from_millis(REFRESHES[index].2);
         if !self.carousel.is_delivered(id) {
-            duration = duration.min(FIRST_TRANSFER_DURATION);
+            duration /= FIRST_TRANSFER_SPEEDUP;
         }
         let interval = duration / self.carousel.count_transfer_symbols(id).max(1) as u32;
         self.refresh_times[index] = self.refresh_times[index].max(now - MAX_REFRESH_LAG) + interval;

@@ -15,6 +15,7 @@ use lectern_wire::media::MAX_SOURCE_PACKET_BYTES;
 use self::capacity::{CapacityEstimator, Echo, PROBE_QUEUE_DELAY};
 use self::mtu::BlackHoleDetector;
 pub use self::pacer::Pacer;
+use crate::link::EventRate;
 
 /// The time for which a sent packet is remembered. It exceeds any channel delay with its queue.
 const LOG_DURATION: Duration = Duration::from_secs(3);
@@ -22,6 +23,9 @@ const LOG_DURATION: Duration = Duration::from_secs(3);
 const RATE_STEP_KBPS: u32 = 125;
 /// A capacity of at least this share of the configured rate only reduces the repair.
 const MIN_FULL_RATE_PERCENT: u64 = 94;
+/// The most lost packets that one gap adds to the echo loss rate. It covers a collision with a
+/// thinned stream's burst, and little of a fade.
+const MAX_COUNTED_GAP_LENGTH: usize = 20;
 
 #[derive(Clone, Copy, Debug)]
 struct SentPacket {
@@ -42,6 +46,7 @@ pub struct UplinkController {
     /// The packets that were sent after the newest echoed one, oldest first.
     log: VecDeque<SentPacket>,
     black_hole: BlackHoleDetector,
+    echo_loss: EventRate,
 }
 
 fn count_bits(datagram_bytes: usize) -> u64 {
@@ -64,6 +69,7 @@ impl UplinkController {
             total_bit_count: 0,
             log: VecDeque::new(),
             black_hole: BlackHoleDetector::default(),
+            echo_loss: EventRate::default(),
         }
     }
 
@@ -91,6 +97,11 @@ impl UplinkController {
     /// Returns whether the path drops large packets. That stays true until the station restarts.
     pub fn has_small_mtu(&self) -> bool {
         self.black_hole.is_detected
+    }
+
+    /// Returns the recent share of packets without an echo, leaving out most of each fade.
+    pub fn get_echo_loss_rate(&self) -> f64 {
+        self.echo_loss.rate
     }
 
     /// Accounts for a packet of any kind, with a UDP payload of `datagram_bytes`, sent at `now`.
@@ -125,6 +136,9 @@ impl UplinkController {
         let packet = self.log[position];
         let lost_packets = self.log.range(..position).map(is_large);
         self.black_hole.record_echo(is_large(&packet), lost_packets);
+        for distance in (0..=position.min(MAX_COUNTED_GAP_LENGTH)).rev() {
+            self.echo_loss.add_sample(distance > 0);
+        }
         self.log.drain(..=position);
         let echo = Echo {
             send_time: packet.send_time,
