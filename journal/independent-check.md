@@ -390,3 +390,28 @@ Not run: 1,000 stations, random simulated scenarios, the project's whole test su
 A station's behaviour did not change: one function was simplified, and its trace lists dismissed own questions again. The checker's excuse for an asker
 that has not learnt of a dismissal was removed. `returned-predecessor` is a test again, which asserts the known failure and its bound. The guarantees list the unmatched violation,
 and the three rules that lacked a test have one. Nobody independent has reviewed those four tests.
+
+## Review of the rebuilt arbitration: dc94433
+
+A model that wrote none of the rebuild read `docs/protocol-arbitration.md` before any source, explained each rule to itself, and then compared
+the page with `lectern-session`. Every timer, inequality and table rule matched the code.
+
+| Finding | Rules | Change to the page |
+|---|---|---|
+| The page differed from the code | Payload types 120 to 127 are no holder packets and end no gap. A probe's echo starts a reservation in a newly chosen slot, under a new nonce. Only the last four releases repeat. A win earns a short lease. Only announcements show that a holder was not paused. | Stated |
+| The wording had two readings | "A run without claims" means a run of holder packets, not one without a rival's claims. "Rival" was used before its definition. | Reworded |
+| The rule was right, but its reason needed the code or the journal | Which gaps move a silence start; the cancellation of a hidden win; the bid's copy; claims before a slot is available; why a confirmed attempt ignores bids and is released; why blind echoes don't count; the wait after a rival's announcement; the stalled and the too short presenter request | Each has its reason now |
+
+| Changed test | Verdict |
+|---|---|
+| `case_04` and `TwoSenders` assert leases, not sending | As strict as the promises allow: they require 5 s of video after the last echo, so a cut-off winner must send. `single_sender` rests on the new `TwoFollowed`. |
+| `TwoFollowed` | **Looser than the checker**, which merges a sender's output over 250 ms: one packet of a rival between two of a holder passed. It now fails. |
+| The overlap of full-rate senders, relaxed from 20 ms to 310 ms and for a cut downlink | The bound is forced: a winner hears a rival one channel delay later. **But the exception for a cut downlink had no end**, the delay was a constant, and the random mixes never read the property. Now no station may send all media 5.2 s after its last echo, the bound follows the channel, and the mixes assert it. |
+| `new_station_does_not_name_a_released_grant_from_an_uncertain_table`, removed | `agreement` no longer demands it, but its rule remains and had no other unit test. **Restored** unchanged. |
+| `new_station_delays_naming_a_presenter_that_returns_from_a_two_way_cut`, removed | Right. That presenter won the role, kept it and is heard, so `agreement` allows naming it. `superseded-presenter-cut` still runs 50 seeds. |
+| `new_station_does_not_name_a_relayed_grant_that_may_have_been_taken_over`, replaced | As strict as `agreement`: the grant must be dropped 8 s into its silence, and `silence_ms` gets none of the allowed 100 ms. |
+| A holder without echoes names itself for 6.7 s, not 7.45 s | Stricter than the 5 s of `floor_stability`. The upper bound of 7.8 s is unchanged. |
+| Known failures and the indistinguishable pairs | Stricter: four runs that had to fail must now pass, on 20 or 50 seeds. The fifth is a bounded test in `recovery.rs`. |
+| Six pinned seeds of `lossy-requesters` became seeds 1 to 200 | Weaker by itself: at 36 failures in 6,000, 200 seeds find the fault with a probability of 70%. The unit test `claims_show_heavy_loss_only_within_one_attempt` guards the rule. |
+
+The stricter tests pass without a change to the protocol.

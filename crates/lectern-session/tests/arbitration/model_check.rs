@@ -172,7 +172,10 @@ impl Model for Arbitration {
                 !has_violation(state, Violation::TwoSenders)
             }),
             Property::always("one full-rate sender per slot", |_, state: &State| {
-                !state.network.monitor.has_full_rate_overlap()
+                !state.network.has_full_rate_overlap()
+            }),
+            Property::always("no full rate without echoes", |_, state| {
+                !has_violation(state, Violation::FullRateWithoutEcho)
             }),
             Property::always("one followed sender per slot", |_, state| {
                 !has_violation(state, Violation::TwoFollowed)

@@ -12,8 +12,10 @@ const ESTABLISHMENT_DELAY: Micros = 500 * MILLISECOND;
 const SILENCE_LIMIT: Micros = 5 * SECOND;
 /// The time without a fault in which a holder must learn that such a silence ended its grant.
 const RECOVERY_TIME: Micros = 8 * SECOND;
-/// The time until a holder hears a rival that has just won.
-const CHANNEL_DELAY: Micros = 270 * MILLISECOND;
+/// The longest time after its last echo for which a holder may send all media.
+const FULL_RATE_LIMIT: Micros = 5200 * MILLISECOND;
+/// The longest interruption of a sender's output in which no other sender's may be output.
+const ANNOUNCEMENT_INTERVAL: Micros = 250 * MILLISECOND;
 /// A station with more than 1 s of outage in this window may stop naming a holder.
 const OUTAGE_WINDOW: Micros = 7 * SECOND;
 
@@ -21,8 +23,11 @@ const OUTAGE_WINDOW: Micros = 7 * SECOND;
 pub enum Violation {
     /// Two stations had a lease on one slot at once.
     TwoSenders,
-    /// Stations output media that two senders sent in one slot within one packet interval.
+    /// Stations output media that two senders sent in one slot within one packet interval, or
+    /// one sender's between two packets of another.
     TwoFollowed,
+    /// A holder sent all media for over [`FULL_RATE_LIMIT`] without an echo.
+    FullRateWithoutEcho,
     /// Two stations presented at once, and neither had been silent for 5 s.
     TwoPresenters,
     /// A holder lost an established grant or role without a release or 5 s of silence.
@@ -51,8 +56,8 @@ pub struct Monitor {
     /// with no lease doesn't count while a cut downlink hides its rival.
     pub full_rate_overlap: Option<Range<Micros>>,
     held_grants: Vec<HeldGrant>,
-    /// The grant and the send time of the last media that any station output, by slot index.
-    last_outputs: [Option<(GrantId, Micros)>; 4],
+    /// The last two grants whose media any station output, each with its last send time, by slot index.
+    last_outputs: [[Option<(GrantId, Micros)>; 2]; 4],
     outages: Vec<Vec<Range<Micros>>>,
 }
 
@@ -62,7 +67,7 @@ impl Monitor {
             violation: None,
             full_rate_overlap: None,
             held_grants: Vec::new(),
-            last_outputs: [None; 4],
+            last_outputs: [[None; 2]; 4],
             outages: vec![Vec::new(); station_count],
         }
     }
@@ -80,16 +85,22 @@ impl Monitor {
     }
 
     /// A holder may go on sending until the next announcement of its rival arrives.
-    pub fn has_full_rate_overlap(&self) -> bool {
+    pub fn has_full_rate_overlap(&self, channel_delay: Micros) -> bool {
         let overlap = self.full_rate_overlap.as_ref();
         overlap
-            .is_some_and(|overlap| overlap.end - overlap.start > CHANNEL_DELAY + 2 * MEDIA_INTERVAL)
+            .is_some_and(|overlap| overlap.end - overlap.start > channel_delay + 2 * MEDIA_INTERVAL)
     }
 
     pub fn handle_output(&mut self, grant: GrantId, send_time: Micros) {
-        let previous = self.last_outputs[grant.slot.index()].replace((grant, send_time));
-        if previous.is_some_and(|(other, time)| other != grant && send_time - time < MEDIA_INTERVAL)
-        {
+        let [last, earlier] = &mut self.last_outputs[grant.slot.index()];
+        let previous = last.replace((grant, send_time));
+        let Some((other, other_time)) = previous.filter(|&(other, _)| other != grant) else {
+            return;
+        };
+        let is_interleaved = earlier
+            .replace((other, other_time))
+            .is_some_and(|(same, time)| same == grant && send_time - time < ANNOUNCEMENT_INTERVAL);
+        if is_interleaved || send_time - other_time < MEDIA_INTERVAL {
             self.violation
                 .get_or_insert((Violation::TwoFollowed, send_time));
         }
@@ -140,6 +151,13 @@ impl Monitor {
             .iter_mut()
             .find_map(|held| held.check_stability(now, stations, &self.outages));
         self.update_held_grants(stations);
+        let exceeds_limit = |station: &Station| {
+            now - station.last_echo_time > FULL_RATE_LIMIT
+                && station.get_sending_grant(now).is_some()
+        };
+        if stations.iter().any(exceeds_limit) {
+            return Some(Violation::FullRateWithoutEcho);
+        }
         violation.or_else(|| {
             let mut pairs = (1..self.held_grants.len())
                 .flat_map(|second| (0..second).map(move |first| [first, second]));

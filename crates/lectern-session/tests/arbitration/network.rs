@@ -154,7 +154,13 @@ impl Network {
     #[track_caller]
     fn assert_no_violation(&self) {
         assert_eq!(self.monitor.violation, None);
-        assert!(!self.monitor.has_full_rate_overlap());
+        assert!(!self.has_full_rate_overlap());
+    }
+
+    /// Returns whether two stations filled one slot for longer than one takes to hear the other.
+    pub fn has_full_rate_overlap(&self) -> bool {
+        let delay_ms = self.delay_ms + self.burst_ms + self.jitter_ms;
+        self.monitor.has_full_rate_overlap(delay_ms * MILLISECOND)
     }
 
     /// Returns the milliseconds until `condition` holds. Panics on a violation or timeout.
@@ -241,6 +247,9 @@ impl Network {
             let is_lost = draw_random(&mut self.random_state) % 100 < station.loss_percent
                 || self.now < station.downlink_cut_end
                 || (self.now < station.partition_end && index != transmission.sender_index);
+            if !is_lost && index == transmission.sender_index {
+                station.last_echo_time = self.now;
+            }
             if !is_lost && station.deliver_packet(self.now, &transmission.packet) {
                 let grant = transmission.packet.header.grant;
                 self.monitor.handle_output(grant, transmission.send_time);

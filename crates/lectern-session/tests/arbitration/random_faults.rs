@@ -87,6 +87,10 @@ fn run_seed(seed: u64) -> Result<(), String> {
         network.monitor.violation,
     ) {
         (_, Some(violation)) => Err(format!("seed {seed}: {violation:?}")),
+        _ if network.has_full_rate_overlap() => Err(format!(
+            "seed {seed}: two full-rate senders during {:?}",
+            network.monitor.full_rate_overlap
+        )),
         (false, None) => Err(format!("seed {seed}: no convergence within 10 s")),
         (true, None) => Ok(()),
     }

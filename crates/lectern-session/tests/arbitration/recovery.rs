@@ -241,6 +241,20 @@ fn holder_without_echoes_names_itself_while_a_table_relays_its_grant() {
 }
 
 #[test]
+fn new_station_does_not_name_a_released_grant_from_an_uncertain_table() {
+    let mut network = Network::new(3, 1).with_holders(2);
+    network.start_fault(0, CutDownlink, 500);
+    network.run_command(1, Floor::release_floor);
+    network.run_for(100);
+    network.start_fault(1, Crash, 0);
+    network.start_fault(2, Crash, 800);
+    assert!(
+        !network.run_until(2000, |network| network.stations[2].view.slots[1]
+            != SlotState::Unknown)
+    );
+}
+
+#[test]
 fn new_station_drops_a_relayed_grant_within_8_s_of_its_last_packet() {
     let mut network = Network::new(3, 1).with_holders(2);
     let grant = network.stations[1].get_grant().unwrap();

@@ -48,6 +48,7 @@ pub struct Station {
     /// The media packets that the station has output.
     pub output_count: usize,
     pub last_broadcast_time: Micros,
+    pub last_echo_time: Micros,
     /// When a holder's packet last reached the host, by slot index.
     pub last_delivery_times: [Micros; 4],
     /// When `poll_packet` has work to do.
@@ -80,6 +81,7 @@ impl Station {
             sent_control_bytes: 0,
             output_count: 0,
             last_broadcast_time: 0,
+            last_echo_time: 0,
             last_delivery_times: [0; 4],
             wake_time: now,
             clock_offset,
