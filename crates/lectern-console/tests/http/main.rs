@@ -2,6 +2,7 @@
 
 mod access;
 mod api;
+mod chairing;
 mod classroom;
 mod geometry;
 mod support;
