@@ -72,7 +72,7 @@ pub(crate) fn build_output_arguments(kind: MediaKind, descriptor: RawFd) -> Vec<
     let options = match kind {
         MediaKind::Audio => format!("-af {AUDIO_FILTERS} -f f32le"),
         _ => format!(
-            "-vf {} -autoscale 0 -fps_mode passthrough -threads 1 -f rawvideo",
+            "-vf {} -noautoscale -fps_mode passthrough -threads 1 -f rawvideo",
             build_picture_filters(kind)
         ),
     };
