@@ -90,7 +90,8 @@ impl Timeline {
             self.arrivals[kind as usize].record_arrival(now, now - timestamp);
             let required_offset = self.get_required_offset(now);
             let offset = self.offset.unwrap_or(required_offset);
-            let is_adequate = (required_offset..=required_offset + HYSTERESIS).contains(&offset);
+            let has_sound = !self.arrivals[MediaKind::Audio as usize].0.is_empty();
+            let is_adequate = has_sound && (0..=HYSTERESIS).contains(&(offset - required_offset));
             if is_adequate { offset } else { required_offset }
         } else {
             // A file that fell behind, as during a pause of the station, continues from here.
