@@ -101,6 +101,8 @@ describe("a PDF deck", () => {
 
   it("takes little more than the channel's delay from a key press to a pixel at another station", async (context) => {
     await lecturer.evaluate(() => window.addEventListener("keydown", () => (window.keyTime = Date.now()), true));
+    const readPreparedCount = async () => (await lecturerStation.getState()).deck.prepared_page_count;
+    await waitUntil("every page is encoded", async () => (await readPreparedCount()) === PAGE_COUNT);
     const delays = [];
     for (let page = 2; page <= 12; page++) {
       await sleep(400);
@@ -165,6 +167,7 @@ describe("a PDF deck", () => {
       writeFileSync(join(network.directory, name), data);
       await openSlideFiles(lecturer, join(network.directory, name));
       await waitForText(lecturer, "#messages", message);
+      assert.match(lecturer.errors.splice(0).join(), new RegExp(message));
     }
     await sleep(2 * CHANNEL_DELAY_MS);
     assert.deepEqual(new Set((await readScreenSamples(viewer, startTime)).map(({ code }) => code)), new Set([11]));

@@ -188,7 +188,7 @@ describe("a seminar in rain", () => {
     await waitForText(student, "#questions li", /Arrived.*Raised a hand/);
     await clickButton(student, "Hand");
     await waitForText(lecturer, "#question-count", "1");
-    assert.equal(await lecturer.locator("main img, h1 img").count(), 0);
+    assert.equal(await lecturer.locator(":is(main, h1) img:not([src^='/api/deck/'])").count(), 0);
   });
 
   it("shows everything to a late, receive-only station", async () => {

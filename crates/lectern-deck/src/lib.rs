@@ -17,5 +17,5 @@ pub use document::{DeckSummary, Document, MAX_DECK_BYTES, MAX_PAGE_COUNT, Render
 pub use encoding::encode_page;
 pub use error::DeckError;
 pub use pdf::is_document_file;
-pub use renderer::{Isolation, Renderer};
+pub use renderer::{Isolation, Priority, Renderer};
 pub use worker::{WORKER_SUBCOMMAND, run_worker};

@@ -14,10 +14,9 @@ pub(crate) const MAX_MEMORY_BYTES: u64 = 1 << 30;
 pub(crate) const MAX_CPU_TIME: Duration = Duration::from_secs(10);
 /// Ends a worker that is blocked, as by a lost network drive.
 pub(crate) const MAX_WALL_TIME: Duration = Duration::from_secs(60);
-const NICE_INCREMENT: libc::c_int = 10;
 
 /// Limits this process's memory and lowers its priority. Call it before starting a thread.
-pub(crate) fn limit_process() -> io::Result<()> {
+pub(crate) fn limit_process(nice_increment: u8) -> io::Result<()> {
     let (_, hard_limit) = getrlimit(Resource::RLIMIT_DATA)?;
     let max_bytes = MAX_MEMORY_BYTES.min(hard_limit);
     setrlimit(Resource::RLIMIT_DATA, max_bytes, max_bytes)?;
@@ -30,7 +29,7 @@ pub(crate) fn limit_process() -> io::Result<()> {
             libc::SCHED_BATCH,
             &libc::sched_param { sched_priority: 0 },
         );
-        libc::nice(NICE_INCREMENT);
+        libc::nice(nice_increment.into());
     }
     // If the host runs out of memory, the kernel ends this process and not the station.
     _ = std::fs::write("/proc/self/oom_score_adj", "1000");

@@ -27,19 +27,30 @@ pub enum Isolation {
     None,
 }
 
+/// The priority of a worker process. The value is added to the nice value of its parent.
+#[derive(Clone, Copy, Debug)]
+pub enum Priority {
+    /// Someone waits for the page, so other programs on a busy host must not starve the worker.
+    Urgent = 2,
+    /// The page is prepared ahead.
+    Background = 10,
+}
+
 /// Renders the pages of one deck, one at a time. Each call blocks until its result is ready.
 pub struct Renderer {
     path: PathBuf,
     isolation: Isolation,
+    priority: Priority,
     process: Option<WorkerProcess>,
 }
 
 impl Renderer {
     /// Creates a renderer of the PDF file or the directory at `path`, without reading it.
-    pub fn new(path: &Path, isolation: &Isolation) -> Self {
+    pub fn new(path: &Path, isolation: &Isolation, priority: Priority) -> Self {
         Self {
             path: path.to_owned(),
             isolation: isolation.clone(),
+            priority,
             process: None,
         }
     }
@@ -101,7 +112,7 @@ impl Renderer {
         };
         let mut process = match self.process.take() {
             Some(process) => process,
-            None => WorkerProcess::spawn(program, &self.path)?,
+            None => WorkerProcess::spawn(program, self.priority, &self.path)?,
         };
         if let Ok(response) = process.exchange_messages(request) {
             self.process =
@@ -125,10 +136,10 @@ struct WorkerProcess {
 }
 
 impl WorkerProcess {
-    fn spawn(program: &Path, deck_path: &Path) -> Result<Self, DeckError> {
+    fn spawn(program: &Path, priority: Priority, deck_path: &Path) -> Result<Self, DeckError> {
         let child = Command::new(program)
             .arg0("lectern")
-            .args([WORKER_SUBCOMMAND, "--"])
+            .args([WORKER_SUBCOMMAND, "--", &(priority as u8).to_string()])
             .arg(deck_path)
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())

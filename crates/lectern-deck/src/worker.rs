@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::limits::{TimeLimits, limit_process};
 use crate::{DeckError, DeckSummary, Document, RenderedPage, encode_page};
 
-/// The subcommand with which a program must call [`run_worker`] on the path that follows it.
+/// The subcommand with which a program must call [`run_worker`] on the two arguments after it.
 pub const WORKER_SUBCOMMAND: &str = "render-deck";
 const MAX_MESSAGE_BYTES: u64 = 64 << 20;
 const MAX_THREAD_COUNT: usize = 4;
@@ -120,8 +120,8 @@ fn encode_jpeg(picture: &Picture) -> Vec<u8> {
 }
 
 /// Limits this process, and serves the deck at `path` until standard input is closed.
-pub fn run_worker(path: &Path) -> io::Result<()> {
-    limit_process()?;
+pub fn run_worker(nice_increment: u8, path: &Path) -> io::Result<()> {
+    limit_process(nice_increment)?;
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     rayon::ThreadPoolBuilder::new()
         .num_threads(core_count.min(MAX_THREAD_COUNT))

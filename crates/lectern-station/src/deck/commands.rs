@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
-use lectern_deck::{Isolation, Renderer};
+use lectern_deck::{Isolation, Priority, Renderer};
 use lectern_types::{MediaKind, ScreenContent, ScreenSettings};
 
 use super::open_deck::{DeckOrigin, DeckSpec, OpenDeck};
@@ -229,7 +229,8 @@ impl Shared {
         page_index: usize,
     ) -> Result<OpenDeck> {
         let fingerprint = read_fingerprint(&spec.path);
-        let mut renderer = Renderer::new(&spec.path, &self.decks.isolation);
+        let create_renderer = |priority| Renderer::new(&spec.path, &self.decks.isolation, priority);
+        let mut renderer = create_renderer(Priority::Urgent);
         let summary = renderer.read_summary().and_then(|summary| {
             // A damaged image among others leaves the rest of the deck usable.
             if !spec.path.is_dir() || summary.page_count == 1 {
@@ -243,7 +244,6 @@ impl Shared {
             _ => format!("cannot open the deck {:?}", spec.path),
         })?;
         let id = u64::from_le_bytes(draw_random_bytes()?);
-        let create_renderer = || Mutex::new(Renderer::new(&spec.path, &self.decks.isolation));
         Ok(OpenDeck {
             id,
             pages: vec![None; summary.page_count],
@@ -257,7 +257,11 @@ impl Shared {
             warning: summary.warning,
             live_screen: Default::default(),
             live_page: None,
-            preview_renderers: Arc::new([create_renderer(), create_renderer()]),
+            preview_renderers: Arc::new(
+                [Priority::Background, Priority::Urgent]
+                    .map(create_renderer)
+                    .map(Mutex::new),
+            ),
             wakers: spawn_threads(self, id, &spec, renderer, fingerprint)
                 .context("cannot start the deck's threads")?,
             spec,

@@ -7,7 +7,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant, SystemTime};
 
-use lectern_deck::{DeckError, Renderer};
+use lectern_deck::{DeckError, Priority, Renderer};
 
 use super::open_deck::{DeckOrigin, DeckSpec, OpenDeck};
 use crate::driver::Driver;
@@ -62,7 +62,7 @@ pub(super) fn spawn_threads(
         })?;
         Ok(waker)
     };
-    let ahead_renderer = Renderer::new(&spec.path, &shared.decks.isolation);
+    let ahead_renderer = Renderer::new(&spec.path, &shared.decks.isolation, Priority::Background);
     // The page that the audience waits for has its own renderer, so that no other page delays it.
     [
         spawn_thread(
