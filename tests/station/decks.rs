@@ -16,11 +16,11 @@ use crate::support::wait_until;
 
 const OPTIONS: &str = "--state-directory state";
 const PAGE_BOX: &str = "/MediaBox[0 0 960 540]";
-/// Each filter makes its input 64 times as long.
+/// Each filter makes its input 64 times as long. The second word unpacks to their end markers.
 const EXPANDING_PAGE: (&str, &str, &str) = (
     PAGE_BOX,
     "/Filter[/AHx/RL/RL/RL/RL/RL/RL]",
-    "8181>",
+    "8181 0806040200808080808080>",
 );
 
 struct DeckStation {
@@ -38,7 +38,8 @@ impl std::ops::Deref for DeckStation {
 
 impl DeckStation {
     fn start(network: &mut TestNetwork, index: usize, options: &str) -> Self {
-        let (command, console) = network.create_station_command(index, &format!("{OPTIONS} {options}"));
+        let (command, console) =
+            network.create_station_command(index, &format!("{OPTIONS} {options}"));
         let log_path = network.get_path(&format!("station-{index}.log"));
         let station = TestStation::start(command, console, &log_path);
         Self { station, console }
@@ -47,8 +48,16 @@ impl DeckStation {
     /// Returns the status and the body of the response.
     fn upload_deck(&self, data: &[u8]) -> (u16, String) {
         let request = ureq::put(format!("http://{}/api/deck", self.console)).config();
-        let mut response = request.proxy(None).http_status_as_error(false).build().send(data).unwrap();
-        (response.status().into(), response.body_mut().read_to_string().unwrap())
+        let mut response = request
+            .proxy(None)
+            .http_status_as_error(false)
+            .build()
+            .send(data)
+            .unwrap();
+        (
+            response.status().into(),
+            response.body_mut().read_to_string().unwrap(),
+        )
     }
 
     fn turn_page(&self, page: usize) {
@@ -89,7 +98,10 @@ fn uploaded_deck_is_the_screen_and_keeps_its_page_through_a_restart() {
     let lecturer = DeckStation::start(&mut network, 0, "");
     let viewer = DeckStation::start(&mut network, 1, "");
     let send_turn = |page| {
-        let response = lecturer.client.send_request("PUT", "/api/deck/page", Some(&json!({"page": page})));
+        let response =
+            lecturer
+                .client
+                .send_request("PUT", "/api/deck/page", Some(&json!({"page": page})));
         response.unwrap().status
     };
     assert_eq!(send_turn(1), 409);
@@ -98,11 +110,20 @@ fn uploaded_deck_is_the_screen_and_keeps_its_page_through_a_restart() {
     viewer.wait_for_page(1);
     assert_eq!([0, 9, 7].map(send_turn), [400, 400, 200]);
     let slot_index = viewer.wait_for_page(7);
-    assert_eq!(viewer.get_state().shown_decks[slot_index].as_ref().unwrap().shown_pages, [1, 7]);
+    assert_eq!(
+        viewer.get_state().shown_decks[slot_index]
+            .as_ref()
+            .unwrap()
+            .shown_pages,
+        [1, 7]
+    );
 
     fs::write(network.get_path("deck.pdf"), data).unwrap();
     let document = Document::open(&network.get_path("deck.pdf")).unwrap();
-    let expected = document.render_page(6, PictureSize::FULL_HD).unwrap().picture;
+    let expected = document
+        .render_page(6, PictureSize::FULL_HD)
+        .unwrap()
+        .picture;
     wait_until("the viewer has page 7 at full quality", TIMEOUT, || {
         let url = format!("http://{}/api/slots/{slot_index}/pages/7", viewer.console);
         let response = ureq::get(url).config().proxy(None).build().call();
@@ -113,9 +134,15 @@ fn uploaded_deck_is_the_screen_and_keeps_its_page_through_a_restart() {
 
     lecturer.kill_at_page(&network, 7);
     let lecturer = DeckStation::start(&mut network, 0, "");
-    assert_eq!((lecturer.get_deck().page, lecturer.get_deck().page_count), (7, 8));
+    assert_eq!(
+        (lecturer.get_deck().page, lecturer.get_deck().page_count),
+        (7, 8)
+    );
     assert_eq!(lecturer.get_state().own.requested_media, None);
-    assert_eq!(DeckStation::start(&mut network, 2, "").get_state().deck, None);
+    assert_eq!(
+        DeckStation::start(&mut network, 2, "").get_state().deck,
+        None
+    );
 
     lecturer.send_command("DELETE", "/api/deck", json!({}));
     assert_eq!(lecturer.get_state().deck, None);
@@ -139,7 +166,11 @@ fn configured_pdf_keeps_its_page_through_a_restart_and_a_new_export() {
     lecturer.wait_for_page(3);
     let data = create_deck(DeckKind::Ordinary, 2, 6);
     fs::write(&path, &data[..data.len() / 2]).unwrap();
-    assert!(lecturer.wait_for_problem(ProblemKind::ScreenInput).contains("damaged"));
+    assert!(
+        lecturer
+            .wait_for_problem(ProblemKind::ScreenInput)
+            .contains("damaged")
+    );
     fs::write(&path, data).unwrap();
     wait_until("the new file is on air at the same page", TIMEOUT, || {
         let mut decks = lecturer.get_state().shown_decks.into_iter().flatten();
@@ -151,26 +182,44 @@ fn configured_pdf_keeps_its_page_through_a_restart_and_a_new_export() {
 fn files_beyond_the_limits_are_refused_while_pages_keep_turning() {
     let mut network = TestNetwork::start(Profile::Clear, 2);
     let lecturer = DeckStation::start(&mut network, 0, "");
-    let pages = [(PAGE_BOX, "", "0 0 99 99 re f"), EXPANDING_PAGE, (PAGE_BOX, "", "")];
+    let pages = [
+        (PAGE_BOX, "", "0 0 99 99 re f"),
+        EXPANDING_PAGE,
+        (PAGE_BOX, "", ""),
+    ];
     assert_eq!(lecturer.upload_deck(&write_pdf(&pages, &[])).0, 200);
     let grant = lecturer.acquire_floor();
     lecturer.wait_for_page(1);
-    assert!(lecturer.wait_for_problem(ProblemKind::ScreenInput).starts_with("page 2 cannot be shown"));
+    assert!(
+        lecturer
+            .wait_for_problem(ProblemKind::ScreenInput)
+            .starts_with("page 2 cannot be shown")
+    );
     lecturer.turn_page(2);
     lecturer.wait_for_page(1);
 
     // Each form draws the next one 30 times, and the last is empty.
     let describe_resources = |number: usize| format!("/Resources<</XObject<</X {number} 0 R>>>>");
     let create_form = |index: usize| {
-        let entries = format!("/Subtype/Form/BBox[0 0 9 9]{}", describe_resources(index + 4));
+        let entries = format!(
+            "/Subtype/Form/BBox[0 0 9 9]{}",
+            describe_resources(index + 4)
+        );
         (entries, "/X Do ".repeat(if index < 9 { 30 } else { 0 }))
     };
     let endless_entries = format!("{PAGE_BOX}{}", describe_resources(3));
-    let endless_pdf = write_pdf(&[(&endless_entries, "", "/X Do")], &Vec::from_iter((0..10).map(create_form)));
+    let endless_pdf = write_pdf(
+        &[(&endless_entries, "", "/X Do")],
+        &Vec::from_iter((0..10).map(create_form)),
+    );
     for data in [write_pdf(&[EXPANDING_PAGE], &[]), endless_pdf] {
         let (status, message) = std::thread::scope(|scope| {
             let upload = scope.spawn(|| lecturer.upload_deck(&data));
-            for page in [3, 1].into_iter().cycle().take_while(|_| !upload.is_finished()) {
+            for page in [3, 1]
+                .into_iter()
+                .cycle()
+                .take_while(|_| !upload.is_finished())
+            {
                 let turn_time = Instant::now();
                 lecturer.turn_page(page);
                 lecturer.wait_for_page(page);
@@ -178,7 +227,10 @@ fn files_beyond_the_limits_are_refused_while_pages_keep_turning() {
             }
             upload.join().unwrap()
         });
-        assert!(status == 400 && message.contains("too complex"), "{status} {message}");
+        assert!(
+            status == 400 && message.contains("too complex"),
+            "{status} {message}"
+        );
     }
     assert_eq!(lecturer.get_deck().page_count, 3);
     assert_eq!(lecturer.find_grant("station-0"), Some(grant));
@@ -188,7 +240,8 @@ fn files_beyond_the_limits_are_refused_while_pages_keep_turning() {
 fn directory_advances_by_itself_until_a_page_is_turned() {
     let mut network = TestNetwork::start(Profile::Clear, 2);
     fs::create_dir(network.get_path("slides")).unwrap();
-    let mut command = network.create_command("ffmpeg -v error -f lavfi -i testsrc2=s=320x240 -frames:v 3 slides/%d.png");
+    let mut command = network
+        .create_command("ffmpeg -v error -f lavfi -i testsrc2=s=320x240 -frames:v 3 slides/%d.png");
     crate::network::run_to_success(&mut command);
     let lecturer = DeckStation::start(&mut network, 0, "--screen-input slides");
     lecturer.send_command("PUT", "/api/screen", json!({"slide_s": 0.5}));
@@ -198,5 +251,8 @@ fn directory_advances_by_itself_until_a_page_is_turned() {
     }
     lecturer.turn_page(3);
     std::thread::sleep(Duration::from_millis(700));
-    assert_eq!((lecturer.get_deck().page, lecturer.get_deck().is_advancing), (3, false));
+    assert_eq!(
+        (lecturer.get_deck().page, lecturer.get_deck().is_advancing),
+        (3, false)
+    );
 }

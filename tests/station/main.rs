@@ -5,6 +5,7 @@ mod support;
 
 mod clock_steps;
 mod configuration;
+mod decks;
 mod export;
 mod faults;
 mod inputs;

@@ -5,11 +5,12 @@ use std::io::Read;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
+use flate2::bufread::ZlibDecoder;
 use hayro::hayro_interpret::{InterpreterSettings, InterpreterWarning};
 use hayro::hayro_syntax::object::dict::keys::{CONTENTS, COUNT, PAGES};
-use hayro::hayro_syntax::object::{Array, Dict};
+use hayro::hayro_syntax::object::{Array, Dict, Stream};
 use hayro::hayro_syntax::page::Page;
-use hayro::hayro_syntax::{LoadPdfError, Pdf};
+use hayro::hayro_syntax::{Filter, LoadPdfError, Pdf};
 use hayro::vello_cpu::color::palette::css::WHITE;
 use hayro::{PixmapSettings, RenderCache, RenderSettings};
 use lectern_codec::{Picture, PictureSize};
@@ -71,7 +72,13 @@ impl PdfFile {
         bounds: PictureSize,
     ) -> Result<(Picture, Option<String>), DeckError> {
         let page = &self.0.pages()[index];
-        if has_content(page) && page.page_stream().is_none() {
+        let streams = list_content_streams(page);
+        let is_damaged = !streams
+            .iter()
+            .all(|stream| stream.as_ref().is_some_and(is_intact));
+        if (is_damaged && page.typed_operations().next().is_none())
+            || (!streams.is_empty() && page.page_stream().is_none())
+        {
             return Err(DeckError::Damaged(
                 "the page's content cannot be read".into(),
             ));
@@ -88,6 +95,9 @@ impl PdfFile {
         // `hayro` truncates the scaled sides, so rounding errors must be upward.
         let get_scale = |pixel_count: u32, side: f32| (pixel_count as f32 + 0.002) / side;
         let warning = Arc::new(OnceLock::new());
+        if is_damaged {
+            _ = warning.set("its content is damaged, and parts may be missing".to_owned());
+        }
         // A cache for the whole deck would grow with it, and make a picture depend on earlier pages.
         let pixmap = hayro::render(
             page,
@@ -159,10 +169,26 @@ fn read_declared_page_count(pdf: &Pdf) -> Option<usize> {
     catalog.get::<Dict>(PAGES)?.get(COUNT)
 }
 
-/// A blank page has no content entry, or an empty array.
-fn has_content(page: &Page) -> bool {
+/// Lists the page's content streams, with `None` for one that is missing. A blank page may have none.
+fn list_content_streams<'a>(page: &Page<'a>) -> Vec<Option<Stream<'a>>> {
     match page.raw().get::<Array>(CONTENTS) {
-        Some(streams) => streams.raw_iter().next().is_some(),
-        None => page.raw().get_ref(CONTENTS).is_some(),
+        Some(array) => {
+            let mut streams: Vec<_> = array.iter().map(Some).collect();
+            streams.resize(array.raw_iter().count(), None);
+            streams
+        }
+        None => Vec::from_iter(
+            page.raw()
+                .get_ref(CONTENTS)
+                .map(|_| page.raw().get(CONTENTS)),
+        ),
     }
+}
+
+/// Verifies the checksum of a compressed stream. `hayro` keeps what precedes an error without a warning.
+fn is_intact(stream: &Stream) -> bool {
+    let data = stream.raw_data();
+    stream.filters().first() != Some(&Filter::FlateDecode)
+        || data.is_empty()
+        || std::io::copy(&mut ZlibDecoder::new(&*data), &mut std::io::sink()).is_ok()
 }
