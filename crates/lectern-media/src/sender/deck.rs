@@ -12,7 +12,7 @@ use super::{MediaSender, SCREEN};
 use crate::{Deck, FrameError};
 
 /// The share of the idle packets that repair video alone, for a station that lacks video and pages.
-const MIN_REPAIR_SHARE: f64 = 0.25;
+const MIN_REPAIR_SHARE: f64 = 0.3;
 /// The longest video window that is combined with a page. A station that joins cannot use such a
 /// packet until it has the whole window.
 const MAX_COMBINED_SYMBOL_COUNT: u64 = 160;

@@ -17,7 +17,7 @@ const DENSE_TURN_DURATION: Duration = Duration::from_millis(250);
 const MAX_TURN_INTERVAL: Duration = Duration::from_millis(100);
 /// The share of the idle packets that go to the carousel, at least.
 const CAROUSEL_SHARE: f64 = 0.35;
-/// A refresh is this many times as fast while no station has its object.
+/// A refresh of a page's smallest frame is this many times as fast while no station has it.
 const FIRST_TRANSFER_SPEEDUP: u32 = 3;
 /// The echo loss rate from which a station that joins may never get a whole window of video, as
 /// in collisions with a thinned stream. The shown page is then not combined.
@@ -56,7 +56,7 @@ struct Burst {
     start_time: LocalTime,
     remaining_count: usize,
     is_combined: bool,
-    /// Whether it goes before video that can wait.
+    /// Whether it goes before video that can wait. Otherwise it takes every other idle packet.
     is_preemptive: bool,
 }
 
@@ -84,7 +84,8 @@ pub(super) struct PageScheduler {
     refresh_times: [LocalTime; REFRESHES.len()],
     carousel_credit: f64,
     repair_credit: f64,
-    thinned_count: usize,
+    /// Counts the packets that no frame needed.
+    idle_count: usize,
 }
 
 impl PageScheduler {
@@ -99,7 +100,7 @@ impl PageScheduler {
             refresh_times: [now; REFRESHES.len()],
             carousel_credit: 0.0,
             repair_credit: 0.0,
-            thinned_count: 0,
+            idle_count: 0,
         }
     }
 
@@ -170,10 +171,12 @@ impl PageScheduler {
 
     /// Returns the object of a burst that is due. `is_idle` is whether no frame has a packet to send.
     pub fn select_burst(&mut self, now: LocalTime, is_idle: bool) -> Option<ObjectSelection> {
+        self.idle_count += usize::from(is_idle);
+        let is_spare = is_idle && self.idle_count.is_multiple_of(2);
         let mut entries = [&mut self.previous_burst]
             .into_iter()
             .chain(&mut self.bursts);
-        let is_due = |burst: Burst| burst.start_time <= now && (is_idle || burst.is_preemptive);
+        let is_due = |burst: Burst| burst.start_time <= now && (is_spare || burst.is_preemptive);
         let entry = entries.find(|entry| entry.is_some_and(is_due))?;
         let mut burst = entry.take()?;
         burst.remaining_count -= 1;
@@ -237,8 +240,7 @@ impl PageScheduler {
             .map(|burst| burst.id)
             .or_else(|| {
                 let ids = self.list_thinned_ids();
-                self.thinned_count += 1;
-                Some(ids[self.thinned_count.checked_rem(ids.len())?])
+                Some(ids[self.idle_count.checked_rem(ids.len())?])
             })?;
         Some(ObjectSelection {
             id,
@@ -294,8 +296,9 @@ impl PageScheduler {
     fn select_refresh(&mut self, now: LocalTime, refresh_count: usize) -> Option<ObjectId> {
         let mut due_indices = (0..refresh_count).filter(|&index| self.refresh_times[index] <= now);
         let (index, id) = due_indices.find_map(|index| Some((index, self.refresh_ids[index]?)))?;
-        let mut duration = Duration::from_millis(REFRESHES[index].2);
-        if !self.carousel.is_delivered(id) {
+        let (_, is_full, duration_ms) = REFRESHES[index];
+        let mut duration = Duration::from_millis(duration_ms);
+        if !is_full && !self.carousel.is_delivered(id) {
             duration /= FIRST_TRANSFER_SPEEDUP;
         }
         let interval = duration / self.carousel.count_transfer_symbols(id).max(1) as u32;
