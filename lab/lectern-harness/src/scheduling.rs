@@ -82,26 +82,6 @@ impl Scheduling {
         }
     }
 
-    /// Calls `start_process`, whose child may use only `core_count` cores. `index` selects which.
-    pub(crate) fn confine_process<T>(
-        core_count: usize,
-        index: usize,
-        start_process: impl FnOnce() -> T,
-    ) -> nix::Result<T> {
-        let thread = Pid::from_raw(0);
-        let allowed_cores = sched_getaffinity(thread)?;
-        let cores = list_cores(allowed_cores);
-        let mut selected_cores = CpuSet::new();
-        let groups: Vec<_> = cores.chunks_exact(core_count.min(cores.len())).collect();
-        for &core in groups[index % groups.len()] {
-            selected_cores.set(core)?;
-        }
-        sched_setaffinity(thread, &selected_cores)?;
-        let result = start_process();
-        sched_setaffinity(thread, &allowed_cores)?;
-        Ok(result)
-    }
-
     /// Calls `function` on a new thread of `priority`, and returns its result.
     pub fn run_function<T: Send>(
         self,
@@ -144,7 +124,7 @@ impl Scheduling {
     }
 }
 
-fn list_cores(cores: CpuSet) -> Vec<usize> {
+pub(crate) fn list_cores(cores: CpuSet) -> Vec<usize> {
     (0..CpuSet::count())
         .filter(|&core| cores.is_set(core) == Ok(true))
         .collect()

@@ -5,6 +5,7 @@ use std::sync::OnceLock;
 
 use lectern_bus::Bus;
 
+use super::sender_cores::SenderCores;
 use crate::observer::Observers;
 use crate::runner_log::RunnerLog;
 use crate::studio::StudioConfig;
@@ -18,6 +19,7 @@ pub struct RunContext<'a> {
     pub studios: BTreeMap<usize, StudioConfig>,
     /// The first failure of a studio.
     pub studio_error: OnceLock<anyhow::Error>,
+    pub sender_cores: SenderCores,
     pub launcher: StationLauncher,
     pub process_group: ProcessGroup,
     pub scheduling: Scheduling,

@@ -3,6 +3,7 @@
 mod context;
 mod provenance;
 mod scheduler;
+mod sender_cores;
 mod station_process;
 mod station_studio;
 mod worker;
@@ -32,6 +33,7 @@ use crate::{
 };
 use context::RunContext;
 use scheduler::Scheduler;
+use sender_cores::SenderCores;
 use worker::Notice;
 
 const STEAL_WARNING_PERCENT: u64 = 5;
@@ -73,6 +75,8 @@ pub fn run_share(config: &RunConfig, share: Option<&HostShare>) -> Result<()> {
         }
     }
     let scheduling = Scheduling::new(requirement).context("cannot list the available cores")?;
+    let sender_cores =
+        SenderCores::assign_cores(studios.keys().copied()).context("cannot assign cores")?;
     // The tick depends on all cores, not on those to which the bus is confined.
     let delivery = Delivery::for_station_count(stations.len());
     let (_hub, bus) = scheduling
@@ -96,6 +100,7 @@ pub fn run_share(config: &RunConfig, share: Option<&HostShare>) -> Result<()> {
         scheduling,
         ports,
         studios,
+        sender_cores,
         studio_error: OnceLock::new(),
         bus: &bus,
     };

@@ -8,14 +8,10 @@ use anyhow::{Result, anyhow};
 use lectern_trace::scenario::{DeckCursor, StationSetup};
 use lectern_trace::{Micros, ProcessId, RunnerEvent, get_station_log_path};
 use lectern_types::MediaKind;
-use lectern_types::limits::SLOT_COUNT;
 
 use super::context::RunContext;
 use crate::host::{parse_kib_field, read_cpu_time};
-use crate::{ChildProcess, Scheduling, StationClient};
-
-/// A station with an outside encoder, and its decoders, get the cores of a campus's host.
-const STUDIO_SENDER_CORE_COUNT: usize = 4;
+use crate::{ChildProcess, StationClient};
 
 pub struct StationProcess {
     pub child: ChildProcess,
@@ -65,15 +61,10 @@ impl StationProcess {
             process: id,
             name: setup.name.clone(),
         });
-        let mut start_process = || context.process_group.spawn_process(&mut command);
-        let child = match studio {
-            None => start_process(),
-            // The seed spreads the senders of runs that share a host.
-            Some(_) => {
-                let index = station_index + SLOT_COUNT * usize::from(scenario.seed as u8);
-                Scheduling::confine_process(STUDIO_SENDER_CORE_COUNT, index, start_process)?
-            }
-        };
+        let start_process = || context.process_group.spawn_process(&mut command);
+        let child = context
+            .sender_cores
+            .confine_process(station_index, start_process)?;
         Ok(Self {
             child: child?,
             deck_cursor: DeckCursor::default(),
