@@ -84,3 +84,40 @@ as measured, used the C code. Three runs of `measure_source`, both builds side b
 | Scrolling text | 48.6 to 52.7 | 19.1 to 19.6 |
 
 The scripts now install NASM. A plain `cargo build` without it still succeeds, so that no installation breaks.
+
+## Longer groups, for 1% video loss beside a deck
+
+Beside a deck the camera lost 1.4% to 1.5% of its frames in rain. The target was 1%, or 2.25 frames per fade.
+
+A frame must leave within about 205 ms of its encoding, and a fade lasts 200 ms. With the delay equal to the burst, the optimal
+streaming code (Martinian and Sundberg; Badr and Khisti) has rate 1/2 and is a repetition at the deadline. Video takes 36% of the slot,
+and fill that ends at the expiring frame is already that code. A frame of `n` packets is still lost for `4.8 n - 8` ms of fade
+positions, so the bound for the old frame sizes is about 0.3%, and the 26-packet keyframe causes most of it.
+
+Schedules closer to the streaming code, from `evaluate` beside a static screen (18 senders, 5 receivers, 120 s):
+
+| Change, by itself | Group of 20 | Group of 40 |
+|---|--:|--:|
+| None | 1.19% | 0.84% |
+| A keyframe's repair starts early, by 2 or 3.5 ms per symbol | 1.25%, 1.36% | |
+| New frames yield while the expiring frame's `n + 1` repair packets are due | 1.06% | 0.88% |
+| The same with `1.3 n + 2` | 1.51% | |
+| Only keyframes yield | 1.12% | |
+| An arrival margin of 4 ms in place of 8 | 1.19% | |
+| No repair for a discardable frame that it cannot complete | 1.19% | |
+
+None was kept: the one gain vanishes with longer groups. They were a few lines each and were not committed.
+Fewer and cheaper keyframes did the work. These are from `lectern simulate` with four senders, 16 stations and two seeds:
+
+| Group, keyframe offset, base offset | Keyframe kB | PSNR, mean and lowest | Deck: loss | Film: loss | Film: join p99 |
+|---|--:|--:|--:|--:|--:|
+| 20, 4, 2 (before) | 34.4 | 42.00, 39.7 | 1.50%, 1.37% | 5.02%, 4.91% | 900, 698 |
+| 40, 6, 3 | 31.1 | 42.04, 39.0 | 1.14%, 0.95% | 4.55%, 4.29% | 1,010, 724 |
+| 48, 8, 2 | 25.5 | 42.12, 38.2 | 1.11%, 0.96% | | |
+| **48, 7, 3 (chosen)** | 27.8 | 41.99, 38.6 | 1.01%, 0.87% | 4.68%, 4.10% | 1,496, 790 |
+| 60, 7, 3 | | | 0.95%, 0.86% | 4.72%, 4.38% | 1,097, 919 |
+
+We expected long groups to hurt beside a film, and planned to switch by screen activity. Loss fell there too, so there is no switch.
+The price is joining beside a film, where a station that misses a keyframe's repair waits for the next one. In a 3,750 kbit/s slot with
+5% loss and 5% corruption, join p99 was 1.2 s with 20 frames, 2.1 s with 48 and 2.5 s with 60, which is why 60 was not chosen.
+Without temporal layers (group 60) loss was 0.89% against 0.82%, and joins took 275 ms longer.
