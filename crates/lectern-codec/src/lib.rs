@@ -15,7 +15,8 @@ pub use encoding::{ScreenMode, VIDEO_FRAME_RATE, encode_largest_keyframe, encode
 pub use error::CodecError;
 pub use h264::{EncoderConfig, H264Encoder};
 pub use lectern_picture::{
-    AccessUnit, Picture, PictureSize, QualityMeter, VideoDecoder, compute_psnr,
+    AccessUnit, ChromaLayout, ColorMatrix, Picture, PictureSize, QualityMeter, VideoDecoder,
+    compute_psnr,
 };
 pub use lectern_types::{ScreenContent, ScreenSettings};
 pub use pipeline::{

@@ -119,6 +119,9 @@ pub trait LiveScreenSource: Send {
     fn take_skipped_time(&mut self) -> Option<LocalTime> {
         None
     }
+
+    /// Learns that the last picture changed much of the screen without starting a scene.
+    fn record_motion(&mut self) {}
 }
 
 /// One picture of a [`LiveScreenSource`].

@@ -43,7 +43,8 @@ async function findMissingSupport() {
 function startViews(session) {
   const sources = new Sources(session);
   const floor = new FloorRequest(session, sources);
-  const app = { session, sources, floor, audio: new AudioOutput(), stage: new Stage(session) };
+  const audio = new AudioOutput();
+  const app = { session, sources, floor, audio, stage: new Stage(session, audio) };
   const tiles = new SpeakerTiles(app);
   const views = [
     new DeckTools(app),

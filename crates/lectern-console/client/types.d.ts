@@ -161,6 +161,11 @@ interface Navigator {
   keyboard?: { lock(keyCodes: string[]): Promise<void> };
 }
 
+interface HTMLVideoElement {
+  captureStream?(): MediaStream;
+  mozCaptureStream(): MediaStream;
+}
+
 // The globals of an audio worklet.
 declare class AudioWorkletProcessor {
   port: MessagePort;

@@ -1,6 +1,7 @@
 //! Media that a client, such as the browser console, captures and pushes.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use lectern_codec::{LivePicture, Picture};
@@ -9,8 +10,11 @@ use lectern_types::{InputFrame, LocalTime, MediaKind};
 
 use crate::StationError;
 use crate::driver::Driver;
-use crate::input::ProducerId;
+use crate::input::{ProducerId, PushedCamera, PushedScreen};
 use crate::shared::Shared;
+
+/// A screen's sound can wait this long behind its pictures on their connection.
+const SOUND_DELAY: Duration = Duration::from_millis(70);
 
 /// Replaces the configured input of one medium until it is dropped or another one is opened.
 pub struct CaptureInput {
@@ -18,6 +22,9 @@ pub struct CaptureInput {
     producer: ProducerId,
     analyzer: H264Analyzer,
     capture_clock: CaptureClock,
+    sound_clock: CaptureClock,
+    screen: PushedScreen,
+    camera: Arc<PushedCamera>,
 }
 
 impl CaptureInput {
@@ -34,6 +41,9 @@ impl CaptureInput {
             producer,
             analyzer: H264Analyzer::default(),
             capture_clock: CaptureClock::new(kind),
+            sound_clock: CaptureClock::new(MediaKind::Audio),
+            screen: PushedScreen::default(),
+            camera: Arc::default(),
         }
     }
 
@@ -70,31 +80,63 @@ impl CaptureInput {
         })
     }
 
-    /// Replaces the picture of a shared screen. Another thread encodes it, again for each new grant.
+    /// Supplies the next picture of a camera or a screen, which another thread encodes. A screen's is
+    /// encoded again for each new grant.
     pub fn push_picture(
         &mut self,
         capture_time: LocalTime,
         picture: Picture,
         is_scene_change: bool,
     ) -> Result<(), StationError> {
+        let picture = Arc::new(picture);
         self.access_driver(|driver| {
             let kind = self.producer.kind;
             let input = &mut driver.inputs.by_kind[kind as usize];
-            let is_first = input.pushed_screen.is_none();
-            input
-                .pushed_screen
-                .get_or_insert_default()
-                .push_picture(LivePicture {
+            let is_first = input.captured_source.is_none();
+            input.captured_source = Some(if kind == MediaKind::Screen {
+                self.screen.push_picture(LivePicture {
                     capture_time,
-                    picture: Arc::new(picture),
+                    picture,
                     is_scene_change,
                     content_id: None,
                 });
+                Arc::new(self.screen.clone())
+            } else {
+                self.camera.push_picture(capture_time, picture);
+                self.camera.clone()
+            });
             if is_first {
                 driver.start_encoder(kind);
             }
             Ok(())
         })
+    }
+
+    /// Supplies a screen's sound, mono at 48 kHz. It is on air whenever the screen is.
+    pub fn push_sound(&mut self, rtp_timestamp: u32, samples: &[f32]) -> Result<(), StationError> {
+        if self.producer.kind != MediaKind::Screen {
+            return Err(StationError::InvalidInput("only a screen has sound".into()));
+        }
+        let now = self.shared.clock.read_time();
+        let capture_time = self
+            .sound_clock
+            .assign_capture_time(rtp_timestamp, now, SOUND_DELAY);
+        self.access_driver(|driver| {
+            let sound = &mut driver.inputs.by_kind[MediaKind::Screen as usize].sound;
+            let is_first = sound.is_none();
+            sound
+                .get_or_insert_default()
+                .push_samples(capture_time + SOUND_DELAY, samples);
+            if is_first {
+                driver.reconcile_inputs();
+            }
+            Ok(())
+        })
+    }
+
+    /// Returns whether the screen has shown motion since the last call.
+    pub fn take_motion(&mut self) -> bool {
+        self.screen.take_motion()
     }
 
     /// Applies `operation` unless a later capture has replaced this one.

@@ -108,13 +108,13 @@ impl ScreenEncoder {
     }
 
     /// Makes `picture` the screen's from `time`. With `is_scene_change` it starts a scene even if
-    /// its pixels show none.
+    /// its pixels show none. Returns whether it is a large change within a scene.
     pub fn submit_picture(
         &mut self,
         time: LocalTime,
         picture: Arc<Picture>,
         is_scene_change: bool,
-    ) {
+    ) -> bool {
         let change = self.selector.record_picture(time, &picture);
         self.set_mode(self.selector.get_mode(time));
         self.picture = Some(picture);
@@ -130,6 +130,7 @@ impl ScreenEncoder {
             self.sharpening_time = Some(time + delay);
             self.keyframe_time = self.keyframe_time.min(time + chain_duration);
         }
+        change == Change::Large && !is_scene_change
     }
 
     pub fn request_keyframe(&mut self) {

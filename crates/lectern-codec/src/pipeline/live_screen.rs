@@ -53,8 +53,12 @@ impl LiveScreenPipeline {
         if let Some(time) = skipped_time {
             self.encoder.record_skipped_picture(time);
         }
-        self.encoder
-            .submit_picture(update.capture_time, update.picture, update.is_scene_change);
+        if self
+            .encoder
+            .submit_picture(update.capture_time, update.picture, update.is_scene_change)
+        {
+            self.source.record_motion();
+        }
         self.unreported_id = update.content_id;
         self.confirm_picture(update.capture_time);
     }

@@ -1,11 +1,15 @@
 //! A camera, encoded as H.264.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use lectern_types::{LocalTime, MediaRates};
 
 use crate::encoding::VideoEncoder;
 use crate::{Capture, CodecError, Picture, Pipeline, Source};
+
+/// Pictures are skipped while the output is this far ahead of the video rate, as with heavy noise.
+const MAX_BACKLOG: Duration = Duration::from_millis(700);
 
 /// Camera video with temporal layers at the video rate.
 pub struct VideoPipeline {
@@ -14,6 +18,8 @@ pub struct VideoPipeline {
     encoder: Option<VideoEncoder>,
     start: LocalTime,
     rates: MediaRates,
+    /// When a channel at the video rate has sent all frames so far.
+    drain_time: LocalTime,
     rendered_picture: Option<Result<Arc<Picture>, CodecError>>,
 }
 
@@ -25,6 +31,7 @@ impl VideoPipeline {
             encoder: None,
             start,
             rates,
+            drain_time: start,
             rendered_picture: None,
         }
     }
@@ -46,7 +53,8 @@ impl Pipeline for VideoPipeline {
         self.render()?;
         let picture = self.rendered_picture.take();
         let capture = self.skip();
-        let Some(picture) = picture.transpose()? else {
+        let is_within_rate = self.drain_time - capture.time <= MAX_BACKLOG;
+        let Some(picture) = picture.transpose()?.filter(|_| is_within_rate) else {
             return Ok(capture);
         };
         let size = picture.get_size();
@@ -55,6 +63,8 @@ impl Pipeline for VideoPipeline {
             encoder => encoder.insert(VideoEncoder::new(size, self.rates.video_kbps)?),
         };
         let frame = encoder.encode(&picture)?;
+        self.drain_time = self.drain_time.max(capture.time)
+            + Duration::from_millis(8 * frame.data.len() as u64) / self.rates.video_kbps.max(1);
         Ok(Capture::from_picture(
             self.start,
             capture.time - self.start,

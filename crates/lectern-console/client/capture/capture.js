@@ -1,6 +1,7 @@
 /** @file The main thread's handle on one capture worker. */
 
-import { readTrack } from "./track-reader.js";
+import { closeInput } from "./devices.js";
+import { openSamplePort, readTrack } from "./track-reader.js";
 
 const CLOSE_TIMEOUT_MS = 2000;
 
@@ -14,6 +15,7 @@ export class Capture {
   /** Resolves when `isOpen` becomes true. */
   firstOpen;
   #videoKbps;
+  #onError;
   #trackController = new AbortController();
   #worker = new Worker(new URL("worker.js", import.meta.url), { type: "module" });
 
@@ -38,6 +40,7 @@ export class Capture {
       event.preventDefault();
       onError(event.message ?? "the capture worker did not load");
     };
+    this.#onError = onError;
     this.#videoKbps = videoKbps;
     this.#sendRequest({ type: "open", kind, videoKbps });
   }
@@ -51,11 +54,18 @@ export class Capture {
     this.#videoKbps = videoKbps;
   }
 
-  /** @param {MediaStreamTrack} track Replaces the previous track. */
-  sendTrack(track) {
-    this.#replaceTrack(track);
-    const stream = readTrack(track, this.#trackController.signal);
+  /** @param {import("./devices.js").Input} input Replaces the previous input. */
+  sendInput(input) {
+    this.#replaceTrack(input.track);
+    const { signal } = this.#trackController;
+    signal.addEventListener("abort", () => closeInput(input));
+    const stream = readTrack(input.track, signal);
     this.#sendRequest({ type: "stream", stream }, [stream]);
+    if (!input.soundTrack) return;
+    const reportFailure = (/** @type {Error} */ error) => this.#onError(error.message);
+    openSamplePort(input.soundTrack, signal, reportFailure)
+      .then((port) => port && this.#sendRequest({ type: "sound", port }, [port]))
+      .catch(reportFailure);
   }
 
   /** Stops the device at once, and resolves when the station has withdrawn the source. */
@@ -71,7 +81,6 @@ export class Capture {
 
   /** @param {MediaStreamTrack | null} track */
   #replaceTrack(track) {
-    this.track?.stop();
     this.#trackController.abort();
     this.#trackController = new AbortController();
     this.track = track;

@@ -8,7 +8,8 @@ import { CLIENT_ID, RefusalError, sendCommand } from "../api.js";
 import { uploadDeck } from "../deck/deck.js";
 import { showNotice } from "../notices.js";
 import { Capture } from "./capture.js";
-import { getSelectedDevice, openTrack, SOURCE_NAMES, STATION_INPUT } from "./devices.js";
+import { openClip } from "./clip.js";
+import { closeInput, getSelectedDevice, openInput, SOURCE_NAMES, STATION_INPUT } from "./devices.js";
 import { getSelection, saveSelection } from "./selection.js";
 
 /** @type {MediaKind[]} */
@@ -33,6 +34,8 @@ export class Sources {
   #previousMedia;
   /** Whether the shared screen interrupted the deck, which then returns when the sharing ends. */
   #isDeckInterrupted = false;
+  /** Whether the captured screen is a video file. */
+  #isClip = false;
 
   /** @param {import("../session.js").Session} session */
   constructor(session) {
@@ -56,10 +59,10 @@ export class Sources {
     return MEDIA_KINDS.filter((kind) => this.#captures.has(kind) || this.isStarting(kind));
   }
 
-  /** @returns {"station" | "slides" | "display" | null} */
+  /** @returns {"station" | "slides" | "display" | "clip" | null} */
   get screenMode() {
     if (!this.isEnabled("screen")) return null;
-    if (this.#captures.has("screen")) return "display";
+    if (this.#captures.has("screen")) return this.#isClip ? "clip" : "display";
     if (this.#session.state.deck?.is_uploaded) return this.isDeckShown ? "slides" : null;
     return this.isStarting("screen") ? null : "station";
   }
@@ -126,16 +129,35 @@ export class Sources {
         await this.#withdrawals;
         return true;
       }
-      const track = await openTrack(kind, deviceId);
-      if (!track || isCancelled()) {
-        track?.stop();
-        return false;
-      }
-      if (kind === "screen") this.#isDeckInterrupted = this.isDeckShown && this.#session.isFloorRequested;
-      track.onended = () => (kind === "screen" ? this.stopSharing() : this.disable(kind));
-      this.#openCapture(kind).sendTrack(track);
-      return true;
+      return this.#sendInput(kind, await openInput(kind, deviceId), isCancelled());
     });
+  }
+
+  /** @param {File} file A video that becomes the screen, with its sound. */
+  playClip(file) {
+    return this.#startSource("screen", async (isCancelled) =>
+      this.#sendInput("screen", await openClip(file), isCancelled(), true),
+    );
+  }
+
+  /**
+   * Returns whether `input` became the source of `kind`.
+   * @param {MediaKind} kind
+   * @param {import("./devices.js").Input | null} input
+   * @param {boolean} isCancelled
+   */
+  #sendInput(kind, input, isCancelled, isClip = false) {
+    if (!input || isCancelled) {
+      if (input) closeInput(input);
+      return false;
+    }
+    if (kind === "screen") {
+      this.#isClip = isClip;
+      if (!this.#captures.has(kind)) this.#isDeckInterrupted = this.isDeckShown && this.#session.isFloorRequested;
+    }
+    input.track.onended = () => (kind === "screen" ? this.stopSharing() : this.disable(kind));
+    this.#openCapture(kind).sendInput(input);
+    return true;
   }
 
   /** @param {MediaKind} kind */
@@ -183,14 +205,14 @@ export class Sources {
   /**
    * Returns whether the source started.
    * @param {MediaKind} kind
-   * @param {(isCancelled: () => boolean) => Promise<boolean>} openInput Resolves to false if there is no input.
+   * @param {(isCancelled: () => boolean) => Promise<boolean>} startInput Resolves to false if there is no input.
    */
-  async #startSource(kind, openInput) {
+  async #startSource(kind, startInput) {
     const start = Symbol(kind);
     const isCancelled = () => this.#starts.get(kind) !== start;
     this.#starts.set(kind, start);
     try {
-      if (!(await openInput(isCancelled))) return false;
+      if (!(await startInput(isCancelled))) return false;
       await this.#captures.get(kind)?.firstOpen;
       if (!isCancelled()) await this.#sendChange({ add: [kind] });
       return !isCancelled();

@@ -12,27 +12,42 @@ const AUDIO_START_TIMEOUT_MS = 5000;
  * @param {MediaStreamTrack} track
  * @param {(frame: AudioData | VideoFrame) => void} onFrame
  * @param {AbortSignal} signal Stops the source.
+ * @param {(error: Error) => void} onError
  * @returns {Promise<void>}
  */
 
-/** @type {FrameSource} */
-async function readSamples(track, onFrame, signal) {
+/**
+ * Returns a port that posts the samples of `track` as mono blocks of 10 ms at 48 kHz.
+ * @param {MediaStreamTrack} track
+ * @param {AbortSignal} signal Stops the samples. The result is null if it does so first.
+ * @param {(error: Error) => void} onError
+ */
+export async function openSamplePort(track, signal, onError) {
   const context = new AudioContext({ sampleRate: SAMPLE_RATE });
-  signal.onabort = () => context.close();
+  signal.addEventListener("abort", () => context.close());
   await context.audioWorklet.addModule(new URL("microphone-worklet.js", import.meta.url));
-  if (signal.aborted) return;
+  if (signal.aborted) return null;
   const options = { numberOfOutputs: 0, channelCount: 1, channelCountMode: /** @type {const} */ ("explicit") };
   const node = new AudioWorkletNode(context, "microphone", options);
+  context.createMediaStreamSource(new MediaStream([track])).connect(node);
+  setTimeout(() => {
+    if (context.state === "suspended")
+      onError(new Error("the browser has no sound device, or blocks sound on this page"));
+  }, AUDIO_START_TIMEOUT_MS);
+  return node.port;
+}
+
+/** @type {FrameSource} */
+async function readSamples(track, onFrame, signal, onError) {
+  const port = await openSamplePort(track, signal, onError);
+  if (!port) return;
   let sampleCount = 0;
-  node.port.onmessage = (/** @type {MessageEvent<Float32Array<ArrayBuffer>>} */ { data }) => {
+  port.onmessage = (/** @type {MessageEvent<Float32Array<ArrayBuffer>>} */ { data }) => {
     const timestamp = Math.round((sampleCount * 1e6) / SAMPLE_RATE);
     sampleCount += data.length;
     const layout = { sampleRate: SAMPLE_RATE, numberOfChannels: 1, numberOfFrames: data.length };
     onFrame(new AudioData({ ...layout, format: "f32-planar", timestamp, data }));
   };
-  context.createMediaStreamSource(new MediaStream([track])).connect(node);
-  await new Promise((resolve) => setTimeout(resolve, AUDIO_START_TIMEOUT_MS));
-  if (context.state === "suspended") throw new Error("the browser has no sound device, or blocks sound on this page");
 }
 
 /**
@@ -47,7 +62,7 @@ async function readPictures(track, onFrame, signal) {
     () => onFrame(new VideoFrame(video, { timestamp: Math.round(performance.now() * 1000) })),
     1000 / (track.getSettings().frameRate || DEFAULT_FRAME_RATE),
   );
-  signal.onabort = () => clearInterval(timer);
+  signal.addEventListener("abort", () => clearInterval(timer));
 }
 
 /**
@@ -65,7 +80,8 @@ export function readTrack(track, signal) {
     start(controller) {
       /** @param {AudioData | VideoFrame} frame */
       const enqueueFrame = (frame) => (controller.desiredSize ? controller.enqueue(frame) : frame.close());
-      readFrames(track, enqueueFrame, signal).catch((error) => controller.error(error));
+      const failStream = (/** @type {Error} */ error) => controller.error(error);
+      readFrames(track, enqueueFrame, signal, failStream).catch(failStream);
     },
   };
   return new ReadableStream(source, { highWaterMark: MAX_QUEUED_COUNT });

@@ -2,32 +2,42 @@
 
 import { ReconnectingSocket } from "../socket.js";
 
+export const RAW_HEADER_BYTES = 8;
+/** The formats that the header of a raw message can name. */
+export const RAW_FORMATS = { RGBA: 0, I420: 1, NV12: 2, sound: 3 };
+
+/** @typedef {"frame" | "sound"} MessageType */
+
 export class UploadSocket {
   /** Whether the station lacks earlier frames. The encoder resets it. */
   needsKeyframe = true;
-  /** Whether nothing has been sent on the current connection. */
+  /** Whether the station lacks the newest picture. The uploader resets it. */
   isNewConnection = true;
   /** Called whenever the station can accept another frame. */
   onReady = () => {};
-  /** The number of frames that the station has not answered yet. */
-  #pendingCount = 0;
+  /**
+   * The messages that the station has not answered yet, oldest first.
+   * @type {MessageType[]}
+   */
+  #pendingTypes = [];
   #socket;
 
   /**
-   * @param {MediaKind} kind
-   * @param {{onOpen: () => void, onError: (message: string) => void}} handlers
+   * @param {string} path The part of the URL after `capture/`.
+   * @param {{onOpen: () => void, onError: (message: string) => void, onMotion: () => void}} handlers
    */
-  constructor(kind, { onOpen, onError }) {
-    this.#socket = new ReconnectingSocket(`capture/${kind}`, {
+  constructor(path, { onOpen, onError, onMotion }) {
+    this.#socket = new ReconnectingSocket(`capture/${path}`, {
       onOpen: () => {
-        this.#pendingCount = 0;
+        this.#pendingTypes = [];
         this.needsKeyframe = this.isNewConnection = true;
         onOpen();
         this.onReady();
       },
       onMessage: (message) => {
         const reply = JSON.parse(message);
-        this.#pendingCount--;
+        this.#pendingTypes.shift();
+        if (reply.has_motion) onMotion();
         this.needsKeyframe ||= reply.needs_keyframe;
         if (reply.error) onError(reply.error);
         this.onReady();
@@ -35,15 +45,20 @@ export class UploadSocket {
     });
   }
 
-  /** @param {number} maxPendingCount */
-  hasCapacity(maxPendingCount) {
-    return this.#socket.isOpen && this.#pendingCount < maxPendingCount;
+  /**
+   * @param {number} maxPendingCount
+   * @param {MessageType} type
+   */
+  hasCapacity(maxPendingCount, type = "frame") {
+    return this.#socket.isOpen && this.#pendingTypes.filter((pending) => pending === type).length < maxPendingCount;
   }
 
-  /** @param {Uint8Array} message */
-  sendMessage(message) {
-    this.#pendingCount++;
-    this.isNewConnection = false;
+  /**
+   * @param {Uint8Array} message
+   * @param {MessageType} type
+   */
+  sendMessage(message, type = "frame") {
+    this.#pendingTypes.push(type);
     this.#socket.send(message);
   }
 

@@ -2,7 +2,8 @@
 
 import { CameraEncoder } from "./camera-encoder.js";
 import { MicrophoneEncoder } from "./microphone-encoder.js";
-import { ScreenUploader } from "./screen-uploader.js";
+import { PictureUploader } from "./picture-uploader.js";
+import { uploadSound } from "./sound-uploader.js";
 import { UploadSocket } from "./upload-socket.js";
 
 /**
@@ -16,10 +17,9 @@ import { UploadSocket } from "./upload-socket.js";
  * @typedef {{type: "open", kind: MediaKind, videoKbps: number}
  *   | {type: "rate", videoKbps: number}
  *   | {type: "stream", stream: ReadableStream<AudioData | VideoFrame>}
+ *   | {type: "sound", port: MessagePort}
  *   | {type: "close"}} CaptureRequest
  */
-
-const ENCODER_CLASSES = { audio: MicrophoneEncoder, video: CameraEncoder, screen: ScreenUploader };
 
 /** @type {UploadSocket} */
 let socket;
@@ -37,6 +37,32 @@ function getEncoder() {
   return encoder;
 }
 
+/**
+ * Replaces the connection and the encoder. The station's camera encoder loses less in fades, but its input takes
+ * 330 Mbit/s, so the browser encodes the camera if the connection cannot keep up.
+ * @param {MediaKind} kind
+ * @param {boolean} isRaw
+ */
+function openSocket(kind, isRaw) {
+  const previousSocket = socket;
+  const newSocket = new UploadSocket(`${kind}?is_raw=${isRaw}`, {
+    onOpen: () => {
+      // Closing it earlier would withdraw the source.
+      previousSocket?.close();
+      postMessage({ type: "opened" });
+    },
+    onError: (message) => socket === newSocket && postMessage({ type: "error", message }),
+    onMotion: () => postMessage({ type: "motion" }),
+  });
+  socket = newSocket;
+  encoder?.close();
+  encoder = undefined;
+  createEncoder = () => {
+    if (isRaw) return new PictureUploader(socket, kind, () => kind === "video" && openSocket(kind, false));
+    return kind === "audio" ? new MicrophoneEncoder(socket) : new CameraEncoder(socket, videoKbps);
+  };
+}
+
 /** @param {ReadableStream<AudioData | VideoFrame>} stream Replaces the previous input. */
 async function encodeStream(stream) {
   currentStream = stream;
@@ -51,12 +77,8 @@ async function encodeStream(stream) {
 onmessage = async (/** @type {MessageEvent<CaptureRequest>} */ { data: request }) => {
   switch (request.type) {
     case "open":
-      socket = new UploadSocket(request.kind, {
-        onOpen: () => postMessage({ type: "opened" }),
-        onError: (message) => postMessage({ type: "error", message }),
-      });
       videoKbps = request.videoKbps;
-      createEncoder = () => new ENCODER_CLASSES[request.kind](socket, videoKbps);
+      openSocket(request.kind, request.kind !== "audio");
       break;
     case "rate":
       videoKbps = request.videoKbps;
@@ -64,6 +86,9 @@ onmessage = async (/** @type {MessageEvent<CaptureRequest>} */ { data: request }
       break;
     case "stream":
       await encodeStream(request.stream);
+      break;
+    case "sound":
+      uploadSound(request.port, socket);
       break;
     case "close":
       await socket.close();

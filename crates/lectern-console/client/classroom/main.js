@@ -44,7 +44,7 @@ function startViews(session) {
   const audio = new AudioOutput();
   // A hall of phones must not drown the room's loudspeakers, or feed its microphone.
   audio.isMuted = true;
-  const stage = new Stage(session);
+  const stage = new Stage(session, audio);
   const views = [stage, new CameraView(session, audio, stage), new PollView(session), new QuestionsView(session)];
   const renderViews = () => {
     audio.update(session);

@@ -39,6 +39,8 @@ export class PicturePlayer {
    */
   #pendingFrames = new Map();
   #chunkCount = 0;
+  /** The capture times of the last two pictures, oldest first. */
+  #captureTimes = [-Infinity, -Infinity];
   /**
    * The frames since the newest keyframe. A flushed decoder needs them again.
    * @type {Frame[]}
@@ -58,8 +60,8 @@ export class PicturePlayer {
    * @param {string} grant
    * @param {"video" | "screen"} kind
    * @param {HTMLCanvasElement} canvas
-   * @param {{getDelay?: () => number, onDraw?: () => void}} options `getDelay` returns the
-   *   milliseconds from capture to drawing. Without it, frames are drawn at once.
+   * @param {{getDelay: (interval: number) => number, onDraw?: () => void}} options `getDelay` returns the
+   *   milliseconds from capture to drawing, given the mean of those between the last three frames.
    */
   constructor(grant, kind, canvas, options) {
     this.#grant = grant;
@@ -184,7 +186,10 @@ export class PicturePlayer {
       return;
     }
     this.#flushedFrame = this.#isFlushed ? frame : null;
-    const dueTime = this.#getDelay ? frame.captureTime + this.#getDelay() : performance.now();
+    const interval = (frame.captureTime - this.#captureTimes[0]) / this.#captureTimes.length;
+    this.#captureTimes = [this.#captureTimes[1], frame.captureTime];
+    const delay = this.#getDelay(interval);
+    const dueTime = delay > 0 ? frame.captureTime + delay : performance.now();
     this.#queue.addPicture(picture, frame, dueTime);
   }
 }

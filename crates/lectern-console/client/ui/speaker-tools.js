@@ -20,6 +20,7 @@ export class SpeakerTools {
     this.#sources = sources;
     this.#floor = floor;
     const fileInput = findElement("#slide-files", HTMLInputElement);
+    const clipInput = findElement("#clip-file", HTMLInputElement);
     findElement("#floor").onclick = () => (session.isFloorRequested ? floor.release() : floor.request(false));
     findElement("#resume-floor").onclick = () => floor.requestAgain();
     findElement("#leave-floor").onclick = () => floor.release();
@@ -33,15 +34,21 @@ export class SpeakerTools {
       display: () => this.#presentScreen(sources.enable("screen", DEFAULT_DEVICE)),
       station: () => sources.enable("screen", STATION_INPUT),
       slides: () => fileInput.click(),
+      clip: () => clipInput.click(),
     };
     for (const [mode, startScreen] of Object.entries(screenActions)) {
-      const stopScreen = () => (mode === "display" ? sources.stopSharing() : sources.disable("screen"));
+      const stopScreen = () => (["display", "clip"].includes(mode) ? sources.stopSharing() : sources.disable("screen"));
       findElement(`#share-${mode}`).onclick = () => (sources.screenMode === mode ? stopScreen() : startScreen());
     }
     fileInput.onchange = () => {
       const files = [...(fileInput.files ?? [])];
       fileInput.value = "";
       this.#presentFiles(files);
+    };
+    clipInput.onchange = () => {
+      const [file] = clipInput.files ?? [];
+      clipInput.value = "";
+      if (file) this.#presentClip(file);
     };
     this.#installDropTarget();
   }
@@ -62,7 +69,8 @@ export class SpeakerTools {
     setPressed("#microphone", sources.isEnabled("audio"));
     setPressed("#camera", sources.isEnabled("video"));
     setPressed("#present", state.own.presenter !== "idle");
-    for (const mode of ["display", "station", "slides"]) setPressed(`#share-${mode}`, sources.screenMode === mode);
+    for (const mode of ["display", "station", "slides", "clip"])
+      setPressed(`#share-${mode}`, sources.screenMode === mode);
     findElement("#share-station").hidden =
       !state.own.configured_inputs.includes("screen") && sources.screenMode !== "station";
   }
@@ -82,8 +90,15 @@ export class SpeakerTools {
   /** @param {File[]} files */
   async #presentFiles(files) {
     if (files.length === 0) return;
+    if (files.length === 1 && files[0].type.startsWith("video/")) return this.#presentClip(files[0]);
     const timer = setTimeout(() => showNotice("Opening the slides…", "info"), SLOW_UPLOAD_MS);
     await this.#presentScreen(this.#sources.showDeck(files).finally(() => clearTimeout(timer)));
+  }
+
+  /** @param {File} file */
+  async #presentClip(file) {
+    await this.#presentScreen(this.#sources.playClip(file));
+    document.getElementById("clip-player")?.focus();
   }
 
   /**

@@ -15,6 +15,10 @@ const FROZEN_SCREEN_AGE_MS = 1200;
 const FROZEN_SILENCE_MS = 600;
 /** The end of an outage can be reported before its first frame arrives on the other socket. */
 const BANNER_HOLD_MS = 500;
+/** Frames that are captured this often are drawn evenly and with their sound, and all others at once. */
+const MAX_FILM_INTERVAL_MS = 70;
+/** A film trails its sound by this, within the limit of lip sync, so that the frames behind a keyframe are in time. */
+const FILM_MARGIN_MS = 60;
 
 /** @typedef {{image: HTMLImageElement, page: number}} OwnPage */
 
@@ -27,6 +31,7 @@ export class Stage {
   /** @type {import("../session.js").Speaker | undefined} */
   speaker;
   #session;
+  #audio;
   #screen = findElement("#screen");
   #canvas = findElement("#screen-canvas", HTMLCanvasElement);
   #history = new PageHistory(() => this.#renderPicture());
@@ -46,8 +51,12 @@ export class Stage {
   /** When a frame was last found frozen, and the capture time of that frame. */
   #lastFreeze = { time: -Infinity, captureTime: NaN };
 
-  /** @param {import("../session.js").Session} session */
-  constructor(session) {
+  /**
+   * @param {import("../session.js").Session} session
+   * @param {import("../audio/output.js").AudioOutput} audio
+   */
+  constructor(session, audio) {
+    this.#audio = audio;
     this.#session = session;
   }
 
@@ -110,7 +119,11 @@ export class Stage {
     if (speaker?.grant !== this.speaker?.grant) {
       this.#player?.close();
       this.#player =
-        speaker && new PicturePlayer(speaker.grant, "screen", this.#canvas, { onDraw: () => this.#renderPicture() });
+        speaker &&
+        new PicturePlayer(speaker.grant, "screen", this.#canvas, {
+          getDelay: (interval) => (interval < MAX_FILM_INTERVAL_MS ? this.#audio.totalDelayMs + FILM_MARGIN_MS : 0),
+          onDraw: () => this.#renderPicture(),
+        });
       this.#confirmedTime = -Infinity;
     }
     this.speaker = speaker;

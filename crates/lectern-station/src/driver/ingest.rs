@@ -29,13 +29,21 @@ impl Driver {
         let kind = MediaKind::Audio;
         let sound = self.inputs.find_screen_sound();
         let sound = sound.filter(|_| self.inputs.lifecycle.is_running(kind));
+        let has_voice = self.inputs.lifecycle.is_input_on_air(kind);
         let input = &mut self.inputs.by_kind[kind as usize];
-        if input.mixer.as_ref().map(|mixer| &mixer.track) != sound.as_ref() {
+        let current = input
+            .mixer
+            .as_ref()
+            .map(|mixer| (&mixer.track, mixer.has_voice));
+        if current != sound.as_ref().map(|track| (track, has_voice)) {
             match input.is_captured {
                 true => input.encoder = None,
                 false => self.inputs.replace_producer(kind),
             }
-            self.inputs.by_kind[kind as usize].mixer = sound.map(Mixer::from_track);
+            self.inputs.by_kind[kind as usize].mixer = sound.map(|track| Mixer {
+                has_voice,
+                ..Mixer::from_track(track)
+            });
         }
         self.start_encoder(kind);
     }

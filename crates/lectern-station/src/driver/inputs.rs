@@ -18,6 +18,9 @@ impl Driver {
     /// Announces the requested media that are available, and runs exactly the encoders that are on air.
     pub fn reconcile_inputs(&mut self) {
         let available_media = self.inputs.get_available_media();
+        self.inputs.lifecycle.has_screen_sound = self.inputs.by_kind[MediaKind::Screen as usize]
+            .sound
+            .is_some();
         let grant = self.views.floor.floor_status.grant();
         while let Some(action) = self.inputs.lifecycle.poll_action(available_media, grant) {
             match action {
@@ -135,7 +138,8 @@ impl Driver {
     /// Takes the next frame of an RTP input or a capture.
     pub fn submit_frame(&mut self, kind: MediaKind, frame: InputFrame) -> Result<(), FrameError> {
         match &self.inputs.by_kind[kind as usize].mixer {
-            Some(mixer) => mixer.encoded_voice.push_frame(frame),
+            Some(mixer) if mixer.has_voice => mixer.encoded_voice.push_frame(frame),
+            Some(_) => {}
             None => self.send_frame(kind, frame)?,
         }
         Ok(())

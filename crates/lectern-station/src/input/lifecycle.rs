@@ -17,6 +17,8 @@ pub enum SourceAction {
 /// again for each grant.
 #[derive(Debug, Default)]
 pub struct SourceLifecycle {
+    /// Whether the screen has sound that is sent as audio even while the microphone is off.
+    pub has_screen_sound: bool,
     requested_media: Option<MediaSet>,
     /// The requested media that are available, as last given to the protocol.
     announced_media: Option<MediaSet>,
@@ -59,6 +61,14 @@ impl SourceLifecycle {
         self.grants[kind as usize].is_some()
     }
 
+    /// Returns whether `kind` runs with its own input, and not only for the screen's sound.
+    pub fn is_input_on_air(&self, kind: MediaKind) -> bool {
+        self.is_running(kind)
+            && self
+                .requested_media
+                .is_some_and(|media| media.contains(kind))
+    }
+
     /// Records that the source of `kind` was replaced by one that has not been started.
     pub fn reset_source(&mut self, kind: MediaKind) {
         self.grants[kind as usize] = None;
@@ -70,9 +80,13 @@ impl SourceLifecycle {
         available_media: MediaSet,
         grant: Option<GrantId>,
     ) -> Option<SourceAction> {
-        let media = self
-            .requested_media
-            .map(|media| MediaSet::from_bits(media.to_bits() & available_media.to_bits()));
+        let media = self.requested_media.map(|media| {
+            let has_sound = self.has_screen_sound && media.contains(MediaKind::Screen);
+            let kinds = media.iter().chain(has_sound.then_some(MediaKind::Audio));
+            kinds
+                .filter(|&kind| available_media.contains(kind))
+                .collect::<MediaSet>()
+        });
         if std::mem::replace(&mut self.announced_media, media) != media
             && let Some(media) = media
         {

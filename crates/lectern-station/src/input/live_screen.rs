@@ -17,6 +17,7 @@ struct State {
     picture: Option<LivePicture>,
     is_unread: bool,
     skipped_time: Option<LocalTime>,
+    has_motion: bool,
     waker: Option<Waker>,
 }
 
@@ -33,6 +34,11 @@ impl PushedScreen {
         if let Some(waker) = &state.waker {
             waker.wake_by_ref();
         }
+    }
+
+    /// Returns whether the encoder has found motion since the last call.
+    pub fn take_motion(&self) -> bool {
+        std::mem::take(&mut self.lock_state().has_motion)
     }
 
     fn lock_state(&self) -> MutexGuard<'_, State> {
@@ -57,5 +63,9 @@ impl LiveScreenSource for PushedScreen {
 
     fn take_skipped_time(&mut self) -> Option<LocalTime> {
         self.lock_state().skipped_time.take()
+    }
+
+    fn record_motion(&mut self) {
+        self.lock_state().has_motion = true;
     }
 }

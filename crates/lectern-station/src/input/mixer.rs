@@ -42,6 +42,8 @@ impl OpusQueue {
 #[derive(Clone)]
 pub(crate) struct Mixer {
     pub track: SoundTrack,
+    /// Whether the microphone is on.
+    pub has_voice: bool,
     pub raw_voice: Option<Arc<dyn SourceFactory>>,
     pub encoded_voice: OpusQueue,
 }
@@ -50,6 +52,7 @@ impl Mixer {
     pub fn from_track(track: SoundTrack) -> Self {
         Self {
             track,
+            has_voice: false,
             raw_voice: None,
             encoded_voice: OpusQueue::default(),
         }

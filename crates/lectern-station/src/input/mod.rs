@@ -24,6 +24,7 @@ pub(crate) use encoder::{CaptureSink, EncoderContext, EncoderControl, EncoderThr
 use ingest::IngestInput;
 pub(crate) use ingest::find_clip;
 pub use lifecycle::{SourceAction, SourceLifecycle};
+pub(crate) use live_camera::PushedCamera;
 pub(crate) use live_screen::PushedScreen;
 pub(crate) use mixer::Mixer;
 use rtp::RtpInput;
@@ -56,7 +57,7 @@ pub(crate) struct Input {
     /// Whether a client's capture replaces `origin`.
     pub is_captured: bool,
     /// The pictures of that capture, if it supplies them raw.
-    pub pushed_screen: Option<PushedScreen>,
+    pub captured_source: Option<Arc<dyn SourceFactory>>,
     /// The sound of that capture, if it is a screen that has any.
     pub sound: Option<SoundTrack>,
     /// Adds the screen's sound to this medium, which is the audio.
@@ -193,11 +194,8 @@ impl Inputs {
     pub fn find_source(&self, kind: MediaKind) -> Option<SourceConfig> {
         let input = &self.by_kind[kind as usize];
         let factory: Option<Arc<dyn SourceFactory>> = match &input.origin {
-            _ if input.is_captured => input
-                .pushed_screen
-                .clone()
-                .map(|screen| Arc::new(screen) as _),
-            _ if !self.lifecycle.is_running(kind) => None,
+            _ if input.is_captured => input.captured_source.clone(),
+            _ if !self.lifecycle.is_input_on_air(kind) => None,
             _ if let Some(deck) = self.find_deck(kind) => deck
                 .spec
                 .is_live
@@ -231,8 +229,9 @@ impl Inputs {
 
     /// Returns the media that are on air from their configured origin.
     pub fn get_origins_on_air(&self) -> MediaSet {
-        let is_on_air =
-            |&kind: &MediaKind| self.lifecycle.is_running(kind) && !self.is_origin_replaced(kind);
+        let is_on_air = |&kind: &MediaKind| {
+            self.lifecycle.is_input_on_air(kind) && !self.is_origin_replaced(kind)
+        };
         MediaKind::ALL.into_iter().filter(is_on_air).collect()
     }
 
