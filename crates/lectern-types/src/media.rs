@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{GrantId, LocalTime};
+use crate::{FloorStatus, GrantId, LocalTime};
 
 /// One of the three streams of a sender.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -140,6 +140,20 @@ pub struct MediaRates {
     pub video_kbps: u32,
     /// Maximum sustained screen rate.
     pub screen_kbps: u32,
+}
+
+impl MediaRates {
+    /// Returns the rates for the encoders of a station with `floor_status`. A blind holder's screen
+    /// gets two fifths, at which its thinned stream carries three keyframes a second.
+    pub fn limit_to_status(self, floor_status: FloorStatus) -> Self {
+        match floor_status {
+            FloorStatus::Blind(_) => Self {
+                screen_kbps: self.screen_kbps * 2 / 5,
+                ..self
+            },
+            _ => self,
+        }
+    }
 }
 
 /// Identifies the page of a deck that a screen frame shows.

@@ -52,7 +52,10 @@ impl ClipKey {
         };
         match kind {
             MediaKind::Audio => Self::Audio,
-            MediaKind::Video => Self::Video(rates),
+            MediaKind::Video => Self::Video(MediaRates {
+                screen_kbps: 0,
+                ..rates
+            }),
             MediaKind::Screen => Self::Screen(rates, screen, seed),
         }
     }

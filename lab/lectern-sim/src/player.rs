@@ -96,7 +96,10 @@ impl ClipPlayer {
 
     /// Continues at the same position of `clip`, which has the same content at another rate.
     pub fn replace_clip(&mut self, clip: Arc<Clip>) {
-        let Some(capture_time) = self.get_capture_time() else {
+        let Some(capture_time) = self
+            .get_capture_time()
+            .filter(|_| !Arc::ptr_eq(&clip, &self.clip))
+        else {
             return;
         };
         let offset = self.clip.entries[self.index].offset;

@@ -14,8 +14,8 @@ use lectern_trace::scenario::{
 use lectern_trace::{HEARTBEAT_INTERVAL, LogSource, Micros, ProcessId, StationLogWriter};
 use lectern_types::limits::DEFAULT_RECEIVE_BUFFER_BYTES;
 use lectern_types::{
-    Command, CommandError, Event, GrantId, LocalTime, MediaKind, MediaRates, PresenterStatus,
-    StateView, Transmit,
+    Command, CommandError, Event, FloorStatus, GrantId, LocalTime, MediaKind, MediaRates,
+    PresenterStatus, StateView, Transmit,
 };
 
 use crate::clip::{ClipKey, get_available_media, load_clip};
@@ -55,6 +55,9 @@ pub(crate) struct Process {
     lifecycle: SourceLifecycle,
     screen: ScreenSettings,
     rates: MediaRates,
+    /// The rates of the clips that are playing.
+    encoder_rates: MediaRates,
+    floor_status: FloorStatus,
     media_seed: u64,
     players: [Option<ClipPlayer>; MediaKind::ALL.len()],
     /// Replaces the screen's player.
@@ -76,6 +79,8 @@ impl Process {
             grant: None,
             transmits: Vec::new(),
             rates: get_media_rates(config.media.slot_rate_kbps),
+            encoder_rates: get_media_rates(config.media.slot_rate_kbps),
+            floor_status: FloorStatus::Idle,
             station: Station::new(config, clock.to_local_time(time), seed),
             presenter_status: PresenterStatus::default(),
             state_view: StateView::default(),
@@ -361,10 +366,12 @@ impl Process {
         match event {
             Event::FloorChanged(view) => {
                 self.presenter_status = view.presenter_status;
+                self.floor_status = view.floor_status;
                 if view.floor_status.grant() != self.grant.map(|(grant, _)| grant) {
                     self.grant = view.floor_status.grant().map(|grant| (grant, self.time));
                     self.reconcile_players()?;
                 }
+                self.apply_encoder_rates()?;
             }
             Event::StateChanged(view) => self.state_view = *view,
             Event::CountdownExpired(action) => {
@@ -384,20 +391,34 @@ impl Process {
                 if let Some(deck) = &mut self.deck {
                     deck.set_rates(now, rates, &mut self.station)?;
                 }
-                for kind in [MediaKind::Video, MediaKind::Screen] {
-                    let key = self.get_clip_key(kind);
-                    if let Some(player) = &mut self.players[kind as usize] {
-                        player.replace_clip(load_clip(&key)?);
-                    }
-                }
+                self.apply_encoder_rates()?;
             }
             _ => {}
         }
         Ok(())
     }
 
+    fn apply_encoder_rates(&mut self) -> Result<()> {
+        let rates = self.rates.limit_to_status(self.floor_status);
+        if std::mem::replace(&mut self.encoder_rates, rates) == rates {
+            return Ok(());
+        }
+        for kind in [MediaKind::Video, MediaKind::Screen] {
+            let key = self.get_clip_key(kind);
+            if let Some(player) = &mut self.players[kind as usize] {
+                player.replace_clip(load_clip(&key)?);
+            }
+        }
+        Ok(())
+    }
+
     fn get_clip_key(&self, kind: MediaKind) -> ClipKey {
-        ClipKey::new(kind, self.rates, &self.screen, self.id.station as usize)
+        ClipKey::new(
+            kind,
+            self.encoder_rates,
+            &self.screen,
+            self.id.station as usize,
+        )
     }
 
     fn reconcile_players(&mut self) -> Result<()> {

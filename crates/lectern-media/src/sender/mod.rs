@@ -11,6 +11,7 @@ mod scheduler;
 mod stream;
 mod thinning;
 mod video_limit;
+mod video_preview;
 
 use std::time::Duration;
 
@@ -56,6 +57,7 @@ pub struct MediaSender {
     usable_rate_kbps: u32,
     /// Applies while `usable_rate_kbps` is below `configured_rate_kbps`.
     video_limit: Option<VideoLimit>,
+    has_echoes: bool,
     channel_delay: Duration,
     link: LinkEstimate,
     next_indices: [FrameIndex; MediaKind::ALL.len()],
@@ -81,6 +83,7 @@ impl MediaSender {
             configured_rate_kbps: config.slot_rate_kbps,
             usable_rate_kbps: config.slot_rate_kbps,
             video_limit: None,
+            has_echoes: false,
             channel_delay: DEFAULT_CHANNEL_DELAY,
             link: LinkEstimate::default(),
             next_indices: MediaKind::ALL.map(|_| FrameIndex(seed as u32)),
@@ -109,6 +112,7 @@ impl MediaSender {
     /// Adapts the schedule to the capacity and the MTU that `uplink` has found.
     pub fn adapt_to_uplink(&mut self, now: LocalTime, uplink: &UplinkController) {
         self.pages.echo_loss_rate = uplink.get_echo_loss_rate();
+        self.has_echoes = uplink.has_recent_echo(now);
         let rate_kbps = uplink.get_usable_rate_kbps();
         let symbol_bytes = if uplink.has_small_mtu() {
             SMALL_SYMBOL_BYTES
@@ -138,7 +142,9 @@ impl MediaSender {
             self.thin_scheduler
                 .get_or_insert_with(|| ThinScheduler::new(now, packet_interval));
         } else if let Some(scheduler) = self.thin_scheduler.take() {
-            self.streams[SCREEN].pinned_index = None;
+            self.streams
+                .iter_mut()
+                .for_each(|stream| stream.pinned_index = None);
             if now - scheduler.start_time > MAX_THINNED_BACKLOG {
                 self.streams
                     .iter_mut()
@@ -258,7 +264,9 @@ impl MediaSender {
             return Some(kind);
         }
         let selection = match &mut self.thin_scheduler {
-            Some(scheduler) => scheduler.select_packet(&mut self.streams),
+            Some(scheduler) => scheduler
+                .select_packet(&mut self.streams)
+                .or_else(|| scheduler.video_preview.select_packet(&self.streams)),
             None => {
                 let activity = match self.pages.get_position() {
                     Some(_) => ScreenActivity::Unchanged,
@@ -305,6 +313,9 @@ impl MediaSender {
         if is_due {
             self.audio.start_burst(now);
             scheduler.excess_loss_rate = self.link.get_excess_loss_rate();
+            scheduler
+                .video_preview
+                .start_burst(self.has_echoes, &mut self.streams);
             match self.pages.start_thinned_burst(now) {
                 Some(packet_rate) => scheduler.start_page_burst(now, packet_rate),
                 None => scheduler.start_burst(now, &mut self.streams[SCREEN]),

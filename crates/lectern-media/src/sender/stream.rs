@@ -180,15 +180,19 @@ impl StreamQueue {
         let is_boundary = |&position: &usize| {
             self.frames[position].is_keyframe() && self.frames[position - 1].send_deadline < now
         };
-        let pinned_position = self.pinned_index.and_then(|index| {
-            self.frames
-                .iter()
-                .position(|frame| frame.header.index == index)
-        });
-        let end = pinned_position.map_or(self.frames.len(), |position| position + 1);
+        let end = self
+            .find_pinned_frame()
+            .map_or(self.frames.len(), |position| position + 1);
         if let Some(position) = (1..end).rfind(is_boundary) {
             self.frames.drain(..position);
         }
+    }
+
+    pub fn find_pinned_frame(&self) -> Option<usize> {
+        let index = self.pinned_index?;
+        self.frames
+            .iter()
+            .position(|frame| frame.header.index == index)
     }
 
     pub fn find_newest_keyframe(&self) -> Option<usize> {

@@ -11,6 +11,7 @@ use super::protection::MAX_EXCESS_LOSS_RATE;
 use super::repair::RepairWindow;
 use super::scheduler::Selection;
 use super::stream::StreamQueue;
+use super::video_preview::VideoPreview;
 use super::{SCREEN, Streams};
 use crate::link::count_transfer_packets;
 
@@ -23,8 +24,11 @@ const MIN_BURST_INTERVAL: Duration = Duration::from_millis(30);
 const BURST_ADVANCES_MS: [u64; 7] = [0, 9, 3, 14, 5, 0, 11];
 /// The largest share of the slot that the screen takes.
 const MAX_SCREEN_SHARE: f64 = 0.4;
-/// The time in which a new picture is sent. A receiver may lose one of three within the 2 s limit.
-pub(super) const TRANSFER_DURATION: Duration = Duration::from_millis(500);
+/// The time in which a new picture is sent. One fade can destroy two pictures, so four transfers
+/// and the channel delay must fit the 2 s for which a picture is fresh.
+pub(super) const TRANSFER_DURATION: Duration = Duration::from_millis(300);
+/// A screen is moving while its two newest frames are younger than this.
+const MOTION_DURATION: Duration = Duration::from_millis(400);
 /// The time in which repair delivers a whole picture to a station that joins.
 pub(super) const JOIN_DURATION: Duration = Duration::from_millis(1150);
 /// Time before the end of a transfer at which the next one's keyframe is requested.
@@ -38,12 +42,15 @@ pub(super) struct ThinScheduler {
     /// When the newest burst began.
     pub burst_time: LocalTime,
     burst_count: usize,
+    pub video_preview: VideoPreview,
     /// See [`crate::LinkEstimate::get_excess_loss_rate`].
     pub excess_loss_rate: f64,
     /// The highest rate of screen packets, per second.
     max_packet_rate: f64,
     /// The screen packets that the current burst may still take.
     packet_credit: f64,
+    /// Whether the screen was moving at the start of the current burst.
+    is_moving: bool,
     /// The screen frame whose chain is being sent or repaired.
     target_index: Option<FrameIndex>,
     /// The packets that are left in the target's transfer, and its rate per second.
@@ -57,9 +64,11 @@ impl ThinScheduler {
             start_time: now,
             burst_time: now - MAX_BURST_INTERVAL,
             burst_count: 0,
+            video_preview: VideoPreview::default(),
             excess_loss_rate: 0.0,
             max_packet_rate: MAX_SCREEN_SHARE / packet_interval.as_secs_f64(),
             packet_credit: 0.0,
+            is_moving: false,
             target_index: None,
             transfer_packet_count: 0,
             transfer_packet_rate: 0.0,
@@ -77,6 +86,9 @@ impl ThinScheduler {
     /// Starts a burst and sets the number of its screen packets.
     pub fn start_burst(&mut self, now: LocalTime, screen: &mut StreamQueue) {
         let interval = self.advance_burst_time(now);
+        let previous_frame = screen.frames.iter().nth_back(1);
+        self.is_moving =
+            previous_frame.is_some_and(|frame| now - frame.queue_time < MOTION_DURATION);
         let Some(position) = self.update_target(screen) else {
             self.packet_credit = 0.0;
             return;
@@ -95,7 +107,7 @@ impl ThinScheduler {
         if self.transfer_packet_count as f64 <= lead_count
             && newest != position
             && !screen.frames[newest].is_keyframe()
-            && !self.is_affordable(screen, newest)
+            && (self.is_moving || !self.is_affordable(screen, newest))
         {
             screen.request_keyframe(now);
         }
@@ -157,11 +169,13 @@ impl ThinScheduler {
     }
 
     /// Returns the newest frame if one transfer can carry it. Otherwise it skips to the newest
-    /// keyframe, or continues from the `current` target as far as one transfer reaches.
+    /// keyframe, or continues from the `current` target as far as one transfer reaches. A moving
+    /// screen skips whenever it can, because a keyframe also serves the receivers that lost a frame.
     fn select_target(&self, screen: &StreamQueue, current: Option<usize>) -> Option<usize> {
         let newest = screen.frames.len().checked_sub(1)?;
         let keyframe = screen.find_newest_keyframe()?;
         Some(match current {
+            _ if self.is_moving && current < Some(keyframe) => keyframe,
             _ if self.is_affordable(screen, newest) => newest,
             Some(current) if current >= keyframe => (current + 1..=newest)
                 .rfind(|&position| self.is_affordable(screen, position))

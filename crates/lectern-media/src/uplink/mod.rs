@@ -19,6 +19,8 @@ use crate::link::EventRate;
 
 /// The time for which a sent packet is remembered. It exceeds any channel delay with its queue.
 const LOG_DURATION: Duration = Duration::from_secs(3);
+/// An echo is recent for longer than a fade lasts.
+const RECENT_ECHO_DURATION: Duration = Duration::from_secs(1);
 /// The usable rate is a multiple of this, so that encoders keep their settings.
 const RATE_STEP_KBPS: u32 = 125;
 /// A capacity of at least this share of the configured rate only reduces the repair.
@@ -46,6 +48,7 @@ pub struct UplinkController {
     /// The packets that were sent after the newest echoed one, oldest first.
     log: VecDeque<SentPacket>,
     black_hole: BlackHoleDetector,
+    echo_time: Option<LocalTime>,
     echo_loss: EventRate,
 }
 
@@ -68,6 +71,7 @@ impl UplinkController {
             usable_kbps: slot_rate_kbps,
             total_bit_count: 0,
             log: VecDeque::new(),
+            echo_time: None,
             black_hole: BlackHoleDetector::default(),
             echo_loss: EventRate::default(),
         }
@@ -92,6 +96,11 @@ impl UplinkController {
     /// Returns the delay that probes for more capacity may add without notice.
     pub fn get_probe_delay(&self) -> Duration {
         PROBE_QUEUE_DELAY * u32::from(self.estimator.get_capacity_kbps() < self.configured_kbps)
+    }
+
+    pub(crate) fn has_recent_echo(&self, now: LocalTime) -> bool {
+        self.echo_time
+            .is_some_and(|time| now - time < RECENT_ECHO_DURATION)
     }
 
     /// Returns whether the path drops large packets. That stays true until the station restarts.
@@ -134,6 +143,7 @@ impl UplinkController {
             return;
         };
         let packet = self.log[position];
+        self.echo_time = Some(arrival_time);
         let lost_packets = self.log.range(..position).map(is_large);
         self.black_hole.record_echo(is_large(&packet), lost_packets);
         for distance in (0..=position.min(MAX_COUNTED_GAP_LENGTH)).rev() {
