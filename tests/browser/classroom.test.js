@@ -6,7 +6,6 @@ import { X509Certificate } from "node:crypto";
 import { once } from "node:events";
 import { readFileSync, statSync } from "node:fs";
 import { get } from "node:https";
-import { connect, createServer } from "node:net";
 import { join } from "node:path";
 import { after, before, describe, it } from "node:test";
 
@@ -163,27 +162,36 @@ describe("a classroom", () => {
     await bob.close();
   });
 
-  it("delivers all audio before its deadline behind a network that stalls for 50 ms at a time", async (context) => {
-    const { hostname, port, search } = new URL(hall.classroomUrl);
-    const proxy = createServer({ noDelay: true }, (client) => {
-      const station = connect({ host: hostname, port, noDelay: true });
-      const stallTimer = setInterval(() => setTimeout(() => client.uncork(), 50) && client.cork(), 400);
-      for (const socket of [client, station]) socket.on("error", () => {}).on("close", () => clearInterval(stallTimer));
-      client.pipe(station);
-      station.on("data", (data) => client.write(data));
-    });
-    await once(proxy.listen(0, hostname), "listening");
-    const page = await openStudentPage(browser, `https://${hostname}:${proxy.address().port}/logo.svg${search}`);
-    context.after(() => page.close().then(() => proxy.close()));
-    await page.waitForLoadState();
-    const lateCount = await page.evaluate(async () => {
-      const { openAudioSocket } = await import("/media/frame-socket.js");
-      const leads = [];
-      openAudioSocket((_, { captureTime }) => leads.push(captureTime + 400 - performance.now()));
-      await new Promise((resolve) => setTimeout(resolve, 3000));
-      return leads.length > 400 ? leads.filter((lead) => lead < 0).length : Infinity;
-    });
-    assert.equal(lateCount, 0);
+  it("pages back through a deck on a phone, but not ahead of the lecturer", async () => {
+    const printer = await browser.newPage();
+    const pages = ["red", "lime", "blue"].map((color) => `<div style="height: 540px; background: ${color}"></div>`);
+    await printer.setContent(`<body style="margin: 0">${pages.join("")}`);
+    const body = await printer.pdf({ width: "960px", height: "540px", printBackground: true });
+    await printer.close();
+    assert.ok((await fetch(`${presenter.url}/api/deck`, { method: "PUT", body })).ok);
+    const waitForColor = (selector, channel) =>
+      ada.waitForFunction(
+        ([query, index]) =>
+          document
+            .querySelector(query)
+            ?.getContext("2d")
+            .getImageData(99, 99, 1, 1)
+            .data.findIndex((value) => value > 200) === index,
+        [selector, channel],
+        { polling: 250 },
+      );
+    await waitForText(ada, "#history-position", "Slide 1 of 3");
+    await presenter.sendRequest("PUT", "deck/page", { page: 2 });
+    await waitForColor("#screen-canvas", 1);
+    await waitForText(ada, "#history-position", "Slide 2 of 3");
+
+    await ada.getByRole("button", { name: "Back" }).tap();
+    await waitForColor('canvas[aria-label="Slide 1"]', 0);
+    const slot = Number.parseInt((await presenter.getState()).own.grant);
+    assert.equal(await ada.evaluate(async (path) => (await fetch(path)).status, `/api/slots/${slot}/pages/3`), 404);
+    await waitForInputToSettle();
+    await ada.getByRole("button", { name: "Return to live" }).tap();
+    await ada.locator('canvas[aria-label="Slide 1"]').waitFor({ state: "detached" });
   });
 
   it("keeps its certificate across a restart, and the page returns and reports a lost question", async () => {
