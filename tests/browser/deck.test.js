@@ -18,6 +18,7 @@ import {
   waitUntil,
 } from "./support/browser.js";
 import { waitForInputToSettle } from "./support/campus.js";
+import { openStudentPage, startClassroomStation } from "./support/classroom.js";
 import { Network } from "./support/network.js";
 
 const PAGE_COUNT = 24;
@@ -57,7 +58,7 @@ describe("a PDF deck", () => {
   before(async () => {
     network = await Network.start("clear");
     lecturerStation = await network.startStation("Namur");
-    viewerStation = await network.startStation("Mons");
+    viewerStation = await startClassroomStation(network, "Mons");
     browser = await launchBrowser(network);
     deckPath = join(network.directory, "Week 3.pdf");
     const printer = await browser.newPage();
@@ -145,6 +146,19 @@ describe("a PDF deck", () => {
     await clickButton(viewer, "Return to live");
     await waitForText(viewer, "#history-position", /^Slide 10 of 24/);
     await viewer.locator('#screen canvas[aria-label="Slide 8"]').waitFor({ state: "detached" });
+  });
+
+  it("lets a student who has just arrived go back on a phone", async () => {
+    const student = await openStudentPage(browser, viewerStation.classroomUrl);
+    await waitForScreenSample(student, 0, ({ code }) => code === 10);
+    await waitForInputToSettle();
+    await student.getByRole("button", { name: "Back" }).tap();
+    await student.locator('#screen canvas[aria-label="Slide 9"]').waitFor();
+    await waitForInputToSettle();
+    await student.getByRole("button", { name: "Return to live" }).tap();
+    await student.locator('#screen canvas[aria-label="Slide 9"]').waitFor({ state: "detached" });
+    assert.deepEqual(student.errors, []);
+    await student.close();
   });
 
   it("shows the lecturer its own page while no echo arrives", async () => {
