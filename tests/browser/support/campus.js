@@ -66,7 +66,14 @@ export class Campus {
   /** Presents the first of three slides with the microphone on, from a new console. */
   async presentSlides(contextOptions) {
     const page = await this.openConsole(contextOptions);
+    const { own, slots, shown_decks: decks } = await this.station.getState();
+    const slot = slots.findIndex(({ grant }) => grant !== null && grant === own.grant);
     await openSlides(page, [1, 2, 3]);
+    if (decks[slot]) {
+      // An earlier console's deck is on air, and its scene is editable until the new one has been drawn.
+      await this.waitForState(({ shown_decks }) => shown_decks[slot]?.id !== decks[slot].id);
+      await waitForInputToSettle();
+    }
     await page.locator("#screen.editable").waitFor();
     if ((await page.locator("#microphone").getAttribute("aria-pressed")) === "false") await page.click("#microphone");
     await this.waitForMedia("audio,screen");
