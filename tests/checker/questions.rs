@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use lectern_trace::*;
-use lectern_types::{MediaSet, PresenterStatus, QuestionId};
-use lectern_wire::PacketKind;
+use lectern_types::{MediaSet, PresenterStatus, QuestionId, Slot};
+use lectern_wire::{Header, PacketKind};
 
 use crate::ideal_run::{GRANT, build_ideal_run, build_packet};
 use crate::limits::assert_limit;
@@ -187,8 +187,8 @@ fn asker_may_resubmit_a_lost_question_but_not_a_dismissed_one() {
     );
 }
 
-#[test]
-fn slot_of_an_asker_is_attributed_by_its_packets() {
+/// Station 1 asks in a short grant. Returns the run, and the send time of its turn.
+fn simulate_short_grant() -> (Records, Micros) {
     let mut records = Records::simulate_control(
         r#"
         duration_s = 24
@@ -201,10 +201,45 @@ fn slot_of_an_asker_is_attributed_by_its_packets() {
         ]
         "#,
     );
-    records
-        .bus
-        .retain(|record| !matches!(record, BusRecord::Packet(packet) if packet.sender == Some(1)));
-    records.assert_violation("agreement", "no process of that name held that grant");
+    let turn = records.iter_packets().find(|packet| {
+        Header::parse(&packet.bytes).is_ok_and(|header| header.kind == PacketKind::Submission)
+    });
+    let send_time = turn.unwrap().send_time;
+    (records, send_time)
+}
+
+#[test]
+fn timer_of_a_short_grant_starts_at_its_turn_and_covers_both_hops() {
+    for (stations, message) in [
+        (0..3, "the queue of the presenter"),
+        (2..3, "could be submitted"),
+    ] {
+        let (mut records, turn_time) = simulate_short_grant();
+        for station in stations {
+            let log = records.get_log(station);
+            for record in log.iter_mut() {
+                if matches!(&record.event, StationEvent::State(state) if !state.questions.is_empty())
+                {
+                    record.time = turn_time + 3060 * MILLISECOND;
+                }
+            }
+            log.sort_by_key(|record| record.time);
+        }
+        records.assert_violation("state_sync", message);
+    }
+}
+
+#[test]
+fn short_bid_or_submission_in_a_speakers_slot_is_a_violation() {
+    for kind in [PacketKind::Claim, PacketKind::Submission] {
+        let (mut records, _) = simulate_short_grant();
+        for packet in records.iter_packets() {
+            if packet.sender == Some(1) && Header::parse(&packet.bytes).unwrap().kind == kind {
+                packet.slot = Slot::ALL[0];
+            }
+        }
+        records.assert_violation("single_sender", "which a speaker held");
+    }
 }
 
 /// Makes station 0 the presenter. Its queue lists `ID` during `listed_s`, and the queue of station 2

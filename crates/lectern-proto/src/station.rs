@@ -1,18 +1,21 @@
 //! Connects arbitration, soft state and media.
 
 mod deck;
+mod short_grants;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use lectern_media::{Deck, FrameError, MediaConfig, MediaSender, get_media_rates};
 use lectern_session::{Floor, FollowedGrant};
+use lectern_short_grants::ShortGrants;
 use lectern_state::SoftState;
 use lectern_types::limits::SLOT_COUNT;
 use lectern_types::{
     Command, CommandError, Event, FloorStatus, FloorView, FrameIndex, GrantId, InputFrame,
     LinkStats, LocalTime, MediaKind, MediaSet, Pointer, SceneId, Slot, Transmit,
 };
+use lectern_wire::control::{ShortGrantBody, is_outside_arbitration};
 use lectern_wire::state::StateBody;
 use lectern_wire::{Header, KeyRing, OpenError, Opener, PacketKind, ParseError};
 use rand::{Rng, SeedableRng};
@@ -34,6 +37,7 @@ pub struct Station {
     audio_lookahead: Duration,
     opener: Opener,
     floor: Floor,
+    short_grants: ShortGrants,
     state: SoftState,
     receivers: [SlotReceiver; SLOT_COUNT],
     /// The grant that this station holds, and its media.
@@ -49,8 +53,6 @@ pub struct Station {
     monitor: LinkMonitor,
     /// The sources for which the user requested the floor.
     requested_sources: Option<MediaSet>,
-    /// Whether a slot is requested, for the user's sources or for a question.
-    is_slot_requested: bool,
     floor_view: FloorView,
     view_events: VecDeque<Event>,
     body_buffer: Vec<u8>,
@@ -71,6 +73,7 @@ impl Station {
             uplink: Uplink::new(&config, now, rng.random()),
             deck: Deck::default(),
             key_rng: ChaCha20Rng::from_seed(rng.random()),
+            short_grants: ShortGrants::new(config.media.slot_rate_kbps, now, rng.random()),
             opener: Opener::new(config.keys),
             media_config: config.media,
             audio_lookahead: Duration::ZERO,
@@ -79,7 +82,6 @@ impl Station {
             has_pending_media: false,
             monitor: LinkMonitor::default(),
             requested_sources: None,
-            is_slot_requested: false,
             floor_view: FloorView::default(),
             view_events: VecDeque::new(),
             body_buffer: Vec::new(),
@@ -130,11 +132,12 @@ impl Station {
     /// Carries out a user's action.
     pub fn handle_command(&mut self, now: LocalTime, command: Command) -> Result<(), CommandError> {
         match command {
-            Command::RequestFloor(sources) => self.set_requested_sources(now, Some(sources)),
+            Command::RequestFloor(sources) => {
+                self.set_requested_sources(now, Some(sources));
+                self.floor.request_floor(now);
+            }
             Command::ReleaseFloor => {
-                // The grant ends even if a question is pending, which then claims a slot of its own.
                 self.floor.release_floor(now);
-                self.is_slot_requested = false;
                 self.set_requested_sources(now, None);
             }
             Command::RequestPresenter => self.floor.request_presenter(now),
@@ -199,6 +202,7 @@ impl Station {
     pub fn poll_timeout(&self) -> Option<LocalTime> {
         [
             self.floor.poll_timeout(),
+            self.short_grants.poll_timeout(),
             self.state.poll_timeout(),
             self.get_next_send_time(),
         ]
@@ -208,13 +212,15 @@ impl Station {
         .min()
     }
 
-    /// Returns a packet to send now. Arbitration goes first, then soft state, then media.
+    /// Returns a packet to send now. Arbitration goes first, then short grants, then soft state, then media.
     pub fn poll_transmit(&mut self, now: LocalTime) -> Option<Transmit> {
         let control_packet = self.floor.poll_transmit(now);
         self.propagate_changes(now);
-        let (grant, kind) = match control_packet {
+        if let Some(packet) = &control_packet {
+            self.state.record_arbitration_packet(now, packet.body.len());
+        }
+        let (grant, kind) = match control_packet.or_else(|| self.poll_short_grant_packet(now)) {
             Some(packet) => {
-                self.state.record_arbitration_packet(now, packet.body.len());
                 self.body_buffer = packet.body;
                 (packet.grant, packet.kind)
             }
@@ -252,9 +258,9 @@ impl Station {
         self.receivers[slot.index()].is_picture_withdrawn(kind)
     }
 
-    /// Returns whether a delay in reading packets would delay a slide or lose an audio frame.
+    /// Returns whether a delay in reading packets would delay a slide, or lose an audio frame or a turn.
     pub fn is_packet_urgent(&self) -> bool {
-        self.receivers.iter().any(SlotReceiver::is_packet_urgent)
+        self.short_grants.is_urgent() || self.receivers.iter().any(SlotReceiver::is_packet_urgent)
     }
 
     /// Returns the longest channel delay that a followed holder announces.
@@ -311,6 +317,12 @@ impl Station {
             header,
             self.sender.as_ref().map(|(grant, _)| *grant),
         );
+        if let Some(body) = ShortGrantBody::parse(header, body)? {
+            self.handle_short_grant_packet(now, arrival_time, header, &body)?;
+        }
+        if is_outside_arbitration(header, body) {
+            return Ok(());
+        }
         self.floor
             .set_downlink_lossy(self.monitor.is_downlink_lossy(arrival_time));
         let result = self.floor.handle_packet(now, arrival_time, header, body);
@@ -373,6 +385,7 @@ impl Station {
         let rate_kbps = self.uplink.controller.get_usable_rate_kbps();
         if std::mem::replace(&mut self.usable_rate_kbps, rate_kbps) != rate_kbps {
             self.state.set_slot_rate(rate_kbps);
+            self.short_grants.set_usable_rate(rate_kbps);
             self.view_events
                 .push_back(Event::MediaRatesChanged(get_media_rates(rate_kbps)));
         }
@@ -400,28 +413,17 @@ impl Station {
         }
         self.requested_sources = requested_sources;
         self.state.set_sources(now, requested_sources);
-        if self.state.needs_slot() {
-            self.queue_floor_event(now);
-        }
     }
 
     /// Passes the results of arbitration and of the soft state to each other and to the driver.
     fn propagate_changes(&mut self, now: LocalTime) {
         self.apply_floor_view(now);
-        let needs_slot = self.requested_sources.is_some() || self.state.needs_slot();
-        if needs_slot != self.is_slot_requested {
-            self.is_slot_requested = needs_slot;
-            if needs_slot {
-                self.floor.request_floor(now);
-            } else {
-                self.floor.release_slot(now);
-            }
-            self.apply_floor_view(now);
-        }
         while let Some(grant) = self.floor.poll_released_grant() {
             self.opener.release_grant(grant);
         }
         if let Some(view) = self.state.poll_view() {
+            self.floor.set_policy(now, view.chair.floor_policy);
+            self.update_submission_bodies(now);
             self.view_events
                 .push_back(Event::StateChanged(Box::new(view)));
         }
@@ -431,7 +433,7 @@ impl Station {
     }
 
     fn apply_floor_view(&mut self, now: LocalTime) {
-        let Some(view) = self.floor.poll_view() else {
+        let Some(mut view) = self.floor.poll_view() else {
             return;
         };
         let held_grant = view.floor_status.grant();
@@ -445,19 +447,12 @@ impl Station {
         }
         self.monitor.record_floor_view(now, &view);
         self.state.handle_floor_view(now, view.clone());
-        self.floor_view = view;
-        self.queue_floor_event(now);
-    }
-
-    /// A slot that is only needed for a question does not put the user on air.
-    fn queue_floor_event(&mut self, now: LocalTime) {
-        let mut view = Box::new(self.floor_view.clone());
+        self.short_grants.handle_floor_view(now, &view);
+        self.floor_view = view.clone();
+        self.update_submission_bodies(now);
         view.silence_ms = self.floor.get_silence_ms(now);
-        if self.requested_sources.is_none() {
-            view.question_slot_status =
-                std::mem::replace(&mut view.floor_status, FloorStatus::Idle);
-        }
-        self.view_events.push_back(Event::FloorChanged(view));
+        self.view_events
+            .push_back(Event::FloorChanged(Box::new(view)));
     }
 
     /// Returns when the next state or media packet is due.

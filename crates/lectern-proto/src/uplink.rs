@@ -15,7 +15,7 @@ pub(crate) struct Uplink {
     pub controller: UplinkController,
     /// The grant of the newest packet.
     grant: Option<GrantId>,
-    source_ids: [SourceId; PacketKind::ALL.len()],
+    source_ids: [SourceId; PacketKind::COUNT],
 }
 
 impl Uplink {
@@ -26,7 +26,7 @@ impl Uplink {
             sealer: Sealer::new(config.keys.send_key.clone()),
             controller: UplinkController::new(config.media.slot_rate_kbps, now),
             grant: None,
-            source_ids: PacketKind::ALL.map(|_| SourceId(rng.next_u32() & mask)),
+            source_ids: std::array::from_fn(|_| SourceId(rng.next_u32() & mask)),
         }
     }
 

@@ -413,7 +413,7 @@ fn repeated_release_of_the_previous_grant_is_no_collision_replay_or_loss() {
 
 #[test]
 fn unknown_packet_is_skipped_and_only_a_holders_type_keeps_its_grant_alive() {
-    for (payload_type, expected_is_held) in [(119, true), (120, false)] {
+    for (payload_type, expected_is_held) in [(119, true), (121, false)] {
         let mut network = Network::start_lecture();
         let packet = network.outputs[LECTURER].packets.last().unwrap();
         let Header {

@@ -25,13 +25,17 @@ use lectern_types::GrantId;
 use lectern_wire::PacketKind;
 
 pub use floor::Floor;
+pub use random::Random;
+pub use timing::{
+    BACKOFF_WINDOW, DELIVERY_JITTER, DELIVERY_SKEW, PACKET_INTERVAL, SILENCE_LIMIT, SLOW_INTERVAL,
+};
 
-/// A claim or control packet to send now.
+/// A packet of arbitration to send now.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct ControlPacket {
     /// The sender's identity. A release names an earlier grant than the current one.
     pub grant: GrantId,
-    /// [`PacketKind::Claim`] or [`PacketKind::Control`].
+    /// The format of `body`.
     pub kind: PacketKind,
     /// The unencrypted body.
     pub body: Vec<u8>,

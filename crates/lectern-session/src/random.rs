@@ -15,6 +15,7 @@ pub struct Random {
 }
 
 impl Random {
+    /// Creates a generator whose values depend only on `seed`.
     pub fn new(seed: [u8; 32]) -> Self {
         Self {
             seed,
@@ -30,6 +31,7 @@ impl Random {
         generator
     }
 
+    /// Returns 64 uniform bits.
     pub fn draw_nonce(&mut self) -> u64 {
         self.fork_generator().random()
     }

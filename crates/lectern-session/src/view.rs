@@ -36,7 +36,6 @@ pub fn build_view(
         slots,
         presenter,
         floor_status,
-        question_slot_status: FloorStatus::Idle,
         presenter_status,
     }
 }
@@ -81,12 +80,7 @@ fn get_slot_state(
                 state
             }
         }
-        None if record.is_certain(now)
-            && !record.has_possible_winner(now)
-            && channel.is_receiving(now, MEDIUM_GAP) =>
-        {
-            SlotState::Free
-        }
+        None if record.is_free(now) && channel.is_receiving(now, MEDIUM_GAP) => SlotState::Free,
         None => SlotState::Unknown,
     }
 }

@@ -3,13 +3,12 @@
 //! Every station keeps the last queue that a presenter announced, and announces it if it becomes
 //! the presenter. The queue is also the acknowledgement: an asker submits its question whenever
 //! the queue lists it neither as open nor as dismissed. Any other station that saw such a question
-//! in an earlier queue relays it the next time it holds a slot, and likewise a lost dismissal.
+//! in an earlier queue relays it with its own next submission or slot, and likewise a lost dismissal.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use lectern_types::limits::{MAX_QUESTION_BYTES, MAX_QUESTION_COUNT};
-use lectern_types::{CommandError, LocalTime, OwnQuestion, Question, QuestionId, QuestionStatus};
+use lectern_types::{CommandError, OwnQuestion, Question, QuestionId, QuestionStatus};
 use lectern_wire::state::{MAX_DISMISSED_COUNT, QuestionList};
 
 use crate::validation::check_limit;
@@ -18,10 +17,6 @@ use crate::validation::check_limit;
 const MAX_OWN_QUESTION_COUNT: usize = 10;
 /// The text and names that a holder relays at once. More would delay its other cold state.
 const MAX_RELAYED_BYTES: usize = 1000;
-/// The longest time for which a station holds a slot only to submit questions.
-const SUBMISSION_TIMEOUT: Duration = Duration::from_secs(6);
-/// The time for which the slot is left to others after a submission timed out.
-const SUBMISSION_BACKOFF: Duration = Duration::from_secs(12);
 
 /// The replicated queue and the questions that this station asked.
 #[derive(Debug)]
@@ -365,46 +360,4 @@ fn is_listed(queue: &QuestionList, id: QuestionId) -> bool {
 /// Returns whether `queue` lists the question as open or as dismissed.
 fn is_known(queue: &QuestionList, id: QuestionId) -> bool {
     is_listed(queue, id) || queue.dismissed_ids.contains(&id)
-}
-
-/// Limits how long a station occupies a slot for submissions that the presenter does not acknowledge.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) enum SubmissionPhase {
-    #[default]
-    Idle,
-    RequestingSlot,
-    Sending {
-        deadline: LocalTime,
-    },
-    BackingOff {
-        deadline: LocalTime,
-    },
-}
-
-impl SubmissionPhase {
-    pub(crate) fn advance(self, now: LocalTime, has_submissions: bool, holds_slot: bool) -> Self {
-        match self {
-            _ if !has_submissions => Self::Idle,
-            Self::BackingOff { deadline } if now < deadline => self,
-            _ if !holds_slot => Self::RequestingSlot,
-            Self::Sending { deadline } if now < deadline => self,
-            Self::Sending { .. } => Self::BackingOff {
-                deadline: now + SUBMISSION_BACKOFF,
-            },
-            _ => Self::Sending {
-                deadline: now + SUBMISSION_TIMEOUT,
-            },
-        }
-    }
-
-    pub(crate) fn needs_slot(self) -> bool {
-        matches!(self, Self::RequestingSlot | Self::Sending { .. })
-    }
-
-    pub(crate) fn deadline(self) -> Option<LocalTime> {
-        match self {
-            Self::Sending { deadline } | Self::BackingOff { deadline } => Some(deadline),
-            Self::Idle | Self::RequestingSlot => None,
-        }
-    }
 }

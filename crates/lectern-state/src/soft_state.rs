@@ -15,7 +15,6 @@ use crate::announcer::Announcer;
 use crate::chair::Reports;
 use crate::collector::{Announcement, Collector};
 use crate::expiry::ExpiryTimers;
-use crate::questions::SubmissionPhase;
 use crate::seminar::Seminar;
 use crate::speaker::{Speaker, SpeakerContext};
 use crate::submission::{encode_submissions, parse_submission};
@@ -32,9 +31,6 @@ pub struct SoftState {
     collectors: [Option<Collector>; SLOT_COUNT],
     seminar: Seminar,
     speaker: Speaker,
-    /// Whether the user requested the floor, as opposed to a slot for a submission.
-    is_floor_requested: bool,
-    submission_phase: SubmissionPhase,
     expiry_timers: ExpiryTimers,
     /// The last title that a presenter announced, while any slot is held.
     title: Arc<str>,
@@ -51,8 +47,6 @@ impl SoftState {
             collectors: Default::default(),
             seminar: Seminar::new(station_name, seed),
             speaker: Speaker::new(seed as u32),
-            is_floor_requested: false,
-            submission_phase: SubmissionPhase::Idle,
             expiry_timers: ExpiryTimers::default(),
             title: Arc::default(),
             view: StateView::default(),
@@ -132,9 +126,13 @@ impl SoftState {
             .record_arbitration_packet(now, body_bytes);
     }
 
+    /// Charges a schedule of short grants with `body_bytes` to the rate of state packets.
+    pub fn record_schedule_packet(&mut self, now: LocalTime, body_bytes: usize) {
+        self.announcer.carousel.record_packet(now, body_bytes);
+    }
+
     /// Replaces the own source list. It is `None` unless the user has requested the floor.
     pub fn set_sources(&mut self, now: LocalTime, sources: Option<MediaSet>) {
-        self.is_floor_requested = sources.is_some();
         self.announcer
             .update_summary(|summary| summary.sources = sources.unwrap_or_default());
         self.update_derived_state(now);
@@ -313,17 +311,11 @@ impl SoftState {
         Ok(())
     }
 
-    /// Returns whether the station needs a slot for a question, a withdrawal or an answer.
-    pub fn needs_slot(&self) -> bool {
-        self.submission_phase.needs_slot()
-    }
-
     /// Returns the next deadline other than a transmission.
     pub fn poll_timeout(&self) -> Option<LocalTime> {
-        self.submission_phase
-            .deadline()
+        self.expiry_timers
+            .poll_timeout()
             .into_iter()
-            .chain(self.expiry_timers.poll_timeout())
             .chain(self.speaker.poll_timeout())
             .min()
     }
@@ -382,11 +374,6 @@ impl SoftState {
         self.update_speaker(now);
         self.update_title(now);
 
-        // Only the user's own submissions justify a request for a slot.
-        let holds_slot = self.floor.floor_status.grant().is_some();
-        self.submission_phase =
-            self.submission_phase
-                .advance(now, self.has_submissions(), holds_slot);
         self.announcer
             .set_items(now, [Item::Submissions(self.get_question_submissions())]);
         self.announcer.set_items(
@@ -451,7 +438,6 @@ impl SoftState {
 
     fn update_speaker(&mut self, now: LocalTime) {
         let grant = self.floor.floor_status.grant();
-        let grant = grant.filter(|_| self.is_floor_requested);
         let summary = self.announcer.announcement().summary;
         let directives = self.seminar.directives;
         let context = SpeakerContext {

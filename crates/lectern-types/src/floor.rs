@@ -94,8 +94,6 @@ pub struct FloorView {
     pub presenter: Option<Holder>,
     /// This station's own floor request.
     pub floor_status: FloorStatus,
-    /// The status of a slot that is needed only for a question, while `floor_status` is `Idle`.
-    pub question_slot_status: FloorStatus,
     /// This station's own presenter request.
     pub presenter_status: PresenterStatus,
 }
@@ -111,7 +109,6 @@ impl FloorView {
             && count_steps(self) == count_steps(other)
             && self.presenter == other.presenter
             && self.floor_status == other.floor_status
-            && self.question_slot_status == other.question_slot_status
             && self.presenter_status == other.presenter_status
     }
 }

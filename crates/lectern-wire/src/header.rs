@@ -29,6 +29,8 @@ pub enum PacketKind {
     Video,
     /// Screen symbols.
     Screen,
+    /// A question, a withdrawal or an answer, in a turn of a free slot.
+    Submission,
     /// A payload type that a later release defines. It is authenticated and then skipped.
     Unknown(u8),
 }
@@ -38,13 +40,14 @@ impl PacketKind {
     pub const COUNT: usize = 28;
 
     /// Every defined kind, in order of payload type.
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 7] = [
         Self::Claim,
         Self::Control,
         Self::State,
         Self::Audio,
         Self::Video,
         Self::Screen,
+        Self::Submission,
     ];
 
     /// Returns whether packets of this kind count against the control budget.
@@ -55,7 +58,7 @@ impl PacketKind {
     /// Returns the stream that a media packet belongs to.
     pub const fn media_kind(self) -> Option<MediaKind> {
         match self {
-            Self::Claim | Self::Control | Self::State | Self::Unknown(_) => None,
+            Self::Claim | Self::Control | Self::State | Self::Submission | Self::Unknown(_) => None,
             Self::Audio => Some(MediaKind::Audio),
             Self::Video => Some(MediaKind::Video),
             Self::Screen => Some(MediaKind::Screen),
@@ -71,11 +74,12 @@ impl PacketKind {
             Self::Audio => 103,
             Self::Video => 104,
             Self::Screen => 105,
+            Self::Submission => FIRST_CONTENTION_PAYLOAD_TYPE,
             Self::Unknown(payload_type) => payload_type,
         }
     }
 
-    /// Returns a table index below [`Self::COUNT`]. For a defined kind it indexes [`Self::ALL`].
+    /// Returns a table index below [`Self::COUNT`].
     #[inline]
     pub const fn index(self) -> usize {
         (self.payload_type() - FIRST_PAYLOAD_TYPE) as usize
@@ -89,8 +93,9 @@ impl PacketKind {
     #[inline]
     fn parse(payload_type: u8) -> Result<Self, ParseError> {
         let index = usize::from(payload_type.wrapping_sub(FIRST_PAYLOAD_TYPE));
-        match Self::ALL.get(index) {
-            Some(&kind) => Ok(kind),
+        let mut kinds = Self::ALL.into_iter();
+        match kinds.find(|kind| kind.payload_type() == payload_type) {
+            Some(kind) => Ok(kind),
             None if index < Self::COUNT => Ok(Self::Unknown(payload_type)),
             None => Err(ParseError::Invalid("payload type")),
         }

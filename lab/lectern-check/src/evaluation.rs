@@ -158,6 +158,7 @@ impl Evaluation {
 
     fn check_channel(&mut self, truth: &Truth) {
         let findings = &mut self.findings;
+        single_sender::check_short_grants(truth, findings);
         silent_receivers::check_run(truth, findings);
         poll_tally::check_run(truth, findings);
         reporting::check_run(truth, findings);

@@ -35,6 +35,8 @@ pub struct Backoff {
     last_bid_priority: Option<ClaimPriority>,
     /// Consecutive attempts that timed out for lack of echoes.
     failure_count: u8,
+    /// Whether the presenter calls on this station, and its downlink is not lossy.
+    pub is_called: bool,
 }
 
 impl Backoff {
@@ -49,6 +51,7 @@ impl Backoff {
             last_bid_time: None,
             last_bid_priority: None,
             failure_count: 0,
+            is_called: false,
         }
     }
 
@@ -56,11 +59,18 @@ impl Backoff {
         self.failure_count >= FAILING_LINK_COUNT
     }
 
+    /// Returns whether the next attempt starts with reservations, and without a backoff.
+    pub fn is_expedited(&self) -> bool {
+        self.is_called && self.failure_count == 0
+    }
+
     /// Discards the estimate, which this round replaces, and returns the attempt's priority.
     pub fn start_attempt(&mut self, is_downlink_lossy: bool) -> ClaimPriority {
         self.queue_index = None;
         let seniority = if is_downlink_lossy || self.is_link_failing() {
             0
+        } else if self.is_called {
+            u16::MAX
         } else {
             self.priority.seniority
         };
@@ -111,6 +121,7 @@ impl Backoff {
     /// Returns the window of the random part of the backoff.
     pub fn get_backoff_window(&self) -> Duration {
         match (self.queue_index, self.failure_count) {
+            _ if self.is_expedited() => Duration::ZERO,
             (Some(_), 0) => PACKET_INTERVAL,
             (_, count) => BACKOFF_WINDOW * (1 << count.saturating_sub(1).min(MAX_DOUBLING_COUNT)),
         }
@@ -118,6 +129,7 @@ impl Backoff {
 
     /// Returns the part of the backoff that lets the stations ahead bid first.
     pub fn get_queue_delay(&self) -> Duration {
-        PACKET_INTERVAL * MAX_QUEUE_INDEX.min(self.queue_index.unwrap_or(0)).into()
+        let queue_index = self.queue_index.filter(|_| !self.is_called);
+        PACKET_INTERVAL * MAX_QUEUE_INDEX.min(queue_index.unwrap_or(0)).into()
     }
 }

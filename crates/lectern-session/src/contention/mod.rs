@@ -35,6 +35,12 @@ struct Attempt {
 }
 
 impl Attempt {
+    fn start_reservation(&mut self, now: LocalTime, channel: &Channel) {
+        self.stage = ClaimStage::Reservation;
+        self.next_send_time = Some(now);
+        self.deadline = now + channel.get_echo_timeout() + CLAIM_TIMEOUT;
+    }
+
     /// Returns whether a lower rival missed the bid and completed a run before it could hear the
     /// reservation, so recently that an uplink fade may still hide its win.
     fn may_have_lost(&self, now: &Timer) -> bool {
@@ -123,9 +129,7 @@ impl Request {
             return None;
         };
         if attempt.stage == ClaimStage::Bid {
-            attempt.stage = ClaimStage::Reservation;
-            attempt.next_send_time = Some(arrival.time);
-            attempt.deadline = arrival.time + channel.get_echo_timeout() + CLAIM_TIMEOUT;
+            attempt.start_reservation(arrival.time, channel);
         }
         if stage != ClaimStage::Reservation {
             return None;
@@ -175,6 +179,7 @@ impl Request {
     /// Applies timeouts and changes of the channel.
     pub fn update_phase(&mut self, now: &Timer, channel: &Channel, random: &mut Random) {
         self.count_new_grants(now, channel);
+        self.backoff.is_called = channel.policy.is_called && !channel.is_lossy;
         if let Phase::Claiming(attempt) = &self.phase {
             if now.is_before(attempt.deadline) {
                 return;
@@ -189,8 +194,8 @@ impl Request {
                 // Directly after a gap, a slot in use may still look idle.
                 let listening_end_time = channel.last_gap_end_time.map(|time| time + SHORT_GAP);
                 let mut start_time = now.time.max(listening_end_time.unwrap_or(now.time));
-                if channel.is_lossy {
-                    // The attempt is likely to fail, so any rival's goes first.
+                // A called station goes first, and so does any rival of an attempt that is likely to fail.
+                if channel.is_lossy || channel.policy.is_other_called {
                     start_time += CLAIM_TIMEOUT;
                 }
                 Phase::Backoff {
@@ -228,7 +233,16 @@ impl Request {
                     self.backoff.start_attempt(channel.is_lossy),
                 )
             }
-            Phase::Backoff { .. } => (ClaimStage::Bid, self.start_attempt(now, channel, random)?),
+            Phase::Backoff { .. } => {
+                let priority = self.start_attempt(now, channel, random)?;
+                if let Phase::Claiming(attempt) = &mut self.phase
+                    && self.backoff.is_expedited()
+                {
+                    attempt.start_reservation(now.time, channel);
+                    return self.poll_transmit(now, channel, random);
+                }
+                (ClaimStage::Bid, priority)
+            }
             Phase::Claiming(attempt) if attempt.stage == ClaimStage::Bid => {
                 attempt.next_send_time = None;
                 (ClaimStage::Bid, attempt.priority)
@@ -286,7 +300,7 @@ fn list_grants(now: &Timer, channel: &Channel) -> [Option<GrantId>; SLOT_COUNT] 
     Slot::ALL.map(|slot| Some(channel.get_slot(slot).get_current_grant(now)?.holder.grant))
 }
 
-/// Returns the idle, uncontested slot that is available first.
+/// Returns the silent, uncontested and unreserved slot that is available first.
 fn select_slot(now: &Timer, channel: &Channel) -> Option<Slot> {
     let is_heard =
         |slot, silence| now.is_within(silence, channel.get_slot(slot).last_holder_packet_time);
@@ -302,9 +316,15 @@ fn select_slot(now: &Timer, channel: &Channel) -> Option<Slot> {
         let observation = fade_start.as_ref().unwrap_or(now);
         observation.is_within(channel.get_echo_timeout(), claim_time)
     };
-    Slot::ALL
-        .into_iter()
-        .filter(|&slot| (is_cold || !is_heard(slot, CLAIMABLE_SILENCE)) && !is_claimed(slot))
+    let slots = Slot::ALL.into_iter();
+    let silent_slots = slots.filter(|&slot| is_cold || !is_heard(slot, CLAIMABLE_SILENCE));
+    // All requesters leave out the same slot, so two of them cannot take the last two.
+    let reserved_slot = silent_slots
+        .clone()
+        .filter(|_| channel.policy.is_slot_reserved && !channel.policy.is_called)
+        .max_by_key(|&slot| channel.get_slot(slot).get_current_grant(now).is_none());
+    silent_slots
+        .filter(|&slot| Some(slot) != reserved_slot && !is_claimed(slot))
         .min_by_key(|&slot| {
             let record = channel.get_slot(slot);
             let available_time = record.get_available_time().max(Some(now.time));

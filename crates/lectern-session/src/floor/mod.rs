@@ -3,13 +3,14 @@
 mod receive;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use lectern_types::limits::{MAX_NAME_BYTES, SLOT_COUNT};
 use lectern_types::{
-    CommandError, FloorStatus, FloorView, GrantId, LocalTime, PresenterStatus, Slot,
+    CommandError, FloorPolicy, FloorStatus, FloorView, GrantId, LocalTime, PresenterStatus, Slot,
 };
-use lectern_wire::PacketKind;
 use lectern_wire::control::{Announcement, Control, GrantDescription};
+use lectern_wire::{Header, PacketKind};
 
 use crate::contention::Request;
 use crate::lease::{Channel, DelayFilter, HolderState, Releases};
@@ -88,12 +89,6 @@ impl Floor {
         self.release_presenter(now);
     }
 
-    /// Like [`Self::release_floor`], but a request for the presenter role waits for the next slot.
-    pub fn release_slot(&mut self, now: LocalTime) {
-        self.give_up_slot(now);
-        self.handle_timeout(now);
-    }
-
     /// Asks for the presenter role. The request waits for a slot and for the role to be free.
     pub fn request_presenter(&mut self, now: LocalTime) {
         self.presenter.request_role(now);
@@ -130,6 +125,13 @@ impl Floor {
     /// Tells whether random loss takes more than half of the packets. A requester then ranks last.
     pub fn set_downlink_lossy(&mut self, is_lossy: bool) {
         self.channel.is_lossy = is_lossy;
+    }
+
+    /// Applies the presenter's decisions to this station's next claims.
+    pub fn set_policy(&mut self, now: LocalTime, policy: FloorPolicy) {
+        if std::mem::replace(&mut self.channel.policy, policy) != policy {
+            self.handle_timeout(now);
+        }
     }
 
     /// Applies every timeout that has elapsed, and updates the view. An early call is harmless.
@@ -221,6 +223,26 @@ impl Floor {
     pub fn has_lease(&self, now: LocalTime) -> bool {
         let holder = self.get_holder();
         holder.is_some_and(|holder| holder.has_lease(&Timer::new(now)))
+    }
+
+    /// Returns whether a packet that is sent in `slot` at `now` precedes every packet of its next holder.
+    pub fn is_slot_idle(&self, now: LocalTime, slot: Slot) -> bool {
+        self.channel.is_idle(&Timer::new(now), slot)
+    }
+
+    /// Returns the time after which a packet without an echo counts as lost.
+    pub fn get_echo_timeout(&self) -> Duration {
+        self.channel.get_echo_timeout()
+    }
+
+    /// Returns `arrival_time` without the jitter of a recorded holder's packet.
+    pub fn get_nominal_time(&self, header: &Header, arrival_time: LocalTime) -> LocalTime {
+        let record = self.channel.get_slot(header.grant.slot).grant.as_ref();
+        let record = record.filter(|record| record.holder.grant == header.grant);
+        let filter = record.map(|record| record.delay_filter.clone());
+        filter
+            .unwrap_or_default()
+            .add_packet(header.send_time, arrival_time)
     }
 
     /// Returns [`FloorView::silence_ms`] at `now`.

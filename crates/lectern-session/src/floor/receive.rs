@@ -1,7 +1,7 @@
 //! Dispatches received packets to the slot records and to this station's own request or grant.
 
 use lectern_types::{GrantId, LocalTime};
-use lectern_wire::control::{Announcement, Claim, ClaimStage, Control};
+use lectern_wire::control::{Announcement, Claim, ClaimStage, Control, is_outside_arbitration};
 use lectern_wire::{Header, PacketKind, ParseError};
 
 use super::{Floor, SlotRole};
@@ -30,6 +30,9 @@ impl Floor {
         header: &Header,
         body: &[u8],
     ) -> Result<(), ParseError> {
+        if is_outside_arbitration(header, body) {
+            return Ok(());
+        }
         let body = match header.kind {
             PacketKind::Claim => Claim::parse(body).map(Body::Claim),
             PacketKind::Control => Control::parse(body).map(Body::Control),
@@ -80,7 +83,7 @@ impl Floor {
                     .handle_announcement(arrival, header, &announcement);
                 self.handle_holder_packet(now, arrival, header, Some(&announcement));
             }
-            Body::Payload => {
+            Body::Payload | Body::Control(Control::Schedule(_)) => {
                 let record = self.channel.get_slot_mut(grant.slot);
                 record.handle_holder_packet(arrival, grant.nonce);
                 self.handle_holder_packet(now, arrival, header, None);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lectern_types::limits::SLOT_COUNT;
-use lectern_types::{GrantId, LocalTime, Slot};
+use lectern_types::{FloorPolicy, GrantId, LocalTime, Slot};
 use lectern_wire::control::{Announcement, Claim, TableEntry};
 use lectern_wire::{Header, WireTime};
 
@@ -23,6 +23,9 @@ pub struct Channel {
     pub last_arrival_time: Option<LocalTime>,
     /// The end of the last gap of at least [`MEDIUM_GAP`].
     pub last_gap_end_time: Option<LocalTime>,
+    /// The end of the last gap that is longer than the pause between a modem's bursts.
+    last_fade_end_time: Option<LocalTime>,
+    pub policy: FloorPolicy,
     /// Whether random loss takes more than half of the packets.
     pub is_lossy: bool,
     /// The channel delay that was last measured or announced.
@@ -59,6 +62,15 @@ impl Channel {
         now.is_within(gap, self.last_arrival_time)
     }
 
+    /// Returns whether `slot` is free and unclaimed, and no gap hides a run that could win it.
+    pub fn is_idle(&self, now: &Timer, slot: Slot) -> bool {
+        let record = self.get_slot(slot);
+        record.is_free(now)
+            && !now.is_within(self.get_echo_timeout(), record.uncertainty.last_claim_time)
+            && self.is_receiving(now, SHORT_RUN)
+            && !now.is_within(SHORT_GAP, self.last_fade_end_time)
+    }
+
     /// Records a packet as proof that the downlink works. Returns `arrival_time`, made monotonic.
     pub fn handle_arrival(&mut self, arrival_time: LocalTime) -> LocalTime {
         // Start-up counts as the end of a long gap.
@@ -69,6 +81,9 @@ impl Channel {
             for record in &mut self.slots {
                 record.handle_gap(&start, arrival_time, echo_timeout);
             }
+        }
+        if gap >= DELIVERY_JITTER + PACKET_INTERVAL {
+            self.last_fade_end_time = Some(arrival_time);
         }
         if gap >= MEDIUM_GAP {
             self.last_gap_end_time = Some(arrival_time);

@@ -34,7 +34,7 @@ pub struct GrantRecord {
     pub last_on_air_time: Option<LocalTime>,
     /// The grant's media is not output until this time, because other stations may follow a rival.
     pub hold_down_end_time: Option<LocalTime>,
-    pub(super) delay_filter: DelayFilter,
+    pub delay_filter: DelayFilter,
 }
 
 impl GrantRecord {

@@ -48,6 +48,13 @@ impl SlotRecord {
         !now.is_before(self.uncertainty.get_end_time())
     }
 
+    /// Returns whether the slot has no current grant, recorded or not.
+    pub fn is_free(&self, now: &Timer) -> bool {
+        self.get_current_grant(now).is_none()
+            && self.is_certain(now)
+            && !self.has_possible_winner(now)
+    }
+
     /// Returns the earliest time at which a claimant may win the slot, if anything delays that.
     pub fn get_available_time(&self) -> Option<LocalTime> {
         let takeover_time = self.grant.as_ref().map(GrantRecord::get_takeover_time);
@@ -64,7 +71,7 @@ impl SlotRecord {
     }
 
     /// Returns whether this station or a relaying holder has reason to expect an unrecorded grant.
-    pub fn has_possible_winner(&self, now: &Timer) -> bool {
+    fn has_possible_winner(&self, now: &Timer) -> bool {
         self.has_heard_possible_winner(now) || now.is_within(LONG_WAIT, self.relayed_win_time)
     }
 

@@ -2,6 +2,7 @@
 
 mod behavior;
 mod blind_holder;
+mod chairing;
 mod counterexamples;
 mod jitter;
 mod model_check;

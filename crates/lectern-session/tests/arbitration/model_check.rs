@@ -9,7 +9,7 @@ use lectern_session::Floor;
 use stateright::{Checker, Model, Property};
 
 use crate::monitor::Violation;
-use crate::network::Network;
+use crate::network::{Network, SeminarAction};
 use crate::random_faults::has_converged;
 use crate::station::{Fault, MILLISECOND, Micros, SECOND};
 
@@ -30,10 +30,18 @@ const FAULTS: &[(Fault, i64)] = &[
     (Fault::Crash, 100),
 ];
 
+/// What the checker can start on a station.
+#[derive(Clone, Copy)]
+enum Event {
+    /// A fault and its milliseconds.
+    Fault(Fault, i64),
+    Seminar(SeminarAction),
+}
+
 struct Arbitration {
     initial_network: Network,
-    /// Every fault on every target station, as station index, fault and milliseconds.
-    alphabet: Vec<(usize, Fault, i64)>,
+    /// Every event that the checker may start, with its station's index. Each counts as a fault.
+    alphabet: Vec<(usize, Event)>,
     max_fault_count: usize,
     /// The longest time between two decision points.
     max_step_ms: i64,
@@ -43,6 +51,7 @@ struct Arbitration {
 struct State {
     network: Network,
     fault_count: usize,
+    last_event_time: Micros,
     /// Faults at one instant commute, so they start in alphabet order only.
     first_fault_index: usize,
     /// Whether the network converged. `None` until the run has ended.
@@ -62,7 +71,7 @@ impl Arbitration {
             .flat_map(|&index| {
                 faults
                     .iter()
-                    .map(move |&(fault, duration_ms)| (index, fault, duration_ms))
+                    .map(move |&(fault, duration_ms)| (index, Event::Fault(fault, duration_ms)))
             })
             .collect();
         let max_fault_count = std::env::var("LECTERN_MODEL_FAULTS")
@@ -73,6 +82,14 @@ impl Arbitration {
             max_fault_count,
             max_step_ms: i64::MAX,
         }
+    }
+
+    fn with_actions(mut self, actions: &[(usize, SeminarAction)]) -> Self {
+        let events = actions
+            .iter()
+            .map(|&(index, action)| (index, Event::Seminar(action)));
+        self.alphabet.extend(events);
+        self
     }
 
     fn run_checker(self) -> impl Checker<Self> {
@@ -101,7 +118,7 @@ impl Arbitration {
             .min();
         let deadline = fault_ends
             .into_iter()
-            .fold(self.initial_network.now, Micros::max)
+            .fold(state.last_event_time, Micros::max)
             + CONVERGENCE_TIMEOUT;
         if next_fault_end.is_none() && (has_converged(network) || network.now >= deadline) {
             // Packets in flight could still undo the result.
@@ -133,6 +150,7 @@ impl Model for Arbitration {
         vec![State {
             network: self.initial_network.clone(),
             fault_count: 0,
+            last_event_time: self.initial_network.now,
             first_fault_index: 0,
             outcome: None,
         }]
@@ -153,8 +171,15 @@ impl Model for Arbitration {
         let mut state = state.clone();
         match action {
             Action::StartFault { alphabet_index } => {
-                let (index, fault, duration_ms) = self.alphabet[alphabet_index];
-                state.network.start_fault(index, fault, duration_ms);
+                let network = &mut state.network;
+                match self.alphabet[alphabet_index] {
+                    (index, Event::Fault(fault, duration_ms)) => {
+                        network.start_fault(index, fault, duration_ms)
+                    }
+                    (index, _) if network.now < network.stations[index].pause_end => return None,
+                    (index, Event::Seminar(action)) => network.run_action(index, action),
+                }
+                state.last_event_time = network.now;
                 state.fault_count += 1;
                 state.first_fault_index = alphabet_index + 1;
             }
@@ -179,6 +204,12 @@ impl Model for Arbitration {
             }),
             Property::always("one followed sender per slot", |_, state| {
                 !has_violation(state, Violation::TwoFollowed)
+            }),
+            Property::always("no short grant in a held slot", |_, state| {
+                !has_violation(state, Violation::ShortGrantInHeldSlot)
+            }),
+            Property::always("one sender per turn", |_, state| {
+                !has_violation(state, Violation::TwoTurns)
             }),
             Property::always("one presenter", |_, state| {
                 !has_violation(state, Violation::TwoPresenters)
@@ -268,6 +299,42 @@ fn presenter_hands_over_while_a_third_holder_waits() {
     network.run_command(2, Floor::request_presenter);
     assert!(network.hand_over_presenter(0, 1));
     Arbitration::new(network, [0, 1], FAULTS).assert_properties();
+}
+
+/// Station 0 presents, and one slot is free.
+fn build_seminar() -> Network {
+    Network::new(5, 1).with_holders(3).with_presenter()
+}
+
+#[test]
+fn short_grants_share_the_last_slot_with_a_speaker() {
+    let mut network = build_seminar();
+    network.run_action(3, SeminarAction::AskQuestion);
+    let actions = [
+        (4, SeminarAction::AskQuestion),
+        (4, SeminarAction::RequestFloor),
+        (4, SeminarAction::AcceptCall),
+    ];
+    // No view changes during a short grant, so there is a decision point in each of its three hops.
+    Arbitration {
+        max_step_ms: 280,
+        ..Arbitration::new(network, [0, 3], FAULTS).with_actions(&actions)
+    }
+    .assert_properties();
+}
+
+#[test]
+fn called_station_and_a_rival_contend_for_the_last_slot() {
+    let mut network = build_seminar();
+    network.run_action(3, SeminarAction::RequestFloor);
+    network.run_action(4, SeminarAction::AcceptCall);
+    let actions = [
+        (3, SeminarAction::AskQuestion),
+        (0, SeminarAction::ToggleReservedSlot),
+    ];
+    Arbitration::new(network, [3, 4], FAULTS)
+        .with_actions(&actions)
+        .assert_properties();
 }
 
 /// The protocol assumes that a station which hears its echo hears its rivals too.

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use lectern_types::{GrantId, PresenterStatus, Slot};
+use lectern_wire::{Header, PacketKind};
 
 use crate::station::{Fault, MEDIA_INTERVAL, MILLISECOND, Micros, SECOND, Station};
 
@@ -16,6 +17,8 @@ const RECOVERY_TIME: Micros = 8 * SECOND;
 const FULL_RATE_LIMIT: Micros = 5200 * MILLISECOND;
 /// The longest interruption of a sender's output in which no other sender's may be output.
 const ANNOUNCEMENT_INTERVAL: Micros = 250 * MILLISECOND;
+/// The time for which a turn's packets occupy the slot.
+const TURN_AIR_TIME: Micros = 2 * MILLISECOND;
 /// A station with more than 1 s of outage in this window may stop naming a holder.
 const OUTAGE_WINDOW: Micros = 7 * SECOND;
 
@@ -28,6 +31,10 @@ pub enum Violation {
     TwoFollowed,
     /// A holder sent all media for over [`FULL_RATE_LIMIT`] without an echo.
     FullRateWithoutEcho,
+    /// A short bid or a submission was sent in a slot on which a speaker had a lease.
+    ShortGrantInHeldSlot,
+    /// Two stations used turns in one slot without the guard time between them.
+    TwoTurns,
     /// Two stations presented at once, and neither had been silent for 5 s.
     TwoPresenters,
     /// A holder lost an established grant or role without a release or 5 s of silence.
@@ -58,6 +65,8 @@ pub struct Monitor {
     held_grants: Vec<HeldGrant>,
     /// The last two grants whose media any station output, each with its last send time, by slot index.
     last_outputs: [[Option<(GrantId, Micros)>; 2]; 4],
+    /// The sender's index and the time of the last submission, by slot index.
+    last_turns: [Option<(usize, Micros)>; 4],
     outages: Vec<Vec<Range<Micros>>>,
 }
 
@@ -68,6 +77,7 @@ impl Monitor {
             full_rate_overlap: None,
             held_grants: Vec::new(),
             last_outputs: [[None; 2]; 4],
+            last_turns: [None; 4],
             outages: vec![Vec::new(); station_count],
         }
     }
@@ -103,6 +113,32 @@ impl Monitor {
         if is_interleaved || send_time - other_time < MEDIA_INTERVAL {
             self.violation
                 .get_or_insert((Violation::TwoFollowed, send_time));
+        }
+    }
+
+    /// `guard_time` is the part of the allowed difference between stations' delays that is unused.
+    pub fn handle_short_grant_packet(
+        &mut self,
+        now: Micros,
+        sender_index: usize,
+        header: &Header,
+        guard_time: Micros,
+        stations: &[Station],
+    ) {
+        let slot = header.grant.slot;
+        let has_lease = |station: &Station| {
+            station.has_lease(now) && station.get_grant().is_some_and(|grant| grant.slot == slot)
+        };
+        if stations.iter().any(has_lease) {
+            self.violation
+                .get_or_insert((Violation::ShortGrantInHeldSlot, now));
+        }
+        if header.kind == PacketKind::Submission
+            && let Some((index, time)) = self.last_turns[slot.index()].replace((sender_index, now))
+            && index != sender_index
+            && now - time < TURN_AIR_TIME + guard_time
+        {
+            self.violation.get_or_insert((Violation::TwoTurns, now));
         }
     }
 

@@ -6,8 +6,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use lectern_session::Floor;
-use lectern_types::{LocalTime, PresenterStatus, SlotState};
-use lectern_wire::PACKET_OVERHEAD_BYTES;
+use lectern_types::{FloorPolicy, LocalTime, PresenterStatus, SlotState};
+use lectern_wire::control::is_outside_arbitration;
+use lectern_wire::{PACKET_OVERHEAD_BYTES, PacketKind};
 
 use crate::monitor::Monitor;
 use crate::station::{Fault, MILLISECOND, Micros, Packet, Station};
@@ -24,6 +25,16 @@ struct Transmission {
     packet: Arc<Packet>,
 }
 
+/// What a user does in a chaired seminar. Every station learns of the presenter's decisions at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SeminarAction {
+    AskQuestion,
+    RequestFloor,
+    /// The presenter calls on the station, which accepts.
+    AcceptCall,
+    ToggleReservedSlot,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Network {
     pub now: Micros,
@@ -36,6 +47,8 @@ pub struct Network {
     pub jitter_ms: i64,
     /// Whether overlapping packets are destroyed. Otherwise they all survive.
     pub has_collisions: bool,
+    pub called_index: Option<usize>,
+    pub is_slot_reserved: bool,
     in_flight: VecDeque<Transmission>,
     /// The state of a linear congruential generator, for random loss.
     random_state: u64,
@@ -53,6 +66,8 @@ impl Network {
             burst_ms: 0,
             jitter_ms: 0,
             has_collisions: true,
+            called_index: None,
+            is_slot_reserved: false,
             in_flight: VecDeque::new(),
             random_state: seed,
         }
@@ -68,6 +83,44 @@ impl Network {
         }
         self.run_for(2000);
         self
+    }
+
+    /// Makes station 0, which must hold a slot, the presenter.
+    pub fn with_presenter(mut self) -> Self {
+        self.run_command(0, Floor::request_presenter);
+        self.run_for(2000);
+        self
+    }
+
+    pub fn run_action(&mut self, index: usize, action: SeminarAction) {
+        match action {
+            SeminarAction::AskQuestion => self.stations[index].has_question = true,
+            SeminarAction::RequestFloor => {}
+            SeminarAction::AcceptCall => self.called_index = Some(index),
+            SeminarAction::ToggleReservedSlot => self.is_slot_reserved ^= true,
+        }
+        self.apply_policy();
+        if matches!(
+            action,
+            SeminarAction::RequestFloor | SeminarAction::AcceptCall
+        ) {
+            self.run_command(index, Floor::request_floor);
+        }
+    }
+
+    fn apply_policy(&mut self) {
+        for (index, station) in self.stations.iter_mut().enumerate() {
+            let is_called = self.called_index == Some(index);
+            let policy = FloorPolicy {
+                is_called,
+                is_other_called: self.called_index.is_some() && !is_called,
+                is_slot_reserved: self.is_slot_reserved,
+            };
+            station
+                .floor
+                .set_policy(station.get_local_time(self.now), policy);
+            station.read_outputs(self.now);
+        }
     }
 
     pub fn run_command<T>(
@@ -104,6 +157,7 @@ impl Network {
         if fault == Fault::Crash {
             self.stations[index] = Station::new(index, self.now, self.random_state);
             self.monitor.handle_command(index, &self.stations[index]);
+            self.apply_policy();
         }
         self.stations[index].start_fault(fault, end_time);
         self.monitor.handle_fault(index, fault, self.now..end_time);
@@ -201,6 +255,18 @@ impl Network {
 
     fn send_packet(&mut self, sender_index: usize, packet: Packet) {
         let (now, slot) = (self.now, packet.header.grant.slot);
+        if is_outside_arbitration(&packet.header, &packet.body) {
+            // With jitter, stations measure different minimum delays, which is what the guard time is for.
+            let is_steady = self.burst_ms + self.jitter_ms == 0;
+            let guard_time = if is_steady { 20 * MILLISECOND } else { 0 };
+            self.monitor.handle_short_grant_packet(
+                now,
+                sender_index,
+                &packet.header,
+                guard_time,
+                &self.stations,
+            );
+        }
         let sender = &mut self.stations[sender_index];
         sender.sent_packet_count += 1;
         if packet.header.kind.is_control() {
@@ -243,6 +309,7 @@ impl Network {
         if transmission.is_destroyed && self.has_collisions {
             return;
         }
+        let mut is_question_received = false;
         for (index, station) in self.stations.iter_mut().enumerate() {
             let is_lost = draw_random(&mut self.random_state) % 100 < station.loss_percent
                 || self.now < station.downlink_cut_end
@@ -250,10 +317,18 @@ impl Network {
             if !is_lost && index == transmission.sender_index {
                 station.last_echo_time = self.now;
             }
+            is_question_received |= !is_lost
+                && transmission.packet.header.kind == PacketKind::Submission
+                && station.view.presenter_status == PresenterStatus::Presenting;
             if !is_lost && station.deliver_packet(self.now, &transmission.packet) {
                 let grant = transmission.packet.header.grant;
                 self.monitor.handle_output(grant, transmission.send_time);
             }
+        }
+        if is_question_received {
+            let asker = &mut self.stations[transmission.sender_index];
+            asker.has_question = false;
+            asker.read_outputs(self.now);
         }
     }
 }

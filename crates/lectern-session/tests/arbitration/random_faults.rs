@@ -7,8 +7,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
-use crate::network::Network;
-use crate::station::Fault;
+use crate::network::{Network, SeminarAction};
+use crate::station::{Fault, Station};
 
 const STATION_COUNT: usize = 7;
 const ACTION_COUNT: usize = 150;
@@ -45,23 +45,47 @@ fn apply_random_action(network: &mut Network, generator: &mut ChaCha8Rng) {
     }
 }
 
-/// Returns whether the stations agree and every request that can be granted has been.
+fn apply_seminar_action(network: &mut Network, generator: &mut ChaCha8Rng) {
+    let index = generator.random_range(0..STATION_COUNT);
+    if network.now < network.stations[index].pause_end {
+        return;
+    }
+    match generator.random_range(0..20) {
+        0..10 => network.run_action(index, SeminarAction::AskQuestion),
+        10 => network.run_action(index, SeminarAction::AcceptCall),
+        11 => network.run_action(index, SeminarAction::ToggleReservedSlot),
+        12..16 if !network.is_presenting(index) => network.run_command(index, Floor::release_floor),
+        _ => {}
+    }
+}
+
+/// Returns whether the stations agree, and every request and question that can be served has been.
 pub fn has_converged(network: &Network) -> bool {
     let views = || network.stations.iter().map(|station| &station.view);
-    let requester_count = views()
-        .filter(|view| view.floor_status != FloorStatus::Idle)
-        .count();
+    let sender_count = network.count_senders();
+    let is_served = |(index, station): (usize, &Station)| {
+        let is_restricted = network.is_slot_reserved && network.called_index != Some(index);
+        let is_request_served = station.view.floor_status == FloorStatus::Idle
+            || network.is_on_air(index)
+            || sender_count >= 4 - usize::from(is_restricted);
+        let is_question_served = !station.has_question
+            || station.view.presenter.is_none()
+            || network.is_on_air(index)
+            || sender_count == 4;
+        is_request_served && is_question_served
+    };
     let is_role_unassigned = views().any(|view| {
         view.floor_status.grant().is_some()
             && view.presenter_status == PresenterStatus::Waiting
             && view.presenter.is_none()
     });
-    network.count_senders() == requester_count.min(4)
+    sender_count <= 4
+        && network.stations.iter().enumerate().all(is_served)
         && !is_role_unassigned
         && network.has_agreement()
 }
 
-fn run_seed(seed: u64) -> Result<(), String> {
+fn run_seed(seed: u64, is_chaired: bool) -> Result<(), String> {
     let mut generator = ChaCha8Rng::seed_from_u64(seed);
     let mut network = Network::new(STATION_COUNT, seed);
     network.delay_ms = *[0, 240, 270, 300, 350].choose(&mut generator).unwrap();
@@ -74,6 +98,9 @@ fn run_seed(seed: u64) -> Result<(), String> {
     }
     for _ in 0..ACTION_COUNT {
         apply_random_action(&mut network, &mut generator);
+        if is_chaired {
+            apply_seminar_action(&mut network, &mut generator);
+        }
         network.run_until(generator.random_range(1..800), |_| false);
     }
     network.run_until(10_000, |network| {
@@ -97,13 +124,22 @@ fn run_seed(seed: u64) -> Result<(), String> {
 }
 
 /// `LECTERN_ARBITRATION_SEEDS` sets the number of seeds.
-#[test]
-fn random_faults_break_no_property() {
+fn assert_seeds_pass(is_chaired: bool) {
     let seed_count = std::env::var("LECTERN_ARBITRATION_SEEDS")
         .map_or(DEFAULT_SEED_COUNT, |count| count.parse().unwrap());
     let failures: Vec<_> = (0..seed_count)
         .into_par_iter()
-        .filter_map(|seed| run_seed(seed).err())
+        .filter_map(|seed| run_seed(seed, is_chaired).err())
         .collect();
     assert!(failures.is_empty(), "{failures:#?}");
+}
+
+#[test]
+fn random_faults_break_no_property() {
+    assert_seeds_pass(false);
+}
+
+#[test]
+fn random_faults_among_questions_calls_and_a_reserved_slot_break_no_property() {
+    assert_seeds_pass(true);
 }

@@ -3,7 +3,10 @@
 use std::sync::Arc;
 
 use lectern_session::{ControlPacket, Floor, SendPermit};
+use lectern_short_grants::ShortGrants;
+use lectern_types::limits::DEFAULT_SLOT_RATE_KBPS;
 use lectern_types::{FloorView, GrantId, LocalTime, Slot, SlotState, SourceId};
+use lectern_wire::control::ShortGrantBody;
 use lectern_wire::{Header, PacketKind};
 
 /// Virtual time, in microseconds.
@@ -37,6 +40,9 @@ pub enum Fault {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Station {
     pub floor: Floor,
+    pub short_grants: ShortGrants,
+    /// Whether the station has a question that no presenter has received.
+    pub has_question: bool,
     pub view: FloorView,
     pub loss_percent: u64,
     pub downlink_cut_end: Micros,
@@ -71,6 +77,12 @@ impl Station {
         let start_time = LocalTime::from_micros(now + clock_offset);
         Self {
             floor: Floor::new(format!("station-{index}").into(), start_time, floor_seed),
+            short_grants: ShortGrants::new(
+                DEFAULT_SLOT_RATE_KBPS,
+                start_time,
+                floor_seed.map(|byte| !byte),
+            ),
+            has_question: false,
             view: FloorView::default(),
             loss_percent: 0,
             downlink_cut_end: 0,
@@ -149,7 +161,7 @@ impl Station {
     /// Returns whether the packet is media that the station outputs at once.
     pub fn deliver_packet(&mut self, now: Micros, packet: &Arc<Packet>) -> bool {
         let Header { kind, grant, .. } = packet.header;
-        if kind != PacketKind::Claim {
+        if !matches!(kind, PacketKind::Claim | PacketKind::Submission) {
             self.last_delivery_times[grant.slot.index()] = now;
         }
         if now >= self.pause_end {
@@ -177,7 +189,9 @@ impl Station {
         {
             self.floor.handle_timeout(local_time);
         }
-        let packet = self.floor.poll_transmit(local_time).or_else(|| {
+        let packet = self.floor.poll_transmit(local_time);
+        let packet = packet.or_else(|| self.short_grants.poll_transmit(local_time, &self.floor));
+        let packet = packet.or_else(|| {
             let permit = self.floor.get_send_permit(local_time);
             let SendPermit { grant, is_blind } = permit.filter(|_| now >= self.next_media_time)?;
             self.next_media_time = now
@@ -209,9 +223,17 @@ impl Station {
 
     pub fn read_outputs(&mut self, now: Micros) {
         if let Some(view) = self.floor.poll_view() {
+            self.short_grants
+                .handle_floor_view(self.get_local_time(now), &view);
             self.view = view;
         }
-        let timeout = self.floor.poll_timeout();
+        let needs_turn =
+            self.has_question && self.view.presenter.is_some() && self.get_grant().is_none();
+        let bodies = Vec::from_iter(needs_turn.then(|| b"Why?".to_vec()));
+        self.short_grants
+            .set_bodies(self.get_local_time(now), bodies);
+        let timeouts = [self.floor.poll_timeout(), self.short_grants.poll_timeout()];
+        let timeout = timeouts.into_iter().flatten().min();
         let timeout = timeout.map_or(Micros::MAX, |time| time.as_micros() - self.clock_offset);
         let media_time = self
             .get_grant()
@@ -230,5 +252,9 @@ impl Station {
         self.floor
             .handle_packet(now, arrival_time, &packet.header, &packet.body)
             .unwrap();
+        if let Some(body) = ShortGrantBody::parse(&packet.header, &packet.body).unwrap() {
+            self.short_grants
+                .handle_packet(arrival_time, &packet.header, &body, &self.floor);
+        }
     }
 }

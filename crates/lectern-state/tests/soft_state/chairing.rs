@@ -75,7 +75,7 @@ fn call_reaches_only_its_station_and_ends_when_that_is_on_air() {
             (policy.is_called, policy.is_other_called),
             (index == 3, index != 3)
         );
-        assert!(!station.needs_slot());
+        assert!(!station.has_submissions());
     }
     network.stations[3].set_sources(network.now, Some(MediaSet::ALL));
     network.set_floor(&[0, 3], Some(0));

@@ -52,7 +52,12 @@ fn get_status(network: &Network, index: usize) -> Option<AnswerStatus> {
 #[test]
 fn answers_are_counted_replaced_and_published() {
     let (mut network, id) = open_poll(8);
-    assert!(network.stations.iter().all(|station| !station.needs_slot()));
+    assert!(
+        network
+            .stations
+            .iter()
+            .all(|station| !station.has_submissions())
+    );
     enter_answer(&mut network, 1, id, [1, 0]);
     enter_answer(&mut network, 2, id, [12, 30]);
     grant_slots(&mut network, &[0, 1, 2]);
@@ -68,7 +73,7 @@ fn answers_are_counted_replaced_and_published() {
     network.run_chair_command(0, ChairCommand::SetPollPhase(id, PollPhase::Published));
     grant_slots(&mut network, &[0, 3]);
     assert_eq!(get_status(&network, 3), Some(AnswerStatus::Missed));
-    assert!(!network.stations[3].needs_slot());
+    assert!(!network.stations[3].has_submissions());
     for view in &network.views {
         assert_eq!(view.poll.as_ref().unwrap().result.as_ref(), Some(&tally));
     }
@@ -90,7 +95,7 @@ fn restarted_station_replaces_its_earlier_answer() {
     restart_station(&mut network, 2, "station-1");
     grant_slots(&mut network, &[0]);
     assert_eq!(network.views[2].own_answer.as_ref().unwrap().counts, [2, 0]);
-    assert!(!network.stations[2].needs_slot());
+    assert!(!network.stations[2].has_submissions());
     enter_answer(&mut network, 2, id, [0, 1]);
     grant_slots(&mut network, &[0, 2]);
     assert_eq!(get_record(&network, 0).tally.counts, [0, 1]);
@@ -107,7 +112,12 @@ fn running_stations_with_one_name_both_count() {
         grant_slots(&mut network, &[0, 1, 2]);
     }
     assert_eq!(get_record(&network, 0).tally.counts, [1, 1]);
-    assert!(network.stations.iter().all(|station| !station.needs_slot()));
+    assert!(
+        network
+            .stations
+            .iter()
+            .all(|station| !station.has_submissions())
+    );
 }
 
 #[test]
@@ -117,7 +127,7 @@ fn hand_over_keeps_the_answers_without_a_transmission() {
     grant_slots(&mut network, &[0, 1]);
     grant_slots(&mut network, &[2]);
     assert_eq!(get_record(&network, 2).tally.counts, [1, 0]);
-    assert!(!network.stations[1].needs_slot());
+    assert!(!network.stations[1].has_submissions());
 }
 
 #[test]
@@ -130,8 +140,8 @@ fn presenter_without_a_copy_gets_the_closed_poll_and_a_departed_station_s_answer
     restart_station(&mut network, 2, "unused");
     restart_station(&mut network, 3, "station-0");
     grant_slots(&mut network, &[3]);
-    assert!(network.stations[1].needs_slot());
-    assert!(!network.stations[0].needs_slot());
+    assert!(network.stations[1].has_submissions());
+    assert!(!network.stations[0].has_submissions());
     grant_slots(&mut network, &[3, 1]);
     let record = get_record(&network, 3);
     assert_eq!(record.tally.counts, [1, 5]);
@@ -193,5 +203,5 @@ fn invalid_polls_and_answers_are_refused() {
         station.answer_poll(now, PollId(id.0 + 1), &[1, 0]),
         Err(CommandError::NoSuchPoll)
     );
-    assert!(!station.needs_slot());
+    assert!(!station.has_submissions());
 }

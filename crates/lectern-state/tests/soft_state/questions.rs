@@ -9,10 +9,10 @@ const ASKER: usize = 3;
 
 /// Gives the asker a slot for 2 s, by which time it must no longer need it.
 fn grant_slot_to_asker(network: &mut Network, presenter_index: usize) {
-    assert!(network.stations[ASKER].needs_slot());
+    assert!(network.stations[ASKER].has_submissions());
     network.set_floor(&[presenter_index, ASKER], Some(presenter_index));
     network.advance_ms(2000);
-    assert!(!network.stations[ASKER].needs_slot());
+    assert!(!network.stations[ASKER].has_submissions());
     network.set_floor(&[presenter_index], Some(presenter_index));
 }
 
@@ -57,7 +57,7 @@ fn queue_survives_a_hand_over_without_the_asker() {
     network.set_floor(&[1], Some(1));
     network.advance_ms(2000);
     assert_queue(&network, &["Why?"], QuestionStatus::Queued);
-    assert!(!network.stations[ASKER].needs_slot());
+    assert!(!network.stations[ASKER].has_submissions());
 }
 
 #[test]
@@ -90,7 +90,12 @@ fn orphan_questions() -> (Network, Vec<Question>) {
     network.set_floor(&[0], Some(0));
     network.advance_ms(2000);
     assert!(network.views.iter().all(|view| view.questions.is_empty()));
-    assert!(network.stations.iter().all(|station| !station.needs_slot()));
+    assert!(
+        network
+            .stations
+            .iter()
+            .all(|station| !station.has_submissions())
+    );
     (network, questions)
 }
 
@@ -128,7 +133,7 @@ fn only_the_presenter_dismisses_another_stations_question() {
         .unwrap();
     network.advance_ms(2000);
     assert_queue(&network, &[], QuestionStatus::Dismissed);
-    assert!(!network.stations[ASKER].needs_slot());
+    assert!(!network.stations[ASKER].has_submissions());
     assert_eq!(
         network.stations[0].dismiss_question(network.now, id),
         Err(CommandError::NoSuchQuestion)
@@ -148,7 +153,7 @@ fn holder_but_not_the_asker_relays_a_dismissal_to_a_stale_presenter() {
     network.set_floor(&[1], Some(1));
     network.advance_ms(2000);
     assert_queue(&network, &["Why?"], QuestionStatus::Dismissed);
-    assert!(!network.stations[ASKER].needs_slot());
+    assert!(!network.stations[ASKER].has_submissions());
     network.set_floor(&[1, 2], Some(1));
     network.advance_ms(2000);
     assert_queue(&network, &[], QuestionStatus::Dismissed);
@@ -165,23 +170,23 @@ fn asker_withdraws_a_queued_question() {
 }
 
 #[test]
-fn unacknowledged_asker_leaves_the_slot_and_retries() {
+fn question_waits_for_a_presenter_and_then_arrives_as_a_submission_body() {
     let mut network = Network::new(4);
     network.set_floor(&[], None);
     network.stations[ASKER]
         .ask_question(network.now, String::new())
         .unwrap();
-    assert!(
-        !network.stations[ASKER].needs_slot(),
-        "there is no presenter to submit to"
-    );
-    network.set_floor(&[ASKER], Some(0));
+    assert!(!network.stations[ASKER].has_submissions());
+    network.set_floor(&[0], Some(0));
     network.advance_ms(6000);
-    assert!(!network.stations[ASKER].needs_slot());
-    network.set_floor(&[], Some(0));
-    network.advance_ms(12_000);
-    grant_slot_to_asker(&mut network, 0);
+    for body in network.stations[ASKER].get_submission_bodies() {
+        network.stations[0]
+            .handle_submission_body(network.now, &body)
+            .unwrap();
+    }
+    network.advance_ms(2000);
     assert_queue(&network, &[""], QuestionStatus::Queued);
+    assert!(!network.stations[ASKER].has_submissions());
 }
 
 #[test]

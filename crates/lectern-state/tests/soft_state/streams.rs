@@ -158,7 +158,7 @@ fn holder_submits_while_its_copy_of_the_queue_is_full() {
     ask_question(&mut network, 0);
     ask_question(&mut network, 2);
     assert_eq!(network.views[2].questions.len(), 150);
-    assert!(!network.stations[2].needs_slot());
+    assert!(!network.stations[2].has_submissions());
 
     // The new presenter's first transfer hides the vacancy for over 6 s.
     network.set_floor(&[2, 3], Some(3));

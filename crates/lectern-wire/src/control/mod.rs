@@ -4,6 +4,7 @@
 
 mod announcement;
 mod claim;
+mod short_grant;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -12,12 +13,16 @@ use bytes::BufMut;
 
 pub use announcement::{Announcement, GrantDescription, HolderPhase, PresenterState};
 pub use claim::{Claim, ClaimPriority, ClaimStage};
+pub use short_grant::{
+    Schedule, ShortBid, ShortGrantBody, Submission, Turn, TurnId, is_outside_arbitration,
+};
 pub use table::{RelayedGrant, TableEntry};
 
 use crate::{Header, PacketKind, ParseError, Reader};
 
 const RELEASE_TYPE: u8 = 0;
 const ANNOUNCEMENT_TYPE: u8 = 1;
+const SCHEDULE_TYPE: u8 = 2;
 
 /// The body of a [`PacketKind::Control`] packet.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -26,6 +31,8 @@ pub enum Control<'a> {
     Release,
     /// The grant in the header is held.
     Announcement(Announcement<'a>),
+    /// The grant in the header presents, and gives out turns in a free slot.
+    Schedule(Schedule),
 }
 
 impl<'a> Control<'a> {
@@ -35,6 +42,7 @@ impl<'a> Control<'a> {
         match reader.read_u8()? {
             RELEASE_TYPE => Ok(Self::Release),
             ANNOUNCEMENT_TYPE => Announcement::read(&mut reader).map(Self::Announcement),
+            SCHEDULE_TYPE => Schedule::read(&mut reader).map(Self::Schedule),
             _ => Err(ParseError::Unsupported("control type")),
         }
     }
@@ -47,6 +55,10 @@ impl<'a> Control<'a> {
             Self::Announcement(announcement) => {
                 body.put_u8(ANNOUNCEMENT_TYPE);
                 announcement.write(&mut body);
+            }
+            Self::Schedule(schedule) => {
+                body.put_u8(SCHEDULE_TYPE);
+                schedule.write(&mut body);
             }
         }
         body

@@ -1,8 +1,8 @@
-//! The time from asking a question until the presenter shows it.
+//! The time from asking a question, or answering a poll, until the presenter shows it.
 
 use std::collections::HashMap;
 
-use lectern_trace::{Digest, Micros};
+use lectern_trace::{CommandSummary, Digest, Micros};
 use lectern_types::QuestionId;
 
 use super::Histogram;
@@ -24,6 +24,35 @@ pub fn measure_delays(truth: &Truth) -> Histogram {
             });
         end - question.ask_time
     }));
+    delays
+}
+
+/// An answer that is never counted counts with its age when its user changes it, or at the end of the run.
+pub fn measure_answer_delays(truth: &Truth) -> Histogram {
+    let mut count_times = HashMap::<_, Vec<Micros>>::new();
+    for (time, summary) in truth.senders.iter().flat_map(|sender| &sender.answers) {
+        for (name, votes) in &summary.answers {
+            let key = (summary.poll_id, name.hash, *votes);
+            count_times.entry(key).or_default().push(*time);
+        }
+    }
+    let mut delays = Histogram::default();
+    for process in &truth.run.processes {
+        let (name, mut end_times) = (Digest::from_text(&process.name), HashMap::new());
+        for entry in process.commands.iter().rev() {
+            if let CommandSummary::AnswerPoll(id, votes) = entry.command {
+                let end = end_times
+                    .insert(id, entry.submit_time)
+                    .unwrap_or(truth.run.end);
+                let times = count_times
+                    .get(&(id, name.hash, votes))
+                    .into_iter()
+                    .flatten();
+                let later_times = times.copied().filter(|&time| time >= entry.submit_time);
+                delays.add_samples(later_times.fold(end, Micros::min) - entry.submit_time, 1);
+            }
+        }
+    }
     delays
 }
 

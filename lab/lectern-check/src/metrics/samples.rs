@@ -8,7 +8,7 @@ use super::{Histogram, Mean};
 use crate::report::Metrics;
 
 /// The name of each percentile metric, of its distribution, and its percentile.
-const PERCENTILE_METRICS: [(&str, &str, f64); 13] = [
+const PERCENTILE_METRICS: [(&str, &str, f64); 15] = [
     ("screen_delay_p50_ms", "screen_delay", 50.0),
     ("screen_delay_p99_ms", "screen_delay", 99.0),
     ("screen_delay_max_ms", "screen_delay", 100.0),
@@ -22,6 +22,8 @@ const PERCENTILE_METRICS: [(&str, &str, f64); 13] = [
     ("floor_takeover_max_ms", "floor_takeover", 100.0),
     ("question_delay_p50_ms", "question_delay", 50.0),
     ("question_delay_max_ms", "question_delay", 100.0),
+    ("answer_delay_p50_ms", "answer_delay", 50.0),
+    ("answer_delay_max_ms", "answer_delay", 100.0),
 ];
 
 /// Distributions of durations by name, and means by the name of their metric.

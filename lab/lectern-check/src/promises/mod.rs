@@ -1,6 +1,7 @@
 //! One module per promise. `docs/guarantees.md` states each in full.
 
 pub mod agreement;
+mod askers;
 pub mod audio_playout;
 pub mod control_budget;
 pub mod floor_progress;

@@ -4,11 +4,12 @@ use lectern_trace::{CommandSummary, Digest, Micros};
 use lectern_types::QuestionId;
 use lectern_types::limits::MAX_QUESTION_COUNT;
 
+use super::askers::Asker;
 use crate::findings::{Check, Findings, describe_outages, format_time};
 use crate::playback::Playback;
 use crate::terms::{CONVERGENCE_LIMIT, find_transfer_exemptions, get_cold_extension};
-use crate::time_set::{FOREVER, Span, TimeSet};
-use crate::truth::{Grant, Process, ProcessIndex, Role, RoleGrant, Sender, Truth};
+use crate::time_set::{ALL_TIME, FOREVER, Span, TimeSet};
+use crate::truth::{Process, ProcessIndex, Role, RoleGrant, Sender, Truth};
 
 /// A question that a user asked.
 #[derive(Debug)]
@@ -44,14 +45,13 @@ impl Delivery {
         is_withdrawal: bool,
         start: Micros,
         applied: &Span,
-        asker: &RoleGrant,
+        asker: &Asker,
         presenter: &RoleGrant,
     ) -> Self {
-        let submission_outages = find_submission_outages(truth, asker, presenter);
         let relayed_byte_count =
             count_announced_bytes(truth, presenter) - i64::from(entry.1.byte_count);
         let wait = start..applied.start + CONVERGENCE_LIMIT;
-        let extension = find_extension(truth, asker, count_cold_bytes(truth, asker), &wait)
+        let extension = find_asker_extension(truth, asker, &wait)
             + find_extension(truth, presenter, relayed_byte_count, &wait);
         Self {
             entry,
@@ -59,7 +59,7 @@ impl Delivery {
             span: start..applied.end,
             queue_time: applied.start,
             limit: CONVERGENCE_LIMIT + extension,
-            outages: &submission_outages.clip(&(-FOREVER..applied.start))
+            outages: &asker.outages.clip(&(-FOREVER..applied.start))
                 | &truth.grants[presenter.grant].outages,
         }
     }
@@ -170,22 +170,34 @@ pub fn check_deliveries(deliveries: &[Delivery], playback: &Playback, findings: 
     }
 }
 
-/// Checks that each question and withdrawal reaches the presenter's queue in time while its asker
-/// holds a slot. Returns those that reached it.
+/// Checks that each question and withdrawal reaches the presenter's queue in time once its asker
+/// has won a slot, as a speaker or for a turn. Returns those that reached it.
 pub fn check_submissions(truth: &Truth, findings: &mut Findings) -> Vec<Delivery> {
     let mut deliveries = Vec::new();
-    for asker in truth
-        .role_grants
-        .iter()
-        .filter(|role_grant| role_grant.role != Role::Presenter)
-    {
-        for question in list_asked_questions(truth, truth.grants[asker.grant].holder) {
+    for index in 0..truth.run.processes.len() {
+        let slot_grants = truth.role_grants.iter().filter(|role_grant| {
+            role_grant.role != Role::Presenter && truth.grants[role_grant.grant].holder == index
+        });
+        for question in &list_asked_questions(truth, index) {
             for presenter in truth.iter_role_grants(Role::Presenter) {
-                check_submission(truth, &question, asker, presenter, findings);
-                deliveries.extend(find_delivery(truth, &question, asker, presenter));
-                deliveries.extend(check_withdrawal(
-                    truth, &question, asker, presenter, findings,
-                ));
+                let list_askers =
+                    |window| {
+                        let speakers = slot_grants.clone();
+                        speakers
+                            .map(|role_grant| Asker::from_grant(truth, role_grant, presenter))
+                            .chain(question.id.and_then(|id| {
+                                Asker::from_turns(truth, index, id, &window, presenter)
+                            }))
+                    };
+                for asker in list_askers(question.ask_time..question.dismissal_time) {
+                    check_submission(truth, question, &asker, presenter, findings);
+                    deliveries.extend(find_delivery(truth, question, &asker, presenter));
+                }
+                for asker in list_askers(question.dismissal_time..FOREVER) {
+                    deliveries.extend(check_withdrawal(
+                        truth, question, &asker, presenter, findings,
+                    ));
+                }
             }
         }
     }
@@ -196,7 +208,7 @@ pub fn check_submissions(truth: &Truth, findings: &mut Findings) -> Vec<Delivery
 fn find_delivery(
     truth: &Truth,
     question: &AskedQuestion,
-    asker: &RoleGrant,
+    asker: &Asker,
     presenter: &RoleGrant,
 ) -> Option<Delivery> {
     let (entry, grant) = (
@@ -226,29 +238,31 @@ fn find_delivery(
 fn check_withdrawal(
     truth: &Truth,
     question: &AskedQuestion,
-    asker: &RoleGrant,
+    asker: &Asker,
     presenter: &RoleGrant,
     findings: &mut Findings,
 ) -> Option<Delivery> {
     let entry = (question.id?, question.text);
-    let (asker_grant, presenter_grant) =
-        (&truth.grants[asker.grant], &truth.grants[presenter.grant]);
-    let mut commands = truth.get_holder(asker_grant).commands.iter();
+    let (process, presenter_grant) = (
+        &truth.run.processes[asker.index],
+        &truth.grants[presenter.grant],
+    );
+    let mut commands = process.commands.iter();
     let withdrawal =
         commands.find(|other| other.command == CommandSummary::DismissQuestion(entry.0))?;
     let window = withdrawal.submit_time..presenter.period.release_time.unwrap_or(truth.run.end);
-    let find_listings = |grant: &Grant| {
-        let queues = &truth.senders[grant.holder].questions;
+    let find_listings = |index: ProcessIndex| {
+        let queues = &truth.senders[index].questions;
         queues.select_times(&window, |queue| queue.contains(&entry))
     };
-    let submissions = &(&asker.leases & &presenter.leases) & &find_listings(asker_grant);
-    let listings = find_listings(presenter_grant);
+    let submissions = &(&asker.leases & &presenter.leases) & &find_listings(asker.index);
+    let listings = find_listings(presenter_grant.holder);
     let checked = find_checked_times(truth, &submissions, asker, presenter, findings);
     findings.add_violations(Check::StateSync, &(&checked & &listings), |_| {
         format!(
             "the queue of the presenter {} listed the question that {} withdrew at {}.",
             truth.describe_grant(presenter_grant),
-            truth.describe_grant(asker_grant),
+            process.id,
             format_time(window.start)
         )
     });
@@ -265,19 +279,13 @@ fn check_withdrawal(
 fn find_checked_times(
     truth: &Truth,
     submissions: &TimeSet,
-    asker: &RoleGrant,
+    asker: &Asker,
     presenter: &RoleGrant,
     findings: &mut Findings,
 ) -> TimeSet {
-    let outages =
-        &find_submission_outages(truth, asker, presenter) | &truth.grants[presenter.grant].outages;
-    let limit = CONVERGENCE_LIMIT
-        + find_extension(
-            truth,
-            asker,
-            count_cold_bytes(truth, asker),
-            &asker.period.span,
-        );
+    let outages = &asker.outages | &truth.grants[presenter.grant].outages;
+    let window = asker.grant.map_or(ALL_TIME, |grant| grant.held.clone());
+    let limit = CONVERGENCE_LIMIT + find_asker_extension(truth, asker, &window);
     findings.count_time(
         Check::StateSync,
         &submissions.offset_bounds(limit, 0),
@@ -317,13 +325,6 @@ fn find_extension(truth: &Truth, sender: &RoleGrant, byte_count: i64, window: &S
     )
 }
 
-/// Returns the outages of the requester `asker` and of the downlink of `presenter`.
-fn find_submission_outages(truth: &Truth, asker: &RoleGrant, presenter: &RoleGrant) -> TimeSet {
-    let station = truth.get_holder(&truth.grants[presenter.grant]).id.station;
-    &truth.find_sender_outages(&truth.grants[asker.grant])
-        | &truth.get_link(station).downlink_outages
-}
-
 /// Returns the sum of the largest sizes of the cold items that the grant of `role_grant` announces.
 fn count_announced_bytes(truth: &Truth, role_grant: &RoleGrant) -> i64 {
     let states = truth.role_grants.iter().zip(&truth.expected_states);
@@ -341,12 +342,14 @@ fn count_announced_bytes(truth: &Truth, role_grant: &RoleGrant) -> i64 {
 fn check_submission(
     truth: &Truth,
     question: &AskedQuestion,
-    asker: &RoleGrant,
+    asker: &Asker,
     presenter: &RoleGrant,
     findings: &mut Findings,
 ) {
-    let (asker_grant, presenter_grant) =
-        (&truth.grants[asker.grant], &truth.grants[presenter.grant]);
+    let (process, presenter_grant) = (
+        &truth.run.processes[asker.index],
+        &truth.grants[presenter.grant],
+    );
     let open = question.ask_time..question.dismissal_time.min(truth.run.end);
     let seminar = &truth.senders[presenter_grant.holder].seminar;
     let submissions = &(&asker.leases & &presenter.leases)
@@ -364,16 +367,16 @@ fn check_submission(
         format!(
             "the queue of the presenter {} lacked the question that {} asked at {}.",
             truth.describe_grant(presenter_grant),
-            truth.describe_grant(asker_grant),
+            process.id,
             format_time(question.ask_time)
         )
     });
 }
 
-/// Returns the size of the holder's questions and of its largest description.
-fn count_cold_bytes(truth: &Truth, role_grant: &RoleGrant) -> i64 {
+/// Returns the time that the asker's questions, and a speaker's largest description, add during `window`.
+fn find_asker_extension(truth: &Truth, asker: &Asker, window: &Span) -> Micros {
     let (mut question_bytes, mut description_bytes) = (0, 0);
-    for entry in &truth.get_holder(&truth.grants[role_grant.grant]).commands {
+    for entry in &truth.run.processes[asker.index].commands {
         match entry.command {
             CommandSummary::AskQuestion(text) => question_bytes += text.byte_count,
             CommandSummary::SetDescription(text) => {
@@ -382,5 +385,11 @@ fn count_cold_bytes(truth: &Truth, role_grant: &RoleGrant) -> i64 {
             _ => {}
         }
     }
-    (question_bytes + description_bytes).into()
+    match asker.grant {
+        Some(grant) => get_cold_extension(
+            (question_bytes + description_bytes).into(),
+            grant.find_min_slot_rate_kbps(window),
+        ),
+        None => get_cold_extension(question_bytes.into(), truth.run.info.slot_rate_kbps),
+    }
 }

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use lectern_trace::{MILLISECOND, Micros, ProcessId, SECOND};
-use lectern_types::MediaKind;
+use lectern_types::{MediaKind, Slot};
 
 use crate::findings::{Check, Findings};
 use crate::playback::{Output, Playback, Receiver, Stream};
-use crate::terms::ANNOUNCEMENT_INTERVAL;
+use crate::terms::{ANNOUNCEMENT_INTERVAL, SHORT_OUTAGE};
 use crate::time_set::TimeSet;
 use crate::truth::{GrantIndex, Role, Truth};
 
@@ -42,6 +42,40 @@ pub fn check_playback(
             .map(|(grant, times)| (grant, vec![(receiver.process.id, times)]))
             .collect(),
     )
+}
+
+/// Checks that no station sent a short bid or a submission in a slot in which a speaker was on air.
+pub fn check_short_grants(truth: &Truth, findings: &mut Findings) {
+    let speaking_times = Slot::ALL.map(|slot| {
+        let speakers = truth.iter_role_grants(Role::Slot(slot));
+        TimeSet::from_iter(speakers.map(|speaker| {
+            let grant = &truth.grants[speaker.grant];
+            // A speaker's outage can hide its win, until its later packets have arrived.
+            let hidden_times = grant
+                .outages
+                .offset_bounds(0, truth.run.info.channel_delay + ANNOUNCEMENT_INTERVAL);
+            &speaker.leases - &hidden_times
+        }))
+    });
+    for (index, process) in truth.run.processes.iter().enumerate() {
+        let traffic = truth.channel.traffic.get(&Some(index));
+        let outages = &truth.get_link(process.id.station).downlink_outages;
+        let exempt = &outages.select_longer_than(SHORT_OUTAGE)
+            | &process.pauses.offset_bounds(0, FRAME_DURATION);
+        for packet in traffic
+            .iter()
+            .flat_map(|traffic| &traffic.short_grant_packets)
+        {
+            let (time, slot) = (packet.send_time, packet.slot);
+            let is_allowed = !speaking_times[slot.index()].contains(time) || exempt.contains(time);
+            findings.check_sample(Check::SingleSender, time, is_allowed, || {
+                format!(
+                    "{} sent a packet of a short grant in slot {slot}, which a speaker held.",
+                    process.id
+                )
+            });
+        }
+    }
 }
 
 fn check_named_sender(

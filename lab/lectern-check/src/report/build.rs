@@ -23,6 +23,7 @@ pub fn build_report(truth: &Truth, evaluation: Evaluation) -> Report {
     let mut samples = reception.to_samples();
     samples.add_durations("join", &evaluation.join_times);
     samples.add_durations("question_delay", &questions::measure_delays(truth));
+    samples.add_durations("answer_delay", &questions::measure_answer_delays(truth));
     let floor_access = evaluation.first_audio_times.measure_access(truth);
     floor_access.add_samples(&mut samples);
     encoding::add_samples(truth, &mut samples);

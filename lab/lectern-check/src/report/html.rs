@@ -17,12 +17,13 @@ const HEADLINE_METRICS: [(&str, &str, &str); 6] = [
     ("join_p99_ms", "Join p99", "ms"),
     ("control_percent_mean", "Control traffic", "%"),
 ];
-const DISTRIBUTION_TITLES: [(&str, &str); 5] = [
+const DISTRIBUTION_TITLES: [(&str, &str); 6] = [
     ("screen_delay", "Screen delay"),
     ("join", "Join time"),
     ("video_freeze", "Video freeze length"),
     ("floor_access", "Floor access time"),
     ("question_delay", "Question delay"),
+    ("answer_delay", "Answer delay"),
 ];
 
 pub fn render_page(report: &Report) -> Markup {

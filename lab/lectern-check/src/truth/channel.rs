@@ -1,14 +1,14 @@
 //! Indexes the bus log in one pass.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use lectern_trace::{
-    BusHealth, BusRecord, CommandSummary, DeliveryOutcome, LogError, LogSource, MILLISECOND,
-    Micros, PacketRecord, StationIndex,
+    BusHealth, BusRecord, DeliveryOutcome, LogError, LogSource, MILLISECOND, Micros, PacketRecord,
+    StationIndex,
 };
-use lectern_types::GrantId;
 use lectern_types::limits::IP_UDP_HEADER_BYTES;
-use lectern_wire::control::{Control, PresenterState};
+use lectern_types::{GrantId, Slot};
+use lectern_wire::control::{Control, PresenterState, is_outside_arbitration};
 use lectern_wire::{Header, NetworkKey, Opener, PacketKind};
 
 use super::link::LinkRecords;
@@ -38,6 +38,7 @@ pub struct Traffic {
     pub packet_count: u64,
     pub send_times: TimeSet,
     pub control_packets: Vec<ControlPacket>,
+    pub short_grant_packets: Vec<ShortGrantPacket>,
     /// The send times of media under a grant that the process never reported.
     pub unreported_media: TimeSet,
 }
@@ -49,6 +50,16 @@ pub struct ControlPacket {
     /// The size with IP and UDP headers.
     pub byte_count: u32,
     pub is_claim: bool,
+}
+
+/// A bid for a turn, or the submission that is sent in one.
+#[derive(Clone, Debug)]
+pub struct ShortGrantPacket {
+    pub send_time: Micros,
+    pub slot: Slot,
+    pub is_submission: bool,
+    /// The plaintext, unless the packet is too long for the log.
+    pub body: Option<Vec<u8>>,
 }
 
 impl Channel {
@@ -86,6 +97,11 @@ impl Channel {
                         header.map(|header| header.kind),
                         holder_header.is_some(),
                     );
+                    traffic
+                        .short_grant_packets
+                        .extend(header.and_then(|header| {
+                            parse_short_grant_packet(&mut opener, &header, &packet)
+                        }));
                     if let Some(header) = holder_header {
                         channel.add_holder_packet(&mut opener, &header, packet);
                     }
@@ -152,35 +168,22 @@ fn parse_announced_role(body: &[u8]) -> Option<AnnouncedRole> {
     }
 }
 
-/// Returns, for each process whose user asked a question or answered a poll, the grants under which it transmitted.
-pub fn read_asker_grants(
-    log: &LogSource,
-    run: &Run,
-) -> Result<BTreeMap<ProcessIndex, BTreeSet<GrantId>>, LogError> {
-    let askers = run.processes.iter().enumerate().filter(|(_, process)| {
-        let mut entries = process.commands.iter();
-        entries.any(|entry| {
-            matches!(
-                entry.command,
-                CommandSummary::AskQuestion(_) | CommandSummary::AnswerPoll(..)
-            )
-        })
-    });
-    let mut grants = BTreeMap::from_iter(askers.map(|(index, _)| (index, BTreeSet::new())));
-    if grants.is_empty() {
-        return Ok(grants);
-    }
-    for record in log.read_records()? {
-        if let BusRecord::Packet(packet) = record?
-            && let Some(station) = packet.sender
-            && let Some(index) = run.find_process(station, packet.send_time - run.origin)
-            && let Some(process_grants) = grants.get_mut(&index)
-            && let Ok(header) = Header::parse(&packet.bytes)
-        {
-            process_grants.insert(header.grant);
-        }
-    }
-    Ok(grants)
+/// Returns what `packet` is if it is a short bid or a submission.
+fn parse_short_grant_packet(
+    opener: &mut Opener,
+    header: &Header,
+    packet: &PacketRecord,
+) -> Option<ShortGrantPacket> {
+    let is_submission = header.kind == PacketKind::Submission;
+    let mut bytes =
+        (is_submission || header.kind == PacketKind::Claim).then(|| packet.bytes.clone())?;
+    let body = opener.decrypt_packet(&mut bytes).ok().map(|(_, body)| body);
+    (is_submission || is_outside_arbitration(header, body?)).then(|| ShortGrantPacket {
+        send_time: packet.send_time,
+        slot: packet.slot,
+        is_submission,
+        body: body.map(Vec::from),
+    })
 }
 
 impl Traffic {

@@ -19,7 +19,7 @@ use lectern_trace::{Evidence, MILLISECOND, Micros, StationIndex};
 use lectern_types::{FloorStatus, GrantId, MediaKind, Slot};
 use rayon::prelude::*;
 
-pub use self::channel::{Channel, ControlPacket};
+pub use self::channel::{Channel, ControlPacket, ShortGrantPacket};
 pub use self::grant::{Grant, GrantIndex};
 pub use self::implied::is_countdown_accepted;
 pub use self::link::Link;
@@ -56,21 +56,11 @@ pub struct Truth {
 impl Truth {
     pub fn read(evidence: &Evidence) -> Result<Self, CheckError> {
         let mut run = Run::read(&evidence.runner_log)?;
-        let asker_grants = channel::read_asker_grants(&evidence.bus_log, &run)
-            .map_err(CheckError::in_log("the bus"))?;
-        let read_sender = |(index, process): (ProcessIndex, &Process)| match evidence
-            .station_logs
-            .get(&process.id)
-        {
+        let read_sender = |process: &Process| match evidence.station_logs.get(&process.id) {
             Some(log) if process.is_sender() => {
-                let grants = asker_grants.get(&index).cloned().unwrap_or_default();
-                let mut sender = Sender::read(
-                    log,
-                    run.origin,
-                    grants,
-                    run.build_studio_streams(process.id),
-                )
-                .map_err(CheckError::in_log(process.id))?;
+                let mut sender =
+                    Sender::read(log, run.origin, run.build_studio_streams(process.id))
+                        .map_err(CheckError::in_log(process.id))?;
                 sender.add_page_turns(&process.page_turns);
                 Ok::<_, CheckError>(sender)
             }
@@ -79,7 +69,6 @@ impl Truth {
         let senders: Vec<_> = run
             .processes
             .par_iter()
-            .enumerate()
             .map(read_sender)
             .collect::<Result<_, _>>()?;
         for (process, sender) in run.processes.iter_mut().zip(&senders) {

@@ -98,13 +98,7 @@ impl GrantPeriod {
             }
             _ => None,
         });
-        // A slot that was won without a floor request carries a question, and is released with it.
-        let is_question_slot = role != Role::Presenter
-            && reported.end < process.lifetime.end
-            && !process.find_floor_request_times().overlaps(&reported);
-        let (release_time, end) = release
-            .or(is_question_slot.then_some((reported.end, reported.end)))
-            .unzip();
+        let (release_time, end) = release.unzip();
         Self {
             span: reported.start..reported.end.min(end.unwrap_or(FOREVER)),
             release_time,

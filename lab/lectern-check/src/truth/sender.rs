@@ -1,6 +1,6 @@
 //! Indexes the log of a process that may transmit: its input frames and the roles it reported.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use lectern_trace::{
     AnswersSummary, Digest, InputRecord, LogError, LogSource, Micros, SeminarSummary, StationEvent,
@@ -48,19 +48,15 @@ pub struct Sender {
     pub frames: BTreeMap<(GrantId, MediaKind), Vec<Frame>>,
     studio_streams: [Option<StudioStream>; MediaKind::ALL.len()],
     last_grant: Option<GrantId>,
-    asker_grants: BTreeSet<GrantId>,
 }
 
 impl Sender {
-    /// `asker_grants` has the grants under which the process transmitted, if its user asked a question.
     pub fn read(
         log: &LogSource,
         origin: Micros,
-        asker_grants: BTreeSet<GrantId>,
         studio_streams: [Option<StudioStream>; MediaKind::ALL.len()],
     ) -> Result<Self, LogError> {
         let mut sender = Self {
-            asker_grants,
             studio_streams,
             ..Self::default()
         };
@@ -120,8 +116,7 @@ impl Sender {
             }
             StationEvent::Floor(view) => {
                 let is_presenting = view.presenter_status == PresenterStatus::Presenting;
-                self.floor_status
-                    .set_value(time, self.infer_floor_status(&view));
+                self.floor_status.set_value(time, view.floor_status);
                 self.presenting_grant
                     .set_value(time, view.floor_status.grant().filter(|_| is_presenting));
                 self.floor.set_value(time, *view);
@@ -151,14 +146,6 @@ impl Sender {
                     .iter()
                     .any(|entry| entry.1 == question) => {}
             Some(_) => self.restored_questions.push((time, question)),
-        }
-    }
-
-    /// A slot that is held only for a question counts if the bus attributes its grant to the process.
-    fn infer_floor_status(&self, view: &FloorView) -> FloorStatus {
-        match view.question_slot_status.grant() {
-            Some(grant) if self.asker_grants.contains(&grant) => view.question_slot_status,
-            _ => view.floor_status,
         }
     }
 

@@ -1,0 +1,37 @@
+//! The durations of short grants, derived from the parameters of arbitration.
+
+use std::time::Duration;
+
+use lectern_session::{
+    BACKOFF_WINDOW, DELIVERY_JITTER, DELIVERY_SKEW, PACKET_INTERVAL, SILENCE_LIMIT, SLOW_INTERVAL,
+};
+use lectern_types::limits::DEFAULT_SLOT_RATE_KBPS;
+
+/// The factor for a slot of 1,000 kbit/s. Smaller slots stretch no duration further.
+const MAX_STRETCH_FACTOR: u32 = 5;
+
+/// How long after its start a turn may still be used.
+pub const MAX_TURN_LATENESS: Duration = PACKET_INTERVAL.checked_div(4).unwrap();
+/// The time for which the 1,250 bytes of a turn occupy a slot of the default rate.
+const TURN_AIR_TIME: Duration = PACKET_INTERVAL.checked_div(10).unwrap();
+/// Stations' turns reach the satellite up to [`DELIVERY_SKEW`] apart, and still don't overlap.
+pub const TURN_DURATION: Duration = DELIVERY_SKEW
+    .saturating_add(MAX_TURN_LATENESS)
+    .saturating_add(TURN_AIR_TIME);
+/// The least time from a schedule to a first turn. A bid that was sent before it has passed by then.
+pub const FIRST_TURN_LEAD: Duration = DELIVERY_SKEW;
+/// The same for a repeated turn, whose schedule may have been delivered too late.
+pub const REPEATED_TURN_LEAD: Duration = FIRST_TURN_LEAD.saturating_add(DELIVERY_JITTER);
+/// The least time between two schedules.
+pub const SCHEDULE_INTERVAL: Duration = SLOW_INTERVAL;
+/// The first window of a bid's backoff. About 44% of 1,000 bids survive in it.
+pub const BID_WINDOW: Duration = BACKOFF_WINDOW.saturating_mul(2);
+/// How long a sent submission waits for the presenter's state to show it.
+pub const ACKNOWLEDGEMENT_TIMEOUT: Duration = SILENCE_LIMIT;
+
+/// Stretches `duration` so that traffic takes the share of `slot_rate_kbps` that it takes of the
+/// default rate.
+pub fn stretch_to_rate(duration: Duration, slot_rate_kbps: u32) -> Duration {
+    let min_rate_kbps = DEFAULT_SLOT_RATE_KBPS / MAX_STRETCH_FACTOR;
+    duration * DEFAULT_SLOT_RATE_KBPS / slot_rate_kbps.clamp(min_rate_kbps, DEFAULT_SLOT_RATE_KBPS)
+}

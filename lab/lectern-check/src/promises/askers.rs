@@ -1,0 +1,106 @@
+//! When a question or a withdrawal can reach the presenter: in its asker's own slot, or from a turn on.
+
+use lectern_trace::{MILLISECOND, Micros};
+use lectern_types::QuestionId;
+use lectern_types::limits::MAX_QUESTION_COUNT;
+
+use crate::terms::find_agreement_exemptions;
+use crate::time_set::{FOREVER, Span, TimeSet};
+use crate::truth::{Grant, ProcessIndex, Role, RoleGrant, ShortGrantPacket, Truth};
+
+/// The time beyond the channel delay within which a presenter has shown a submission.
+const DELIVERY_MARGIN: Micros = 150 * MILLISECOND;
+
+/// A process that has won a slot in which it submits to one presenter.
+pub struct Asker<'a> {
+    pub index: ProcessIndex,
+    /// Its grant as a speaker. A short grant has none.
+    pub grant: Option<&'a Grant>,
+    /// The instants at which its submissions count as possible.
+    pub leases: TimeSet,
+    /// Its outages as a requester, and those of the presenter's downlink.
+    pub outages: TimeSet,
+}
+
+impl<'a> Asker<'a> {
+    /// Returns the speaker that holds the slot of `role_grant`.
+    pub fn from_grant(truth: &'a Truth, role_grant: &RoleGrant, presenter: &RoleGrant) -> Self {
+        let grant = &truth.grants[role_grant.grant];
+        Self {
+            index: grant.holder,
+            grant: Some(grant),
+            leases: role_grant.leases.clone(),
+            outages: find_outages(truth, grant.holder, presenter),
+        }
+    }
+
+    /// Returns the process `index` from each of its turns in `window` that carried the question `id`.
+    ///
+    /// The presenter repeats a lost turn. That duty ends when a speaker takes the slot, the queue
+    /// fills or an outage restarts the timer, and the next turn starts a new one.
+    pub fn from_turns(
+        truth: &Truth,
+        index: ProcessIndex,
+        id: QuestionId,
+        window: &Span,
+        presenter: &RoleGrant,
+    ) -> Option<Self> {
+        let packets = &truth.channel.traffic.get(&Some(index))?.short_grant_packets;
+        let turns = Vec::from_iter(packets.iter().filter(|packet| {
+            window.contains(&packet.send_time)
+                && presenter.leases.contains(packet.send_time)
+                && has_question(truth, index, packet, id)
+        }));
+        turns.first()?;
+        let presenter_grant = &truth.grants[presenter.grant];
+        let vacancies = truth.senders[presenter_grant.holder]
+            .questions
+            .select_times(window, |queue| {
+                queue.len() < MAX_QUESTION_COUNT || queue.iter().any(|listed| listed.0 == id)
+            });
+        let outages = find_outages(truth, index, presenter);
+        let restarts = find_agreement_exemptions(&(&outages | &presenter_grant.outages));
+        let open_times = &(&presenter.leases & &vacancies) - &restarts;
+        let delay = truth.run.info.channel_delay + DELIVERY_MARGIN;
+        let leases = turns.into_iter().filter_map(|turn| {
+            let occupied = truth.find_occupied_times(Role::Slot(turn.slot));
+            let span = (&open_times - &occupied).find_span(turn.send_time)?;
+            Some(turn.send_time..span.end + delay)
+        });
+        Some(Self {
+            index,
+            grant: None,
+            leases: leases.collect(),
+            outages,
+        })
+    }
+}
+
+/// A submission that is too long for the log counts for the oldest own question that the queue lacks.
+fn has_question(
+    truth: &Truth,
+    index: ProcessIndex,
+    packet: &ShortGrantPacket,
+    id: QuestionId,
+) -> bool {
+    let Some(body) = &packet.body else {
+        let sender = &truth.senders[index];
+        let queue = sender.questions.get_value(packet.send_time);
+        let mut own_questions = sender.open_own_questions.get_value(packet.send_time).iter();
+        return own_questions
+            .find(|own| !queue.contains(own))
+            .is_some_and(|own| own.0 == id);
+    };
+    packet.is_submission && body.windows(8).any(|bytes| bytes == id.0.to_be_bytes())
+}
+
+fn find_outages(truth: &Truth, index: ProcessIndex, presenter: &RoleGrant) -> TimeSet {
+    let process = &truth.run.processes[index];
+    let link = truth.get_link(process.id.station);
+    let presenter_station = truth.get_holder(&truth.grants[presenter.grant]).id.station;
+    TimeSet::from_iter([
+        &link.uplink_outages | &link.downlink_outages,
+        &process.pauses | &(process.lifetime.end..FOREVER).into(),
+        truth.get_link(presenter_station).downlink_outages.clone(),
+    ])
+}
