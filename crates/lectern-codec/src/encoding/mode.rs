@@ -81,17 +81,27 @@ impl ModeSelector {
     }
 
     pub fn record_picture(&mut self, time: LocalTime, picture: &Arc<Picture>) -> Change {
-        let previous_time = self.picture_time.replace(time);
-        let is_in_run = previous_time.is_some_and(|previous| time - previous <= MAX_RUN_GAP);
-        if !is_in_run {
-            self.run_start = time;
-            self.large_change_count = 0;
-        }
         let change = match &self.anchor {
             Some((_, anchor)) if !is_large_change(anchor, picture) => Change::Small,
             Some((anchor_time, _)) if time - *anchor_time < MIN_SCENE_GAP => Change::Large,
             _ => Change::Scene,
         };
+        let is_in_run = match self
+            .picture_time
+            .replace(time)
+            .map(|previous| time - previous)
+        {
+            Some(gap) if gap <= MAX_RUN_GAP => true,
+            // A film from a slow computer would overload the slide encoder.
+            Some(gap) if gap < MOTION_TIMEOUT && change != Change::Small => {
+                self.measure_change(picture) > Some(FILM_FRACTION_THRESHOLDS[1])
+            }
+            _ => false,
+        };
+        if !is_in_run {
+            self.run_start = time;
+            self.large_change_count = 0;
+        }
         self.large_change_count = match change {
             Change::Small => 0,
             _ => self.large_change_count + 1,
@@ -110,9 +120,12 @@ impl ModeSelector {
         change
     }
 
+    fn measure_change(&self, picture: &Picture) -> Option<f64> {
+        measure_photographic_fraction(&self.anchor.as_ref()?.1, picture)
+    }
+
     fn classify_motion(&mut self, picture: &Picture, was_moving: bool) {
-        let anchor = self.anchor.as_ref();
-        let fraction = anchor.and_then(|(_, old)| measure_photographic_fraction(old, picture));
+        let fraction = self.measure_change(picture);
         if !was_moving {
             (self.photographic_fraction, self.is_film) = (fraction.unwrap_or(0.0), false);
         } else if let Some(fraction) = fraction {

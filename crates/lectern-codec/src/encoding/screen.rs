@@ -176,12 +176,12 @@ impl ScreenEncoder {
         let Some(picture) = self.picture.clone().filter(|_| is_due) else {
             return Ok(None);
         };
-        // Motion can end on a coarse or downscaled frame, so a still keyframe follows it.
+        // Motion can end on a coarse or downscaled frame, so a still keyframe follows it. For text
+        // that is also the keyframe that ends the chain, which saves one.
         let is_resting = self.pending_frame == PendingFrame::default();
-        self.set_mode(if is_resting {
-            ScreenMode::Still
-        } else {
-            self.selector.get_mode(now)
+        self.set_mode(match self.selector.get_mode(now) {
+            ScreenMode::Scrolling if is_resting => ScreenMode::Still,
+            mode => mode,
         });
         let interval = (now - self.frame_time).min(STILL_FRAME_INTERVAL);
         self.frame_interval = self.frame_interval.mul_f64(1.0 - INTERVAL_SMOOTHING)

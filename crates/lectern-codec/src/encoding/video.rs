@@ -8,11 +8,11 @@ use crate::{CodecError, EncoderConfig, H264Encoder, Picture, PictureSize};
 /// Camera frames per second.
 pub const VIDEO_FRAME_RATE: u32 = 30;
 /// Frames from one keyframe to the next, in whole layer cycles. It bounds a late joiner's chain.
-const GROUP_LENGTH: u16 = 20;
+const GROUP_LENGTH: u16 = 48;
 /// OpenH264 quantizes the base layer 4 steps finer than the top layer. These offsets undo part of
 /// that, which shrinks the frames that a receiver must recover after a fade.
-const KEYFRAME_QUANTIZER_OFFSET: u8 = 4;
-const BASE_LAYER_QUANTIZER_OFFSET: u8 = 2;
+const KEYFRAME_QUANTIZER_OFFSET: u8 = 7;
+const BASE_LAYER_QUANTIZER_OFFSET: u8 = 3;
 const TEMPORAL_LAYER_COUNT: u8 = 3;
 const BASE_LAYER_DISTANCE: u16 = 1 << (TEMPORAL_LAYER_COUNT - 1);
 /// The target as a fraction of the nominal rate. The accepted range is 0.95 to 1.

@@ -164,6 +164,8 @@ fn the_pixels_select_each_mode_in_turn() {
         ("document", 12, 25, 25, ScreenMode::Scrolling),
         ("film", 1, 10, 10, ScreenMode::Film),
         ("slide", 1, 1, 2, ScreenMode::Still),
+        ("noise", 1, 2, 4, ScreenMode::Film),
+        ("slide", 3, 1, 2, ScreenMode::Still),
         ("slide", 7, 30, 2, ScreenMode::Still),
         ("document", 30, 10, 3, ScreenMode::Scrolling),
     ] {
