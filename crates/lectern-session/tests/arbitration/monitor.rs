@@ -17,8 +17,6 @@ const RECOVERY_TIME: Micros = 8 * SECOND;
 const FULL_RATE_LIMIT: Micros = 5200 * MILLISECOND;
 /// The longest interruption of a sender's output in which no other sender's may be output.
 const ANNOUNCEMENT_INTERVAL: Micros = 250 * MILLISECOND;
-/// The time for which a turn's packets occupy the slot.
-const TURN_AIR_TIME: Micros = 2 * MILLISECOND;
 /// A station with more than 1 s of outage in this window may stop naming a holder.
 const OUTAGE_WINDOW: Micros = 7 * SECOND;
 
@@ -33,7 +31,7 @@ pub enum Violation {
     FullRateWithoutEcho,
     /// A short bid or a submission was sent in a slot on which a speaker had a lease.
     ShortGrantInHeldSlot,
-    /// Two stations used turns in one slot without the guard time between them.
+    /// Two stations used turns in one slot too close together.
     TwoTurns,
     /// Two stations presented at once, and neither had been silent for 5 s.
     TwoPresenters,
@@ -116,13 +114,13 @@ impl Monitor {
         }
     }
 
-    /// `guard_time` is the part of the allowed difference between stations' delays that is unused.
+    /// `turn_spacing` is the least time between two stations' submissions.
     pub fn handle_short_grant_packet(
         &mut self,
         now: Micros,
         sender_index: usize,
         header: &Header,
-        guard_time: Micros,
+        turn_spacing: Micros,
         stations: &[Station],
     ) {
         let slot = header.grant.slot;
@@ -136,7 +134,7 @@ impl Monitor {
         if header.kind == PacketKind::Submission
             && let Some((index, time)) = self.last_turns[slot.index()].replace((sender_index, now))
             && index != sender_index
-            && now - time < TURN_AIR_TIME + guard_time
+            && now - time < turn_spacing
         {
             self.violation.get_or_insert((Violation::TwoTurns, now));
         }

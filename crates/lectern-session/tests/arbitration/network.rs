@@ -256,14 +256,19 @@ impl Network {
     fn send_packet(&mut self, sender_index: usize, packet: Packet) {
         let (now, slot) = (self.now, packet.header.grant.slot);
         if is_outside_arbitration(&packet.header, &packet.body) {
-            // With jitter, stations measure different minimum delays, which is what the guard time is for.
-            let is_steady = self.burst_ms + self.jitter_ms == 0;
-            let guard_time = if is_steady { 20 * MILLISECOND } else { 0 };
+            // A turn takes 2 ms, and 20 ms more are for the difference between stations' minimum delays.
+            // Random jitter can make their measurements differ by more, and the presenter then repeats the turns.
+            let turn_spacing = MILLISECOND
+                * match (self.burst_ms, self.jitter_ms) {
+                    (0, 0) => 22,
+                    (_, 0) => 2,
+                    _ => 0,
+                };
             self.monitor.handle_short_grant_packet(
                 now,
                 sender_index,
                 &packet.header,
-                guard_time,
+                turn_spacing,
                 &self.stations,
             );
         }
