@@ -334,3 +334,12 @@ The thinned screen took 30% of the slot at most, and repeated a picture in 1.5 s
 took 21% of the slot, and the worst screen delay in `links/blind-predecessor` rose from 363 to 471 ms. We chose 40% and 1.15 s, which stays under 20%.
 
 Of seeds 10,000 to 12,999, played before the last fix of the table above, 11 failed: seed 10085, seven on video after a long uplink cut, two on a stale screen and one on audio continuity.
+
+## A winner that yields to an unheard predecessor
+
+Random seed 1814 broke `single_sender` for 90 ms. A winner's uplink was cut at its win, a rival won, and the first uplink returned
+within the rival's first 405 ms. The rival released, which removed its own record at once, and then adopted the predecessor as if the
+slot had been free. It output frames that were sent while its own were still in flight and being output elsewhere. A grant that is
+released while it has a rival now counts as the next grant's rival, so the ordinary hold-down applies.
+`scenarios/arbitration/unheard-winner.toml` failed 17 of 30 seeds before, and none of 360 after, over six cut lengths and both collision
+models. Random search had needed about 5,000 scenarios to meet it once: sweeping one fault's length is the cheaper search.

@@ -174,6 +174,7 @@ define_seeded_tests! {
     returned_holder_passes: "returned-holder" => 50,
     returned_predecessor_passes: "returned-predecessor" => 50,
     silence_starts_in_cut_passes: "silence-starts-in-cut" => 20,
+    unheard_winner_passes: "unheard-winner" => 30,
     silent_presenter_requests_passes: "silent-presenter-requests" => 1,
     superseded_blind_holder_passes: "superseded-blind-holder" => 20,
     superseded_blind_presenter_passes: "superseded-blind-presenter" => 20,

@@ -27,6 +27,8 @@ pub struct SlotRecord {
     pub last_holder_packet_time: Option<LocalTime>,
     /// The last packet of an unreleased grant other than `grant`.
     last_rival_time: Option<LocalTime>,
+    /// When the recorded grant was released while it had a rival. Its last packets may be in flight.
+    contested_release_time: Option<LocalTime>,
     /// Released grants, newest first.
     released_nonces: VecDeque<u64>,
     last_release_time: Option<LocalTime>,
@@ -179,6 +181,8 @@ impl SlotRecord {
         self.last_release_time = Some(arrival_time);
         if self.grant.take_if(|grant| grant.has_nonce(nonce)).is_some() {
             self.last_holder_packet_time = None;
+            let has_rival = self.has_rival(&Timer::new(arrival_time));
+            self.contested_release_time = has_rival.then_some(arrival_time);
             // The rival that this grant outranked is the holder again.
             if let Some(rival_time) = self.last_rival_time
                 && arrival_time - rival_time < LONG_WAIT
@@ -294,7 +298,8 @@ impl SlotRecord {
         }
         let record = GrantRecord::new(grant, description, send_time, last_packet_time);
         let previous_grant = self.grant.replace(record);
-        self.last_rival_time = previous_grant.and_then(|grant| grant.last_direct_time);
+        self.last_rival_time =
+            previous_grant.map_or(self.contested_release_time, |grant| grant.last_direct_time);
         true
     }
 }
