@@ -159,12 +159,19 @@ impl Deck {
             .get(&index.checked_rem(self.position.page_count)?)
     }
 
-    /// Iterates over the objects of all pages, most urgent first.
+    /// Iterates over the objects of all pages: the smallest frames and then the others, each
+    /// most urgent first.
     pub(crate) fn iter_objects(&self) -> impl Iterator<Item = (ObjectId, &Bytes)> {
-        let mut pages = Vec::from_iter(&self.pages);
-        pages.sort_by_key(|&(&index, _)| self.get_distance(index));
-        let frames = pages.into_iter().flat_map(|(_, page)| page.iter_frames());
-        frames.map(|frame| (frame.rendition.object_id, &frame.object))
+        let mut frames = Vec::new();
+        for (&index, page) in &self.pages {
+            let sizes = page.iter_frames().enumerate();
+            frames.extend(
+                sizes.map(|(size_rank, frame)| ((size_rank, self.get_distance(index)), frame)),
+            );
+        }
+        frames.sort_by_key(|&(rank, _)| rank);
+        let frames = frames.into_iter();
+        frames.map(|(_, frame)| (frame.rendition.object_id, &frame.object))
     }
 
     /// Orders the pages by urgency: the current one, the next, the previous, the second next, ...

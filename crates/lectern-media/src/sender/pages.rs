@@ -39,6 +39,8 @@ const REFRESHES: [(isize, bool, u64); 5] = [
 
 /// The refreshes that go before the carousel's share.
 const PRIORITY_REFRESH_COUNT: usize = 3;
+/// Time after a turn from which the last of them yields too, so that a dense deck gets its share.
+const RESTING_AGE: Duration = Duration::from_secs(6);
 
 /// The object of which a packet carries a symbol.
 #[derive(Clone, Copy, Debug)]
@@ -197,9 +199,10 @@ impl PageScheduler {
             self.repair_credit -= 1.0;
             return None;
         }
+        let is_resting = now - self.shown.as_ref()?.turn_time > RESTING_AGE;
         let is_carousel_due = self.carousel_credit >= 1.0;
         let refresh_count = if is_carousel_due {
-            PRIORITY_REFRESH_COUNT
+            PRIORITY_REFRESH_COUNT - usize::from(is_resting)
         } else {
             REFRESHES.len()
         };
