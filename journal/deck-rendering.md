@@ -85,3 +85,16 @@ and clean white elsewhere. A test counts the white macroblocks that decode darke
 - Only the thumbnails in view exist, because the guard against slips measures every button at each render.
 - A restored deck is a possible leak: the next lecturer presses **Request floor** and airs someone's slides. So a release takes the deck out of the next
   request, the **Slides** button never resumes an old deck, and a restart restores nothing older than a day.
+
+From a key press to the drawn pixel at another station, on a clear channel of 270 ms, the medians of 11 turns were 346 and 371 ms in two runs on a
+shared 32-core host (load average above 100 in the second). Two more runs failed the test's 450 ms: the one with a single low priority above, and one
+at 708 ms beside a load average of 600. The browsers decode and draw without a GPU. The time above the channel's delay has not been broken down.
+
+## Memory
+
+One station off air, with the peak resident size of the station and of its largest worker:
+
+| Deck | Pages encoded ahead | Station | Worker |
+|---|--:|--:|--:|
+| 500 ordinary pages | 500 | 81 MiB | 34 MiB |
+| Then 504 dense pages, with a jump to page 450 | 152, and 10 more in the next 25 s | 103 MiB | 43 MiB |
