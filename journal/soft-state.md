@@ -173,3 +173,10 @@ reserve about 80 kbit/s at all times, which takes the unreserved rate that bring
 - That the large description caused the delay. It only made the limit and the queue's transfer long together.
 - That 3 repair symbols suffice because the code is rateless. They do only while no compaction follows: 5% of 80 symbols is already 4.
 - That the two failing seeds showed a rare case. The checker hid the rest.
+
+## The end of a seminar
+
+A seminar that started a minute after another inherited its 100 questions, because the queue outlived a presenter by 15 minutes.
+A shorter timeout would lose the queue when a presenter's host restarts. So only a presenter that gave up the role, followed by 45 s with no
+holder, ends a seminar. Discarding the queue was not enough: a station that missed the end submits its questions again. They are dismissed instead, and
+the dismissed list carries that to every station with no new field.

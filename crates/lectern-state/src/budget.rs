@@ -19,6 +19,8 @@ const MAX_SYMBOL_BYTES: usize = 1000;
 const BURST_BIT_COUNT: u64 = 2000;
 /// The lateness of a poll that does not lower the rate.
 const MAX_PACING_LAG: Duration = Duration::from_millis(4);
+/// The most by which a thinned stream sends a state packet early.
+const BATCH_DURATION: Duration = Duration::from_millis(100);
 /// Arbitration's rate is the highest of the current and the previous period.
 const MEASUREMENT_PERIOD: Duration = Duration::from_secs(1);
 
@@ -31,6 +33,8 @@ pub(crate) fn get_send_duration(byte_count: usize, rate_bps: u64) -> Duration {
 #[derive(Debug)]
 pub(crate) struct Budget {
     slot_rate_kbps: u32,
+    /// Whether packets are sent up to [`BATCH_DURATION`] early, in the bursts of a thinned stream.
+    is_batched: bool,
     /// When the next symbol may be sent.
     pub ready_time: LocalTime,
     period_start_time: LocalTime,
@@ -42,6 +46,7 @@ impl Budget {
     pub(crate) fn new(now: LocalTime) -> Self {
         Self {
             slot_rate_kbps: DEFAULT_SLOT_RATE_KBPS,
+            is_batched: false,
             ready_time: now,
             period_start_time: now,
             arbitration_bit_counts: [0; 2],
@@ -50,6 +55,13 @@ impl Budget {
 
     pub(crate) fn set_slot_rate(&mut self, slot_rate_kbps: u32) {
         self.slot_rate_kbps = slot_rate_kbps.clamp(1, DEFAULT_SLOT_RATE_KBPS);
+    }
+
+    /// A second may hold one batch more, so batches start after a pause and have a lower rate.
+    pub(crate) fn set_batched(&mut self, now: LocalTime, is_batched: bool) {
+        if !std::mem::replace(&mut self.is_batched, is_batched) && is_batched {
+            self.ready_time = self.ready_time.max(now) + BATCH_DURATION;
+        }
     }
 
     /// Scales `value`, which is for a slot of the default rate, to this slot.
@@ -66,8 +78,12 @@ impl Budget {
     pub(crate) fn get_state_rate_bps(&self, max_packet_bytes: usize) -> u64 {
         let [previous, current] = self.arbitration_bit_counts;
         let burst_bit_count = 8 * max_packet_bytes as u64 + BURST_BIT_COUNT;
-        self.scale_to_slot(CONTROL_RATE_BPS)
-            .saturating_sub(previous.max(current).max(MIN_ARBITRATION_RATE_BPS) + burst_bit_count)
+        let arbitration_rate_bps = previous.max(current).max(MIN_ARBITRATION_RATE_BPS);
+        let bit_count = self
+            .scale_to_slot(CONTROL_RATE_BPS)
+            .saturating_sub(arbitration_rate_bps + burst_bit_count);
+        let duration = Duration::from_secs(1) + BATCH_DURATION * self.is_batched.into();
+        (bit_count * 1000 / duration.as_millis() as u64)
             .clamp(MIN_STATE_RATE_BPS, MAX_STATE_RATE_BPS)
     }
 

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use lectern_types::limits::{MAX_DESCRIPTION_BYTES, SLOT_COUNT};
 use lectern_types::{
-    ChairCommand, ChairView, CommandError, CountdownId, FloorPolicy, FloorView, Focus, FocusArea,
-    GrantId, HolderState, LocalTime, MediaKind, MediaSet, Pointer, PollId, PresenterStatus,
-    QuestionId, SceneId, Slot, SlotState, SpeakerAction, StateView,
+    ChairCommand, ChairView, CommandError, CountdownId, FloorPolicy, FloorStatus, FloorView, Focus,
+    FocusArea, GrantId, HolderState, LocalTime, MediaKind, MediaSet, Pointer, PollId,
+    PresenterStatus, QuestionId, SceneId, Slot, SlotState, SpeakerAction, StateView,
 };
 use lectern_wire::state::{Item, ItemKind, QuestionList, SpeakerReport, StateBody};
 use lectern_wire::{Header, ParseError};
@@ -61,6 +61,8 @@ impl SoftState {
         if self.floor.presenter.is_some() {
             self.seminar.questions.mark_own_questions();
         }
+        let is_blind = matches!(floor.floor_status, FloorStatus::Blind(_));
+        self.announcer.carousel.budget.set_batched(now, is_blind);
         self.floor = floor;
         let is_presenter = self.is_presenter();
         self.announcer.update_summary(|summary| {

@@ -68,7 +68,7 @@ impl Driver {
             sink,
             producer: self.inputs.get_producer(kind),
             clock: self.clock,
-            rates: self.inputs.rates,
+            rates: self.inputs.encoder_rates,
         };
         match EncoderThread::spawn(context, source) {
             Ok(encoder) => self.inputs.by_kind[kind as usize].encoder = Some(encoder),
@@ -117,11 +117,23 @@ impl Driver {
 
     pub fn set_media_rates(&mut self, rates: MediaRates) {
         self.inputs.rates = rates;
+        self.apply_encoder_rates();
+        self.adapt_deck_to_rate();
+    }
+
+    /// Gives the encoders the rates for the slot's capacity and the floor status, if they changed.
+    pub fn apply_encoder_rates(&mut self) {
+        let rates = self
+            .inputs
+            .rates
+            .limit_to_status(self.views.floor.floor_status);
+        if std::mem::replace(&mut self.inputs.encoder_rates, rates) == rates {
+            return;
+        }
         let inputs = self.inputs.by_kind.iter();
         for encoder in inputs.filter_map(|input| input.encoder.as_ref()) {
             encoder.send_control(EncoderControl::SetRates(rates));
         }
-        self.adapt_deck_to_rate();
     }
 
     pub fn request_keyframe(&mut self, kind: MediaKind) {

@@ -153,6 +153,7 @@ impl Driver {
             recorder.record_views(now, &self.views.floor, &self.views.state);
         }
         if is_floor_change {
+            self.apply_encoder_rates();
             self.reconcile_inputs();
         }
     }

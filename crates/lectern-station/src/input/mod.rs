@@ -78,6 +78,8 @@ pub(crate) struct Inputs {
     pub is_stall_announced: bool,
     pub screen_settings: ScreenSettings,
     pub rates: MediaRates,
+    /// What the encoders were last given. It is below `rates` while the holder is blind.
+    pub encoder_rates: MediaRates,
     generator: Generator,
 }
 
@@ -96,6 +98,7 @@ impl Inputs {
             is_stall_announced: false,
             screen_settings: ScreenSettings::default(),
             rates,
+            encoder_rates: rates,
             generator,
         };
         let specs = [

@@ -1,0 +1,50 @@
+# The stream of a holder that hears nothing
+
+## Problem
+
+In 0.2.0 a holder stopped its media 1.5 s after its last echo, so 40 s of rain on the lecturer's receiver
+gave every other campus 40 s of silence. After 5.2 s the holder cannot know whether a successor has the
+slot. Whatever it sends may then collide with a sender that fills the slot.
+
+A packet destroys every packet that it overlaps, so it costs the successor its own length plus one
+full packet, 2.3 ms. Audio is 100 small packets a second: the edges cost far more than the bytes.
+
+## Options
+
+All three were built (commit 8a3e776), with the same screen rate. Simulator, 5% loss, slides, 33 s blind, two seeds.
+The successor sends audio, video and slides.
+
+| Schedule | Packets/s, with a successor | Its packets destroyed | Its audio loss | Listeners' audio loss, no successor | The same in `rain` |
+|---|--:|--:|--:|--:|--:|
+| Spread: the usual three audio copies, screen packets evenly spaced | 159 | 37.8% | 5.5% | 0.01% | 1.4% |
+| Overlap: two bursts per deadline, one copy in each | 83 | 18.9% | 0.67% | 0.41% | 2.5% |
+| **Bursts: one per deadline, three copies back to back** | 92 | **18.5%** | **0.24%** | **under 0.02%** | 3.0% |
+
+Spread breaks the successor's `media_continuity`. Overlap is close to the 0.5% limit for listeners. Bursts
+pay in a listener's fade: all copies of a frame travel together, so a fade costs its whole length. One burst
+cannot reach all three copies of the successor's audio, which span 112 ms.
+
+Two copies per burst were rejected by calculation. At 5% loss, one station in 300 would lose two bursts in a
+given 3 s, which is more than 5% of its audio.
+
+Bursts vary by up to 14 ms, and state packets are sent up to 100 ms early to join them. Neither was measured by itself.
+
+## Margins
+
+Random scenarios still failed about once in 300. Four targeted scenarios made that cheap to see: three
+holders with a film, scrolling text and slides, 5% loss, a 200 ms fade every 5 s and a delay of 300 ms, either blind for 36 s or
+with three uplink cuts of 6.3 s, and either in a 3,750 kbit/s slot or with 5% corruption. 2 of 48 runs passed.
+
+| Fault | Cause | Change |
+|---|---|---|
+| A moving screen was stale after one fade. | The design assumed that a fade destroys one transfer. It can straddle two, and keyframes of 75 to 100 kB took 0.8 s each. | Transfers of 300 ms, each a keyframe, from an encoder at two fifths of its rate. |
+| Video was late after a cut uplink. | Arbitration holds video back for 2.2 of the 3 s. The frames that were held back then went before the requested keyframe. | A keyframe goes out in the bursts once echoes return, and supersedes the backlog at once. |
+| Control was 3% over its share of a small slot. | Sending state early puts 1.1 s of it in one second. | A pause of 100 ms, and a rate lower by a tenth. |
+
+RESULTS
+
+## Wrong guesses
+
+- That the blind stream would be thin. Audio takes 7% of the slot. A slide that a new station must get within
+  3 s takes another 10%, and a moving screen more.
+- That video should be discarded while blind. An outside encoder cannot be asked for a keyframe, so its frames stay queued.

@@ -1,0 +1,51 @@
+# Modems that differ from the emulator
+
+## Packet size
+
+A path MTU of 1,400 or 1,280 bytes lost all video. Simulator, 30 stations, 180 s, means of four seeds:
+
+| | 0.2.0 | Format 2, symbols of 1,344 bytes | Symbols of 1,152 bytes |
+|---|--:|--:|--:|
+| `standard-motion`: video loss | 4.62% | 4.66% | 4.76% |
+| Screen delay p99 | 1,011 ms | 1,000 ms | 1,001 ms |
+| The simulation's CPU time, on a busy host | 34 s | 38 s | 46 s |
+| `standard-slides`: video loss | 1.66% | 1.66% | 1.69% |
+
+Fixed small packets are simple, and also serve a listener behind a tunnel, which no echo reveals. They cost
+every network 16% more packets and a little video. So packets stay large, and shrink when echoes show a black hole.
+To try the other, make `SYMBOL_BYTES` equal `SMALL_SYMBOL_BYTES`. The format needs no switch: a short repair symbol is a long one with zeros at its end.
+
+The first detector counted ten small echoes in a row, each after a lost large packet. At 90% loss it fired in 20 of 20
+runs. It now compares the large packets' loss with the small ones'. Only repair packets count as large, because an MTU of 1,420 passes source packets and no repair.
+
+## Capacity
+
+A slot that fell to 2,000 kbit/s lost 60% of its audio. Loss cannot be the signal, since a rainy downlink loses as much and slowing down
+would not help. A full slot's queue can be.
+
+| Attempt | Result |
+|---|---|
+| Probe, and rise by 25% if no queue remains 250 ms later. | A sender 12% under the capacity drains the probe's queue in time, and overshoots. 0.5 s of audio was lost at each such step. |
+| Leave the rate if the measurement is within 4%, and take a delay that one drain does not remove for a longer path. | A queue that grew by 3% became the base delay, step by step, and the sender then saw none: 8 s of audio lost. |
+| Compute the rate that passed from the probe's planned size. | The pacer's own drain slowed the probe, which then looked successful. |
+| **Compute it from the bits that were sent and the rise of the delay, and drain each probe at once. Cut at every queue, and harder twice, before adopting a delay.** | Chosen. |
+
+In the simulator, after a fall to 2,000 or 4,000 kbit/s, the last packet overflows the modem after 0.7 to 0.8 s, and 0.5 to 0.9 s of
+audio is lost. The sender then uses about 98% of the capacity, with slides at 33 dB or more. It is back at the full rate 4 to 7 s after the capacity is.
+That holds with 10 ms of jitter, bursts of 20 ms, 30% downlink loss, and a slot that was slow from the start.
+
+Jitter that keeps the packet order looks like a standing queue: 100 ms of it raises a full slot's lowest delay by about 70 ms.
+A threshold from the spread within a window let the rate collapse to 500 kbit/s in 4 of 20 runs, and is also large for a bursty modem, whose lowest delay is exact.
+The threshold now follows how far the lowest delay falls between windows. Over 20 runs of 2 minutes with 100 ms of jitter, the mean rate is 4,968 kbit/s,
+but a quarter of the runs slow down for some seconds. A longer memory of the noise overflowed the modem more often at 1,000 kbit/s.
+
+## Burst delivery
+
+With delivery every 125 ms and a playout delay of 550 ms, receivers lost 1% of the audio, a burst at a time. Each fall of the announced delay by 2 ms
+made the clock as uncertain as a new one, and the jump dropped the frames that were nearly due. The uncertainty is now limited by the fall, and the
+advance of the output decays slowly. Together they leave 0.05%.
+
+## Control traffic in a small slot
+
+Four descriptions of 16 kB took 6.1% of a channel of 2,500 kbit/s slots, and now take 3.4%. State gets what arbitration leaves.
+Arbitration's 40 kbit/s cannot shrink, because a rival learns of a run only from announcements 20 ms apart. So the share is exceeded in a slot under about 1,600 kbit/s.
