@@ -139,7 +139,13 @@ fn a_speaker_talks_over_a_clip() {
          -frame_duration 10 -sdp_file voice.sdp -f rtp {url}"
     )));
     wait_for_tones(&audio, [(1000.0, true), (3000.0, true)]);
-    let frames = screen.wait_for_frames(read_time(), 50);
+    let frames = wait_until("the clip has 24 frames/s", TIMEOUT, || {
+        let frames = screen.wait_for_frames(read_time(), 49);
+        let ticks = frames[48]
+            .rtp_timestamp
+            .wrapping_sub(frames[0].rtp_timestamp);
+        (ticks <= 2 * 90_000).then_some(frames)
+    });
     assert_eq!(decode_size(&frames), Some(PictureSize::new(480, 360)));
 
     sender.send_command("PUT", "/api/screen", json!({"screen": "off"}));

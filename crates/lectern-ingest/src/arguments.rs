@@ -13,6 +13,9 @@ pub(crate) const COMMON_OPTIONS: &str =
 /// analysis of a stream takes 5 s.
 const LIVE_OPTIONS: &str = "-threads 4 -thread_type slice -analyzeduration 300000 -fpsprobesize 0";
 
+/// Selects a camera's compressed format. Most USB cameras have under 30 frames/s without it.
+pub(crate) const MJPEG_OPTIONS: [&str; 2] = ["-input_format", "mjpeg"];
+
 /// The center channel keeps its level, as does a sound that is equal in both stereo channels.
 const AUDIO_FILTERS: &str = "aformat=channel_layouts=mono|stereo|5.1|7.1,\
     pan=mono|c0=FC+0.5*FL+0.5*FR+0.35*SL+0.35*SR+0.35*BL+0.35*BR,\
@@ -47,7 +50,10 @@ pub(crate) fn build_input_arguments(location: &Location, media: MediaSet) -> Vec
     let (options, url) = match location {
         Location::Udp(_) => ("-f mpegts", "pipe:0".into()),
         Location::Srt(address) => ("-f mpegts -mode listener", format!("srt://{address}")),
-        Location::Rtmp(address, path) => ("-f flv -listen 1", format!("rtmp://{address}/{path}")),
+        Location::Rtmp(address, path) => (
+            "-f flv -listen 1 -rw_timeout 12000000",
+            format!("rtmp://{address}/{path}"),
+        ),
         Location::Camera(path) if media.contains(MediaKind::Screen) => {
             ("-f v4l2 -framerate 30 -video_size 1920x1080", path.clone())
         }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use lectern_picture::{Picture, Plane};
 use lectern_types::{LocalTime, MediaKind, MediaSet};
 
-use crate::arguments::{build_input_arguments, build_output_arguments};
+use crate::arguments::{MJPEG_OPTIONS, build_input_arguments, build_output_arguments};
 use crate::conversion::{blend_fields, convert_matrix};
 use crate::log::PictureFormat;
 use crate::pacer::PictureQueue;
@@ -38,9 +38,13 @@ impl Decoder {
         shared: &Arc<Shared>,
         media: MediaSet,
         queues: &PictureQueues,
+        is_mjpeg: bool,
     ) -> Result<Self, IngestError> {
         let timeline = Arc::new(Mutex::new(Timeline::new(!shared.location.is_file())));
         let mut arguments = build_input_arguments(&shared.location, media);
+        if is_mjpeg {
+            arguments.splice(..0, MJPEG_OPTIONS.map(String::from));
+        }
         let mut header_senders: [_; MediaKind::ALL.len()] = Default::default();
         let mut write_ends = Vec::new();
         for kind in media.iter() {

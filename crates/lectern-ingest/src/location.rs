@@ -85,7 +85,6 @@ impl Location {
     }
 }
 
-/// Leaves out the path of an RTMP listener, which users treat as a secret.
 impl fmt::Display for Location {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {

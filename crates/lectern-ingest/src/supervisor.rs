@@ -51,6 +51,7 @@ impl Ingest {
             shared: shared.clone(),
             relay,
             queues,
+            is_mjpeg: false,
         };
         spawn_thread("supervisor", move || supervisor.run_decoders())?;
         Ok(Self(shared))
@@ -90,6 +91,8 @@ struct Supervisor {
     shared: Arc<Shared>,
     relay: Option<UdpRelay>,
     queues: PictureQueues,
+    /// Whether the current process asks for MJPEG. The processes of a camera alternate.
+    is_mjpeg: bool,
 }
 
 impl Supervisor {
@@ -109,8 +112,9 @@ impl Supervisor {
         let shared = self.shared.clone();
         let missing_media = shared.lock_status().missing_media;
         let media = MediaSet::from_bits(shared.media.to_bits() & !missing_media.to_bits());
-        let mut decoder =
-            Decoder::spawn(&shared, media, &self.queues).map_err(|error| error.to_string())?;
+        self.is_mjpeg = matches!(shared.location, Location::Camera(_)) && !self.is_mjpeg;
+        let mut decoder = Decoder::spawn(&shared, media, &self.queues, self.is_mjpeg)
+            .map_err(|error| error.to_string())?;
         let outcome = self.watch_decoder(&mut decoder);
         let log = decoder.finish();
         let mut status = shared.lock_status();
@@ -133,6 +137,7 @@ impl Supervisor {
                 Ok(())
             }
             Outcome::Exited(exit) if exit.success() && shared.location.is_listener() => Ok(()),
+            Outcome::Exited(exit) if self.is_mjpeg && exit.code().is_some() => Ok(()),
             Outcome::Exited(exit) => {
                 let cause = log.last_error.filter(|_| exit.code().is_some());
                 let cause = cause.unwrap_or_else(|| exit.to_string());

@@ -333,3 +333,37 @@ fn the_last_picture_of_a_transport_stream_is_decoded_without_waiting_for_another
         });
     }
 }
+
+#[test]
+fn a_stream_that_is_already_running_is_joined_at_its_next_keyframe() {
+    let address = allocate_address();
+    let directory = TempDir::new().unwrap();
+    let progress_path = directory.path().join("progress");
+    let _encoder = Encoder::start(&format!(
+        "-progress {} -re {FLASH} -re {BEEP} {X264} -g 100 -c:a aac -f mpegts udp://{address}",
+        progress_path.display()
+    ));
+    wait_until("the encoder has sent its first keyframe", || {
+        std::fs::read_to_string(&progress_path)
+            .ok()?
+            .match_indices("progress=")
+            .nth(1)
+            .map(drop)
+    });
+    let (_ingest, recorder) = start_ingest(Location::Udp(address), CAMERA);
+    recorder.wait_for_picture(PictureSize::new(320, 240));
+    let first_picture_time = recorder.pictures.lock().unwrap()[0].0;
+    assert!(recorder.samples.lock().unwrap()[0].0 + Duration::from_secs(1) < first_picture_time);
+}
+
+#[test]
+fn a_clip_without_sound_plays_once() {
+    let directory = TempDir::new().unwrap();
+    let location = encode_file(&directory.path().join("a.mp4"), &format!("{FLASH} -t 1"));
+    let (ingest, recorder) = start_ingest(location, &[MediaKind::Audio, MediaKind::Screen]);
+    let count_changes = || recorder.pictures.lock().unwrap().len();
+    wait_until("the flash ends", || (count_changes() == 3).then_some(()));
+    std::thread::sleep(Duration::from_millis(1500));
+    assert_eq!(count_changes(), 3);
+    assert_eq!(ingest.get_problem(MediaKind::Screen), None);
+}
