@@ -3,10 +3,10 @@
 #![no_main]
 
 use lectern_wire::bundle::split_datagram;
-use lectern_wire::control::{Claim, Control};
+use lectern_wire::control::{Claim, Control, ShortGrantBody};
 use lectern_wire::media::{AudioEntry, Fragment, FrameHeader, PageTurn, SymbolBody};
 use lectern_wire::state::{Item, ItemKind, StateBody};
-use lectern_wire::{Header, NetworkKey, Opener, Reader};
+use lectern_wire::{HEADER_BYTES, Header, NetworkKey, Opener, Reader};
 
 macro_rules! assert_round_trip {
     ($bytes:expr, $($format:ty),+) => {$(
@@ -23,6 +23,17 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     }
 
     assert_round_trip!(bytes, Header, Claim, Control, StateBody, PageTurn);
+    if let Ok(header) = Header::parse(bytes) {
+        let body = match ShortGrantBody::parse(&header, &bytes[HEADER_BYTES..]) {
+            Ok(Some(ShortGrantBody::Bid(bid))) => Some(bid.to_bytes()),
+            Ok(Some(ShortGrantBody::Submission(submission))) => Some(submission.to_bytes()),
+            _ => None,
+        };
+        if let Some(body) = body {
+            let expected = ShortGrantBody::parse(&header, &bytes[HEADER_BYTES..]);
+            assert_eq!(ShortGrantBody::parse(&header, &body), expected);
+        }
+    }
     for kind in ItemKind::ALL {
         if let Ok(item) = Item::parse(kind, bytes) {
             assert_eq!(item.to_bytes(), bytes);

@@ -1,14 +1,15 @@
 //! A sender's side: it bids for a turn for each pending body, and sends the body in that turn.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use lectern_session::{ControlPacket, DELIVERY_SKEW, Floor, Random};
+use lectern_session::{ControlPacket, DELIVERY_SKEW, Floor, PACKET_INTERVAL, Random};
 use lectern_types::{GrantId, LocalTime, Slot};
 use lectern_wire::control::{Schedule, ShortBid, Submission, TurnId};
 use lectern_wire::{PACKET_OVERHEAD_BYTES, PacketKind};
 
 use crate::select_idle_slot;
-use crate::timing::{ACKNOWLEDGEMENT_TIMEOUT, MAX_TURN_LATENESS, SCHEDULE_INTERVAL};
+use crate::timing::{ACKNOWLEDGEMENT_TIMEOUT, MAX_TURN_LATENESS};
 
 /// The most bodies in progress. Two turns for each stay within a station's share of control traffic.
 const MAX_ENTRY_COUNT: usize = 6;
@@ -35,8 +36,8 @@ pub struct Bidder {
     /// The nonce in the headers. It is drawn anew when a body follows a time without any.
     nonce: u64,
     entries: Vec<Entry>,
-    /// No bid is sent before this time, because turns are in progress or no slot is idle.
-    blocked_end_time: LocalTime,
+    /// When no bid is sent, because turns are in progress or no slot is idle. A new backoff follows.
+    blocked_times: Range<LocalTime>,
     backoff_end_time: Option<LocalTime>,
     /// The bids since the last one that both echoed and was followed by a schedule.
     unanswered_bid_count: u8,
@@ -53,7 +54,7 @@ impl Bidder {
             random: Random::new(seed),
             nonce: 0,
             entries: Vec::new(),
-            blocked_end_time: now,
+            blocked_times: now..now,
             backoff_end_time: None,
             unanswered_bid_count: 0,
             has_bid_echo: false,
@@ -92,7 +93,7 @@ impl Bidder {
     pub fn handle_presenter_change(&mut self, now: LocalTime) {
         let bodies = self.entries.drain(..).map(|entry| entry.body).collect();
         self.set_bodies(now, bodies);
-        self.blocked_end_time = now;
+        self.blocked_times = now..now;
     }
 
     /// Handles any station's bid, which was sent under `nonce`.
@@ -102,9 +103,12 @@ impl Bidder {
 
     /// Handles the presenter's `schedule`, whose offsets count from `nominal_time`.
     pub fn handle_schedule(&mut self, nominal_time: LocalTime, schedule: &Schedule) {
-        self.blocked_end_time = nominal_time + schedule.busy_duration;
-        self.backoff_end_time
-            .take_if(|time| *time < self.blocked_end_time);
+        let first_offset = schedule.turns.first().map(|turn| turn.offset);
+        let mut start_time = nominal_time + first_offset.unwrap_or_default() - DELIVERY_SKEW;
+        if nominal_time < self.blocked_times.end {
+            start_time = start_time.min(self.blocked_times.start);
+        }
+        self.blocked_times = start_time..nominal_time + schedule.busy_duration;
         self.awaits_schedule = false;
         if self.has_bid_echo {
             self.unanswered_bid_count = 0;
@@ -152,8 +156,13 @@ impl Bidder {
     fn get_next_bid_time(&self) -> Option<LocalTime> {
         let entries = self.entries.iter().filter(|entry| entry.turn.is_none());
         let bid_time = entries.map(|entry| entry.bid_time).min()?;
-        let backoff_end_time = self.backoff_end_time.unwrap_or(bid_time);
-        Some(bid_time.max(backoff_end_time).max(self.blocked_end_time))
+        let time = self.backoff_end_time.unwrap_or(bid_time).max(bid_time);
+        let is_blocked = self.blocked_times.contains(&time);
+        Some(if is_blocked {
+            self.blocked_times.end
+        } else {
+            time
+        })
     }
 
     fn poll_submission(&mut self, now: LocalTime, floor: &Floor) -> Option<ControlPacket> {
@@ -188,9 +197,13 @@ impl Bidder {
         bid_window: Duration,
     ) -> Option<ControlPacket> {
         self.get_next_bid_time().filter(|&time| time <= now)?;
-        let has_waited = self.backoff_end_time.take().is_some();
-        let Some(slot) = select_idle_slot(now, floor) else {
-            self.blocked_end_time = now + SCHEDULE_INTERVAL;
+        let backoff_end_time = self.backoff_end_time.take();
+        let has_waited = backoff_end_time.is_some_and(|time| !self.blocked_times.contains(&time));
+        let slot = select_idle_slot(now, floor).filter(|_| !self.blocked_times.contains(&now));
+        let Some(slot) = slot else {
+            let Range { start, end } = self.blocked_times;
+            self.blocked_times = start.min(now)..end.max(now + PACKET_INTERVAL);
+            self.backoff_end_time = Some(now);
             return None;
         };
         if !has_waited {

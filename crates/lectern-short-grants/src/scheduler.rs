@@ -10,8 +10,8 @@ use lectern_wire::control::{Schedule, Turn, TurnId};
 use crate::select_idle_slot;
 use crate::timing::{FIRST_TURN_LEAD, REPEATED_TURN_LEAD};
 
-/// The most turns that one bid gets.
-const MAX_ATTEMPT_COUNT: u8 = 4;
+/// The most turns that one bid gets. A speaker's claim and two fades can void three.
+const MAX_ATTEMPT_COUNT: u8 = 6;
 /// The most bids that wait for a turn.
 const MAX_BACKLOG_COUNT: usize = 2048;
 /// The number of schedules that list a turn, if it waits that long.

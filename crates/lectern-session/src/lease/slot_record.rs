@@ -157,6 +157,8 @@ impl SlotRecord {
             grant.last_on_air_time = Some(arrival.time);
             if description.verified_age < MEDIUM_LEASE {
                 self.uncertainty.clear_causes();
+                // The possible winner of a table, even of one that is still in flight, is this holder.
+                (self.uncertainty.cause_time, self.relayed_win_time) = (None, None);
                 if !has_rival {
                     grant.hold_down_end_time = None;
                 }

@@ -53,6 +53,18 @@ fn request_to_speak_takes_the_last_slot_from_a_schedule_which_resumes_after_the_
 }
 
 #[test]
+fn slot_is_idle_after_a_release_although_a_fade_hid_the_win() {
+    let mut network = Network::new(5, 1).with_holders(3).with_presenter();
+    network.run_action(3, RequestFloor);
+    network.wait_until(850, |network| network.is_on_air(3));
+    network.start_fault(4, CutDownlink, 300);
+    network.run_for(1000);
+    network.run_command(3, Floor::release_floor);
+    network.run_action(4, AskQuestion);
+    network.wait_until(1600, |network| count_questions(network) == 0);
+}
+
+#[test]
 fn asker_that_receives_nothing_sends_nothing() {
     let mut network = Network::new(2, 1).with_holders(1).with_presenter();
     network.start_fault(1, CutDownlink, 20_000);

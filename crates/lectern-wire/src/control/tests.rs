@@ -40,6 +40,67 @@ fn build_full_announcement(name: &str) -> Control<'_> {
 }
 
 #[test]
+fn short_grant_bodies_match_their_test_vectors_and_reject_truncation() {
+    let id = TurnId(0xbeef);
+    let bid = ShortBid {
+        ids: vec![id, TurnId(7)],
+    };
+    let schedule = Schedule {
+        slot: Slot::ALL[3],
+        busy_duration: Duration::from_millis(47),
+        turns: vec![Turn {
+            id,
+            offset: Duration::from_millis(20),
+        }],
+    };
+    let submission = Submission { id, body: b"abc" };
+    let schedule_bytes = Control::Schedule(schedule.clone()).to_bytes();
+    for (name, kind, bytes, expected) in [
+        (
+            "short bid",
+            PacketKind::Claim,
+            bid.to_bytes(),
+            ShortGrantBody::Bid(bid),
+        ),
+        (
+            "schedule",
+            PacketKind::Control,
+            schedule_bytes,
+            ShortGrantBody::Schedule(schedule),
+        ),
+        (
+            "submission",
+            PacketKind::Submission,
+            submission.to_bytes(),
+            ShortGrantBody::Submission(submission),
+        ),
+    ] {
+        let header = Header {
+            kind,
+            grant: GrantId {
+                slot: Slot::ALL[0],
+                nonce: 1,
+            },
+            source_id: SourceId(0),
+            sequence: 0,
+            send_time: WireTime(0),
+        };
+        assert_eq!(bytes, load_test_vector(name));
+        let extended_bytes = [&bytes[..], &[0xff]].concat();
+        assert_eq!(
+            ShortGrantBody::parse(&header, &extended_bytes),
+            Ok(Some(expected))
+        );
+        for length in 1..bytes.len() {
+            assert!(
+                ShortGrantBody::parse(&header, &bytes[..length]).is_err(),
+                "{name}"
+            );
+        }
+    }
+}
+
+#[test]
 fn largest_announcement_round_trips_and_fits_the_bus_log() {
     let name = "é".repeat(MAX_NAME_BYTES / 2);
     let control = build_full_announcement(&name);
@@ -50,7 +111,10 @@ fn largest_announcement_round_trips_and_fits_the_bus_log() {
 
 /// Returns the bytes of the test vector `name` in the specification.
 fn load_test_vector(name: &str) -> Vec<u8> {
-    let specification = include_str!("../../../../docs/protocol-arbitration.md");
+    let specification = concat!(
+        include_str!("../../../../docs/protocol-arbitration.md"),
+        include_str!("../../../../docs/protocol-short-grants.md")
+    );
     let (_, text) = specification.split_once(&format!("\n# {name}\n")).unwrap();
     let lines = text.lines().take_while(|line| line.starts_with(' '));
     let columns = lines.map(|line| line.split_once(';').unwrap().0.replace(' ', ""));
