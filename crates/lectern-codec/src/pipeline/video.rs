@@ -11,12 +11,16 @@ use crate::{Capture, CodecError, Picture, Pipeline, Source};
 /// Pictures are skipped while the output is this far ahead of the video rate, as with heavy noise.
 const MAX_BACKLOG: Duration = Duration::from_millis(700);
 
+/// Just over a group at 30 frames a second, so that a slower camera can be joined as soon.
+const MAX_KEYFRAME_INTERVAL: Duration = Duration::from_millis(1650);
+
 /// Camera video with temporal layers at the video rate.
 pub struct VideoPipeline {
     source: Box<dyn Source<Arc<Picture>>>,
     /// The encoder for the size of the last picture.
     encoder: Option<VideoEncoder>,
     start: LocalTime,
+    keyframe_time: LocalTime,
     rates: MediaRates,
     /// When a channel at the video rate has sent all frames so far.
     drain_time: LocalTime,
@@ -30,6 +34,7 @@ impl VideoPipeline {
             source,
             encoder: None,
             start,
+            keyframe_time: start,
             rates,
             drain_time: start,
             rendered_picture: None,
@@ -62,7 +67,13 @@ impl Pipeline for VideoPipeline {
             Some(encoder) if encoder.get_size() == size => encoder,
             encoder => encoder.insert(VideoEncoder::new(size, self.rates.video_kbps)?),
         };
+        if capture.time - self.keyframe_time > MAX_KEYFRAME_INTERVAL {
+            encoder.request_keyframe();
+        }
         let frame = encoder.encode(&picture)?;
+        if frame.reference_distance == 0 {
+            self.keyframe_time = capture.time;
+        }
         self.drain_time = self.drain_time.max(capture.time)
             + Duration::from_millis(8 * frame.data.len() as u64) / self.rates.video_kbps.max(1);
         Ok(Capture::from_picture(

@@ -105,3 +105,18 @@ fn a_requested_keyframe_is_the_next_frame_and_declares_color_and_no_reordering()
         b"1280,720,0,tv,bt709\n"
     );
 }
+
+#[test]
+fn a_slow_camera_has_keyframes_as_often() {
+    let rates = MediaRates {
+        video_kbps: 1500,
+        screen_kbps: 0,
+    };
+    let mut pipeline = create_video_pipeline(Default::default(), 1, rates);
+    let are_keyframes = [(); 10].map(|()| {
+        let frame = pipeline.encode().unwrap().frame.unwrap();
+        (0..14).for_each(|_| _ = pipeline.skip());
+        frame.reference_distance == 0
+    });
+    assert_eq!(are_keyframes, std::array::from_fn(|index| index % 4 == 0));
+}
