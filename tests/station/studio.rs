@@ -87,13 +87,13 @@ fn one_stream_feeds_two_inputs_and_its_decoder_is_restarted_and_never_orphaned()
         (Signal::SIGSTOP, "stopped decoding"),
     ] {
         wait_for_tones(&audio, [(1000.0, true)]);
-        let frames = video.wait_for_frames(read_time(), 31);
+        let frames = video.wait_for_frames(read_time(), 61);
         assert_eq!(decode_size(&frames), Some(PictureSize::new(320, 240)));
         assert!(
-            frames[30]
+            frames[60]
                 .rtp_timestamp
                 .wrapping_sub(frames[0].rtp_timestamp)
-                > 80_000
+                > 160_000
         );
         let [child] = list_children(&sender)[..] else {
             panic!("expected one child process");
