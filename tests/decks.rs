@@ -87,3 +87,8 @@ fn real_stations_turn_a_page_in_the_channel_delay() {
     assert!(run.read_metric("screen_psnr_min_db") > 35.0);
     assert_eq!(run.read_metric("screen_psnr_coverage_percent"), 100.0);
 }
+
+#[test]
+fn joiner_gets_a_page_while_dense_pages_turn_constantly() {
+    assert_seeds_pass(load_scenario("decks/constant-turning"), 1..=2);
+}

@@ -1,0 +1,78 @@
+# Pages ahead
+
+## Problem
+
+A slide was encoded and sent when it appeared. That took 335 ms at the median and 505 ms at p99 on ordinary decks, and
+527 and 1,390 ms on a deck of dense text, scans and photographs, at 41 and 38 dB. The limit for one packet is the
+hop plus the rest of a fade: 271 and 396 ms. The targets were 285 and 420 ms at 46 and 42 dB, with at most 1.8% video
+loss, for late joiners too.
+
+## Method
+
+**All figures are from `lectern simulate` unless marked.** The scenario is `standard-deck.toml` with 45 stations, 15 of
+which join late, so a third are joiners as in the full one. The dense deck is `lectern generate-deck dense
+--page-count 30`: 200 kB a page at 42.2 dB and 8 MB with previews. Rules were tuned on seeds 1 and 2.
+
+One uplink fade moves a run's p99 by 50 ms, which at first looked like a fault of the design: seed 1 gave 448 ms on
+every deck. So the checker now reports `screen_delay_floor_p99_ms`, the delay that the run's fades alone impose. It was
+445 ms for that seed.
+
+## Roofline
+
+Video and its protection leave about 245 packets a second, all of which were repair. A dense deck needs 116 of them for
+joiners (two previews and one full page within 3 to 5 s) and 70 more to deliver 5 MB a minute. Taken from video, that
+cannot meet 1.8%.
+
+The way out is the one that gained most in [repair scheduling](repair-scheduling.md): add the page's symbol to a video repair
+symbol. Almost every station has one of the two terms, so the packet serves both kinds.
+
+## Each step by itself
+
+Dense deck, seed 2, whose floor is 371 ms. Each row removes one thing from `86e1fef`.
+
+| Without | p50, ms | p99, ms | Video loss, % | Longest join, ms |
+|---|--:|--:|--:|--:|
+| Nothing | 273 | 374 | 1.80 | 2,151 |
+| Combined packets | 273 | 377 | 4.05 | 1,347 |
+| Previews | 280 | 942 | 2.78 | 2,219 |
+| Copies of the turn every 4 ms (50 ms instead) | 273 | 375 | 1.77 | 2,148 |
+| The second burst of a delivered page | 273 | 373 | 1.67 | 2,251 |
+
+Combining is the largest gain, and it costs joiners 0.8 s, because they need a whole window of video first. Dense
+copies gain only 1 ms here, since video repair covers the turn too. They are kept for speakers without a camera, whose
+slot has no such repair.
+
+The second burst serves only stations that lack the page, so it was measured on those: 24 stations that have listened
+for 3.1 s when the speaker jumps to a random page. Cells are p50 and p99 in ms. "Live" is the same deck with `is_live`.
+
+| Second burst of a delivered page | Ordinary deck | Dense deck | Video loss above |
+|---|---|---|--:|
+| None | 339, 1,754 | 381, 1,663 | 1.80 |
+| Before video up to 44 packets, else none | 339, 544 | 382, 1,538 | 1.87 |
+| Before video up to 32 packets, else in all idle packets | 339, 586 | 382, 964 | 1.88 |
+| **The same in every other idle packet, with 30% repair in place of 25%** | 339, 631 | 381, 1,027 | 1.80 |
+| Live | 313, 337 | 457, 1,020 | |
+
+A station that was in a fade lacks video and the page, and no combined packet helps it. That is the 1.7 s. A lacking
+station still gets an ordinary page later than a live one, which is predicted from its predecessor. It gets a dense
+page sooner, but as a preview: the mean was 32.5 dB, where the live pages had 37.4.
+
+On real processes, with 150 stations for 60 s on a busy host, the median was 288 ms against the simulator's 273. A
+listener's read batch of 20 ms accounts for 10 of those, so it is 12 ms while a deck is shown.
+
+## What failed
+
+- **The carousel before the next page's full frame.** Joiners then showed previews for minutes: 40.4 dB, against 42.1.
+- **No page after the last.** With the carousel slowed by the rule above, the one turn from the last page to the first
+  raised p99 to 500 ms. The first guess was that the next preview came too slowly, and speeding it up changed nothing.
+- **The joiner's pages before the carousel at all times.** After a minute per 5 MB, jumps in a dense deck had a p99 of
+  619 ms at 37.8 dB, with a floor of 408. Previews first, and the carousel's share once a page has rested for 6 s, gave 409 ms
+  and 41.9 dB.
+- **No first burst for a delivered page.** It saved no video, since that burst is combined, and p99 rose to 632 ms.
+- **A first burst that yields to video.** No gain in video loss, and 150 ms more for a station that lacks a dense page.
+- **Always combining the shown page.** Two kinds of joiner never got a whole window of video, and so no page: one beside a
+  blind predecessor's collisions, and one whose speaker turned a dense page every 0.3 s. The sender sees both cases, in its echo and in its
+  own schedule, and then sends that page uncombined.
+
+Not built: a preview that is the base layer of the full page, which would save up to a quarter of a dense deck, and
+elimination over video and pages together, which would let a joiner use combined packets at once.
