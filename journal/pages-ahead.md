@@ -71,8 +71,8 @@ listener's read batch of 20 ms accounts for 10 of those, so it is 12 ms while a 
 - **No first burst for a delivered page.** It saved no video, since that burst is combined, and p99 rose to 632 ms.
 - **A first burst that yields to video.** No gain in video loss, and 150 ms more for a station that lacks a dense page.
 - **Always combining the shown page.** Two kinds of joiner never got a whole window of video, and so no page: one beside a
-  blind predecessor's collisions, and one whose speaker turned a dense page every 0.3 s. The sender sees both cases, in its echo and in its
-  own schedule, and then sends that page uncombined.
+  blind predecessor's collisions, and one whose speaker turned a dense page every 0.3 s. The sender now leaves the page uncombined while its
+  echoes show collisions, and finishes an uncombined burst although its page has been replaced.
 
 Not built: a preview that is the base layer of the full page, which would save up to a quarter of a dense deck, and
 elimination over video and pages together, which would let a joiner use combined packets at once.
