@@ -74,3 +74,18 @@ fn blind_holder_keeps_audio_screen_and_pointer_on_air() {
 fn successor_keeps_its_audio_and_slides_beside_a_blind_predecessor() {
     assert_seeds_pass(load_scenario("links/blind-predecessor"), 1..=3);
 }
+
+#[test]
+fn blind_holders_moving_screen_survives_a_listeners_fade() {
+    assert_seeds_pass(load_scenario("links/blind-moving-screens"), 1..=2);
+}
+
+#[test]
+fn video_returns_within_3_s_of_a_cut_uplink() {
+    assert_seeds_pass(load_scenario("links/uplink-cuts"), 1..=2);
+}
+
+#[test]
+fn joiner_gets_a_page_while_pages_turn_quickly_in_a_small_slot() {
+    assert_seeds_pass(load_scenario("links/quick-page-turns"), 1..=1);
+}

@@ -77,7 +77,7 @@ pub(super) struct PageScheduler {
     pub carousel: Carousel,
     pub echo_loss_rate: f64,
     shown: Option<ShownPage>,
-    /// The first burst of a page that has been replaced. Finishing it keeps a station that lacks
+    /// An uncombined burst of a page that has been replaced. Finishing it keeps a station that lacks
     /// every page fresh while pages turn faster than they can be sent.
     previous_burst: Option<Burst>,
     /// The shown page's first burst, and its second, which a fade of the first does not reach.
@@ -141,7 +141,13 @@ impl PageScheduler {
             next_copy_time: now,
         });
         self.update_pages(deck);
-        self.previous_burst = self.previous_burst.or(self.bursts[0]);
+        // A station that joins may lack video for as long as bursts take the place of its repair.
+        let mut bursts = self.bursts.into_iter().flatten();
+        let unfinished_burst = bursts.find(|burst| !burst.is_combined).map(|burst| Burst {
+            is_preemptive: true,
+            ..burst
+        });
+        self.previous_burst = self.previous_burst.or(unfinished_burst);
         self.start_bursts(now, packet_interval);
     }
 
