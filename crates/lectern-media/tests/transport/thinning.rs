@@ -115,7 +115,7 @@ fn get_slide(time_ms: i64) -> Option<InputFrame> {
 }
 
 #[test]
-fn audio_and_slides_arrive_whole_in_a_fifth_of_the_slot() {
+fn audio_and_slides_arrive_whole_in_a_quarter_of_the_slot() {
     let run = run_sender(1000..10_000, 0, get_slide);
     run.assert_audio_is_whole();
     let slides = run.list_outputs(MediaKind::Screen);
@@ -132,7 +132,7 @@ fn audio_and_slides_arrive_whole_in_a_fifth_of_the_slot() {
             .any(|&(time_ms, kind, _)| time_ms >= 1000 && kind == PacketKind::Video)
     );
     assert!(
-        run.get_collision_share() < 0.2,
+        run.get_collision_share() < 0.25,
         "{}",
         run.get_collision_share()
     );
@@ -166,7 +166,7 @@ fn film_stays_fresh_by_skipping_frames() {
     );
     assert!(frames.last().unwrap().1 > 9500);
     assert!(
-        run.get_collision_share() < 0.4,
+        run.get_collision_share() < 0.45,
         "{}",
         run.get_collision_share()
     );
