@@ -18,6 +18,7 @@ import {
   waitForText,
   waitUntil,
 } from "./support/browser.js";
+import { waitForInputToSettle } from "./support/campus.js";
 import { Network } from "./support/network.js";
 
 const FRAME_RATE = 25;
@@ -99,6 +100,8 @@ describe("a film with its sound", () => {
     writeFileSync(path, "notes");
     await openClip(path);
     await waitForText(sender, "#messages", "cannot play notes.mp4");
+    assert.equal(sender.errors.splice(0).length, 1);
+    await waitForInputToSettle();
     assert.equal((await senderStation.getState()).own.requested_media, null);
   });
 

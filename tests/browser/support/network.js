@@ -19,7 +19,7 @@ export class Network {
   #bus;
   #stationCount = 0;
 
-  static async start(profile = "rain") {
+  static async start(profile = "rain", busOptions = {}) {
     const network = new Network();
     process.once("exit", () => network.stop());
     execFileSync(LECTERN_PATH, ["keygen", network.#keyFile]);
@@ -28,6 +28,7 @@ export class Network {
       uplink: `${network.host}:7000`,
       downlink: `${network.host}:7100`,
       "station-count": 8,
+      ...busOptions,
     });
     return network;
   }

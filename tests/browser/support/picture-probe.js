@@ -16,6 +16,8 @@
     }
   };
 
+  window.drawBarcodes = drawBarcodes;
+
   const readContext = new OffscreenCanvas(BIT_COUNT, 10).getContext("2d", { willReadFrequently: true });
   readContext.imageSmoothingEnabled = false;
   const readBarcodes = (canvas) => {

@@ -12,7 +12,7 @@ use crate::{AccessUnit, CodecError, EncoderConfig, H264Encoder, Picture, Picture
 /// The most frames per second of moving content.
 pub(super) const MAX_FRAME_RATE: u32 = 30;
 /// The target of moving content as a fraction of the screen rate. The accepted range is 0.95 to 1.
-const RATE_FRACTION: f64 = 0.96;
+const RATE_FRACTION: f64 = 0.957;
 /// The size, in seconds at the screen rate, up to which a still picture of low PSNR gets a
 /// quantizer finer than the usual finest.
 const MAX_REFINED_FRAME_S: f64 = 0.25;
@@ -28,7 +28,7 @@ impl ScreenMode {
             Self::Still => 1000,
             // Gives a receiver two keyframes between a fade and the 2 s freshness limit.
             Self::Scrolling => 700,
-            Self::Film => 500,
+            Self::Film => 420,
         })
     }
 

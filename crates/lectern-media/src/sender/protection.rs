@@ -11,6 +11,10 @@ pub(super) const MAX_EXCESS_LOSS_RATE: f64 = 0.05;
 const KEYFRAME_DEVIATION_COUNT: f64 = 4.0;
 /// The same for its delta frames. A receiver that lost one before a fade has less time to recover.
 const DELTA_DEVIATION_COUNT: f64 = 2.0;
+/// The same for a keyframe that the next one follows soon.
+const FREQUENT_KEYFRAME_DEVIATION_COUNT: f64 = 2.0;
+/// Protection of each symbol of a delta frame between frequent keyframes, beyond its mean loss.
+const FILM_MARGIN: f64 = 0.03;
 
 /// Returns the number of repair symbols that follow the source symbols of `frame`.
 pub(super) fn count_protection(frame: &QueuedFrame, excess_loss_rate: f64) -> usize {
@@ -19,14 +23,24 @@ pub(super) fn count_protection(frame: &QueuedFrame, excess_loss_rate: f64) -> us
         return (symbol_count * DESIGN_LOSS_RATE).ceil() as usize;
     };
     let excess_loss_rate = excess_loss_rate.min(MAX_EXCESS_LOSS_RATE);
-    let deviation_count = match (keyframe_rate, frame.is_keyframe()) {
-        (_, true) => KEYFRAME_DEVIATION_COUNT,
-        // Without excess loss, the second keyframe after a fade is margin enough.
-        (KeyframeRate::Frequent, false) => {
-            DELTA_DEVIATION_COUNT * excess_loss_rate / MAX_EXCESS_LOSS_RATE
-        }
-        (_, false) => DELTA_DEVIATION_COUNT,
-    };
     let loss_count = symbol_count * (DESIGN_LOSS_RATE + excess_loss_rate);
-    (loss_count + deviation_count * loss_count.sqrt()).ceil() as usize
+    let add_deviations = |deviation_count: f64| loss_count + deviation_count * loss_count.sqrt();
+    // Without excess loss, the second of frequent keyframes after a fade is margin enough.
+    let frequent_deviation_count = DELTA_DEVIATION_COUNT * excess_loss_rate / MAX_EXCESS_LOSS_RATE;
+    let count = match (keyframe_rate, frame.is_keyframe()) {
+        (KeyframeRate::Frequent, true) => {
+            add_deviations(FREQUENT_KEYFRAME_DEVIATION_COUNT + frequent_deviation_count)
+        }
+        (KeyframeRate::Frequent, false) => {
+            let count = add_deviations(frequent_deviation_count) + FILM_MARGIN * symbol_count;
+            // Rounding up each of 25 small frames a second would take a third of video's repair.
+            // Protection covers the chain, so the fraction can go to a later frame.
+            let remainder =
+                (frame.first_sequence as f64 * (DESIGN_LOSS_RATE + FILM_MARGIN)).fract();
+            (count + remainder).floor()
+        }
+        (_, true) => add_deviations(KEYFRAME_DEVIATION_COUNT),
+        (_, false) => add_deviations(DELTA_DEVIATION_COUNT),
+    };
+    count.ceil() as usize
 }

@@ -137,7 +137,8 @@ impl Scheduler {
     /// Returns the position of the next screen frame with packets pending. An isolated change gets
     /// a second burst, which ends one fade length after the first.
     fn find_pending_screen(&self, now: LocalTime, streams: &Streams) -> Option<usize> {
-        let is_in_first_burst = |frame: &QueuedFrame| frame.repair_count < frame.protection_count;
+        let is_in_first_burst =
+            |frame: &QueuedFrame| !frame.is_sent() || frame.repair_count < frame.protection_count;
         let is_in_second_burst = |frame: &QueuedFrame| {
             let burst_count = frame.get_symbol_count() + frame.protection_count;
             let lead_count = burst_count.min(MAX_LEAD_PACKET_COUNT);
