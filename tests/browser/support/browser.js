@@ -48,10 +48,19 @@ export function launchBrowser(network) {
   });
 }
 
+/**
+ * Playwright copies every WebSocket message of a worker to this process in Base64, which limits a capture to a few
+ * pictures a second. It has no option for that, so this uses its internals.
+ */
+function stopInspectingWorkers(page) {
+  page._connection.toImpl(page).delegate._networkManager.addSession = async () => {};
+}
+
 /** Opens a console with the probes installed. `page.errors` collects its uncaught errors. */
 export async function openConsole(browser, url, viewport = { width: 1366, height: 768 }) {
   const page = await browser.newPage({ viewport });
   page.setDefaultTimeout(STEP_TIMEOUT_MS);
+  stopInspectingWorkers(page);
   page.errors = [];
   page.on("pageerror", (error) => page.errors.push(error.message));
   for (const name of ["picture-probe.js", "audio-probe.js"]) {

@@ -87,8 +87,8 @@ fn vlc_selects_the_screen_and_shows_each_slide_at_its_time() {
         .filter(|frame| frame.kind == MediaKind::Screen)
         .map(|frame| frame.capture_time.as_micros() as f64 / 1e6)
         .collect();
-    // Each slide after the first is a delta frame and, 1 s later, a sharper keyframe.
-    assert_eq!(expected_s.len(), 7);
+    // Each slide is followed by a sharper keyframe.
+    assert_eq!(expected_s.len(), 8);
     let mut camera = create_video_pipeline(convert_to_time(0), 1, RATES);
     encode_until(&mut camera, MediaKind::Video, 1, &mut frames);
     frames.sort_by_key(|frame| frame.capture_time);
