@@ -84,7 +84,7 @@ fn failed_set_up_names_its_cause() {
         ("--key-file bad.toml", "64 hexadecimal digits"),
         ("--interface missing0", "\"missing0\" does not exist"),
         ("--screen-input missing-slides", "missing-slides"),
-        ("--audio-input microphone", "rtp://IP:PORT or generated"),
+        ("--audio-input microphone", "alsa:default"),
         (&format!("--downlink {bound_address}"), "in use"),
         (
             &format!("--video-input rtp://{bound_address}"),

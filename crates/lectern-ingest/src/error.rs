@@ -20,7 +20,9 @@ pub enum IngestError {
     #[error("cannot listen on {0}: {1}")]
     Bind(String, io::Error),
     /// A media file cannot be opened.
-    #[error("cannot read {0:?}: {1}")]
+    #[error(
+        "cannot read the media file {0:?}: {1}; a stream or a device is written like udp://IP:PORT, alsa:default or /dev/video0"
+    )]
     UnreadableFile(PathBuf, io::Error),
     /// A file is not media, or lacks the required stream.
     #[error("cannot use {0:?} as a media file: {1}")]
