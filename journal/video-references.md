@@ -112,12 +112,14 @@ Fewer and cheaper keyframes did the work. These are from `lectern simulate` with
 | Group, keyframe offset, base offset | Keyframe kB | PSNR, mean and lowest | Deck: loss | Film: loss | Film: join p99 |
 |---|--:|--:|--:|--:|--:|
 | 20, 4, 2 (before) | 34.4 | 42.00, 39.7 | 1.50%, 1.37% | 5.02%, 4.91% | 900, 698 |
-| 40, 6, 3 | 31.1 | 42.04, 39.0 | 1.14%, 0.95% | 4.55%, 4.29% | 1,010, 724 |
+| **40, 6, 3 (chosen)** | 31.1 | 42.04, 39.0 | 1.14%, 0.95% | 4.55%, 4.29% | 1,010, 724 |
 | 48, 8, 2 | 25.5 | 42.12, 38.2 | 1.11%, 0.96% | | |
-| **48, 7, 3 (chosen)** | 27.8 | 41.99, 38.6 | 1.01%, 0.87% | 4.68%, 4.10% | 1,496, 790 |
+| 48, 7, 3 | 27.8 | 41.99, 38.6 | 1.01%, 0.87% | 4.68%, 4.10% | 1,496, 790 |
 | 60, 7, 3 | | | 0.95%, 0.86% | 4.72%, 4.38% | 1,097, 919 |
 
 We expected long groups to hurt beside a film, and planned to switch by screen activity. Loss fell there too, so there is no switch.
 The price is joining beside a film, where a station that misses a keyframe's repair waits for the next one. In a 3,750 kbit/s slot with
-5% loss and 5% corruption, join p99 was 1.2 s with 20 frames, 2.1 s with 48 and 2.5 s with 60, which is why 60 was not chosen.
+5% loss and 5% corruption, join p99 was 1.2 s with 20 frames, 2.1 s with 48 and 2.5 s with 60, 
+and 48 was the default for a while (b02b99b). A larger sample then showed joins of up to 3.05 s there, because one lost keyframe costs 3.2 s.
+With 40 frames two keyframes fit in the 3 s of `late_join`, which outranks the last 0.1 point of loss.
 Without temporal layers (group 60) loss was 0.89% against 0.82%, and joins took 275 ms longer.

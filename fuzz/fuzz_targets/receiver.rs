@@ -7,7 +7,9 @@
 use std::time::Duration;
 
 use lectern_proto::{Station, StationConfig};
-use lectern_types::{Command, EncodedPage, GrantId, InputFrame, LocalTime, MediaKind, MediaSet, Slot, SourceId};
+use lectern_types::{
+    Command, EncodedPage, GrantId, InputFrame, LocalTime, MediaKind, MediaSet, Slot, SourceId,
+};
 use lectern_wire::{MAX_BODY_BYTES, NetworkKey, Opener, PacketKind, Sealer, WireTime};
 use libfuzzer_sys::arbitrary::{self, Arbitrary};
 

@@ -7,11 +7,12 @@ use crate::{CodecError, EncoderConfig, H264Encoder, Picture, PictureSize};
 
 /// Camera frames per second.
 pub const VIDEO_FRAME_RATE: u32 = 30;
-/// Frames from one keyframe to the next, in whole layer cycles. It bounds a late joiner's chain.
-const GROUP_LENGTH: u16 = 48;
+/// Frames from one keyframe to the next, in whole layer cycles. Longer groups lose less video in
+/// fades, but a station that joins must get two keyframes within 3 s, because it may lose one.
+const GROUP_LENGTH: u16 = 40;
 /// OpenH264 quantizes the base layer 4 steps finer than the top layer. These offsets undo part of
 /// that, which shrinks the frames that a receiver must recover after a fade.
-const KEYFRAME_QUANTIZER_OFFSET: u8 = 7;
+const KEYFRAME_QUANTIZER_OFFSET: u8 = 6;
 const BASE_LAYER_QUANTIZER_OFFSET: u8 = 3;
 const TEMPORAL_LAYER_COUNT: u8 = 3;
 const BASE_LAYER_DISTANCE: u16 = 1 << (TEMPORAL_LAYER_COUNT - 1);

@@ -24,7 +24,7 @@ fn rate_and_quality_follow_the_media_rates() {
         let frames = get_frames(&clip);
         assert_eq!(frames.len(), 360);
         assert_rate(&frames, 12, rates.video_kbps);
-        assert!(split_groups(&frames).all(|group| group.len() <= 48));
+        assert!(split_groups(&frames).all(|group| group.len() <= 40));
         assert!(clip.iter().all(|entry| entry.psnr_db.unwrap() > 35.0));
     }
 }
