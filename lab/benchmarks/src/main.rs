@@ -43,7 +43,7 @@ struct Arguments {
     /// The length of each run, in place of the scenario's.
     #[arg(long, value_parser = clap::value_parser!(u64).range(10..=3600))]
     duration_s: Option<u64>,
-    /// How many systems run at once. Each needs about 14 otherwise idle cores.
+    /// How many GStreamer set-ups run at once. Each needs about 12 otherwise idle cores.
     #[arg(long, default_value = "1")]
     jobs: NonZeroUsize,
     /// Where to write the plot.
@@ -84,7 +84,9 @@ fn main() -> Result<()> {
         }
     };
     let mut outcomes = Vec::new();
-    for batch in runs.chunks(arguments.jobs.get()) {
+    // Lectern's runner raises its priority, so it would slow a GStreamer run beside it.
+    let groups = runs.chunk_by(|first, second| first.1.is_some() && second.1.is_some());
+    for batch in groups.flat_map(|group| group.chunks(arguments.jobs.get())) {
         let results = thread::scope(|scope| {
             let threads: Vec<_> = batch
                 .iter()
