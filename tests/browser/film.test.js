@@ -1,4 +1,4 @@
-/** @file A clip with its sound, from one browser's console to another's. */
+/** @file A clip and a shared tab with their sound, from one browser's console to another's. */
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
@@ -85,8 +85,9 @@ describe("a film with its sound", () => {
     writeClip(clipPath);
     senderStation = await network.startStation("Namur");
     const viewerStation = await network.startStation("Mons");
-    [senderBrowser, viewerBrowser] = await Promise.all([launchBrowser(network), launchBrowser(network)]);
-    sender = await openConsole(senderBrowser, senderStation.url, VIEWPORT);
+    [senderBrowser, viewerBrowser] = await Promise.all([launchBrowser(network, "Cinema"), launchBrowser(network)]);
+    const profile = await senderBrowser.newContext({ viewport: VIEWPORT, permissions: ["microphone"] });
+    sender = await openConsole(profile, senderStation.url);
     viewer = await openConsole(viewerBrowser, viewerStation.url, VIEWPORT);
   });
   afterEach(() => assert.deepEqual([...sender.errors.splice(0), ...viewer.errors.splice(0)], []));
@@ -111,7 +112,6 @@ describe("a film with its sound", () => {
     await clickButton(sender, "Mic");
     await sender.locator("#clip-player").press("Space");
     await assertFilmPlaysInSync(context);
-    if (process.env.LECTERN_SCREENSHOT) await sender.screenshot({ path: process.env.LECTERN_SCREENSHOT });
   });
 
   it("mixes the lecturer's voice with the clip, and stops sharing at its end", async () => {
@@ -123,5 +123,28 @@ describe("a film with its sound", () => {
       "the screen is off",
       async () => `${(await senderStation.getState()).own.requested_media}` === "audio",
     );
+  });
+
+  it("shares another tab with its sound", async (context) => {
+    const pagePath = join(network.directory, "cinema.html");
+    const style = "position: fixed; inset: 0; width: 100%; height: 100%; object-fit: fill";
+    writeFileSync(pagePath, `<title>Cinema</title><video src="clip.mp4" style="${style}"></video>`);
+    const tab = await sender.context().newPage();
+    const [width, height] = CLIP_SIZE.split("x").map(Number);
+    await tab.setViewportSize({ width, height });
+    await tab.goto(`file://${pagePath}`);
+    await sender.bringToFront();
+    // The probe's stand-in hides the browser's own method.
+    await sender.evaluate(() => delete navigator.mediaDevices.getDisplayMedia);
+    await waitForInputToSettle();
+    await clickButton(sender, "Mic");
+    await waitUntil(
+      "the microphone is off",
+      async () => (await senderStation.getState()).own.requested_media.length === 0,
+    );
+    await clickButton(sender, "Share");
+    await waitForScreenSample(viewer, Date.now(), ({ code }) => code === 1);
+    await tab.evaluate(() => document.querySelector("video").play());
+    await assertFilmPlaysInSync(context);
   });
 });

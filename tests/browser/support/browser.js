@@ -31,17 +31,19 @@ function writeToneFile(path) {
   writeFileSync(path, Buffer.concat(parts.map((part) => Buffer.from(part))));
 }
 
-export function launchBrowser(network) {
+/** With `sharedTabTitle`, the screen picker selects that tab, and permissions must be granted to the context. */
+export function launchBrowser(network, sharedTabTitle) {
   const toneFile = join(network.directory, "tone.wav");
   writeToneFile(toneFile);
   return chromium.launch({
     executablePath: execSync("command -v chromium || command -v chromium-browser || command -v google-chrome")
       .toString()
       .trim(),
+    ignoreDefaultArgs: sharedTabTitle ? ["--mute-audio"] : [],
     args: [
       "--disable-gpu",
       "--use-fake-device-for-media-stream=fps=30,device-count=3",
-      "--use-fake-ui-for-media-stream",
+      sharedTabTitle ? `--auto-select-tab-capture-source-by-title=${sharedTabTitle}` : "--use-fake-ui-for-media-stream",
       `--use-file-for-fake-audio-capture=${toneFile}`,
       "--autoplay-policy=no-user-gesture-required",
     ],
