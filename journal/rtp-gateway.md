@@ -62,9 +62,10 @@ reference earlier ones, so a late joiner's output would not be whole.
 | Wait for the next timestamp | 40 ms, and for ever after a last slide | whole |
 | Trust an indication that has been right so far: the marker, else the offset of the last slice (chosen) | 0 from the third frame, unless markers are wrong and slices vary | 150 of 150 |
 
-One case remains: an encoder that marks every slice, and whose first keyframe has a single slice, gets one partial
-frame out before its marker loses the trust. Only decoding the slice could tell. Likewise, if a stream's only frame
-loses its last slice and nothing follows, it looks like a whole frame from an encoder without markers, and is sent.
+That rule had two holes, which the [independent check](independent-check.md#rtp-and-matroska-against-their-specifications) closed.
+Frames of one slice prove nothing about either indication, so they now wait for a second slice: 3 ms, or 40 ms while no slice has
+exceeded a packet. Waiting 40 ms always would delay every hardware encoder by a frame. And a keyframe that silence ends is decoded.
+Never releasing it would hide the only slide of an encoder without markers, and the SPS tells the picture's size but not a slice's.
 
 ## The audio timeline
 

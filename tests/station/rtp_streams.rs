@@ -4,7 +4,7 @@ use std::fs;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use lectern_rtp::{RtpFrame, split_nal_units};
+use lectern_rtp::{Packetizer, RtpFrame, SourceSelector, split_nal_units};
 use lectern_station::ProblemKind;
 use lectern_trace::scenario::{Link, Profile};
 use lectern_types::{MediaKind, MediaSet};
@@ -205,5 +205,34 @@ fn repetitions_of_a_slide_differ_in_idr_pic_id_and_the_sdp_has_their_profile() {
             .get_text(&format!("/api/slots/{slot}/sdp?media=screen"))
             .unwrap();
         assert!(sdp.contains(&expected), "{sdp}");
+    }
+}
+
+#[test]
+fn only_slide_of_an_encoder_without_markers_is_sent_unless_it_lacks_a_slice() {
+    let network = TestNetwork::start(Profile::Clear, 1);
+    let is_released = |nal_units: &[&[u8]]| {
+        let data = [&[&[][..]], nal_units].concat().join(&[0, 0, 0, 1][..]);
+        let mut selector = SourceSelector::new(MediaKind::Screen);
+        for mut packet in Packetizer::new(MediaKind::Screen, 1, 0).packetize_frame(0, &data) {
+            packet[1] &= 0x7f;
+            selector.handle_datagram(Default::default(), &packet);
+        }
+        std::iter::from_fn(|| Some(selector.poll_frame(selector.poll_timeout()?)))
+            .any(|frame| frame.is_some())
+    };
+    for (options, is_decodable) in [
+        ("-profile:v baseline -slices 2", true),
+        ("-profile:v main -x264-params slice-max-size=600", true),
+        ("-profile:v high -slices 4 -x264-params cqm=jvt", true),
+        ("-slices 2 -flags +ildct", false),
+        ("-slices 2 -pix_fmt yuv444p", false),
+    ] {
+        let slide = encode_clip(&network, PATTERN, &format!("-frames:v 1 {options}")).remove(0);
+        let nal_units = Vec::from_iter(split_nal_units(&slide));
+        assert!(is_released(&nal_units), "{options}");
+        if is_decodable {
+            assert!(!is_released(&nal_units[..nal_units.len() - 1]), "{options}");
+        }
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! A frame ends where the next one begins. It is released earlier if the marker bit, or else the
 //! position of its last slice, has shown the end of every earlier frame of the stream: RFC 6184,
-//! section 5.1, permits the marker only as such an early indication.
+//! section 5.1, permits the marker only as such an early indication. Frames of one slice show
+//! nothing about either, so they wait briefly for a second slice.
 
 use std::collections::VecDeque;
 use std::mem;
@@ -18,6 +19,10 @@ use crate::{MAX_FRAME_BYTES, RtpFrame};
 
 /// Silence that ends a frame with no indication of its end, such as a static screen's last frame.
 const FRAME_TIMEOUT: Duration = Duration::from_millis(200);
+/// Silence that ends a frame of one slice. An encoder sends the slices of a frame in one burst.
+const BURST_TIMEOUT: Duration = Duration::from_millis(3);
+/// An encoder with no larger slice may be fitting each slice in a packet, and pacing the packets.
+const MAX_PACKET_BYTES: usize = 1500;
 
 /// How well an early indication has predicted the ends of frames.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -57,6 +62,10 @@ pub(crate) struct Assembler {
     is_packet_missing: bool,
     is_frame_missing: bool,
     marker_reliability: Reliability,
+    /// Whether a slice without the marker has been followed by another slice of its frame.
+    has_unmarked_inner_slice: bool,
+    /// Whether a slice has exceeded [`MAX_PACKET_BYTES`].
+    has_large_slice: bool,
     /// The first macroblock of the previous frame's last slice.
     last_slice_offset: Option<u32>,
     slice_offset_reliability: Reliability,
@@ -81,7 +90,9 @@ impl Assembler {
             .partial_frame
             .get_or_insert_with(|| PartialFrame::new(packet));
         partial.append_packet(packet, &fragments);
-        if self.is_end_indicated() {
+        self.has_large_slice |= partial.has_large_slice;
+        let has_one_slice = partial.last_slice_offset == Some(0);
+        if self.is_end_indicated() && (!has_one_slice || self.is_marker_proven()) {
             self.finish_frame();
         }
     }
@@ -90,17 +101,32 @@ impl Assembler {
         self.frames.pop_front()
     }
 
-    /// Returns when [`Self::finish_frame`] is due if no other packet arrives.
+    /// Returns when [`Self::handle_timeout`] is due if no other packet arrives.
     pub fn poll_timeout(&self) -> Option<LocalTime> {
         let partial = self.partial_frame.as_ref()?;
         let timeout = match self.marker_reliability {
             _ if !partial.can_end() || self.is_packet_missing => return None,
+            _ if self.is_end_indicated() && self.has_large_slice => BURST_TIMEOUT,
+            _ if self.is_end_indicated() => REORDER_TIMEOUT,
             // The packet with the marker is lost.
             Reliability::Reliable => return None,
             Reliability::Unknown if partial.has_marker => REORDER_TIMEOUT,
             _ => FRAME_TIMEOUT,
         };
         Some(partial.frame.last_arrival_time + timeout)
+    }
+
+    /// Ends the current frame after a silence.
+    pub fn handle_timeout(&mut self) {
+        if let Some(partial) = &mut self.partial_frame {
+            partial.frame.is_end_assumed =
+                !partial.has_marker || self.marker_reliability == Reliability::Unreliable;
+        }
+        self.finish_frame();
+    }
+
+    fn is_marker_proven(&self) -> bool {
+        self.marker_reliability == Reliability::Reliable && self.has_unmarked_inner_slice
     }
 
     /// Finishes the current frame if the next packet begins another, and otherwise withdraws the
@@ -120,12 +146,17 @@ impl Assembler {
             self.marker_reliability = Reliability::Unreliable;
         }
         let Some(partial) = partial else { return };
+        self.has_unmarked_inner_slice |= is_continuation
+            && role == PacketRole::SliceContinuation
+            && partial.can_end()
+            && !partial.has_marker;
         let is_marked = partial.has_marker && partial.can_end();
         // Some encoders give consecutive frames one timestamp.
         let is_boundary = !has_same_timestamp || (is_marked && role == PacketRole::FrameStart);
         let is_whole =
             is_boundary && is_marked && self.marker_reliability != Reliability::Unreliable;
         partial.is_corrupt |= follows_gap && !is_whole;
+        partial.frame.is_end_assumed = follows_gap && !self.has_unmarked_inner_slice;
         if is_boundary {
             self.finish_frame();
         }
@@ -145,14 +176,15 @@ impl Assembler {
     }
 
     /// Ends the current frame, and queues it if it is whole.
-    pub fn finish_frame(&mut self) {
-        let Some(partial) = self.partial_frame.take() else {
+    fn finish_frame(&mut self) {
+        let Some(mut partial) = self.partial_frame.take() else {
             return;
         };
         if partial.is_corrupt || partial.is_inside_fragment {
             self.is_frame_missing = true;
             return;
         }
+        partial.frame.is_end_assumed &= partial.last_slice_offset != self.last_slice_offset;
         if partial.can_end() {
             self.update_reliabilities(&partial);
         }
@@ -189,6 +221,7 @@ struct PartialFrame {
     last_slice_offset: Option<u32>,
     /// Whether the newest packet has the marker bit.
     has_marker: bool,
+    has_large_slice: bool,
     is_keyframe: bool,
     is_inside_fragment: bool,
     is_corrupt: bool,
@@ -239,6 +272,7 @@ impl PartialFrame {
             let offset = h264::read_fields(slice, 0).next();
             self.is_corrupt |= self.last_slice_offset.is_none() && offset != Some(0);
             self.is_keyframe |= h264::get_nal_type(slice) == nal_type::IDR_SLICE;
+            self.has_large_slice |= slice.len() > MAX_PACKET_BYTES;
             self.last_slice_offset = offset;
         }
     }

@@ -38,6 +38,8 @@ pub(crate) struct AudioStream {
     is_real_time: bool,
     /// When the input timestamps last made two packets overlap, as wall-clock timestamps do.
     overlap_time: Option<LocalTime>,
+    /// Whether a packet was lost or invalid since the previous frame.
+    has_loss: bool,
 }
 
 impl AudioStream {
@@ -55,10 +57,13 @@ impl AudioStream {
             Ok(duration_ticks) => duration_ticks,
             Err(fault) => {
                 self.record_result(Err(fault), format);
+                self.has_loss = true;
                 return None;
             }
         };
         self.measure_rate(frame.first_arrival_time, duration_ticks);
+        let has_loss = std::mem::take(&mut self.has_loss) || frame.follows_gap;
+        let mut lost_frame_count = 0;
         let output_timestamp = self
             .previous_frame
             .take()
@@ -68,6 +73,10 @@ impl AudioStream {
                     self.record_result(result, format);
                 }
                 let gap_ticks = self.measure_gap(&previous, step_ticks, frame.first_arrival_time);
+                if has_loss {
+                    let count = gap_ticks.div_ceil(previous.duration_ticks);
+                    lost_frame_count = count.try_into().unwrap_or(u16::MAX);
+                }
                 let output_step_ticks = previous.duration_ticks + gap_ticks;
                 previous.output_timestamp.wrapping_add(output_step_ticks)
             });
@@ -81,6 +90,7 @@ impl AudioStream {
         Some(InputFrame {
             capture_time: frame.first_arrival_time,
             rtp_timestamp: output_timestamp,
+            lost_frame_count,
             data: frame.data,
             ..InputFrame::default()
         })

@@ -26,6 +26,8 @@ pub struct RtpFrame {
     pub last_arrival_time: LocalTime,
     /// Whether frames may be missing between the previous frame and this one.
     pub follows_gap: bool,
+    /// Whether silence or loss ended this H.264 frame, and nothing shows that it has its last slice.
+    pub is_end_assumed: bool,
     /// One Opus packet, or one H.264 access unit in Annex B format with four-byte start codes.
     pub data: Bytes,
 }
@@ -110,7 +112,7 @@ impl Depacketizer {
             }
         }
         if self.poll_timeout().is_some_and(|time| time <= now) {
-            self.assembler.finish_frame();
+            self.assembler.handle_timeout();
         }
         self.assembler.poll_frame()
     }

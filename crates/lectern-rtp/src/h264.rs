@@ -99,8 +99,8 @@ impl AccessUnit {
             rtp_timestamp,
             reference_distance: self.reference_distance,
             is_discardable: self.is_discardable,
-            is_scene_change: false,
             data: self.data,
+            ..InputFrame::default()
         }
     }
 }

@@ -7,6 +7,7 @@
 mod assembler;
 mod audio_stream;
 mod capture_clock;
+mod completeness;
 mod depacketizer;
 mod fault;
 mod h264;

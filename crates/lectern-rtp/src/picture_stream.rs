@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use lectern_types::{InputFrame, MediaKind};
 
+use crate::completeness::is_incomplete;
 use crate::h264::has_recovery_point;
 use crate::{H264Analyzer, H264Error, InputFault, RtpFrame, measure_interval};
 
@@ -39,7 +40,7 @@ impl PictureStream {
             .or(self.chain_fault)
     }
 
-    /// Returns `None` if the frame's reference chain or parameter sets have not arrived.
+    /// Returns `None` if the frame's last slice, reference chain or parameter sets have not arrived.
     pub fn handle_frame(&mut self, frame: RtpFrame) -> Option<InputFrame> {
         if frame.follows_gap {
             self.analyzer.handle_gap();
@@ -50,7 +51,13 @@ impl PictureStream {
         match &result {
             Err(H264Error::NoSlice) => return None,
             Err(H264Error::MissingParameterSets) => self.start_chain(true),
-            Ok(unit) if unit.reference_distance == 0 => self.start_chain(false),
+            Ok(unit) if unit.reference_distance == 0 => {
+                self.start_chain(false);
+                if frame.is_end_assumed && is_incomplete(&unit.data) {
+                    self.analyzer.handle_gap();
+                    return None;
+                }
+            }
             _ => self.chain.has_recovery_point |= has_recovery_point(&frame.data),
         }
         self.extend_chain(frame.rtp_timestamp);

@@ -10,6 +10,8 @@ use crate::{convert_to_ticks, get_clock_rate};
 const DISCONTINUITY_MICROS: i64 = 1_000_000;
 /// Smallest advance of the timeline from one sender's last frame to the next sender's first.
 const MIN_SPLICE_INTERVAL: Duration = Duration::from_millis(20);
+/// Opus timestamps differ by multiples of this, which a decoder can conceal (RFC 7587, section 3.1.3).
+const OPUS_STEP_MICROS: i64 = 2500;
 /// The reported time follows the capture times by at most 1/50 of the elapsed media time. Players
 /// derive presentation times from sender reports, so arrival jitter must not move them backwards.
 const SLEW_DIVISOR: i64 = 50;
@@ -78,9 +80,16 @@ impl Timeline {
             rtp_timestamp: 0,
         });
         let interval = (time - previous.time).max(MIN_SPLICE_INTERVAL);
-        let ticks = convert_to_ticks(self.kind, interval.as_micros() as i64);
+        let micros = interval.as_micros() as i64;
+        let micros = match self.kind {
+            MediaKind::Audio => {
+                (micros + OPUS_STEP_MICROS / 2) / OPUS_STEP_MICROS * OPUS_STEP_MICROS
+            }
+            MediaKind::Video | MediaKind::Screen => micros,
+        };
+        let ticks = convert_to_ticks(self.kind, micros);
         *self.position.insert(Position {
-            time: previous.time + interval,
+            time: LocalTime::from_micros(previous.time.as_micros() + micros),
             rtp_timestamp: previous.rtp_timestamp.wrapping_add(ticks),
         })
     }

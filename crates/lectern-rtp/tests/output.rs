@@ -97,7 +97,7 @@ fn stream_continues_across_a_wrap_an_encoder_restart_and_a_speaker_change() {
     fixture.output_frame(1010, 123_456_789);
     fixture.frame.grant.nonce = 2;
     fixture.output_frame(1510, 123_456_000);
-    assert_eq!(fixture.get_steps(), [(1, 480), (1, 47_990), (1, 24_000)]);
+    assert_eq!(fixture.get_steps(), [(1, 480), (1, 48_000), (1, 24_000)]);
 }
 
 #[test]

@@ -203,6 +203,28 @@ fn frames_with_a_varying_slice_count_and_a_marker_per_slice_are_whole() {
 }
 
 #[test]
+fn frames_are_whole_if_the_first_ones_have_a_single_slice() {
+    let policies: [fn(usize, usize) -> bool; 3] = [is_last, |_, _| true, |_, _| false];
+    // A large slice is no sign of an encoder that paces packet-sized slices.
+    for (slice_bytes, slice_interval_ms, max_delay_ms) in [(1200, 10, 40), (5000, 2, 3)] {
+        for has_marker in policies {
+            let create = |index| {
+                let mut nal_units = create_frame(index == 0, if index < 5 { 1 } else { 3 }, 1);
+                nal_units.last_mut().unwrap().resize(slice_bytes, 1);
+                nal_units
+            };
+            let mut encoder = Encoder::new(1).send_frames(0..10, create, has_marker);
+            for (index, (time_ms, _)) in encoder.arrivals[7..].iter_mut().enumerate() {
+                *time_ms += slice_interval_ms * (index as i64 % 3);
+            }
+            let reception = Reception::run(MediaKind::Video, [encoder]);
+            reception.assert_frames(10, create);
+            assert_eq!(reception.delays_ms[2..5], [max_delay_ms; 3]);
+        }
+    }
+}
+
+#[test]
 fn markers_separate_frames_that_share_a_timestamp() {
     let create = |index| create_frame(index == 0, 2, 1);
     let mut encoder = Encoder::new(1).send_frames(0..5, create, is_last);
@@ -390,6 +412,7 @@ fn other_codecs_on_a_video_port_are_named() {
         (&[0x90, 0x80, 1, 7], InputFault::NotH264),
         (&[0x0c, 0x82, 0x49, 7], InputFault::NotH264),
         (&[0, 16, 0, 8, 7], InputFault::NotH264),
+        (&[0, 0, 1, 0xb6], InputFault::NotH264),
     ] {
         let encoder = Encoder::new(1).send_frames(0..40, |_| vec![payload.to_vec()], is_last);
         let reception = Reception::run(MediaKind::Video, [encoder]);
@@ -397,6 +420,32 @@ fn other_codecs_on_a_video_port_are_named() {
             (reception.frames.len(), reception.get_fault()),
             (0, Some(expected))
         );
+    }
+}
+
+#[test]
+fn rtcp_is_ignored_and_other_formats_are_named() {
+    for kind in MediaKind::ALL {
+        for (datagram, expected) in [
+            (&[0x80, 200, 0, 6][..], None),
+            (&[0x47; 188], Some(InputFault::NotRtp)),
+            (&[0x80; 20], Some(InputFault::StaticPayloadType(0))),
+            (
+                &[0x80, 33, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0x47],
+                Some(InputFault::TransportStream),
+            ),
+        ] {
+            let mut encoder = Encoder::new(1);
+            for index in 0..5 {
+                let datagram = [&datagram[..3], &[index], &datagram[4..]].concat();
+                encoder.arrivals.push((index.into(), datagram));
+            }
+            let reception = Reception::run(kind, [encoder]);
+            assert_eq!(
+                (reception.frames.len(), reception.get_fault()),
+                (0, expected)
+            );
+        }
     }
 }
 
@@ -470,10 +519,15 @@ fn dtx_pauses_and_losses_keep_their_timestamp_gaps() {
     let indices = (0..10).chain([29, 49]).chain(69..79);
     let mut encoder = Encoder::new(1).send_audio(indices.map(|index| (20 * index, 960 * index)));
     encoder.arrivals.remove(15);
-    let steps = Reception::run(MediaKind::Audio, [encoder]).list_timestamp_steps();
+    let reception = Reception::run(MediaKind::Audio, [encoder]);
     assert_eq!(
-        steps,
+        reception.list_timestamp_steps(),
         [&[960; 9][..], &[19_200; 3], &[960, 960, 1920], &[960; 5]].concat()
+    );
+    let lost_counts = reception.frames.iter().map(|frame| frame.lost_frame_count);
+    assert_eq!(
+        Vec::from_iter(lost_counts),
+        [&[0; 15][..], &[1], &[0; 5]].concat()
     );
 }
 

@@ -107,6 +107,9 @@ pub struct InputFrame {
     pub is_discardable: bool,
     /// Whether this screen frame starts a new scene.
     pub is_scene_change: bool,
+    /// The number of audio frames before this one that were lost on their way from the encoder.
+    /// Their indices are skipped, so that a player tells the loss from a pause.
+    pub lost_frame_count: u16,
     /// One Opus packet, or one H.264 access unit in Annex B format with four-byte start codes.
     /// A keyframe includes its SPS and PPS.
     pub data: Bytes,

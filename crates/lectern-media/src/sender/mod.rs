@@ -173,7 +173,8 @@ impl MediaSender {
         kind: MediaKind,
         mut frame: InputFrame,
     ) -> Result<FrameIndex, FrameError> {
-        let index = self.next_indices[kind as usize];
+        let next_index = self.next_indices[kind as usize];
+        let index = FrameIndex(next_index.0.wrapping_add(frame.lost_frame_count.into()));
         self.next_indices[kind as usize].0 = index.0.wrapping_add(1);
         frame.capture_time = frame.capture_time.min(now);
         // The last send time at which audio arrives before its deadline.

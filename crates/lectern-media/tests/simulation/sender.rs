@@ -138,6 +138,7 @@ impl SenderRun {
             self.random.fill(&mut data[..]);
             let data = Bytes::from(data);
             let input = InputFrame {
+                lost_frame_count: 0,
                 capture_time: setup.convert_time(frame.capture_time),
                 rtp_timestamp: accepted.len() as u32,
                 reference_distance: frame.reference_distance,

@@ -171,3 +171,16 @@ fn resuming_after_a_long_suspension_requests_keyframes_of_active_sources() {
     });
     assert_eq!(requests, [None, None, Some(Screen), None]);
 }
+
+#[test]
+fn audio_lost_before_the_station_leaves_a_gap_in_the_indices() {
+    let mut sender = create_sender();
+    let indices = [0, 3, 0].map(|lost_frame_count| {
+        let frame = InputFrame {
+            lost_frame_count,
+            ..create_frame(80, 0)
+        };
+        sender.handle_frame(START, Audio, frame).unwrap()
+    });
+    assert_eq!(indices, [0, 4, 5].map(FrameIndex));
+}
