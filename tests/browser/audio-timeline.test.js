@@ -52,7 +52,7 @@ for (const driftPpm of [-200, 200]) {
     const result = playFrames(720_000, (index) => index * FRAME_LENGTH * (1 + driftPpm / 1e6));
     assertContinuous(result);
     assert.equal(result.maxSlew, 1);
-    assert.ok(result.maxLatenessMs <= 1.5, `${result.maxLatenessMs} ms late`);
+    assert.ok(result.maxLatenessMs <= 2 / SAMPLES_PER_MS, `${result.maxLatenessMs} ms late`);
   });
 }
 

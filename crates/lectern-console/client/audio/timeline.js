@@ -9,8 +9,10 @@ const MAX_LATENESS = 3 * SAMPLES_PER_MS;
 const MIN_LEAD = 40 * SAMPLES_PER_MS;
 /** The most audio that a source sends at once. A larger step is a discontinuity. */
 const MAX_BURST = 300 * SAMPLES_PER_MS;
-/** The span of the frames from which the delay is chosen. */
+/** The span of the capture times from which the delay is chosen. A burst leaves it all at once. */
 const HISTORY_LENGTH = SAMPLE_RATE;
+/** The drift between two clocks, by which an older frame's claim on the delay shrinks. */
+const MAX_DRIFT_RATE = 250e-6;
 /** An error in the delay decays with this time constant. */
 const SLEW_TIME = SAMPLE_RATE;
 /** The largest change of the playback speed, which is a sixth of a semitone. */
@@ -42,7 +44,7 @@ export class SourceTimeline {
   /**
    * `offset` is a frame's capture time minus its media time. `slack` is how much earlier than at its
    * deadline it could have played.
-   * @type {{mediaTime: number, offset: number, slack: number}[]}
+   * @type {{captureTime: number, offset: number, slack: number}[]}
    */
   #history = [];
 
@@ -60,12 +62,13 @@ export class SourceTimeline {
     const mediaTime = previous ? previous.mediaTime + previous.sampleCount + lostCount : 0;
     const offset = captureTime - mediaTime;
     const slack = Math.max(0, targetPosition - renderPosition - MIN_LEAD);
-    const idealPosition = Math.round(targetPosition + this.#chooseOffset({ mediaTime, offset, slack }) - offset);
+    const idealPosition = Math.round(targetPosition + this.#chooseOffset({ captureTime, offset, slack }) - offset);
     const position = previous ? previous.endPosition + lostCount : Infinity;
     const error = idealPosition - position;
     const isConcealed = position < this.#endPosition;
     const maxSlew = Math.ceil(sampleCount * MAX_SLEW_RATE);
-    const slew = Math.max(-maxSlew, Math.min(maxSlew, Math.round((error * sampleCount) / SLEW_TIME)));
+    // Rounding down corrects any lateness, however small.
+    const slew = Math.max(-maxSlew, Math.min(maxSlew, Math.floor((error * sampleCount) / SLEW_TIME)));
     const span =
       error < -MAX_EXCESS_DELAY || (error > sampleCount && isConcealed) || position < renderPosition - MAX_LATENESS
         ? { position: idealPosition, length: sampleCount }
@@ -108,15 +111,17 @@ export class SourceTimeline {
 
   /**
    * Adds `entry` to the history, and returns the offset at which the source should play.
-   * @param {{mediaTime: number, offset: number, slack: number}} entry
+   * @param {{captureTime: number, offset: number, slack: number}} entry
    */
   #chooseOffset(entry) {
-    const recent = this.#history.filter(({ mediaTime }) => entry.mediaTime - mediaTime < HISTORY_LENGTH);
+    const recent = this.#history.filter(({ captureTime }) => entry.captureTime - captureTime < HISTORY_LENGTH);
     const isContinuous = recent.every(({ offset }) => Math.abs(offset - entry.offset) <= MAX_BURST);
     this.#history = isContinuous ? [...recent, entry] : [entry];
     return Math.max(
       Math.min(...this.#history.map(({ offset }) => offset)),
-      ...this.#history.map(({ offset, slack }) => offset - slack),
+      ...this.#history.map(
+        ({ captureTime, offset, slack }) => offset - slack - (entry.captureTime - captureTime) * MAX_DRIFT_RATE,
+      ),
     );
   }
 }
