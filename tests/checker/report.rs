@@ -79,7 +79,7 @@ fn run_with_nobody_on_air_names_the_promises_that_it_did_not_exercise() {
         run.read_file("report.html")
             .matches(">Not exercised<")
             .count(),
-        10
+        11
     );
 }
 

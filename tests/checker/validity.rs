@@ -128,6 +128,21 @@ fn http_state_must_match_the_log() {
 }
 
 #[test]
+fn repetition_must_decode_to_the_pixels_of_its_keyframe() {
+    let mut records = alter_observations(|_| {});
+    for log in records.observers.values_mut() {
+        let is_picture =
+            |record: &ObserverRecord| matches!(record.event, ObserverEvent::Picture { .. });
+        let index = log.iter().position(is_picture).unwrap();
+        log.insert(index, log[index].clone());
+        if let ObserverEvent::Picture { pixel_hash, .. } = &mut log[index + 1].event {
+            *pixel_hash = Some(999);
+        }
+    }
+    records.assert_violation("frame_integrity", "was repeated with other pixels");
+}
+
+#[test]
 fn decoded_pictures_must_match_across_stations_and_the_logged_psnr() {
     let alter_pictures = |new_pixel_hash, new_psnr_db| {
         alter_observations(|record| {

@@ -24,7 +24,10 @@ const MAX_DECODER_COUNT: usize = 4;
 pub struct ScreenFrame {
     pub station_index: usize,
     pub time: Micros,
+    /// The hash of the sender's frame, of which `data` may be a repetition.
     pub hash: u32,
+    /// The hash of `data`.
+    pub data_hash: u32,
     pub data: Bytes,
 }
 
@@ -82,7 +85,7 @@ fn compute_chain_key(chain: &[ScreenFrame]) -> u64 {
     let hasher = BuildHasherDefault::<DefaultHasher>::new();
     chain
         .iter()
-        .fold(0, |key, frame| hasher.hash_one((key, frame.hash)))
+        .fold(0, |key, frame| hasher.hash_one((key, frame.data_hash)))
 }
 
 /// Decoders and their results by chain key, each with the most recent first.

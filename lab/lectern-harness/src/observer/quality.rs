@@ -55,6 +55,7 @@ impl ChainSample {
                 time,
                 hash,
                 data,
+                ..
             } in chain
             {
                 let (Ok(picture), Some(descriptor)) =

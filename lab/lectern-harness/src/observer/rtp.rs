@@ -85,15 +85,16 @@ impl OutputObserver {
         for stream in &mut self.streams {
             let Stream { slot, kind, .. } = *stream;
             for frame in stream.read_frames() {
-                let (time, hash) = (
-                    frame.last_arrival_time.as_micros(),
-                    hash_content(&frame.data),
-                );
+                let time = frame.last_arrival_time.as_micros();
+                let data_hash = hash_content(&frame.data);
+                let mut hash = data_hash;
                 if kind == MediaKind::Screen {
+                    hash = stream.find_original_hash(&frame.data, data_hash);
                     screen_queues[slot.index()].push_frame(ScreenFrame {
                         station_index: self.station_index,
                         time,
                         hash,
+                        data_hash,
                         data: frame.data,
                     });
                 }
@@ -126,8 +127,8 @@ struct Stream {
     kind: MediaKind,
     receiver: DatagramReceiver,
     depacketizer: Depacketizer,
-    /// The newest screen frame that is no repetition, and the two forms in which it is repeated.
-    screen_frame: (Bytes, [Option<Bytes>; 2]),
+    /// The hash of the newest screen frame that is no repetition, and its two repeated forms.
+    screen_frame: (u32, [Option<Bytes>; 2]),
 }
 
 impl Stream {
@@ -161,27 +162,25 @@ impl Stream {
         frames.extend(std::iter::from_fn(|| {
             self.depacketizer.poll_frame(drain_time)
         }));
-        if self.kind == MediaKind::Screen {
-            frames
-                .iter_mut()
-                .for_each(|frame| self.restore_repetition(&mut frame.data));
-        }
         frames
     }
 
-    /// Replaces a repetition of the previous keyframe, which differs only in `idr_pic_id`, with it.
-    fn restore_repetition(&mut self, data: &mut Bytes) {
-        let (original, repetitions) = &self.screen_frame;
-        if repetitions
+    /// Returns the hash of the previous keyframe if `data` repeats it with another `idr_pic_id`,
+    /// and otherwise `data_hash`. The decoder gets `data` itself, and must find the same pixels.
+    fn find_original_hash(&mut self, data: &Bytes, data_hash: u32) -> u32 {
+        if !self
+            .screen_frame
+            .1
             .iter()
             .flatten()
             .any(|repetition| repetition == data)
         {
-            data.clone_from(original);
-        } else {
-            let repetitions = [0, 1].map(|index| renumber_keyframe(data, index));
-            self.screen_frame = (data.clone(), repetitions);
+            self.screen_frame = (
+                data_hash,
+                [0, 1].map(|index| renumber_keyframe(data, index)),
+            );
         }
+        self.screen_frame.0
     }
 }
 

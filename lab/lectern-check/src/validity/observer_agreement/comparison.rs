@@ -198,9 +198,15 @@ impl<'a> Comparison<'a> {
         };
         match pixel_hash {
             Some(pixel_hash) => {
-                self.observations
-                    .pictures
-                    .insert((stream.grant_index, index), (pixel_hash, id, time));
+                let (first_hash, ..) = *(self.observations.pictures)
+                    .entry((stream.grant_index, index))
+                    .or_insert((pixel_hash, id, time));
+                if output.frame.reference_distance == 0 && pixel_hash != first_hash {
+                    self.findings
+                        .add_violation(Check::FrameIntegrity, time, || {
+                            format!("{} was repeated with other pixels.", describe_frame())
+                        });
+                }
             }
             None => self
                 .findings
