@@ -41,7 +41,12 @@ with three uplink cuts of 6.3 s, and either in a 3,750 kbit/s slot or with 5% co
 | Video was late after a cut uplink. | Arbitration holds video back for 2.2 of the 3 s. The frames that were held back then went before the requested keyframe. | A keyframe goes out in the bursts once echoes return, and supersedes the backlog at once. |
 | Control was 3% over its share of a small slot. | Sending state early puts 1.1 s of it in one second. | A pause of 100 ms, and a rate lower by a tenth. |
 
-RESULTS
+Together, on new seeds, 33 of 36 runs pass. The three failures have 5% corruption on top of 5% loss. The changes were not measured one by one.
+The faster transfers have a price: a full slot loses 21% of its packets beside slides, and 42% beside a film from an outside encoder (computed from the send times).
+Keeping 500 ms for still pictures and 32% of the slot for moving ones passed only 20 of those 36 runs, and was dropped.
+
+A deck that turned a page every 0.3 s in a 3,750 kbit/s slot failed 8 of 8 runs with joiners, blind or not. Every burst was combined with video repair,
+and a joiner never had the video. Finishing a replaced page's uncombined burst passes all 8.
 
 ## Wrong guesses
 

@@ -4,7 +4,7 @@
 
 use lectern_wire::bundle::split_datagram;
 use lectern_wire::control::{Claim, Control, ShortGrantBody};
-use lectern_wire::media::{AudioEntry, Fragment, FrameHeader, PageTurn, SymbolBody};
+use lectern_wire::media::{AudioEntry, AudioHeader, Fragment, FrameHeader, PageTurn, SymbolBody};
 use lectern_wire::state::{Item, ItemKind, StateBody};
 use lectern_wire::{HEADER_BYTES, Header, NetworkKey, Opener, Reader};
 
@@ -52,7 +52,10 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         entry.write(&mut body);
         assert_eq!(AudioEntry::read(&mut Reader::new(&body)), Ok(entry));
     }
+    let mut fields = Reader::new(bytes);
+    while let Ok(Some(_)) = fields.read_field() {}
     let _ = (
+        AudioHeader::read(&mut Reader::new(bytes)),
         Fragment::parse(bytes),
         FrameHeader::read(&mut Reader::new(bytes)),
     );
