@@ -123,6 +123,7 @@ Choices where the wording leaves room:
   as it may, and the returned holder was blamed for giving up. It is now protected only if it is established again before a rival wins.
 - **Which frames a window of `media_continuity` holds.** By capture time, a fade just after the window would take its last 400 ms, or 13%. It holds the frames that are due in it.
 - **The start of a source or a station** counts like the end of an outage, so continuity applies after 2 s, although `late_join` allows 3 s for the first frame.
+  The [independent check](independent-check.md#replaced-tests-and-the-checkers-readings) later tightened this for a source, and the next reading too.
 - **"The rate that its slot allows."** A sender that drops all video while a film fills a standard slot would pass a plain test of occupancy. Unsent video is therefore
   exempt only in a smaller slot.
 - **An asker's silence** again counts from when it shows a dismissal, bounded by `state_sync`, since the promise now says "of learning".

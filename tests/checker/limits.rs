@@ -287,3 +287,27 @@ fn nobody_can_pre_empt_an_established_grant() {
         }
     });
 }
+
+#[test]
+fn focus_of_an_unnamed_presenter_is_tolerated_only_between_two_real_records() {
+    for (is_simulated, duration, is_expected) in [
+        (true, 1, true),
+        (false, 20 * MILLISECOND, false),
+        (false, 21 * MILLISECOND, true),
+    ] {
+        let mut records = build_ideal_run();
+        records.get_run_info().is_simulated = is_simulated;
+        let state = StateSummary {
+            rectangles: Digest::from_text("rectangles"),
+            ..Default::default()
+        };
+        records.add_station_event(1, 2 * SECOND, StationEvent::State(Box::new(state)));
+        add_description(
+            &mut records,
+            1,
+            2.0 + duration as f64 / 1e6,
+            Digest::default(),
+        );
+        assert_eq!(records.is_violated("state_sync"), is_expected);
+    }
+}

@@ -64,16 +64,36 @@ fn sender_that_takes_nothing_from_its_input_fails() {
 #[test]
 fn sender_may_leave_out_video_only_while_its_small_slot_is_half_full() {
     // The holder sends 120 kbit/s.
-    assert_limit(CONTINUITY, [240, 241], |records, slot_rate_kbps| {
-        records.get_run_info().slot_rate_kbps = slot_rate_kbps;
-        for record in records.get_log(0) {
-            if let StationEvent::Input(input) = &mut record.event
-                && input.kind == MediaKind::Video
-                && input.capture_time >= 10 * SECOND
-            {
-                input.assignment = None;
-            }
+    assert_limit(CONTINUITY, [240, 241], leave_out_video);
+}
+
+fn leave_out_video(records: &mut Records, slot_rate_kbps: u32) {
+    records.get_run_info().slot_rate_kbps = slot_rate_kbps;
+    for record in records.get_log(0) {
+        if let StationEvent::Input(input) = &mut record.event
+            && input.kind == MediaKind::Video
+            && input.capture_time >= 10 * SECOND
+        {
+            input.assignment = None;
         }
+    }
+}
+
+#[test]
+fn sender_may_not_leave_out_video_while_its_small_slot_has_room_for_half_of_it() {
+    // The holder sends 2,120 kbit/s.
+    assert_limit(CONTINUITY, [2870, 2871], |records, slot_rate_kbps| {
+        let times = (SECOND..30 * SECOND).step_by(5000);
+        (records.bus).extend(times.map(|time| build_packet(0, PacketKind::Audio, time + 1, 1250)));
+        leave_out_video(records, slot_rate_kbps);
+    });
+}
+
+#[test]
+fn source_is_checked_from_its_first_capture() {
+    // The first frame is output at 1.39 s, and the station's first 2 s are not checked.
+    assert_limit(CONTINUITY, [2.14, 2.15], |records, end_s| {
+        records.remove_outputs(1, MediaKind::Audio, 0.0, end_s)
     });
 }
 

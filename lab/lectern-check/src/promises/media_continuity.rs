@@ -6,10 +6,10 @@ use lectern_types::MediaKind;
 use crate::findings::{Check, Findings, describe_outages};
 use crate::playback::{Receiver, Stream};
 use crate::time_set::{Span, TimeSet};
-use crate::truth::Truth;
+use crate::truth::{Source, Truth};
 
 const WINDOW: Micros = 3 * SECOND;
-/// The time after an outage, or the start of a station or a source, before the first window.
+/// The time after an outage, or the start of a station, before the first window.
 const RECOVERY_LIMIT: Micros = 2 * SECOND;
 /// The longest time between two captures of a running audio or video source.
 const MAX_CAPTURE_GAP: Micros = SECOND;
@@ -27,8 +27,9 @@ struct DueFrame {
 /// Checks an audio or a video stream.
 pub fn check_stream(truth: &Truth, receiver: &Receiver, stream: &Stream, findings: &mut Findings) {
     let scope = stream.source.active.clip(&receiver.span);
-    let clear =
-        &scope.offset_bounds(RECOVERY_LIMIT, 0) - &stream.outages.offset_bounds(0, RECOVERY_LIMIT);
+    let running = find_running_times(stream.source)
+        .clip(&(receiver.span.start + RECOVERY_LIMIT..receiver.span.end));
+    let clear = &running - &stream.outages.offset_bounds(0, RECOVERY_LIMIT);
     let exempt = &scope - &clear.select_longer_than(WINDOW - 1);
     let checked = findings.count_time(Check::MediaContinuity, &scope, &exempt);
     let min_percent = match stream.source.kind {
@@ -68,6 +69,16 @@ pub fn check_stream(truth: &Truth, receiver: &Receiver, stream: &Stream, finding
             },
         );
     }
+}
+
+/// Returns the active times of `source`, each from its first capture, or after 2 s without one.
+fn find_running_times(source: &Source) -> TimeSet {
+    let spans = source.active.iter().map(|span| {
+        let max_start = span.start + RECOVERY_LIMIT;
+        let captures = source.find_captures(&(span.start..max_start));
+        captures.first().copied().unwrap_or(max_start)..span.end
+    });
+    spans.filter(|span| !span.is_empty()).collect()
 }
 
 /// Lists the frames whose deadlines are in `span`, except video for which the slot had no room.

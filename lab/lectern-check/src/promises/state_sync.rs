@@ -14,6 +14,7 @@ use crate::timeline::Timeline;
 use crate::truth::{ExpectedState, Grant, Role, RoleGrant, StateItem, Truth};
 
 /// The longest time between the floor record and the state record of one change of presenter.
+/// A real station reads its clock for each record, and a simulated one gives both the same time.
 const MAX_RECORD_SKEW: Micros = 20 * MILLISECOND;
 
 pub fn check_playback(truth: &Truth, playback: &Playback, findings: &mut Findings) {
@@ -269,9 +270,14 @@ fn check_authors(
                 find_released_times(truth, receiver, Role::Presenter, &truth.grants[index])
             })
             .unwrap_or_default();
+        let max_skew = if truth.run.info.is_simulated {
+            0
+        } else {
+            MAX_RECORD_SKEW
+        };
         let violations = [
             (
-                &(&shown & &unnamed).select_longer_than(MAX_RECORD_SKEW) - &receiver.process.pauses,
+                &(&shown & &unnamed).select_longer_than(max_skew) - &receiver.process.pauses,
                 "it did not name as the presenter",
             ),
             (

@@ -13,6 +13,9 @@ use crate::timeline::Timeline;
 /// The time after echoes return for which video is still in an outage.
 const VIDEO_RECOVERY_LIMIT: Micros = 2 * SECOND;
 
+/// The most that a video input delivers.
+const VIDEO_RATE_KBPS: u32 = 1500;
+
 /// The index of a grant in [`super::Truth::grants`].
 pub type GrantIndex = usize;
 
@@ -97,15 +100,17 @@ impl Grant {
         rates.map(|(_, &rate)| rate).fold(initial_rate, u32::min)
     }
 
-    /// Returns the seconds in which the slot was smaller than a standard one and at least half full.
+    /// Returns the seconds in which the slot was smaller than a standard one, at least half full,
+    /// and without room for the half of a video stream that is promised.
     pub fn find_saturated_times(&self) -> TimeSet {
         let seconds = self.traffic.byte_counts.iter();
         seconds
             .filter_map(|(&second, &byte_count)| {
                 let span = second * SECOND..(second + 1) * SECOND;
                 let rate_kbps = self.find_min_slot_rate_kbps(&span);
+                let spare_kbps = u64::from(rate_kbps).saturating_sub(8 * byte_count / 1000);
                 (rate_kbps < STANDARD_SLOT_RATE_KBPS
-                    && 2 * 8 * byte_count >= 1000 * u64::from(rate_kbps))
+                    && 2 * spare_kbps <= rate_kbps.min(VIDEO_RATE_KBPS).into())
                 .then_some(span)
             })
             .collect()
