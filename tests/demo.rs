@@ -110,7 +110,24 @@ fn guest_joins_and_the_seminar_recovers_from_a_crash() {
         "/questions/0/asker",
         json!("Arlon"),
     );
+    for (pointer, expected) in [
+        ("/poll/phase", json!("open")),
+        ("/poll/options/2", json!("Never")),
+    ] {
+        wait_for_value(&guest_client, "/api/state", pointer, expected);
+    }
     drop(guest);
+    for (pointer, expected) in [
+        ("/deck/name", json!("Demo slides.pdf")),
+        ("/poll_records/0/tally/counts", json!([1, 1, 0])),
+    ] {
+        wait_for_value(
+            &demo.create_client("Namur"),
+            "/api/state",
+            pointer,
+            expected,
+        );
+    }
 
     assert_eq!(demo.post_fault("0/crash"), 202);
     demo.wait_for_status("/stations/0/floor", Value::Null);

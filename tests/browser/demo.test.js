@@ -30,15 +30,19 @@ test("a user speaks from one station while another crashes and recovers", async 
   await page.goto(`http://${address}`);
   await waitForText(findConsole("Liège"), "header", "Presented by Namur");
 
+  await waitForText(findConsole("Liège"), "#history-position", "of 20");
+  await findConsole("Liège").getByRole("button", { name: "Never" }).waitFor();
+  await waitForText(findConsole("Liège"), "footer", "3 of 4 slots");
+
   await findConsole("Liège").getByRole("button", { name: "Request floor" }).click();
   await waitForText(findCard("Liège"), ".badge", "On air");
   await findCard("Tournai").locator(".select").click();
-  await waitForText(findConsole("Tournai"), "footer", "2 of 4 slots");
+  await waitForText(findConsole("Tournai"), ".speaker", "Liège");
 
   await findCard("Tournai").getByRole("button", { name: "Crash" }).click();
   await waitForText(findCard("Tournai"), ".badge", "Crashed");
-  await waitForText(findCard("Tournai"), ".badge", "Listening");
-  await waitForText(findConsole("Tournai"), "footer:not([inert])", "2 of 4 slots");
+  await waitForText(findCard("Tournai"), ".badge", "On air");
+  await waitForText(findConsole("Tournai"), "footer:not([inert]) #floor-phase", "On air");
   assert.match(await page.locator('iframe[title="Console of Liège"]').getAttribute("src"), /#muted$/);
 
   demo.kill("SIGINT");

@@ -51,8 +51,8 @@ pub fn run_demo(
         .collect::<Result<Vec<_>>>()?;
     let guest_ports = ports[CAMPUSES.len()];
 
-    let key_directory = tempfile::TempDir::with_prefix("lectern-demo-")?;
-    let key_file = key_directory.path().join("network.key");
+    let temporary_directory = tempfile::TempDir::with_prefix("lectern-demo-")?;
+    let key_file = temporary_directory.path().join("network.key");
     lectern_station::generate_key_file(&key_file)?;
     let bus = start_bus(&ports)?;
     let network = Network {
@@ -62,6 +62,7 @@ pub fn run_demo(
             uplink: bus.get_uplink_address(),
         },
         process_group: ProcessGroup::new()?,
+        deck: script::write_deck(temporary_directory.path())?,
         page_address,
         ports,
         bus,

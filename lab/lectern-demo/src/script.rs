@@ -1,16 +1,27 @@
 //! The demo's stations and the actions of their simulated users.
 
 use std::f64::consts::TAU;
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
-use lectern_harness::StationClient;
-use lectern_types::{Command, MAX_COORDINATE, MediaSet, Point};
+use lectern_console::api::StateResponse;
+use lectern_generator::{DeckKind, create_deck};
+use lectern_picture::PictureSize;
+use lectern_trace::scenario::ScreenSettings;
+use lectern_types::{
+    ChairCommand, Command, MAX_COORDINATE, MediaKind, MediaSet, Point, PollKind, PresenterStatus,
+    ScreenContent,
+};
 
-const DESCRIPTION: &str = "Demo seminar\nNamur lectures with generated audio, video and slides. \
+const DESCRIPTION: &str = "Demo seminar\nNamur lectures with generated audio and video, from a PDF file. \
     Every packet crosses an emulated satellite channel with 270 ms of delay, 1% to 5% loss and rain fades.";
 const QUESTION: &str =
     "How does a station that joins late get the current slide without asking for it?";
+const POLL_QUESTION: &str = "How often does rain interrupt your campus?";
+const POLL_OPTIONS: [&str; 3] = ["Every week", "A few times a year", "Never"];
+const PAGE_COUNT: usize = 20;
+const PAGE_INTERVAL_S: f64 = 10.0;
 /// The pointer draws one ellipse per period, and is otherwise left to the real user.
 const GESTURE_PERIOD_S: f64 = 10.0;
 const GESTURE_DURATION_S: f64 = 3.0;
@@ -19,6 +30,7 @@ const GESTURE_DURATION_S: f64 = 3.0;
 pub enum Role {
     Lecturer,
     Asker,
+    Panelist,
     Listener,
 }
 
@@ -42,25 +54,94 @@ pub const CAMPUSES: [Campus; 4] = [
     },
     Campus {
         name: "Tournai",
-        role: Role::Listener,
+        role: Role::Panelist,
     },
 ];
 
+/// Writes the lecturer's PDF file into `directory`, and returns the screen settings that show it.
+pub fn write_deck(directory: &Path) -> Result<ScreenSettings> {
+    let path = directory.join("Demo slides.pdf");
+    std::fs::write(&path, create_deck(DeckKind::Ordinary, 0, PAGE_COUNT))?;
+    Ok(ScreenSettings {
+        screen: ScreenContent::Directory(path),
+        size: PictureSize::FULL_HD,
+        slide_s: PAGE_INTERVAL_S,
+        is_live: false,
+    })
+}
+
+/// One action of a simulated user, which waits until the station's state allows it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Step {
+    SetDescription,
+    RequestAllMedia,
+    RequestPresenter,
+    OpenPoll,
+    AskQuestion,
+    /// Goes on air with only the camera, so that the lecturer remains the only voice.
+    JoinPanel,
+    AnswerPoll {
+        option_index: usize,
+    },
+}
+
+impl Step {
+    /// Returns whether the step is repeated after a restart. The other stations keep the rest.
+    pub fn is_repeated_after_restart(self) -> bool {
+        !matches!(
+            self,
+            Self::OpenPoll | Self::AskQuestion | Self::AnswerPoll { .. }
+        )
+    }
+
+    /// Returns the step's command, or `None` while `state` does not allow it.
+    pub fn build_command(self, state: &StateResponse) -> Option<Command> {
+        match self {
+            Self::SetDescription => Some(Command::SetDescription(DESCRIPTION.into())),
+            Self::RequestAllMedia => Some(Command::RequestFloor(MediaSet::ALL)),
+            Self::RequestPresenter => Some(Command::RequestPresenter),
+            Self::OpenPoll => (state.own.presenter == PresenterStatus::Presenting).then(|| {
+                Command::Chair(ChairCommand::OpenPoll {
+                    kind: PollKind::Poll,
+                    question: POLL_QUESTION.into(),
+                    options: POLL_OPTIONS.map(String::from).into(),
+                })
+            }),
+            Self::AskQuestion => Some(Command::AskQuestion(QUESTION.into())),
+            Self::JoinPanel => (state.presenter.is_some())
+                .then(|| Command::RequestFloor(MediaSet::from_iter([MediaKind::Video]))),
+            Self::AnswerPoll { option_index } => {
+                let poll = state.poll.as_ref()?;
+                let indexes = 0..poll.options.len();
+                Some(Command::AnswerPoll {
+                    id: poll.id.0,
+                    counts: indexes
+                        .map(|index| (index == option_index).into())
+                        .collect(),
+                })
+            }
+        }
+    }
+}
+
 impl Role {
-    /// Performs the user's actions on a newly started station.
-    pub fn submit_initial_commands(self, client: &StationClient) -> Result<()> {
-        let commands = match self {
-            Self::Lecturer => vec![
-                Command::SetDescription(DESCRIPTION.into()),
-                Command::RequestFloor(MediaSet::ALL),
-                Command::RequestPresenter,
+    /// Returns the user's actions in order.
+    pub fn list_steps(self) -> &'static [Step] {
+        match self {
+            Self::Lecturer => &[
+                Step::SetDescription,
+                Step::RequestAllMedia,
+                Step::RequestPresenter,
+                Step::OpenPoll,
             ],
-            Self::Asker => vec![Command::AskQuestion(QUESTION.into())],
-            Self::Listener => Vec::new(),
-        };
-        commands
-            .iter()
-            .try_for_each(|command| client.submit_command(command))
+            Self::Asker => &[
+                Step::AskQuestion,
+                Step::JoinPanel,
+                Step::AnswerPoll { option_index: 0 },
+            ],
+            Self::Panelist => &[Step::JoinPanel, Step::AnswerPoll { option_index: 1 }],
+            Self::Listener => &[],
+        }
     }
 
     /// Returns the pointer movement, if any, at `elapsed` since the demo started.

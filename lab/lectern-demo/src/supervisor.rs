@@ -1,5 +1,6 @@
 //! Keeps one station running, applies faults to it and publishes its status.
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -7,15 +8,15 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use lectern_bus::Bus;
-use lectern_console::api::{FloorPhase, SlotResponse};
+use lectern_console::api::{FloorPhase, SlotResponse, StateResponse};
 use lectern_harness::{
     ChildProcess, Priority, ProcessGroup, Scheduling, StationClient, StationLauncher, StationPorts,
 };
-use lectern_trace::scenario::Link;
+use lectern_trace::scenario::{Link, ScreenSettings};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use crate::script::{CAMPUSES, Role};
+use crate::script::{CAMPUSES, Campus, Role, Step};
 
 const POINTER_INTERVAL: Duration = Duration::from_millis(40);
 const STATUS_INTERVAL: Duration = Duration::from_millis(200);
@@ -25,6 +26,8 @@ pub struct Network {
     pub bus: Bus,
     pub launcher: StationLauncher,
     pub process_group: ProcessGroup,
+    /// The lecturer's screen.
+    pub deck: ScreenSettings,
     pub page_address: SocketAddr,
     /// By station index.
     pub ports: Vec<StationPorts>,
@@ -74,6 +77,8 @@ pub struct Supervisor<'a> {
     client: StationClient,
     process: Option<ChildProcess>,
     restart_time: Instant,
+    /// The actions that the simulated user has yet to perform.
+    pending_steps: VecDeque<Step>,
     /// The fault that ends last, and its end.
     fault: Option<(Fault, Instant)>,
     faults: mpsc::Receiver<Fault>,
@@ -90,11 +95,17 @@ impl<'a> Supervisor<'a> {
             client: StationClient::new(network.ports[station_index].console),
             process: None,
             restart_time: Instant::now(),
+            pending_steps: CAMPUSES[station_index]
+                .role
+                .list_steps()
+                .iter()
+                .copied()
+                .collect(),
             fault: None,
             faults,
             status: watch::Sender::default(),
         };
-        supervisor.start_process(CAMPUSES[station_index].role)?;
+        supervisor.start_process()?;
         supervisor.publish_status();
         let control = StationControl {
             faults: fault_sender,
@@ -123,12 +134,17 @@ impl<'a> Supervisor<'a> {
             if status_time.elapsed() >= STATUS_INTERVAL {
                 status_time = Instant::now();
                 self.restart_if_due();
+                if !self.pending_steps.is_empty()
+                    && let Ok(state) = self.client.get_state()
+                {
+                    self.perform_steps(&state);
+                }
                 self.publish_status();
             }
         }
     }
 
-    fn start_process(&mut self, role: Role) -> Result<()> {
+    fn start_process(&mut self) -> Result<()> {
         let Network {
             launcher,
             process_group,
@@ -136,7 +152,7 @@ impl<'a> Supervisor<'a> {
             ports,
             ..
         } = self.network;
-        let name = CAMPUSES[self.station_index].name;
+        let Campus { name, role } = CAMPUSES[self.station_index];
         let mut command =
             launcher.build_command(name, ports[self.station_index], self.station_index as u64);
         command.args([
@@ -149,7 +165,9 @@ impl<'a> Supervisor<'a> {
         self.client
             .wait_until_ready(&mut process)
             .with_context(|| format!("station {name} did not start"))?;
-        role.submit_initial_commands(&self.client)?;
+        if role == Role::Lecturer {
+            self.client.set_screen(&self.network.deck)?;
+        }
         self.process = Some(process);
         Ok(())
     }
@@ -178,18 +196,31 @@ impl<'a> Supervisor<'a> {
             tracing::error!("station {} ended with {status}", campus.name);
             self.apply_fault(Fault::Crash);
         }
-        // The presenter's queue still has the asker's question.
-        let role = if campus.role == Role::Asker {
-            Role::Listener
-        } else {
-            campus.role
-        };
-        if self.process.is_none()
-            && Instant::now() >= self.restart_time
-            && let Err(error) = self.start_process(role)
-        {
+        if self.process.is_some() || Instant::now() < self.restart_time {
+            return;
+        }
+        let steps = campus.role.list_steps().iter().copied();
+        self.pending_steps = steps
+            .filter(|step| step.is_repeated_after_restart() || self.pending_steps.contains(step))
+            .collect();
+        if let Err(error) = self.start_process() {
             tracing::error!("{error:#}");
             self.apply_fault(Fault::Crash);
+        }
+    }
+
+    /// Performs the pending steps that `state` allows, in order.
+    fn perform_steps(&mut self, state: &StateResponse) {
+        while let Some(command) = self
+            .pending_steps
+            .front()
+            .and_then(|step| step.build_command(state))
+        {
+            self.pending_steps.pop_front();
+            // The real user may have closed the poll or ended the seminar.
+            if let Err(error) = self.client.submit_command(&command) {
+                tracing::warn!("a simulated user's command was refused: {error:#}");
+            }
         }
     }
 
