@@ -415,3 +415,39 @@ the page with `lectern-session`. Every timer, inequality and table rule matched 
 | Six pinned seeds of `lossy-requesters` became seeds 1 to 200 | Weaker by itself: at 36 failures in 6,000, 200 seeds find the fault with a probability of 70%. The unit test `claims_show_heavy_loss_only_within_one_attempt` guards the rule. |
 
 The stricter tests pass without a change to the protocol.
+
+## The console, driven as a lecturer and a student
+
+A model that wrote none of the console used it on four real stations across `lectern bus`, with a PDF deck, three
+speakers, a queue, a call, a countdown, a poll and a students' page. Headed Chromium under Xvfb got real key and mouse
+events from xdotool. Headless Chromium got touch events, and its screenshots at 390x844, 1024x768 and 1366x768 were
+read. Double clicks on Next, a thumbnail, Slides and Show slides, the page number, Home and End did what they should.
+
+| Steps | Got | Found by | Fix |
+|---|---|---|---|
+| Tab to the floor button, type a sentence, press Enter | Off air, beside "Typing was ignored" | Headed | The Enter that ends ignored text is ignored too |
+| In a narrow window, type a slide number and Enter | The hidden field took no focus, so Enter muted the microphone | Headed | The same rule, and digits go only to a visible field |
+| Press Enter on Ask to mute, then Tab | The focus was on Make presenter, not on Cancel request | Headed | The requests are a focus region |
+| Turn the page and start a drag at once | The area vanished without a word, because the echo changed the scene | Headed | A drag belongs to the page that the presenter sees. One that ends before the echo says so. |
+| Drag the logo a little | It was uploaded as a deck, and refused only for being SVG | Headed | The page's images cannot be dragged |
+| Page back at a width of 390 | Only a yellow outline, without "Not live" | Screenshot | The text lies over the picture |
+| Chair by touch | Call and Done, and release and Make presenter, were adjacent and one line of small text high | Screenshot | Larger for a coarse pointer; no test |
+| Tap the stage as a call appears | On air: the guard knew only a mouse's earlier position | Reading, then a test | A prompt takes no tap in its first 500 ms |
+| Send a class's votes, then press an option under Poll | One vote replaced them all | Reading | The options are hidden, and the count is shown |
+| A poll appears on the students' page during a click | A vote: the page never recorded its layout for the guard | Reading | It records it |
+| Press Enter twice on a slow Wi-Fi | Two questions | Reading | One request at a time |
+| Arrow keys on the students' page | Declared on the buttons, but not handled | Reading | The console's dispatcher |
+
+### Why "several areas" failed on a busy host
+
+It passed in four runs at a load of about 200 on 32 cores, so its causes were found by reading. The first two are faults of
+the console, and a test that holds back one request and the state now shows them.
+
+- The console forgot the areas that it had sent 500 ms after the response, whether or not the state listed them. The
+  next drag then replaced them. It now keeps them until they are listed.
+- Each request replaces all areas, and two on different connections could overtake each other. They are now sent in turn.
+- The test took 900 ms as enough for a new deck to replace the previous test's on the canvas. It now reads the new deck's barcode.
+
+Three test steps also assumed a fast host: the 150 ms of a double click, the 80 ms between letters, and a click within
+500 ms of a movement each included round trips to the browser. The presses now carry their own timestamps, typing does not
+wait for the page, and the page's clock stops at the movement.

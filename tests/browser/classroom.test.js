@@ -8,9 +8,10 @@ import { readFileSync, statSync } from "node:fs";
 import { get } from "node:https";
 import { join } from "node:path";
 import { after, before, describe, it } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { clickButton, launchBrowser, openConsole, waitForText, waitUntil } from "./support/browser.js";
-import { waitForInputToSettle } from "./support/campus.js";
+import { stopClockAt, waitForInputToSettle } from "./support/campus.js";
 import { openFirefoxPage, openStudentPage, startClassroomStation, STUDENT_TOKEN } from "./support/classroom.js";
 import { launchFirefox } from "./support/firefox.js";
 import { Network } from "./support/network.js";
@@ -71,6 +72,8 @@ describe("a classroom", () => {
     await waitForText(ada, "#speaker-buttons .speaking", "Arlon");
     await waitForText(ada, "#subtitle", "Presented by Namur");
     const grants = Object.fromEntries((await hall.getState()).slots.map(({ holder, grant }) => [holder, grant]));
+    await ada.getByRole("button", { name: "Arlon" }).waitFor();
+    await waitForInputToSettle();
     await ada.getByRole("button", { name: "Arlon" }).tap();
     const expected = [`/api/streams/${grants.Arlon}/video`, `/api/streams/${grants.Namur}/screen`].sort().join();
     await waitUntil("only two pictures are received", () => [...openStreams].sort().join() === expected);
@@ -104,11 +107,16 @@ describe("a classroom", () => {
       [bob, "Bob"],
     ]) {
       await page.locator("aside:not([inert]) #student-name").fill(name);
+      await waitForInputToSettle();
       await page.locator("#hand").tap();
       await waitForText(page, "#own-questions", "Waiting for your campus");
     }
     await ada.locator("#question-text").fill("Why 400 ms?");
     await waitForInputToSettle();
+    // A second Enter before the response of a slow network asks nothing.
+    await ada.route("**/api/questions", (route) => waitForInputToSettle().then(() => route.continue()), { times: 1 });
+    await ada.locator("#question-text").press("Enter");
+    await sleep(600);
     await ada.locator("#question-text").press("Enter");
     await bob.locator("#hand").tap();
     await waitForText(operator, "#student-questions", "Why 400 ms?");
@@ -135,16 +143,29 @@ describe("a classroom", () => {
   });
 
   it("sends the students' answers as one tally when the operator says so, and shows the result", async () => {
+    const bob = await openStudentPage(browser, hall.classroomUrl, {
+      viewport: { width: 1366, height: 768 },
+      hasTouch: true,
+    });
+    await bob.locator("aside:not([inert]) #student-name").hover();
+    await waitForInputToSettle();
+    // The poll appears under the mouse, and takes no vote from a click that was meant for the form.
+    const appearance = stopClockAt(bob, "#poll-options button", 2);
     await presenter.sendRequest("POST", "polls", { question: "Is it <b>clear</b>?", options: ["Yes", "No"] });
-    const bob = await openStudentPage(browser, hall.classroomUrl);
+    await appearance;
+    await bob.mouse.down();
+    await bob.mouse.up();
+    await waitForText(bob, "#messages", "just moved");
+    await bob.reload();
     for (const [page, name] of [
       [ada, "Yes"],
       [bob, "Yes"],
       [ada, "No"],
     ]) {
+      await page.locator("#poll-options").getByRole("button", { name }).waitFor();
+      await waitForInputToSettle();
       await page.locator("#poll-options").getByRole("button", { name }).tap();
       await page.locator("#poll-options").getByRole("button", { name, pressed: true }).waitFor();
-      await waitForInputToSettle();
     }
     await bob.reload();
     await bob.getByRole("button", { name: "Yes", pressed: true }).waitFor();
@@ -156,6 +177,10 @@ describe("a classroom", () => {
     await waitForText(operator, "#student-tally-status", "Counted");
     const { answers } = await presenter.sendRequest("GET", `polls/${poll.id}`);
     assert.deepEqual(answers, [{ name: "Mons", counts: [1, 1] }]);
+    await operator.locator('[aria-controls="poll-panel"]').click();
+    await waitForText(operator, "#answer-status", "The 2 votes of your class");
+    assert.ok(await operator.locator("#poll-options").isHidden());
+    await operator.locator('[aria-controls="classroom-panel"]').click();
     await presenter.sendRequest("PUT", `polls/${poll.id}/phase`, { phase: "published" });
     await waitForText(bob, "#poll-result", "Yes1No1");
     assert.equal(await bob.locator("#poll-question").textContent(), "Is it <b>clear</b>?");
@@ -185,7 +210,7 @@ describe("a classroom", () => {
     await waitForColor("#screen-canvas", 1);
     await waitForText(ada, "#history-position", "Slide 2 of 3");
 
-    await ada.getByRole("button", { name: "Back" }).tap();
+    await ada.keyboard.press("ArrowLeft");
     await waitForColor('canvas[aria-label="Slide 1"]', 0);
     const slot = Number.parseInt((await presenter.getState()).own.grant);
     assert.equal(await ada.evaluate(async (path) => (await fetch(path)).status, `/api/slots/${slot}/pages/3`), 404);

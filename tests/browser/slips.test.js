@@ -4,13 +4,19 @@ import assert from "node:assert/strict";
 import { after, afterEach, before, describe, it } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { clickButton, dragMouse, launchBrowser, waitForText } from "./support/browser.js";
-import { Campus, pressTwice, waitForInputToSettle } from "./support/campus.js";
+import {
+  clickButton,
+  dragMouse,
+  launchBrowser,
+  moveMouse,
+  waitForScreenSample,
+  waitForText,
+} from "./support/browser.js";
+import { Campus, pressTwice, stopClockAt, typeText, waitForInputToSettle } from "./support/campus.js";
 import { Network } from "./support/network.js";
 
 const PHONE = { viewport: { width: 390, height: 844 }, hasTouch: true };
 const LEASE_TIMEOUT_MS = 7000;
-const TYPING = { delay: 80 };
 
 describe("a slip of a finger", () => {
   let network, browser, lecturer, guest, student;
@@ -55,7 +61,7 @@ describe("a slip of a finger", () => {
   it("types a label straight after the drag, and still changes the slide by key", async () => {
     const page = await lecturer.presentSlides();
     await dragMouse(page, [0.1, 0.1], [0.3, 0.3]);
-    await page.keyboard.type("Theorem Rate\n", TYPING);
+    await typeText(page, "Theorem Rate\n");
     await assertStillPresenting();
     await waitForLabels("Theorem Rate");
     await dragMouse(page, [0.5, 0.5], [0.7, 0.7]);
@@ -80,7 +86,7 @@ describe("a slip of a finger", () => {
     const page = await lecturer.presentSlides();
     for (const text of ["Rate", "oh", "mmh so"]) {
       await page.locator("h1").click();
-      await page.keyboard.type(text, TYPING);
+      await typeText(page, text);
       await assertStillPresenting();
     }
     await waitForText(page, "#messages", "Typing was ignored");
@@ -100,6 +106,78 @@ describe("a slip of a finger", () => {
     await page.keyboard.type(" one");
     await dragMouse(page, [0.8, 0.1], [0.9, 0.2]);
     await waitForLabels("First,Second one,");
+  });
+
+  it("keeps every area and label when a request is slow and the state is late", async () => {
+    const page = await lecturer.presentSlides();
+    let stateGate = Promise.resolve();
+    await page.routeWebSocket(/events/, (socket) =>
+      socket.connectToServer().onMessage((message) => stateGate.then(() => socket.send(message))),
+    );
+    await page.reload();
+    await page.locator("#screen.editable").waitFor();
+    let releaseState, releaseRequest;
+    stateGate = new Promise((resolve) => (releaseState = resolve));
+    const requestGate = new Promise((resolve) => (releaseRequest = resolve));
+    await page.route("**/api/focus", (route) => requestGate.then(() => route.continue()), { times: 1 });
+    await dragMouse(page, [0.1, 0.1], [0.3, 0.3]);
+    await page.keyboard.type("First\n");
+    await waitForInputToSettle();
+    releaseRequest();
+    await waitForInputToSettle();
+    await waitForLabels("First");
+    await dragMouse(page, [0.5, 0.5], [0.7, 0.7]);
+    await page.keyboard.type("Second\n");
+    releaseState();
+    await waitForLabels("First,Second");
+  });
+
+  it("keeps a drag that starts before the echo of a new slide, and refuses one that ends before it", async () => {
+    const page = await lecturer.presentSlides();
+    const { code: firstCode } = await page.evaluate(() => window.screenSamples.at(-1));
+    network.injectFault("cut", lecturer.station, 3, "down");
+    await page.keyboard.press("PageDown");
+    await page.locator('#screen img[alt="Slide 2"]').waitFor();
+    await dragMouse(page, [0.5, 0.5], [0.7, 0.7]);
+    await moveMouse(page, 0.1, 0.1);
+    await page.mouse.down();
+    await waitForText(page, "#messages", "Mark the area again");
+    await waitForScreenSample(page, 0, ({ code }) => code === firstCode + 1);
+    await waitForInputToSettle();
+    await moveMouse(page, 0.3, 0.3);
+    await page.mouse.up();
+    await page.keyboard.type("Early\n");
+    await waitForLabels("Early");
+  });
+
+  it("does not press the focused button with the Enter that ends a sentence or a slide number", async () => {
+    const page = await lecturer.presentSlides(PHONE);
+    for (const text of ["why not\n", "2\n"]) {
+      await page.locator("#floor").focus();
+      await typeText(page, text);
+      await assertStillPresenting();
+    }
+  });
+
+  it("uploads no deck when an image of the page is dragged", async () => {
+    const page = await lecturer.presentSlides();
+    const uploads = [];
+    page.on("request", (request) => request.url().endsWith("/api/deck") && uploads.push(request.url()));
+    await page.evaluate(() => window.addEventListener("dragenter", () => (window.hasDragStarted = true)));
+    await page.locator("header img").dragTo(page.locator("#stage"));
+    await waitForInputToSettle();
+    assert.deepEqual([uploads, await page.evaluate(() => window.hasDragStarted)], [[], undefined]);
+  });
+
+  it("keeps the presenter role while cancelling a request to mute by keyboard", async () => {
+    const page = await lecturer.presentSlides();
+    const tile = page.locator(".speaker", { hasText: "Liège" });
+    await tile.locator(".ask-mute").press("Enter");
+    await tile.locator(".cancel-request").waitFor();
+    await page.keyboard.press("Tab");
+    await page.keyboard.press("Enter");
+    await assertStillPresenting();
+    await tile.locator(".ask-mute").waitFor();
   });
 
   it("changes the slide with Space, whichever button was used last", async () => {
@@ -230,11 +308,27 @@ describe("a slip of a finger", () => {
     await waitForInputToSettle();
     const [{ id }] = (await lecturer.station.getState()).questions;
     await guest.station.sendRequest("DELETE", `questions/${id}`);
-    await page.waitForFunction(() => document.querySelectorAll("#questions li").length === 1);
+    await stopClockAt(page, "#questions li", 1);
     await page.mouse.down();
     await page.mouse.up();
     await waitForInputToSettle();
     assert.equal((await lecturer.station.getState()).questions.length, 1);
+  });
+
+  it("stays off the air when a call appears under a finger", async () => {
+    await lecturer.presentSlides();
+    await lecturer.clearQueue();
+    const page = await student.openConsole(PHONE);
+    await student.station.sendRequest("POST", "questions", { text: "" });
+    await lecturer.waitForState(({ questions }) => questions.length > 0);
+    const [{ id }] = (await lecturer.station.getState()).questions;
+    const appearance = stopClockAt(page, "#call:not([hidden])", 1);
+    await lecturer.station.sendRequest("PUT", "call", { question: id });
+    await appearance;
+    await page.locator("#accept-call").tap();
+    await waitForInputToSettle();
+    await lecturer.clearQueue();
+    assert.equal((await student.getOwnStatus()).floor, "idle");
   });
 
   it("gives the slot back if the microphone cannot be used and nothing else is sent", async () => {

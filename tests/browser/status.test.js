@@ -97,6 +97,15 @@ describe("the status that a console shows", () => {
     }
   });
 
+  it("says on a phone that an earlier slide is not live", async () => {
+    const presenter = await lecturer.presentSlides();
+    const page = await student.openConsole({ viewport: { width: 390, height: 844 } });
+    await presenter.keyboard.press("PageDown");
+    await page.locator("#history-tools button:enabled", { hasText: "Back" }).waitFor();
+    await page.keyboard.press("ArrowLeft");
+    await waitForText(page, "#history-position", "Not live: slide 1");
+  });
+
   it("says why a question and its withdrawal wait while four slots are held", async () => {
     await lecturer.presentSlides();
     const page = await student.openConsole();

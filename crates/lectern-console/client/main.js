@@ -6,7 +6,7 @@ import { Sources } from "./capture/sources.js";
 import { DeckTools } from "./deck/deck-tools.js";
 import { installActivationGuard, recordLayout } from "./input/activation.js";
 import { installFocusRule, restoreFocus } from "./input/focus.js";
-import { installShortcuts } from "./input/shortcuts.js";
+import { installShortcuts, renderShortcutList } from "./input/shortcuts.js";
 import { findMissingDecoder } from "./media/support.js";
 import { showUnhandledErrors } from "./notices.js";
 import { Session } from "./session.js";
@@ -74,6 +74,7 @@ function startViews(session) {
   installFocusRule();
   installActivationGuard();
   installShortcuts();
+  renderShortcutList();
   app.audio.start();
   floor.resumeAfterReload();
   return renderViews;

@@ -2,24 +2,60 @@
 
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { openConsole, openSlides, waitForText, waitUntil } from "./browser.js";
+import { openConsole, openSlides, waitForScreenSample, waitForText, waitUntil } from "./browser.js";
 
 /** Exceeds the console's intervals for a double click and for a shortcut to take effect. */
 const SETTLE_DURATION_MS = 900;
+const KEY_INTERVAL_MS = 80;
+const DOUBLE_PRESS_INTERVAL_MS = 150;
 
 /** Waits for as long as an unintended action would need to reach the station. */
 export const waitForInputToSettle = () => sleep(SETTLE_DURATION_MS);
+
+/**
+ * Types at a constant rate. `keyboard.type` waits for the page after each key, so on a busy host its
+ * pauses would end the word.
+ */
+export async function typeText(page, text) {
+  const presses = [];
+  for (const key of text) {
+    presses.push(page.keyboard.press(key));
+    await sleep(KEY_INTERVAL_MS);
+  }
+  await Promise.all(presses);
+}
+
+/** Stops the page's clock once `selector` matches `count` elements, so that the next input follows at once. */
+export function stopClockAt(page, selector, count) {
+  return page.waitForFunction(
+    ([query, expectedCount]) => {
+      const time = performance.now();
+      return document.querySelectorAll(query).length === expectedCount && Boolean((performance.now = () => time));
+    },
+    [selector, count],
+  );
+}
 
 /** Presses the center of `locator` twice, as a mouse or a finger does, whatever is there the second time. */
 export async function pressTwice(locator, device = "mouse") {
   await locator.waitFor();
   await waitForInputToSettle();
   const { x, y, width, height } = await locator.boundingBox();
-  const page = locator.page();
-  for (const offset of [0, 1]) {
-    const point = [x + width / 2 + offset, y + height / 2];
-    await (device === "mouse" ? page.mouse.click(...point) : page.touchscreen.tap(...point));
-    await sleep(150);
+  const devTools = await locator.page().context().newCDPSession(locator.page());
+  const startTime = Date.now();
+  for (const index of [0, 1]) {
+    const point = { x: x + width / 2 + index, y: y + height / 2 };
+    // As from a real device, an event has the time of the press, however late a busy host delivers it.
+    const timestamp = (startTime + index * DOUBLE_PRESS_INTERVAL_MS) / 1000;
+    if (device === "mouse") {
+      for (const type of ["mouseMoved", "mousePressed", "mouseReleased"]) {
+        await devTools.send("Input.dispatchMouseEvent", { type, ...point, button: "left", clickCount: 1, timestamp });
+      }
+    } else {
+      await devTools.send("Input.dispatchTouchEvent", { type: "touchStart", touchPoints: [point], timestamp });
+      await devTools.send("Input.dispatchTouchEvent", { type: "touchEnd", touchPoints: [], timestamp });
+    }
+    await sleep(DOUBLE_PRESS_INTERVAL_MS);
   }
   await waitForInputToSettle();
 }
@@ -27,6 +63,7 @@ export async function pressTwice(locator, device = "mouse") {
 export class Campus {
   #browser;
   #context;
+  #deckCount = 0;
 
   constructor(station, browser) {
     this.station = station;
@@ -66,14 +103,10 @@ export class Campus {
   /** Presents the first of three slides with the microphone on, from a new console. */
   async presentSlides(contextOptions) {
     const page = await this.openConsole(contextOptions);
-    const { own, slots, shown_decks: decks } = await this.station.getState();
-    const slot = slots.findIndex(({ grant }) => grant !== null && grant === own.grant);
-    await openSlides(page, [1, 2, 3]);
-    if (decks[slot]) {
-      // An earlier console's deck is on air, and its scene is editable until the new one has been drawn.
-      await this.waitForState(({ shown_decks }) => shown_decks[slot]?.id !== decks[slot].id);
-      await waitForInputToSettle();
-    }
+    // An earlier console's deck may be on air, so each deck has barcodes of its own.
+    const firstCode = 3 * this.#deckCount++ + 1;
+    await openSlides(page, [firstCode, firstCode + 1, firstCode + 2]);
+    await waitForScreenSample(page, 0, ({ code }) => code === firstCode);
     await page.locator("#screen.editable").waitFor();
     if ((await page.locator("#microphone").getAttribute("aria-pressed")) === "false") await page.click("#microphone");
     await this.waitForMedia("audio,screen");

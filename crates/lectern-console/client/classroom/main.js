@@ -1,7 +1,8 @@
 /** @file The students' page. */
 
 import { AudioOutput } from "../audio/output.js";
-import { installActivationGuard } from "../input/activation.js";
+import { clearLayouts, installActivationGuard, recordLayout } from "../input/activation.js";
+import { installShortcuts } from "../input/shortcuts.js";
 import { findMissingDecoder } from "../media/support.js";
 import { showUnhandledErrors } from "../notices.js";
 import { Session } from "../session.js";
@@ -51,6 +52,7 @@ function startViews(session) {
     renderHeading(session);
     setPressed("#sound", !audio.isMuted);
     for (const view of views) view.render();
+    recordLayout();
   };
   findElement("#sound").onclick = () => (audio.isMuted = !audio.isMuted);
   Object.assign(findElement("#fullscreen"), {
@@ -59,6 +61,9 @@ function startViews(session) {
   });
   for (const element of document.querySelectorAll("[inert]")) element.removeAttribute("inert");
   installActivationGuard();
+  // Unlike the console, this page scrolls, also after the finger has left it.
+  addEventListener("scroll", clearLayouts, true);
+  installShortcuts();
   audio.start();
   return renderViews;
 }

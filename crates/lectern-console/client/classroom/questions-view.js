@@ -27,6 +27,7 @@ export class QuestionsView {
   #setText = limitText(this.#textInput, MAX_TEXT_BYTES);
   /** @type {StudentQuestion[]} */
   #questions = [];
+  #isChanging = false;
 
   /** @param {import("../session.js").Session} session */
   constructor(session) {
@@ -34,9 +35,9 @@ export class QuestionsView {
     limitText(this.#nameInput, MAX_NAME_BYTES)(localStorage.getItem(NAME_STORAGE_KEY) ?? "");
     findElement("#question-form").onsubmit = (event) => {
       event.preventDefault();
-      this.#askQuestion();
+      this.#runExclusively(() => this.#askQuestion());
     };
-    findElement("#hand").onclick = () => this.#toggleHand();
+    findElement("#hand").onclick = () => this.#runExclusively(() => this.#toggleHand());
     // A failed poll needs no notice, because the stage reports a station that does not respond.
     const pollQuestions = () => this.#loadQuestions().catch(console.debug);
     setInterval(() => session.isConnected && this.#questions.some(isOpen) && pollQuestions(), POLL_INTERVAL_MS);
@@ -73,6 +74,16 @@ export class QuestionsView {
         createElement("p", { dir: "auto" }, text || "Raised a hand"),
       ),
     );
+  }
+
+  /**
+   * Ignores presses while a slow network has not delivered the response, each of which would ask again.
+   * @param {() => Promise<void>} action
+   */
+  async #runExclusively(action) {
+    if (this.#isChanging) return;
+    this.#isChanging = true;
+    await action().finally(() => (this.#isChanging = false));
   }
 
   #findHand() {

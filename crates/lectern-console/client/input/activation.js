@@ -48,18 +48,25 @@ export function recordLayout() {
   layouts = [...layouts.filter((layout) => time - layout.time < GUARD_INTERVAL_MS), { time, mouse, boxes }];
 }
 
+/** For a movement of the buttons that the user expects. */
+export function clearLayouts() {
+  layouts = [];
+}
+
 /**
- * Returns whether another button, or the mouse itself, was at `point` shortly before `button` was.
+ * Returns whether another button, or the pointer itself, was at `point` shortly before `button` was.
  * @param {Element} button
  * @param {Point} point
  */
 function hasArrivedUnderPointer(button, point) {
   // A dialog covers the other buttons by design, and only the user opens it.
   if (button.closest("dialog")) return false;
+  // A finger's earlier position is unknown, and a prompt appears without any action of the user.
+  const isTappedPrompt = mouse === null && button.closest("#notices") !== null;
   return layouts.some(
     ({ mouse, boxes }) =>
       !containsPoint(boxes.get(button), point) &&
-      (getDistance(mouse, point) < 2 || [...boxes.values()].some((box) => containsPoint(box, point))),
+      (isTappedPrompt || getDistance(mouse, point) < 2 || [...boxes.values()].some((box) => containsPoint(box, point))),
   );
 }
 
@@ -96,11 +103,14 @@ function filterClick(event) {
 
 export function installActivationGuard() {
   addEventListener("click", filterClick, true);
-  addEventListener("pointermove", ({ clientX: x, clientY: y, pointerType }) => {
-    mouse = pointerType === "mouse" ? { x, y } : null;
-  });
-  // The user expects the buttons to move in these cases.
-  for (const type of ["resize", "wheel", "touchmove"]) addEventListener(type, () => (layouts = []));
+  for (const type of /** @type {const} */ (["pointermove", "pointerdown"])) {
+    addEventListener(type, ({ clientX: x, clientY: y, pointerType }) => {
+      mouse = pointerType === "mouse" ? { x, y } : null;
+    });
+  }
+  for (const type of ["resize", "wheel", "touchmove"]) addEventListener(type, clearLayouts);
+  // A dragged image of the page would be dropped as a file, and so become the deck.
+  addEventListener("dragstart", (event) => event.target instanceof HTMLImageElement && event.preventDefault());
   addEventListener(
     "keydown",
     (event) => {

@@ -19,6 +19,7 @@ const COMMIT_DELAY_MS = 500;
 const TYPING_PAUSE_MS = 1500;
 /** Two shortcuts may follow each other at once, such as those of the microphone and the camera. */
 const MAX_SEQUENCE_LENGTH = 2;
+const TYPING_NOTICE = "Typing was ignored: no text field is selected.";
 const MODIFIER_KEYS = ["Shift", "Control", "Alt", "AltGraph", "Meta", "CapsLock"];
 /** A presentation clicker sends these, and they have no function in a single-line field. */
 const PAGE_KEYS = ["PageUp", "PageDown"];
@@ -77,10 +78,15 @@ class ShortcutDispatcher {
     const button = findButton(getShortcut(event));
     const isTyping = performance.now() < this.#typingEndTime;
     const numberField = /** @type {HTMLElement | null} */ (document.querySelector("[data-digits]"));
-    if (/^\d$/.test(event.key) && !isTyping && this.#sequence.length === 0 && isAvailable(numberField)) {
+    if (/^\d$/.test(event.key) && !isTyping && this.#sequence.length === 0 && numberField?.checkVisibility()) {
       // The browser then types the digit into the field.
-      numberField?.focus();
+      numberField.focus();
       return;
+    }
+    if (event.key === "Enter" && isTyping) {
+      // It ends the text, and must not activate the focused button.
+      event.preventDefault();
+      showNotice(TYPING_NOTICE, "info");
     }
     // Space activates a focused button when it is released, unless this event is cancelled.
     if (isAvailable(button) || (isCharacter(event) && isTyping)) event.preventDefault();
@@ -91,7 +97,7 @@ class ShortcutDispatcher {
     } else if (button && event.key !== " " && !isTyping && this.#canExtendSequence(button)) {
       this.#extendSequence(button, event.key);
     } else {
-      if (isTyping || this.#sequence.length > 0) showNotice("Typing was ignored: no text field is selected.", "info");
+      if (isTyping || this.#sequence.length > 0) showNotice(TYPING_NOTICE, "info");
       [this.#sequence, this.#pendingActions] = [[], []];
       if (event.key === " ") event.preventDefault();
       else this.#typingEndTime = performance.now() + TYPING_PAUSE_MS;
@@ -177,8 +183,12 @@ class ShortcutDispatcher {
   }
 }
 
-/** Starts handling keys, and lists the shortcuts in their dialog and in each button's tooltip. */
 export function installShortcuts() {
+  new ShortcutDispatcher();
+}
+
+/** Lists the shortcuts in their dialog and in each button's tooltip. */
+export function renderShortcutList() {
   const rows = [];
   for (const button of document.querySelectorAll("button")) {
     const keyName = button.getAttribute("aria-keyshortcuts")?.split(" ")[0].replace("Arrow", "");
@@ -188,5 +198,4 @@ export function installShortcuts() {
   }
   findElement("#shortcuts").prepend(...rows);
   findElement("#open-shortcuts").onclick = () => findElement("#shortcuts-dialog", HTMLDialogElement).showModal();
-  new ShortcutDispatcher();
 }

@@ -2,6 +2,7 @@
 
 import { sendCommand } from "../api.js";
 import { findElement, setText } from "./dom.js";
+import { countVotes } from "./explanations.js";
 import { renderResult } from "./poll-result.js";
 
 const DELIVERY_TEXTS = { sending: "Sending…", counted: "✓ Counted.", missed: "The poll closed before they arrived." };
@@ -16,7 +17,7 @@ export function renderTally({ poll, own }, answers) {
   findElement("#student-answers").hidden = !isShown;
   if (!isShown) return false;
   const { counts, address_count } = answers;
-  const voteCount = counts.reduce((sum, count) => sum + count, 0);
+  const voteCount = countVotes(answers);
   const isSent = String(own.answer?.counts) === String(counts);
   const isUnsent = poll.phase === "open" && voteCount > 0 && !isSent && own.can_transmit;
   renderResult("#student-tally", poll.options, counts);

@@ -194,11 +194,18 @@ export function explainAnswer(session) {
   const { own, poll } = session.state;
   const isOpen = poll?.phase === "open";
   if (!own.answer) return isOpen && !own.can_transmit ? "This station has no uplink, so it cannot answer." : "";
+  const voteCount = countVotes(own.answer);
+  if (own.answer.status === "counted" && voteCount > 1) return `✓ The ${voteCount} votes of your class are counted.`;
   if (own.answer.status === "counted")
     return `✓ Your answer is counted.${isOpen && poll.kind === "poll" ? " You can still change it." : ""}`;
   if (own.answer.status === "missed") return "Your last answer did not arrive in time.";
   const obstacle = findDeliveryObstacle(session);
   return obstacle ? `Your answer is waiting for ${obstacle}.` : "Sending your answer…";
+}
+
+/** @param {{counts: number[]} | null} answer */
+export function countVotes(answer) {
+  return answer?.counts.reduce((sum, count) => sum + count, 0) ?? 0;
 }
 
 /** @param {Countdown | null} countdown */

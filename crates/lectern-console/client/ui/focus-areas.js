@@ -8,8 +8,11 @@ import { getVisibleAreas } from "./overlay.js";
 /** @import { DrawnScene } from "./overlay.js" */
 
 const MAX_LABEL_BYTES = 256;
-/** The station's state lists the areas within this time of accepting them. */
-const STATE_DELAY_MS = 500;
+/** Accepted areas that the station's state does not list after this time were replaced from elsewhere. */
+const STATE_TIMEOUT_MS = 10_000;
+
+/** @param {FocusArea[]} areas The station rounds their coordinates, so the labels stand for them. */
+const serializeLabels = (areas) => JSON.stringify(areas.map(({ label }) => label ?? ""));
 
 export class FocusAreas {
   #session;
@@ -22,6 +25,10 @@ export class FocusAreas {
    * @type {FocusArea[] | null}
    */
   #sentAreas = null;
+  /** When the station accepted `#sentAreas`, or Infinity until then. */
+  #acceptanceTime = Infinity;
+  /** @type {Promise<unknown>} */
+  #previousRequest = Promise.resolve();
   /** The index of the area that the field labels, or -1. */
   #selectedIndex = -1;
 
@@ -54,6 +61,11 @@ export class FocusAreas {
   render(scene) {
     if (scene?.grant !== this.#scene?.grant || scene?.scene !== this.#scene?.scene) this.#sentAreas = null;
     this.#scene = scene;
+    if (this.#sentAreas && this.#acceptanceTime !== Infinity) {
+      const isListed =
+        serializeLabels(this.#sentAreas) === serializeLabels(getVisibleAreas(this.#session.state, scene));
+      if (isListed || performance.now() - this.#acceptanceTime > STATE_TIMEOUT_MS) this.#sentAreas = null;
+    }
     const areas = this.#areas;
     if (!areas[this.#selectedIndex]) {
       this.#selectedIndex = areas.length - 1;
@@ -94,12 +106,19 @@ export class FocusAreas {
     }
   }
 
-  /** @param {FocusArea[]} areas */
+  /**
+   * Sends one request at a time, since each replaces all areas and two connections do not keep their order.
+   * @param {FocusArea[]} areas
+   */
   async #sendAreas(areas) {
     if (!this.#scene) return;
-    this.#sentAreas = areas;
-    await sendCommand("PUT", "focus", { areas, scene: this.#scene.scene }).finally(() =>
-      setTimeout(() => this.#sentAreas === areas && (this.#sentAreas = null), STATE_DELAY_MS),
+    const { scene } = this.#scene;
+    [this.#sentAreas, this.#acceptanceTime] = [areas, Infinity];
+    const request = this.#previousRequest.then(() => sendCommand("PUT", "focus", { areas, scene }));
+    this.#previousRequest = request.then(
+      () => this.#sentAreas === areas && (this.#acceptanceTime = performance.now()),
+      () => this.#sentAreas === areas && (this.#sentAreas = null),
     );
+    await request;
   }
 }

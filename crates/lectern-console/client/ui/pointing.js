@@ -55,7 +55,8 @@ export class Pointing {
   render() {
     const scene = this.#getEditableScene();
     this.#areas.render(scene);
-    if (this.#dragStart?.scene !== scene?.scene) this.#dragStart = null;
+    // The own page is shown before its echo, whose arrival changes the scene but not the picture.
+    if (!scene || (this.#dragStart?.scene !== scene.scene && !this.#stage.hasOwnPage)) this.#dragStart = null;
     this.#screen.classList.toggle("editable", scene !== null);
     const outlinedArea = this.#dragStart ? this.#getDraggedArea(this.#dragStart) : this.#areas.editedArea;
     this.#draft.hidden = !scene || !outlinedArea;
@@ -149,6 +150,9 @@ export class Pointing {
     this.#dragStart = null;
     if (!area) return;
     if (Math.min(area.width, area.height) < MIN_AREA_SIDE) return this.#areas.selectAreaAt(this.#position);
+    if (this.#stage.isCoverDifferent()) {
+      return showNotice("This slide has not come back from the satellite yet. Mark the area again.", "info");
+    }
     // The picture on which motion ends has the same scene, so the area would stay over it.
     if (this.#sources.isScreenMoving) showNotice("A focus area needs a still picture. Pause the shared content first.");
     else this.#areas.addArea(area);

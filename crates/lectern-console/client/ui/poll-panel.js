@@ -5,7 +5,7 @@ import { isTextField } from "../input/focus.js";
 import { limitText } from "../input/text-limit.js";
 import { showNotice } from "../notices.js";
 import { createElement, findElement, formatCount, renderList, setText } from "./dom.js";
-import { explainAnswer } from "./explanations.js";
+import { countVotes, explainAnswer } from "./explanations.js";
 import { renderResult } from "./poll-result.js";
 
 const MAX_QUESTION_BYTES = 300;
@@ -87,7 +87,8 @@ export class PollPanel {
    */
   #renderOptions({ id, options }, canAnswer) {
     const list = findElement("#poll-options");
-    list.hidden = !canAnswer;
+    // One vote would replace those of a whole class.
+    list.hidden = !canAnswer || countVotes(this.#session.state.own.answer) > 1;
     const entries = options.map((text, option) => ({ id, text, option }));
     renderList("#poll-options", entries, ({ text, option }) => {
       const onclick = () => sendCommand("PUT", `polls/${id}/answer`, { option });

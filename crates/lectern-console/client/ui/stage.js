@@ -79,6 +79,11 @@ export class Stage {
     if (isChanged) this.render();
   }
 
+  /** Whether the station's own page is shown in place of its echo. */
+  get hasOwnPage() {
+    return this.#visibleOwnPage !== null;
+  }
+
   get #visibleOwnPage() {
     return !this.speaker || this.speaker.isOwn ? this.#ownPage : null;
   }
@@ -162,7 +167,7 @@ export class Stage {
         `Not live. This picture is ${formatDuration(age)} old: ${explainFreeze(this.#session, this.speaker)}.`,
       );
     }
-    renderOverlay(this.#session.state, this.#isCoverDifferent() ? null : this.drawnScene);
+    renderOverlay(this.#session.state, this.isCoverDifferent() ? null : this.drawnScene);
   }
 
   #renderCover() {
@@ -176,7 +181,7 @@ export class Stage {
   }
 
   /** Returns whether the cover shows another page than the canvas, to which the pointer and the focus refer. */
-  #isCoverDifferent() {
+  isCoverDifferent() {
     const ownPage = this.#visibleOwnPage;
     if (!ownPage) return this.#cover !== null;
     const echo = this.speaker && this.#session.state.shown_decks[this.speaker.slot];
