@@ -65,7 +65,13 @@ Its p99 is then 989 ms and its video loss 3.56%, against 991 and 3.98 before thi
 
 With 5% loss and 5% corruption the slot is over-full: video loses 19.8% beside this film, and 11.6% beside the slower one.
 
+On real processes the same film had 888 ms and 3.62%, and as MPEG-TS 975 ms and 4.85% on one seed. The outside encoder and the decoder add 80 ms
+to the screen's median, and take their share of the camera's 220 ms. Five MPEG-TS runs at once on 6 cores each failed `host_overload`, with 41% video loss.
+
 ## The browser
+
+A window's slide should take about 400 ms: 270 in the channel, 45 to encode, 30 to send, and about 55 to capture, upload, decode and draw. The measured
+median was 491 ms and p99 667, on a host with other load. We did not time the steps. Delta frames now have 2 dB to spare, so a coarser quantizer is the first thing to try.
 
 | Change | Reason |
 |---|---|
