@@ -3,7 +3,7 @@
 use lectern_types::{GrantId, LocalTime};
 use lectern_wire::control::HolderPhase;
 
-use super::{Channel, Echo, EchoRun};
+use super::{Channel, Echo, EchoRun, GrantRecord};
 use crate::random::Random;
 use crate::timer::Timer;
 use crate::timing::*;
@@ -152,12 +152,11 @@ impl HolderState {
     /// Returns whether the slot has a valid other holder, or this station knows that its own
     /// silence allowed one.
     pub fn has_lost_grant(&self, now: &Timer, channel: &Channel) -> bool {
-        let rival = channel.get_slot(self.grant.slot).get_protected_grant(now);
-        // In a tie both yield, so that the slot never keeps two holders.
-        let has_successor = rival.is_some_and(|rival| {
-            rival.holder.grant != self.grant
-                && (rival.verified_time + DELIVERY_SKEW > self.verified_time
-                    || self.is_unheard(now))
+        // A successor's release may follow in the socket after a pause, or postdate a table after a gap.
+        let is_record_current = channel.is_receiving(now, SHORT_GAP)
+            && !now.is_within(MEDIUM_GAP, channel.last_gap_end_time);
+        let has_successor = self.find_successor(now, channel).is_some_and(|rival| {
+            is_record_current || now.is_within(SHORT_GAP, rival.last_direct_time)
         });
         // Only reception counts: during a gap, the uplink may have returned.
         let is_uplink_cut = self.is_unheard(now)
@@ -191,6 +190,14 @@ impl HolderState {
         is_table_due
     }
 
+    /// Returns the protected grant that outranks this one in its slot.
+    fn find_successor<'a>(&self, now: &Timer, channel: &'a Channel) -> Option<&'a GrantRecord> {
+        let rival = channel.get_slot(self.grant.slot).get_protected_grant(now)?;
+        // In a tie both yield, so that the slot never keeps two holders.
+        let is_later = rival.verified_time + DELIVERY_SKEW > self.verified_time;
+        (rival.holder.grant != self.grant && (is_later || self.is_unheard(now))).then_some(rival)
+    }
+
     fn record_echo(&mut self, echo: Echo) {
         if echo.nominal_time - self.last_echo_time >= LONG_LEASE {
             self.full_rate_start_time = None;
@@ -209,8 +216,9 @@ impl HolderState {
     fn renew_lease(&mut self, echo: Echo, channel: &Channel) {
         let arrival = &Timer::new(echo.nominal_time);
         // A gap that ended within the lease cannot have hidden a successor.
-        let has_no_successor = channel.last_gap_end_time <= Some(self.lease_end_time)
-            || channel.get_slot(self.grant.slot).is_certain(arrival);
+        let has_no_successor = (channel.last_gap_end_time <= Some(self.lease_end_time)
+            || channel.get_slot(self.grant.slot).is_certain(arrival))
+            && self.find_successor(arrival, channel).is_none();
         let may_rival_have_lease =
             !self.has_lease(arrival) && arrival.is_before(self.rival_lease_end_time);
         if !self.short_run.has_lasted(SHORT_RUN) || !has_no_successor || may_rival_have_lease {
