@@ -65,6 +65,30 @@ fn slot_is_idle_after_a_release_although_a_fade_hid_the_win() {
 }
 
 #[test]
+fn bids_of_1000_stations_are_served_within_45_s_and_5_percent_of_the_channel() {
+    const MAX_BYTES_PER_SECOND: usize = 20_000_000 / 8 * 5 / 100;
+    let count_bytes = |network: &Network| -> usize {
+        network
+            .stations
+            .iter()
+            .map(|station| station.sent_control_bytes)
+            .sum()
+    };
+    let mut network = Network::new(1001, 1).with_holders(1).with_presenter();
+    for station in &mut network.stations {
+        (station.loss_percent, station.has_question) = (5, true);
+        station.read_outputs(network.now);
+    }
+    network.stations[0].has_question = false;
+    for _ in 0..45 {
+        let previous_byte_count = count_bytes(&network);
+        network.run_for(1000);
+        assert!(count_bytes(&network) - previous_byte_count < MAX_BYTES_PER_SECOND);
+    }
+    assert_eq!(count_questions(&network), 0);
+}
+
+#[test]
 fn asker_that_receives_nothing_sends_nothing() {
     let mut network = Network::new(2, 1).with_holders(1).with_presenter();
     network.start_fault(1, CutDownlink, 20_000);
