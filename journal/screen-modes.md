@@ -78,6 +78,7 @@ median was 491 ms and p99 667, on a host with other load. We did not time the st
 | Upload I420 or NV12 as captured, two at a time | RGBA is 8.3 MB a picture, and needs a canvas. The station converts BT.601 without leaving Y'CbCr. |
 | Sound as samples on the screen's connection, 70 ms late | It shares the screen's lifetime, and can wait behind two pictures. |
 | Viewers draw a film 60 ms behind the sound's delay | Frames behind a keyframe arrive in a burst, and drawing at once would skip all but the last. |
+| Poll a clip's player every 8 ms | Its own `captureStream` samples 30 times a second. On a busy host that gave 19.3 and 23.1 of 25 frames at 1920x1080, and 23.9 on two cores. Polling gives 25. |
 | The camera as pixels | The station's encoder has temporal layers. A camera without them lost 6.5% in rain as RTP, against 1.7%. The browser's own encoder was not measured in rain. |
 | The microphone stays encoded in the browser | It already has the station's format: 10 ms at a constant 64 kbit/s. |
 

@@ -59,8 +59,12 @@ export class Capture {
     this.#replaceTrack(input.track);
     const { signal } = this.#trackController;
     signal.addEventListener("abort", () => closeInput(input));
-    const stream = readTrack(input.track, signal);
-    this.#sendRequest({ type: "stream", stream }, [stream]);
+    if (input.readPictures) {
+      input.readPictures((picture) => this.#sendRequest({ type: "picture", picture }, [picture]), signal);
+    } else {
+      const stream = readTrack(input.track, signal);
+      this.#sendRequest({ type: "stream", stream }, [stream]);
+    }
     if (!input.soundTrack) return;
     const reportFailure = (/** @type {Error} */ error) => this.#onError(error.message);
     openSamplePort(input.soundTrack, signal, reportFailure)

@@ -2,6 +2,33 @@
 
 import { findElement } from "../ui/dom.js";
 
+/** The element's own capture samples 30 times a second, which misses a picture whenever its timer is late. */
+const POLL_INTERVAL_MS = 8;
+
+/**
+ * Passes each picture of `video` to `onPicture` once, until `signal` is aborted.
+ * @param {HTMLVideoElement} video
+ * @param {(picture: VideoFrame) => void} onPicture
+ * @param {AbortSignal} signal
+ */
+function pollPictures(video, onPicture, signal) {
+  let timestamp = NaN;
+  const timer = setInterval(() => {
+    let picture;
+    try {
+      picture = new VideoFrame(video);
+    } catch (error) {
+      // The element has no picture just after loading or during a seek.
+      if (error instanceof DOMException && error.name === "InvalidStateError") return;
+      throw error;
+    }
+    if (picture.timestamp === timestamp) return picture.close();
+    timestamp = picture.timestamp;
+    onPicture(picture);
+  }, POLL_INTERVAL_MS);
+  signal.addEventListener("abort", () => clearInterval(timer));
+}
+
 /**
  * Shows `file` paused on the stage, with the browser's controls.
  * @param {File} file
@@ -24,7 +51,14 @@ export async function openClip(file) {
   }
   const stream = video.captureStream?.() ?? video.mozCaptureStream();
   const [track] = stream.getVideoTracks();
+  // The track only reports the end of the clip.
+  track.stop();
   video.onended = () => track.dispatchEvent(new Event("ended"));
   findElement("#frozen-banner").before(video);
-  return { track, soundTrack: stream.getAudioTracks().at(0), onClose: closePlayer };
+  return {
+    track,
+    soundTrack: stream.getAudioTracks().at(0),
+    readPictures: pollPictures.bind(null, video),
+    onClose: closePlayer,
+  };
 }

@@ -9,7 +9,13 @@ export const STATION_INPUT = "station";
 export const DEFAULT_DEVICE = "default";
 export const SOURCE_NAMES = { audio: "microphone", video: "camera", screen: "screen" };
 
-/** @typedef {{track: MediaStreamTrack, soundTrack?: MediaStreamTrack, onClose?: () => void}} Input */
+/**
+ * @typedef {object} Input
+ * @property {MediaStreamTrack} track
+ * @property {MediaStreamTrack} [soundTrack]
+ * @property {(onPicture: (picture: VideoFrame) => void, signal: AbortSignal) => void} [readPictures] Replaces the frames of `track`.
+ * @property {() => void} [onClose]
+ */
 
 /** A tab's sound is music or a film, which the filters for a voice would damage. */
 const SCREEN_SOUND = { echoCancellation: false, noiseSuppression: false, autoGainControl: false };

@@ -17,6 +17,7 @@ import { UploadSocket } from "./upload-socket.js";
  * @typedef {{type: "open", kind: MediaKind, videoKbps: number}
  *   | {type: "rate", videoKbps: number}
  *   | {type: "stream", stream: ReadableStream<AudioData | VideoFrame>}
+ *   | {type: "picture", picture: VideoFrame}
  *   | {type: "sound", port: MessagePort}
  *   | {type: "close"}} CaptureRequest
  */
@@ -86,6 +87,10 @@ onmessage = async (/** @type {MessageEvent<CaptureRequest>} */ { data: request }
       break;
     case "stream":
       await encodeStream(request.stream);
+      break;
+    case "picture":
+      currentStream = null;
+      getEncoder().encode(request.picture);
       break;
     case "sound":
       uploadSound(request.port, socket);
