@@ -107,7 +107,7 @@ export class Campus {
     const firstCode = 3 * this.#deckCount++ + 1;
     await openSlides(page, [firstCode, firstCode + 1, firstCode + 2]);
     await waitForScreenSample(page, 0, ({ code }) => code === firstCode);
-    await page.locator("#screen.editable").waitFor();
+    await page.locator('#screen.editable:not(.awaiting-echo) img[alt="Slide 1"]').waitFor();
     if ((await page.locator("#microphone").getAttribute("aria-pressed")) === "false") await page.click("#microphone");
     await this.waitForMedia("audio,screen");
     await waitForText(page, "#floor-detail", "You are the presenter");

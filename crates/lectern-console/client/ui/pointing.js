@@ -58,6 +58,7 @@ export class Pointing {
     // The own page is shown before its echo, whose arrival changes the scene but not the picture.
     if (!scene || (this.#dragStart?.scene !== scene.scene && !this.#stage.hasOwnPage)) this.#dragStart = null;
     this.#screen.classList.toggle("editable", scene !== null);
+    this.#screen.classList.toggle("awaiting-echo", this.#stage.isCoverDifferent());
     const outlinedArea = this.#dragStart ? this.#getDraggedArea(this.#dragStart) : this.#areas.editedArea;
     this.#draft.hidden = !scene || !outlinedArea;
     if (outlinedArea) positionElement(this.#draft, outlinedArea);
