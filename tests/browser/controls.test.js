@@ -28,7 +28,7 @@ describe("the console's controls", () => {
     }
     station = await network.startStation("Mons", { "audio-input": "generated" });
     browser = await launchBrowser(network);
-    page = await openConsole(browser, station.url);
+    page = await openConsole(browser, station.url, undefined, true);
     await page.locator(".speaker").nth(3).waitFor();
   });
   after(async () => {

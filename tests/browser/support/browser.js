@@ -58,11 +58,14 @@ function stopInspectingWorkers(page) {
   page._connection.toImpl(page).delegate._networkManager.addSession = async () => {};
 }
 
-/** Opens a console with the probes installed. `page.errors` collects its uncaught errors. */
-export async function openConsole(browser, url, viewport = { width: 1366, height: 768 }) {
+/**
+ * Opens a console with the probes installed. `page.errors` collects its uncaught errors. The page reports the
+ * WebSockets of its workers only with `inspectsWorkers`.
+ */
+export async function openConsole(browser, url, viewport = { width: 1366, height: 768 }, inspectsWorkers = false) {
   const page = await browser.newPage({ viewport });
   page.setDefaultTimeout(STEP_TIMEOUT_MS);
-  stopInspectingWorkers(page);
+  if (!inspectsWorkers) stopInspectingWorkers(page);
   page.errors = [];
   page.on("pageerror", (error) => page.errors.push(error.message));
   for (const name of ["picture-probe.js", "audio-probe.js"]) {
