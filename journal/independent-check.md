@@ -451,3 +451,44 @@ the console, and a test that holds back one request and the state now shows them
 Three test steps also assumed a fast host: the 150 ms of a double click, the 80 ms between letters, and a click within
 500 ms of a movement each included round trips to the browser. The presses now carry their own timestamps, typing does not
 wait for the page, and the page's clock stops at the movement.
+
+## RTP and Matroska against their specifications
+
+A model that wrote none of it read `lectern-rtp`, the station's RTP input and output, and `lectern-record`. It had the text of the Matroska
+specification and its codec mappings. Of RFC 3550, 6184 and 7587 it had only quotations and its own knowledge.
+
+| Finding | Evidence | Result |
+|---|---|---|
+| A partial frame goes out if a stream starts with frames of one slice, and marks every slice or none. | Reading; a test with three marker policies | Fixed: such frames wait 3 or 40 ms. A second slice that comes later still defeats it, once per encoder. |
+| A stream's only frame is sent without its last slice. | The loss property test at 20,000 cases | Fixed by decoding it, tested with x264. Not for interlaced, 4:4:4 or predicted frames, which the decoder cannot judge alone. |
+| Audio lost between an encoder and its station looks like DTX. | Three packets withheld from real stations: the output's sequence stepped by 1 | Fixed: it steps by 4. |
+| A splice steps the Opus timestamp by any number of ticks. RFC 7587, section 3.1.3, requires multiples of 120. | A test expected 47,990 | Fixed. |
+| Two keyframes across a speaker change can share an `idr_pic_id`. | ffmpeg, GStreamer's RTP depayloader and OpenH264 each showed all of four such pictures | Left: renumbering would end bit-exact output. |
+| ffmpeg delivered 1,397 of 1,401 audio packets. | 1,401 of 1,401 here. ffmpeg starts with a burst of four, and probation takes five. A pause of 200 ms after four packets loses exactly those. | Left: by then they would miss the playout delay. The original run was not recorded, so this cause is likely, not proven. |
+| GStreamer: "pipeline doesn't want to play". | 0 of 200 starts in an empty network namespace. It prints exactly that if any loopback address has the RTCP port bound. | Left: players bind the wildcard address, so it takes a second test process on the host. |
+| Matroska | Every MUST of the ordering, Cues, `A_OPUS` and `V_MPEG4/ISO/AVC` sections holds, but that a SeekHead lists no cluster, as in ffmpeg's files. mkvinfo and mkvmerge gave no warning. | Left: no `CueRelativePosition` or CRC-32, both SHOULD. |
+| RTCP | Reports every 250 ms with capture times, no BYE, and a first timestamp that is not random | Left: none changes what a player shows. |
+
+The `rtp_input` fuzz target had never run. With an Opus and an H.264 seed it ran 984,000 inputs in 5 minutes, and found nothing.
+Of 15 external reproduction scripts, 14 passed before and after the fixes. The one that counts the console's clicks in 10 s depends on load: with 115 to 165
+runnable threads on 32 cores it counted 6, 0 and 16, and with fewer, 0, 0 and 0 before the fixes and 1, 0 and 0 after them, side by side.
+
+### Replaced tests and the checker's readings
+
+| Change | Verdict |
+|---|---|
+| The observer maps a renumbered repetition to its original | **Looser.** It used the product's own function and decoded the original, so a corrupt repetition passed. It now decodes the repetition, which must give its keyframe's pixels. |
+| `withdrawn_slide_*`, `static_keyframe_repeats_only_while_it_is_current` | As strict. Each frame still has exact expected bytes or steps, and ffmpeg checks the renumbering in another test. |
+| `new_ssrc_replaces_an_encoder_that_is_still_running`, removed | Right: that behavior was a fault. Tests of a restart and of a takeover replace it. |
+| The assertions of RTCP, "not RTP", static payload types and MPEG-4 Visual, removed | **Restored**, with MPEG-TS. |
+| Lateness under drift in the console: 2 samples became 1.5 ms | **Looser**, and the code was over 1 ms late. The bound is back: the slew rounds down, and old frames' offsets decay. The test of a stall of 800 ms also failed, with 7 gaps for 4, because a burst left the history frame by frame. Fixed. |
+| "Resumes" means on air with echoes for over 500 ms | Stricter: a shorter burst exempts no successor. |
+| A returned grant is protected only once established again | As strict: the promise ends its protection at 5 s of silence. |
+| Continuity starts 2 s after a source starts | **Looser.** It now starts at the source's first capture. |
+| Continuity starts 2 s after a station starts | Looser than the text, and kept: `late_join` gives a new station 3 s for its first frame. |
+| Unsent video is exempt in a half-full slot under 5 Mbit/s | **Looser:** 2,450 kbit/s could be idle. Now at most 750, the rate of the promised half of a video. |
+| `silent_receivers` counts from when an asker learns of a dismissal | As strict: these are the promise's words, and `state_sync` bounds the time. |
+| Floor and state records within 20 ms are one change | Needed only by real stations, which read the clock for each record. Simulated runs now have no tolerance, and the clause has its first test. |
+
+Under the tighter checker, 120 random scenarios, 1,216 seeds of `scenarios/arbitration`, and two real runs with generated and RTP inputs passed.
+`links/burst-delivery` fails `media_continuity` on seed 2 under both checkers: two late stations output 91 and 94% of the audio from 2 to 5 s after their start.
