@@ -152,7 +152,8 @@ fn ffmpeg_attached_late_shows_a_static_slide_that_is_the_only_source() {
     sender.send_command("PUT", "/api/screen", json!({"screen": "static"}));
     let sdp = save_sdp(&network, &receiver, sender.acquire_floor().slot);
     assert_eq!(sdp.matches("m=").count(), 1, "{sdp}");
-    std::thread::sleep(Duration::from_secs(3));
+    // The slide's last frame is its sharp keyframe, 3 s after the first.
+    std::thread::sleep(Duration::from_secs(6));
 
     let player = format!(
         "ffmpeg -v fatal -protocol_whitelist file,udp,rtp -analyzeduration 500k -flags low_delay -i slot.sdp -frames:v 2 {HASH_OUTPUT} played"
