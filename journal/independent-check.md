@@ -447,6 +447,7 @@ the console, and a test that holds back one request and the state now shows them
   next drag then replaced them. It now keeps them until they are listed.
 - Each request replaces all areas, and two on different connections could overtake each other. They are now sent in turn.
 - The test took 900 ms as enough for a new deck to replace the previous test's on the canvas. It now reads the new deck's barcode.
+  That alone failed once in two runs, probably with the canvas ahead of the state, so it also waits until the page has both.
 
 Three test steps also assumed a fast host: the 150 ms of a double click, the 80 ms between letters, and a click within
 500 ms of a movement each included round trips to the browser. The presses now carry their own timestamps, typing does not
