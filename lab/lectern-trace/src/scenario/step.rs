@@ -148,7 +148,7 @@ pub struct TimedStep {
     pub time: Duration,
     /// The station that acts.
     pub station_index: usize,
-    /// Index in [`Scenario::events`] of the event that caused the step.
+    /// Index in `Scenario::events` of the event that caused the step.
     pub event_index: usize,
     /// The operation.
     pub step: Step,
