@@ -33,7 +33,7 @@ pub struct Arguments {
     /// Weather
     #[arg(long, default_value = "rain", value_parser = ["clear", "lossy", "rain", "storm"])]
     profile: String,
-    /// Override a key of a scenario's [channel] table, such as delay_ms=240. Repeatable
+    /// Override a key of a scenario's `[channel]` table, such as delay_ms=240. Repeatable
     #[arg(long, value_name = "KEY=VALUE")]
     channel: Vec<String>,
     /// Seed of the losses and fades
