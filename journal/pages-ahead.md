@@ -76,3 +76,9 @@ listener's read batch of 20 ms accounts for 10 of those, so it is 12 ms while a 
 
 Not built: a preview that is the base layer of the full page, which would save up to a quarter of a dense deck, and
 elimination over video and pages together, which would let a joiner use combined packets at once.
+
+## The refresh of the current page
+
+Three of 1,800 random scenarios broke `screen_freshness` by up to 0.12 s, all with a deck, at a station that lacked the page when an outage
+ended. The promise leaves 2 s, of which the hop and a hold-down take up to 0.7 s, and a transfer took 1.4 s. It now takes 1.1 s. On those three
+scenarios with 24 seeds each, failures fell from 4 to 0.

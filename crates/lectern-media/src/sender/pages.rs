@@ -30,7 +30,7 @@ const MAX_REFRESH_LAG: Duration = Duration::from_millis(200);
 /// What a station that joins gets, most urgent first: the page's offset from the current one,
 /// whether it is the full frame of a page with a preview, and the milliseconds for one transfer.
 const REFRESHES: [(isize, bool, u64); 5] = [
-    (0, false, 1400),
+    (0, false, 1100),
     (1, false, 1900),
     (1, true, 3500),
     (0, true, 4500),
