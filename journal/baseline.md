@@ -1,6 +1,6 @@
 # Baseline
 
-The tag `baseline` is commit `fcb9c5a`. It is the first commit on which both conditions were run and
+The journal calls commit `fcb9c5a` `baseline`. It is the first commit on which both conditions were run and
 held: `scenarios/standard-slides.toml` on real processes, and ffmpeg to ffmpeg across the bus with a
 late receiver (`tests/station/players.rs`).
 

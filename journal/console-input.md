@@ -17,7 +17,7 @@ Each control handled its own input, and each tab sent its own idea of the whole 
 | Mute | A flag in the station: a restart loses it. | During a request the station's source list is the only record, and tabs send `add` or `remove`. Local storage follows it, and seeds the next request. |
 | The title leaves with its presenter | The new presenter's page copies it: that fails without a page. Inheriting the whole description: up to 64 kB would delay the queue after each hand-over. | The new presenter's station announces the title, of at most 256 bytes. |
 
-The 500 ms is the usual double-click interval. No other value was tried with users. Someone who types slower than two letters
+The 500 ms is the usual double-click interval. No other value was tried. Someone who types slower than two letters
 a second, and starts with a shortcut, still runs it.
 
 ## Wrong guesses

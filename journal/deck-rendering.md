@@ -41,7 +41,7 @@ window of pages and asks for the next one that it lacks.
 
 ## Fidelity
 
-Nine pages were compared by eye with poppler's: from LibreOffice Impress and Chromium (CJK, Arabic, Hebrew, emoji, transparency),
+A model compared the pictures of nine pages with poppler's: from LibreOffice Impress and Chromium (CJK, Arabic, Hebrew, emoji, transparency),
 Ghostscript, a public deck of screenshots, the generator, and a file with five fonts that were not embedded. One was rotated, and all were joined under an
 owner password. They matched, except that a missing serif CJK font becomes Noto Serif here and a sans face in poppler.
 

@@ -4,7 +4,7 @@
 
 The stations, the bus, the runner and the checker share their authors' assumptions, and most of the
 checker's evidence is the stations' own logs. So five times, a model that wrote none of the code checked the
-promises on real stations with its own tools, which are not in the repository, and reviewed the changes to tests.
+promises on real stations with its own test programs, which are not in the repository, and reviewed the changes to tests.
 
 | Pass | Commit | Audio frames | Pictures | Oldest audio | Slowest join | Oldest screen | Longest floor wait |
 |---|---|--:|--:|--:|--:|--:|--:|
@@ -15,7 +15,7 @@ promises on real stations with its own tools, which are not in the repository, a
 | 4 | 86f3344 | 2.8 million | 996,000 | 397.1 ms | 2.43 s | **2.16 s** | 5.85 s |
 | 5 | 3773211 | 2.8 million | 987,000 | 397.4 ms | 2.36 s | 1.68 s | 5.85 s |
 
-The first three passes had their own tools and load, so only the last four rows compare.
+The first three passes had their own test programs and load, so only the last four rows compare.
 
 ## Pass 1: 2b3456c
 
@@ -30,7 +30,7 @@ The first three passes had their own tools and load, so only the last four rows 
 
 ### Method
 
-- **Real stations.** Python tools drove eight `lectern station` processes through
+- **Real stations.** Python programs drove eight `lectern station` processes through
   the documented interfaces. Their relay had 270 ms of delay, 3 or 5% loss, 200 ms fades, duplicates, truncated
   packets, collisions and cuts. Each input frame (x264 video and screen near the rate limits, and Opus-framed
   audio) carried its sender and index, and the sinks used kernel timestamps. `/api/state` was polled at 10 Hz.
@@ -78,7 +78,7 @@ attributes that grant.
 
 The first runs showed audio up to 25 ms late, stale screens and senders over the slot rate. The relay
 timed each packet when it read it, so its own stalls on a busy host became queues in a full slot. With
-kernel timestamps, those results disappeared except during relay stalls of over 1 s, which the tools now report.
+kernel timestamps, those results disappeared except during relay stalls of over 1 s, which the programs now report.
 
 ### Result
 
@@ -302,7 +302,7 @@ One mix therefore had other faults. The other nine plans had the same fault coun
 ### After that pass
 
 The 10,000 simulated and 30 real random scenarios were repeated on 3773211, with unchanged results. Tests now guard the protection and the
-question timer; the first fails with the old protection. The checker's limit test of the removed excuse was replaced, and a reviewer who had not
+question timer; the first fails with the old protection. The checker's limit test of the removed excuse was replaced, and a model that had not
 written it judged it stricter. The only later change to a station vectorizes the erasure decoder's test for a solved equation. The independent
 suites were not repeated after it.
 

@@ -36,7 +36,7 @@ used 8-core AMD EPYC virtual machines with other tenants, joined by tunnels with
 
 ## Two hours
 
-The first real run of `two-hour-seminar`, near `baseline`, broke `screen_freshness` 269 times
+The first real run of `two-hour-seminar`, near commit `fcb9c5a`, broke `screen_freshness` 269 times
 during the film, with 0.2 MiB of memory growth and about 2 GB of evidence per host. Three later runs lost their machines
 before a result was read. The fifth, on `b58a771` and three hosts of 20, 65 and 65 stations, passed, although the hypervisor withheld up to 38%
 of a host's time. Its evidence also passes the stricter checker of `3773211`. Memory grew by 0.44 to 0.58 MiB in the second hour.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-The first scheduler (tag `baseline`) sent video, then the screen, each with 10% repair, and split the rest
+The first scheduler (`baseline`, commit `fcb9c5a`) sent video, then the screen, each with 10% repair, and split the rest
 of the slot between the two streams' newest chains. On real processes in rain it had a slide delay p99 of
 880 ms, 4.06% video loss and 1.15 times the audio floor. The targets were 680 ms, 2.5% and 1.10.
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-At `baseline` a new slide was an OpenH264 keyframe: 72.7 kB at 41.9 dB, after 52 to 59 ms of encoding.
+At `baseline` (commit `fcb9c5a`) a new slide was an OpenH264 keyframe: 72.7 kB at 41.9 dB, after 52 to 59 ms of encoding.
 The slot carries 1,340 bytes in 2.5 ms, so sending took another 136 ms. Apart from the satellite and the
 fades, these were the two largest terms of the screen delay. One kilobyte is worth about 2 ms.
 
@@ -152,4 +152,4 @@ only with more than two free cores.
 - We expected careful intra coding to reach about 42 kB at 40 dB. It reaches 52 kB.
 - We expected vectors of about 36 bits each to hold a delta frame at 22 to 25 kB. It is half that.
 - The first slide generator had 12 sentence forms, so consecutive slides shared whole phrases. That would
-  have flattered prediction, and it got 48 before `baseline` was tagged.
+  have flattered prediction, and it got 48 before `fcb9c5a`.

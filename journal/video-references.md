@@ -2,7 +2,7 @@
 
 ## Problem
 
-After a fade or a late join, a receiver needs a frame's whole chain. At `baseline` video had a 55 kB
+After a fade or a late join, a receiver needs a frame's whole chain. At `baseline` (commit `fcb9c5a`) video had a 55 kB
 keyframe every 28 frames, and a film one of 96 kB every 10. Beside a film the slot has about 90 spare
 packets a second, so repair could not catch up before the next keyframe, and the screen broke its 2 s
 promise. Video PSNR could fall by at most 0.5 dB.
@@ -74,7 +74,7 @@ delta frame after a coarse keyframe took 110 kB. It now falls by at most one ste
 ## OpenH264 without its assembly
 
 A profile of the whole host showed only `_c` functions in the encoders. The library's build script falls back to C, without a
-visible message, if NASM is missing, and no script of ours installed it. Every figure before `cff8017`, and the tag `baseline`
+visible message, if NASM is missing, and no script of ours installed it. Every figure before `cff8017`, and `baseline`
 as measured, used the C code. Three runs of `measure_source`, both builds side by side, gave equal sizes and PSNR:
 
 | Mean encoding time, ms | C | Assembly |
