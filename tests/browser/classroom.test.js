@@ -173,6 +173,7 @@ describe("a classroom", () => {
     const { poll, own } = await hall.getState();
     assert.equal(own.answer, null);
 
+    await waitForInputToSettle();
     await clickButton(operator, "Send answers");
     await waitForText(operator, "#student-tally-status", "Counted");
     const { answers } = await presenter.sendRequest("GET", `polls/${poll.id}`);

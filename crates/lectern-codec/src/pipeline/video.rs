@@ -12,7 +12,7 @@ use crate::{Capture, CodecError, Picture, Pipeline, Source};
 const MAX_BACKLOG: Duration = Duration::from_millis(700);
 
 /// Just over a group at 30 frames a second, so that a slower camera can be joined as soon.
-const MAX_KEYFRAME_INTERVAL: Duration = Duration::from_millis(1650);
+const MAX_KEYFRAME_INTERVAL: Duration = Duration::from_millis(1380);
 
 /// Camera video with temporal layers at the video rate.
 pub struct VideoPipeline {

@@ -27,7 +27,7 @@ pub struct StationOptions {
     /// TOML file whose keys are these options' names; the command line overrides it
     #[arg(long, value_name = "FILE", value_parser = create_path_parser())]
     pub config: Option<PathBuf>,
-    /// Display name, which need not be unique (required)
+    /// Display name. Give each station its own (required)
     #[arg(long, value_parser = parse_name)]
     pub name: Option<String>,
     /// Network keys, one per line: the first is sent with, all are accepted; SIGHUP rereads it (required)

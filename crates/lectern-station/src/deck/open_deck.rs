@@ -153,7 +153,12 @@ impl DeckSpec {
     /// Shortens the paths of uploaded images in `message` to the names that the user knows.
     pub fn hide_upload_path(&self, message: &str) -> String {
         match self.origin {
-            DeckOrigin::Upload => message.replace(&format!("{}/", self.path.display()), ""),
+            DeckOrigin::Upload => message
+                .replace(&format!("{}/", self.path.display()), "")
+                .replace(
+                    &format!("the slide directory {:?}", self.path),
+                    "the upload",
+                ),
             _ => message.to_owned(),
         }
     }
