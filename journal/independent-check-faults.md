@@ -34,6 +34,10 @@ Two findings were the host's. Gaps in the client's audio were absent from the sa
 One page turn took 3.6 s everywhere, because the restarted station's renderer runs at a low priority and had prepared only 6 of 30
 pages. The previous page stayed meanwhile.
 
+The run was repeated with a new seed on commit f5e12a9, with the bus 2.4 ms late at the 99th percentile. Every row held, over 516 page
+frames and 167,563 audio frames, and neither finding recurred. No page was over 2 s stale while its speaker held a slot and its uplink
+worked. The oldest audio frame left its station 397 ms after its capture.
+
 ## Sweeps in the simulator
 
 Random scenarios seldom put two faults within the same few hundred milliseconds. A generator placed one to five cuts, pauses and kills
