@@ -118,5 +118,5 @@ fn a_slow_camera_has_keyframes_as_often() {
         (0..14).for_each(|_| _ = pipeline.skip());
         frame.reference_distance == 0
     });
-    assert_eq!(are_keyframes, std::array::from_fn(|index| index % 4 == 0));
+    assert_eq!(are_keyframes, std::array::from_fn(|index| index % 3 == 0));
 }
