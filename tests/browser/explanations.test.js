@@ -7,7 +7,7 @@ import { explainFloor } from "../../crates/lectern-console/client/ui/explanation
 
 it("asks a waiting speaker to check the uplink only when the station reports a missing echo", () => {
   const explainWait = (problems) => {
-    const state = { own: { can_transmit: true, floor: "waiting", wait_reason: "no_echo" }, problems };
+    const state = { own: { can_transmit: true, floor: "waiting", wait_reason: "no_echo" }, slots: [], problems };
     return explainFloor({ isConnected: true, isFloorRequested: true, state }).detail;
   };
   assert.doesNotMatch(explainWait([]), /Check the uplink/);
