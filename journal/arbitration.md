@@ -343,3 +343,16 @@ slot had been free. It output frames that were sent while its own were still in 
 released while it has a rival now counts as the next grant's rival, so the ordinary hold-down applies.
 `scenarios/arbitration/unheard-winner.toml` failed 17 of 30 seeds before, and none of 360 after, over six cut lengths and both collision
 models. Random search had needed about 5,000 scenarios to meet it once: sweeping one fault's length is the cheaper search.
+
+## 20,000 fresh scenarios on 0.3.0
+
+Seeds 200000 to 219999 were first run at d8cb0fa. `docs/performance.md` lists the failures. The target was at most two, and none of the five
+core promises. It is missed: three scenarios break a core promise. 0.2.0 failed 73 of 20,000, but nearly all on the old wording of `agreement`,
+so most of the fall is the definition's. The generator now also draws decks and chairing.
+
+- 201294 (`single_sender`): the successor released at 23.10 s and the predecessor's uplink returned at 23.70 s. The checker dates a frame by its
+  encoding, 23.01 s here, which no longer is its send time for a holder that hears nothing. We left the checker as it is. The sender should
+  probably drop such a frame.
+- 206566: a holder resumed from a pause for 11 ms and was killed. Stations timed it out from the start of the pause.
+- Five scenarios leave the presenter role free for over 10 s, four of them at a cold start. 0.2.0 had that once in over 100,000, so this is probably
+  a regression of the rebuild. It has not been traced.
