@@ -146,8 +146,11 @@ impl Diagnosis {
         let lasting_delay = self.max_delays.into_iter().min().unwrap_or_default();
         if !lasting_delay.is_zero() && playout_delay < lasting_delay + MIN_PLAYOUT_MARGIN {
             // Rounding keeps the message, which is logged when it changes, constant under jitter.
-            let recommended_ms =
+            let rounded_ms =
                 ((lasting_delay + RECOMMENDED_PLAYOUT_MARGIN).as_millis() + 40) / 50 * 50;
+            // The first estimates are low, so a delay just past the limit is never rounded down.
+            let min_delay = playout_delay + RECOMMENDED_PLAYOUT_MARGIN - MIN_PLAYOUT_MARGIN;
+            let recommended_ms = rounded_ms.max((min_delay.as_millis() / 50 + 1) * 50);
             let message = format!(
                 "the channel's delay and jitter make audio too late to play; \
                  raise --playout-delay-ms from {} to {recommended_ms}",
@@ -280,6 +283,7 @@ mod tests {
         assert!(get_problems(302, 10).is_empty());
         assert!(get_problems(900, DELAY_CHECK_COUNT - 1).is_empty());
         assert!(get_problems(421, 1)[0].message.ends_with("from 400 to 550"));
+        assert!(get_problems(372, 1)[0].message.ends_with("from 400 to 550"));
     }
 
     fn diagnose_recording(check_times_ms: &[i64], status: RecordingStatus) -> Option<String> {
