@@ -82,3 +82,11 @@ elimination over video and pages together, which would let a joiner use combined
 Three of 1,800 random scenarios broke `screen_freshness` by up to 0.12 s, all with a deck, at a station that lacked the page when an outage
 ended. The promise leaves 2 s, of which the hop and a hold-down take up to 0.7 s, and a transfer took 1.4 s. It now takes 1.1 s. On those three
 scenarios with 24 seeds each, failures fell from 4 to 0.
+
+## On real processes
+
+Five seeds of each deck on an idle host (bc4c421; `docs/performance.md` has the table) gave p99 within 10 ms of the fades' floor, and a median 8 ms above the
+simulator's, which leaves out the request and the listeners' read batch. The camera lost 1.10% to 1.14% beside ordinary decks, against a target of 1%.
+
+The same runs alternated the live scenarios with 0.2.0. Video loss and slide quality improved, but screen p99 rose by 7 to 52 ms, a listener's memory by
+6 MiB and its CPU time by about a seventh. We have not separated the causes: the sharpening keyframe, longer camera groups, and a larger program.
