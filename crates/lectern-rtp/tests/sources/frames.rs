@@ -1,0 +1,105 @@
+//! The boundaries of H.264 frames.
+
+use lectern_types::MediaKind;
+
+use crate::support::{Encoder, PPS, Reception, SPS, create_frame, is_last};
+
+#[test]
+fn frames_with_a_fixed_slice_count_are_whole_and_prompt_with_any_marker_policy() {
+    let policies: [fn(usize, usize) -> bool; 3] = [is_last, |_, _| true, |_, _| false];
+    for has_marker in policies {
+        let create = |index| create_frame(index == 0, 3, 1);
+        let encoder = Encoder::new(1).send_frames(0..20, create, has_marker);
+        let reception = Reception::run(MediaKind::Video, [encoder]);
+        reception.assert_frames(20, create);
+        assert_eq!(reception.delays_ms[2..], [0; 18]);
+    }
+}
+
+#[test]
+fn frames_with_a_varying_slice_count_and_a_marker_per_slice_are_whole() {
+    let create = |index| create_frame(index == 0, [3, 1, 1, 1, 2][index as usize % 5], 1);
+    let encoder = Encoder::new(1).send_frames(0..20, create, |_, _| true);
+    Reception::run(MediaKind::Video, [encoder]).assert_frames(20, create);
+}
+
+#[test]
+fn frames_are_whole_if_the_first_ones_have_a_single_slice() {
+    let policies: [fn(usize, usize) -> bool; 3] = [is_last, |_, _| true, |_, _| false];
+    // A large slice is no sign of an encoder that paces packet-sized slices.
+    for (slice_bytes, slice_interval_ms, max_delay_ms) in [(1200, 10, 40), (5000, 2, 3)] {
+        for has_marker in policies {
+            let create = |index| {
+                let mut nal_units = create_frame(index == 0, if index < 5 { 1 } else { 3 }, 1);
+                nal_units.last_mut().unwrap().resize(slice_bytes, 1);
+                nal_units
+            };
+            let mut encoder = Encoder::new(1).send_frames(0..10, create, has_marker);
+            for (index, (time_ms, _)) in encoder.arrivals[7..].iter_mut().enumerate() {
+                *time_ms += slice_interval_ms * (index as i64 % 3);
+            }
+            let reception = Reception::run(MediaKind::Video, [encoder]);
+            reception.assert_frames(10, create);
+            assert_eq!(reception.delays_ms[2..5], [max_delay_ms; 3]);
+        }
+    }
+}
+
+#[test]
+fn markers_separate_frames_that_share_a_timestamp() {
+    let create = |index| create_frame(index == 0, 2, 1);
+    let mut encoder = Encoder::new(1).send_frames(0..5, create, is_last);
+    encoder
+        .arrivals
+        .iter_mut()
+        .for_each(|(_, packet)| packet[4..8].fill(0));
+    Reception::run(MediaKind::Video, [encoder]).assert_frames(5, create);
+}
+
+#[test]
+fn last_frame_without_its_last_slice_is_never_released() {
+    let mut encoder = Encoder::new(1).send_video(0..5);
+    encoder.arrivals.pop();
+    assert_eq!(Reception::run(MediaKind::Screen, [encoder]).frames.len(), 4);
+}
+
+#[test]
+fn header_options_rtcp_and_reserved_payloads_do_not_change_the_frames() {
+    let create = |index| create_frame(index == 0, 2, 1);
+    let mut encoder = Encoder::new(1);
+    for index in 0..5 {
+        encoder = encoder.send_frames(index..index + 1, create, is_last);
+        for (payload_type, payload) in [(96, &[][..]), (96, &[30, 9]), (97, &[0x65, 0x88, 2])] {
+            encoder.payload_type = payload_type;
+            encoder.send_packet(40 * index, 0, false, payload);
+        }
+        encoder.payload_type = 96;
+    }
+    for (_, packet) in &mut encoder.arrivals {
+        // One CSRC, a header extension of one word, and three bytes of padding.
+        packet[0] |= 0x31;
+        packet.splice(12..12, [0, 0, 0, 9, 0xbe, 0xde, 0, 1, 0x10, 5, 0, 0]);
+        packet.extend([0, 0, 3]);
+    }
+    encoder
+        .arrivals
+        .extend((0..9).map(|index| (20 * index, vec![0x80, 201, 0, 1, 0, 0, 0, 1])));
+    let reception = Reception::run(MediaKind::Video, [encoder]);
+    reception.assert_frames(5, create);
+    assert_eq!(reception.get_fault(), None);
+}
+
+#[test]
+fn unusual_aggregates_and_fragments_are_reassembled() {
+    let payloads = |_| {
+        vec![
+            [&[24, 0, 0, 0, 5], SPS, &[0, 2], PPS].concat(),
+            vec![0x7c, 0xc5, 0x88, 1],
+            vec![0x7c, 0x85, 0x48],
+            vec![0x7c, 0x05],
+            vec![0x7c, 0x45, 1],
+        ]
+    };
+    let encoder = Encoder::new(1).send_frames(0..1, payloads, is_last);
+    Reception::run(MediaKind::Screen, [encoder]).assert_frames(1, |_| create_frame(true, 2, 1));
+}

@@ -1,0 +1,6 @@
+//! `SourceSelector` on an input port, in simulated time.
+
+mod audio;
+mod frames;
+mod selection;
+mod support;
