@@ -31,7 +31,7 @@ impl SourceFactory for FaultyScreen {
     fn open_source(&self, request: &SourceRequest) -> Result<MediaSource, CodecError> {
         match request.kind {
             MediaKind::Screen => Ok(MediaSource::Screen(Box::new(self.clone()))),
-            _ => GeneratedSources { seed: 1 }.open_source(request),
+            _ => GeneratedSources::new(1).open_source(request),
         }
     }
 }

@@ -12,6 +12,7 @@ use lectern_console::api::{FloorPhase, SlotResponse, StateResponse};
 use lectern_harness::{
     ChildProcess, Priority, ProcessGroup, Scheduling, StationClient, StationLauncher, StationPorts,
 };
+use lectern_picture::PictureSize;
 use lectern_trace::scenario::{Link, ScreenSettings};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -20,6 +21,8 @@ use crate::script::{CAMPUSES, Campus, Role, Step};
 
 const POINTER_INTERVAL: Duration = Duration::from_millis(40);
 const STATUS_INTERVAL: Duration = Duration::from_millis(200);
+/// At this size, two cores can encode three cameras and also run the browser that decodes them.
+const VIDEO_SIZE: PictureSize = PictureSize::new(640, 360);
 
 /// What the supervisors share.
 pub struct Network {
@@ -157,6 +160,7 @@ impl<'a> Supervisor<'a> {
             launcher.build_command(name, ports[self.station_index], self.station_index as u64);
         command.args([
             "--log-level=error",
+            &format!("--generated-video-size={VIDEO_SIZE}"),
             &format!("--console-frame-ancestor=http://{page_address}"),
         ]);
         let mut process = Scheduling::default().run_function(Priority::Sender, || {

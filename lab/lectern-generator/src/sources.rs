@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use lectern_codec::{
     AUDIO_FRAME_DURATION, AudioPipeline, AudioSamples, CodecError, MediaSource, Picture,
-    ScreenPipeline, ScreenSource, SlideDirectory, Source, SourceFactory, SourceRequest,
-    VIDEO_FRAME_RATE, VideoPipeline,
+    PictureSize, ScreenPipeline, ScreenSource, SlideDirectory, Source, SourceFactory,
+    SourceRequest, VIDEO_FRAME_RATE, VideoPipeline,
 };
 use lectern_types::{LocalTime, MediaKind, MediaRates, ScreenContent, ScreenSettings};
 
@@ -22,6 +22,18 @@ const SEED_INCREMENT: u64 = 1_000_003;
 pub struct GeneratedSources {
     /// Selects the content.
     pub seed: u64,
+    /// The size to which the camera's pictures are scaled. `None` keeps [`CameraScene::SIZE`].
+    pub video_size: Option<PictureSize>,
+}
+
+impl GeneratedSources {
+    /// Returns the sources of `seed`, with the camera at its own size.
+    pub fn new(seed: u64) -> Self {
+        Self {
+            seed,
+            video_size: None,
+        }
+    }
 }
 
 impl SourceFactory for GeneratedSources {
@@ -29,7 +41,9 @@ impl SourceFactory for GeneratedSources {
         let seed = self.seed.wrapping_add(request.revision * SEED_INCREMENT);
         Ok(match request.kind {
             MediaKind::Audio => MediaSource::Audio(create_speech(request.start, seed)),
-            MediaKind::Video => MediaSource::Video(create_camera(request.start, seed)),
+            MediaKind::Video => {
+                MediaSource::Video(create_camera(request.start, seed, self.video_size))
+            }
             MediaKind::Screen => MediaSource::Screen(open_screen(seed, &request.screen)?),
         })
     }
@@ -46,7 +60,7 @@ pub fn create_audio_pipeline(start: LocalTime, seed: u64) -> Result<AudioPipelin
 
 /// Returns an encoded speaker in a room, at 1280x720, whose first capture is at `start`.
 pub fn create_video_pipeline(start: LocalTime, seed: u64, rates: MediaRates) -> VideoPipeline {
-    VideoPipeline::new(create_camera(start, seed), start, rates)
+    VideoPipeline::new(create_camera(start, seed, None), start, rates)
 }
 
 /// Returns the encoded screen of `settings`, whose first capture is at `start`.
@@ -81,9 +95,10 @@ fn create_speech(start: LocalTime, seed: u64) -> Box<Speech> {
     })
 }
 
-fn create_camera(start: LocalTime, seed: u64) -> Box<Camera> {
+fn create_camera(start: LocalTime, seed: u64, size: Option<PictureSize>) -> Box<Camera> {
     Box::new(Camera {
         scene: CameraScene::new(seed),
+        size,
         start,
         capture_index: 0,
     })
@@ -110,6 +125,7 @@ impl Source<AudioSamples> for Speech {
 
 struct Camera {
     scene: CameraScene,
+    size: Option<PictureSize>,
     start: LocalTime,
     capture_index: u64,
 }
@@ -126,7 +142,11 @@ impl Source<Arc<Picture>> for Camera {
     }
 
     fn read_media(&mut self) -> Result<Arc<Picture>, CodecError> {
-        Ok(Arc::new(self.scene.render(self.get_offset())))
+        let picture = self.scene.render(self.get_offset());
+        Ok(Arc::new(match self.size {
+            Some(size) => picture.resize(size.to_encodable()),
+            None => picture,
+        }))
     }
 
     fn advance(&mut self) {

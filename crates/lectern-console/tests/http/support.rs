@@ -70,7 +70,7 @@ impl TestStation {
         };
         configure(&mut options, &mut config);
         let extensions = Extensions {
-            generator: Generator(Some(Arc::new(GeneratedSources { seed: 1 }))),
+            generator: Generator(Some(Arc::new(GeneratedSources::new(1)))),
             ..Extensions::default()
         };
         let daemon = Daemon::start(&options, extensions).unwrap();

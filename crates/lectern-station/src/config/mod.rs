@@ -9,6 +9,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use clap::value_parser;
+use lectern_types::PictureSize;
 
 pub use file::{OptionSources, read_config_file};
 pub use keys::generate_key_file;
@@ -124,6 +125,9 @@ pub struct StationOptions {
     /// Seed of the generated media [default: random]
     #[arg(long, value_name = "N", help_heading = "Testing")]
     pub media_seed: Option<u64>,
+    /// Picture size of the generated camera [default: 1280x720]
+    #[arg(long, value_name = "WIDTHxHEIGHT", help_heading = "Testing")]
+    pub generated_video_size: Option<PictureSize>,
 
     /// The configuration file's `log_level`. On the command line it is an option of all commands.
     #[arg(skip)]

@@ -24,13 +24,16 @@ pub(crate) use frames::{FRAME_FILE_EXTENSION, SentFrame};
 use meter::MeterThread;
 use pages::PageMeter;
 
-/// Returns the extensions that `--media-seed` and `--trace-file` in `options` select.
+/// Returns the extensions that `--media-seed`, `--generated-video-size` and `--trace-file` select.
 pub fn build_station_extensions(options: &StationOptions) -> Result<Extensions> {
     let seed = options
         .media_seed
         .map_or_else(|| OsRng.try_next_u64(), Ok)?;
     let mut extensions = Extensions {
-        generator: Generator(Some(Arc::new(GeneratedSources { seed }))),
+        generator: Generator(Some(Arc::new(GeneratedSources {
+            seed,
+            video_size: options.generated_video_size,
+        }))),
         ..Extensions::default()
     };
     if let Some(path) = &options.trace_file {
