@@ -1,0 +1,16 @@
+/** @file The cores that the tests may use. */
+
+import { readFileSync } from "node:fs";
+import { availableParallelism } from "node:os";
+
+/** One host runs every browser, every station and the bus, which in service have a computer each. */
+export const IS_SMALL_HOST = availableParallelism() < 8;
+
+/** Returns the indices of the cores on which this process may run. */
+export function listAllowedCores() {
+  const ranges = /Cpus_allowed_list:\s*(.*)/.exec(readFileSync("/proc/self/status", "utf8"))[1].split(",");
+  return ranges.flatMap((range) => {
+    const [first, last = first] = range.split("-").map(Number);
+    return Array.from({ length: last - first + 1 }, (_, index) => first + index);
+  });
+}
