@@ -22,8 +22,10 @@ const REJECTION_DIVISOR: u64 = 10;
 const DELAY_CHECK_COUNT: usize = 5;
 /// What the playout delay needs beyond the channel delay: a 20 ms frame, and its hand-over.
 const MIN_PLAYOUT_MARGIN: Duration = Duration::from_millis(30);
-/// The margin of the default playout delay on a 270 ms channel.
-const RECOMMENDED_PLAYOUT_MARGIN: Duration = Duration::from_millis(130);
+/// The least margin of a recommended playout delay, which leaves time for repair.
+const RECOMMENDED_PLAYOUT_MARGIN: Duration = Duration::from_millis(100);
+/// A recommendation raises the playout delay by a multiple of this, so that jitter does not change it.
+const PLAYOUT_STEP: Duration = Duration::from_millis(150);
 
 /// The most that a power cut may take from a recording.
 const MAX_RECORDING_BACKLOG: Duration = Duration::from_secs(2);
@@ -145,12 +147,11 @@ impl Diagnosis {
         self.max_delays[0] = max_delay.unwrap_or_default();
         let lasting_delay = self.max_delays.into_iter().min().unwrap_or_default();
         if !lasting_delay.is_zero() && playout_delay < lasting_delay + MIN_PLAYOUT_MARGIN {
-            // Rounding keeps the message, which is logged when it changes, constant under jitter.
-            let rounded_ms =
-                ((lasting_delay + RECOMMENDED_PLAYOUT_MARGIN).as_millis() + 40) / 50 * 50;
-            // The first estimates are low, so a delay just past the limit is never rounded down.
-            let min_delay = playout_delay + RECOMMENDED_PLAYOUT_MARGIN - MIN_PLAYOUT_MARGIN;
-            let recommended_ms = rounded_ms.max((min_delay.as_millis() / 50 + 1) * 50);
+            let shortfall = lasting_delay + RECOMMENDED_PLAYOUT_MARGIN - playout_delay;
+            let recommended_ms = playout_delay.as_millis()
+                + shortfall
+                    .as_millis()
+                    .next_multiple_of(PLAYOUT_STEP.as_millis());
             let message = format!(
                 "the channel's delay and jitter make audio too late to play; \
                  raise --playout-delay-ms from {} to {recommended_ms}",
