@@ -56,7 +56,6 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let options = ExportOptions {
         output: output.clone(),
         may_overwrite: arguments.overwrite,
-        is_low_priority: false,
     };
     let is_interrupted = Arc::new(AtomicBool::new(false));
     for signal in [SIGHUP, SIGINT, SIGTERM] {

@@ -2,6 +2,7 @@
 
 mod completions;
 mod export;
+mod export_worker;
 mod keygen;
 #[cfg(feature = "lab")]
 mod lab;
@@ -34,6 +35,9 @@ pub enum Command {
     /// Render a deck for the station that started this process
     #[command(name = lectern_deck::WORKER_SUBCOMMAND, hide = true)]
     RenderDeck(render_deck::Arguments),
+    /// Make a video for the station that started this process
+    #[command(name = lectern_export::WORKER_SUBCOMMAND, hide = true)]
+    ExportWorker(export_worker::Arguments),
 }
 
 impl Command {
@@ -62,6 +66,7 @@ impl Command {
             Self::Completions(arguments) => completions::run_command(arguments),
             Self::Manual(arguments) => manual::run_command(arguments),
             Self::RenderDeck(arguments) => render_deck::run_command(arguments),
+            Self::ExportWorker(arguments) => export_worker::run_command(arguments),
         }
     }
 }

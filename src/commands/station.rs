@@ -9,6 +9,7 @@ use lectern_console::{
     CertificateSource, Classroom, ClassroomConfig, ClassroomError, Console, ConsoleConfig,
     ConsoleError, start_classroom, start_console,
 };
+use lectern_export::Archive;
 #[cfg(feature = "lab")]
 use lectern_harness::build_station_extensions;
 use lectern_station::{Daemon, OptionSources, StationHandle, StationOptions};
@@ -16,6 +17,8 @@ use lectern_station::{Daemon, OptionSources, StationHandle, StationOptions};
 use crate::output::{Log, QueuedStream};
 
 const GENERATED_CERTIFICATE_FILE_NAME: &str = "classroom-certificate.pem";
+/// Names the running program even after an upgrade has replaced its file.
+const PROGRAM_PATH: &str = "/proc/self/exe";
 
 pub type Arguments = OptionSources;
 
@@ -23,8 +26,7 @@ pub fn run_command(arguments: Arguments, log: &Log) -> Result<ExitCode> {
     let options = arguments.load_options()?;
     log.install_subscriber(options.log_level);
     let mut extensions = build_station_extensions(&options)?;
-    // This path names the running program even after an upgrade has replaced its file.
-    extensions.deck_isolation = lectern_deck::Isolation::Process("/proc/self/exe".into());
+    extensions.deck_isolation = lectern_deck::Isolation::Process(PROGRAM_PATH.into());
     Daemon::start(&options, extensions)?.run_until_signal(|handle| {
         let classroom = open_classroom(&options, handle.clone())?;
         let console = open_console(&options, handle, classroom.clone())?;
@@ -129,6 +131,7 @@ fn open_console(
             .map_err(|error| options.locate_error(&["console_token_file"], error))?,
         frame_ancestor: options.console_frame_ancestor.clone(),
         classroom,
+        archive: (options.record.as_deref()).map(|path| Archive::new(path, PROGRAM_PATH.into())),
     };
     let console = start_console(handle, config).map_err(|error| {
         let key = match error {

@@ -16,7 +16,7 @@ pub(crate) fn build_asset_router(
 ) -> Result<Router, ConsoleError> {
     let ancestor = frame_ancestor.map(parse_origin).transpose()?;
     let policy = format!(
-        "default-src 'self'; media-src blob:; base-uri 'none'; form-action 'none'; frame-ancestors {}",
+        "default-src 'self'; media-src 'self' blob:; base-uri 'none'; form-action 'none'; frame-ancestors {}",
         ancestor.as_deref().unwrap_or("'none'")
     );
     let policy = HeaderValue::try_from(policy).expect("a parsed origin is visible ASCII");

@@ -5,11 +5,13 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{FromRef, State};
 use axum::http::StatusCode;
+use lectern_export::Archive;
 use lectern_station::{StationError, StationHandle};
 use lectern_types::{ChairCommand, Command};
 use serde_json::{Value, json};
 
 use crate::classroom::Classroom;
+use crate::download::Downloads;
 use crate::error::ApiError;
 use crate::fanout::Fanout;
 use crate::lease::FloorLease;
@@ -21,6 +23,8 @@ pub(crate) struct Context {
     pub lease: FloorLease,
     pub fanout: Arc<Fanout>,
     pub classroom: Option<Arc<Classroom>>,
+    pub archive: Option<Arc<tokio::sync::Mutex<Archive>>>,
+    pub downloads: Arc<Downloads>,
     /// Whether requests may name files of the host, which only a console without a token allows.
     pub allows_host_paths: bool,
 }
@@ -34,6 +38,12 @@ impl FromRef<Context> for StationHandle {
 impl FromRef<Context> for Arc<Fanout> {
     fn from_ref(context: &Context) -> Self {
         context.fanout.clone()
+    }
+}
+
+impl FromRef<Context> for Arc<Downloads> {
+    fn from_ref(context: &Context) -> Self {
+        context.downloads.clone()
     }
 }
 

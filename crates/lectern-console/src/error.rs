@@ -84,6 +84,12 @@ impl ApiError {
     }
 }
 
+impl From<io::Error> for ApiError {
+    fn from(error: io::Error) -> Self {
+        Self::new(StatusCode::INTERNAL_SERVER_ERROR, error)
+    }
+}
+
 impl From<StationError> for ApiError {
     fn from(error: StationError) -> Self {
         let status = match &error {

@@ -6,6 +6,7 @@ mod assets;
 mod body;
 mod classroom;
 mod context;
+mod download;
 mod error;
 mod fanout;
 mod lease;

@@ -6,7 +6,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 const MAX_VIEWER_COUNT: usize = 600;
 /// Descriptors that stay free for the station's sockets, slides, recordings and child processes.
 const RESERVED_DESCRIPTOR_COUNT: usize = 256;
-/// A browser opens up to six connections while it loads a page.
+/// A browser opens up to six connections while it loads a page. A download counts as two.
 const MAX_HTTP_CONNECTION_COUNT: usize = 6 * MAX_VIEWER_COUNT;
 const MIN_HTTP_CONNECTION_COUNT: usize = 16;
 /// A client may open one audio stream per slot in place of `/api/audio`.
@@ -16,6 +16,8 @@ const MAX_AUDIO_STREAMS_PER_VIEWER: usize = 4;
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct ConnectionLimits {
     pub http_count: usize,
+    /// The HTTP connections that may also hold a file open.
+    pub download_count: usize,
     /// A viewer is one `/api/events` connection.
     pub viewer_count: usize,
     pub audio_stream_count: usize,
@@ -43,8 +45,10 @@ impl ConnectionLimits {
         let socket_count = descriptor_count.saturating_sub(http_count);
         let viewer_count = (socket_count / (2 + pictures_per_viewer)).clamp(1, MAX_VIEWER_COUNT);
         let picture_stream_count = viewer_count * pictures_per_viewer;
+        let download_count = http_count / 6;
         Self {
-            http_count,
+            http_count: http_count - download_count,
+            download_count,
             viewer_count,
             audio_stream_count: socket_count
                 .saturating_sub(viewer_count + picture_stream_count)
@@ -80,7 +84,8 @@ mod tests {
             for pictures_per_viewer in [2, 5] {
                 let limits = ConnectionLimits::new(descriptor_count, pictures_per_viewer);
                 let stream_count = limits.audio_stream_count + limits.picture_stream_count;
-                assert!(limits.http_count + limits.viewer_count + stream_count <= descriptor_count);
+                let http_count = limits.http_count + limits.download_count;
+                assert!(http_count + limits.viewer_count + stream_count <= descriptor_count);
             }
         }
     }

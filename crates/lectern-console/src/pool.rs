@@ -89,6 +89,10 @@ impl Entries {
 }
 
 impl Permit {
+    pub fn is_evicted(&mut self) -> bool {
+        self.eviction.try_recv() == Err(oneshot::error::TryRecvError::Closed)
+    }
+
     /// Runs `connection` until it ends or is evicted.
     pub async fn run_connection(mut self, connection: impl Future<Output = ()>) {
         tokio::select! {

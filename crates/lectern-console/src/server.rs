@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use lectern_export::Archive;
 use lectern_station::StationHandle;
 use serde_json::json;
 
@@ -12,6 +13,7 @@ use crate::assets::build_asset_router;
 use crate::body::MAX_BODY_BYTES;
 use crate::classroom::Classroom;
 use crate::context::Context;
+use crate::download::Downloads;
 use crate::error::ConsoleError;
 use crate::fanout::Fanout;
 use crate::lease::FloorLease;
@@ -21,7 +23,6 @@ use crate::router::build_router;
 use crate::routes::list_routes;
 
 /// The settings of a station's console.
-#[derive(Clone)]
 pub struct ConsoleConfig {
     /// The address to listen on. Port 0 selects a free port.
     pub address: SocketAddr,
@@ -31,6 +32,8 @@ pub struct ConsoleConfig {
     pub frame_ancestor: Option<String>,
     /// The classroom that this console's operator moderates.
     pub classroom: Option<Arc<Classroom>>,
+    /// The recordings of the station, if it records.
+    pub archive: Option<Archive>,
 }
 
 /// A running console. Dropping it closes the socket and every connection.
@@ -69,6 +72,8 @@ pub fn start_console(
         lease: FloorLease::default(),
         allows_host_paths: config.token.is_none(),
         classroom: config.classroom,
+        archive: config.archive.map(|archive| Arc::new(archive.into())),
+        downloads: Downloads::new(limits.download_count, None),
     };
     let router = build_router(list_routes(), context, MAX_BODY_BYTES).merge(build_asset_router(
         "index.html",

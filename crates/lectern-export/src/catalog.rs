@@ -4,12 +4,15 @@ use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::time::Duration;
 
-use lectern_record::{FileSummary, read_summary};
+use lectern_record::{is_unfinished, read_summary};
 
 use crate::ExportError;
 use crate::seminar::{Seminar, SeminarFile, group_files};
+
+/// An unfinished file without a write for this long was left by a crash.
+const MAX_WRITE_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The contents of a recording directory.
 #[derive(Clone, Debug, Default)]
@@ -23,8 +26,7 @@ pub struct Listing {
 /// Lists one directory, and remembers the summary of each file until that file changes.
 pub struct Catalog {
     directory: PathBuf,
-    /// By path, length and modification time.
-    summaries: HashMap<(PathBuf, u64, SystemTime), FileSummary>,
+    files: HashMap<PathBuf, SeminarFile>,
 }
 
 impl Catalog {
@@ -32,11 +34,13 @@ impl Catalog {
     pub fn new(directory: impl Into<PathBuf>) -> Self {
         Self {
             directory: directory.into(),
-            summaries: HashMap::new(),
+            files: HashMap::new(),
         }
     }
 
     /// Lists the seminars. This blocks: a new or changed file that has no index is read whole.
+    ///
+    /// A growing file is read once. Until it is finished, only its duration follows it.
     pub fn list_seminars(&mut self) -> Result<Listing, ExportError> {
         let mut paths = (self.directory.read_dir())
             .and_then(|entries| {
@@ -48,11 +52,14 @@ impl Catalog {
         paths.retain(|path| has_extension(path, "mkv"));
         paths.sort();
 
-        let mut cache = std::mem::take(&mut self.summaries);
+        let mut cache = std::mem::take(&mut self.files);
         let (mut candidates, mut warnings) = (Vec::new(), Vec::new());
         for path in paths {
-            match self.read_file(&path, &mut cache) {
-                Ok(file) => candidates.push(file),
+            match read_file(&path, cache.remove(&path)) {
+                Ok(file) => {
+                    candidates.push(file.clone());
+                    self.files.insert(path, file);
+                }
                 Err(error) => warnings.push(format!("skipped {path:?}: {error}")),
             }
         }
@@ -73,25 +80,41 @@ impl Catalog {
             warnings,
         })
     }
+}
 
-    fn read_file(
-        &mut self,
-        path: &Path,
-        cache: &mut HashMap<(PathBuf, u64, SystemTime), FileSummary>,
-    ) -> io::Result<SeminarFile> {
-        let metadata = path.metadata()?;
-        if !metadata.is_file() {
-            return Err(io::Error::other("it is not a regular file"));
-        }
-        let key = (path.to_owned(), metadata.len(), metadata.modified()?);
-        let summary = cache.remove(&key).map_or_else(|| read_summary(path), Ok)?;
-        self.summaries.insert(key, summary.clone());
-        Ok(SeminarFile {
-            path: path.into(),
-            byte_count: metadata.len(),
-            summary,
-        })
+/// Summarizes the file at `path`. `previous` is its result from an earlier listing.
+pub(crate) fn read_file(path: &Path, previous: Option<SeminarFile>) -> io::Result<SeminarFile> {
+    let metadata = path.metadata()?;
+    if !metadata.is_file() {
+        return Err(io::Error::other("it is not a regular file"));
     }
+    let (byte_count, write_time) = (metadata.len(), metadata.modified()?);
+    let age = write_time
+        .elapsed()
+        .unwrap_or_else(|error| error.duration());
+    let is_growing = age < MAX_WRITE_INTERVAL && is_unfinished(path)?;
+    let summary = match previous {
+        // Reading a growing file whole for each listing would compete with its recorder.
+        Some(mut file) if is_growing && file.is_growing => {
+            let growth = write_time.duration_since(file.write_time);
+            file.summary.duration_ms += growth.unwrap_or_default().as_millis() as u64;
+            file.summary
+        }
+        Some(file)
+            if !file.is_growing
+                && (file.byte_count, file.write_time) == (byte_count, write_time) =>
+        {
+            file.summary
+        }
+        _ => read_summary(path)?,
+    };
+    Ok(SeminarFile {
+        path: path.into(),
+        byte_count,
+        write_time,
+        is_growing,
+        summary,
+    })
 }
 
 pub(crate) fn has_extension(path: &Path, expected: &str) -> bool {

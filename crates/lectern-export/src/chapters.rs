@@ -1,5 +1,7 @@
 //! Finds the slides: from the recorded scenes, or from the pixels if a screen marks none.
 
+use serde::{Deserialize, Serialize};
+
 use crate::plan::Segment;
 use crate::seminar::{Seminar, TICK_MS};
 use crate::turn::Turn;
@@ -10,6 +12,15 @@ const MIN_CHANGED_PIXEL_COUNT: usize = 30;
 const MAX_LUMA_NOISE: u8 = 20;
 /// A slide that is shown for less, as while paging through a deck, gets no chapter.
 const MIN_SLIDE_MS: u64 = 700;
+
+/// One slide of a video.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Chapter {
+    /// The position in the video.
+    pub start_ms: u64,
+    /// Such as `Slide 3`.
+    pub title: String,
+}
 
 /// Collects the starts of the slides, in ms from the start of the seminar.
 #[derive(Default)]
@@ -72,8 +83,7 @@ impl SlideFinder {
         self.start_times_ms.push(time_ms);
     }
 
-    /// Returns the title, the date and the chapters in ffmpeg's metadata format.
-    pub(crate) fn format_metadata(&self, seminar: &Seminar) -> String {
+    pub(crate) fn list_chapters(&self, seminar: &Seminar) -> Vec<Chapter> {
         // The next frame shows the new slide, so a jump to a chapter never shows the old one.
         const FRAME_MS: u64 = 1000_u64.div_ceil(FRAMES_PER_SECOND);
         let mut chapters: Vec<_> = (1..)
@@ -90,22 +100,31 @@ impl SlideFinder {
             Some(_) => chapters.insert(0, (0, "Start".into())),
             None => {}
         }
-        let mut text = format!(
-            ";FFMETADATA1\ntitle={}\nartist={}\ncreation_time={}\n",
-            escape_value(&seminar.title),
-            escape_value(&seminar.list_speakers().join(", ")),
-            humantime::format_rfc3339_seconds(seminar.start_time),
-        );
         let video_ms = seminar.convert_to_video_ms(seminar.duration_ms);
-        chapters.retain(|(start_ms, _)| *start_ms < video_ms);
-        for (index, (start_ms, title)) in chapters.iter().enumerate() {
-            let end_ms = chapters.get(index + 1).map_or(video_ms, |next| next.0);
-            text += &format!(
-                "[CHAPTER]\nTIMEBASE=1/1000\nSTART={start_ms}\nEND={end_ms}\ntitle={title}\n"
-            );
-        }
-        text
+        (chapters.into_iter())
+            .filter(|(start_ms, _)| *start_ms < video_ms)
+            .map(|(start_ms, title)| Chapter { start_ms, title })
+            .collect()
     }
+}
+
+/// Returns the title, the date and `chapters` in ffmpeg's metadata format.
+pub(crate) fn format_metadata(seminar: &Seminar, chapters: &[Chapter]) -> String {
+    let mut text = format!(
+        ";FFMETADATA1\ntitle={}\nartist={}\ncreation_time={}\n",
+        escape_value(&seminar.title),
+        escape_value(&seminar.list_speakers().join(", ")),
+        humantime::format_rfc3339_seconds(seminar.start_time),
+    );
+    let video_ms = seminar.convert_to_video_ms(seminar.duration_ms);
+    for (index, Chapter { start_ms, title }) in chapters.iter().enumerate() {
+        let end_ms = chapters
+            .get(index + 1)
+            .map_or(video_ms, |next| next.start_ms);
+        text +=
+            &format!("[CHAPTER]\nTIMEBASE=1/1000\nSTART={start_ms}\nEND={end_ms}\ntitle={title}\n");
+    }
+    text
 }
 
 fn has_changed(first: &[u8], second: &[u8]) -> bool {

@@ -27,6 +27,20 @@ pub enum ExportError {
     /// A thread cannot be started, or has panicked.
     #[error("the export thread failed: {0}")]
     Thread(String),
+    /// The disk has too little room for a video beside a station's recordings.
+    #[error(
+        "the disk of {0:?} is too full for the video: an export leaves {1} MB free for recording"
+    )]
+    DiskFull(PathBuf, u64),
+    /// A video would lack the rest of the seminar.
+    #[error("the seminar is still being recorded")]
+    StillRecording,
+    /// An archive exports one seminar at a time.
+    #[error("the video of another seminar, {0}, is being made; wait for it or cancel it")]
+    Busy(String),
+    /// The worker process cannot be started.
+    #[error("cannot start the export process")]
+    Worker(#[source] io::Error),
     /// The job was cancelled.
     #[error("the export was cancelled")]
     Cancelled,

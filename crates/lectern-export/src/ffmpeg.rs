@@ -11,6 +11,7 @@ use tempfile::TempDir;
 
 use crate::error::{ExportError, Result};
 
+pub(crate) const WORKSPACE_PREFIX: &str = ".lectern-export-";
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const REPORTED_LINE_COUNT: usize = 3;
 
@@ -30,7 +31,7 @@ impl<'a> Workspace<'a> {
     /// Creates a hidden directory beside `output`, on a disk that has room for a video.
     pub(crate) fn create(output: &Path, is_cancelled: &'a AtomicBool) -> Result<Self> {
         let directory = tempfile::Builder::new()
-            .prefix(".lectern-export-")
+            .prefix(WORKSPACE_PREFIX)
             .tempdir_in(output.parent().unwrap_or(output))
             // The error's own message names the temporary directory.
             .map_err(|error| ExportError::Write(output.into(), error.kind().into()))?;

@@ -5,7 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread::JoinHandle;
 
+use serde::{Deserialize, Serialize};
+
 use crate::catalog::has_extension;
+use crate::chapters::Chapter;
 use crate::error::ExportError;
 use crate::ffmpeg::Workspace;
 use crate::render::{Renderer, TOTAL_WORK};
@@ -18,15 +21,15 @@ pub struct ExportOptions {
     pub output: PathBuf,
     /// Whether an existing `output` is replaced.
     pub may_overwrite: bool,
-    /// Whether the export gets only processor time that nothing else needs, as beside a station.
-    pub is_low_priority: bool,
 }
 
 /// The result of a successful export.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ExportReport {
     /// The length of the video.
     pub video_ms: u64,
+    /// The chapters, in order.
+    pub chapters: Vec<Chapter>,
     /// One sentence for each damaged part that the video lacks.
     pub warnings: Vec<String>,
 }
@@ -59,20 +62,21 @@ impl ExportJob {
         let state = Arc::<SharedState>::default();
         let thread_state = state.clone();
         let run_export = move || {
-            if options.is_low_priority {
-                set_idle_priority()?;
-            }
             let renderer = Renderer {
                 seminar: &seminar,
                 workspace: Workspace::create(&output, &thread_state.is_cancelled)?,
                 completed_work: &thread_state.completed_work,
             };
-            let warnings = renderer.render_video()?;
+            let (chapters, warnings) = renderer.render_video()?;
             renderer.persist_video(&output, options.may_overwrite)?;
             thread_state
                 .completed_work
                 .store(u64::MAX, Ordering::Relaxed);
-            Ok(ExportReport { video_ms, warnings })
+            Ok(ExportReport {
+                video_ms,
+                chapters,
+                warnings,
+            })
         };
         let thread = std::thread::Builder::new()
             .name("export".into())
@@ -113,17 +117,4 @@ impl Drop for ExportJob {
         self.cancel_export();
         _ = self.thread.take().map(JoinHandle::join);
     }
-}
-
-/// Applies to the calling thread, and to the threads and processes that it starts.
-fn set_idle_priority() -> Result<(), ExportError> {
-    let parameters = libc::sched_param { sched_priority: 0 };
-    // SAFETY: `parameters` is a valid `sched_param`, and process ID 0 selects the calling thread.
-    if unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &parameters) } != 0 {
-        let error = std::io::Error::last_os_error();
-        return Err(ExportError::Thread(format!(
-            "cannot set the policy SCHED_IDLE: {error}"
-        )));
-    }
-    Ok(())
 }

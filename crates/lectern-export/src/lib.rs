@@ -2,7 +2,9 @@
 //!
 //! A [`Catalog`] groups the files of a directory into [`Seminar`]s, and an [`ExportJob`] renders one
 //! in the background. The job plans the layout and mixes the voices; ffmpeg decodes, draws and encodes.
+//! An [`Archive`] keeps a station's videos beside its recordings, and makes them in a worker process.
 
+mod archive;
 mod audio;
 mod catalog;
 mod chapters;
@@ -16,8 +18,12 @@ mod render;
 mod seminar;
 mod turn;
 mod video;
+mod worker;
 
+pub use archive::{Archive, VideoState};
 pub use catalog::{Catalog, Listing};
+pub use chapters::Chapter;
 pub use error::ExportError;
 pub use job::{ExportJob, ExportOptions, ExportReport};
 pub use seminar::{Outage, Seminar, SeminarFile, format_duration};
+pub use worker::{WORKER_SUBCOMMAND, run_worker};

@@ -10,7 +10,7 @@ use rayon::prelude::*;
 use tempfile::TempPath;
 
 use crate::audio::{AUDIO_FILE, SpeechTicks, mix_audio};
-use crate::chapters::SlideFinder;
+use crate::chapters::{Chapter, SlideFinder, format_metadata};
 use crate::error::{ExportError, Result};
 use crate::ffmpeg::Workspace;
 use crate::overlay::format_overlay;
@@ -35,8 +35,8 @@ pub(crate) struct Renderer<'a> {
 }
 
 impl Renderer<'_> {
-    /// Renders the video in the workspace, and returns the warnings.
-    pub(crate) fn render_video(&self) -> Result<Vec<String>> {
+    /// Renders the video in the workspace, and returns its chapters and the warnings.
+    pub(crate) fn render_video(&self) -> Result<(Vec<Chapter>, Vec<String>)> {
         let turns = self.load_turns()?;
         let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
         let worker_count = core_count.min(MAX_WORKER_COUNT);
@@ -59,7 +59,7 @@ impl Renderer<'_> {
                 })
                 .collect::<Result<_>>()
         })?;
-        self.join_parts(&segments, &turns)?;
+        let chapters = self.join_parts(&segments, &turns)?;
 
         let damaged_turns = turns.iter().filter(|turn| turn.damaged_byte_count > 0);
         let file_warnings = damaged_turns.map(|turn| {
@@ -68,9 +68,8 @@ impl Renderer<'_> {
                 turn.damaged_byte_count, turn.path
             )
         });
-        Ok(file_warnings
-            .chain(segment_warnings.into_iter().flatten())
-            .collect())
+        let warnings = file_warnings.chain(segment_warnings.into_iter().flatten());
+        Ok((chapters, warnings.collect()))
     }
 
     /// Gives the rendered video its name once it is on the disk.
@@ -139,7 +138,7 @@ impl Renderer<'_> {
         Ok(warning)
     }
 
-    fn join_parts(&self, segments: &[Segment], turns: &[Turn]) -> Result<()> {
+    fn join_parts(&self, segments: &[Segment], turns: &[Turn]) -> Result<Vec<Chapter>> {
         let mut list = String::new();
         let mut slide_finder = SlideFinder::default();
         for (index, segment) in segments.iter().enumerate() {
@@ -154,14 +153,14 @@ impl Renderer<'_> {
             slide_finder.add_segment(segment, turns, &thumbnails.unwrap_or_default());
         }
         self.workspace.write_file("list.txt", Ok(list))?;
-        self.workspace.write_file(
-            "metadata.txt",
-            Ok(slide_finder.format_metadata(self.seminar)),
-        )?;
+        let chapters = slide_finder.list_chapters(self.seminar);
+        let metadata = format_metadata(self.seminar, &chapters);
+        self.workspace.write_file("metadata.txt", Ok(metadata))?;
         self.workspace.run_ffmpeg(&format!(
             "-xerror -f concat -i list.txt -i {AUDIO_FILE} -f ffmetadata -i metadata.txt -map 0:v -map 1:a \
             -map_metadata 2 -map_chapters 2 -c copy -movflags +faststart {OUTPUT_FILE}"
-        ))
+        ))?;
+        Ok(chapters)
     }
 
     fn add_work(&self, work: u64) {

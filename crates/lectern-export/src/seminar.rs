@@ -23,6 +23,10 @@ pub struct SeminarFile {
     pub path: PathBuf,
     /// Its length.
     pub byte_count: u64,
+    /// The time of its last change.
+    pub write_time: SystemTime,
+    /// Whether a station is recording to it.
+    pub is_growing: bool,
     /// Its speaker, times and outages.
     pub summary: FileSummary,
 }
@@ -54,7 +58,8 @@ pub struct Seminar {
 }
 
 impl Seminar {
-    fn new(files: Vec<SeminarFile>) -> Self {
+    /// `files` are in the order of their starts, and are at least one.
+    pub(crate) fn new(files: Vec<SeminarFile>) -> Self {
         let mut seminar = Self {
             start_time: files[0].summary.start_time,
             duration_ms: 0,
@@ -78,6 +83,22 @@ impl Seminar {
         humantime::format_rfc3339_seconds(self.start_time)
             .to_string()
             .replace(':', "-")
+    }
+
+    /// Returns the length of all files, which changes whenever more of the seminar is recorded.
+    pub fn count_bytes(&self) -> u64 {
+        self.files.iter().map(|file| file.byte_count).sum()
+    }
+
+    /// Returns whether a station is recording to one of the files.
+    pub fn is_growing(&self) -> bool {
+        self.files.iter().any(|file| file.is_growing)
+    }
+
+    /// Returns whether the last speaker was lost, so that the seminar may have continued.
+    pub fn is_cut_off(&self) -> bool {
+        let last_file = (self.files.iter()).max_by_key(|file| self.get_span_ms(file).end);
+        !self.is_growing() && last_file.is_some_and(|file| file.summary.is_cut_off)
     }
 
     /// Returns each speaker's name once, in the order of their first turns.
@@ -254,6 +275,8 @@ mod tests {
         SeminarFile {
             path: PathBuf::new(),
             byte_count: 0,
+            write_time: SystemTime::UNIX_EPOCH,
+            is_growing: false,
             summary: FileSummary {
                 speaker_name: "Namur".into(),
                 title: title.into(),

@@ -24,7 +24,9 @@ pub use element::Block;
 pub use event::{Change, RecordedEvent, Speaker};
 pub use event_log::MIN_OUTAGE;
 pub use muxer::serialize_clip;
-pub use reader::{FileContents, FileSummary, StoredFrame, read_contents, read_summary};
+pub use reader::{
+    FileContents, FileSummary, StoredFrame, is_unfinished, read_contents, read_summary,
+};
 pub use recorder::{RecordError, Recorder};
 pub use skip_frame::is_skip_frame;
 pub use status::RecordingStatus;

@@ -122,6 +122,11 @@ impl Fanout {
         }))
     }
 
+    /// Returns whether a viewer is receiving audio or pictures.
+    pub fn has_streams(&self) -> bool {
+        self.audio.streams.get_count() + self.pictures.streams.get_count() > 0
+    }
+
     /// Returns the JSON of the state that the viewers have, without locking the station.
     pub async fn read_state(&self) -> Result<Bytes, ApiError> {
         let result = request_state(&self.state_hub).await;

@@ -8,6 +8,7 @@ mod floor;
 mod polls;
 mod presenter;
 mod questions;
+mod recordings;
 mod screen;
 mod status;
 
@@ -24,6 +25,7 @@ pub(crate) fn list_routes() -> Routes {
         polls::list_routes(),
         presenter::list_routes(),
         questions::list_routes(),
+        recordings::list_routes(),
         screen::list_routes(),
         status::list_routes(),
         crate::fanout::list_routes(),

@@ -67,6 +67,7 @@ impl TestStation {
             token: None,
             frame_ancestor: None,
             classroom: None,
+            archive: None,
         };
         configure(&mut options, &mut config);
         let extensions = Extensions {

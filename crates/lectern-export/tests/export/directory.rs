@@ -6,7 +6,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::time::Duration;
 
-use lectern_export::{Catalog, ExportError, ExportJob, ExportOptions};
+use lectern_export::{Catalog, ExportError, ExportJob};
 use lectern_record::{read_contents, read_summary};
 use lectern_types::MediaKind;
 use tempfile::TempDir;
@@ -138,28 +138,17 @@ fn catalog_follows_a_growing_file() {
 }
 
 #[test]
-fn job_has_idle_priority_reports_progress_and_leaves_nothing_when_cancelled() {
+fn job_reports_progress_and_leaves_nothing_when_cancelled() {
     let (directory, bytes) = record_talk();
     fs::write(directory.path().join("talk.mkv"), bytes).unwrap();
-    let options = ExportOptions {
-        is_low_priority: true,
-        ..build_options(directory.path())
-    };
+    let options = build_options(directory.path());
     let job = ExportJob::start(find_only_seminar(directory.path()), options).unwrap();
     while job.get_progress() == 0.0 {
         assert!(!job.is_finished());
         std::thread::sleep(Duration::from_millis(1));
     }
-    let has_idle_thread = fs::read_dir("/proc/self/task")
-        .unwrap()
-        .flatten()
-        .any(|entry| {
-            let thread_id = entry.file_name().to_str().unwrap().parse().unwrap();
-            // SAFETY: The call has no preconditions.
-            unsafe { libc::sched_getscheduler(thread_id) == libc::SCHED_IDLE }
-        });
     job.cancel_export();
-    assert!(has_idle_thread && job.get_progress() < 1.0);
+    assert!(job.get_progress() < 1.0);
     assert!(matches!(job.wait_for_result(), Err(ExportError::Cancelled)));
     assert_eq!(count_entries(directory.path()), 1);
 }

@@ -118,7 +118,6 @@ pub fn build_options(directory: &Path) -> ExportOptions {
     ExportOptions {
         output: directory.join("-it's: [a] %d, 'video'.mp4"),
         may_overwrite: false,
-        is_low_priority: false,
     }
 }
 

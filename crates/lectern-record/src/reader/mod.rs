@@ -86,6 +86,12 @@ pub fn read_contents(source: impl Read + Seek) -> io::Result<FileContents> {
     scanner::scan_elements(source, 0)
 }
 
+/// Returns whether a file still lacks the index that closing it adds. Only the header is read.
+pub fn is_unfinished(path: &Path) -> io::Result<bool> {
+    let header = header::read_header(File::open(path)?)?;
+    Ok(header.turn_id.is_some() && header.cues_offset.is_none())
+}
+
 /// Summarizes a file. Only the header and the index of a finished file are read.
 ///
 /// A file that is no recording, or has no frame, gives an error of the kind `InvalidData`.

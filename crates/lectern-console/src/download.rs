@@ -1,0 +1,200 @@
+//! Serves files of any size in byte ranges, within limits that protect the live streams.
+
+use std::fs::File;
+use std::io;
+use std::ops::{Bound, Range};
+use std::os::unix::fs::FileExt;
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::{FromRef, FromRequestParts};
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use headers::{ContentLength, ContentRange, HeaderMapExt, IfRange, LastModified};
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use tokio::sync::Semaphore;
+use tokio::time::Instant;
+
+use crate::error::ApiError;
+use crate::fanout::Fanout;
+use crate::listener::ClientAddress;
+use crate::pool::{ConnectionPool, Permit};
+
+const CHUNK_BYTES: u64 = 32 * 1024;
+/// The number of threads that read the disk for one listener.
+const MAX_READER_COUNT: usize = 2;
+/// What a hall's downloads share while it watches: about a tenth of its live traffic.
+const BASE_RATE_KBPS: u64 = 10_000;
+const RATE_PER_VIEWER_KBPS: u64 = 200;
+const ESCAPED_NAME_BYTES: &AsciiSet = &NON_ALPHANUMERIC.remove(b'.').remove(b'-').remove(b'_');
+
+/// The downloads of one listener.
+pub(crate) struct Downloads {
+    /// Each download holds a file descriptor.
+    pool: ConnectionPool,
+    readers: Semaphore,
+    /// The viewers that share their network with the downloads.
+    audience: Option<Arc<Fanout>>,
+    next_chunk_time: Mutex<Instant>,
+}
+
+impl Downloads {
+    /// While `audience` receives live media, all downloads share one limited rate.
+    pub fn new(max_count: usize, audience: Option<Arc<Fanout>>) -> Arc<Self> {
+        Arc::new(Self {
+            pool: ConnectionPool::new(max_count),
+            readers: Semaphore::new(MAX_READER_COUNT),
+            audience,
+            next_chunk_time: Mutex::new(Instant::now()),
+        })
+    }
+
+    async fn access_disk<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce() -> T + Send + 'static,
+    ) -> io::Result<T> {
+        let _permit = self.readers.acquire().await;
+        Ok(tokio::task::spawn_blocking(operation).await?)
+    }
+
+    /// Waits until `byte_count` more bytes fit the shared rate. Downloads take turns.
+    async fn wait_for_capacity(&self, byte_count: u64) {
+        let Some(audience) = self.audience.as_ref().filter(|fanout| fanout.has_streams()) else {
+            return;
+        };
+        let rate_kbps = BASE_RATE_KBPS + RATE_PER_VIEWER_KBPS * audience.viewers.get_count() as u64;
+        let start_time = {
+            let next_time = self.next_chunk_time.lock();
+            let mut next_time = next_time.unwrap_or_else(PoisonError::into_inner);
+            let start_time = Instant::now().max(*next_time);
+            *next_time = start_time + Duration::from_micros(byte_count * 8000 / rate_kbps);
+            start_time
+        };
+        tokio::time::sleep_until(start_time).await;
+    }
+}
+
+/// A request for a file, which its listener has admitted.
+pub(crate) struct DownloadRequest {
+    downloads: Arc<Downloads>,
+    permit: Permit,
+    headers: HeaderMap,
+}
+
+impl<S: Sync> FromRequestParts<S> for DownloadRequest
+where
+    Arc<Downloads>: FromRef<S>,
+{
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, ApiError> {
+        let downloads = Arc::<Downloads>::from_ref(state);
+        let address = ClientAddress::read(parts);
+        let permit = downloads.pool.acquire_permit(address).ok_or_else(|| {
+            let limit = downloads.pool.capacity;
+            let message = format!("{limit} downloads are running; try again in a minute");
+            ApiError::new(StatusCode::SERVICE_UNAVAILABLE, message)
+        })?;
+        Ok(Self {
+            downloads,
+            permit,
+            headers: parts.headers.clone(),
+        })
+    }
+}
+
+impl DownloadRequest {
+    /// Answers with the requested range of the file that `open_file` returns, to be saved as `name`.
+    pub async fn serve_file(
+        self,
+        name: &str,
+        content_type: &'static str,
+        open_file: impl FnOnce() -> Result<File, ApiError> + Send + 'static,
+    ) -> Result<Response, ApiError> {
+        let read_metadata = || {
+            let file = open_file()?;
+            let metadata = file.metadata()?;
+            Ok::<_, ApiError>((file, metadata.len(), metadata.modified()?))
+        };
+        let (file, length, write_time) = self.downloads.access_disk(read_metadata).await??;
+        let last_modified = LastModified::from(write_time.max(std::time::UNIX_EPOCH));
+        let mut headers = build_headers(name, content_type);
+        headers.typed_insert(last_modified);
+        let (status, range) = match self.find_range(length, &last_modified) {
+            None => (StatusCode::OK, 0..length),
+            Some(range) if range.is_empty() => {
+                headers.typed_insert(ContentRange::unsatisfied_bytes(length));
+                (StatusCode::RANGE_NOT_SATISFIABLE, 0..0)
+            }
+            Some(range) => {
+                let content_range = ContentRange::bytes(range.clone(), length);
+                headers.typed_insert(content_range.expect("the range is not empty"));
+                (StatusCode::PARTIAL_CONTENT, range)
+            }
+        };
+        headers.typed_insert(ContentLength(range.end - range.start));
+        let chunks = futures_util::stream::try_unfold((self, Arc::new(file), range), read_chunk);
+        Ok((status, headers, Body::from_stream(chunks)).into_response())
+    }
+
+    /// Returns `None` for the whole file, which also answers a request for several ranges.
+    fn find_range(&self, length: u64, last_modified: &LastModified) -> Option<Range<u64>> {
+        let condition = self.headers.typed_get::<IfRange>();
+        if condition.is_some_and(|condition| condition != IfRange::date((*last_modified).into())) {
+            return None;
+        }
+        let header = self.headers.typed_get::<headers::Range>()?;
+        match Vec::from_iter(header.satisfiable_ranges(length))[..] {
+            [(Bound::Included(start), Bound::Included(last))] => {
+                Some(start..last.saturating_add(1).min(length))
+            }
+            [(Bound::Included(start), _)] => Some(start..length),
+            _ => None,
+        }
+    }
+}
+
+type BodyState = (DownloadRequest, Arc<File>, Range<u64>);
+
+async fn read_chunk(state: BodyState) -> io::Result<Option<(Bytes, BodyState)>> {
+    let (mut request, file, range) = state;
+    if range.is_empty() {
+        return Ok(None);
+    }
+    if request.permit.is_evicted() {
+        return Err(io::Error::other(
+            "another client needs this download's permit",
+        ));
+    }
+    let (offset, byte_count) = (range.start, CHUNK_BYTES.min(range.end - range.start));
+    request.downloads.wait_for_capacity(byte_count).await;
+    let (reader, mut data) = (file.clone(), vec![0; byte_count as usize]);
+    let read_data = move || reader.read_exact_at(&mut data, offset).map(|()| data);
+    let data = request.downloads.access_disk(read_data).await??;
+    let rest = offset + byte_count..range.end;
+    Ok(Some((data.into(), (request, file, rest))))
+}
+
+/// A browser saves the file. If it showed it, the sandbox would deny it scripts and this origin.
+fn build_headers(name: &str, content_type: &'static str) -> HeaderMap {
+    let name = utf8_percent_encode(name, ESCAPED_NAME_BYTES);
+    let disposition = HeaderValue::try_from(format!("attachment; filename*=UTF-8''{name}"));
+    let constants = [
+        (header::ACCEPT_RANGES, "bytes"),
+        (header::CONTENT_TYPE, content_type),
+        (
+            header::CONTENT_SECURITY_POLICY,
+            "sandbox; default-src 'none'; frame-ancestors 'none'",
+        ),
+    ];
+    let constants = constants.map(|(name, value)| (name, HeaderValue::from_static(value)));
+    let mut headers = HeaderMap::from_iter(constants);
+    headers.insert(
+        header::CONTENT_DISPOSITION,
+        disposition.expect("the name is percent-encoded"),
+    );
+    headers
+}

@@ -1,0 +1,240 @@
+//! Past seminars and their videos.
+
+use std::fs::File;
+use std::path::PathBuf;
+use std::thread;
+use std::time::UNIX_EPOCH;
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
+use axum::response::Response;
+use axum::routing::{get, post};
+use lectern_export::{Archive, ExportError, Listing, Seminar, VideoState};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use crate::body::{JsonBody, NoFields};
+use crate::context::{CommandResult, Context, Routes};
+use crate::download::DownloadRequest;
+use crate::error::ApiError;
+
+/// The first listing reads every file without an index whole, and yields to the station meanwhile.
+const LISTING_NICE_INCREMENT: i32 = 10;
+const MAX_TITLE_BYTES: usize = 120;
+
+pub(super) fn list_routes() -> Routes {
+    vec![
+        ("/api/recordings", get(list_seminars)),
+        ("/api/recordings/{id}", get(get_seminar)),
+        (
+            "/api/recordings/{id}/export",
+            post(start_export).delete(cancel_export),
+        ),
+        ("/api/recordings/{id}/video", get(download_video)),
+    ]
+}
+
+impl From<ExportError> for ApiError {
+    fn from(error: ExportError) -> Self {
+        let message = format!("{:#}", anyhow::Error::from(error));
+        Self::new(StatusCode::CONFLICT, message)
+    }
+}
+
+/// Runs `operation` with a current listing, on a thread of low priority. Requests take turns.
+async fn access_archive<T: Send + 'static>(
+    context: &Context,
+    operation: impl FnOnce(&mut Archive, Listing) -> Result<T, ApiError> + Send + 'static,
+) -> Result<T, ApiError> {
+    let message = "this station records nothing: start it with --record DIRECTORY";
+    let archive = context.archive.clone();
+    let archive = archive.ok_or_else(|| ApiError::new(StatusCode::CONFLICT, message))?;
+    let mut archive = archive.lock_owned().await;
+    let (sender, receiver) = tokio::sync::oneshot::channel();
+    thread::Builder::new()
+        .name("archive".into())
+        .spawn(move || {
+            _ = rustix::process::nice(LISTING_NICE_INCREMENT);
+            let listing = archive.list_seminars().map_err(ApiError::from);
+            _ = sender.send(listing.and_then(|listing| operation(&mut archive, listing)));
+        })?;
+    receiver.await.map_err(std::io::Error::other)?
+}
+
+async fn access_seminar<T: Send + 'static>(
+    context: &Context,
+    id: String,
+    operation: impl FnOnce(&mut Archive, &Seminar) -> Result<T, ApiError> + Send + 'static,
+) -> Result<T, ApiError> {
+    access_archive(context, move |archive, listing| {
+        let seminar = listing
+            .seminars
+            .iter()
+            .find(|seminar| seminar.get_id() == id);
+        let message = format!("no recorded seminar has the ID {id:?}");
+        operation(
+            archive,
+            seminar.ok_or(ApiError::new(StatusCode::NOT_FOUND, message))?,
+        )
+    })
+    .await
+}
+
+async fn list_seminars(State(context): State<Context>) -> CommandResult {
+    access_archive(&context, |archive, listing| {
+        let seminars = (listing.seminars.iter().rev())
+            .map(|seminar| describe_seminar(seminar, &archive.get_video_state(seminar)));
+        let seminars = Value::from_iter(seminars);
+        Ok(Json(
+            json!({"seminars": seminars, "warnings": listing.warnings}),
+        ))
+    })
+    .await
+}
+
+async fn get_seminar(State(context): State<Context>, Path(id): Path<String>) -> CommandResult {
+    access_seminar(&context, id, |archive, seminar| {
+        let video = archive.get_video_state(seminar);
+        let mut body = describe_seminar(seminar, &video);
+        body["outages"] = describe_outages(seminar);
+        if let VideoState::Ready { report, .. } = video {
+            body["video"]["chapters"] = json!(report.chapters);
+            body["video"]["warnings"] = json!(report.warnings);
+        }
+        Ok(Json(body))
+    })
+    .await
+}
+
+fn describe_seminar(seminar: &Seminar, video: &VideoState) -> Value {
+    let start_time = seminar.start_time.duration_since(UNIX_EPOCH);
+    json!({
+        "id": seminar.get_id(),
+        "time_s": start_time.unwrap_or_default().as_secs(),
+        "duration_ms": seminar.duration_ms,
+        "title": seminar.title,
+        "speakers": seminar.list_speakers(),
+        "size_bytes": seminar.count_bytes(),
+        "recording": seminar.is_growing(),
+        "lost_ms": seminar.compute_lost_ms(),
+        "outage_count": seminar.outages.len(),
+        "cut_off": seminar.is_cut_off(),
+        "video": match video {
+            VideoState::Missing => json!({"state": "missing"}),
+            VideoState::Outdated => json!({"state": "outdated"}),
+            VideoState::Exporting(progress) => json!({"state": "exporting", "progress": progress}),
+            VideoState::Failed(error) => json!({"state": "failed", "error": error}),
+            VideoState::Ready { byte_count, report, .. } => json!({
+                "state": "ready",
+                "url": format!("/api/recordings/{}/video?revision={}", seminar.get_id(), seminar.count_bytes()),
+                "size_bytes": byte_count,
+                "duration_ms": report.video_ms,
+            }),
+        },
+    })
+}
+
+fn describe_outages(seminar: &Seminar) -> Value {
+    Value::from_iter(seminar.outages.iter().map(|outage| {
+        let range = &outage.range_ms;
+        json!({
+            "speaker": outage.speaker_name,
+            "duration_ms": range.end - range.start,
+            "video_start_ms": seminar.convert_to_video_ms(range.start),
+            "video_end_ms": seminar.convert_to_video_ms(range.end),
+        })
+    }))
+}
+
+async fn start_export(
+    State(context): State<Context>,
+    Path(id): Path<String>,
+    _: JsonBody<NoFields>,
+) -> CommandResult {
+    access_seminar(&context, id, |archive, seminar| {
+        Ok(archive.start_export(seminar)?)
+    })
+    .await?;
+    Ok(Json(json!({})))
+}
+
+async fn cancel_export(
+    State(context): State<Context>,
+    Path(id): Path<String>,
+    _: JsonBody<NoFields>,
+) -> CommandResult {
+    // The seminar's files may have been deleted since its export started.
+    access_archive(&context, move |archive, _| {
+        archive.cancel_export(&id);
+        Ok(Json(json!({})))
+    })
+    .await
+}
+
+#[derive(Deserialize)]
+struct VideoQuery {
+    /// Keeps a player from joining ranges of two videos.
+    revision: Option<u64>,
+}
+
+async fn download_video(
+    State(context): State<Context>,
+    Path(id): Path<String>,
+    Query(query): Query<VideoQuery>,
+    request: DownloadRequest,
+) -> Result<Response, ApiError> {
+    let (name, path) = find_video(&context, id, query.revision).await?;
+    let open_file = move || Ok(File::open(path)?);
+    request.serve_file(&name, "video/mp4", open_file).await
+}
+
+/// Returns the name for users and the path of the video, if it covers the whole seminar.
+pub(super) async fn find_video(
+    context: &Context,
+    id: String,
+    revision: Option<u64>,
+) -> Result<(String, PathBuf), ApiError> {
+    access_seminar(context, id, move |archive, seminar| {
+        let is_current = revision.is_none_or(|revision| revision == seminar.count_bytes());
+        let reason = match archive.get_video_state(seminar) {
+            VideoState::Ready { path, .. } if is_current => {
+                return Ok((format_video_name(&seminar.get_id(), &seminar.title), path));
+            }
+            VideoState::Ready { .. } | VideoState::Outdated => {
+                "has grown since that video was made"
+            }
+            VideoState::Exporting(_) => "is still being exported",
+            VideoState::Missing | VideoState::Failed(_) => "has no video yet",
+        };
+        let message = format!("the seminar {} {reason}", seminar.get_id());
+        Err(ApiError::new(StatusCode::CONFLICT, message))
+    })
+    .await
+}
+
+/// Returns a name that every file system accepts, such as `2027-01-08 Fourier series.mp4`.
+fn format_video_name(id: &str, title: &str) -> String {
+    let is_separator = |character: char| {
+        character.is_whitespace() || character.is_control() || "/\\:*?\"<>|".contains(character)
+    };
+    let title = &title[..title.floor_char_boundary(MAX_TITLE_BYTES)];
+    let words = Vec::from_iter(title.split(is_separator).filter(|word| !word.is_empty()));
+    match id.split_once('T') {
+        Some((date, _)) if !words.is_empty() => format!("{date} {}.mp4", words.join(" ")),
+        _ => format!("{id}.mp4"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn video_name_keeps_the_words_of_any_title() {
+        let format_name = |title: &str| format_video_name("2027-01-08T09-30-00Z", title);
+        assert_eq!(format_name("I/O: \"why\"?\r"), "2027-01-08 I O why.mp4");
+        assert_eq!(format_name(" /"), "2027-01-08T09-30-00Z.mp4");
+        assert_eq!(format_name(&format!("a{}", "é".repeat(500))).len(), 134);
+    }
+}

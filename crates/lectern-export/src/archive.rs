@@ -1,0 +1,143 @@
+//! A station's recorded seminars, and the videos that it has made of them.
+//!
+//! A video is named after its seminar's ID and byte count, so that it is never taken for the video
+//! of a seminar that has grown since.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use crate::error::{ExportError, Result};
+use crate::worker::{Message, Worker};
+use crate::{Catalog, ExportReport, Listing, Seminar};
+
+const VIDEO_DIRECTORY_NAME: &str = "videos";
+
+/// What exists of the video of one seminar.
+#[derive(Debug)]
+pub enum VideoState {
+    /// There is none.
+    Missing,
+    /// There is only one of an earlier, shorter state of the seminar.
+    Outdated,
+    /// It is being made. The fraction grows from 0 to 1.
+    Exporting(f64),
+    /// The last export failed with this message.
+    Failed(String),
+    /// It covers the whole seminar.
+    Ready {
+        /// The MP4 file.
+        path: PathBuf,
+        /// Its length.
+        byte_count: u64,
+        /// Its chapters and warnings.
+        report: ExportReport,
+    },
+}
+
+/// One recording directory. Its methods wait for the disk. It has no thread unless it is exporting.
+pub struct Archive {
+    catalog: Catalog,
+    video_directory: PathBuf,
+    program: PathBuf,
+    /// The ID of the seminar that was exported last, and its worker.
+    export: Option<(String, Worker)>,
+    /// The seminar ID, seminar byte count and path of each video, as of the last listing.
+    videos: Vec<(String, u64, PathBuf)>,
+}
+
+impl Archive {
+    /// Does not read `directory`. `program` has the subcommand [`crate::WORKER_SUBCOMMAND`].
+    pub fn new(directory: &Path, program: PathBuf) -> Self {
+        Self {
+            catalog: Catalog::new(directory),
+            video_directory: directory.join(VIDEO_DIRECTORY_NAME),
+            program,
+            export: None,
+            videos: Vec::new(),
+        }
+    }
+
+    /// Lists the seminars, to which the other methods apply.
+    pub fn list_seminars(&mut self) -> Result<Listing> {
+        let entries = self.video_directory.read_dir().into_iter().flatten();
+        let videos = entries.flatten().filter_map(|entry| {
+            let name = entry.file_name().into_string().ok()?;
+            let (id, byte_count) = name.strip_suffix(".mp4")?.split_once('_')?;
+            Some((id.into(), byte_count.parse().ok()?, entry.path()))
+        });
+        self.videos = videos.collect();
+        self.catalog.list_seminars()
+    }
+
+    /// Returns what exists of the video of `seminar` as it is now.
+    pub fn get_video_state(&self, seminar: &Seminar) -> VideoState {
+        let export = self.export.as_ref();
+        let export = export.filter(|(id, _)| *id == seminar.get_id());
+        match export.map(|(_, worker)| worker.get_last_message()) {
+            Some(Message::Progress(fraction)) => return VideoState::Exporting(fraction),
+            Some(Message::Error(message)) => return VideoState::Failed(message),
+            Some(Message::Finished) | None => {}
+        }
+        match self.read_video(seminar) {
+            Some(state) => state,
+            None if self.list_outdated_videos(seminar).next().is_some() => VideoState::Outdated,
+            None => VideoState::Missing,
+        }
+    }
+
+    /// Starts to make the video of `seminar` in place of its outdated ones, unless it exists or is being made.
+    pub fn start_export(&mut self, seminar: &Seminar) -> Result<()> {
+        if let VideoState::Exporting(_) | VideoState::Ready { .. } = self.get_video_state(seminar) {
+            return Ok(());
+        }
+        if seminar.is_growing() {
+            return Err(ExportError::StillRecording);
+        }
+        if let Some((id, worker)) = &self.export
+            && let Message::Progress(_) = worker.get_last_message()
+        {
+            return Err(ExportError::Busy(id.clone()));
+        }
+        for path in self.list_outdated_videos(seminar) {
+            _ = fs::remove_file(get_report_path(path));
+            _ = fs::remove_file(path);
+        }
+        let worker = Worker::spawn(&self.program, seminar, &self.get_video_path(seminar));
+        self.export = Some((seminar.get_id(), worker.map_err(ExportError::Worker)?));
+        Ok(())
+    }
+
+    /// Cancels the export of the seminar `id`, or forgets its failure. Does not wait.
+    pub fn cancel_export(&mut self, id: &str) {
+        self.export.take_if(|(export_id, _)| export_id == id);
+    }
+
+    fn get_video_path(&self, seminar: &Seminar) -> PathBuf {
+        let name = format!("{}_{}.mp4", seminar.get_id(), seminar.count_bytes());
+        self.video_directory.join(name)
+    }
+
+    /// The report is written last, and does not parse unless it is whole.
+    fn read_video(&self, seminar: &Seminar) -> Option<VideoState> {
+        let path = self.get_video_path(seminar);
+        Some(VideoState::Ready {
+            byte_count: path.metadata().ok()?.len(),
+            report: serde_json::from_slice(&fs::read(get_report_path(&path)).ok()?).ok()?,
+            path,
+        })
+    }
+
+    /// A video of more bytes is not among them: it may be the only copy of a deleted turn.
+    fn list_outdated_videos(&self, seminar: &Seminar) -> impl Iterator<Item = &PathBuf> {
+        let (seminar_id, seminar_byte_count) = (seminar.get_id(), seminar.count_bytes());
+        (self.videos.iter())
+            .filter(move |(id, byte_count, _)| {
+                *id == seminar_id && *byte_count < seminar_byte_count
+            })
+            .map(|(_, _, path)| path)
+    }
+}
+
+pub(crate) fn get_report_path(video_path: &Path) -> PathBuf {
+    video_path.with_extension("json")
+}
