@@ -3,6 +3,7 @@
 //! [`Station`] has no I/O, clock or hidden randomness, so the daemon and the simulator run the same code.
 
 mod config;
+mod files;
 mod link_monitor;
 mod loss;
 mod slot_receiver;
@@ -10,5 +11,6 @@ mod station;
 mod uplink;
 
 pub use config::StationConfig;
+pub use files::{FileProgress, TransferId};
 pub use lectern_media::{FrameError, MediaConfig, get_media_rates};
 pub use station::{PageFrame, Station};

@@ -1,6 +1,7 @@
 //! Connects arbitration, soft state and media.
 
 mod deck;
+mod files;
 mod short_grants;
 
 use std::collections::VecDeque;
@@ -22,6 +23,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
 pub use self::deck::PageFrame;
+use self::files::FileSender;
 use crate::StationConfig;
 use crate::link_monitor::LinkMonitor;
 use crate::slot_receiver::SlotReceiver;
@@ -47,6 +49,9 @@ pub struct Station {
     deck: Deck,
     /// Draws the keys of the deck's pages.
     key_rng: ChaCha20Rng,
+    file_sender: Option<Box<FileSender>>,
+    /// `None` unless the driver stores files.
+    received_file_packets: Option<Vec<Vec<u8>>>,
     uplink: Uplink,
     /// The slot rate that the encoders and the soft state were last given.
     usable_rate_kbps: u32,
@@ -72,6 +77,8 @@ impl Station {
             usable_rate_kbps: config.media.slot_rate_kbps,
             uplink: Uplink::new(&config, now, rng.random()),
             deck: Deck::default(),
+            file_sender: None,
+            received_file_packets: None,
             key_rng: ChaCha20Rng::from_seed(rng.random()),
             short_grants: ShortGrants::new(config.media.slot_rate_kbps, now, rng.random()),
             opener: Opener::new(config.keys),
@@ -133,15 +140,30 @@ impl Station {
     pub fn handle_command(&mut self, now: LocalTime, command: Command) -> Result<(), CommandError> {
         match command {
             Command::RequestFloor(sources) => {
+                self.end_file_request(now);
                 self.set_requested_sources(now, Some(sources));
                 self.floor.request_floor(now);
+                if self.defer_presenter_request(now, false) {
+                    self.floor.request_presenter(now);
+                }
             }
             Command::ReleaseFloor => {
                 self.floor.release_floor(now);
+                self.end_file_request(now);
+                self.defer_presenter_request(now, false);
                 self.set_requested_sources(now, None);
             }
+            Command::RequestPresenter if self.is_file_only() => {
+                self.defer_presenter_request(now, true);
+            }
             Command::RequestPresenter => self.floor.request_presenter(now),
-            Command::ReleasePresenter => self.floor.release_presenter(now),
+            Command::ReleasePresenter => {
+                self.defer_presenter_request(now, false);
+                self.floor.release_presenter(now);
+            }
+            Command::HandOverPresenter(slot) if self.is_file_slot(slot) => {
+                return Err(CommandError::NoSuchHolder(slot));
+            }
             Command::HandOverPresenter(slot) => self.floor.hand_over_presenter(now, slot)?,
             Command::SetPointer { position, scene } => {
                 let scene = scene.unwrap_or(self.get_scene());
@@ -205,6 +227,7 @@ impl Station {
             self.short_grants.poll_timeout(),
             self.state.poll_timeout(),
             self.get_next_send_time(),
+            (self.file_sender.as_ref()).and_then(|sender| sender.request.change_time),
         ]
         .into_iter()
         .chain(self.receivers.iter().map(SlotReceiver::poll_timeout))
@@ -353,6 +376,7 @@ impl Station {
         result?;
         match header.kind {
             PacketKind::State => self.handle_state(now, header, StateBody::parse(body)?),
+            PacketKind::File => self.handle_file_packet(body),
             PacketKind::Unknown(_) => Err(ParseError::Unsupported("payload type")),
             _ => Ok(()),
         }
@@ -418,6 +442,9 @@ impl Station {
     /// Passes the results of arbitration and of the soft state to each other and to the driver.
     fn propagate_changes(&mut self, now: LocalTime) {
         self.apply_floor_view(now);
+        if self.file_sender.is_some() {
+            self.update_file_request(now);
+        }
         while let Some(grant) = self.floor.poll_released_grant() {
             self.opener.release_grant(grant);
         }
@@ -433,7 +460,7 @@ impl Station {
     }
 
     fn apply_floor_view(&mut self, now: LocalTime) {
-        let Some(mut view) = self.floor.poll_view() else {
+        let Some(view) = self.floor.poll_view() else {
             return;
         };
         let held_grant = view.floor_status.grant();
@@ -448,11 +475,9 @@ impl Station {
         self.monitor.record_floor_view(now, &view);
         self.state.handle_floor_view(now, view.clone());
         self.short_grants.handle_floor_view(now, &view);
-        self.floor_view = view.clone();
+        self.floor_view = view;
         self.update_submission_bodies(now);
-        view.silence_ms = self.floor.get_silence_ms(now);
-        self.view_events
-            .push_back(Event::FloorChanged(Box::new(view)));
+        self.report_floor_view(now);
     }
 
     /// Returns when the next state or media packet is due.
@@ -477,6 +502,7 @@ impl Station {
 
     /// Writes the next state or media body if the lease and the pacer allow one.
     fn fill_body_buffer(&mut self, now: LocalTime) -> Option<(GrantId, PacketKind)> {
+        let is_file_ready = self.prepare_file_packet();
         let (_, sender) = self.sender.as_mut()?;
         let permit = self
             .floor
@@ -503,7 +529,11 @@ impl Station {
         sender.set_link_estimate(link);
         self.body_buffer.clear();
         let kind = sender.poll_packet(now, &mut self.body_buffer);
+        let kind = kind.or((is_file_ready && !permit.is_blind).then_some(PacketKind::File));
         self.has_pending_media = kind.is_some();
+        if kind == Some(PacketKind::File) {
+            self.body_buffer = self.file_sender.as_mut()?.outbox.take_packet(now)?;
+        }
         Some((grant, kind?))
     }
 }

@@ -88,6 +88,7 @@ impl Chair {
             Some(SpeakerState {
                 grant,
                 is_idle: report.is_idle,
+                is_file_only: report.is_file_only,
                 countdown: open.or(report.countdown).or(requested),
             })
         })

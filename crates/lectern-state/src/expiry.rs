@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use lectern_types::{FloorView, LocalTime, SlotState};
+use lectern_types::{FloorView, LocalTime};
 
 /// The time without a presenter after which the queue is discarded. It outlasts a restart of a host.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(15 * 60);
-/// The time without any holder that ends a seminar whose presenter left on purpose.
+/// The time without any speaker that ends a seminar whose presenter left on purpose.
 const END_TIMEOUT: Duration = Duration::from_secs(45);
 /// A presenter that was silent for less than this when its role ended gave the role up.
 const MAX_RELEASE_SILENCE_MS: u32 = 2000;
@@ -36,10 +36,10 @@ impl ExpiryTimers {
             self.is_role_released = silence_ms < MAX_RELEASE_SILENCE_MS;
             self.timeout_time = Some(now + QUEUE_TIMEOUT);
         }
-        let is_idle = !new
-            .slots
-            .iter()
-            .any(|slot| matches!(slot, SlotState::Held(_)));
+    }
+
+    /// `is_idle` is whether no slot has a speaker.
+    pub(crate) fn set_channel_idle(&mut self, now: LocalTime, is_idle: bool) {
         self.end_time =
             (self.is_role_released && is_idle).then(|| self.end_time.unwrap_or(now + END_TIMEOUT));
     }

@@ -31,8 +31,10 @@ pub struct SoftState {
     collectors: [Option<Collector>; SLOT_COUNT],
     seminar: Seminar,
     speaker: Speaker,
+    /// Whether the own request or grant serves only files.
+    is_file_only: bool,
     expiry_timers: ExpiryTimers,
-    /// The last title that a presenter announced, while any slot is held.
+    /// The last title that a presenter announced, while any slot has a speaker.
     title: Arc<str>,
     view: StateView,
     is_view_changed: bool,
@@ -47,6 +49,7 @@ impl SoftState {
             collectors: Default::default(),
             seminar: Seminar::new(station_name, seed),
             speaker: Speaker::new(seed as u32),
+            is_file_only: false,
             expiry_timers: ExpiryTimers::default(),
             title: Arc::default(),
             view: StateView::default(),
@@ -138,6 +141,25 @@ impl SoftState {
         self.announcer
             .update_summary(|summary| summary.sources = sources.unwrap_or_default());
         self.update_derived_state(now);
+    }
+
+    /// Announces whether the own request or grant serves only files. Its holder is then no speaker.
+    pub fn set_file_only(&mut self, now: LocalTime, is_file_only: bool) {
+        self.is_file_only = is_file_only;
+        self.update_derived_state(now);
+    }
+
+    /// Returns whether the presenter keeps one slot free.
+    pub fn is_slot_reserved(&self) -> bool {
+        self.view.chair.floor_policy.is_slot_reserved
+    }
+
+    /// Returns the holder of `slot`, unless it only sends files.
+    pub fn find_speaker(&self, slot: Slot) -> Option<GrantId> {
+        self.get_slot_grant(slot).filter(|&grant| {
+            let announcement = self.get_announcement(grant);
+            !announcement.is_some_and(|state| state.summary.report.is_file_only)
+        })
     }
 
     /// Notes that an own source delivered a frame, so that this speaker is not idle.
@@ -242,7 +264,7 @@ impl SoftState {
     ) -> Result<(), CommandError> {
         self.check_presenter()?;
         let own_grant = self.floor.floor_status.grant();
-        let grants = Slot::ALL.map(|slot| self.get_slot_grant(slot));
+        let grants = Slot::ALL.map(|slot| self.find_speaker(slot));
         let find_speaker =
             |slot: Slot| grants[slot.index()].filter(|&grant| Some(grant) != own_grant);
         self.seminar.handle_command(command, find_speaker)?;
@@ -372,9 +394,11 @@ impl SoftState {
     }
 
     fn update_derived_state(&mut self, now: LocalTime) {
+        let is_idle = Slot::ALL.map(|slot| self.find_speaker(slot)) == [None; SLOT_COUNT];
+        self.expiry_timers.set_channel_idle(now, is_idle);
         self.update_seminar(now);
         self.update_speaker(now);
-        self.update_title(now);
+        self.update_title(now, is_idle);
 
         self.announcer
             .set_items(now, [Item::Submissions(self.get_question_submissions())]);
@@ -389,7 +413,7 @@ impl SoftState {
     }
 
     /// A presenter without a description of its own goes on announcing its predecessor's title.
-    fn update_title(&mut self, now: LocalTime) {
+    fn update_title(&mut self, now: LocalTime, is_channel_idle: bool) {
         let is_inheriting =
             self.is_presenter() && get_description(self.announcer.announcement()).is_empty();
         let inherited_title = is_inheriting.then(|| self.title.clone());
@@ -398,7 +422,7 @@ impl SoftState {
         let presenter = self.get_presenter_announcement();
         if let Some(title) = presenter.and_then(|(_, announcement)| find_title(announcement)) {
             self.title = title;
-        } else if Slot::ALL.map(|slot| self.get_slot_grant(slot)) == [None; SLOT_COUNT] {
+        } else if is_channel_idle {
             self.title = Arc::default();
         }
     }
@@ -439,7 +463,11 @@ impl SoftState {
     }
 
     fn update_speaker(&mut self, now: LocalTime) {
-        let grant = self.floor.floor_status.grant();
+        let grant = self
+            .floor
+            .floor_status
+            .grant()
+            .filter(|_| !self.is_file_only);
         let summary = self.announcer.announcement().summary;
         let directives = self.seminar.directives;
         let context = SpeakerContext {
@@ -459,6 +487,7 @@ impl SoftState {
         let is_accepted = grant.is_some() && self.seminar.get_floor_policy().is_called;
         let report = SpeakerReport {
             is_idle: self.speaker.is_idle(),
+            is_file_only: self.is_file_only,
             accepted_call_id: directives.called_id.filter(|_| is_accepted),
             countdown: self.speaker.get_reported_countdown(),
         };

@@ -102,6 +102,9 @@ pub struct SpeakerState {
     pub grant: GrantId,
     /// Whether the speaker has had no live source for a minute.
     pub is_idle: bool,
+    /// Whether the holder has its slot only to send files, and so is no speaker.
+    #[serde(default)]
+    pub is_file_only: bool,
     /// The speaker's countdown. The presenter keeps the outcome of its last request.
     pub countdown: Option<Countdown>,
 }

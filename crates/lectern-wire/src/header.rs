@@ -29,6 +29,8 @@ pub enum PacketKind {
     Video,
     /// Screen symbols.
     Screen,
+    /// A file's descriptor or symbol.
+    File,
     /// A question, a withdrawal or an answer, in a turn of a free slot.
     Submission,
     /// A payload type that a later release defines. It is authenticated and then skipped.
@@ -40,25 +42,31 @@ impl PacketKind {
     pub const COUNT: usize = 28;
 
     /// Every defined kind, in order of payload type.
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::Claim,
         Self::Control,
         Self::State,
         Self::Audio,
         Self::Video,
         Self::Screen,
+        Self::File,
         Self::Submission,
     ];
 
     /// Returns whether packets of this kind count against the control budget.
     pub const fn is_control(self) -> bool {
-        self.media_kind().is_none()
+        self.media_kind().is_none() && !matches!(self, Self::File)
     }
 
     /// Returns the stream that a media packet belongs to.
     pub const fn media_kind(self) -> Option<MediaKind> {
         match self {
-            Self::Claim | Self::Control | Self::State | Self::Submission | Self::Unknown(_) => None,
+            Self::Claim
+            | Self::Control
+            | Self::State
+            | Self::File
+            | Self::Submission
+            | Self::Unknown(_) => None,
             Self::Audio => Some(MediaKind::Audio),
             Self::Video => Some(MediaKind::Video),
             Self::Screen => Some(MediaKind::Screen),
@@ -74,6 +82,7 @@ impl PacketKind {
             Self::Audio => 103,
             Self::Video => 104,
             Self::Screen => 105,
+            Self::File => 106,
             Self::Submission => FIRST_CONTENTION_PAYLOAD_TYPE,
             Self::Unknown(payload_type) => payload_type,
         }

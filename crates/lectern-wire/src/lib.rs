@@ -6,6 +6,7 @@
 pub mod bundle;
 pub mod control;
 pub mod field;
+pub mod file;
 mod header;
 mod key;
 pub mod media;

@@ -105,6 +105,7 @@ fn summary_with_every_field_survives_a_round_trip() {
         },
         report: SpeakerReport {
             is_idle: true,
+            is_file_only: false,
             accepted_call_id: Some(QuestionId(3)),
             countdown: Some(Countdown {
                 id,

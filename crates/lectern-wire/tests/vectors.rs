@@ -30,6 +30,7 @@ const SUMMARY: Summary = Summary {
     },
     report: SpeakerReport {
         is_idle: false,
+        is_file_only: false,
         accepted_call_id: None,
         countdown: None,
     },

@@ -17,6 +17,7 @@ const COUNTDOWN_FIELD: u8 = 20;
 const RESERVED_SLOT_FLAG: u8 = 1;
 const ENDED_FLAG: u8 = 2;
 const IDLE_FLAG: u8 = 4;
+const FILE_ONLY_FLAG: u8 = 8;
 
 /// The presenter's request to the holder of one slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,6 +48,8 @@ pub struct Directives {
 pub struct SpeakerReport {
     /// Whether the holder has had no live source for a minute.
     pub is_idle: bool,
+    /// Whether the holder has its slot only to send files.
+    pub is_file_only: bool,
     /// The call for which the holder is on air.
     pub accepted_call_id: Option<QuestionId>,
     /// The holder's countdown.
@@ -60,7 +63,8 @@ pub(super) fn write_chair_fields(
 ) {
     let flags = (u8::from(directives.is_slot_reserved) * RESERVED_SLOT_FLAG)
         | (u8::from(directives.is_ended) * ENDED_FLAG)
-        | (u8::from(report.is_idle) * IDLE_FLAG);
+        | (u8::from(report.is_idle) * IDLE_FLAG)
+        | (u8::from(report.is_file_only) * FILE_ONLY_FLAG);
     if flags != 0 {
         write_field(body, FLAGS_FIELD, |value| value.put_u8(flags));
     }
@@ -107,6 +111,7 @@ pub(super) fn read_chair_field(
             directives.is_slot_reserved = flags & RESERVED_SLOT_FLAG != 0;
             directives.is_ended = flags & ENDED_FLAG != 0;
             report.is_idle = flags & IDLE_FLAG != 0;
+            report.is_file_only = flags & FILE_ONLY_FLAG != 0;
         }
         CALL_FIELD => directives.called_id = Some(QuestionId(value.read_u64()?)),
         ACCEPTED_CALL_FIELD => report.accepted_call_id = Some(QuestionId(value.read_u64()?)),

@@ -1,0 +1,15 @@
+//! Turns a file into the bodies of file packets, and such bodies into verified files on a disk.
+//!
+//! Everything here waits for a disk, so it runs outside the protocol thread. It has no clock and no
+//! randomness, so the daemon and the simulator share it. `docs/protocol-files.md` has the formats.
+
+mod code;
+mod directory;
+mod disk;
+mod partial;
+mod spool;
+mod store;
+
+pub use directory::ReceivedFile;
+pub use spool::{Spool, SpoolWriter};
+pub use store::{DEFAULT_QUOTA_BYTES, FileStore, IncomingFile, IncomingState, StoreView};

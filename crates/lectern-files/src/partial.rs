@@ -1,0 +1,260 @@
+//! The symbols of an incomplete file on the disk, and their decoding.
+//!
+//! Every record has a checksum and is written once, so no order of writes is required: after a power
+//! loss, each block has the records up to its first damaged one.
+
+use std::fs::{self, File, Permissions};
+use std::io::{self, BufReader, Read, Seek, SeekFrom, Write};
+use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use lectern_wire::Reader;
+use lectern_wire::field::write_block;
+use lectern_wire::file::{FileBody, FileDescriptor, FileSymbol, SYMBOL_ID_COUNT};
+use ring::digest::{Context, SHA256};
+use tempfile::NamedTempFile;
+
+use crate::code::decode_block;
+use crate::disk::sync_directory;
+
+/// Names the stored format. Its last byte is the version.
+const SIGNATURE: &[u8; 16] = b"Lectern symbols\x01";
+const HEADER_BYTES: u64 = 512;
+/// A symbol ID and a CRC-32.
+const RECORD_OVERHEAD_BYTES: usize = 8;
+/// Each symbol beyond a block's source symbols makes a decoding failure about 100 times rarer.
+const EXTRA_SYMBOL_COUNT: usize = 16;
+const READ_BUFFER_BYTES: usize = 1 << 18;
+
+/// The result of [`PartialFile::decode_next_block`].
+pub(crate) enum Decoding {
+    /// The next block requires more symbols.
+    Blocked,
+    Advanced,
+    /// The content matches its hash and is on the disk.
+    Verified(NamedTempFile),
+    /// The symbols do not give the content that the descriptor names.
+    Corrupt,
+}
+
+/// The blocks that have been decoded. A restart decodes them again.
+struct Output {
+    file: NamedTempFile,
+    hasher: Context,
+    block_count: usize,
+}
+
+pub(crate) struct PartialFile {
+    pub descriptor: FileDescriptor,
+    path: PathBuf,
+    file: File,
+    /// The sorted IDs of each block's stored symbols.
+    symbol_ids: Vec<Vec<u32>>,
+    is_synced: bool,
+    output: Option<Output>,
+    /// The number of symbols with which the next block failed to decode.
+    failed_symbol_count: usize,
+}
+
+impl PartialFile {
+    pub fn create(directory: &Path, descriptor: &FileDescriptor) -> Result<Self> {
+        let mut header = SIGNATURE.to_vec();
+        let body = FileBody::Descriptor(descriptor.clone()).to_bytes();
+        write_block(&mut header, |block| block.extend(body));
+        let mut file = NamedTempFile::new_in(directory)?;
+        file.write_all(&header)?;
+        file.as_file().sync_all()?;
+        let path = directory.join(descriptor.get_id().to_string());
+        let file = file.persist(&path)?;
+        sync_directory(directory)?;
+        Ok(Self::new(descriptor.clone(), path, file))
+    }
+
+    /// Returns `None` unless `path` is a file of this format version under its own ID.
+    pub fn load(path: &Path) -> io::Result<Option<Self>> {
+        let file = File::options().read(true).write(true).open(path)?;
+        let mut header = Vec::new();
+        (&file).take(HEADER_BYTES).read_to_end(&mut header)?;
+        let descriptor = parse_header(&header);
+        let Some(descriptor) =
+            descriptor.filter(|found| path.ends_with(found.get_id().to_string()))
+        else {
+            return Ok(None);
+        };
+        let mut partial = Self::new(descriptor, path.into(), file);
+        for block_index in 0..partial.symbol_ids.len() {
+            let mut ids = Vec::new();
+            partial.read_records(block_index, |symbol_id, _| ids.push(symbol_id))?;
+            ids.sort_unstable();
+            partial.symbol_ids[block_index] = ids;
+        }
+        Ok(Some(partial))
+    }
+
+    fn new(descriptor: FileDescriptor, path: PathBuf, file: File) -> Self {
+        Self {
+            symbol_ids: vec![Vec::new(); descriptor.get_block_count() as usize],
+            descriptor,
+            path,
+            file,
+            is_synced: true,
+            output: None,
+            failed_symbol_count: 0,
+        }
+    }
+
+    /// Returns the share of the file's size for which it has symbols.
+    pub fn get_received_bytes(&self) -> u64 {
+        let required_count = usize::from(self.descriptor.block_symbol_count);
+        let blocks = self.symbol_ids.iter();
+        let count: usize = blocks.map(|ids| ids.len().min(required_count)).sum();
+        self.descriptor.size_bytes * count as u64 / (required_count * self.symbol_ids.len()) as u64
+    }
+
+    /// Stores `symbol`, unless it is known, surplus, or does not fit the descriptor.
+    pub fn add_symbol(&mut self, symbol: &FileSymbol<'_>) -> io::Result<()> {
+        let block_index = usize::from(symbol.block_index);
+        let Some(ids) = self.symbol_ids.get(block_index).filter(|ids| {
+            ids.len() < self.get_block_capacity()
+                && symbol.data.len() == usize::from(self.descriptor.symbol_bytes)
+        }) else {
+            return Ok(());
+        };
+        let Err(insertion_index) = ids.binary_search(&symbol.symbol_id) else {
+            return Ok(());
+        };
+        let mut record = [&symbol.symbol_id.to_be_bytes(), symbol.data].concat();
+        record.extend(crc32fast::hash(&record).to_be_bytes());
+        self.file
+            .write_all_at(&record, self.get_record_offset(block_index, ids.len()))?;
+        self.symbol_ids[block_index].insert(insertion_index, symbol.symbol_id);
+        self.is_synced = false;
+        Ok(())
+    }
+
+    /// Makes the stored symbols survive a power loss.
+    pub fn sync_symbols(&mut self) -> io::Result<()> {
+        match std::mem::replace(&mut self.is_synced, true) {
+            true => Ok(()),
+            false => self.file.sync_data(),
+        }
+    }
+
+    /// Decodes at most one block, so that the caller can go on storing symbols.
+    pub fn decode_next_block(&mut self) -> Result<Decoding> {
+        let block_index = self.output.as_ref().map_or(0, |output| output.block_count);
+        let symbol_count = self.symbol_ids[block_index].len();
+        if symbol_count < self.descriptor.block_symbol_count.into()
+            || symbol_count <= self.failed_symbol_count
+        {
+            return Ok(Decoding::Blocked);
+        }
+        let mut symbols = Vec::new();
+        self.read_records(block_index, |id, data| symbols.push((id, data.to_vec())))?;
+        if symbols.len() < symbol_count {
+            // The disk damaged a record. New symbols replace it and those after it.
+            self.symbol_ids[block_index] = symbols.iter().map(|(id, _)| *id).collect();
+            self.symbol_ids[block_index].sort_unstable();
+            return Ok(Decoding::Blocked);
+        }
+        let Some(block) = decode_block(&self.descriptor, symbols) else {
+            self.failed_symbol_count = symbol_count;
+            return Ok(match symbol_count < self.get_block_capacity() {
+                true => Decoding::Blocked,
+                false => Decoding::Corrupt,
+            });
+        };
+        self.failed_symbol_count = 0;
+        self.append_block(&block)
+    }
+
+    /// A failure discards the output, whose length is then unknown.
+    fn append_block(&mut self, block: &[u8]) -> Result<Decoding> {
+        let mut output = match self.output.take() {
+            Some(output) => output,
+            None => Output {
+                file: tempfile::Builder::new()
+                    .permissions(Permissions::from_mode(0o644))
+                    .tempfile_in(self.path.with_file_name(""))?,
+                hasher: Context::new(&SHA256),
+                block_count: 0,
+            },
+        };
+        let remaining_bytes =
+            self.descriptor.size_bytes as usize - output.block_count * block.len();
+        let content = &block[..block.len().min(remaining_bytes)];
+        output.file.as_file().write_all(content)?;
+        // Each block is synchronized by itself, so that no backlog stalls a recording.
+        output.file.as_file().sync_all()?;
+        output.hasher.update(content);
+        output.block_count += 1;
+        if output.block_count < self.symbol_ids.len() {
+            self.output = Some(output);
+            Ok(Decoding::Advanced)
+        } else if output.hasher.finish().as_ref() == self.descriptor.hash {
+            Ok(Decoding::Verified(output.file))
+        } else {
+            Ok(Decoding::Corrupt)
+        }
+    }
+
+    pub fn remove_symbols(self) {
+        if let Err(error) = fs::remove_file(&self.path) {
+            tracing::warn!(%error, "cannot remove {:?}", self.path);
+        }
+    }
+
+    /// Passes the ID and the data of each of the block's records, up to the first invalid one.
+    fn read_records(
+        &self,
+        block_index: usize,
+        mut handle_record: impl FnMut(u32, &[u8]),
+    ) -> io::Result<()> {
+        let mut reader = BufReader::with_capacity(READ_BUFFER_BYTES, &self.file);
+        reader.seek(SeekFrom::Start(self.get_record_offset(block_index, 0)))?;
+        let mut record = vec![0; self.get_record_bytes()];
+        for _ in 0..self.get_block_capacity() {
+            match reader.read_exact(&mut record) {
+                Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => break,
+                result => result?,
+            }
+            let Some((symbol_id, data)) = parse_record(&record) else {
+                break;
+            };
+            handle_record(symbol_id, data);
+        }
+        Ok(())
+    }
+
+    fn get_block_capacity(&self) -> usize {
+        usize::from(self.descriptor.block_symbol_count) + EXTRA_SYMBOL_COUNT
+    }
+
+    fn get_record_bytes(&self) -> usize {
+        usize::from(self.descriptor.symbol_bytes) + RECORD_OVERHEAD_BYTES
+    }
+
+    fn get_record_offset(&self, block_index: usize, record_index: usize) -> u64 {
+        let index = (block_index * self.get_block_capacity() + record_index) as u64;
+        HEADER_BYTES + index * self.get_record_bytes() as u64
+    }
+}
+
+fn parse_header(header: &[u8]) -> Option<FileDescriptor> {
+    let mut block = Reader::new(header.strip_prefix(SIGNATURE)?)
+        .read_block()
+        .ok()?;
+    match FileBody::parse(block.read_remaining()) {
+        Ok(FileBody::Descriptor(descriptor)) => Some(descriptor),
+        _ => None,
+    }
+}
+
+fn parse_record(record: &[u8]) -> Option<(u32, &[u8])> {
+    let (content, checksum) = record.split_last_chunk()?;
+    let (symbol_id, data) = content.split_first_chunk()?;
+    let symbol_id = u32::from_be_bytes(*symbol_id);
+    (crc32fast::hash(content) == u32::from_be_bytes(*checksum) && symbol_id < SYMBOL_ID_COUNT)
+        .then_some((symbol_id, data))
+}

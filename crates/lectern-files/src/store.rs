@@ -1,0 +1,385 @@
+//! Decides which files are received, and takes each from its first packet to its name on the disk.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use lectern_types::LocalTime;
+use lectern_wire::file::{FileBody, FileDescriptor, FileId, FileSymbol};
+use serde::{Deserialize, Serialize};
+
+use crate::directory::{FilesDirectory, ReceivedFile};
+use crate::disk::{check_free_space, format_size};
+use crate::partial::{Decoding, PartialFile};
+
+/// The default limit on the total size of the received and the incomplete files.
+pub const DEFAULT_QUOTA_BYTES: u64 = 20 << 30;
+
+/// The period of synchronizing symbols, scanning the directory and retrying after an error.
+const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(5);
+/// The silence after which a file counts as interrupted.
+const INTERRUPTION_TIMEOUT: Duration = Duration::from_secs(5);
+/// The silence after which an incomplete file is removed if a new one needs its space.
+const EVICTION_TIMEOUT: Duration = Duration::from_secs(3600);
+/// The silence after which a file without stored symbols, and its error, are forgotten.
+const ENTRY_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
+const MAX_ENTRY_COUNT: usize = 256;
+const MAX_PARTIAL_COUNT: usize = 64;
+/// The symbols that are kept until their descriptor arrives. They span four descriptors.
+const MAX_EARLY_SYMBOL_COUNT: usize = 256;
+/// The transfers of one stored file that are remembered, because several may be on air at once.
+const MAX_NONCE_COUNT: usize = 64;
+
+/// The phase of an [`IncomingFile`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum IncomingState {
+    /// Its packets are arriving.
+    Receiving,
+    /// It is not on air. Its symbols are kept.
+    Interrupted,
+    /// It is being decoded and hashed.
+    Verifying,
+    /// It cannot be stored.
+    Refused,
+}
+
+/// A file that has been on air and is not stored yet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IncomingFile {
+    /// The file ID in hexadecimal.
+    pub id: String,
+    /// The name that the sender gave it.
+    pub name: String,
+    /// The size.
+    pub size_bytes: u64,
+    /// The share of the size that has arrived.
+    pub received_bytes: u64,
+    /// The phase.
+    pub state: IncomingState,
+    /// Why it is refused.
+    pub error: Option<String>,
+}
+
+/// What a [`FileStore`] holds.
+#[derive(Clone, Debug, Default)]
+pub struct StoreView {
+    /// The whole sizes of the received and the incomplete files.
+    pub used_bytes: u64,
+    /// The files that are not stored yet.
+    pub incoming: Vec<IncomingFile>,
+    /// The received files, newest first.
+    pub received: Arc<[ReceivedFile]>,
+    /// The current error of the directory, or else of the refused file that was on air last.
+    pub problem: Option<String>,
+}
+
+/// A file whose descriptor has arrived.
+struct Entry {
+    descriptor: FileDescriptor,
+    packet_time: LocalTime,
+    partial: Option<PartialFile>,
+    /// The transfers during which the file was found stored. Another one looks at the disk again.
+    stored_nonces: VecDeque<u32>,
+    /// The error that stops the file, and when to try again.
+    failure: Option<(String, LocalTime)>,
+}
+
+impl Entry {
+    fn new(now: LocalTime, descriptor: FileDescriptor) -> Self {
+        Self {
+            descriptor,
+            packet_time: now,
+            partial: None,
+            stored_nonces: VecDeque::new(),
+            failure: None,
+        }
+    }
+
+    fn is_suspended(&self, now: LocalTime) -> bool {
+        matches!(self.failure, Some((_, retry_time)) if now < retry_time)
+    }
+
+    fn record_result(&mut self, now: LocalTime, result: Result<()>) {
+        if let Err(error) = result {
+            self.failure = Some((format!("{error:#}"), now + MAINTENANCE_INTERVAL));
+        }
+    }
+
+    fn discard_symbols(&mut self) {
+        if let Some(partial) = self.partial.take() {
+            partial.remove_symbols();
+        }
+    }
+
+    fn mark_stored(&mut self) {
+        self.discard_symbols();
+        self.failure = None;
+        self.stored_nonces
+            .push_front(self.descriptor.transfer_nonce);
+        self.stored_nonces.truncate(MAX_NONCE_COUNT);
+    }
+
+    /// Returns whether a block was decoded.
+    fn decode_next_block(&mut self, directory: &mut FilesDirectory) -> Result<bool> {
+        let Some(partial) = &mut self.partial else {
+            return Ok(false);
+        };
+        match partial.decode_next_block()? {
+            Decoding::Blocked => return Ok(false),
+            Decoding::Advanced => {}
+            Decoding::Verified(file) => {
+                // A crash may have come between naming the file and removing its symbols.
+                if !directory.adopt_copy(&self.descriptor)? {
+                    let name = directory.add_file(file, &self.descriptor.name)?;
+                    tracing::info!("received the file {name:?}");
+                }
+                self.mark_stored();
+            }
+            Decoding::Corrupt => {
+                self.discard_symbols();
+                bail!("its content does not match its hash, so it was discarded");
+            }
+        }
+        Ok(true)
+    }
+
+    fn describe_incoming(&self, now: LocalTime, id: FileId) -> Option<IncomingFile> {
+        let received_bytes = self.partial.as_ref().map(PartialFile::get_received_bytes);
+        let state = match self.failure {
+            Some(_) => IncomingState::Refused,
+            None if received_bytes? == self.descriptor.size_bytes => IncomingState::Verifying,
+            None if now - self.packet_time < INTERRUPTION_TIMEOUT => IncomingState::Receiving,
+            None => IncomingState::Interrupted,
+        };
+        Some(IncomingFile {
+            id: id.to_string(),
+            name: self.descriptor.name.clone(),
+            size_bytes: self.descriptor.size_bytes,
+            received_bytes: received_bytes.unwrap_or(0),
+            state,
+            error: self.failure.as_ref().map(|(message, _)| message.clone()),
+        })
+    }
+}
+
+/// The receiving side of file transfers.
+pub struct FileStore {
+    directory: FilesDirectory,
+    quota_bytes: u64,
+    entries: BTreeMap<FileId, Entry>,
+    /// The bodies of the newest symbols of unknown files.
+    early_symbols: VecDeque<Vec<u8>>,
+    /// `None` until the incomplete files have been loaded.
+    maintenance_time: Option<LocalTime>,
+    directory_error: Option<String>,
+}
+
+impl FileStore {
+    /// Creates and locks `directory`. The first [`Self::run_step`] reads its incomplete files.
+    pub fn open(directory: &Path, quota_bytes: u64) -> Result<Self> {
+        Ok(Self {
+            directory: FilesDirectory::open(directory)?,
+            quota_bytes,
+            entries: BTreeMap::new(),
+            early_symbols: VecDeque::new(),
+            maintenance_time: None,
+            directory_error: None,
+        })
+    }
+
+    /// Stores the `bodies` of file packets, and decodes at most one block of each file. Call it at
+    /// least once a second, and again without delay if it returns `true`.
+    pub fn run_step(&mut self, now: LocalTime, bodies: impl IntoIterator<Item = Vec<u8>>) -> bool {
+        if self.maintenance_time.is_none_or(|time| time <= now) {
+            let result = self.run_maintenance(now);
+            self.directory_error = result.err().map(|error| format!("{error:#}"));
+        }
+        for body in bodies {
+            self.handle_packet(now, body);
+        }
+        let mut has_advanced = false;
+        for entry in self.entries.values_mut() {
+            if !entry.is_suspended(now) {
+                let result = entry.decode_next_block(&mut self.directory);
+                entry.record_result(now, result.map(|is_decoded| has_advanced |= is_decoded));
+            }
+        }
+        has_advanced
+    }
+
+    /// Returns the files and the current problem.
+    pub fn get_view(&self, now: LocalTime) -> StoreView {
+        let path = &self.directory.path;
+        let failures = self.entries.values().filter_map(|entry| {
+            let (name, (message, _)) = (&entry.descriptor.name, entry.failure.as_ref()?);
+            let problem = format!("cannot store the file {name:?} in {path:?}: {message}");
+            Some((entry.packet_time, problem))
+        });
+        let directory_problem = (self.directory_error.as_ref())
+            .map(|message| format!("cannot use the files directory {path:?}: {message}"));
+        let entries = self.entries.iter();
+        StoreView {
+            used_bytes: self.count_used_bytes(),
+            incoming: Vec::from_iter(
+                entries.filter_map(|(&id, entry)| entry.describe_incoming(now, id)),
+            ),
+            received: self.directory.files.clone(),
+            problem: directory_problem.or(failures.max().map(|(_, problem)| problem)),
+        }
+    }
+
+    fn handle_packet(&mut self, now: LocalTime, body: Vec<u8>) {
+        match FileBody::parse(&body) {
+            Ok(FileBody::Descriptor(descriptor)) => self.handle_descriptor(now, descriptor),
+            Ok(FileBody::Symbol(symbol)) if !self.store_symbol(now, &symbol) => {
+                self.early_symbols.push_front(body);
+                self.early_symbols.truncate(MAX_EARLY_SYMBOL_COUNT);
+            }
+            _ => {}
+        }
+    }
+
+    /// Returns whether the symbol's file is known.
+    fn store_symbol(&mut self, now: LocalTime, symbol: &FileSymbol<'_>) -> bool {
+        let Some(entry) = self.entries.get_mut(&symbol.file_id) else {
+            return false;
+        };
+        entry.packet_time = now;
+        if !entry.is_suspended(now)
+            && let Some(partial) = &mut entry.partial
+        {
+            entry.failure = None;
+            let result = partial.add_symbol(symbol);
+            entry.record_result(now, result.map_err(Into::into));
+        }
+        true
+    }
+
+    fn handle_descriptor(&mut self, now: LocalTime, descriptor: FileDescriptor) {
+        let id = descriptor.get_id();
+        let known_entry = self.entries.remove(&id);
+        let is_new = known_entry.is_none();
+        let mut entry = known_entry.unwrap_or_else(|| Entry::new(now, descriptor.clone()));
+        entry.packet_time = now;
+        entry.descriptor.transfer_nonce = descriptor.transfer_nonce;
+        if entry.partial.is_none()
+            && !entry.is_suspended(now)
+            && !entry.stored_nonces.contains(&descriptor.transfer_nonce)
+        {
+            let result = self.admit_file(now, &mut entry);
+            entry.record_result(now, result);
+        }
+        if self.entries.len() >= MAX_ENTRY_COUNT {
+            self.remove_oldest_entry(|other| other.partial.is_none());
+        }
+        self.entries.insert(id, entry);
+        if is_new {
+            for body in std::mem::take(&mut self.early_symbols).into_iter().rev() {
+                self.handle_packet(now, body);
+            }
+        }
+    }
+
+    /// Starts to store the symbols of `entry`, unless the directory already has its file.
+    fn admit_file(&mut self, now: LocalTime, entry: &mut Entry) -> Result<()> {
+        self.directory.scan_files()?;
+        if self.directory.adopt_copy(&entry.descriptor)? {
+            entry.mark_stored();
+            return Ok(());
+        }
+        let size_bytes = entry.descriptor.size_bytes;
+        while let Err(error) = self.check_capacity(now, size_bytes) {
+            let is_evictable = |other: &Entry| {
+                other.partial.is_some() && now - other.packet_time >= EVICTION_TIMEOUT
+            };
+            if size_bytes > self.quota_bytes || !self.remove_oldest_entry(is_evictable) {
+                return Err(error);
+            }
+        }
+        let directory = self.directory.create_partial_directory()?;
+        entry.partial = Some(PartialFile::create(&directory, &entry.descriptor)?);
+        entry.failure = None;
+        Ok(())
+    }
+
+    fn check_capacity(&self, now: LocalTime, size_bytes: u64) -> Result<()> {
+        let used_bytes = self.count_used_bytes();
+        ensure!(
+            used_bytes + size_bytes <= self.quota_bytes,
+            "it has {}, and {} of the quota of {} are used; remove files or raise --files-quota-mib",
+            format_size(size_bytes),
+            format_size(used_bytes),
+            format_size(self.quota_bytes)
+        );
+        ensure!(
+            self.iter_partials().count() < MAX_PARTIAL_COUNT,
+            "{MAX_PARTIAL_COUNT} other files are incomplete"
+        );
+        // A file's symbols are kept until all of its content is written.
+        let outstanding_bytes: u64 = (self.entries.values())
+            .filter(|entry| now - entry.packet_time < INTERRUPTION_TIMEOUT)
+            .filter_map(|entry| entry.partial.as_ref())
+            .map(|partial| 2 * partial.descriptor.size_bytes - partial.get_received_bytes())
+            .sum();
+        check_free_space(&self.directory.handle, 2 * size_bytes + outstanding_bytes)
+    }
+
+    /// Removes the candidate that has been silent longest, and returns whether there was one.
+    fn remove_oldest_entry(&mut self, is_candidate: impl Fn(&Entry) -> bool) -> bool {
+        let candidates = self.entries.iter().filter(|(_, entry)| is_candidate(entry));
+        let oldest = candidates.min_by_key(|(_, entry)| entry.packet_time);
+        let entry = oldest
+            .map(|(&id, _)| id)
+            .and_then(|id| self.entries.remove(&id));
+        entry.map(|mut entry| entry.discard_symbols()).is_some()
+    }
+
+    fn iter_partials(&self) -> impl Iterator<Item = &PartialFile> {
+        self.entries
+            .values()
+            .filter_map(|entry| entry.partial.as_ref())
+    }
+
+    fn count_used_bytes(&self) -> u64 {
+        let partial_sizes = self
+            .iter_partials()
+            .map(|partial| partial.descriptor.size_bytes);
+        let received_sizes = self.directory.files.iter().map(|file| file.size_bytes);
+        partial_sizes.chain(received_sizes).sum()
+    }
+
+    fn run_maintenance(&mut self, now: LocalTime) -> Result<()> {
+        if (self.maintenance_time.replace(now + MAINTENANCE_INTERVAL)).is_none() {
+            self.load_partial_files(now)?;
+        }
+        self.entries
+            .retain(|_, entry| entry.partial.is_some() || now - entry.packet_time < ENTRY_TIMEOUT);
+        for entry in self.entries.values_mut() {
+            let result = entry.partial.as_mut().map(PartialFile::sync_symbols);
+            entry.record_result(now, result.unwrap_or(Ok(())).map_err(Into::into));
+        }
+        Ok(self.directory.scan_files()?)
+    }
+
+    /// Removes what cannot be resumed: unfinished output, and files of another format version.
+    fn load_partial_files(&mut self, now: LocalTime) -> Result<()> {
+        for directory_entry in self.directory.create_partial_directory()?.read_dir()? {
+            let path = directory_entry?.path();
+            match PartialFile::load(&path) {
+                Ok(Some(partial)) => {
+                    let mut entry =
+                        Entry::new(now - INTERRUPTION_TIMEOUT, partial.descriptor.clone());
+                    entry.partial = Some(partial);
+                    self.entries.insert(entry.descriptor.get_id(), entry);
+                }
+                Ok(None) => fs::remove_file(&path)?,
+                Err(error) => tracing::warn!(%error, "cannot resume {path:?}"),
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,8 @@
+//! The protocol's part of file transfers: which packet is next, and when a slot is held for it.
+
+mod outbox;
+mod slot_request;
+
+pub(crate) use outbox::Outbox;
+pub use outbox::{FileProgress, TransferId};
+pub(crate) use slot_request::SlotRequest;

@@ -1,0 +1,158 @@
+//! Shares the file packets between the files that a station sends, and ends each after its time.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use lectern_types::LocalTime;
+
+/// The first pass exceeds the file's size by this share, which covers the losses of a storm.
+const PASS_OVERHEAD_PERCENT: u64 = 25;
+/// Added to the first pass, for the headers and the random loss of a small file.
+const PASS_OVERHEAD_BYTES: u64 = 16 << 10;
+/// The shortest repeat time. It outlasts any fade.
+const MIN_REPEAT_DURATION: Duration = Duration::from_secs(2);
+/// The default repeat time is that of the first pass, and at least this.
+const MIN_DEFAULT_REPEAT_DURATION: Duration = Duration::from_secs(30);
+/// A longer time between two file packets is a pause, and does not count as time on air.
+const MAX_PACKET_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Identifies one of a station's own transfers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct TransferId(pub u64);
+
+/// The state of a file that is being sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FileProgress {
+    /// The share of the file's size that equals the sent share of the first pass.
+    pub sent_bytes: u64,
+    /// The time on air that is left after the first pass, once that is known.
+    pub remaining_repeat: Option<Duration>,
+    /// Whether the first pass is over.
+    pub is_repeating: bool,
+    /// Whether one of its packets was sent within the last second.
+    pub is_on_air: bool,
+    /// The number of packets that the driver should add.
+    pub missing_packet_count: usize,
+}
+
+#[derive(Debug)]
+struct Transfer {
+    id: TransferId,
+    size_bytes: u64,
+    sent_bytes: u64,
+    pass_duration: Duration,
+    remaining_repeat: Option<Duration>,
+    packet_time: Option<LocalTime>,
+    bodies: VecDeque<Vec<u8>>,
+}
+
+impl Transfer {
+    fn get_pass_bytes(&self) -> u64 {
+        self.size_bytes * (100 + PASS_OVERHEAD_PERCENT) / 100 + PASS_OVERHEAD_BYTES
+    }
+
+    fn is_repeating(&self) -> bool {
+        self.sent_bytes >= self.get_pass_bytes()
+    }
+
+    fn record_packet(&mut self, now: LocalTime, body_bytes: usize, air_time: Duration) {
+        if self.is_repeating() {
+            let default_duration = self.pass_duration.max(MIN_DEFAULT_REPEAT_DURATION);
+            let duration = self.remaining_repeat.unwrap_or(default_duration);
+            self.remaining_repeat = Some(duration.saturating_sub(air_time));
+        } else {
+            self.pass_duration += air_time;
+        }
+        self.sent_bytes += body_bytes as u64;
+        self.packet_time = Some(now);
+    }
+}
+
+/// Files in their first pass take turns, and the others take turns while there is none.
+#[derive(Debug, Default)]
+pub(crate) struct Outbox {
+    /// The transfer that sent last is at the back.
+    transfers: VecDeque<Transfer>,
+    packet_time: Option<LocalTime>,
+}
+
+impl Outbox {
+    pub fn is_empty(&self) -> bool {
+        self.transfers.is_empty()
+    }
+
+    pub fn add_transfer(&mut self, id: TransferId, size_bytes: u64, repeat: Option<Duration>) {
+        self.transfers.push_back(Transfer {
+            id,
+            size_bytes,
+            sent_bytes: 0,
+            pass_duration: Duration::ZERO,
+            remaining_repeat: repeat.map(|duration| duration.max(MIN_REPEAT_DURATION)),
+            packet_time: None,
+            bodies: VecDeque::new(),
+        });
+    }
+
+    pub fn remove_transfer(&mut self, id: TransferId) {
+        self.transfers.retain(|transfer| transfer.id != id);
+    }
+
+    pub fn add_packets(&mut self, id: TransferId, bodies: Vec<Vec<u8>>) {
+        if let Some(transfer) = self.transfers.iter_mut().find(|other| other.id == id) {
+            transfer.bodies.extend(bodies);
+        }
+    }
+
+    /// Starts the first pass of each file again if it has a queued body of over `max_body_bytes`.
+    pub fn limit_body_size(&mut self, max_body_bytes: usize) {
+        for transfer in &mut self.transfers {
+            if (transfer.bodies.front()).is_some_and(|body| body.len() > max_body_bytes) {
+                transfer.bodies.clear();
+                transfer.sent_bytes = 0;
+            }
+        }
+    }
+
+    pub fn has_packet(&self) -> bool {
+        self.find_next_index().is_some()
+    }
+
+    /// Returns the body to send at `now`.
+    pub fn take_packet(&mut self, now: LocalTime) -> Option<Vec<u8>> {
+        let mut transfer = self.transfers.remove(self.find_next_index()?)?;
+        let body = transfer.bodies.pop_front()?;
+        let interval = self.packet_time.replace(now).map(|time| now - time);
+        let air_time = interval.filter(|&interval| interval <= MAX_PACKET_INTERVAL);
+        transfer.record_packet(now, body.len(), air_time.unwrap_or_default());
+        if transfer.remaining_repeat != Some(Duration::ZERO) {
+            self.transfers.push_back(transfer);
+        }
+        Some(body)
+    }
+
+    /// `queue_length` is the number of packets that each file should have queued.
+    pub fn get_progress(
+        &self,
+        now: LocalTime,
+        id: TransferId,
+        queue_length: usize,
+    ) -> Option<FileProgress> {
+        let transfer = self.transfers.iter().find(|transfer| transfer.id == id)?;
+        let pass_share = (transfer.sent_bytes as f64 / transfer.get_pass_bytes() as f64).min(1.0);
+        Some(FileProgress {
+            sent_bytes: (transfer.size_bytes as f64 * pass_share) as u64,
+            remaining_repeat: transfer.remaining_repeat,
+            is_repeating: transfer.is_repeating(),
+            is_on_air: (transfer.packet_time).is_some_and(|time| now - time <= MAX_PACKET_INTERVAL),
+            missing_packet_count: queue_length.saturating_sub(transfer.bodies.len()),
+        })
+    }
+
+    fn find_next_index(&self) -> Option<usize> {
+        let transfers = self.transfers.iter().enumerate();
+        transfers
+            .filter(|(_, transfer)| !transfer.bodies.is_empty())
+            .min_by_key(|(_, transfer)| transfer.is_repeating())
+            .map(|(index, _)| index)
+    }
+}
