@@ -12,7 +12,6 @@ use lectern_console::api::{FloorPhase, SlotResponse, StateResponse};
 use lectern_harness::{
     ChildProcess, Priority, ProcessGroup, Scheduling, StationClient, StationLauncher, StationPorts,
 };
-use lectern_picture::PictureSize;
 use lectern_trace::scenario::{Link, ScreenSettings};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -21,8 +20,10 @@ use crate::script::{CAMPUSES, Campus, Role, Step};
 
 const POINTER_INTERVAL: Duration = Duration::from_millis(40);
 const STATUS_INTERVAL: Duration = Duration::from_millis(200);
-/// At this size, two cores can encode three cameras and also run the browser that decodes them.
-const VIDEO_SIZE: PictureSize = PictureSize::new(640, 360);
+/// The cores on which three full cameras leave enough time for the browser that decodes them.
+const FULL_VIDEO_CORE_COUNT: usize = 6;
+const REDUCED_VIDEO_OPTIONS: [&str; 2] =
+    ["--generated-video-size=640x360", "--generated-video-fps=15"];
 
 /// What the supervisors share.
 pub struct Network {
@@ -160,9 +161,11 @@ impl<'a> Supervisor<'a> {
             launcher.build_command(name, ports[self.station_index], self.station_index as u64);
         command.args([
             "--log-level=error",
-            &format!("--generated-video-size={VIDEO_SIZE}"),
             &format!("--console-frame-ancestor=http://{page_address}"),
         ]);
+        if std::thread::available_parallelism()?.get() < FULL_VIDEO_CORE_COUNT {
+            command.args(REDUCED_VIDEO_OPTIONS);
+        }
         let mut process = Scheduling::default().run_function(Priority::Sender, || {
             process_group.spawn_process(&mut command)
         })?;

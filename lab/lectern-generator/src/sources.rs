@@ -24,15 +24,28 @@ pub struct GeneratedSources {
     pub seed: u64,
     /// The size to which the camera's pictures are scaled. `None` keeps [`CameraScene::SIZE`].
     pub video_size: Option<PictureSize>,
+    /// The camera's frames per second. `None` selects [`VIDEO_FRAME_RATE`].
+    pub video_frame_rate: Option<u32>,
 }
 
 impl GeneratedSources {
-    /// Returns the sources of `seed`, with the camera at its own size.
+    /// Returns the sources of `seed`, with the camera at its full size and frame rate.
     pub fn new(seed: u64) -> Self {
         Self {
             seed,
             video_size: None,
+            video_frame_rate: None,
         }
+    }
+
+    fn create_camera(&self, start: LocalTime, seed: u64) -> Box<Camera> {
+        Box::new(Camera {
+            scene: CameraScene::new(seed),
+            size: self.video_size,
+            frame_rate: self.video_frame_rate.unwrap_or(VIDEO_FRAME_RATE),
+            start,
+            capture_index: 0,
+        })
     }
 }
 
@@ -41,9 +54,7 @@ impl SourceFactory for GeneratedSources {
         let seed = self.seed.wrapping_add(request.revision * SEED_INCREMENT);
         Ok(match request.kind {
             MediaKind::Audio => MediaSource::Audio(create_speech(request.start, seed)),
-            MediaKind::Video => {
-                MediaSource::Video(create_camera(request.start, seed, self.video_size))
-            }
+            MediaKind::Video => MediaSource::Video(self.create_camera(request.start, seed)),
             MediaKind::Screen => MediaSource::Screen(open_screen(seed, &request.screen)?),
         })
     }
@@ -60,7 +71,8 @@ pub fn create_audio_pipeline(start: LocalTime, seed: u64) -> Result<AudioPipelin
 
 /// Returns an encoded speaker in a room, at 1280x720, whose first capture is at `start`.
 pub fn create_video_pipeline(start: LocalTime, seed: u64, rates: MediaRates) -> VideoPipeline {
-    VideoPipeline::new(create_camera(start, seed, None), start, rates)
+    let camera = GeneratedSources::new(seed).create_camera(start, seed);
+    VideoPipeline::new(camera, start, rates)
 }
 
 /// Returns the encoded screen of `settings`, whose first capture is at `start`.
@@ -95,15 +107,6 @@ fn create_speech(start: LocalTime, seed: u64) -> Box<Speech> {
     })
 }
 
-fn create_camera(start: LocalTime, seed: u64, size: Option<PictureSize>) -> Box<Camera> {
-    Box::new(Camera {
-        scene: CameraScene::new(seed),
-        size,
-        start,
-        capture_index: 0,
-    })
-}
-
 struct Speech {
     synthesizer: SpeechSynthesizer,
     capture_time: LocalTime,
@@ -126,13 +129,14 @@ impl Source<AudioSamples> for Speech {
 struct Camera {
     scene: CameraScene,
     size: Option<PictureSize>,
+    frame_rate: u32,
     start: LocalTime,
     capture_index: u64,
 }
 
 impl Camera {
     fn get_offset(&self) -> Duration {
-        Duration::from_secs(self.capture_index) / VIDEO_FRAME_RATE
+        Duration::from_secs(self.capture_index) / self.frame_rate
     }
 }
 

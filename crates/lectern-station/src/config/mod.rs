@@ -128,6 +128,9 @@ pub struct StationOptions {
     /// Picture size of the generated camera [default: 1280x720]
     #[arg(long, value_name = "WIDTHxHEIGHT", help_heading = "Testing")]
     pub generated_video_size: Option<PictureSize>,
+    /// Frames per second of the generated camera [default: 30]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=30), help_heading = "Testing")]
+    pub generated_video_fps: Option<u32>,
 
     /// The configuration file's `log_level`. On the command line it is an option of all commands.
     #[arg(skip)]

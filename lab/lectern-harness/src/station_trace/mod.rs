@@ -24,7 +24,7 @@ pub(crate) use frames::{FRAME_FILE_EXTENSION, SentFrame};
 use meter::MeterThread;
 use pages::PageMeter;
 
-/// Returns the extensions that `--media-seed`, `--generated-video-size` and `--trace-file` select.
+/// Returns the extensions that the options for generated media and `--trace-file` select.
 pub fn build_station_extensions(options: &StationOptions) -> Result<Extensions> {
     let seed = options
         .media_seed
@@ -33,6 +33,7 @@ pub fn build_station_extensions(options: &StationOptions) -> Result<Extensions> 
         generator: Generator(Some(Arc::new(GeneratedSources {
             seed,
             video_size: options.generated_video_size,
+            video_frame_rate: options.generated_video_fps,
         }))),
         ..Extensions::default()
     };
