@@ -8,11 +8,12 @@ export const CLIENT_ID = crypto.getRandomValues(new BigUint64Array(1))[0].toStri
 /** A command that the station refused. */
 export class RefusalError extends Error {
   /**
-   * @param {string} message
+   * @param {string} reason The station's own words.
    * @param {number} status The HTTP status code.
    */
-  constructor(message, status) {
-    super(message);
+  constructor(reason, status) {
+    super(`The station refused: ${reason}.`);
+    this.reason = reason;
     this.status = status;
   }
 }
@@ -29,11 +30,27 @@ let previousCommand = Promise.resolve();
  */
 export function sendCommand(method, path, body = {}) {
   const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
-  const options = { method, body: method === "GET" ? null : JSON.stringify(body), signal };
+  const options = { ...encodeCommand(method, body), signal };
   const command = previousCommand.then(() => sendRequest(path, options));
   previousCommand = command.catch(() => {});
   return command;
 }
+
+/**
+ * Sends a command that waits for the station's disk. It has no timeout, and commands do not wait for it.
+ * @param {string} method
+ * @param {string} path The path after `/api/`.
+ * @param {object} [body]
+ */
+export function sendLongCommand(method, path, body = {}) {
+  return sendRequest(path, encodeCommand(method, body));
+}
+
+/**
+ * @param {string} method
+ * @param {object} body
+ */
+const encodeCommand = (method, body) => ({ method, body: method === "GET" ? null : JSON.stringify(body) });
 
 /**
  * Uploads files. It has no timeout, and commands do not wait for it.
@@ -55,6 +72,6 @@ async function sendRequest(path, options) {
     throw new Error("The station is not responding.", { cause });
   });
   const result = await response.json();
-  if (!response.ok) throw new RefusalError(`The station refused: ${result.error}.`, response.status);
+  if (!response.ok) throw new RefusalError(result.error, response.status);
   return result;
 }

@@ -9,6 +9,7 @@ import { installFocusRule, restoreFocus } from "./input/focus.js";
 import { installShortcuts, renderShortcutList } from "./input/shortcuts.js";
 import { findMissingDecoder } from "./media/support.js";
 import { showUnhandledErrors } from "./notices.js";
+import { RecordingsPanel } from "./recordings/recordings-panel.js";
 import { Session } from "./session.js";
 import { Announcements } from "./ui/announcements.js";
 import { ChairTools } from "./ui/chair-tools.js";
@@ -58,6 +59,7 @@ function startViews(session) {
     new PollPanel(session),
     new ChairTools(session),
     new ClassroomPanel(session),
+    new RecordingsPanel(app),
     new SessionPanel(session),
     new LinkPanel(app, tiles),
     new Announcements(app),

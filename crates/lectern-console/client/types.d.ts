@@ -81,6 +81,49 @@ interface ClassroomStatus {
   answers: { poll_id: string; counts: number[]; address_count: number } | null;
 }
 
+interface Chapter {
+  start_ms: number;
+  title: string;
+}
+
+interface Outage {
+  speaker: string | null;
+  duration_ms: number;
+  video_start_ms: number;
+  video_end_ms: number;
+}
+
+// GET /api/recordings/{id}. The list has no outages, chapters or warnings of a seminar.
+interface RecordedSeminar {
+  id: string;
+  time_s: number;
+  duration_ms: number;
+  title: string;
+  speakers: string[];
+  recording: boolean;
+  lost_ms: number;
+  outage_count: number;
+  cut_off: boolean;
+  outages?: Outage[];
+  video: {
+    state: "missing" | "outdated" | "exporting" | "failed" | "ready";
+    progress?: number;
+    error?: string;
+    name?: string;
+    url?: string;
+    size_bytes?: number;
+    duration_ms?: number;
+    chapters?: Chapter[];
+    warnings?: string[];
+  };
+}
+
+// GET /api/recordings.
+interface RecordingList {
+  seminars: RecordedSeminar[];
+  warnings: string[];
+}
+
 interface OwnStatus {
   floor: "idle" | "waiting" | "on_air";
   blind: boolean;

@@ -1,6 +1,7 @@
 //! The browser client, embedded in the binary.
 
 use axum::Router;
+use axum::body::Body;
 use axum::http::{HeaderValue, Method, StatusCode, Uri, header};
 use axum::response::IntoResponse;
 use include_dir::{Dir, include_dir};
@@ -8,6 +9,8 @@ use include_dir::{Dir, include_dir};
 use crate::error::{ApiError, ConsoleError};
 
 static CLIENT_FILES: Dir<'_> = include_dir!("$CARGO_MANIFEST_DIR/client");
+/// A page has this comment in place of the elements that both pages share.
+const HEAD_MARKER: &str = "<!-- head.html -->";
 
 /// Serves `page` at `/`, and the client's other files at their paths. Only `frame_ancestor` may embed it.
 pub(crate) fn build_asset_router(
@@ -62,5 +65,9 @@ async fn get_asset(
         (header::CONTENT_TYPE, HeaderValue::from_static(content_type)),
         (header::CONTENT_SECURITY_POLICY, policy),
     ];
-    Ok((headers, file.contents()))
+    let body = match (path == page).then(|| file.contents_utf8()).flatten() {
+        Some(text) => Body::from(text.replace(HEAD_MARKER, include_str!("../client/head.html"))),
+        None => Body::from(file.contents()),
+    };
+    Ok((headers, body))
 }

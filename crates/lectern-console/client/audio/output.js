@@ -18,6 +18,8 @@ export class AudioOutput {
    */
   reports = new Map();
   isMuted = false;
+  /** Whether other sound of the page, such as a recording, plays in place of the seminar. */
+  isSuppressed = false;
   #context = new AudioContext({ sampleRate: SAMPLE_RATE, latencyHint: "interactive" });
   #volume = new GainNode(this.#context);
   #worker = new Worker(new URL("worker.js", import.meta.url), { type: "module" });
@@ -60,7 +62,7 @@ export class AudioOutput {
    */
   update(session) {
     // A page that embeds several consoles silences all but one through the URL fragment.
-    this.#volume.gain.value = this.isMuted || location.hash === "#muted" ? 0 : 1;
+    this.#volume.gain.value = this.isMuted || this.isSuppressed || location.hash === "#muted" ? 0 : 1;
     this.#renderDelayMs = session.state.own.playout_delay_ms + RENDER_OFFSET_MS;
     const grants = session.speakers.map(({ grant }) => grant);
     const ownGrants = session.speakers.filter(({ isOwn }) => isOwn).map(({ grant }) => grant);

@@ -1,5 +1,7 @@
 /** @file DOM helpers. Text is only ever inserted as text nodes, never parsed as HTML. */
 
+import { reconcileMap } from "../reconcile.js";
+
 /**
  * Returns the element that matches `selector`.
  * @template {Element} [Type=HTMLElement]
@@ -80,6 +82,30 @@ export function renderList(selector, items, renderItem) {
   const json = JSON.stringify(items);
   if (renderedItems.get(list) !== json) list.replaceChildren(...items.map(renderItem));
   renderedItems.set(list, json);
+}
+
+/** @type {WeakMap<Element, Map<string, HTMLElement>>} */
+const rowsByList = new WeakMap();
+
+/**
+ * Keeps one copy of a template for each of `items` in a list, so that its buttons outlast a change of its item.
+ * @template {{id: string}} Item
+ * @param {string} selector
+ * @param {string} templateSelector
+ * @param {Item[]} items
+ * @param {(row: HTMLElement, item: Item) => void} renderRow
+ */
+export function renderRows(selector, templateSelector, items, renderRow) {
+  const [list, { content }] = [findElement(selector), findElement(templateSelector, HTMLTemplateElement)];
+  const rows = rowsByList.get(list) ?? new Map();
+  rowsByList.set(list, rows);
+  const ids = items.map(({ id }) => id);
+  const createRow = () => document.importNode(findElement("*", HTMLElement, content), true);
+  reconcileMap(rows, ids, createRow, (row) => row.remove());
+  for (const [index, item] of items.entries()) {
+    renderRow(rows.get(item.id), item);
+    insertChildAt(list, rows.get(item.id), index);
+  }
 }
 
 /** @param {number | null} durationMs */

@@ -127,6 +127,7 @@ fn describe_seminar(seminar: &Seminar, video: &VideoState) -> Value {
             VideoState::Failed(error) => json!({"state": "failed", "error": error}),
             VideoState::Ready { byte_count, report, .. } => json!({
                 "state": "ready",
+                "name": format_video_name(&seminar.get_id(), &seminar.title),
                 "url": format!("/api/recordings/{}/video?revision={}", seminar.get_id(), seminar.count_bytes()),
                 "size_bytes": byte_count,
                 "duration_ms": report.video_ms,
