@@ -36,8 +36,20 @@ That holds with 10 ms of jitter, bursts of 20 ms, 30% downlink loss, and a slot 
 
 Jitter that keeps the packet order looks like a standing queue: 100 ms of it raises a full slot's lowest delay by about 70 ms.
 A threshold from the spread within a window let the rate collapse to 500 kbit/s in 4 of 20 runs, and is also large for a bursty modem, whose lowest delay is exact.
-The threshold now follows how far the lowest delay falls between windows. Over 20 runs of 2 minutes with 100 ms of jitter, the mean rate is 4,968 kbit/s,
-but a quarter of the runs slow down for some seconds. A longer memory of the noise overflowed the modem more often at 1,000 kbit/s.
+The threshold now follows how far the lowest delay falls between windows. A longer memory of that noise overflowed the modem more often at 1,000 kbit/s.
+
+That was not enough once the test's link began as a grant does, with 32 reservations on an idle slot, whose lowest delay is the true one. The *highest* delay
+tells jitter from a queue: it is the same in an idle and a full slot. So a queue must raise both. Below, "slowed" counts 1,200 runs of 2 minutes with 25 to 100 ms
+of jitter and no fall. The other columns are the share of packets that met a queue of over 60 ms, from 2 s after a fall to 2,000 kbit/s, in 100 runs each.
+
+| Queue delay | Slowed | Jitter of 50 ms | Of 100 ms | Bursts of 125 ms |
+|---|--:|--:|--:|--:|
+| The rise of the lowest delay | 666 | 34% | 68% | 1.5% |
+| **At most the rise of the highest, less 25% of the jitter** | 0 | 0.8% | 12% | 3.2% |
+| Less 10% | 6 | 0.6% | 7.5% | 0.1% |
+| That limit only until the first fall | 0 | 13% | 26% | 1.1% |
+
+The old estimator also missed real falls under jitter, which nobody had looked for.
 
 ## Burst delivery
 
@@ -48,4 +60,6 @@ advance of the output decays slowly. Together they leave 0.05%.
 ## Control traffic in a small slot
 
 Four descriptions of 16 kB took 6.1% of a channel of 2,500 kbit/s slots, and now take 3.4%. State gets what arbitration leaves.
+The rate left room for one packet of the current items, so a second that ended with the first large symbol of a new version was 0.4% over the share
+(`growing-state`: 12 of 12 seeds). It now leaves room for the largest possible symbol (0 of 30).
 Arbitration's 40 kbit/s cannot shrink, because a rival learns of a run only from announcements 20 ms apart. So the share is exceeded in a slot under about 1,600 kbit/s.

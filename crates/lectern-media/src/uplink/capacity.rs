@@ -18,6 +18,10 @@ const MIN_QUEUE_THRESHOLD: Duration = Duration::from_millis(12);
 /// in units of this.
 const NOISE_SCALE: Duration = Duration::from_millis(4);
 const MAX_NOISE: Duration = Duration::from_millis(19);
+/// The share of the configured rate up to which a sender builds no queue. It covers audio and control.
+const IDLE_SHARE: f64 = 0.1;
+/// The share of the jitter that the few echoes of an idle slot may not have sampled.
+const UNSAMPLED_JITTER_SHARE: f64 = 0.25;
 /// The share of the noise that is remembered for one window.
 const NOISE_DECAY: f64 = 0.99;
 /// The shortest queue from which a modem is assumed to drop packets.
@@ -66,6 +70,7 @@ struct Window {
     end: Echo,
     echoed_bit_count: u64,
     min_delay: Duration,
+    max_delay: Duration,
 }
 
 impl Window {
@@ -75,6 +80,7 @@ impl Window {
             end: start,
             echoed_bit_count: 0,
             min_delay: Duration::MAX,
+            max_delay: Duration::ZERO,
         }
     }
 
@@ -116,6 +122,8 @@ pub(super) struct CapacityEstimator {
     capacity_kbps: f64,
     /// The delay of an empty queue.
     base_delay: Duration,
+    /// The highest delay with an empty queue, from the pair of idle windows in which it was lowest.
+    base_max_delay: Option<Duration>,
     /// The largest recent fall of the lowest delay from one window to the next.
     noise: Duration,
     /// The share of the sent bits that comes back while there is no queue.
@@ -138,6 +146,7 @@ impl CapacityEstimator {
             configured_kbps: configured_kbps.into(),
             capacity_kbps: configured_kbps.into(),
             base_delay: Duration::MAX,
+            base_max_delay: None,
             noise: Duration::ZERO,
             delivery_ratio: 1.0,
             previous_window: None,
@@ -177,6 +186,7 @@ impl CapacityEstimator {
         window.end = echo;
         window.echoed_bit_count += echo.bit_count;
         window.min_delay = window.min_delay.min(echo.delay);
+        window.max_delay = window.max_delay.max(echo.delay);
         if window.get_duration() >= WINDOW_DURATION {
             let complete = std::mem::replace(window, Window::new(echo));
             if let Some(previous) = self.previous_window.replace(complete) {
@@ -190,10 +200,14 @@ impl CapacityEstimator {
         let duration_ms = sum(|window| window.get_duration().as_micros() as u64) / 1000.0;
         let sent_kbps = sum(Window::get_sent_bit_count) / duration_ms;
         let echoed_kbps = sum(|window| window.echoed_bit_count) / duration_ms;
+        if sent_kbps < IDLE_SHARE * self.configured_kbps {
+            let max_delay = first.max_delay.max(second.max_delay);
+            self.base_max_delay = Some(self.base_max_delay.map_or(max_delay, |base| base.min(max_delay)));
+        }
         if sent_kbps < SATURATION_SHARE * self.capacity_kbps {
             return;
         }
-        let [first_queue, queue_delay] = windows.map(|window| window.min_delay - self.base_delay);
+        let [first_queue, queue_delay] = windows.map(|window| self.get_queue_delay(&window));
         // A queue that the sender fills does not shrink, so a fall of the delay is jitter.
         let fall = first_queue.saturating_sub(queue_delay).min(MAX_NOISE);
         self.noise = self.noise.mul_f64(NOISE_DECAY).max(fall);
@@ -222,6 +236,17 @@ impl CapacityEstimator {
         }
     }
 
+    /// A queue raises both the lowest and the highest delay. Jitter that keeps the packet order
+    /// raises only the lowest when the slot fills.
+    fn get_queue_delay(&self, window: &Window) -> Duration {
+        let min_rise = window.min_delay.saturating_sub(self.base_delay);
+        self.base_max_delay.map_or(min_rise, |base_max_delay| {
+            let jitter = base_max_delay.saturating_sub(self.base_delay);
+            let max_delay = base_max_delay + jitter.mul_f64(UNSAMPLED_JITTER_SHARE);
+            min_rise.min(window.max_delay.saturating_sub(max_delay))
+        })
+    }
+
     fn handle_queue(&mut self, now: LocalTime, queue_delay: Duration, measured_kbps: f64) {
         let is_unchanged =
             |backoff: &Backoff| queue_delay + self.noise > backoff.queue_delay.mul_f64(0.8);
@@ -232,6 +257,7 @@ impl CapacityEstimator {
         let mut utilizations = [UTILIZATION].into_iter().chain(RETRY_UTILIZATIONS);
         let Some(utilization) = utilizations.nth(retry_count) else {
             self.base_delay += queue_delay;
+            self.base_max_delay = self.base_max_delay.map(|delay| delay + queue_delay);
             self.capacity_kbps = previous_kbps;
             return;
         };

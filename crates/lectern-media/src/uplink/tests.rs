@@ -6,6 +6,10 @@ use rand_chacha::ChaCha8Rng;
 use super::*;
 
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
+/// The fewest reservations that win a slot.
+const RESERVATION_COUNT: usize = 32;
+const RESERVATION_BYTES: usize = 46;
+const RESERVATION_INTERVAL: Duration = Duration::from_millis(12);
 
 #[derive(Clone, Copy, Debug)]
 struct Path {
@@ -47,7 +51,7 @@ struct Usage {
 }
 
 impl Link {
-    /// Returns a link that has carried 2 s of traffic on `path`.
+    /// Returns a link that has carried the reservations of a claim, and then 2 s of traffic, on `path`.
     fn start(seed: u64, path: Path) -> Self {
         let now = LocalTime::default();
         let mut link = Self {
@@ -57,6 +61,9 @@ impl Link {
             in_flight: VecDeque::new(),
             random: ChaCha8Rng::seed_from_u64(seed),
         };
+        for _ in 0..RESERVATION_COUNT {
+            link.send_packet(path, RESERVATION_BYTES, RESERVATION_INTERVAL);
+        }
         link.send_for(2, path);
         link
     }
@@ -72,17 +79,9 @@ impl Link {
             let datagram_bytes = *[100, 320, 1390, 1410, 1410]
                 .choose(&mut self.random)
                 .unwrap();
-            self.controller.record_packet(self.now, datagram_bytes);
             bit_count += count_bits(datagram_bytes);
             usage.max_queue_delay = usage.max_queue_delay.max(self.modem_ready_time - self.now);
-            self.transmit_packet(path, datagram_bytes);
-            self.now = self.now.max(self.controller.get_ready_time());
-            while let Some((arrival_time, send_time, bytes)) =
-                self.in_flight.pop_front_if(|echo| echo.0 <= self.now)
-            {
-                self.controller
-                    .record_echo(self.now, arrival_time, send_time.into(), bytes);
-            }
+            self.send_packet(path, datagram_bytes, Duration::ZERO);
             usage.min_usable_kbps = usage
                 .min_usable_kbps
                 .min(self.controller.get_usable_rate_kbps());
@@ -90,6 +89,19 @@ impl Link {
         Usage {
             rate_kbps: bit_count / duration_s / 1000,
             ..usage
+        }
+    }
+
+    /// Sends one packet, and receives echoes until the next one may be sent, for at least `interval`.
+    fn send_packet(&mut self, path: Path, datagram_bytes: usize, interval: Duration) {
+        self.controller.record_packet(self.now, datagram_bytes);
+        self.transmit_packet(path, datagram_bytes);
+        self.now = self.controller.get_ready_time().max(self.now + interval);
+        while let Some((arrival_time, send_time, bytes)) =
+            self.in_flight.pop_front_if(|echo| echo.0 <= self.now)
+        {
+            self.controller
+                .record_echo(self.now, arrival_time, send_time.into(), bytes);
         }
     }
 
@@ -210,16 +222,31 @@ fn longer_or_jittery_path_is_not_taken_for_a_slow_slot() {
     }
 }
 
-/// Such jitter is sometimes taken for a queue, until drains or probes show otherwise.
 #[test]
-fn jitter_of_100_ms_costs_little_capacity() {
-    let path = Path {
-        jitter_ms: 100,
-        ..CLEAR
-    };
-    let measure_rate_kbps = |seed| Link::start(seed, path).send_for(120, path).rate_kbps;
-    let mean_rate_kbps = (0..20).map(measure_rate_kbps).sum::<u64>() / 20;
-    assert!(mean_rate_kbps > 4750, "{mean_rate_kbps} kbit/s");
+fn jitter_never_slows_the_sender() {
+    for (seed, jitter_ms) in (0..20).flat_map(|seed| [25, 50, 75, 100].map(|ms| (seed, ms))) {
+        let path = Path { jitter_ms, ..CLEAR };
+        let usage = Link::start(seed, path).send_for(120, path);
+        assert!(
+            usage.rate_kbps > 4970 && usage.min_usable_kbps == 5000,
+            "seed {seed}, {path:?}: {usage:?}"
+        );
+    }
+}
+
+#[test]
+fn sender_follows_a_fall_through_jitter_and_bursts() {
+    for (seed, jitter_ms, burst_ms) in (0..20).flat_map(|seed| [(seed, 50, 1), (seed, 2, 125)]) {
+        let path = Path { jitter_ms, burst_ms, ..CLEAR };
+        let slow_path = Path { capacity_kbps: 2000, ..path };
+        let mut link = Link::start(seed, path);
+        link.send_for(2, slow_path);
+        let usage = link.send_for(30, slow_path);
+        assert!(
+            (1800..2050).contains(&usage.rate_kbps),
+            "seed {seed}, {slow_path:?}: {usage:?}"
+        );
+    }
 }
 
 #[test]
