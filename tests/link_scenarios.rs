@@ -89,3 +89,8 @@ fn video_returns_within_3_s_of_a_cut_uplink() {
 fn joiner_gets_a_page_while_pages_turn_quickly_in_a_small_slot() {
     assert_seeds_pass(load_scenario("links/quick-page-turns"), 1..=1);
 }
+
+#[test]
+fn first_large_symbol_of_a_change_stays_within_the_control_share() {
+    assert_seeds_pass(load_scenario("links/growing-state"), 1..=1);
+}

@@ -5,6 +5,7 @@ use std::time::Duration;
 use lectern_types::LocalTime;
 use lectern_types::limits::DEFAULT_SLOT_RATE_KBPS;
 use lectern_wire::PACKET_OVERHEAD_BYTES;
+use lectern_wire::state::SYMBOL_HEADER_BYTES;
 
 /// A holder's share in a slot of the default rate. It shrinks in proportion to a smaller slot.
 const CONTROL_RATE_BPS: u64 = 178_000;
@@ -74,9 +75,12 @@ impl Budget {
         self.scale_to_slot(MAX_SYMBOL_BYTES as u64) as usize
     }
 
-    /// Returns the rate of state packets, of which the largest has `max_packet_bytes`.
+    /// Returns the rate of state packets, of which the largest has `max_packet_bytes`. It leaves room
+    /// for the largest symbol of a new version too, which may end a second that was sent at this rate.
     pub(crate) fn get_state_rate_bps(&self, max_packet_bytes: usize) -> u64 {
         let [previous, current] = self.arbitration_bit_counts;
+        let max_packet_bytes = max_packet_bytes
+            .max(PACKET_OVERHEAD_BYTES + SYMBOL_HEADER_BYTES + self.get_max_symbol_bytes());
         let burst_bit_count = 8 * max_packet_bytes as u64 + BURST_BIT_COUNT;
         let arbitration_rate_bps = previous.max(current).max(MIN_ARBITRATION_RATE_BPS);
         let bit_count = self
