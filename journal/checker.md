@@ -137,6 +137,16 @@ after Ctrl-C too. Faults were read from the bus log, where a scripted fade looks
 Pooling from the saved percentiles would have been approximate, and pooling from evidence needs gigabytes kept. Reports hold their histograms, and one function
 computes the metrics of a slot, a run and a pool.
 
+## The timer of a short grant
+
+The checker ended a question's timer when a speaker took the slot of its turn, and ignored a turn within 3 s of an outage. A review found both looser than
+the promise, whose timer starts "when its asker wins a slot" and never stops: a presenter could have dropped a submission that it had received.
+A received turn now counts whatever follows, and a lost one for as long as any slot is free.
+
+One case remains, because two requirements contradict each other in it. Take two runs in which a fade destroys the turn. In one nobody else wants the last free slot, and the
+turn is repeated. In the other a speaker claims it before the presenter can know of the loss. A request to speak outranks the schedule, and `floor_stability` and
+`single_sender` then forbid the repeat for as long as the four speakers stay. Such a turn counts as a slot that was not won.
+
 ## Testing the checker
 
 A misbehaving station behind a switch would put faulty code in the product. The tests provoke the real

@@ -230,6 +230,29 @@ fn timer_of_a_short_grant_starts_at_its_turn_and_covers_both_hops() {
 }
 
 #[test]
+fn speaker_in_the_last_slot_does_not_stop_the_timer_of_a_received_turn() {
+    let mut records = Records::simulate_control(
+        r#"
+        duration_s = 24
+        station_count = 5
+        channel = { profile = "clear" }
+        event = [
+            { at_s = 0, stations = "0,2-3", action = "request_floor", media = [] },
+            { at_s = 0, stations = 0, action = "request_presenter" },
+            { at_s = 14, stations = 1, action = "ask_question", bytes = 200 },
+            { at_s = 15, stations = 4, action = "request_floor", media = [] },
+        ]
+        "#,
+    );
+    for record in records.get_log(0) {
+        if let StationEvent::State(state) = &mut record.event {
+            state.questions.clear();
+        }
+    }
+    records.assert_violation("state_sync", "the queue of the presenter");
+}
+
+#[test]
 fn short_bid_or_submission_in_a_speakers_slot_is_a_violation() {
     for kind in [PacketKind::Claim, PacketKind::Submission] {
         let (mut records, _) = simulate_short_grant();

@@ -202,7 +202,10 @@ impl CapacityEstimator {
         let echoed_kbps = sum(|window| window.echoed_bit_count) / duration_ms;
         if sent_kbps < IDLE_SHARE * self.configured_kbps {
             let max_delay = first.max_delay.max(second.max_delay);
-            self.base_max_delay = Some(self.base_max_delay.map_or(max_delay, |base| base.min(max_delay)));
+            self.base_max_delay = Some(
+                self.base_max_delay
+                    .map_or(max_delay, |base| base.min(max_delay)),
+            );
         }
         if sent_kbps < SATURATION_SHARE * self.capacity_kbps {
             return;

@@ -237,8 +237,15 @@ fn jitter_never_slows_the_sender() {
 #[test]
 fn sender_follows_a_fall_through_jitter_and_bursts() {
     for (seed, jitter_ms, burst_ms) in (0..20).flat_map(|seed| [(seed, 50, 1), (seed, 2, 125)]) {
-        let path = Path { jitter_ms, burst_ms, ..CLEAR };
-        let slow_path = Path { capacity_kbps: 2000, ..path };
+        let path = Path {
+            jitter_ms,
+            burst_ms,
+            ..CLEAR
+        };
+        let slow_path = Path {
+            capacity_kbps: 2000,
+            ..path
+        };
         let mut link = Link::start(seed, path);
         link.send_for(2, slow_path);
         let usage = link.send_for(30, slow_path);

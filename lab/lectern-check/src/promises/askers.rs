@@ -1,8 +1,8 @@
 //! When a question or a withdrawal can reach the presenter: in its asker's own slot, or from a turn on.
 
 use lectern_trace::{MILLISECOND, Micros};
-use lectern_types::QuestionId;
 use lectern_types::limits::MAX_QUESTION_COUNT;
+use lectern_types::{QuestionId, Slot};
 
 use crate::terms::find_agreement_exemptions;
 use crate::time_set::{FOREVER, Span, TimeSet};
@@ -36,8 +36,8 @@ impl<'a> Asker<'a> {
 
     /// Returns the process `index` from each of its turns in `window` that carried the question `id`.
     ///
-    /// The presenter repeats a lost turn. That duty ends when a speaker takes the slot, the queue
-    /// fills or an outage restarts the timer, and the next turn starts a new one.
+    /// A turn that reached the presenter counts for as long as the queue has room. The presenter must
+    /// repeat a lost one, unless speakers hold every slot first or an outage restarts the timer.
     pub fn from_turns(
         truth: &Truth,
         index: ProcessIndex,
@@ -60,11 +60,28 @@ impl<'a> Asker<'a> {
             });
         let outages = find_outages(truth, index, presenter);
         let restarts = find_agreement_exemptions(&(&outages | &presenter_grant.outages));
-        let open_times = &(&presenter.leases & &vacancies) - &restarts;
+        let open_times = &presenter.leases & &vacancies;
+        let full_times = Slot::ALL
+            .into_iter()
+            .fold(open_times.clone(), |times, slot| {
+                &times & &truth.find_occupied_times(Role::Slot(slot))
+            });
+        let repeat_times = &(&open_times - &restarts) - &full_times;
+        let presenter_process = truth.get_holder(presenter_grant);
         let delay = truth.run.info.channel_delay + DELIVERY_MARGIN;
         let leases = turns.into_iter().filter_map(|turn| {
-            let occupied = truth.find_occupied_times(Role::Slot(turn.slot));
-            let span = (&open_times - &occupied).find_span(turn.send_time)?;
+            // A long pause overflows the socket, and a packet without a logged body may lack the question.
+            let is_received = turn.is_delivered_to(presenter_process.id.station)
+                && turn.body.is_some()
+                && !presenter_process
+                    .pauses
+                    .overlaps(&(turn.send_time..turn.send_time + delay));
+            let times = if is_received {
+                &open_times
+            } else {
+                &repeat_times
+            };
+            let span = times.find_span(turn.send_time)?;
             Some(turn.send_time..span.end + delay)
         });
         Some(Self {

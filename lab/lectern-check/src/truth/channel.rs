@@ -60,6 +60,15 @@ pub struct ShortGrantPacket {
     pub is_submission: bool,
     /// The plaintext, unless the packet is too long for the log.
     pub body: Option<Vec<u8>>,
+    /// The stations that got no intact copy, or `None` if the packet was not broadcast.
+    lost_by: Option<Vec<StationIndex>>,
+}
+
+impl ShortGrantPacket {
+    pub fn is_delivered_to(&self, station: StationIndex) -> bool {
+        let lost_by = self.lost_by.as_ref();
+        lost_by.is_some_and(|stations| !stations.contains(&station))
+    }
 }
 
 impl Channel {
@@ -183,6 +192,7 @@ fn parse_short_grant_packet(
         slot: packet.slot,
         is_submission,
         body: body.map(Vec::from),
+        lost_by: (packet.outcome == DeliveryOutcome::Broadcast).then(|| packet.lost_by.clone()),
     })
 }
 
