@@ -182,6 +182,25 @@ fn clause_4_forbids_showing_the_slot_of_a_silent_holder_as_free() {
 }
 
 #[test]
+fn clause_4_adds_up_silences_only_for_a_station_that_received_nothing_between_them() {
+    assert_limit("agreement", [1, 2], |records, station| {
+        silence_holder(records, 10.0..13.0);
+        silence_holder(records, 13.0..17.0);
+        records.lose_packets(station, 13.0..14.0);
+        replace_views(records, 1, 16.0..17.0, build_view(false, FloorStatus::Idle));
+    });
+}
+
+#[test]
+fn grant_that_was_silent_for_5_s_may_time_out_until_the_station_receives_it_again() {
+    assert_limit("floor_stability", [17.0, 16.8], |records, fade_end_s| {
+        silence_holder(records, 10.0..16.0);
+        records.lose_packets(1, 16.2..fade_end_s);
+        replace_views(records, 1, 16.9..17.1, FloorView::default());
+    });
+}
+
+#[test]
 fn station_never_names_a_grant_that_did_not_win() {
     let mut records = build_ideal_run();
     records.add_impairment(1, ImpairmentKind::DownlinkCut, 5.0, 30.0);

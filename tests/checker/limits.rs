@@ -141,6 +141,27 @@ fn silences_add_up_only_for_a_station_that_received_nothing_between_them() {
 }
 
 #[test]
+fn silences_add_up_for_a_new_process_only_if_a_possible_relay_received_nothing_between_them() {
+    assert_limit("floor_stability", [vec![2], vec![]], |records, lost_by| {
+        set_outcome(records, 10.0, 13.0, DeliveryOutcome::UplinkCut);
+        set_outcome(records, 13.0, 17.0, DeliveryOutcome::UplinkCut);
+        let mut packets = records.iter_packets();
+        let packet = packets.find(|packet| packet.send_time == to_micros(13.0));
+        packet.unwrap().lost_by = lost_by;
+        drop(packets);
+        let is_spawn = |record: &RunnerRecord| matches!(record.event, RunnerEvent::Spawn { process, .. } if process.station == 1);
+        let index = records.runner.iter().position(is_spawn).unwrap();
+        let spawn = records.runner.remove(index);
+        records.add_runner_event(14.0, spawn.event);
+        records
+            .get_log(1)
+            .retain(|record| record.time >= to_micros(14.0));
+        records.add_view(1, 14.5, build_view(true, FloorStatus::Idle));
+        drop_holder(records, 1, 16.0);
+    });
+}
+
+#[test]
 fn floor_stability_is_excused_by_over_1_s_of_outage() {
     assert_limit("floor_stability", [11.001, 11.0], |records, cut_end_s| {
         records.add_impairment(1, ImpairmentKind::DownlinkCut, 10.0, cut_end_s);

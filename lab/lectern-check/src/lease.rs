@@ -1,13 +1,13 @@
 //! Leases, and when each became established. That depends on the views of all stations.
 
-use lectern_trace::{Micros, SECOND, StationIndex};
+use lectern_trace::{Micros, SECOND};
 use lectern_types::FloorView;
 
 use crate::findings::format_time;
 use crate::playback::Receiver;
 use crate::terms::{ANNOUNCEMENT_INTERVAL, CONVERGENCE_LIMIT};
 use crate::time_set::{FOREVER, Span, TimeSet, intersect_spans};
-use crate::truth::{Grant, Role, RoleGrant, Truth};
+use crate::truth::{Grant, Process, Role, RoleGrant, Truth};
 
 /// The time for which a holder must have been on air without an outage to count as a relay.
 const STEADY_DURATION: Micros = 8 * SECOND;
@@ -114,12 +114,12 @@ impl Lease<'_> {
         remainder.map_or(end, |span| span.end)
     }
 
-    /// Returns the instants from 5 s of silence, as `station` saw it, until `extension` after it ends.
-    pub fn find_expiries(&self, station: StationIndex, extension: Micros) -> TimeSet {
+    /// Returns the instants from 5 s of silence, as `process` saw it, until its end has arrived.
+    pub fn find_expiries(&self, process: &Process, channel_delay: Micros) -> TimeSet {
         self.grant
             .traffic
-            .find_expiries(station)
-            .offset_bounds(0, extension)
+            .find_expiries(process.id.station, process.lifetime.start - channel_delay)
+            .offset_bounds(0, channel_delay)
     }
 
     /// Returns a clause about the holder's silence at `time`, for a violation message.

@@ -108,6 +108,8 @@ impl RoleChecker<'_> {
         });
         let unnamed = floor.select_times(&window, |view| !lease.is_named_in(view));
         let free = floor.select_times(&window, |view| self.role.is_free(view));
+        let channel_delay = self.truth.run.info.channel_delay;
+        let free = &free - &lease.find_expiries(self.receiver.process, channel_delay);
         let settled = lease.span.start + CONVERGENCE_LIMIT..lease.span.end;
         let clauses = [
             (

@@ -45,10 +45,7 @@ fn check_holder(truth: &Truth, lease: &Lease, findings: &mut Findings) {
     let (period, time) = (&lease.role_grant.period, lease.find_rightful_end());
     let is_dropped =
         period.release_time.is_none() && period.span.end == time && time < truth.run.end;
-    let expiries = lease.find_expiries(
-        truth.get_holder(lease.grant).id.station,
-        truth.run.info.channel_delay,
-    );
+    let expiries = lease.find_expiries(truth.get_holder(lease.grant), truth.run.info.channel_delay);
     findings.check_sample(
         Check::FloorStability,
         time,
@@ -81,7 +78,7 @@ fn check_receiver(
             .get_duration()
             > MAX_OUTAGE_DURATION
             || lease
-                .find_expiries(receiver.process.id.station, truth.run.info.channel_delay)
+                .find_expiries(receiver.process, truth.run.info.channel_delay)
                 .contains(time)
         {
             findings.add_excused(Check::FloorStability, 1);

@@ -55,6 +55,21 @@ struct Burst {
     span: Span,
     /// The stations that received none of the packets, or `None` if all packets collided.
     missed_by: Option<Vec<StationIndex>>,
+    /// The time of the first packet that a station received, if it lost an earlier one.
+    late_receipts: BTreeMap<StationIndex, Micros>,
+}
+
+impl Burst {
+    /// Returns the time of the first packet that `station` received. Its process can receive only
+    /// those from `first_send_time` on, and learns of earlier ones if no possible relay missed them.
+    fn find_receipt_time(&self, station: StationIndex, first_send_time: Micros) -> Option<Micros> {
+        let missed_by = self.missed_by.as_ref()?;
+        let is_missed = match self.span.end < first_send_time {
+            true => !missed_by.is_empty(),
+            false => missed_by.contains(&station),
+        };
+        (!is_missed).then(|| *self.late_receipts.get(&station).unwrap_or(&self.span.start))
+    }
 }
 
 impl GrantTraffic {
@@ -77,10 +92,15 @@ impl GrantTraffic {
                     self.echoes
                         .push_span(echo_time..echo_time + 1, MAX_PACKET_GAP);
                 }
-                match &mut self.extend_burst(instant).missed_by {
-                    Some(stations) => stations.retain(|station| packet.lost_by.contains(station)),
-                    missed_by => *missed_by = Some(packet.lost_by.clone()),
-                }
+                let burst = self.extend_burst(instant);
+                let missed_by = burst
+                    .missed_by
+                    .get_or_insert_with(|| packet.lost_by.clone());
+                let receivers =
+                    missed_by.extract_if(.., |station| !packet.lost_by.contains(station));
+                burst
+                    .late_receipts
+                    .extend(receivers.map(|station| (station, time)));
             }
             DeliveryOutcome::Collided => {
                 self.collisions.push_span(instant.clone(), MAX_PACKET_GAP);
@@ -129,27 +149,22 @@ impl GrantTraffic {
         spans.iter().map(|span| span.start).collect()
     }
 
-    /// Returns the instants at which `station` may regard the lease as expired.
-    /// Silences add up if the station received nothing that was sent between them.
-    pub fn find_expiries(&self, station: StationIndex) -> TimeSet {
-        let mut earlier_silence = 0;
-        let expiries = self.iter_silences().map(|(burst, silence)| {
-            if burst
-                .missed_by
-                .as_ref()
-                .is_some_and(|stations| !stations.contains(&station))
-            {
+    /// Returns the instants at which `station` may regard the lease as expired: from 5 s of silence
+    /// until the next packet that it received. Silences add up if it received nothing between them.
+    pub fn find_expiries(&self, station: StationIndex, first_send_time: Micros) -> TimeSet {
+        let (mut expiries, mut earlier_silence) = (Vec::new(), 0);
+        for (burst, silence) in self.iter_silences() {
+            let receipt_time = burst.find_receipt_time(station, first_send_time);
+            if earlier_silence >= LEASE_DURATION {
+                expiries.push(burst.span.start..receipt_time.unwrap_or(silence.start));
+            }
+            if receipt_time.is_some() {
                 earlier_silence = 0;
             }
-            let remaining = LEASE_DURATION - earlier_silence;
+            expiries.push(silence.start + (LEASE_DURATION - earlier_silence).max(0)..silence.end);
             earlier_silence += get_length(&silence);
-            if remaining > 0 {
-                silence.start + remaining..silence.end
-            } else {
-                burst.span.start..silence.end
-            }
-        });
-        expiries.collect()
+        }
+        expiries.into_iter().collect()
     }
 
     /// Iterates over the bursts, each with the silence that follows it.
@@ -172,6 +187,7 @@ impl GrantTraffic {
             self.bursts.push(Burst {
                 span: instant.clone(),
                 missed_by: None,
+                late_receipts: BTreeMap::new(),
             });
         }
         let burst = self.bursts.last_mut().expect("`bursts` is not empty");
