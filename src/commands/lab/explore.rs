@@ -8,7 +8,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::Context;
 use lectern_harness::{RunConfig, run_scenario};
-use lectern_sim::explore::{Exploration, Outcome, generate_scenario, play_in_simulator};
+use lectern_sim::explore::{
+    Exploration, Outcome, generate_scenario, play_in_simulator, remove_media,
+};
 use lectern_trace::scenario::Scenario;
 
 const PROGRESS_LINE_COUNT: u64 = 20;
@@ -27,6 +29,9 @@ pub struct Arguments {
     /// Play this scenario with each seed, in place of random scenarios
     #[arg(long, value_name = "FILE")]
     scenario: Option<PathBuf>,
+    /// Send no media, which searches arbitration, state and chairing about 15 times as fast
+    #[arg(long)]
+    no_media: bool,
     /// Play on real processes, one scenario at a time, and keep the evidence of failures
     #[arg(long)]
     real: bool,
@@ -59,12 +64,13 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         seeds: seed..seed
             .checked_add(count)
             .context("--seed plus --count exceeds 2^64 - 1")?,
-        create_scenario: &|seed| match &template {
-            Some(template) => Scenario {
-                seed,
-                ..template.clone()
-            },
-            None => generate_scenario(seed),
+        create_scenario: &|seed| {
+            let mut scenario = template.clone().unwrap_or_else(|| generate_scenario(seed));
+            scenario.seed = seed;
+            if arguments.no_media {
+                remove_media(&mut scenario);
+            }
+            scenario
         },
         play_scenario: &|scenario| {
             if real {

@@ -147,6 +147,24 @@ pub fn generate_scenario(seed: u64) -> Scenario {
     generator.scenario
 }
 
+/// Removes all media and the pointer from `scenario`, and keeps its requests and faults.
+pub fn remove_media(scenario: &mut Scenario) {
+    scenario.events.retain_mut(|event| match &mut event.action {
+        Action::RequestFloor {
+            media,
+            screen,
+            is_live,
+            input,
+            ..
+        } => {
+            (*media, *screen, *is_live, *input) = (MediaSet::default(), None, None, None);
+            true
+        }
+        Action::SetScreen { .. } | Action::ShowPage { .. } | Action::MovePointer { .. } => false,
+        _ => true,
+    });
+}
+
 pub(super) struct Generator {
     pub rng: ChaCha8Rng,
     pub scenario: Scenario,

@@ -16,7 +16,7 @@ use lectern_check::Report;
 use lectern_trace::scenario::Scenario;
 
 use crate::{SimulationConfig, simulate_scenario};
-pub use generator::generate_scenario;
+pub use generator::{generate_scenario, remove_media};
 pub use shrink::shrink_scenario;
 pub use summary::{CheckTotals, Summary};
 
