@@ -174,6 +174,8 @@ impl Presenter {
         for other in list_other_holders(now, own_slot, channel) {
             match get_effective_state(now, other) {
                 PresenterState::Idle => {}
+                // It may have won. A request that waited for it would look the same after a fault.
+                PresenterState::Requesting { .. } if is_silent(now, other) => return None,
                 PresenterState::Requesting { priority } => {
                     best_rival = best_rival.max(Some((priority, other.holder.grant.slot)));
                 }
@@ -198,6 +200,14 @@ impl Presenter {
             ACCEPTANCE_PRIORITY
         } else {
             self.request_time?;
+            // For the same reason, a request starts only one election before the slots are certain.
+            let lead = MEDIUM_RUN + channel.get_echo_timeout();
+            let mut records = channel.list_other_slots(own_slot);
+            if records.any(|record| {
+                now.is_before(record.uncertainty.get_end_time().map(|time| time - lead))
+            }) {
+                return None;
+            }
             if self.is_stalled {
                 0
             } else {
@@ -228,14 +238,16 @@ fn list_other_holders<'a>(
         .filter(|grant| now.is_before(grant.get_takeover_time()))
 }
 
+fn is_silent(now: &Timer, grant: &GrantRecord) -> bool {
+    !now.is_within(MEDIUM_GAP, grant.silence_start_time)
+}
+
 /// Returns the state of `grant`, without a request that fell silent too early to have won.
 fn get_effective_state(now: &Timer, grant: &GrantRecord) -> PresenterState {
-    let silence_start_time = grant.silence_start_time;
-    let is_too_short = |time| silence_start_time - time < MEDIUM_RUN - SHORT_GAP;
+    let is_too_short = |time| grant.silence_start_time - time < MEDIUM_RUN - SHORT_GAP;
     match grant.presenter_state {
         PresenterState::Requesting { .. }
-            if grant.earliest_version_time.is_some_and(is_too_short)
-                && !now.is_within(MEDIUM_GAP, silence_start_time) =>
+            if grant.earliest_version_time.is_some_and(is_too_short) && is_silent(now, grant) =>
         {
             PresenterState::Idle
         }

@@ -197,7 +197,7 @@ impl Floor {
         let is_holding = self.get_holder().is_some();
         packet.or_else(|| {
             self.releases
-                .poll_transmit(timer, &self.channel, is_holding)
+                .poll_transmit(timer, &self.channel, is_holding, &mut self.random)
         })
     }
 

@@ -111,7 +111,7 @@ impl Floor {
                 let run =
                     request.handle_echo(arrival, echo, stage, &self.channel, &mut self.random);
                 if let Some(run) = run.filter(|_| echo.is_fresh(now)) {
-                    let holder = HolderState::new(grant, run, echo);
+                    let holder = HolderState::new(grant, run, echo, &self.channel);
                     let description = self.describe_grant(now, &holder);
                     let record = GrantRecord::new(grant, &description, now, arrival.time);
                     self.channel.get_slot_mut(grant.slot).handle_win(record);
@@ -126,7 +126,7 @@ impl Floor {
     }
 
     fn handle_rival_claim(&mut self, arrival: &Timer, grant: GrantId, claim: Claim) {
-        self.channel.handle_claim(arrival, grant.slot, claim);
+        self.channel.handle_claim(arrival, grant, claim);
         match &mut self.slot_role {
             SlotRole::Requesting(request) => request.handle_claim(arrival, grant, claim),
             SlotRole::Holding(holder)
@@ -161,7 +161,7 @@ impl Floor {
                 }
             }
             SlotRole::Holding(holder) if holder.grant.slot == slot => {
-                holder.handle_rival_packet(arrival, phase);
+                holder.handle_rival_packet(arrival, header.grant, phase);
             }
             _ => {}
         }

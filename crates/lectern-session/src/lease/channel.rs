@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lectern_types::limits::SLOT_COUNT;
 use lectern_types::{FloorPolicy, GrantId, LocalTime, Slot};
-use lectern_wire::control::{Announcement, Claim, TableEntry};
+use lectern_wire::control::{Announcement, Claim, ClaimStage, TableEntry};
 use lectern_wire::{Header, WireTime};
 
 use super::{GrantRecord, SlotRecord};
@@ -91,10 +91,13 @@ impl Channel {
         *self.last_arrival_time.insert(arrival_time.max(start_time))
     }
 
-    /// Records another station's claim on `claimed_slot`.
-    pub fn handle_claim(&mut self, arrival: &Timer, claimed_slot: Slot, claim: Claim) {
+    /// Records another station's claim.
+    pub fn handle_claim(&mut self, arrival: &Timer, grant: GrantId, claim: Claim) {
+        if claim.stage == ClaimStage::Reservation {
+            self.get_slot_mut(grant.slot).last_reservation = Some((grant.nonce, arrival.time));
+        }
         for (slot, record) in Slot::ALL.into_iter().zip(&mut self.slots) {
-            let is_in_slot = slot == claimed_slot;
+            let is_in_slot = slot == grant.slot;
             record.uncertainty.handle_claim(arrival, claim, is_in_slot);
         }
     }

@@ -6,6 +6,7 @@ use lectern_wire::control::Control;
 
 use super::Channel;
 use crate::ControlPacket;
+use crate::random::Random;
 use crate::timer::Timer;
 use crate::timing::{MEDIUM_GAP, PACKET_INTERVAL, RELEASE_DURATION, SHORT_GAP};
 
@@ -51,6 +52,7 @@ impl Releases {
         now: &Timer,
         channel: &Channel,
         is_holding: bool,
+        random: &mut Random,
     ) -> Option<ControlPacket> {
         // A holder's control share has no room for more, and its table relays the releases.
         let is_throttled = is_holding && now.is_within(MEDIUM_GAP, self.last_send_time);
@@ -63,7 +65,8 @@ impl Releases {
         {
             // The first copies follow closely, so that one loss doesn't delay a successor.
             let is_new = now.is_within(SHORT_GAP, release.start_time);
-            release.next_send_time = now.time + PACKET_INTERVAL * if is_new { 1 } else { 3 };
+            let interval = PACKET_INTERVAL * if is_new { 1 } else { 3 };
+            release.next_send_time = now.time + interval + random.draw_dither();
             if is_new || !(is_throttled || channel.is_on_air(now, release.grant.slot)) {
                 self.last_send_time = Some(now.time);
                 return Some(ControlPacket {

@@ -29,6 +29,8 @@ pub struct SlotRecord {
     last_rival_time: Option<LocalTime>,
     /// When the recorded grant was released while it had a rival. Its last packets may be in flight.
     contested_release_time: Option<LocalTime>,
+    /// The nonce and the arrival of the last reservation. That grant announced nothing earlier.
+    pub last_reservation: Option<(u64, LocalTime)>,
     /// Released grants, newest first.
     released_nonces: VecDeque<u64>,
     last_release_time: Option<LocalTime>,
@@ -130,11 +132,13 @@ impl SlotRecord {
         announcement: &Announcement<'_>,
     ) -> Option<LocalTime> {
         let description = &announcement.description;
-        let earliest_missed_time = self.is_certain(arrival).then(|| arrival.time - MEDIUM_GAP);
+        let nonce = header.grant.nonce;
+        let reservation = self.last_reservation.filter(|&(other, _)| other == nonce);
+        let earliest_missed_time = (self.is_certain(arrival).then(|| arrival.time - MEDIUM_GAP))
+            .max(reservation.map(|(_, time)| time));
         let send_time = arrival.time - description.channel_delay;
         let is_new_grant =
             self.adopt_grant(arrival, header.grant, description, send_time, arrival.time);
-        let nonce = header.grant.nonce;
         self.handle_holder_packet(arrival, nonce);
         let has_rival = self.has_rival(arrival);
         let grant = self.grant.as_mut().filter(|grant| grant.has_nonce(nonce))?;
@@ -274,10 +278,14 @@ impl SlotRecord {
         if (grant.compare_version(description), last_packet_time) > (0, grant.last_packet_time) {
             grant.set_description(description, send_time);
         }
+        // The relay's own gaps matter only if this station may have missed the same packets.
+        if last_packet_time.max(self.uncertainty.cause_time.unwrap_or(last_packet_time))
+            > grant.last_packet_time
+        {
+            let silence_start_time = send_time - relayed.verified_silence;
+            grant.silence_start_time = grant.silence_start_time.max(silence_start_time);
+        }
         grant.last_packet_time = grant.last_packet_time.max(last_packet_time);
-        grant.silence_start_time = grant
-            .silence_start_time
-            .max(send_time - relayed.verified_silence);
         self.last_holder_packet_time = self.last_holder_packet_time.max(Some(last_packet_time));
     }
 

@@ -10,4 +10,5 @@ mod monitor;
 mod network;
 mod random_faults;
 mod recovery;
+mod silent_requests;
 mod station;
