@@ -1,5 +1,6 @@
 //! One module per subcommand, each with its `Arguments` and `run_command`.
 
+mod client;
 mod completions;
 mod export;
 mod export_worker;
@@ -8,6 +9,7 @@ mod keygen;
 mod lab;
 mod manual;
 mod render_deck;
+mod send;
 mod station;
 mod status;
 
@@ -23,6 +25,8 @@ pub enum Command {
     Station(Box<station::Arguments>),
     /// Show the state of a running station and diagnose its link
     Status(Box<status::Arguments>),
+    /// Send a file to every station, through a running one
+    Send(Box<send::Arguments>),
     /// Make one MP4 video of a recorded seminar
     Export(Box<export::Arguments>),
     #[cfg(feature = "lab")]
@@ -60,6 +64,7 @@ impl Command {
             Self::Keygen(arguments) => keygen::run_command(*arguments),
             Self::Station(arguments) => station::run_command(*arguments, log),
             Self::Status(arguments) => status::run_command(*arguments),
+            Self::Send(arguments) => send::run_command(*arguments),
             Self::Export(arguments) => export::run_command(*arguments),
             #[cfg(feature = "lab")]
             Self::Lab(command) => command.run(log),

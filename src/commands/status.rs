@@ -1,34 +1,23 @@
 //! `lectern status`.
 
-use std::net::{Ipv4Addr, SocketAddr};
-use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::Result;
 use lectern_console::api::{Occupancy, SlotResponse, StateResponse};
-use lectern_station::read_config_file;
+use lectern_station::{FilesView, IncomingState};
 use lectern_types::{MediaKind, SlotStats};
 
-use super::station::read_token_file;
-
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+use super::client::{Client, ConnectionArguments, escape_controls};
+use super::send::{describe_progress, format_share};
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Address of the station's HTTP API
-    #[arg(long, value_name = "IP:PORT", required_unless_present = "config")]
-    console: Option<SocketAddr>,
-    /// File with the station's console token
-    #[arg(long, value_name = "FILE")]
-    console_token_file: Option<PathBuf>,
-    /// The station's configuration file, which supplies the other options
-    #[arg(long, value_name = "FILE")]
-    config: Option<PathBuf>,
+    #[command(flatten)]
+    connection: ConnectionArguments,
 }
 
 pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
-    let state = fetch_state(arguments)?;
+    let state: StateResponse = Client::new(arguments.connection)?.get_json("/api/state")?;
     println!("Station:   {}", escape_controls(&state.name));
     println!(
         "Presenter: {}",
@@ -55,6 +44,7 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
         link.echo_count,
         delay.unwrap_or_default()
     );
+    print_files(&state.files);
     for problem in &state.problems {
         println!(
             "Problem:   {}: {}",
@@ -68,43 +58,24 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn fetch_state(arguments: Arguments) -> Result<StateResponse> {
-    let options = arguments
-        .config
-        .as_deref()
-        .map(read_config_file)
-        .transpose()?
-        .unwrap_or_default();
-    let mut address = arguments
-        .console
-        .or(options.console)
-        .context("the configuration file has no key console")?;
-    if address.ip().is_unspecified() {
-        address.set_ip(Ipv4Addr::LOCALHOST.into());
+fn print_files(files: &FilesView) {
+    for file in &files.outgoing {
+        println!("Outgoing:  {} {:?}: {}", file.id, file.name, describe_progress(file));
     }
-    let path = match arguments.console_token_file.or(options.console_token_file) {
-        Some(token_file) => format!(
-            "/api/state?token={}",
-            read_token_file("--console-token-file", &token_file)?
-        ),
-        None => "/api/state".to_owned(),
-    };
-    let config = ureq::Agent::config_builder()
-        .proxy(None)
-        .http_status_as_error(false)
-        .timeout_global(Some(REQUEST_TIMEOUT));
-    let mut response = ureq::Agent::from(config.build())
-        .get(format!("http://{address}{path}"))
-        .call()
-        .map_err(|error| anyhow!("no station answers at {address}: {error}"))?;
-    let body = response.body_mut().read_to_string()?;
-    ensure!(
-        response.status().is_success(),
-        "{address} answered with status {}: {}",
-        response.status().as_u16(),
-        escape_controls(&body)
-    );
-    serde_json::from_str(&body).with_context(|| format!("unexpected response {body:?}"))
+    for file in &files.incoming {
+        let phase = match file.state {
+            IncomingState::Receiving => "receiving",
+            IncomingState::Interrupted => "interrupted",
+            IncomingState::Verifying => "verifying",
+            IncomingState::Refused => "refused",
+        };
+        let share = format_share(file.received_bytes, file.size_bytes);
+        println!("Incoming:  {:?}: {phase}, {share}", file.name);
+    }
+    if files.storing {
+        let share = format_share(files.used_bytes, files.quota_bytes);
+        println!("Files:     {} received, {share} used", files.received.len());
+    }
 }
 
 fn describe_slot(slot: &SlotResponse) -> String {
@@ -117,6 +88,7 @@ fn describe_slot(slot: &SlotResponse) -> String {
                 .unwrap_or_default()
                 .iter()
                 .map(MediaKind::as_str)
+                .chain(slot.sending_file.then_some("file"))
                 .collect();
             format!(
                 "held by {} [{}]",
@@ -139,9 +111,4 @@ fn describe_loss(stats: &SlotStats) -> String {
             format!("; {loss_percent:.1}% of {packet_count} packets lost")
         }
     }
-}
-
-/// Keeps text from another station from controlling the terminal.
-fn escape_controls(text: &str) -> String {
-    text.replace(char::is_control, "\u{fffd}")
 }

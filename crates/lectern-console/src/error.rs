@@ -97,7 +97,7 @@ impl From<StationError> for ApiError {
                 CommandError::NoSuchQuestion
                 | CommandError::NoSuchPoll
                 | CommandError::NoSuchCountdown,
-            ) => StatusCode::NOT_FOUND,
+            ) | StationError::NotFound(_) => StatusCode::NOT_FOUND,
             StationError::Command(
                 CommandError::InvalidValue(_)
                 | CommandError::InvertedRectangle(_)

@@ -19,6 +19,7 @@ mod router;
 mod routes;
 mod runtime;
 mod server;
+mod upload;
 
 pub use access::AccessGuard;
 pub use classroom::{

@@ -13,6 +13,7 @@ use signal_hook::iterator::Signals;
 use crate::config::read_key_file;
 use crate::deck::DeckService;
 use crate::driver::build_driver;
+use crate::files::{FileService, start_receiving};
 use crate::priority::request_real_time_priority;
 use crate::shared::Shared;
 use crate::{Extensions, ProblemKind, StationHandle, StationOptions};
@@ -34,7 +35,7 @@ impl Daemon {
     pub fn start(options: &StationOptions, extensions: Extensions) -> Result<Self> {
         let decks = DeckService::new(options, extensions.deck_isolation.clone());
         let (info, driver) = build_driver(options, extensions)?;
-        let shared = Shared::new(info, driver, decks)?;
+        let shared = Shared::new(info, driver, decks, FileService::new(options))?;
         let thread_shared = shared.clone();
         let has_rtp_output = options.rtp_output.is_some();
         let protocol_thread = thread::Builder::new()
@@ -56,6 +57,8 @@ impl Daemon {
                 error.context("cannot open --screen-input"),
             )
         })?;
+        start_receiving(&daemon.shared)
+            .map_err(|error| options.locate_error(&["files_directory"], error))?;
         Ok(daemon)
     }
 
@@ -126,6 +129,7 @@ impl Daemon {
                 .execute_command(Command::ReleaseFloor)
                 .expect("a release is never refused");
         });
+        self.get_handle().cancel_files();
         let deadline = Instant::now() + RELEASE_TIMEOUT;
         while self.is_uplink_active() && Instant::now() < deadline {
             thread::sleep(RELEASE_IDLE_TIME / 10);

@@ -17,6 +17,12 @@ pub enum StationError {
     /// An upload exceeds its limit.
     #[error("{0}")]
     TooLarge(String),
+    /// No file has the given name or ID.
+    #[error("{0}")]
+    NotFound(String),
+    /// A disk, a thread or a queue cannot take the request now.
+    #[error("{0}")]
+    Unavailable(String),
     /// The command requires a deck.
     #[error("no deck is open")]
     NoDeck,

@@ -5,9 +5,9 @@ use std::fmt::Display;
 use lectern_types::{FloorStatus, FloorView, LinkStats, Slot, SlotState};
 use strum::VariantArray;
 
-use crate::{ProblemKind, RecordingStats, StationStatus};
+use crate::{FilesView, ProblemKind, RecordingStats, StationStatus};
 
-pub(crate) fn render_metrics(status: &StationStatus, floor: &FloorView) -> String {
+pub(crate) fn render_metrics(status: &StationStatus, floor: &FloorView, files: &FilesView) -> String {
     let has_problem = |kind| status.problems.iter().any(|problem| problem.kind == kind);
     let is_held = |slot: Slot| matches!(floor.slots[slot.index()], SlotState::Held(_));
     let link = &status.link;
@@ -78,6 +78,30 @@ pub(crate) fn render_metrics(status: &StationStatus, floor: &FloorView) -> Strin
                 .map_or(f64::NAN, |silence_ms| silence_ms as f64 / 1e3),
         ),
         render_recording(status.recording.unwrap_or_default()),
+        render_files(files),
+    ]
+    .concat()
+}
+
+fn render_files(files: &FilesView) -> String {
+    let incoming = files.incoming.iter();
+    [
+        render_scalar(
+            "files_used_bytes",
+            "Size of the received and the incomplete files.",
+            files.used_bytes,
+        ),
+        render_scalar("files_quota_bytes", "Limit on that size.", files.quota_bytes),
+        render_scalar(
+            "files_missing_bytes",
+            "Bytes that the incomplete files still lack.",
+            incoming.map(|file| file.size_bytes - file.received_bytes).sum::<u64>(),
+        ),
+        render_scalar(
+            "files_outgoing",
+            "Files that this station is sending or waiting to send.",
+            files.outgoing.iter().filter(|file| file.is_active()).count(),
+        ),
     ]
     .concat()
 }

@@ -119,6 +119,8 @@ pub enum ProblemKind {
     KeyFile,
     /// The recording directory cannot be written, or its disk is too slow.
     Recording,
+    /// A received file cannot be stored.
+    Files,
     /// The trace file cannot be written.
     TraceFile,
 }

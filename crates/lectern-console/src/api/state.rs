@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lectern_station::{DeckView, ShownDeckView, StationHandle};
+use lectern_station::{DeckView, FilesView, ShownDeckView, StationHandle};
 use lectern_types::limits::SLOT_COUNT;
 use lectern_types::{
     Countdown, FloorStatus, FloorView, LinkStats, MediaKind, MediaRates, MediaSet, OwnAnswer,
@@ -51,6 +51,9 @@ pub struct StateResponse {
     /// The pages that each slot's holder has shown.
     #[serde(default)]
     pub shown_decks: [Option<ShownDeckView>; SLOT_COUNT],
+    /// The files that this station sends and receives.
+    #[serde(default)]
+    pub files: FilesView,
     /// This station's own requests and capabilities.
     pub own: OwnStatus,
     /// Reception counters.
@@ -92,6 +95,9 @@ pub struct SlotResponse {
     pub presenter_requested: bool,
     /// Whether the holder has had no live source for a minute.
     pub idle: bool,
+    /// Whether the holder has the slot only to send files.
+    #[serde(default)]
+    pub sending_file: bool,
     /// The holder's countdown. The presenter keeps the outcome of its last request.
     pub countdown: Option<Countdown>,
     /// The holder's session description, whose first line is the title.
@@ -179,6 +185,7 @@ impl StateResponse {
         let state = station.get_state_view();
         let status = station.get_status();
         let (floor_phase, wait_reason) = match floor.floor_status {
+            _ if station.is_file_only() => (FloorPhase::Idle, None),
             FloorStatus::Idle => (FloorPhase::Idle, None),
             FloorStatus::Waiting(reason) => (FloorPhase::Waiting, Some(reason)),
             FloorStatus::OnAir(_) | FloorStatus::Blind(_) => (FloorPhase::OnAir, None),
@@ -211,6 +218,7 @@ impl StateResponse {
             ),
             deck: station.get_deck(),
             shown_decks: station.get_shown_decks(),
+            files: station.get_files(),
             own: OwnStatus {
                 floor: floor_phase,
                 blind: matches!(floor.floor_status, FloorStatus::Blind(_)),
@@ -264,6 +272,7 @@ impl SlotResponse {
             presenter_requested: announced
                 .is_some_and(|announced| announced.is_presenter_requested),
             idle: speaker.is_some_and(|speaker| speaker.is_idle),
+            sending_file: speaker.is_some_and(|speaker| speaker.is_file_only),
             countdown: speaker.and_then(|speaker| speaker.countdown),
             description: announced.map(|announced| announced.description.clone()),
         }

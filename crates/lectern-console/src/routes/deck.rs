@@ -1,22 +1,19 @@
 //! The station's own deck: upload, page turns and previews.
 
-use std::future::poll_fn;
-use std::pin::Pin;
-
 use axum::Json;
 use axum::body::{Body, HttpBody};
 use axum::extract::{DefaultBodyLimit, FromRequest, Multipart, Path, Query, Request, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::routing::{get, put};
-use bytes::Bytes;
-use lectern_station::{DeckUpload, DeckView, StationError};
+use lectern_station::{DeckUpload, DeckView};
 use serde::Deserialize;
 use serde_json::json;
 
 use crate::body::{JsonBody, NoFields};
 use crate::context::{CommandResult, Routes, Station, run_blocking};
 use crate::error::ApiError;
+use crate::upload::{describe_body_error, update_upload, write_body};
 
 const DEFAULT_NAME: &str = "deck.pdf";
 
@@ -76,14 +73,10 @@ async fn open_deck(
 async fn receive_file(
     upload: DeckUpload,
     name: String,
-    mut body: Body,
+    body: Body,
 ) -> Result<DeckUpload, ApiError> {
-    let mut upload = update_upload(upload, move |upload| upload.start_file(&name)).await?;
-    while let Some(frame) = poll_fn(|context| Pin::new(&mut body).poll_frame(context)).await {
-        let data = frame.map_err(describe_body_error)?.into_data();
-        upload = write_data(upload, data.unwrap_or_default()).await?;
-    }
-    Ok(upload)
+    let upload = update_upload(upload, move |upload| upload.start_file(&name)).await?;
+    write_body(upload, body, DeckUpload::write_data).await
 }
 
 async fn receive_form(mut upload: DeckUpload, request: Request) -> Result<DeckUpload, ApiError> {
@@ -94,25 +87,10 @@ async fn receive_form(mut upload: DeckUpload, request: Request) -> Result<DeckUp
         let name = field.file_name().unwrap_or_default().to_owned();
         upload = update_upload(upload, move |upload| upload.start_file(&name)).await?;
         while let Some(data) = field.chunk().await.map_err(describe_body_error)? {
-            upload = write_data(upload, data).await?;
+            upload = update_upload(upload, move |upload| upload.write_data(&data)).await?;
         }
     }
     Ok(upload)
-}
-
-async fn write_data(upload: DeckUpload, data: Bytes) -> Result<DeckUpload, ApiError> {
-    update_upload(upload, move |upload| upload.write_data(&data)).await
-}
-
-async fn update_upload(
-    mut upload: DeckUpload,
-    operation: impl FnOnce(&mut DeckUpload) -> Result<(), StationError> + Send + 'static,
-) -> Result<DeckUpload, ApiError> {
-    run_blocking(move || operation(&mut upload).map(|()| upload)).await
-}
-
-fn describe_body_error(error: impl std::fmt::Display) -> ApiError {
-    ApiError::bad_request(format!("cannot read the request body: {error}"))
 }
 
 async fn close_deck(State(station): Station, _: JsonBody<NoFields>) -> CommandResult {

@@ -4,6 +4,7 @@ mod chair;
 mod classroom;
 mod deck;
 mod events;
+pub(crate) mod files;
 mod floor;
 mod polls;
 mod presenter;
@@ -21,6 +22,7 @@ pub(crate) fn list_routes() -> Routes {
         classroom::list_routes(),
         deck::list_routes(),
         events::list_routes(),
+        files::list_routes(),
         floor::list_routes(),
         polls::list_routes(),
         presenter::list_routes(),

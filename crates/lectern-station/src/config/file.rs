@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::error::Error;
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::error::{ContextKind, ErrorKind};
@@ -33,6 +33,21 @@ impl OptionSources {
 }
 
 impl StationOptions {
+    /// Returns the state directory, or `None` if none is set and the user has no home directory.
+    pub(crate) fn find_state_directory(&self) -> Option<PathBuf> {
+        let read_variable = |name| {
+            std::env::var_os(name)
+                .filter(|value| !value.is_empty())
+                .map(PathBuf::from)
+        };
+        (self.state_directory.clone())
+            // systemd sets this variable, and lets the service write nowhere else.
+            .or_else(|| read_variable("STATE_DIRECTORY"))
+            .or_else(|| Some(read_variable("XDG_STATE_HOME")?.join("lectern")))
+            .or_else(|| Some(std::env::home_dir()?.join(".local/state/lectern")))
+            .and_then(|path| std::path::absolute(path).ok())
+    }
+
     /// Prefixes `error` with the lines of those `keys` whose values come from the configuration file.
     pub fn locate_error(&self, keys: &[&str], error: impl Into<anyhow::Error>) -> anyhow::Error {
         let locations: Vec<_> = keys
@@ -152,6 +167,7 @@ fn resolve_paths(options: &mut StationOptions, directory: &Path) {
     });
     let paths = [
         options.key_file.as_mut(),
+        options.files_directory.as_mut(),
         options.console_token_file.as_mut(),
         options.classroom_token_file.as_mut(),
         options.classroom_certificate_file.as_mut(),

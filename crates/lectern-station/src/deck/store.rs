@@ -38,22 +38,12 @@ pub(super) struct DeckStore {
 
 impl DeckStore {
     pub fn new(options: &StationOptions) -> Self {
-        let read_variable = |name| {
-            std::env::var_os(name)
-                .filter(|value| !value.is_empty())
-                .map(PathBuf::from)
-        };
-        let state_directory = (options.state_directory.clone())
-            // systemd sets this variable, and lets the service write nowhere else.
-            .or_else(|| read_variable("STATE_DIRECTORY"))
-            .or_else(|| Some(read_variable("XDG_STATE_HOME")?.join("lectern")))
-            .or_else(|| Some(std::env::home_dir()?.join(".local/state/lectern")));
         let key_file = options
             .key_file
             .as_deref()
             .and_then(|path| path.canonicalize().ok());
         Self {
-            state_directory: state_directory.and_then(|path| std::path::absolute(path).ok()),
+            state_directory: options.find_state_directory(),
             station: format!(
                 "{:?} with {:?}",
                 options.name.as_deref().unwrap_or_default(),

@@ -1,0 +1,82 @@
+//! Sending files to every station, and downloading the received ones.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::body::HttpBody;
+use axum::extract::{DefaultBodyLimit, Path, Query, Request, State};
+use axum::extract::rejection::QueryRejection;
+use axum::response::Response;
+use axum::routing::{delete, get, post};
+use lectern_station::{FileUpload, FilesView, OutgoingFile};
+use serde::Deserialize;
+use serde_json::json;
+
+use crate::context::{CommandResult, Routes, Station, run_blocking};
+use crate::download::DownloadRequest;
+use crate::error::ApiError;
+use crate::upload::write_body;
+
+const MAX_REPEAT_S: f64 = 7.0 * 24.0 * 3600.0;
+
+pub(super) fn list_routes() -> Routes {
+    // `FileUpload` has its own limit, and the body goes to the disk as it arrives.
+    let upload_route = post(send_file).layer(DefaultBodyLimit::disable());
+    vec![
+        ("/api/files", upload_route.get(get_files)),
+        ("/api/files/outgoing/{id}", delete(cancel_file)),
+        ("/api/files/received/{name}", get(download_file)),
+    ]
+}
+
+#[derive(Deserialize)]
+struct UploadQuery {
+    name: String,
+    repeat_s: Option<f64>,
+}
+
+/// Converts the `repeat_s` of a request.
+pub(crate) fn parse_repeat(repeat_s: Option<f64>) -> Result<Option<Duration>, ApiError> {
+    match repeat_s {
+        Some(seconds) if !(0.0..=MAX_REPEAT_S).contains(&seconds) => Err(ApiError::bad_request(
+            format!("repeat_s is {seconds}, outside the range from 0 to {MAX_REPEAT_S}"),
+        )),
+        _ => Ok(repeat_s.map(Duration::from_secs_f64)),
+    }
+}
+
+async fn get_files(station: Station) -> Json<FilesView> {
+    Json(station.get_files())
+}
+
+async fn send_file(
+    State(station): Station,
+    query: Result<Query<UploadQuery>, QueryRejection>,
+    request: Request,
+) -> Result<Json<OutgoingFile>, ApiError> {
+    let Query(query) = query.map_err(|rejection| ApiError::bad_request(rejection.body_text()))?;
+    let repeat = parse_repeat(query.repeat_s)?;
+    FileUpload::check_size(request.body().size_hint().lower())?;
+    let upload_station = station.clone();
+    let upload = run_blocking(move || upload_station.start_file_upload(&query.name)).await?;
+    let upload = write_body(upload, request.into_body(), FileUpload::write_data).await?;
+    Ok(Json(
+        run_blocking(move || station.send_file_upload(upload, repeat)).await?,
+    ))
+}
+
+async fn cancel_file(station: Station, Path(id): Path<String>) -> CommandResult {
+    station.cancel_file(&id)?;
+    Ok(Json(json!({})))
+}
+
+/// Serves a received file as an attachment, which a browser never runs as a page.
+pub(crate) async fn download_file(
+    State(station): Station,
+    Path(name): Path<String>,
+    request: DownloadRequest,
+) -> Result<Response, ApiError> {
+    let file_name = name.clone();
+    let open_file = move || Ok(station.open_received_file(&file_name)?);
+    (request.serve_file(&name, "application/octet-stream", open_file)).await
+}

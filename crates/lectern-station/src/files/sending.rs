@@ -1,0 +1,213 @@
+//! The list of a station's own files, and the thread that keeps the protocol supplied with their packets.
+
+use std::thread;
+use std::time::Duration;
+
+use lectern_files::Spool;
+use lectern_proto::{FileProgress, TransferId};
+use serde::{Deserialize, Serialize};
+
+use super::lock_mutex;
+use crate::shared::Shared;
+use crate::{StationError, StationHandle};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_ACTIVE_FILE_COUNT: usize = 16;
+/// The oldest finished or failed files leave the list beyond this length.
+const MAX_LISTED_FILE_COUNT: usize = 64;
+
+/// The phase of an [`OutgoingFile`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum OutgoingState {
+    /// It has no slot and no spare capacity at present.
+    Waiting,
+    /// Its first pass is on air.
+    Sending,
+    /// It is on air for the stations that missed a part.
+    Repeating,
+    /// Its repeat time is over.
+    Finished,
+    /// Its copy could not be read or encoded.
+    Failed,
+}
+
+/// A file that this station sends or has sent.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OutgoingFile {
+    /// The ID that cancels it.
+    pub id: String,
+    /// The name under which stations store it.
+    pub name: String,
+    /// The size.
+    pub size_bytes: u64,
+    /// The phase.
+    pub state: OutgoingState,
+    /// The progress of the first pass, up to `size_bytes`.
+    pub sent_bytes: u64,
+    /// The time on air that is left after the first pass, once that is known.
+    pub repeat_left_s: Option<u64>,
+    /// Why it failed.
+    pub error: Option<String>,
+}
+
+impl OutgoingFile {
+    pub(crate) fn is_active(&self) -> bool {
+        !matches!(self.state, OutgoingState::Finished | OutgoingState::Failed)
+    }
+
+    /// `progress` is `None` once the protocol has sent the file.
+    fn apply_progress(&mut self, progress: Option<FileProgress>) {
+        self.state = match progress {
+            None => OutgoingState::Finished,
+            Some(progress) if !progress.is_on_air => OutgoingState::Waiting,
+            Some(progress) if progress.is_repeating => OutgoingState::Repeating,
+            Some(_) => OutgoingState::Sending,
+        };
+        self.sent_bytes = progress.map_or(self.size_bytes, |progress| progress.sent_bytes);
+        let remaining = progress.map_or(Some(Duration::ZERO), |progress| progress.remaining_repeat);
+        self.repeat_left_s = remaining.map(|duration| duration.as_secs_f64().ceil() as u64);
+    }
+}
+
+/// A thread that needs this lock and the driver's takes this one first.
+#[derive(Default)]
+pub(super) struct Outgoing {
+    files: Vec<(TransferId, OutgoingFile)>,
+    /// The spools that the thread has not taken yet. It is `Some` while the thread runs.
+    new_spools: Option<Vec<(TransferId, Spool)>>,
+}
+
+impl Outgoing {
+    pub fn list_files(&self) -> Vec<OutgoingFile> {
+        self.files.iter().map(|(_, file)| file.clone()).collect()
+    }
+
+    pub fn check_capacity(&self) -> Result<(), StationError> {
+        let active_files = self.files.iter().filter(|(_, file)| file.is_active());
+        if active_files.count() >= MAX_ACTIVE_FILE_COUNT {
+            return Err(StationError::Unavailable(format!(
+                "this station is already sending {MAX_ACTIVE_FILE_COUNT} files; wait or cancel one"
+            )));
+        }
+        Ok(())
+    }
+
+    fn update_file(&mut self, id: TransferId, update: impl FnOnce(&mut OutgoingFile)) {
+        if let Some((_, file)) = self.files.iter_mut().find(|(other, _)| *other == id) {
+            update(file);
+        }
+    }
+}
+
+impl StationHandle {
+    pub(super) fn add_spool(
+        &self,
+        spool: Spool,
+        repeat: Option<Duration>,
+    ) -> Result<OutgoingFile, StationError> {
+        let mut outgoing = lock_mutex(&self.0.files.outgoing);
+        outgoing.check_capacity()?;
+        if outgoing.new_spools.is_none() {
+            let shared = self.0.clone();
+            thread::Builder::new()
+                .name("file-sender".into())
+                .spawn(move || encode_files(&shared))
+                .map_err(|error| StationError::Unavailable(format!("cannot start a thread: {error}")))?;
+        }
+        let new_spools = outgoing.new_spools.get_or_insert_default();
+        let descriptor = spool.get_descriptor();
+        let (id, progress) = self.0.access_driver(|driver| {
+            if driver.is_stopping {
+                return Err(StationError::Stopping);
+            }
+            let now = driver.clock.read_time();
+            let id = driver.station.add_file(now, descriptor.size_bytes, repeat);
+            Ok((id, driver.station.get_file_progress(now, id)))
+        })?;
+        tracing::info!("sending the file {:?}", descriptor.name);
+        let mut file = OutgoingFile {
+            id: format!("{:016x}", id.0),
+            name: descriptor.name.clone(),
+            size_bytes: descriptor.size_bytes,
+            state: OutgoingState::Waiting,
+            sent_bytes: 0,
+            repeat_left_s: None,
+            error: None,
+        };
+        file.apply_progress(progress);
+        new_spools.push((id, spool));
+        if outgoing.files.len() >= MAX_LISTED_FILE_COUNT
+            && let Some(index) = outgoing.files.iter().position(|(_, file)| !file.is_active())
+        {
+            outgoing.files.remove(index);
+        }
+        outgoing.files.push((id, file.clone()));
+        Ok(file)
+    }
+
+    /// Stops sending the file with this [`OutgoingFile::id`], and removes it from the list.
+    pub fn cancel_file(&self, id: &str) -> Result<(), StationError> {
+        let mut outgoing = lock_mutex(&self.0.files.outgoing);
+        let index = outgoing.files.iter().position(|(_, file)| file.id == id);
+        let index = index.ok_or(StationError::NotFound("no outgoing file has this ID".into()))?;
+        remove_transfer(&self.0, outgoing.files.remove(index).0);
+        Ok(())
+    }
+
+    /// Stops sending every file.
+    pub(crate) fn cancel_files(&self) {
+        for (id, _) in lock_mutex(&self.0.files.outgoing).files.drain(..) {
+            remove_transfer(&self.0, id);
+        }
+    }
+}
+
+fn remove_transfer(shared: &Shared, id: TransferId) {
+    shared.access_driver(|driver| driver.station.remove_file(driver.clock.read_time(), id));
+}
+
+/// Runs until no file is left.
+fn encode_files(shared: &Shared) {
+    let mut spools = Vec::new();
+    loop {
+        {
+            let mut outgoing = lock_mutex(&shared.files.outgoing);
+            spools.append(outgoing.new_spools.get_or_insert_default());
+            if spools.is_empty() {
+                outgoing.new_spools = None;
+                return;
+            }
+        }
+        spools.retain_mut(|(id, spool)| supply_packets(shared, *id, spool));
+        thread::sleep(POLL_INTERVAL);
+    }
+}
+
+/// Returns whether the file is still being sent.
+fn supply_packets(shared: &Shared, id: TransferId, spool: &mut Spool) -> bool {
+    let (progress, symbol_bytes) = {
+        let driver = shared.lock_driver();
+        let progress = (driver.station).get_file_progress(driver.clock.read_time(), id);
+        (progress, driver.station.get_file_symbol_bytes())
+    };
+    lock_mutex(&shared.files.outgoing).update_file(id, |file| file.apply_progress(progress));
+    let Some(progress) = progress else {
+        return false;
+    };
+    match spool.read_packets(progress.missing_packet_count, symbol_bytes) {
+        Ok(bodies) if bodies.is_empty() => {}
+        Ok(bodies) => shared.access_driver(|driver| driver.station.add_file_packets(id, bodies)),
+        Err(error) => {
+            let name = &spool.get_descriptor().name;
+            tracing::warn!("cannot send the file {name:?}: {error:#}");
+            remove_transfer(shared, id);
+            lock_mutex(&shared.files.outgoing).update_file(id, |file| {
+                file.state = OutgoingState::Failed;
+                file.error = Some(format!("cannot encode its copy in the state directory: {error:#}"));
+            });
+            return false;
+        }
+    }
+    true
+}
