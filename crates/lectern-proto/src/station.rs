@@ -527,9 +527,9 @@ impl Station {
         let mut link = self.monitor.get_estimate();
         link.probe_delay = self.uplink.controller.get_probe_delay();
         sender.set_link_estimate(link);
+        sender.set_file_ready(is_file_ready);
         self.body_buffer.clear();
         let kind = sender.poll_packet(now, &mut self.body_buffer);
-        let kind = kind.or((is_file_ready && !permit.is_blind).then_some(PacketKind::File));
         self.has_pending_media = kind.is_some();
         if kind == Some(PacketKind::File) {
             self.body_buffer = self.file_sender.as_mut()?.outbox.take_packet(now)?;

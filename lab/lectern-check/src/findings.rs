@@ -26,6 +26,7 @@ pub enum Check {
     FloorProgress,
     StateSync,
     PollTally,
+    FileTransfer,
     ControlBudget,
     Reporting,
     ObserverAgreement,
@@ -75,6 +76,9 @@ impl Check {
             }
             Self::PollTally => {
                 "A poll counts each answer that a user gave exactly once, through restarts and hand-overs."
+            }
+            Self::FileTransfer => {
+                "A station stores only whole files that were sent, each once, and a file gives way while all slots are held."
             }
             Self::ControlBudget => "Control traffic takes under 5% of the channel.",
             Self::Reporting => "The run reached its end, and every running station kept its log.",

@@ -5,12 +5,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use lectern_console::api::{Area, ErrorResponse, Position, StateResponse};
-use lectern_trace::scenario::ScreenSettings;
+use lectern_trace::scenario::{GeneratedFile, ScreenSettings};
 use lectern_types::Command;
 use serde_json::{Value, json};
 
 use crate::seminar_client::{build_chair_request, format_poll_path};
-use crate::{ChildProcess, HttpClient};
+use crate::{ChildProcess, HttpClient, HttpResponse};
 
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(30);
 const STARTUP_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -139,13 +139,26 @@ impl StationClient {
         self.submit_request("PUT", "/api/deck/page", json!({ "page": page_index + 1 }))
     }
 
+    /// Sends `file` to every station, and repeats it for `repeat` or the default time.
+    pub fn send_file(&self, file: GeneratedFile, repeat: Option<Duration>) -> Result<()> {
+        let repeat = repeat.map(|duration| format!("&repeat_s={}", duration.as_secs_f64()));
+        let path = format!("/api/files?name={}{}", file.get_name(), repeat.unwrap_or_default());
+        let content = Vec::from_iter(file.iter_chunks().flatten());
+        // The response waits until the station has encoded the first symbols of a large file.
+        check_response(HttpClient::with_timeout(self.address, None).post_bytes(&path, &content)?)
+    }
+
     fn submit_request(&self, method: &str, path: &str, body: Value) -> Result<()> {
         let response = self
             .http
             .send_request(method, path, (!body.is_null()).then_some(&body))?;
-        if !response.is_success() {
-            bail!(response.parse_json::<ErrorResponse>()?.error);
-        }
-        Ok(())
+        check_response(response)
     }
+}
+
+fn check_response(response: HttpResponse) -> Result<()> {
+    if !response.is_success() {
+        bail!(response.parse_json::<ErrorResponse>()?.error);
+    }
+    Ok(())
 }

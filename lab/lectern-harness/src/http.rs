@@ -28,6 +28,13 @@ pub struct HttpResponse {
 }
 
 impl HttpResponse {
+    fn read(mut response: ureq::http::Response<ureq::Body>) -> Result<Self> {
+        Ok(Self {
+            status: response.status().as_u16(),
+            body: response.body_mut().read_to_string()?,
+        })
+    }
+
     /// Returns whether the status is 2xx.
     pub fn is_success(&self) -> bool {
         (200..300).contains(&self.status)
@@ -78,11 +85,14 @@ impl HttpClient {
             ),
             None => self.agent.run(request.body(())?),
         };
-        let mut response = result.with_context(|| format!("{method} {url} failed"))?;
-        Ok(HttpResponse {
-            status: response.status().as_u16(),
-            body: response.body_mut().read_to_string()?,
-        })
+        HttpResponse::read(result.with_context(|| format!("{method} {url} failed"))?)
+    }
+
+    /// Sends a `POST` whose body is `content`.
+    pub fn post_bytes(&self, path: &str, content: &[u8]) -> Result<HttpResponse> {
+        let url = format!("http://{}{path}", self.address);
+        let result = self.agent.post(&url).send(content);
+        HttpResponse::read(result.with_context(|| format!("POST {url} failed"))?)
     }
 
     /// Returns the body of a successful `GET`.

@@ -7,6 +7,7 @@ mod cache;
 mod clip;
 mod deck;
 pub mod explore;
+mod files;
 mod log_output;
 mod player;
 mod process;

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use lectern_bus::model::Broadcast;
 use lectern_media::get_media_rates;
 use lectern_proto::{Station, StationConfig};
 use lectern_station::{Clock, SourceAction, SourceLifecycle};
 use lectern_trace::scenario::{
-    PageTarget, Refusal, ScreenContent, ScreenSettings, SeminarView, StationSetup,
+    GeneratedFile, PageTarget, Refusal, ScreenContent, ScreenSettings, SeminarView, StationSetup,
     build_removal_command,
 };
 use lectern_trace::{HEARTBEAT_INTERVAL, LogSource, Micros, ProcessId, StationLogWriter};
@@ -20,6 +20,7 @@ use lectern_types::{
 
 use crate::clip::{ClipKey, get_available_media, load_clip};
 use crate::deck::{DeckOutput, DeckPlayer};
+use crate::files::ProcessFiles;
 use crate::log_output::LogOutput;
 use crate::player::{ClipPlayer, ReplayedCapture};
 
@@ -39,6 +40,8 @@ pub(crate) struct Process {
     pub grant: Option<(GrantId, Micros)>,
     /// The packets sent since the simulation last collected them, with their send times.
     pub transmits: Vec<(Micros, Transmit)>,
+    /// `Some` in a scenario with files.
+    pub files: Option<ProcessFiles>,
     station: Station,
     presenter_status: PresenterStatus,
     state_view: StateView,
@@ -78,6 +81,7 @@ impl Process {
             id,
             grant: None,
             transmits: Vec::new(),
+            files: None,
             rates: get_media_rates(config.media.slot_rate_kbps),
             encoder_rates: get_media_rates(config.media.slot_rate_kbps),
             floor_status: FloorStatus::Idle,
@@ -114,7 +118,22 @@ impl Process {
                 self.flush_output()?;
             }
         }
-        self.run_timers(end)
+        self.run_timers(end)?;
+        let now = self.get_local_time();
+        match &mut self.files {
+            Some(files) if self.socket_buffer.is_none() => {
+                files.exchange_packets(now, &mut self.station)?;
+                self.flush_output()
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub fn send_file(&mut self, file: GeneratedFile, repeat: Option<Duration>) -> Result<()> {
+        let now = self.get_local_time();
+        let files = self.files.as_mut().context("the scenario has no files")?;
+        files.send_file(now, &mut self.station, file, repeat)?;
+        self.flush_output()
     }
 
     pub fn pause(&mut self) {

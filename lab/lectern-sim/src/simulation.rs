@@ -10,9 +10,9 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use lectern_bus::model::Channel;
 use lectern_proto::StationConfig;
-use lectern_trace::scenario::{Scenario, StationSetup, Step, TimedStep, Timeline};
+use lectern_trace::scenario::{FileObserver, Scenario, StationSetup, Step, TimedStep, Timeline};
 use lectern_trace::{
-    BUS_LOG_FILE_NAME, BusLogWriter, Evidence, KEY_FILE_NAME, LogSource, MILLISECOND, Micros,
+    BUS_LOG_FILE_NAME, BusLogWriter, CommandSummary, Evidence, KEY_FILE_NAME, LogSource, MILLISECOND, Micros,
     ProcessId, RUNNER_LOG_FILE_NAME, RunnerEvent, RunnerLogWriter, RunnerRecord, StationIndex,
     get_station_log_path,
 };
@@ -23,6 +23,7 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
 use crate::clip::preload_clips;
+use crate::files::ProcessFiles;
 use crate::log_output::LogOutput;
 use crate::process::Process;
 
@@ -90,6 +91,8 @@ struct Simulation<'a> {
     channel: Channel,
     /// The running process of each station.
     processes: Vec<Option<Box<Process>>>,
+    /// One for each station, in a scenario with files.
+    file_observers: Vec<FileObserver>,
     start_counts: Vec<u32>,
     last_step_times: Vec<Option<Micros>>,
     /// The event and station indices of the listed refusals, so that a movement is listed once.
@@ -111,6 +114,10 @@ impl<'a> Simulation<'a> {
             timeline: Timeline::new(scenario),
             channel: Channel::new(&scenario.channel, scenario.seed, scenario.station_count, 0),
             processes: (0..scenario.station_count).map(|_| None).collect(),
+            file_observers: (0..scenario.station_count as StationIndex)
+                .filter(|_| scenario.has_files())
+                .map(FileObserver::create)
+                .collect::<Result<_, _>>()?,
             start_counts: vec![0; scenario.station_count],
             last_step_times: vec![None; scenario.station_count],
             refusals: BTreeSet::new(),
@@ -167,6 +174,10 @@ impl<'a> Simulation<'a> {
             .drain_records()
             .for_each(|record| self.bus_log.append(&record));
         self.time = end;
+        let observers = self.file_observers.iter_mut();
+        for event in Vec::from_iter(observers.flat_map(FileObserver::poll_events)) {
+            self.log_event(event);
+        }
         Ok(())
     }
 
@@ -237,6 +248,14 @@ impl<'a> Simulation<'a> {
                 Ok(false) => {}
                 Err(refusal) => return Ok(Some(refusal.to_string())),
             },
+            Step::SendFile(file, repeat) => {
+                self.log_event(RunnerEvent::Command {
+                    station,
+                    command: CommandSummary::SendFile(file, repeat),
+                    latency: 0,
+                });
+                self.get_process(index)?.send_file(file, repeat)?;
+            }
             Step::HandOverPresenter(target) => {
                 return match self.processes[target]
                     .as_ref()
@@ -311,9 +330,11 @@ impl<'a> Simulation<'a> {
             process: id,
             name: setup.name.clone(),
         });
-        self.processes[index] = Some(Box::new(Process::new(
-            id, config, setup, seed, log, self.time,
-        )));
+        let mut process = Process::new(id, config, setup, seed, log, self.time);
+        process.files = (self.file_observers.get(index))
+            .map(|observer| ProcessFiles::open(&observer.get_path(), setup.media_seed))
+            .transpose()?;
+        self.processes[index] = Some(Box::new(process));
         Ok(())
     }
 

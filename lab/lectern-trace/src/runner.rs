@@ -8,7 +8,7 @@ use lectern_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::scenario::{Link, ScreenSettings};
+use crate::scenario::{GeneratedFile, Link, ScreenSettings};
 use crate::{Digest, LogRecord, LogWriter, Micros, StationIndex, Votes, pad_votes};
 
 /// Writes a runner log.
@@ -153,6 +153,15 @@ pub enum RunnerEvent {
         /// Luma PSNR against that picture, where it was measured.
         psnr_db: Option<f32>,
     },
+    /// An entry appeared in a station's files directory.
+    FileStored {
+        /// The station.
+        station: StationIndex,
+        /// The entry's name.
+        name: String,
+        /// The file that it is, unless its name or its content is wrong.
+        file: Option<GeneratedFile>,
+    },
 }
 
 /// A scripted change to one station's link.
@@ -253,6 +262,8 @@ pub enum CommandSummary {
     UndoDismissal,
     /// A request to a speaker or a change of the poll, whose effect the station logs show.
     OtherChairCommand,
+    /// Sends a file, and repeats it for the given time or the default one.
+    SendFile(GeneratedFile, Option<Duration>),
 }
 
 impl From<&Command> for CommandSummary {

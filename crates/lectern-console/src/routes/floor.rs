@@ -62,7 +62,7 @@ async fn get_floor(
 }
 
 async fn wait_for_grant(station: &StationHandle) {
-    while station.get_floor_view().floor_status.grant().is_none() {
+    while station.get_floor_view().floor_status.grant().is_none() || station.is_file_only() {
         tokio::time::sleep(GRANT_POLL_INTERVAL).await;
     }
 }

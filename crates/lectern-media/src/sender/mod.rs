@@ -8,6 +8,7 @@ mod pages;
 mod protection;
 mod repair;
 mod scheduler;
+mod spare;
 mod stream;
 mod thinning;
 mod video_limit;
@@ -72,6 +73,9 @@ pub struct MediaSender {
     repair_seed: u16,
     /// When the newest video or screen packet was sent.
     symbol_time: Option<LocalTime>,
+    is_file_ready: bool,
+    /// Counts the packets of which a file gets a share.
+    idle_packet_count: u32,
 }
 
 impl MediaSender {
@@ -96,6 +100,8 @@ impl MediaSender {
             pages: PageScheduler::new(now),
             repair_seed: 0,
             symbol_time: None,
+            is_file_ready: false,
+            idle_packet_count: 0,
         }
     }
 
@@ -248,6 +254,8 @@ impl MediaSender {
     /// Appends the most urgent packet body to `body`. Call it whenever the slot has room, and give
     /// the packet the send time `now`. It always yields a packet while video or a screen is active,
     /// unless the stream is thinned.
+    ///
+    /// For [`PacketKind::File`] it appends nothing, and the caller supplies the body.
     pub fn poll_packet(&mut self, now: LocalTime, body: &mut Vec<u8>) -> Option<PacketKind> {
         let header = AudioHeader {
             codec: Codec::OPUS,
@@ -259,6 +267,9 @@ impl MediaSender {
         }
         for stream in &mut self.streams {
             stream.remove_superseded_frames(now);
+        }
+        if self.take_spare_packet(now) {
+            return Some(PacketKind::File);
         }
         if let Some(kind) = self.write_deck_packet(now, body) {
             self.detect_suspension(now);

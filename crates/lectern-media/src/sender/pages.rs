@@ -111,6 +111,15 @@ impl PageScheduler {
         self.shown.as_ref().map(|shown| shown.position)
     }
 
+    /// Returns whether a page was shown within `duration`, has a burst left, or has never been sent.
+    pub fn is_busy(&self, now: LocalTime, duration: Duration) -> bool {
+        self.shown.as_ref().is_some_and(|shown| {
+            now - shown.turn_time < duration
+                || self.bursts.iter().any(Option::is_some)
+                || !self.carousel.is_all_delivered()
+        })
+    }
+
     /// Sends nothing until the next turn. The carousel keeps its progress.
     pub fn hide_page(&mut self) {
         (self.shown, self.previous_burst, self.bursts) = (None, None, [None; 2]);

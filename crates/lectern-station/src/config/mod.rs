@@ -103,9 +103,16 @@ pub struct StationOptions {
     /// Directory in which to record the seminar
     #[arg(long, value_name = "DIRECTORY", value_parser = create_path_parser(), help_heading = "Media")]
     pub record: Option<PathBuf>,
-    /// Directory that keeps an uploaded deck and its page through a restart [default: $STATE_DIRECTORY, or ~/.local/state/lectern]
+    /// Directory that keeps an uploaded deck and its page through a restart, and the copies of files that are being sent [default: $STATE_DIRECTORY, or ~/.local/state/lectern]
     #[arg(long, value_name = "DIRECTORY", value_parser = create_path_parser(), help_heading = "Media")]
     pub state_directory: Option<PathBuf>,
+
+    /// Directory in which to store received files; without it none is stored
+    #[arg(long, value_name = "DIRECTORY", value_parser = create_path_parser(), help_heading = "Files")]
+    pub files_directory: Option<PathBuf>,
+    /// Limit on the total size of the received and the incomplete files [default: 20480]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..=1 << 30), help_heading = "Files")]
+    pub files_quota_mib: Option<u64>,
 
     /// File for the station log that `lectern check` reads
     #[arg(long, value_name = "FILE", value_parser = create_path_parser(), help_heading = "Testing")]

@@ -2,6 +2,7 @@
 
 use lectern_trace::{CommandSummary, Micros, SECOND};
 
+use super::file_transfer::find_file_only_times;
 use crate::findings::{Check, Findings, format_span};
 use crate::terms::SHORT_OUTAGE;
 use crate::time_set::{ALL_TIME, TimeSet, get_length};
@@ -153,5 +154,5 @@ fn find_presenter_requests(truth: &Truth, index: ProcessIndex) -> TimeSet {
         .filter(|other| other.role != Role::Presenter && truth.grants[other.grant].holder == index)
         .flat_map(|other| other.leases.iter())
         .collect();
-    &requests & &eligible
+    &(&requests & &eligible) - &find_file_only_times(truth, index)
 }

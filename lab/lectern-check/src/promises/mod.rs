@@ -4,6 +4,7 @@ pub mod agreement;
 mod askers;
 pub mod audio_playout;
 pub mod control_budget;
+pub mod file_transfer;
 pub mod floor_progress;
 pub mod floor_stability;
 pub mod frame_integrity;

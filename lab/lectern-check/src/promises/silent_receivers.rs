@@ -3,6 +3,7 @@
 use lectern_trace::{CommandSummary, Micros, SECOND};
 use lectern_types::QuestionId;
 
+use super::file_transfer::find_file_only_times;
 use super::poll_tally::find_sending_times;
 use super::questions::{find_dismissal_deadline, list_asked_questions};
 use crate::findings::{Check, Findings, format_time};
@@ -28,6 +29,7 @@ pub fn check_run(truth: &Truth, findings: &mut Findings) {
             process.find_floor_request_times(),
             find_question_times(truth, index),
             find_answer_times(truth, index),
+            find_file_only_times(truth, index),
         ]);
         findings.add_violations(
             Check::SilentReceivers,

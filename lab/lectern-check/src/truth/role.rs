@@ -98,7 +98,13 @@ impl GrantPeriod {
             }
             _ => None,
         });
-        let (release_time, end) = release.unzip();
+        // A grant that serves only files releases itself.
+        let is_file_only = role != Role::Presenter
+            && process.has_sent_file(reported.end)
+            && reported.end < process.lifetime.end
+            && process.build_floor_requests().get_value(reported.end).is_none();
+        let own_release = is_file_only.then_some((reported.end, reported.end));
+        let (release_time, end) = release.or(own_release).unzip();
         Self {
             span: reported.start..reported.end.min(end.unwrap_or(FOREVER)),
             release_time,

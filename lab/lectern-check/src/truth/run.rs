@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lectern_trace::scenario::{ScreenContent, ScreenSettings};
+use lectern_trace::scenario::{GeneratedFile, ScreenContent, ScreenSettings};
 use lectern_trace::{
     CommandSummary, LinkFault, LogSource, Micros, ProcessId, RunInfo, RunnerEvent, RunnerRecord,
     SECOND, StationIndex,
@@ -37,6 +37,7 @@ pub struct Run {
     pub processes: Vec<Process>,
     pub refused_actions: Vec<RefusedAction>,
     pub overloads: Vec<(Micros, String)>,
+    pub stored_files: Vec<StoredFile>,
     /// The largest error of a time measured across hosts, in a run on several.
     pub clock_error: Option<Micros>,
     handover_times: BTreeMap<(StationIndex, MediaKind), Vec<Micros>>,
@@ -67,6 +68,16 @@ pub struct TimedCommand {
     pub submit_time: Micros,
     pub response_time: Micros,
     pub command: CommandSummary,
+}
+
+/// An entry that appeared in a station's files directory.
+#[derive(Debug)]
+pub struct StoredFile {
+    pub time: Micros,
+    pub station: StationIndex,
+    pub name: String,
+    /// `None` if its name or its content is wrong.
+    pub file: Option<GeneratedFile>,
 }
 
 /// A sample of resource use.
@@ -252,6 +263,7 @@ impl Run {
                 let sources = self.frame_sources.entry((process, kind)).or_default();
                 sources.insert(index, (time, psnr_db));
             }
+            RunnerEvent::FileStored { station, name, file } => self.stored_files.push(StoredFile { time, station, name, file }),
             RunnerEvent::Interruption => self.is_interrupted = true,
             RunnerEvent::HostOverload(reason) => self.overloads.push((time, reason)),
             RunnerEvent::RemoteStation(station) => {
@@ -306,8 +318,15 @@ impl Process {
                 CommandSummary::RequestFloor(_)
                     | CommandSummary::AskQuestion(_)
                     | CommandSummary::AnswerPoll(..)
+                    | CommandSummary::SendFile(..)
             )
         })
+    }
+
+    /// Returns whether its user has sent a file by `time`.
+    pub fn has_sent_file(&self, time: Micros) -> bool {
+        let mut commands = self.commands.iter();
+        commands.any(|entry| matches!(entry.command, CommandSummary::SendFile(..)) && entry.submit_time <= time)
     }
 
     /// Returns the sources of the user's floor request, which lasts until the user releases it.

@@ -10,10 +10,10 @@ use anyhow::{Context, Result};
 use lectern_deck::Document;
 use lectern_generator::resolve_deck_path;
 use lectern_trace::scenario::{
-    DeckCursor, PageTarget, Refusal, ScreenContent, ScreenSettings, StationSetup, Step, TimedStep,
+    DeckCursor, FileObserver, PageTarget, Refusal, ScreenContent, ScreenSettings, StationSetup, Step, TimedStep,
     build_removal_command,
 };
-use lectern_trace::{ProcessId, RunnerEvent, StationIndex, read_observer_clock};
+use lectern_trace::{CommandSummary, ProcessId, RunnerEvent, StationIndex, read_observer_clock};
 use lectern_types::{Command, Slot};
 
 use super::context::RunContext;
@@ -25,6 +25,8 @@ use crate::{Priority, Signal, StationClient};
 
 /// Time between checks of a process's resource use and exit status.
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
+/// Time between readings of a files directory.
+const FILE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Time for the target of a hand-over to report its slot.
 const TARGET_TIMEOUT: Duration = Duration::from_millis(200);
 const TERMINATION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -72,6 +74,9 @@ pub fn start_worker<'scope>(
         start_count: 0,
         process: None,
         studio: None,
+        file_observer: (context.config.scenario.has_files())
+            .then(|| FileObserver::create(station_index as StationIndex))
+            .transpose()?,
         refused_pointer_events: BTreeSet::new(),
     };
     let builder = thread::Builder::new().name(format!("worker-{station_index}"));
@@ -96,6 +101,7 @@ struct Worker<'scope, 'env> {
     start_count: u32,
     process: Option<StationProcess>,
     studio: Option<StationStudio<'scope>>,
+    file_observer: Option<FileObserver>,
     /// The `move_pointer` events whose refusal has been listed.
     refused_pointer_events: BTreeSet<usize>,
 }
@@ -108,7 +114,15 @@ impl Worker<'_, '_> {
         self.set_delivery(false);
         let mut sample_time = Instant::now() + SAMPLE_INTERVAL;
         loop {
-            match jobs.recv_timeout(sample_time.saturating_duration_since(Instant::now())) {
+            let mut timeout = sample_time.saturating_duration_since(Instant::now());
+            if let Some(observer) = &mut self.file_observer {
+                let time = read_observer_clock();
+                for event in observer.poll_events() {
+                    self.context.log.record_event_at(time, event);
+                }
+                timeout = timeout.min(FILE_POLL_INTERVAL);
+            }
+            match jobs.recv_timeout(timeout) {
                 Ok(job) => {
                     self.execute_backlog(std::iter::once(job).chain(jobs.try_iter()).collect())
                 }
@@ -247,6 +261,11 @@ impl Worker<'_, '_> {
                 self.set_process_priority(self.get_base_priority());
                 Ok(())
             }
+            &Step::SendFile(file, repeat) => {
+                self.set_process_priority(Priority::Sender);
+                let summary = CommandSummary::SendFile(file, repeat);
+                self.submit_request(summary, |client| client.send_file(file, repeat))
+            }
             Step::HandOverPresenter(target_index) => {
                 let slot = self.find_held_slot(*target_index)?;
                 self.submit_command(&Command::HandOverPresenter(slot))
@@ -310,8 +329,9 @@ impl Worker<'_, '_> {
         };
         self.start_count += 1;
         self.set_delivery(true);
+        let files_directory = self.file_observer.as_ref().map(FileObserver::get_path);
         self.process = Some(
-            StationProcess::spawn(self.context, id, setup)
+            StationProcess::spawn(self.context, id, setup, files_directory)
                 .with_context(|| format!("cannot start {id}"))?,
         );
         if let Some(&config) = self.context.studios.get(&(self.station as usize)) {
@@ -337,12 +357,20 @@ impl Worker<'_, '_> {
     }
 
     fn submit_command(&mut self, command: &Command) -> Result<()> {
+        self.submit_request(command.into(), |client| client.submit_command(command))
+    }
+
+    fn submit_request(
+        &mut self,
+        command: CommandSummary,
+        send_request: impl FnOnce(&StationClient) -> Result<()>,
+    ) -> Result<()> {
         let client = self.connect_client()?;
         let time = read_observer_clock();
-        client.submit_command(command)?;
+        send_request(client)?;
         let event = RunnerEvent::Command {
             station: self.station,
-            command: command.into(),
+            command,
             latency: read_observer_clock() - time,
         };
         self.context.log.record_event_at(time, event);

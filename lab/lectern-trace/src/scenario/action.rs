@@ -7,7 +7,7 @@ use lectern_types::MediaSet;
 use serde::{Deserialize, Serialize};
 
 use super::seminar::CONFIRMATION_RATE_HZ;
-use super::{OutsideInput, PictureSize, ScreenContent, SeminarAction, seconds};
+use super::{GeneratedFile, OutsideInput, PictureSize, ScreenContent, SeminarAction, seconds};
 
 /// One `[[event]]` table.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -121,6 +121,15 @@ pub enum Action {
     },
     /// Dismisses or withdraws the oldest question that the station may remove.
     RemoveQuestion,
+    /// Sends a generated file to every station.
+    SendFile {
+        /// The file.
+        #[serde(flatten)]
+        file: GeneratedFile,
+        /// Time on air after the first pass.
+        #[serde(rename = "repeat_s", serialize_with = "seconds::serialize_option")]
+        repeat: Option<Duration>,
+    },
     /// Sends SIGKILL.
     Kill {
         /// Time until the station starts again.

@@ -5,6 +5,7 @@ mod channel;
 mod content;
 mod deck;
 mod fields;
+mod file;
 mod generated;
 mod input;
 mod parse;
@@ -29,6 +30,7 @@ pub use channel::{Bounds, ChannelSettings, Collision, Profile};
 pub use content::StationSetup;
 pub use deck::{DeckCursor, PageTarget};
 pub use fields::ScenarioError;
+pub use file::{FileObserver, GeneratedFile};
 pub use generated::GeneratedContent;
 pub use input::OutsideInput;
 pub use lectern_types::{PictureSize, ScreenContent, ScreenSettings};
@@ -126,12 +128,12 @@ impl Scenario {
             .map_err(|error| LoadError::Invalid(path.into(), error))
     }
 
-    /// Returns the stations that ever request the floor or ask a question.
+    /// Returns the stations that ever request the floor, ask a question or send a file.
     pub fn find_speakers(&self) -> StationSet {
         let requests = self.events.iter().filter(|event| {
             matches!(
                 event.action,
-                Action::RequestFloor { .. } | Action::AskQuestion { .. }
+                Action::RequestFloor { .. } | Action::AskQuestion { .. } | Action::SendFile { .. }
             )
         });
         requests

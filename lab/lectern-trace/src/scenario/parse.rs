@@ -65,6 +65,7 @@ const ACTION_KEYS: [(&str, &[&str]); 18] = [
     ("set_description", &["bytes"]),
     ("ask_question", &["bytes"]),
     ("remove_question", &[]),
+    ("send_file", &["bytes", "content", "repeat_s"]),
     ("kill", &["restart_after_s"]),
     ("start", &["clone_of"]),
     ("pause", &["duration_s"]),
@@ -243,6 +244,15 @@ impl EventParser<'_> {
                     .read_required("bytes", |field| field.to_integer(0..=MAX_QUESTION_BYTES))?,
             },
             "remove_question" => Action::RemoveQuestion,
+            "send_file" => Action::SendFile {
+                file: super::GeneratedFile {
+                    bytes: table.read_required("bytes", |field| field.to_integer(0..=4 << 30))? as u64,
+                    content: table
+                        .read_optional("content", |field| field.to_integer(0..=1000))?
+                        .unwrap_or(0) as u64,
+                },
+                repeat: table.read_optional("repeat_s", Field::to_duration)?,
+            },
             "kill" => Action::Kill {
                 restart_after: table.read_optional("restart_after_s", Field::to_duration)?,
             },

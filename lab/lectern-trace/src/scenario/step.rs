@@ -7,7 +7,7 @@ use lectern_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{PageTarget, ScreenSettings, SeminarAction, StationSetup};
+use super::{GeneratedFile, PageTarget, ScreenSettings, SeminarAction, StationSetup};
 use crate::LinkFault;
 
 /// One operation on one station, with all generated content filled in.
@@ -46,6 +46,8 @@ pub enum Step {
     AskQuestion(String),
     /// Removes the question that [`build_removal_command`] selects from the station's view.
     RemoveQuestion,
+    /// Sends a file, and repeats it for the given time or the default one.
+    SendFile(GeneratedFile, Option<Duration>),
     /// Submits what [`SeminarAction::build_command`] returns for the station's view and this seed.
     Seminar(SeminarAction, u64),
     /// Applies a fault to the link for the given time.
@@ -70,6 +72,7 @@ impl Step {
             Self::SetDescription(_) => "set_description",
             Self::AskQuestion(_) => "ask_question",
             Self::RemoveQuestion => "remove_question",
+            Self::SendFile(..) => "send_file",
             Self::Seminar(action, _) => action.into(),
             Self::LinkFault(LinkFault::Cut(_), _) => "cut",
             Self::LinkFault(LinkFault::Fade(_), _) => "fade",

@@ -267,6 +267,7 @@ impl Timeline {
                 Step::AskQuestion(content::generate_text(rng, bytes, usize::MAX))
             }
             Action::RemoveQuestion => Step::RemoveQuestion,
+            Action::SendFile { file, repeat } => Step::SendFile(file, repeat),
             Action::Seminar(action) => Step::Seminar(action, task.content_seed),
             Action::Kill { .. } => Step::Kill,
             Action::Start { clone_of } => {
