@@ -79,7 +79,8 @@ impl Client {
         result: Result<Response<Body>, ureq::Error>,
     ) -> Result<T> {
         let address = self.address;
-        let mut response = result.map_err(|error| anyhow!("no station answers at {address}: {error}"))?;
+        let mut response =
+            result.map_err(|error| anyhow!("no station answers at {address}: {error}"))?;
         let body = response.body_mut().read_to_string()?;
         if !response.status().is_success() {
             let message = serde_json::from_str(&body).map(|body: ErrorResponse| body.error);

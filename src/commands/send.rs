@@ -42,8 +42,9 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
         client.delete_resource(&format!("/api/files/outgoing/{id:016x}"))?;
         return Ok(ExitCode::SUCCESS);
     };
-    let OutgoingFile { id, name, .. } = upload_file(&client, &path, arguments.name, arguments.repeat_s)
-        .with_context(|| format!("cannot send {path:?}"))?;
+    let OutgoingFile { id, name, .. } =
+        upload_file(&client, &path, arguments.name, arguments.repeat_s)
+            .with_context(|| format!("cannot send {path:?}"))?;
     println!("The station sends {name:?} as transfer {id}. To stop it: lectern send --cancel {id}");
     if !arguments.no_wait {
         follow_transfer(&client, &id)?;
@@ -105,5 +106,8 @@ pub fn describe_progress(file: &OutgoingFile) -> String {
 
 pub fn format_share(byte_count: u64, size_bytes: u64) -> String {
     let size_mib = size_bytes as f64 / f64::from(1 << 20);
-    format!("{}% of {size_mib:.1} MiB", 100 * byte_count / size_bytes.max(1))
+    format!(
+        "{}% of {size_mib:.1} MiB",
+        100 * byte_count / size_bytes.max(1)
+    )
 }

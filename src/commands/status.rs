@@ -60,7 +60,12 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
 
 fn print_files(files: &FilesView) {
     for file in &files.outgoing {
-        println!("Outgoing:  {} {:?}: {}", file.id, file.name, describe_progress(file));
+        println!(
+            "Outgoing:  {} {:?}: {}",
+            file.id,
+            file.name,
+            describe_progress(file)
+        );
     }
     for file in &files.incoming {
         let phase = match file.state {

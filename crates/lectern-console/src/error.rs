@@ -97,7 +97,8 @@ impl From<StationError> for ApiError {
                 CommandError::NoSuchQuestion
                 | CommandError::NoSuchPoll
                 | CommandError::NoSuchCountdown,
-            ) | StationError::NotFound(_) => StatusCode::NOT_FOUND,
+            )
+            | StationError::NotFound(_) => StatusCode::NOT_FOUND,
             StationError::Command(
                 CommandError::InvalidValue(_)
                 | CommandError::InvertedRectangle(_)

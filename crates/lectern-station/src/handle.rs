@@ -57,7 +57,11 @@ impl StationHandle {
 
     /// Returns the counters and the current faults in the Prometheus text format.
     pub fn render_metrics(&self) -> String {
-        render_metrics(&self.get_status(), &self.get_floor_view(), &self.get_files())
+        render_metrics(
+            &self.get_status(),
+            &self.get_floor_view(),
+            &self.get_files(),
+        )
     }
 
     /// Returns the SDP file for `media` of `slot`.

@@ -7,7 +7,11 @@ use strum::VariantArray;
 
 use crate::{FilesView, ProblemKind, RecordingStats, StationStatus};
 
-pub(crate) fn render_metrics(status: &StationStatus, floor: &FloorView, files: &FilesView) -> String {
+pub(crate) fn render_metrics(
+    status: &StationStatus,
+    floor: &FloorView,
+    files: &FilesView,
+) -> String {
     let has_problem = |kind| status.problems.iter().any(|problem| problem.kind == kind);
     let is_held = |slot: Slot| matches!(floor.slots[slot.index()], SlotState::Held(_));
     let link = &status.link;
@@ -91,16 +95,26 @@ fn render_files(files: &FilesView) -> String {
             "Size of the received and the incomplete files.",
             files.used_bytes,
         ),
-        render_scalar("files_quota_bytes", "Limit on that size.", files.quota_bytes),
+        render_scalar(
+            "files_quota_bytes",
+            "Limit on that size.",
+            files.quota_bytes,
+        ),
         render_scalar(
             "files_missing_bytes",
             "Bytes that the incomplete files still lack.",
-            incoming.map(|file| file.size_bytes - file.received_bytes).sum::<u64>(),
+            incoming
+                .map(|file| file.size_bytes - file.received_bytes)
+                .sum::<u64>(),
         ),
         render_scalar(
             "files_outgoing",
             "Files that this station is sending or waiting to send.",
-            files.outgoing.iter().filter(|file| file.is_active()).count(),
+            files
+                .outgoing
+                .iter()
+                .filter(|file| file.is_active())
+                .count(),
         ),
     ]
     .concat()

@@ -12,12 +12,14 @@ use crate::StationInfo;
 use crate::clock::Clock;
 use crate::deck::DeckService;
 use crate::driver::Driver;
+use crate::files::FileService;
 use crate::input::{CaptureSink, ProducerId};
 
 pub(crate) struct Shared {
     pub info: StationInfo,
     pub clock: Clock,
     pub decks: DeckService,
+    pub files: FileService,
     driver: Mutex<Driver>,
     /// Interrupts the protocol thread's wait.
     waker: EventFd,
@@ -41,6 +43,7 @@ impl Shared {
         info: StationInfo,
         mut driver: Driver,
         decks: DeckService,
+        files: FileService,
     ) -> nix::Result<Arc<Self>> {
         let waker = EventFd::new()?;
         Ok(Arc::new_cyclic(|shared: &Weak<Self>| {
@@ -49,6 +52,7 @@ impl Shared {
                 info,
                 clock: driver.clock,
                 decks,
+                files,
                 driver: Mutex::new(driver),
                 waker,
             }

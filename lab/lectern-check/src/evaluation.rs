@@ -14,9 +14,9 @@ use crate::playback::{Playback, Receiver};
 use crate::promises::questions::Delivery;
 use crate::promises::single_sender::FollowedTimes;
 use crate::promises::{
-    agreement, audio_playout, control_budget, file_transfer, floor_progress, floor_stability, frame_integrity,
-    late_join, media_continuity, poll_tally, questions, screen_freshness, silent_receivers,
-    single_sender, state_sync,
+    agreement, audio_playout, control_budget, file_transfer, floor_progress, floor_stability,
+    frame_integrity, late_join, media_continuity, poll_tally, questions, screen_freshness,
+    silent_receivers, single_sender, state_sync,
 };
 use crate::truth::{Process, Truth};
 use crate::validity::observer_agreement::{self, Observations};
@@ -161,7 +161,8 @@ impl Evaluation {
         single_sender::check_short_grants(truth, findings);
         silent_receivers::check_run(truth, findings);
         poll_tally::check_run(truth, findings);
-        self.metrics.extend(file_transfer::check_run(truth, findings));
+        self.metrics
+            .extend(file_transfer::check_run(truth, findings));
         reporting::check_run(truth, findings);
         self.observations.check_station_count(truth, findings);
         let control_share = control_budget::check_run(truth, findings);

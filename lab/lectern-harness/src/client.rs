@@ -142,7 +142,11 @@ impl StationClient {
     /// Sends `file` to every station, and repeats it for `repeat` or the default time.
     pub fn send_file(&self, file: GeneratedFile, repeat: Option<Duration>) -> Result<()> {
         let repeat = repeat.map(|duration| format!("&repeat_s={}", duration.as_secs_f64()));
-        let path = format!("/api/files?name={}{}", file.get_name(), repeat.unwrap_or_default());
+        let path = format!(
+            "/api/files?name={}{}",
+            file.get_name(),
+            repeat.unwrap_or_default()
+        );
         let content = Vec::from_iter(file.iter_chunks().flatten());
         // The response waits until the station has encoded the first symbols of a large file.
         check_response(HttpClient::with_timeout(self.address, None).post_bytes(&path, &content)?)

@@ -12,9 +12,9 @@ use lectern_bus::model::Channel;
 use lectern_proto::StationConfig;
 use lectern_trace::scenario::{FileObserver, Scenario, StationSetup, Step, TimedStep, Timeline};
 use lectern_trace::{
-    BUS_LOG_FILE_NAME, BusLogWriter, CommandSummary, Evidence, KEY_FILE_NAME, LogSource, MILLISECOND, Micros,
-    ProcessId, RUNNER_LOG_FILE_NAME, RunnerEvent, RunnerLogWriter, RunnerRecord, StationIndex,
-    get_station_log_path,
+    BUS_LOG_FILE_NAME, BusLogWriter, CommandSummary, Evidence, KEY_FILE_NAME, LogSource,
+    MILLISECOND, Micros, ProcessId, RUNNER_LOG_FILE_NAME, RunnerEvent, RunnerLogWriter,
+    RunnerRecord, StationIndex, get_station_log_path,
 };
 use lectern_types::Command;
 use lectern_wire::NetworkKey;

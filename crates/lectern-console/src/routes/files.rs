@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::body::HttpBody;
-use axum::extract::{DefaultBodyLimit, Path, Query, Request, State};
 use axum::extract::rejection::QueryRejection;
+use axum::extract::{DefaultBodyLimit, Path, Query, Request, State};
 use axum::response::Response;
 use axum::routing::{delete, get, post};
 use lectern_station::{FileUpload, FilesView, OutgoingFile};

@@ -113,7 +113,9 @@ impl StationHandle {
             thread::Builder::new()
                 .name("file-sender".into())
                 .spawn(move || encode_files(&shared))
-                .map_err(|error| StationError::Unavailable(format!("cannot start a thread: {error}")))?;
+                .map_err(|error| {
+                    StationError::Unavailable(format!("cannot start a thread: {error}"))
+                })?;
         }
         let new_spools = outgoing.new_spools.get_or_insert_default();
         let descriptor = spool.get_descriptor();
@@ -138,7 +140,10 @@ impl StationHandle {
         file.apply_progress(progress);
         new_spools.push((id, spool));
         if outgoing.files.len() >= MAX_LISTED_FILE_COUNT
-            && let Some(index) = outgoing.files.iter().position(|(_, file)| !file.is_active())
+            && let Some(index) = outgoing
+                .files
+                .iter()
+                .position(|(_, file)| !file.is_active())
         {
             outgoing.files.remove(index);
         }
@@ -150,7 +155,9 @@ impl StationHandle {
     pub fn cancel_file(&self, id: &str) -> Result<(), StationError> {
         let mut outgoing = lock_mutex(&self.0.files.outgoing);
         let index = outgoing.files.iter().position(|(_, file)| file.id == id);
-        let index = index.ok_or(StationError::NotFound("no outgoing file has this ID".into()))?;
+        let index = index.ok_or(StationError::NotFound(
+            "no outgoing file has this ID".into(),
+        ))?;
         remove_transfer(&self.0, outgoing.files.remove(index).0);
         Ok(())
     }
@@ -204,7 +211,9 @@ fn supply_packets(shared: &Shared, id: TransferId, spool: &mut Spool) -> bool {
             remove_transfer(shared, id);
             lock_mutex(&shared.files.outgoing).update_file(id, |file| {
                 file.state = OutgoingState::Failed;
-                file.error = Some(format!("cannot encode its copy in the state directory: {error:#}"));
+                file.error = Some(format!(
+                    "cannot encode its copy in the state directory: {error:#}"
+                ));
             });
             return false;
         }

@@ -55,7 +55,9 @@ impl StationHandle {
         }
         lock_mutex(&self.0.files.outgoing).check_capacity()?;
         let directory = self.0.files.spool_directory.clone().ok_or_else(|| {
-            StationError::Unavailable("this user has no home directory; set --state-directory".into())
+            StationError::Unavailable(
+                "this user has no home directory; set --state-directory".into(),
+            )
         })?;
         let writer = fs::create_dir_all(&directory)
             .map_err(Into::into)
@@ -72,7 +74,11 @@ impl StationHandle {
     ) -> Result<OutgoingFile, StationError> {
         let symbol_bytes = self.0.lock_driver().station.get_file_symbol_bytes();
         let spool = draw_random_bytes()
-            .and_then(|nonce| upload.writer.finish(symbol_bytes, u32::from_be_bytes(nonce)))
+            .and_then(|nonce| {
+                upload
+                    .writer
+                    .finish(symbol_bytes, u32::from_be_bytes(nonce))
+            })
             .map_err(|error| describe_error(&upload.directory, error))?;
         self.add_spool(spool, repeat)
     }

@@ -73,7 +73,11 @@ fn find_pending_times(truth: &Truth, index: ProcessIndex) -> TimeSet {
         let period = transfer.time..next_time;
         for &(time, body_bytes) in packets.iter().filter(|(time, _)| period.contains(time)) {
             let interval = time - std::mem::replace(&mut previous_time, time);
-            let air_time = if interval <= MAX_PACKET_INTERVAL { interval } else { 0 };
+            let air_time = if interval <= MAX_PACKET_INTERVAL {
+                interval
+            } else {
+                0
+            };
             if pass_bytes > 0 {
                 pass_bytes = pass_bytes.saturating_sub(body_bytes.into());
                 pass_time += air_time;
@@ -95,20 +99,33 @@ fn check_giving_way(truth: &Truth, findings: &mut Findings) {
     let occupations = Slot::ALL.map(|slot| truth.find_occupied_times(Role::Slot(slot)));
     let full_times = (occupations.iter()).fold(TimeSet::from(ALL_TIME), |all, next| &all & next);
     // A holder that cannot be heard is one of which the file's station may not know.
-    let outages = truth.grants.iter().map(|grant| grant.outages.clip(&grant.held));
+    let outages = truth
+        .grants
+        .iter()
+        .map(|grant| grant.outages.clip(&grant.held));
     let full_times = &full_times - &TimeSet::from_iter(outages).select_longer_than(SHORT_OUTAGE);
     for grant in &truth.grants {
         let times = find_file_only_times(truth, grant.holder).clip(&grant.held);
-        let outages = truth.find_sender_outages(grant).select_longer_than(SHORT_OUTAGE);
-        for span in (&(&times & &full_times) - &outages).clip(&(0..truth.run.end)).iter() {
+        let outages = truth
+            .find_sender_outages(grant)
+            .select_longer_than(SHORT_OUTAGE);
+        for span in (&(&times & &full_times) - &outages)
+            .clip(&(0..truth.run.end))
+            .iter()
+        {
             let is_met = get_length(&span) <= GIVE_WAY_LIMIT;
-            findings.check_sample(Check::FileTransfer, span.start + GIVE_WAY_LIMIT, is_met, || {
-                format!(
-                    "From {}, all slots were held and {} kept its slot for a file.",
-                    format_span(&span),
-                    truth.describe_grant(grant)
-                )
-            });
+            findings.check_sample(
+                Check::FileTransfer,
+                span.start + GIVE_WAY_LIMIT,
+                is_met,
+                || {
+                    format!(
+                        "From {}, all slots were held and {} kept its slot for a file.",
+                        format_span(&span),
+                        truth.describe_grant(grant)
+                    )
+                },
+            );
         }
     }
 }

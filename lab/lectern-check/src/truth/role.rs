@@ -102,7 +102,10 @@ impl GrantPeriod {
         let is_file_only = role != Role::Presenter
             && process.has_sent_file(reported.end)
             && reported.end < process.lifetime.end
-            && process.build_floor_requests().get_value(reported.end).is_none();
+            && process
+                .build_floor_requests()
+                .get_value(reported.end)
+                .is_none();
         let own_release = is_file_only.then_some((reported.end, reported.end));
         let (release_time, end) = release.or(own_release).unzip();
         Self {

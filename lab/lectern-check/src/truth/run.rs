@@ -263,7 +263,16 @@ impl Run {
                 let sources = self.frame_sources.entry((process, kind)).or_default();
                 sources.insert(index, (time, psnr_db));
             }
-            RunnerEvent::FileStored { station, name, file } => self.stored_files.push(StoredFile { time, station, name, file }),
+            RunnerEvent::FileStored {
+                station,
+                name,
+                file,
+            } => self.stored_files.push(StoredFile {
+                time,
+                station,
+                name,
+                file,
+            }),
             RunnerEvent::Interruption => self.is_interrupted = true,
             RunnerEvent::HostOverload(reason) => self.overloads.push((time, reason)),
             RunnerEvent::RemoteStation(station) => {
@@ -326,7 +335,9 @@ impl Process {
     /// Returns whether its user has sent a file by `time`.
     pub fn has_sent_file(&self, time: Micros) -> bool {
         let mut commands = self.commands.iter();
-        commands.any(|entry| matches!(entry.command, CommandSummary::SendFile(..)) && entry.submit_time <= time)
+        commands.any(|entry| {
+            matches!(entry.command, CommandSummary::SendFile(..)) && entry.submit_time <= time
+        })
     }
 
     /// Returns the sources of the user's floor request, which lasts until the user releases it.

@@ -26,6 +26,8 @@ pub struct GrantTraffic {
     pub releases: Vec<Release>,
     /// The bytes sent in each whole second of the run, with IP and UDP headers.
     pub byte_counts: BTreeMap<i64, u64>,
+    /// The send time and the body size of each file packet.
+    pub file_packets: Vec<(Micros, u32)>,
     last_presenting_time: Option<Micros>,
     bursts: Vec<Burst>,
 }
@@ -79,6 +81,11 @@ impl GrantTraffic {
         let instant = time..time + 1;
         *self.byte_counts.entry(time / SECOND).or_default() +=
             u64::from(packet.byte_count) + IP_UDP_HEADER_BYTES as u64;
+        if kind == PacketKind::File {
+            let overhead_bytes = (lectern_wire::HEADER_BYTES + lectern_wire::TAG_BYTES) as u32;
+            let body_bytes = packet.byte_count.saturating_sub(overhead_bytes);
+            self.file_packets.push((packet.send_time, body_bytes));
+        }
         match packet.outcome {
             DeliveryOutcome::Broadcast => {
                 if !matches!(kind, PacketKind::Claim | PacketKind::Control) {

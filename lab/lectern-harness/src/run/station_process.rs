@@ -23,7 +23,12 @@ pub struct StationProcess {
 }
 
 impl StationProcess {
-    pub fn spawn(context: &RunContext, id: ProcessId, setup: &StationSetup, files_directory: Option<PathBuf>) -> Result<Self> {
+    pub fn spawn(
+        context: &RunContext,
+        id: ProcessId,
+        setup: &StationSetup,
+        files_directory: Option<PathBuf>,
+    ) -> Result<Self> {
         let scenario = &context.config.scenario;
         let station_index = id.station as usize;
         let ports = context.ports[&station_index];
@@ -58,7 +63,9 @@ impl StationProcess {
             .arg(trace_path)
             .stderr(File::create(&error_log_path)?);
         if let Some(directory) = files_directory {
-            command.arg("--state-directory").arg(directory.join(".state"));
+            command
+                .arg("--state-directory")
+                .arg(directory.join(".state"));
             command.arg("--files-directory").arg(directory);
         }
         context.log.record_event(RunnerEvent::Spawn {

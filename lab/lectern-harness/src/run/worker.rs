@@ -10,8 +10,8 @@ use anyhow::{Context, Result};
 use lectern_deck::Document;
 use lectern_generator::resolve_deck_path;
 use lectern_trace::scenario::{
-    DeckCursor, FileObserver, PageTarget, Refusal, ScreenContent, ScreenSettings, StationSetup, Step, TimedStep,
-    build_removal_command,
+    DeckCursor, FileObserver, PageTarget, Refusal, ScreenContent, ScreenSettings, StationSetup,
+    Step, TimedStep, build_removal_command,
 };
 use lectern_trace::{CommandSummary, ProcessId, RunnerEvent, StationIndex, read_observer_clock};
 use lectern_types::{Command, Slot};

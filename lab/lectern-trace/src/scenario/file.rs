@@ -44,7 +44,10 @@ impl GeneratedFile {
     /// Returns the file that `path` names, if it has that file's content.
     fn identify(path: &Path) -> Option<Self> {
         let name = path.file_name()?.to_str()?;
-        let (content, bytes) = name.strip_prefix("file-")?.strip_suffix(".bin")?.split_once('-')?;
+        let (content, bytes) = name
+            .strip_prefix("file-")?
+            .strip_suffix(".bin")?
+            .split_once('-')?;
         let generated = Self {
             bytes: bytes.parse().ok()?,
             content: content.parse().ok()?,
@@ -85,7 +88,13 @@ impl FileObserver {
 
     /// Reads each visible entry that is new, and returns its [`RunnerEvent::FileStored`].
     pub fn poll_events(&mut self) -> Vec<RunnerEvent> {
-        let entries = self.directory.path().read_dir().into_iter().flatten().flatten();
+        let entries = self
+            .directory
+            .path()
+            .read_dir()
+            .into_iter()
+            .flatten()
+            .flatten();
         let names: BTreeSet<_> = entries.map(|entry| entry.file_name()).collect();
         (names.into_iter())
             .filter(|name| !name.as_encoded_bytes().starts_with(b"."))

@@ -50,7 +50,7 @@ const EVENT_KEYS: &[&str] = &["at_s", "stations", "spread_s", "action"];
 /// A deck under this directory is generated, so the scenario needs no file.
 const GENERATED_DECK_PREFIX: &str = "generated:";
 
-const ACTION_KEYS: [(&str, &[&str]); 18] = [
+const ACTION_KEYS: [(&str, &[&str]); 19] = [
     (
         "request_floor",
         &["media", "screen", "is_live", "input", "hold_s"],
@@ -246,7 +246,8 @@ impl EventParser<'_> {
             "remove_question" => Action::RemoveQuestion,
             "send_file" => Action::SendFile {
                 file: super::GeneratedFile {
-                    bytes: table.read_required("bytes", |field| field.to_integer(0..=4 << 30))? as u64,
+                    bytes: table.read_required("bytes", |field| field.to_integer(0..=4 << 30))?
+                        as u64,
                     content: table
                         .read_optional("content", |field| field.to_integer(0..=1000))?
                         .unwrap_or(0) as u64,
