@@ -23,5 +23,5 @@ pub use pipeline::{
     AudioPipeline, Capture, LiveScreenPipeline, Pipeline, ScreenPipeline, VideoPipeline,
     create_pipeline,
 };
-pub use slides::{SlideDirectory, SlideFiles, load_image};
+pub use slides::{SlideFiles, load_image};
 pub use source::*;

@@ -15,6 +15,7 @@ mod prose;
 mod room;
 mod screen;
 mod slide;
+mod slide_directory;
 mod sources;
 mod speaker;
 mod speech;
@@ -31,6 +32,7 @@ pub use deck_path::{GENERATED_PAGE_COUNT, get_deck_content, resolve_deck_path};
 pub use descriptor::ContentDescriptor;
 pub use pdf_file::write_pdf;
 pub use screen::iter_screen_contents;
+pub use slide_directory::SlideDirectory;
 pub use sources::*;
 pub use speech::SpeechSynthesizer;
 

@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use lectern_codec::{
     AUDIO_FRAME_DURATION, AudioPipeline, AudioSamples, CodecError, MediaSource, Picture,
-    PictureSize, ScreenPipeline, ScreenSource, SlideDirectory, Source, SourceFactory,
-    SourceRequest, VIDEO_FRAME_RATE, VideoPipeline,
+    PictureSize, ScreenPipeline, ScreenSource, Source, SourceFactory, SourceRequest,
+    VIDEO_FRAME_RATE, VideoPipeline,
 };
 use lectern_types::{LocalTime, MediaKind, MediaRates, ScreenContent, ScreenSettings};
 
 use crate::camera::CameraScene;
 use crate::screen::GeneratedScreen;
+use crate::slide_directory::SlideDirectory;
 use crate::speech::SpeechSynthesizer;
 
 /// Added to the seed at each change of settings, so that generated content changes too. It is

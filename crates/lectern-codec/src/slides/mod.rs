@@ -1,7 +1,7 @@
 //! Slides from image files.
 
-mod directory;
+mod files;
 mod image_file;
 
-pub use directory::{SlideDirectory, SlideFiles};
+pub use files::SlideFiles;
 pub use image_file::load_image;

@@ -7,10 +7,9 @@ use image::codecs::jpeg::JpegEncoder;
 use image::{
     GrayImage, ImageBuffer, ImageEncoder, ImageFormat, Luma, Rgb, RgbImage, Rgba, RgbaImage,
 };
-use lectern_codec::{
-    Picture, PictureSize, Pipeline, ScreenContent, ScreenSettings, SlideDirectory, VideoDecoder,
-};
+use lectern_codec::{Picture, PictureSize, Pipeline, ScreenContent, ScreenSettings, VideoDecoder};
 
+use lectern_generator::SlideDirectory;
 use rand::{Rng, SeedableRng};
 use tempfile::tempdir;
 
