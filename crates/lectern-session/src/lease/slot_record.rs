@@ -87,6 +87,12 @@ impl SlotRecord {
         packet_time > self.last_release_time && now.is_within(LONG_WAIT, packet_time)
     }
 
+    /// Returns the arrival of the slot's last reservation, if `grant` sent it.
+    fn get_reservation_time(&self, grant: GrantId) -> Option<LocalTime> {
+        let (nonce, time) = self.last_reservation?;
+        (nonce == grant.nonce).then_some(time)
+    }
+
     /// Accounts for an interval of at least [`SHORT_GAP`] with no packet in any slot.
     pub fn handle_gap(&mut self, start: &Timer, end_time: LocalTime, echo_timeout: Duration) {
         self.uncertainty.handle_gap(start, end_time, echo_timeout);
@@ -133,9 +139,8 @@ impl SlotRecord {
     ) -> Option<LocalTime> {
         let description = &announcement.description;
         let nonce = header.grant.nonce;
-        let reservation = self.last_reservation.filter(|&(other, _)| other == nonce);
         let earliest_missed_time = (self.is_certain(arrival).then(|| arrival.time - MEDIUM_GAP))
-            .max(reservation.map(|(_, time)| time));
+            .max(self.get_reservation_time(header.grant));
         let send_time = arrival.time - description.channel_delay;
         let is_new_grant =
             self.adopt_grant(arrival, header.grant, description, send_time, arrival.time);
@@ -307,9 +312,17 @@ impl SlotRecord {
             return false;
         }
         let record = GrantRecord::new(grant, description, send_time, last_packet_time);
-        let previous_grant = self.grant.replace(record);
-        self.last_rival_time =
-            previous_grant.map_or(self.contested_release_time, |grant| grant.last_direct_time);
+        let has_just_won = arrival.is_within(SHORT_GAP, self.get_reservation_time(grant));
+        self.last_rival_time = match self.grant.replace(record) {
+            // It returned too late to prevent this win, so its hold-down lasts at every station.
+            Some(rival)
+                if has_just_won && rival.hold_down_end_time > Some(arrival.time + SHORT_GAP) =>
+            {
+                None
+            }
+            Some(rival) => rival.last_direct_time,
+            None => self.contested_release_time,
+        };
         true
     }
 }
