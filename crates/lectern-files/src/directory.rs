@@ -19,6 +19,8 @@ use crate::disk::sync_directory;
 
 const PARTIAL_DIRECTORY: &str = ".lectern/partial";
 const MARKER_DIRECTORY: &str = ".lectern/received";
+/// The search for a copy of a file ends after this many unused names.
+const MAX_NUMBER_GAP_COUNT: usize = 16;
 
 /// A file that is whole, verified and on the disk.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,13 +96,17 @@ impl FilesDirectory {
 
     /// Returns whether the directory has the file under its name or a numbered one, and marks it.
     pub fn adopt_copy(&mut self, descriptor: &FileDescriptor) -> io::Result<bool> {
-        // Each other received file may have taken one number.
-        for name in iter_names(&descriptor.name).take(self.files.len() + 2) {
-            if has_content(&self.path.join(&name), descriptor) {
-                return self.mark_file(&name).map(|()| true);
+        let paths = iter_names(&descriptor.name).map(|name| (self.path.join(&name), name));
+        // A user may have removed any of the received files with a lower number.
+        let (mut gap_count, mut copy_name) = (0, None);
+        for (path, name) in paths {
+            gap_count += usize::from(path.symlink_metadata().is_err());
+            copy_name = has_content(&path, descriptor).then_some(name);
+            if copy_name.is_some() || gap_count > MAX_NUMBER_GAP_COUNT {
+                break;
             }
         }
-        Ok(false)
+        copy_name.map_or(Ok(false), |name| self.mark_file(&name).map(|()| true))
     }
 
     /// Gives the synchronized `file` the first free form of `name`, and returns that.

@@ -201,14 +201,32 @@ impl FileStore {
         for body in bodies {
             self.handle_packet(now, body);
         }
-        let mut has_advanced = false;
+        let (mut has_advanced, old_files) = (false, self.directory.files.clone());
         for entry in self.entries.values_mut() {
             if !entry.is_suspended(now) {
                 let result = entry.decode_next_block(&mut self.directory);
                 entry.record_result(now, result.map(|is_decoded| has_advanced |= is_decoded));
             }
         }
+        if !Arc::ptr_eq(&old_files, &self.directory.files) {
+            self.discard_superseded_symbols();
+        }
         has_advanced
+    }
+
+    /// Ends each incomplete file that has been stored from symbols of another size.
+    fn discard_superseded_symbols(&mut self) {
+        let entries = self.entries.values();
+        let stored_entries = entries.filter(|entry| entry.partial.is_none() && !entry.stored_nonces.is_empty());
+        let stored_hashes = Vec::from_iter(stored_entries.map(|entry| entry.descriptor.hash));
+        for entry in self.entries.values_mut() {
+            if entry.partial.is_some()
+                && stored_hashes.contains(&entry.descriptor.hash)
+                && matches!(self.directory.adopt_copy(&entry.descriptor), Ok(true))
+            {
+                entry.mark_stored();
+            }
+        }
     }
 
     /// Returns the files and the current problem.

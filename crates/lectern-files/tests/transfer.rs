@@ -1,0 +1,285 @@
+//! A spool's packets, through loss and faults, into a store on a real disk.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use lectern_files::{FileStore, IncomingState, Spool, SpoolWriter, StoreView};
+use lectern_types::LocalTime;
+use lectern_wire::file::FileBody;
+use lectern_wire::media::{SMALL_SYMBOL_BYTES, SYMBOL_BYTES};
+use rand::{Rng, RngCore, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tempfile::TempDir;
+
+const QUOTA_BYTES: u64 = 30 << 20;
+const SYMBOL_COUNT: usize = 200;
+const SIZE_BYTES: usize = SYMBOL_COUNT * SYMBOL_BYTES;
+
+fn generate_content(size_bytes: usize, seed: u64) -> Vec<u8> {
+    let mut content = vec![0; size_bytes];
+    ChaCha8Rng::seed_from_u64(seed).fill_bytes(&mut content);
+    content
+}
+
+fn create_spool(name: &str, content: &[u8], nonce: u32) -> Spool {
+    let mut writer = SpoolWriter::create(&std::env::temp_dir(), name).unwrap();
+    writer.write_data(content).unwrap();
+    writer.finish(SYMBOL_BYTES, nonce).unwrap()
+}
+
+struct Receiver {
+    store: FileStore,
+    directory: TempDir,
+    now: LocalTime,
+}
+
+impl Receiver {
+    fn new(quota_bytes: u64) -> Self {
+        Self::open(TempDir::new().unwrap(), quota_bytes)
+    }
+
+    fn open(directory: TempDir, quota_bytes: u64) -> Self {
+        let store = FileStore::open(directory.path(), quota_bytes).unwrap();
+        let now = LocalTime::default();
+        Self { store, directory, now }
+    }
+
+    fn restart(self) -> Self {
+        drop(self.store);
+        Self::open(self.directory, QUOTA_BYTES)
+    }
+
+    fn deliver_packets(&mut self, bodies: Vec<Vec<u8>>) -> StoreView {
+        self.store.run_step(self.now, bodies);
+        while self.store.run_step(self.now, []) {}
+        self.store.get_view(self.now)
+    }
+
+    fn receive_packets(&mut self, spool: &mut Spool, count: usize) -> StoreView {
+        self.deliver_packets(spool.read_packets(count, SYMBOL_BYTES).unwrap())
+    }
+
+    fn receive_file(&mut self, name: &str, content: &[u8], nonce: u32) -> StoreView {
+        let count = content.len() / SYMBOL_BYTES * 11 / 10 + 10;
+        self.receive_packets(&mut create_spool(name, content, nonce), count)
+    }
+
+    fn get_path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name)
+    }
+
+    fn list_visible_names(&self) -> Vec<String> {
+        let mut names = list_names(self.directory.path());
+        names.retain(|name| name != ".lectern");
+        names
+    }
+
+    fn find_partial_path(&self) -> PathBuf {
+        let directory = self.get_path(".lectern/partial");
+        directory.join(&list_names(&directory)[0])
+    }
+
+    #[track_caller]
+    fn assert_content(&self, name: &str, expected: &[u8]) {
+        assert!(fs::read(self.get_path(name)).unwrap() == expected);
+    }
+}
+
+fn list_names(directory: &Path) -> Vec<String> {
+    let entries = directory.read_dir().unwrap();
+    let mut names = Vec::from_iter(entries.map(|entry| entry.unwrap().file_name().into_string().unwrap()));
+    names.sort();
+    names
+}
+
+#[test]
+fn file_of_any_size_needs_about_its_own_size_in_packets() {
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    for size_bytes in [0, 1, SYMBOL_BYTES, SYMBOL_BYTES + 1, 100_000, 8192 * SYMBOL_BYTES + 1] {
+        let content = generate_content(size_bytes, 1);
+        let mut spool = create_spool("a.bin", &content, u32::MAX);
+        let mut receiver = Receiver::new(QUOTA_BYTES);
+        let mut received_count = 0;
+        while receiver.list_visible_names().is_empty() {
+            let mut bodies = spool.read_packets(1, SYMBOL_BYTES).unwrap();
+            bodies.retain(|_| rng.random_bool(0.8));
+            received_count += bodies.len();
+            assert!(received_count <= size_bytes / SYMBOL_BYTES * 104 / 100 + 12, "{size_bytes}");
+            receiver.deliver_packets(bodies);
+        }
+        receiver.assert_content("a.bin", &content);
+        assert_eq!(list_names(&receiver.get_path(".lectern/partial")), [""; 0]);
+    }
+}
+
+#[test]
+fn symbols_before_the_descriptor_count_and_duplicates_do_not() {
+    let content = generate_content(SIZE_BYTES, 1);
+    let bodies = create_spool("a.bin", &content, 1).read_packets(SYMBOL_COUNT + 8, SYMBOL_BYTES);
+    let bodies = bodies.unwrap();
+    let mut receiver = Receiver::new(QUOTA_BYTES);
+    for _ in 0..3 {
+        let view = receiver.deliver_packets(bodies[1..102].to_vec());
+        assert_eq!(view.incoming[0].received_bytes as usize, SIZE_BYTES / 2);
+    }
+    receiver.deliver_packets(bodies[102..].to_vec());
+    receiver.assert_content("a.bin", &content);
+}
+
+#[test]
+fn restarted_receiver_completes_from_a_second_transfer() {
+    let content = generate_content(SIZE_BYTES, 1);
+    let mut receiver = Receiver::new(QUOTA_BYTES);
+    let view = receiver.receive_packets(&mut create_spool("a.bin", &content, 1), 150);
+    assert_eq!(view.incoming[0].state, IncomingState::Receiving);
+    assert_eq!(receiver.list_visible_names(), [""; 0]);
+    let mut receiver = receiver.restart();
+    let resumed = &receiver.deliver_packets(Vec::new()).incoming[0];
+    assert_eq!(resumed.state, IncomingState::Interrupted);
+    assert_eq!(resumed.received_bytes, view.incoming[0].received_bytes);
+    receiver.receive_packets(&mut create_spool("a.bin", &content, 777), 60);
+    receiver.assert_content("a.bin", &content);
+}
+
+#[test]
+fn power_loss_costs_only_the_symbols_from_the_first_damaged_one() {
+    let content = generate_content(SIZE_BYTES, 1);
+    let damage_offset = 120 * SYMBOL_BYTES as u64;
+    let faults: [fn(&File, u64) -> std::io::Result<()>; 3] = [
+        |file, offset| file.set_len(offset),
+        |file, offset| file.write_all_at(&[0; 4096], offset),
+        |file, offset| file.write_all_at(b"stale", offset),
+    ];
+    for apply_fault in faults {
+        let mut spool = create_spool("a.bin", &content, 1);
+        let mut receiver = Receiver::new(QUOTA_BYTES);
+        receiver.receive_packets(&mut spool, 150);
+        let file = File::options().write(true).open(receiver.find_partial_path());
+        apply_fault(&file.unwrap(), damage_offset).unwrap();
+        fs::write(receiver.get_path(".lectern/partial/.tmp-output"), "half").unwrap();
+        let mut receiver = receiver.restart();
+        receiver.receive_packets(&mut spool, 90);
+        receiver.assert_content("a.bin", &content);
+        assert_eq!(list_names(&receiver.get_path(".lectern/partial")), [""; 0]);
+    }
+}
+
+#[test]
+fn crash_between_naming_a_file_and_removing_its_symbols_stores_it_once() {
+    let content = generate_content(SIZE_BYTES, 1);
+    let mut spool = create_spool("a.bin", &content, 1);
+    let mut receiver = Receiver::new(QUOTA_BYTES);
+    receiver.receive_packets(&mut spool, 150);
+    let (partial_path, link_path) = (receiver.find_partial_path(), receiver.get_path(".link"));
+    fs::hard_link(&partial_path, &link_path).unwrap();
+    receiver.receive_packets(&mut spool, 60);
+    fs::rename(link_path, partial_path).unwrap();
+    fs::remove_file(receiver.get_path(".lectern/received/a.bin")).unwrap();
+    let mut receiver = receiver.restart();
+    let view = receiver.deliver_packets(Vec::new());
+    assert_eq!((view.received.len(), view.incoming.len()), (1, 0));
+    assert_eq!(receiver.list_visible_names(), ["a.bin"]);
+}
+
+#[test]
+fn nothing_is_overwritten_and_only_received_files_are_listed() {
+    let [first, second] = [1, 2].map(|seed| generate_content(5000, seed));
+    let mut receiver = Receiver::new(QUOTA_BYTES);
+    fs::write(receiver.get_path("a.pdf"), "own").unwrap();
+    std::os::unix::fs::symlink("target", receiver.get_path("a (2).pdf")).unwrap();
+    for nonce in 0..3 {
+        receiver.receive_file("a.pdf", &first, nonce);
+        receiver.receive_file("a.pdf", &second, nonce);
+        receiver = receiver.restart();
+    }
+    assert_eq!(receiver.list_visible_names(), ["a (2).pdf", "a (3).pdf", "a (4).pdf", "a.pdf"]);
+    receiver.assert_content("a.pdf", b"own");
+    receiver.assert_content("a (3).pdf", &first);
+    receiver.assert_content("a (4).pdf", &second);
+    assert_eq!(receiver.deliver_packets(Vec::new()).received.len(), 2);
+}
+
+#[test]
+fn removed_file_returns_with_the_next_transfer_and_not_with_the_current_one() {
+    let content = generate_content(5000, 1);
+    let mut receiver = Receiver::new(QUOTA_BYTES);
+    receiver.receive_file("a.bin", &content, 1);
+    fs::remove_file(receiver.get_path("a.bin")).unwrap();
+    receiver.now += Duration::from_secs(5);
+    let view = receiver.receive_file("a.bin", &content, 1);
+    assert_eq!((view.received.len(), view.used_bytes), (0, 0));
+    receiver.receive_file("a.bin", &content, 2);
+    receiver.assert_content("a.bin", &content);
+}
+
+#[test]
+fn content_that_fails_its_hash_never_appears() {
+    let content = generate_content(SIZE_BYTES, 1);
+    let mut spool = create_spool("a.bin", &content, 1);
+    let mut bodies = spool.read_packets(SYMBOL_COUNT + 6, SYMBOL_BYTES).unwrap();
+    bodies[5][100] ^= 1;
+    let mut receiver = Receiver::new(QUOTA_BYTES);
+    let problem = receiver.deliver_packets(bodies).problem.unwrap();
+    assert!(problem.contains("does not match its hash"), "{problem}");
+    assert_eq!(receiver.list_visible_names(), [""; 0]);
+    receiver.now += Duration::from_secs(5);
+    assert_eq!(receiver.receive_packets(&mut spool, 300).problem, None);
+    receiver.assert_content("a.bin", &content);
+}
+
+#[test]
+fn quota_refuses_a_file_until_there_is_room() {
+    let [first, second] = [1, 2].map(|seed| generate_content(SIZE_BYTES, seed));
+    let mut receiver = Receiver::new(SIZE_BYTES as u64 * 3 / 2);
+    receiver.receive_file("a.bin", &first, 1);
+    let view = receiver.receive_file("b.bin", &second, 1);
+    assert_eq!(view.incoming[0].state, IncomingState::Refused);
+    assert!(view.problem.unwrap().contains("--files-quota-mib"));
+    fs::remove_file(receiver.get_path("a.bin")).unwrap();
+    receiver.now += Duration::from_secs(5);
+    assert_eq!(receiver.receive_file("b.bin", &second, 1).problem, None);
+    receiver.assert_content("b.bin", &second);
+}
+
+#[test]
+fn incomplete_file_yields_its_space_only_after_an_hour_of_silence() {
+    let [first, second] = [1, 2].map(|seed| generate_content(SIZE_BYTES, seed));
+    let mut receiver = Receiver::new(SIZE_BYTES as u64 * 3 / 2);
+    receiver.receive_packets(&mut create_spool("a.bin", &first, 1), 50);
+    for (delay_s, expected_count) in [(3599, 0), (5, 1)] {
+        receiver.now += Duration::from_secs(delay_s);
+        let view = receiver.receive_file("b.bin", &second, 1);
+        assert_eq!(view.received.len(), expected_count);
+    }
+}
+
+#[test]
+fn change_of_the_symbol_size_leaves_one_file_and_no_incomplete_one() {
+    let content = generate_content(SIZE_BYTES, 1);
+    let mut spool = create_spool("a.bin", &content, 1);
+    let mut receiver = Receiver::new(QUOTA_BYTES);
+    receiver.receive_packets(&mut spool, 50);
+    let view = receiver.deliver_packets(spool.read_packets(260, SMALL_SYMBOL_BYTES).unwrap());
+    assert_eq!((view.received.len(), view.incoming.len()), (1, 0));
+    receiver.assert_content("a.bin", &content);
+}
+
+#[test]
+fn unsafe_name_on_air_stores_nothing() {
+    let mut receiver = Receiver::new(QUOTA_BYTES);
+    for name in ["../a", "/a", "a/b", "a\\b", ".lectern", "..", "", " ", "a\0", "a\n", "a\u{202e}fdp"] {
+        let bodies = create_spool(name, b"text", 1).read_packets(10, SYMBOL_BYTES).unwrap();
+        assert!(FileBody::parse(&bodies[0]).is_err(), "{name:?}");
+        let view = receiver.deliver_packets(bodies);
+        assert_eq!((view.received.len(), view.incoming.len()), (0, 0));
+    }
+}
+
+#[test]
+fn second_station_cannot_open_the_directory() {
+    let receiver = Receiver::new(QUOTA_BYTES);
+    let error = FileStore::open(receiver.directory.path(), QUOTA_BYTES).err();
+    assert_eq!(error.unwrap().to_string(), "another station uses it");
+}

@@ -1,0 +1,73 @@
+//! Stored files, and the slots that are held for files.
+
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use lectern_trace::{CommandSummary, RunnerEvent};
+
+use crate::records::Records;
+
+static FILE_RUN: LazyLock<Records> = LazyLock::new(|| {
+    Records::simulate_control(
+        r#"
+        duration_s = 30
+        station_count = 2
+        channel.profile = "clear"
+        event = [{ at_s = 1, stations = 0, action = "send_file", bytes = 100000, repeat_s = 12 }]"#,
+    )
+});
+
+fn alter_events(mut alter_event: impl FnMut(&mut RunnerEvent)) -> Records {
+    let mut records = FILE_RUN.clone();
+    records.runner.iter_mut().for_each(|record| alter_event(&mut record.event));
+    records
+}
+
+#[test]
+fn file_is_no_control_traffic_and_its_grant_may_release_itself() {
+    let report = FILE_RUN.assert_passes();
+    assert!(report.get_metric("control_percent_max") < Some(1.0));
+    assert_eq!(report.get_metric("file_missing_count"), Some(0.0));
+}
+
+#[test]
+fn damaged_file_violates_file_transfer_and_counts_as_missing() {
+    let records = alter_events(|event| {
+        if let RunnerEvent::FileStored { station: 1, file, .. } = event {
+            *file = None;
+        }
+    });
+    records.assert_violation("file_transfer", "damaged");
+    let report = records.build_report();
+    assert_eq!(report.get_metric("file_missing_count"), Some(1.0));
+    assert_eq!(report.get_metric("file_rate_min_kbps"), Some(0.0));
+}
+
+#[test]
+fn sending_past_the_repeat_time_violates_silent_receivers() {
+    let records = alter_events(|event| {
+        if let RunnerEvent::Command { command: CommandSummary::SendFile(_, repeat), .. } = event {
+            *repeat = Some(Duration::from_secs(2));
+        }
+    });
+    records.assert_violation("silent_receivers", "over 5 s after");
+}
+
+#[test]
+fn keeping_the_last_slot_for_a_file_violates_file_transfer() {
+    let mut records = Records::simulate_control(
+        r#"
+        duration_s = 20
+        station_count = 4
+        channel.profile = "clear"
+        event = [
+          { at_s = 0, stations = "0-3", action = "request_floor", media = ["audio"] },
+          { at_s = 1, stations = 0, action = "send_file", bytes = 100000 },
+        ]"#,
+    );
+    records.assert_passes();
+    records.runner.retain(|record| {
+        !matches!(record.event, RunnerEvent::Command { station: 0, command: CommandSummary::RequestFloor(_), .. })
+    });
+    records.assert_violation("file_transfer", "kept its slot");
+}
