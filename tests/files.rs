@@ -37,10 +37,16 @@ fn files_give_way_to_speakers_and_questions() {
     assert!(report.get_metric("question_delay_max_ms") < Some(5000.0));
     let count_grants = |station| {
         let tenures = report.tenures.iter();
-        tenures.filter(|tenure| tenure.station == station && tenure.end_s < 100.0).count()
+        tenures
+            .filter(|tenure| tenure.station == station && tenure.end_s < 100.0)
+            .count()
     };
     assert_eq!([3, 4, 5].map(count_grants), [1, 1, 1]);
-    assert!(count_grants(1) >= 2 && count_grants(2) >= 2, "{:#?}", report.tenures);
+    assert!(
+        count_grants(1) >= 2 && count_grants(2) >= 2,
+        "{:#?}",
+        report.tenures
+    );
 }
 
 #[test]

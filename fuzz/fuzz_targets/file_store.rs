@@ -15,11 +15,22 @@ const QUOTA_BYTES: u64 = 1 << 20;
 #[derive(Arbitrary, Debug)]
 enum Step<'a> {
     Body(&'a [u8]),
-    Descriptor { name: &'a str, size_bytes: u16, block_symbol_count: u8 },
+    Descriptor {
+        name: &'a str,
+        size_bytes: u16,
+        block_symbol_count: u8,
+    },
     /// A symbol of the newest descriptor's file.
-    Symbol { block_index: u8, symbol_id: u32, byte: u8 },
+    Symbol {
+        block_index: u8,
+        symbol_id: u32,
+        byte: u8,
+    },
     /// Overwrites a part of each incomplete file, and restarts.
-    PowerLoss { offset: u16, data: &'a [u8] },
+    PowerLoss {
+        offset: u16,
+        data: &'a [u8],
+    },
 }
 
 libfuzzer_sys::fuzz_target!(|steps: Vec<Step<'_>>| {
@@ -30,7 +41,11 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step<'_>>| {
     for (index, step) in steps.into_iter().take(64).enumerate() {
         let body = match step {
             Step::Body(body) => body.to_vec(),
-            Step::Descriptor { name, size_bytes, block_symbol_count } => {
+            Step::Descriptor {
+                name,
+                size_bytes,
+                block_symbol_count,
+            } => {
                 let descriptor = FileDescriptor {
                     transfer_nonce: index as u32,
                     size_bytes: size_bytes.into(),
@@ -43,7 +58,11 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step<'_>>| {
                 file_id = descriptor.get_id();
                 FileBody::Descriptor(descriptor).to_bytes()
             }
-            Step::Symbol { block_index, symbol_id, byte } => FileBody::Symbol(FileSymbol {
+            Step::Symbol {
+                block_index,
+                symbol_id,
+                byte,
+            } => FileBody::Symbol(FileSymbol {
                 file_id,
                 block_index: block_index.into(),
                 symbol_id: symbol_id >> 8,
@@ -65,7 +84,10 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step<'_>>| {
         while store.run_step(now, []) {}
         let view = store.get_view(now);
         assert!(view.used_bytes <= QUOTA_BYTES);
-        assert_eq!(directory.read_dir().unwrap().count(), 1 + view.received.len());
+        assert_eq!(
+            directory.read_dir().unwrap().count(),
+            1 + view.received.len()
+        );
         assert_eq!(parent.path().read_dir().unwrap().count(), 1);
     }
 });

@@ -19,7 +19,10 @@ static FILE_RUN: LazyLock<Records> = LazyLock::new(|| {
 
 fn alter_events(mut alter_event: impl FnMut(&mut RunnerEvent)) -> Records {
     let mut records = FILE_RUN.clone();
-    records.runner.iter_mut().for_each(|record| alter_event(&mut record.event));
+    records
+        .runner
+        .iter_mut()
+        .for_each(|record| alter_event(&mut record.event));
     records
 }
 
@@ -33,7 +36,10 @@ fn file_is_no_control_traffic_and_its_grant_may_release_itself() {
 #[test]
 fn damaged_file_violates_file_transfer_and_counts_as_missing() {
     let records = alter_events(|event| {
-        if let RunnerEvent::FileStored { station: 1, file, .. } = event {
+        if let RunnerEvent::FileStored {
+            station: 1, file, ..
+        } = event
+        {
             *file = None;
         }
     });
@@ -46,7 +52,11 @@ fn damaged_file_violates_file_transfer_and_counts_as_missing() {
 #[test]
 fn sending_past_the_repeat_time_violates_silent_receivers() {
     let records = alter_events(|event| {
-        if let RunnerEvent::Command { command: CommandSummary::SendFile(_, repeat), .. } = event {
+        if let RunnerEvent::Command {
+            command: CommandSummary::SendFile(_, repeat),
+            ..
+        } = event
+        {
             *repeat = Some(Duration::from_secs(2));
         }
     });
@@ -67,7 +77,14 @@ fn keeping_the_last_slot_for_a_file_violates_file_transfer() {
     );
     records.assert_passes();
     records.runner.retain(|record| {
-        !matches!(record.event, RunnerEvent::Command { station: 0, command: CommandSummary::RequestFloor(_), .. })
+        !matches!(
+            record.event,
+            RunnerEvent::Command {
+                station: 0,
+                command: CommandSummary::RequestFloor(_),
+                ..
+            }
+        )
     });
     records.assert_violation("file_transfer", "kept its slot");
 }

@@ -4,6 +4,7 @@ mod agreement;
 mod chairing;
 mod command;
 mod exemptions;
+mod files;
 mod ideal_run;
 mod limits;
 mod metrics;

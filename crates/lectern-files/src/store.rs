@@ -217,7 +217,8 @@ impl FileStore {
     /// Ends each incomplete file that has been stored from symbols of another size.
     fn discard_superseded_symbols(&mut self) {
         let entries = self.entries.values();
-        let stored_entries = entries.filter(|entry| entry.partial.is_none() && !entry.stored_nonces.is_empty());
+        let stored_entries =
+            entries.filter(|entry| entry.partial.is_none() && !entry.stored_nonces.is_empty());
         let stored_hashes = Vec::from_iter(stored_entries.map(|entry| entry.descriptor.hash));
         for entry in self.entries.values_mut() {
             if entry.partial.is_some()

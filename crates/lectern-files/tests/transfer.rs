@@ -43,7 +43,11 @@ impl Receiver {
     fn open(directory: TempDir, quota_bytes: u64) -> Self {
         let store = FileStore::open(directory.path(), quota_bytes).unwrap();
         let now = LocalTime::default();
-        Self { store, directory, now }
+        Self {
+            store,
+            directory,
+            now,
+        }
     }
 
     fn restart(self) -> Self {
@@ -89,7 +93,8 @@ impl Receiver {
 
 fn list_names(directory: &Path) -> Vec<String> {
     let entries = directory.read_dir().unwrap();
-    let mut names = Vec::from_iter(entries.map(|entry| entry.unwrap().file_name().into_string().unwrap()));
+    let mut names =
+        Vec::from_iter(entries.map(|entry| entry.unwrap().file_name().into_string().unwrap()));
     names.sort();
     names
 }
@@ -97,7 +102,14 @@ fn list_names(directory: &Path) -> Vec<String> {
 #[test]
 fn file_of_any_size_needs_about_its_own_size_in_packets() {
     let mut rng = ChaCha8Rng::seed_from_u64(1);
-    for size_bytes in [0, 1, SYMBOL_BYTES, SYMBOL_BYTES + 1, 100_000, 8192 * SYMBOL_BYTES + 1] {
+    for size_bytes in [
+        0,
+        1,
+        SYMBOL_BYTES,
+        SYMBOL_BYTES + 1,
+        100_000,
+        8192 * SYMBOL_BYTES + 1,
+    ] {
         let content = generate_content(size_bytes, 1);
         let mut spool = create_spool("a.bin", &content, u32::MAX);
         let mut receiver = Receiver::new(QUOTA_BYTES);
@@ -106,7 +118,10 @@ fn file_of_any_size_needs_about_its_own_size_in_packets() {
             let mut bodies = spool.read_packets(1, SYMBOL_BYTES).unwrap();
             bodies.retain(|_| rng.random_bool(0.8));
             received_count += bodies.len();
-            assert!(received_count <= size_bytes / SYMBOL_BYTES * 104 / 100 + 12, "{size_bytes}");
+            assert!(
+                received_count <= size_bytes / SYMBOL_BYTES * 104 / 100 + 12,
+                "{size_bytes}"
+            );
             receiver.deliver_packets(bodies);
         }
         receiver.assert_content("a.bin", &content);
@@ -156,7 +171,9 @@ fn power_loss_costs_only_the_symbols_from_the_first_damaged_one() {
         let mut spool = create_spool("a.bin", &content, 1);
         let mut receiver = Receiver::new(QUOTA_BYTES);
         receiver.receive_packets(&mut spool, 150);
-        let file = File::options().write(true).open(receiver.find_partial_path());
+        let file = File::options()
+            .write(true)
+            .open(receiver.find_partial_path());
         apply_fault(&file.unwrap(), damage_offset).unwrap();
         fs::write(receiver.get_path(".lectern/partial/.tmp-output"), "half").unwrap();
         let mut receiver = receiver.restart();
@@ -194,7 +211,10 @@ fn nothing_is_overwritten_and_only_received_files_are_listed() {
         receiver.receive_file("a.pdf", &second, nonce);
         receiver = receiver.restart();
     }
-    assert_eq!(receiver.list_visible_names(), ["a (2).pdf", "a (3).pdf", "a (4).pdf", "a.pdf"]);
+    assert_eq!(
+        receiver.list_visible_names(),
+        ["a (2).pdf", "a (3).pdf", "a (4).pdf", "a.pdf"]
+    );
     receiver.assert_content("a.pdf", b"own");
     receiver.assert_content("a (3).pdf", &first);
     receiver.assert_content("a (4).pdf", &second);
@@ -269,8 +289,22 @@ fn change_of_the_symbol_size_leaves_one_file_and_no_incomplete_one() {
 #[test]
 fn unsafe_name_on_air_stores_nothing() {
     let mut receiver = Receiver::new(QUOTA_BYTES);
-    for name in ["../a", "/a", "a/b", "a\\b", ".lectern", "..", "", " ", "a\0", "a\n", "a\u{202e}fdp"] {
-        let bodies = create_spool(name, b"text", 1).read_packets(10, SYMBOL_BYTES).unwrap();
+    for name in [
+        "../a",
+        "/a",
+        "a/b",
+        "a\\b",
+        ".lectern",
+        "..",
+        "",
+        " ",
+        "a\0",
+        "a\n",
+        "a\u{202e}fdp",
+    ] {
+        let bodies = create_spool(name, b"text", 1)
+            .read_packets(10, SYMBOL_BYTES)
+            .unwrap();
         assert!(FileBody::parse(&bodies[0]).is_err(), "{name:?}");
         let view = receiver.deliver_packets(bodies);
         assert_eq!((view.received.len(), view.incoming.len()), (0, 0));

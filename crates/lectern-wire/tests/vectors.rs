@@ -43,6 +43,7 @@ fn read_vector(introduction: &str) -> Vec<u8> {
         include_str!("../../../docs/protocol-media.md"),
         include_str!("../../../docs/protocol-state.md"),
         include_str!("../../../docs/protocol-decks.md"),
+        include_str!("../../../docs/protocol-files.md"),
     );
     let (_, text) = pages
         .split_once(&format!("Test vector: {introduction}"))
@@ -117,6 +118,31 @@ fn source_body_matches_its_vector_and_skips_unknown_fields() {
     let mut reader = Reader::new(&frame);
     assert_eq!(FrameHeader::read(&mut reader), Ok(header));
     assert_eq!(reader.read_remaining(), [0, 0, 1, 0x41]);
+}
+
+#[test]
+fn file_bodies_match_their_vectors_and_skip_unknown_fields() {
+    let hash = ring::digest::digest(&ring::digest::SHA256, b"Lectern");
+    let descriptor = file::FileDescriptor {
+        transfer_nonce: 9,
+        size_bytes: 7,
+        symbol_bytes: 1344,
+        block_symbol_count: 1,
+        hash: hash.as_ref().try_into().unwrap(),
+        name: "a.txt".into(),
+    };
+    let symbol = file::FileBody::Symbol(file::FileSymbol {
+        file_id: descriptor.get_id(),
+        block_index: 0,
+        symbol_id: 16_960,
+        data: &[],
+    });
+    assert_eq!(symbol.to_bytes(), read_vector("symbol 16,960"));
+    let descriptor = file::FileBody::Descriptor(descriptor);
+    let mut body = descriptor.to_bytes();
+    assert_eq!(body, read_vector("the descriptor"));
+    write_field(&mut body, 99, |value| value.push(1));
+    assert_eq!(file::FileBody::parse(&body), Ok(descriptor));
 }
 
 #[test]
