@@ -7,7 +7,7 @@ use lectern_trace::{CommandSummary, RunnerEvent};
 
 use crate::records::Records;
 
-static FILE_RUN: LazyLock<Records> = LazyLock::new(|| {
+pub static FILE_RUN: LazyLock<Records> = LazyLock::new(|| {
     Records::simulate_control(
         r#"
         duration_s = 30

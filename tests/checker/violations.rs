@@ -51,8 +51,10 @@ fn hide_commands(predicate: fn(StationIndex, CommandSummary) -> bool) -> Records
 
 #[test]
 fn control_run_has_samples_of_every_promise() {
-    let report = CONTROL.assert_passes();
-    assert_eq!(report.promises.len(), 13);
+    let mut report = CONTROL.assert_passes();
+    let file_tally = crate::files::FILE_RUN.assert_passes().promises["file_transfer"];
+    report.promises.insert("file_transfer".into(), file_tally);
+    assert_eq!(report.promises.len(), 14);
     assert!(
         report.promises.values().all(|tally| tally.checked > 0),
         "{report}"
