@@ -4,7 +4,8 @@ import assert from "node:assert/strict";
 import { after, before, describe, it } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { clickButton, getMedian, launchBrowser, openConsole } from "./support/browser.js";
+import { clickButton, getMedian, launchBrowser, openConsole, readAudioLevels } from "./support/browser.js";
+import { IS_SMALL_HOST } from "./support/host.js";
 import { Network } from "./support/network.js";
 
 const PLAYOUT_DELAY_MS = 400;
@@ -14,6 +15,9 @@ const LIP_SYNC_LIMIT_MS = 90;
 /** A microphone delivers a block when its first sample is this old. */
 const CAPTURE_BLOCK_MS = 10;
 const AUDIBLE_LEVEL = 0.1;
+/** Includes the previous two tones, so that the onset of the last one is known. */
+const LOOK_BACK_MS = 5000;
+const CAMERA_SIZE = IS_SMALL_HOST ? { width: 320, height: 180 } : { width: 640, height: 360 };
 const DURATION_MS = Number(process.env.LECTERN_AUDIO_TEST_S ?? 14) * 1000;
 
 const listAudibleTimes = (levels) => levels.filter(({ level }) => level > AUDIBLE_LEVEL).map(({ time }) => time);
@@ -24,8 +28,8 @@ describe("audio in rain", () => {
 
   const readLevels = (startTime) =>
     Promise.all([
-      speaker.evaluate(() => window.readMicrophoneLevels(0)),
-      listener.evaluate((time) => window.readOutputLevels(time), startTime),
+      readAudioLevels(speaker, "Microphone", startTime - LOOK_BACK_MS),
+      readAudioLevels(listener, "Output", startTime),
     ]);
 
   /** Suspends processes from the middle of a tone until the following silence, in which queued audio would stand out. */
@@ -55,7 +59,7 @@ describe("audio in rain", () => {
     [speakerBrowser, listenerBrowser] = await Promise.all([launchBrowser(network), launchBrowser(network)]);
     speaker = await openConsole(speakerBrowser, speakerStation.url, { width: 800, height: 450 });
     listener = await openConsole(listenerBrowser, listenerStation.url, { width: 800, height: 450 });
-    await speaker.evaluate(() => (window.cameraSettings = { width: 640, height: 360 }));
+    await speaker.evaluate((size) => (window.cameraSettings = size), CAMERA_SIZE);
     await clickButton(speaker, "Camera");
     await clickButton(speaker, "Request floor");
     await listener.waitForFunction(() => window.countAudibleMilliseconds(0) > 0, null, { polling: 250 });

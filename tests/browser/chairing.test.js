@@ -4,19 +4,12 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { after, afterEach, before, describe, it } from "node:test";
 
-import { clickButton, launchBrowser, waitForText, waitUntil } from "./support/browser.js";
-import { Campus, waitForInputToSettle } from "./support/campus.js";
+import { clickButton, clickSettled, launchBrowser, waitForText, waitUntil } from "./support/browser.js";
+import { Campus } from "./support/campus.js";
 import { Network } from "./support/network.js";
 
 /** A spreadsheet would compute it, and a page would run it. */
 const FORMULA_NAME = '=1+1, "<b>"';
-
-/** Clicks a button that may have just appeared or moved. */
-async function clickSettled(locator) {
-  await locator.waitFor();
-  await waitForInputToSettle();
-  await locator.click();
-}
 
 const findButton = (root, name) => root.getByRole("button", { name, exact: true });
 const findTile = (page, name) => page.locator(".speaker", { hasText: name });
@@ -91,7 +84,7 @@ describe("chairing a class", () => {
 
     await clickSettled(findButton(page, "Show result to all"));
     await waitForText(panelist.page, "#poll-tally", "Block1Sliding window1");
-    const [download] = await Promise.all([page.waitForEvent("download"), page.click("#save-poll")]);
+    const [download] = await Promise.all([page.waitForEvent("download"), clickSettled(page.locator("#save-poll"))]);
     assert.deepEqual(readFileSync(await download.path(), "utf8").split("\r\n"), [
       '\ufeff"Station","Question","Block","Sliding window"',
       `"'=1+1, ""<b>""","Which code?",0,1`,

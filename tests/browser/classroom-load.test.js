@@ -18,6 +18,7 @@ import { promisify } from "node:util";
 import { clickButton, getMedian, launchBrowser, openConsole, waitUntil } from "./support/browser.js";
 import { openFirefoxPage, openStudentPage, startClassroomStation } from "./support/classroom.js";
 import { launchFirefox } from "./support/firefox.js";
+import { listAllowedCores, PRIORITY_WRAPPER } from "./support/host.js";
 import { LECTERN_PATH, Network } from "./support/network.js";
 
 /**
@@ -45,11 +46,7 @@ function readCpuTimeS(station) {
 
 /** Gives `station` two cores. On a large host, all other processes of the test then avoid them. */
 function reserveTwoCores(station) {
-  const ranges = /Cpus_allowed_list:\s*(.*)/.exec(readProcessFile(station, "status"))[1].split(",");
-  const cores = ranges.flatMap((range) => {
-    const [first, last = first] = range.split("-").map(Number);
-    return Array.from({ length: last - first + 1 }, (_, index) => first + index);
-  });
+  const cores = listAllowedCores();
   const setCores = ({ pid }, selected) => execFileSync("taskset", ["-acp", selected.join(), String(pid)]);
   setCores(station.process, cores.slice(-2));
   if (IS_FULL_SIZE) setCores(process, cores.slice(0, -2));
@@ -61,17 +58,17 @@ describe(`a hall of ${VIEWER_COUNT} students`, () => {
   async function runLoad(link, viewerCount, durationS, faultyCount = 0) {
     const options = [`--viewer-count=${viewerCount}`, `--duration-s=${durationS}`, `--faulty-count=${faultyCount}`];
     const certificate = `--certificate-file=${join(network.directory, "classroom-certificate.pem")}`;
-    return JSON.parse(
-      (
-        await promisify(execFile)(LECTERN_PATH, [
-          "load",
-          link,
-          certificate,
-          `--speaker=${IS_FULL_SIZE ? "Arlon" : "Namur"}`,
-          ...options,
-        ])
-      ).stdout,
-    );
+    const speaker = `--speaker=${IS_FULL_SIZE ? "Arlon" : "Namur"}`;
+    const [program, ...argumentList] = [
+      ...PRIORITY_WRAPPER,
+      LECTERN_PATH,
+      "load",
+      link,
+      certificate,
+      speaker,
+      ...options,
+    ];
+    return JSON.parse((await promisify(execFile)(program, argumentList)).stdout);
   }
 
   before(async () => {

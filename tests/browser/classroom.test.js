@@ -10,7 +10,15 @@ import { join } from "node:path";
 import { after, before, describe, it } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { clickButton, launchBrowser, openConsole, waitForText, waitUntil } from "./support/browser.js";
+import {
+  clickButton,
+  clickSettled,
+  launchBrowser,
+  openConsole,
+  tapSettled,
+  waitForText,
+  waitUntil,
+} from "./support/browser.js";
 import { stopClockAt, waitForInputToSettle } from "./support/campus.js";
 import { openFirefoxPage, openStudentPage, startClassroomStation, STUDENT_TOKEN } from "./support/classroom.js";
 import { launchFirefox } from "./support/firefox.js";
@@ -39,9 +47,7 @@ describe("a classroom", () => {
     await presenter.sendRequest("POST", "presenter");
     browser = await launchBrowser(network);
     operator = await openConsole(browser, hall.url);
-    await operator.locator('[aria-controls="classroom-panel"]').waitFor();
-    await waitForInputToSettle();
-    await operator.locator('[aria-controls="classroom-panel"]').click();
+    await clickSettled(operator.locator('[aria-controls="classroom-panel"]'));
   });
   after(async () => {
     network.stop();
@@ -49,7 +55,6 @@ describe("a classroom", () => {
   });
 
   it("shows the operator a link, and a QR code of that link", async () => {
-    await waitForInputToSettle();
     await clickButton(operator, "Show link and QR code");
     assert.equal(await operator.locator("#classroom-link").textContent(), hall.classroomUrl);
     const path = join(network.directory, "qr.png");
@@ -72,16 +77,14 @@ describe("a classroom", () => {
     await waitForText(ada, "#speaker-buttons .speaking", "Arlon");
     await waitForText(ada, "#subtitle", "Presented by Namur");
     const grants = Object.fromEntries((await hall.getState()).slots.map(({ holder, grant }) => [holder, grant]));
-    await ada.getByRole("button", { name: "Arlon" }).waitFor();
-    await waitForInputToSettle();
-    await ada.getByRole("button", { name: "Arlon" }).tap();
+    await tapSettled(ada.getByRole("button", { name: "Arlon" }));
     const expected = [`/api/streams/${grants.Arlon}/video`, `/api/streams/${grants.Namur}/screen`].sort().join();
     await waitUntil("only two pictures are received", () => [...openStreams].sort().join() === expected);
     await ada.locator("#camera-canvas").waitFor();
     assert.equal(await ada.evaluate(() => document.documentElement.scrollWidth), 390);
 
     assert.equal(await ada.evaluate(() => window.countAudibleMilliseconds(0)), 0);
-    await ada.locator("#sound").tap();
+    await tapSettled(ada.locator("#sound"));
     await ada.waitForFunction(() => window.countAudibleMilliseconds(0) > 100, null, { polling: 250 });
     // The later tests do without the cameras, which would overload a small host.
     await speaker.sendRequest("PATCH", "floor", { remove: ["video"] });
@@ -107,8 +110,7 @@ describe("a classroom", () => {
       [bob, "Bob"],
     ]) {
       await page.locator("aside:not([inert]) #student-name").fill(name);
-      await waitForInputToSettle();
-      await page.locator("#hand").tap();
+      await tapSettled(page.locator("#hand"));
       await waitForText(page, "#own-questions", "Waiting for your campus");
     }
     await ada.locator("#question-text").fill("Why 400 ms?");
@@ -118,7 +120,7 @@ describe("a classroom", () => {
     await ada.locator("#question-text").press("Enter");
     await sleep(600);
     await ada.locator("#question-text").press("Enter");
-    await bob.locator("#hand").tap();
+    await tapSettled(bob.locator("#hand"));
     await waitForText(operator, "#student-questions", "Why 400 ms?");
     await operator.locator("#student-questions li", { hasText: "Bob" }).waitFor({ state: "detached" });
     assert.equal(await ada.locator("#hand").getAttribute("aria-pressed"), "true");
@@ -128,8 +130,7 @@ describe("a classroom", () => {
       ["Why 400 ms?", "Send on air"],
       ["Raised a hand", "Decline"],
     ]) {
-      await waitForInputToSettle();
-      await operator.locator("#student-questions li", { hasText: text }).getByRole("button", { name }).click();
+      await clickSettled(operator.locator("#student-questions li", { hasText: text }).getByRole("button", { name }));
     }
     await waitForText(ada, "#own-questions", "The presenter has it");
     await waitForText(ada, "#own-questions", "did not send it");
@@ -162,9 +163,7 @@ describe("a classroom", () => {
       [bob, "Yes"],
       [ada, "No"],
     ]) {
-      await page.locator("#poll-options").getByRole("button", { name }).waitFor();
-      await waitForInputToSettle();
-      await page.locator("#poll-options").getByRole("button", { name }).tap();
+      await tapSettled(page.locator("#poll-options").getByRole("button", { name }));
       await page.locator("#poll-options").getByRole("button", { name, pressed: true }).waitFor();
     }
     await bob.reload();
@@ -173,15 +172,14 @@ describe("a classroom", () => {
     const { poll, own } = await hall.getState();
     assert.equal(own.answer, null);
 
-    await waitForInputToSettle();
     await clickButton(operator, "Send answers");
     await waitForText(operator, "#student-tally-status", "Counted");
     const { answers } = await presenter.sendRequest("GET", `polls/${poll.id}`);
     assert.deepEqual(answers, [{ name: "Mons", counts: [1, 1] }]);
-    await operator.locator('[aria-controls="poll-panel"]').click();
+    await clickSettled(operator.locator('[aria-controls="poll-panel"]'));
     await waitForText(operator, "#answer-status", "The 2 votes of your class");
     assert.ok(await operator.locator("#poll-options").isHidden());
-    await operator.locator('[aria-controls="classroom-panel"]').click();
+    await clickSettled(operator.locator('[aria-controls="classroom-panel"]'));
     await presenter.sendRequest("PUT", `polls/${poll.id}/phase`, { phase: "published" });
     await waitForText(bob, "#poll-result", "Yes1No1");
     assert.equal(await bob.locator("#poll-question").textContent(), "Is it <b>clear</b>?");
@@ -215,8 +213,7 @@ describe("a classroom", () => {
     await waitForColor('canvas[aria-label="Slide 1"]', 0);
     const slot = Number.parseInt((await presenter.getState()).own.grant);
     assert.equal(await ada.evaluate(async (path) => (await fetch(path)).status, `/api/slots/${slot}/pages/3`), 404);
-    await waitForInputToSettle();
-    await ada.getByRole("button", { name: "Return to live" }).tap();
+    await tapSettled(ada.getByRole("button", { name: "Return to live" }));
     await ada.locator('canvas[aria-label="Slide 1"]').waitFor({ state: "detached" });
   });
 

@@ -5,6 +5,7 @@ import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, afterEach, before, describe, it } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
 
 import {
   clickButton,
@@ -13,11 +14,11 @@ import {
   openConsole,
   openSlideFiles,
   readScreenSamples,
+  tapSettled,
   waitForScreenSample,
   waitForText,
   waitUntil,
 } from "./support/browser.js";
-import { waitForInputToSettle } from "./support/campus.js";
 import { openStudentPage, startClassroomStation } from "./support/classroom.js";
 import { Network } from "./support/network.js";
 
@@ -62,7 +63,7 @@ describe("a PDF deck", () => {
     browser = await launchBrowser(network);
     deckPath = join(network.directory, "Week 3.pdf");
     const printer = await browser.newPage();
-    await printer.addScriptTag({ path: join(import.meta.dirname, "support/picture-probe.js") });
+    await printer.addScriptTag({ path: fileURLToPath(new URL("support/picture-probe.js", import.meta.url)) });
     await printDeck(printer, deckPath);
     await printer.close();
     [lecturer, viewer] = await Promise.all(
@@ -130,7 +131,6 @@ describe("a PDF deck", () => {
     }
     await lecturer.keyboard.type("99\n");
     await waitForText(lecturer, "#messages", "There is no slide 99");
-    await waitForInputToSettle();
     await clickButton(lecturer, "Show slide 9");
     await waitForPage(9);
   });
@@ -151,11 +151,9 @@ describe("a PDF deck", () => {
   it("lets a student who has just arrived go back on a phone", async () => {
     const student = await openStudentPage(browser, viewerStation.classroomUrl);
     await waitForScreenSample(student, 0, ({ code }) => code === 10);
-    await waitForInputToSettle();
-    await student.getByRole("button", { name: "Back" }).tap();
+    await tapSettled(student.getByRole("button", { name: "Back" }));
     await student.locator('#screen canvas[aria-label="Slide 9"]').waitFor();
-    await waitForInputToSettle();
-    await student.getByRole("button", { name: "Return to live" }).tap();
+    await tapSettled(student.getByRole("button", { name: "Return to live" }));
     await student.locator('#screen canvas[aria-label="Slide 9"]').waitFor({ state: "detached" });
     assert.deepEqual(student.errors, []);
     await student.close();
@@ -191,7 +189,6 @@ describe("a PDF deck", () => {
     await clickButton(lecturer, "Share");
     await waitForScreenSample(viewer, Date.now(), ({ code }) => code > PAGE_COUNT);
     await waitForText(lecturer, "#paused-deck", "Week 3.pdf, slide 11 of 24");
-    await waitForInputToSettle();
     await clickButton(lecturer, "Share");
     await Promise.all([waitForPage(11), waitForOwnPage(11)]);
   });
@@ -199,11 +196,9 @@ describe("a PDF deck", () => {
   it("does not go on air again with a later floor request, until it is shown", async () => {
     await clickButton(lecturer, "Release floor");
     await waitForText(lecturer, "#paused-deck", "slide 11");
-    await waitForInputToSettle();
     await clickButton(lecturer, "Request floor");
     await waitForText(lecturer, "#floor-phase", /^On air/);
     assert.deepEqual((await lecturerStation.getState()).own.requested_media, ["audio"]);
-    await waitForInputToSettle();
     await clickButton(lecturer, "Show slides");
     await waitForPage(11);
   });

@@ -8,14 +8,13 @@ import { mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
-import { fileURLToPath } from "node:url";
 
-import { launchBrowser, waitForText } from "./support/browser.js";
+import { clickButton, launchBrowser, waitForText } from "./support/browser.js";
+import { LECTERN_PATH } from "./support/network.js";
 
 test("a user speaks from one station while another crashes and recovers", async (context) => {
   const address = `127.${randomInt(1, 255)}.${randomInt(256)}.1:8700`;
-  const program = fileURLToPath(new URL("../../target/release/lectern", import.meta.url));
-  const demo = spawn(program, ["demo", "--address", address], { stdio: ["ignore", "pipe", "inherit"] });
+  const demo = spawn(LECTERN_PATH, ["demo", "--address", address], { stdio: ["ignore", "pipe", "inherit"] });
   context.after(() => demo.kill());
   await once(demo.stdout, "data");
   const directory = mkdtempSync(join(tmpdir(), "lectern-browser-"));
@@ -34,7 +33,7 @@ test("a user speaks from one station while another crashes and recovers", async 
   await findConsole("Liège").getByRole("button", { name: "Never" }).waitFor();
   await waitForText(findConsole("Liège"), "footer", "3 of 4 slots");
 
-  await findConsole("Liège").getByRole("button", { name: "Request floor" }).click();
+  await clickButton(findConsole("Liège"), "Request floor");
   await waitForText(findCard("Liège"), ".badge", "On air");
   await findCard("Tournai").locator(".select").click();
   await waitForText(findConsole("Tournai"), ".speaker", "Liège");

@@ -7,7 +7,15 @@ import { after, before, describe, it } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 
-import { getMedian, launchBrowser, openConsole, readScreenSamples, waitForScreenSample } from "./support/browser.js";
+import {
+  getMedian,
+  launchBrowser,
+  openConsole,
+  readAudioLevels,
+  readScreenSamples,
+  waitForScreenSample,
+} from "./support/browser.js";
+import { PRIORITY_WRAPPER } from "./support/host.js";
 import { Network } from "./support/network.js";
 
 const LIP_SYNC_LIMIT_MS = 90;
@@ -68,25 +76,31 @@ describe("outside encoders", () => {
       );
       const command = DOCUMENTED_COMMANDS.find((block) => block.startsWith(program));
       const spawnTime = Date.now();
-      const encoder = spawn("sh", ["-c", `exec ${command.replaceAll("127.0.0.1", network.host)}`], {
-        cwd: network.directory,
-        stdio: "ignore",
-      });
+      const encoder = spawn(
+        "sh",
+        ["-c", `exec ${PRIORITY_WRAPPER.join(" ")} ${command.replaceAll("127.0.0.1", network.host)}`],
+        {
+          cwd: network.directory,
+          stdio: "ignore",
+        },
+      );
       context.after(() => encoder.kill("SIGKILL"));
       // The previous encoder's last samples are still playing at first.
-      await page.waitForFunction((time) => window.countAudibleMilliseconds(time) > 0, spawnTime + 700);
+      await page.waitForFunction((time) => window.countAudibleMilliseconds(time) > 0, spawnTime + 700, {
+        polling: 100,
+      });
       const startTime = Date.now() + WARM_UP_MS;
       await sleep(WARM_UP_MS + DURATION_MS);
 
-      const { levels, pictures, clickTimes, outputLatency } = await page.evaluate(
+      const { pictures, clickTimes, outputLatency } = await page.evaluate(
         (start) => ({
-          levels: window.readOutputLevels(start),
           pictures: window.videoSamples.filter(({ time }) => time >= start),
           clickTimes: window.clickTimes.filter((time) => time >= start),
           outputLatency: window.getOutputLatency(),
         }),
         startTime,
       );
+      const levels = await readAudioLevels(page, "Output", startTime);
       const soundOnsets = listOnsets(levels, ({ level }) => level > LOUD_LEVEL);
       const offsets = listOnsets(pictures, ({ code }) => code > 0).flatMap((time) =>
         soundOnsets

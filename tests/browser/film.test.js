@@ -3,7 +3,6 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { writeFileSync } from "node:fs";
-import { availableParallelism } from "node:os";
 import { join } from "node:path";
 import { after, afterEach, before, describe, it } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -13,12 +12,14 @@ import {
   getMedian,
   launchBrowser,
   openConsole,
+  readAudioLevels,
   readScreenSamples,
   waitForScreenSample,
   waitForText,
   waitUntil,
 } from "./support/browser.js";
 import { waitForInputToSettle } from "./support/campus.js";
+import { IS_SMALL_HOST } from "./support/host.js";
 import { Network } from "./support/network.js";
 
 const FRAME_RATE = 25;
@@ -26,8 +27,7 @@ const MIN_FRAME_RATE = 24;
 const LIP_SYNC_LIMIT_MS = 90;
 /** The clip beeps for the first 200 ms of each second, more quietly than the microphone's tone of 0.5. */
 const BEEP_LEVEL = 0.2;
-/** This host runs both browsers, both stations and the bus, which in service have a computer each. */
-const CLIP_SIZE = process.env.LECTERN_CLIP_SIZE ?? (availableParallelism() >= 8 ? "1280x720" : "352x198");
+const CLIP_SIZE = process.env.LECTERN_CLIP_SIZE ?? (IS_SMALL_HOST ? "352x198" : "1280x720");
 const VIEWPORT = { width: 900, height: 500 };
 
 /** Writes a film whose barcodes hold its frame number, counted from 1. */
@@ -40,14 +40,14 @@ function writeClip(path) {
     "[film][top]overlay[first];[first][middle]overlay=y=H/2[second];[second][bottom]overlay=y=H-h",
     `aevalsrc='${BEEP_LEVEL}*sin(2*PI*440*t)*lt(mod(t,1),0.2)':s=44100`,
   ];
-  const options = "-t 12 -c:v libx264 -preset ultrafast -pix_fmt yuv420p -c:a aac".split(" ");
+  const options = "-t 25 -c:v libx264 -preset ultrafast -pix_fmt yuv420p -c:a aac".split(" ");
   execFileSync("ffmpeg", ["-v", "error", "-filter_complex", graph.join(";"), ...options, path]);
 }
 
 describe("a film with its sound", () => {
   let network, senderStation, senderBrowser, viewerBrowser, sender, viewer, clipPath;
 
-  const readLevels = (startTime) => viewer.evaluate((time) => window.readOutputLevels(time), startTime);
+  const readLevels = (startTime) => readAudioLevels(viewer, "Output", startTime);
   const hasLevel = (levels, min, max) => levels.filter(({ level }) => level > min && level < max).length > 100;
 
   async function openClip(path) {
@@ -118,6 +118,7 @@ describe("a film with its sound", () => {
     await clickButton(sender, "Mic");
     const startTime = Date.now();
     await waitUntil("the sum is audible", async () => hasLevel(await readLevels(startTime), 0.6, Infinity));
+    await sender.locator("#clip-player").evaluate((player) => (player.currentTime = player.duration - 1));
     await sender.locator("#clip-player").waitFor({ state: "detached" });
     await waitUntil(
       "the screen is off",
@@ -136,7 +137,6 @@ describe("a film with its sound", () => {
     await sender.bringToFront();
     // The probe's stand-in hides the browser's own method.
     await sender.evaluate(() => delete navigator.mediaDevices.getDisplayMedia);
-    await waitForInputToSettle();
     await clickButton(sender, "Mic");
     await waitUntil(
       "the microphone is off",

@@ -20,7 +20,7 @@ const failedPaths = [];
 
 /** Runs the files of `queue` in sequence on `cores`, and prints each one's output when it ends. */
 async function runQueue(queue, cores) {
-  for (let path; (path = queue.shift()); ) {
+  for (let path; (path = queue.shift());) {
     const child = spawn("taskset", ["-c", cores.join(), process.execPath, "--test", "--test-reporter=spec", path]);
     const chunks = [];
     for (const stream of [child.stdout, child.stderr]) stream.on("data", (chunk) => chunks.push(chunk));

@@ -1,7 +1,6 @@
 /** @file A shared window whose pixels carry their drawing time, checked at another browser's canvas in rain. */
 
 import assert from "node:assert/strict";
-import { availableParallelism } from "node:os";
 import { after, afterEach, before, describe, it } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
@@ -16,12 +15,12 @@ import {
   waitForScreenSample,
   waitForText,
 } from "./support/browser.js";
+import { IS_SMALL_HOST } from "./support/host.js";
 import { Network } from "./support/network.js";
 
 const MAX_AGE_MS = 2000;
 const MAX_RECOVERY_MS = 3000;
-/** This host runs both browsers, both stations and the bus, which in service have a computer each. */
-const WINDOW_SIZE = availableParallelism() >= 8 ? { width: 1280, height: 720 } : { width: 640, height: 360 };
+const WINDOW_SIZE = IS_SMALL_HOST ? { width: 640, height: 360 } : { width: 1280, height: 720 };
 
 describe("a shared screen in rain", () => {
   let network, senderStation, viewerStation, senderBrowser, viewerBrowser, sender, viewer;

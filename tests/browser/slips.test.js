@@ -6,6 +6,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import {
   clickButton,
+  clickSettled,
   dragMouse,
   launchBrowser,
   moveMouse,
@@ -189,7 +190,6 @@ describe("a slip of a finger", () => {
     await waitForText(page, "#slide-position", "Slide 3");
     await clickButton(page, "Camera");
     await lecturer.waitForMedia("audio,video,screen");
-    await waitForInputToSettle();
     await clickButton(page, "Camera");
     await waitForInputToSettle();
     await page.keyboard.press("Enter");
@@ -352,7 +352,6 @@ describe("a slip of a finger", () => {
     await clickButton(page, "Edit description");
     await page.locator("#description-text").fill("Draft");
     await clickButton(page, "Cancel");
-    await waitForInputToSettle();
     await clickButton(page, "Edit description");
     assert.equal(await page.locator("#description-text").inputValue(), "My talk");
     await page.keyboard.press("Escape");
@@ -392,7 +391,7 @@ describe("a slip of a finger", () => {
     const page = await lecturer.presentSlides();
     await saveDescription(page, "Slot grants");
     await guest.waitForState(({ slots }) => slots.some(({ description }) => description === "Slot grants"));
-    await page.locator(".speaker", { hasText: "Liège" }).locator(".hand-over").click();
+    await clickSettled(page.locator(".speaker", { hasText: "Liège" }).locator(".hand-over"));
     await guest.waitForState(({ own }) => own.presenter === "presenting");
     await clickButton(page, "Release floor");
     await student.waitForState(({ slots }) => slots.every(({ holder }) => holder !== "Namur"));

@@ -1,13 +1,11 @@
 /** @file The browser decodes what a station's own encoders and an external encoder send, through rain. */
 
 import assert from "node:assert/strict";
-import { spawn, spawnSync } from "node:child_process";
+import { spawn } from "node:child_process";
 import { after, before, describe, it } from "node:test";
 
 import { launchBrowser, openConsole } from "./support/browser.js";
 import { Network } from "./support/network.js";
-
-const ffmpegSkipReason = spawnSync("ffmpeg", ["-version"]).error && "ffmpeg is not installed";
 
 describe("a station's own inputs", () => {
   let network, viewerStation, browser, page;
@@ -24,7 +22,7 @@ describe("a station's own inputs", () => {
     await browser?.close();
   });
 
-  it("draws RTP video with B-frames in presentation order", { skip: ffmpegSkipReason }, async (context) => {
+  it("draws RTP video with B-frames in presentation order", async (context) => {
     const input = `rtp://${network.host}:6000`;
     const station = await network.startStation("Liège", { "video-input": input });
     const frameIndexBarcode = "color=s=352x64:r=15,geq=lum='255*mod(floor(N/pow(2,floor(X/8))),2)':cb=128:cr=128";

@@ -5,7 +5,7 @@ import { spawn } from "node:child_process";
 import { after, afterEach, before, describe, it } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { clickButton, dragMouse, launchBrowser, waitForText, waitUntil } from "./support/browser.js";
+import { clickButton, clickSettled, dragMouse, launchBrowser, waitForText, waitUntil } from "./support/browser.js";
 import { Campus, waitForInputToSettle } from "./support/campus.js";
 import { Network } from "./support/network.js";
 
@@ -141,10 +141,7 @@ describe("the status that a console shows", () => {
     await student.station.restart();
     const page = await student.openConsole();
     await page.keyboard.press("q");
-    await page
-      .locator("#questions li", { hasText: /Arrived.*Before/ })
-      .getByText("Withdraw")
-      .click();
+    await clickSettled(page.locator("#questions li", { hasText: /Arrived.*Before/ }).getByText("Withdraw"));
     await lecturer.waitForState(({ questions }) => questions.every(({ text }) => text !== "Before?"));
   });
 

@@ -7,11 +7,11 @@
 
 import assert from "node:assert/strict";
 import { readdirSync, readFileSync } from "node:fs";
-import { availableParallelism } from "node:os";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { clickButton, launchBrowser, openConsole, readScreenSamples, waitForScreenSample } from "./support/browser.js";
+import { IS_SMALL_HOST } from "./support/host.js";
 import { Network } from "./support/network.js";
 
 const SEEDS = (process.env.LECTERN_SEEDS ?? "1").split(" ");
@@ -19,7 +19,7 @@ const SENDER_CORES = process.env.LECTERN_SENDER_CORES?.split(" ");
 const DURATION_MS = Number(process.env.LECTERN_WINDOW_TEST_S ?? 10) * 1000;
 const IS_MEASUREMENT = SEEDS.length > 1;
 const VIEWER_COUNT = IS_MEASUREMENT ? 3 : 1;
-const WIDTH = availableParallelism() >= 8 ? 1920 : 640;
+const WIDTH = IS_SMALL_HOST ? 640 : 1920;
 const SLIDE_INTERVAL_MS = 2000;
 const PERCENTILE = IS_MEASUREMENT ? 0.99 : 0.5;
 const MAX_DELAY_MS = 650;

@@ -21,7 +21,8 @@
       for (let index = blocks.length - 2; index >= 0; index--) {
         blocks[index].time = Math.min(blocks[index].time, blocks[index + 1].time - blocks[index].levels.length);
       }
-      const entries = blocks.flatMap(({ time, levels }) =>
+      const recentBlocks = blocks.filter(({ time, levels }) => time + levels.length > startTime);
+      const entries = recentBlocks.flatMap(({ time, levels }) =>
         levels.map((level, offset) => ({ time: time + offset, level })),
       );
       return entries.filter(({ time }) => time >= startTime);

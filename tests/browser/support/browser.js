@@ -12,6 +12,9 @@ import { chromium } from "playwright-core";
 /** The timeout of steps whose duration no promise bounds. */
 const STEP_TIMEOUT_MS = Number(process.env.STEP_TIMEOUT_MS ?? 30_000);
 
+/** Exceeds the console's intervals for a double click, for a moved button and for a shortcut to take effect. */
+export const SETTLE_DURATION_MS = 900;
+
 /** Writes the fake microphone's signal: one second of a 1 kHz tone and one second of silence. */
 function writeToneFile(path) {
   const samples = Int16Array.from({ length: 96_000 }, (_, index) =>
@@ -91,8 +94,33 @@ export function waitForText(page, selector, text) {
   return page.locator(selector).filter({ hasText: text }).first().waitFor();
 }
 
+/** Returns `locator` once its element has stopped moving, because the console ignores an earlier click. */
+export async function waitForStablePosition(locator) {
+  const isStable = async (element, durationMs) => {
+    const readBox = () => JSON.stringify(element.getBoundingClientRect());
+    const [box, endTime] = [readBox(), Date.now() + durationMs];
+    while (Date.now() < endTime) {
+      await new Promise((resolve) => setTimeout(resolve, 50));
+      if (readBox() !== box) return false;
+    }
+    return element.checkVisibility();
+  };
+  await waitUntil(`${locator} is stable`, () => locator.evaluate(isStable, SETTLE_DURATION_MS));
+  return locator;
+}
+
+export const clickSettled = async (locator) => (await waitForStablePosition(locator)).click();
+export const tapSettled = async (locator) => (await waitForStablePosition(locator)).tap();
+
 export function clickButton(page, name) {
-  return page.getByRole("button", { name, exact: true }).click();
+  return clickSettled(page.getByRole("button", { name, exact: true }));
+}
+
+/** Returns the `{time, level}` since `startTime` of the page's "Microphone" or "Output". */
+export async function readAudioLevels(page, source, startTime) {
+  // Playwright's own serialization of so many objects blocks the page for up to a second.
+  const encodeLevels = ([name, time]) => JSON.stringify(window[name](time));
+  return JSON.parse(await page.evaluate(encodeLevels, [`read${source}Levels`, startTime]));
 }
 
 /** Returns the states of the screen canvas and its overlay that the page recorded since `startTime`. */
@@ -102,7 +130,12 @@ export function readScreenSamples(page, startTime) {
 
 /** Returns the first sample since `startTime` that satisfies `predicate`. */
 export function waitForScreenSample(page, startTime, predicate) {
-  return waitUntil(String(predicate), async () => (await readScreenSamples(page, startTime)).find(predicate));
+  let unreadTime = startTime;
+  return waitUntil(String(predicate), async () => {
+    const samples = await readScreenSamples(page, unreadTime);
+    unreadTime = samples.at(-1)?.time ?? unreadTime;
+    return samples.find(predicate);
+  });
 }
 
 /** Selects one image per slide number, named "Slide N.png", whose barcode is that number. */

@@ -2,10 +2,17 @@
 
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { openConsole, openSlides, waitForScreenSample, waitForText, waitUntil } from "./browser.js";
+import {
+  clickSettled,
+  openConsole,
+  openSlides,
+  SETTLE_DURATION_MS,
+  waitForStablePosition,
+  waitForScreenSample,
+  waitForText,
+  waitUntil,
+} from "./browser.js";
 
-/** Exceeds the console's intervals for a double click and for a shortcut to take effect. */
-const SETTLE_DURATION_MS = 900;
 const KEY_INTERVAL_MS = 80;
 const DOUBLE_PRESS_INTERVAL_MS = 150;
 
@@ -38,8 +45,7 @@ export function stopClockAt(page, selector, count) {
 
 /** Presses the center of `locator` twice, as a mouse or a finger does, whatever is there the second time. */
 export async function pressTwice(locator, device = "mouse") {
-  await locator.waitFor();
-  await waitForInputToSettle();
+  await waitForStablePosition(locator);
   const { x, y, width, height } = await locator.boundingBox();
   const devTools = await locator.page().context().newCDPSession(locator.page());
   const startTime = Date.now();
@@ -108,7 +114,8 @@ export class Campus {
     await openSlides(page, [firstCode, firstCode + 1, firstCode + 2]);
     await waitForScreenSample(page, 0, ({ code }) => code === firstCode);
     await page.locator('#screen.editable:not(.awaiting-echo) img[alt="Slide 1"]').waitFor();
-    if ((await page.locator("#microphone").getAttribute("aria-pressed")) === "false") await page.click("#microphone");
+    const microphone = page.locator("#microphone");
+    if ((await microphone.getAttribute("aria-pressed")) === "false") await clickSettled(microphone);
     await this.waitForMedia("audio,screen");
     await waitForText(page, "#floor-detail", "You are the presenter");
     return page;

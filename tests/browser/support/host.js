@@ -1,9 +1,9 @@
-/** @file The cores that the tests may use. */
+/** @file The cores and the priority that the tests may use. */
 
 import { readFileSync } from "node:fs";
 import { availableParallelism } from "node:os";
 
-/** One host runs every browser, every station and the bus, which in service have a computer each. */
+/** A small host gets smaller pictures, because it runs the browsers and stations that in service have a computer each. */
 export const IS_SMALL_HOST = availableParallelism() < 8;
 
 /** Returns the indices of the cores on which this process may run. */
@@ -14,3 +14,6 @@ export function listAllowedCores() {
     return Array.from({ length: last - first + 1 }, (_, index) => first + index);
   });
 }
+
+/** Precedes a `lectern` command, so that browsers on the same cores do not delay it. Only root may raise a priority. */
+export const PRIORITY_WRAPPER = process.getuid() === 0 ? ["nice", "-n", "-10"] : [];

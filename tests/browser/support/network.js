@@ -8,6 +8,8 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { fileURLToPath } from "node:url";
 
+import { IS_SMALL_HOST, PRIORITY_WRAPPER } from "./host.js";
+
 export const LECTERN_PATH =
   process.env.LECTERN ?? fileURLToPath(new URL("../../../target/release/lectern", import.meta.url));
 
@@ -50,6 +52,7 @@ export class Network {
             "uplink-source": `${this.host}:${8100 + index}`,
             console: `${this.host}:${9100 + index}`,
             "state-directory": this.directory,
+            "generated-video-size": IS_SMALL_HOST ? "640x360" : null,
             ...options,
           },
           wrapper,
@@ -86,7 +89,7 @@ export class Network {
     const argumentList = Object.entries(options).flatMap(([name, value]) =>
       value === null ? [] : [`--${name}=${value}`],
     );
-    const [program, ...programArguments] = [...wrapper, LECTERN_PATH, subcommand, ...argumentList];
+    const [program, ...programArguments] = [...PRIORITY_WRAPPER, ...wrapper, LECTERN_PATH, subcommand, ...argumentList];
     const child = spawn(program, programArguments);
     this.#processes.push(child);
     let errorOutput = "";

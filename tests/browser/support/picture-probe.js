@@ -49,7 +49,9 @@
   window.createClockStream = (settings, frameRate) => {
     const context = createContext({});
     setInterval(() => {
-      Object.assign(context.canvas, { width: settings.width, height: settings.height });
+      // Assigning a side reallocates the canvas, even if the value is the same.
+      for (const side of ["width", "height"])
+        if (context.canvas[side] !== settings[side]) context.canvas[side] = settings[side];
       context.fillStyle = "gray";
       context.fillRect(0, 0, settings.width, settings.height);
       if (settings.isNoise) drawNoise(context);
