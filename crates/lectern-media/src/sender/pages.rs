@@ -125,12 +125,16 @@ impl PageScheduler {
         (self.shown, self.previous_burst, self.bursts) = (None, None, [None; 2]);
     }
 
-    /// Adopts the pages of `deck`, unless another page than its current one is on air.
+    /// Adopts the pages of `deck`, unless another page than its current one is on air. The burst
+    /// of a page that `deck` lacks ends, because it could never finish.
     pub fn update_pages(&mut self, deck: &Deck) {
         if self.get_position() != Some(deck.get_position()) {
             return;
         }
         self.carousel.set_objects(deck.iter_objects());
+        for burst in self.bursts.iter_mut().chain([&mut self.previous_burst]) {
+            burst.take_if(|burst| self.carousel.count_transfer_symbols(burst.id) == 0);
+        }
         self.refresh_ids = REFRESHES.map(|(offset, is_full, _)| {
             let page = deck.get_page(offset)?;
             let full_id = page.preview.as_ref().map(|_| page.full.rendition.object_id);
