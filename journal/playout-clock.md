@@ -29,6 +29,19 @@ the uncertainty still counted. Twenty seconds of that loss with 10 ms of jitter 
 | Plus the rise since a packet last reached the minimum. A late packet reaches it too, which resets the sum. | 185 of 300 |
 | The packet count is halved every 2 s (chosen) | 0 of 1,440, at 80% to 99% loss and 2 to 30 ms of jitter |
 
+## The first seconds of a grant
+
+A modem that delivers every 125 ms lost over 5% of the first 3 s of audio in 13 of 60 seeds, and one random scenario in 20,000 did the same without bursts. We guessed one cause, and there were three.
+
+| Cause | Change | Gain |
+|---|---|---|
+| The jitter was a mean over 32 packets, and a burst has 55. It fell at the end of each burst, so the uncertainty rose past the schedule and a whole burst was dropped. In the first burst it was 0, because each packet was a new minimum. | The mean transit time of 256 packets, less the lowest. | With the next change, 0 of 70 seeds fail. |
+| A frame behind a lost one waited until 12 ms before its deadline, and was then dropped if the uncertainty exceeded 9 ms. | The wait ends earlier by the uncertainty. | Not measured by itself. |
+| With 10 ms of jitter, the third copy arrived too late, since the sender ignored up to 15 ms. At 10% loss, two copies lose 1%. | It ignores 6 ms for audio. | Loss in `lossy-grant-starts` fell from 0.74% to 0.21%. |
+
+Ignoring only 3 ms gave 0.08%, but ordinary hosts have that much jitter, and would send their last copy earlier into each fade.
+A first version added each fall of the minimum to a mean excess. It forgot the minimum's rise of 500 ppm, which doubled the loss of 20 ms frames.
+
 ## Choices
 
 - **A minimum that rises by 500 ppm, not a windowed minimum.** A backlog read after a pause can fill a whole

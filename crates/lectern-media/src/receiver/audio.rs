@@ -12,13 +12,13 @@ use super::clock::{SenderClock, SenderTime};
 
 /// A frame that is closer than this to its deadline is dropped.
 const HANDOVER_MARGIN: Duration = Duration::from_millis(3);
-/// A frame that is this close to its deadline no longer waits for a missing predecessor.
+/// A frame that may be this close to its deadline no longer waits for a missing predecessor.
 const REORDER_MARGIN: Duration = Duration::from_millis(12);
 /// The clock uncertainty up to which a frame at its nominal output time is not dropped.
 const NOMINAL_UNCERTAINTY: Duration = Duration::from_millis(24);
-/// The most by which one packet lowers the advance. The uncertainty swings with each burst of a
-/// modem, and a rise would drop the frames that are nearly due.
-const ADVANCE_DECAY: Duration = Duration::from_micros(250);
+/// The most by which one packet lowers the uncertainty of the schedule. The clock's swings with each
+/// burst of a modem, and a rise would drop the frames that are nearly due.
+const UNCERTAINTY_DECAY: Duration = Duration::from_micros(250);
 const MAX_BUFFERED_FRAME_COUNT: usize = 2048;
 
 #[derive(Debug)]
@@ -33,8 +33,8 @@ struct BufferedFrame {
 pub(super) struct AudioPlayout {
     grant: GrantId,
     playout_delay: Duration,
-    /// Time by which the clock uncertainty advances the output.
-    advance: Duration,
+    /// The clock uncertainty for which the output is scheduled.
+    uncertainty: Duration,
     /// Time by which a frame without a missing predecessor is output earlier still.
     pub lookahead: Duration,
     /// Frames in index order, all after `previous_index`.
@@ -55,7 +55,7 @@ impl AudioPlayout {
         Self {
             grant,
             playout_delay,
-            advance: Duration::ZERO,
+            uncertainty: Duration::ZERO,
             lookahead: Duration::ZERO,
             frames: VecDeque::new(),
             previous_index: None,
@@ -65,8 +65,7 @@ impl AudioPlayout {
 
     /// Advances the output so that a clock `uncertainty` does not drop frames that arrive early.
     pub fn set_uncertainty(&mut self, uncertainty: Duration) {
-        let advance = uncertainty.saturating_sub(NOMINAL_UNCERTAINTY);
-        self.advance = advance.max(self.advance.saturating_sub(ADVANCE_DECAY));
+        self.uncertainty = uncertainty.max(self.uncertainty.saturating_sub(UNCERTAINTY_DECAY));
         self.due_time = self.compute_due_time();
     }
 
@@ -111,14 +110,14 @@ impl AudioPlayout {
     fn compute_due_time(&self) -> Option<SenderTime> {
         let frame = self.frames.front()?;
         let margin = if self.is_after_gap() {
-            REORDER_MARGIN
+            REORDER_MARGIN + self.uncertainty
         } else {
-            PLAYOUT_MARGIN + self.lookahead
+            PLAYOUT_MARGIN + self.lookahead + self.uncertainty.saturating_sub(NOMINAL_UNCERTAINTY)
         };
         Some(
             frame
                 .capture_time
-                .add_duration(self.playout_delay.saturating_sub(margin + self.advance)),
+                .add_duration(self.playout_delay.saturating_sub(margin)),
         )
     }
 

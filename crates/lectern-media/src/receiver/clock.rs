@@ -22,8 +22,8 @@ const UNCERTAINTY_SCALE: Duration = Duration::from_millis(60);
 const JITTER_FACTOR: u32 = 10;
 /// The estimate rises past old packets, so under heavy loss it rests on a few recent ones.
 const SAMPLE_HALF_LIFE: Duration = Duration::from_secs(2);
-/// Packets over which the excess transit time is averaged.
-const JITTER_SAMPLE_COUNT: u32 = 32;
+/// Packets over which the transit time is averaged. They span several deliveries of a bursty modem.
+const JITTER_SAMPLE_COUNT: u32 = 256;
 /// The part of the error bound that the playout margins already cover.
 const TOLERATED_UNCERTAINTY: Duration = Duration::from_millis(2);
 /// A gap between packets after which the mapping is as uncertain as a new one.
@@ -79,8 +79,8 @@ pub(super) struct SenderClock {
     /// Packets since the start or the newest long gap, halved every [`SAMPLE_HALF_LIFE`].
     sample_count: u32,
     next_halving_time: SenderTime,
-    /// Moving average of the transit time in excess of the lowest.
-    jitter_nanos: i64,
+    /// Moving average of the transit time.
+    mean_transit_nanos: i64,
     /// The lowest transit time, as of the newest send time.
     lowest: Option<Transit>,
     /// The first of an unbroken series of late packets.
@@ -100,7 +100,7 @@ impl SenderClock {
             unsettled_fall: Duration::MAX,
             sample_count: 0,
             next_halving_time: SenderTime::default(),
-            jitter_nanos: 0,
+            mean_transit_nanos: 0,
             lowest: None,
             step: None,
         }
@@ -157,7 +157,7 @@ impl SenderClock {
         lowest.nanos = lowest.nanos.min(nanos);
         let excess_nanos = nanos - lowest.nanos;
         let averaged_count = self.sample_count.min(JITTER_SAMPLE_COUNT);
-        self.jitter_nanos += (excess_nanos - self.jitter_nanos) / i64::from(averaged_count);
+        self.mean_transit_nanos += (nanos - self.mean_transit_nanos) / i64::from(averaged_count);
         if excess_nanos < STEP_THRESHOLD_NANOS {
             self.step = None;
             return send_time;
@@ -173,10 +173,18 @@ impl SenderClock {
         send_time
     }
 
+    /// Returns the excess of the mean transit time over the lowest.
+    fn get_jitter(&self) -> Duration {
+        let excess_nanos = self
+            .lowest
+            .map_or(0, |lowest| self.mean_transit_nanos - lowest.nanos);
+        Duration::from_nanos(excess_nanos.max(0) as u64)
+    }
+
     /// Returns how much too late a converted time may be.
     pub fn get_uncertainty(&self) -> Duration {
         let sample_count = self.sample_count.max(1);
-        let jitter = Duration::from_nanos(self.jitter_nanos.unsigned_abs());
+        let jitter = self.get_jitter();
         let sampling_error =
             UNCERTAINTY_SCALE / sample_count + JITTER_FACTOR * jitter / sample_count.isqrt();
         // The sender's announced minimum may come from packets that this station lost.
@@ -205,7 +213,7 @@ impl SenderClock {
     /// Returns the highest delay plus the error of this mapping. Jitter on this station's downlink
     /// is taken to be uniform.
     pub fn get_max_delay(&self) -> Duration {
-        let jitter = Duration::from_nanos(self.jitter_nanos.unsigned_abs());
+        let jitter = self.get_jitter();
         self.max_delay.max(self.channel_delay + 2 * jitter)
             + self.get_uncertainty().min(MAX_SAMPLING_ERROR)
     }
