@@ -52,4 +52,7 @@ and a joiner never had the video. Finishing a replaced page's uncombined burst p
 
 - That the blind stream would be thin. Audio takes 7% of the slot. A slide that a new station must get within
   3 s takes another 10%, and a moving screen more.
-- That video should be discarded while blind. An outside encoder cannot be asked for a keyframe, so its frames stay queued.
+- That video should stay queued while blind, because an outside encoder cannot be asked for a keyframe. A holder that returned just after its successor's release
+  then sent a keyframe from that successor's time, which broke `single_sender` in 1 of 20,000 random scenarios and 4 of 12 seeds of `return-after-successor`. The queue is now
+  dropped when echoes return (0 of 24). That costs no promise, since `late_join` counts only frames from after the outage.
+- That a burst always ends. The unfinished burst of a replaced deck's page had no symbols, so it set the thinned stream's rate to 0 and stayed until echoes returned (`blind-deck-change`).

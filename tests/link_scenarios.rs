@@ -94,3 +94,23 @@ fn joiner_gets_a_page_while_pages_turn_quickly_in_a_small_slot() {
 fn first_large_symbol_of_a_change_stays_within_the_control_share() {
     assert_seeds_pass(load_scenario("links/growing-state"), 1..=1);
 }
+
+#[test]
+fn burst_delivery_keeps_the_first_audio_of_a_grant() {
+    assert_seeds_pass(load_scenario("links/burst-delivery"), [6, 8, 12]);
+}
+
+#[test]
+fn last_audio_copy_arrives_in_time_through_jitter() {
+    assert_metrics("lossy-grant-starts", &[("audio_loss_percent", 0.0..0.5)]);
+}
+
+#[test]
+fn returning_holder_sends_no_video_from_its_successors_time() {
+    assert_seeds_pass(load_scenario("links/return-after-successor"), [2, 7]);
+}
+
+#[test]
+fn blind_holder_sends_the_page_of_a_new_deck() {
+    assert_seeds_pass(load_scenario("links/blind-deck-change"), 1..=1);
+}

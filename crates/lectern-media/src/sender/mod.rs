@@ -44,6 +44,8 @@ const MAX_SUSPENSION: Duration = Duration::from_secs(3);
 const MAX_THINNED_BACKLOG: Duration = Duration::from_millis(500);
 /// The jitter that the margins before the send deadlines cover. More jitter advances the deadlines.
 const TOLERATED_JITTER: Duration = Duration::from_millis(15);
+/// The same for audio, whose last copy is wasted if it arrives late.
+const TOLERATED_AUDIO_JITTER: Duration = Duration::from_millis(6);
 /// Time that a burst's audio packets take. It adds to the margin of a single packet.
 const BURST_AUDIO_DURATION: Duration = Duration::from_millis(6);
 
@@ -59,6 +61,8 @@ pub struct MediaSender {
     /// Applies while `usable_rate_kbps` is below `configured_rate_kbps`.
     video_limit: Option<VideoLimit>,
     has_echoes: bool,
+    /// Whether video was queued while a successor may have been on air unheard.
+    is_video_stale: bool,
     channel_delay: Duration,
     link: LinkEstimate,
     next_indices: [FrameIndex; MediaKind::ALL.len()],
@@ -88,6 +92,7 @@ impl MediaSender {
             usable_rate_kbps: config.slot_rate_kbps,
             video_limit: None,
             has_echoes: false,
+            is_video_stale: false,
             channel_delay: DEFAULT_CHANNEL_DELAY,
             link: LinkEstimate::default(),
             next_indices: MediaKind::ALL.map(|_| FrameIndex(seed as u32)),
@@ -115,10 +120,18 @@ impl MediaSender {
         self.link = link;
     }
 
-    /// Adapts the schedule to the capacity and the MTU that `uplink` has found.
+    /// Adapts the schedule to the capacity and the MTU that `uplink` has found. When echoes return
+    /// to a thinned stream, it drops the queued video, which may overlap a successor's in time.
     pub fn adapt_to_uplink(&mut self, now: LocalTime, uplink: &UplinkController) {
         self.pages.echo_loss_rate = uplink.get_echo_loss_rate();
         self.has_echoes = uplink.has_recent_echo(now);
+        if !self.has_echoes {
+            self.is_video_stale |= self.thin_scheduler.is_some();
+        } else if std::mem::take(&mut self.is_video_stale) && !self.streams[VIDEO].frames.is_empty()
+        {
+            self.streams[VIDEO].clear();
+            self.streams[VIDEO].request_keyframe(now);
+        }
         let rate_kbps = uplink.get_usable_rate_kbps();
         let symbol_bytes = if uplink.has_small_mtu() {
             SMALL_SYMBOL_BYTES
@@ -184,7 +197,11 @@ impl MediaSender {
         self.next_indices[kind as usize].0 = index.0.wrapping_add(1);
         frame.capture_time = frame.capture_time.min(now);
         // The last send time at which audio arrives before its deadline.
-        let delay = self.channel_delay + self.get_jitter().saturating_sub(TOLERATED_JITTER);
+        let tolerated_jitter = match kind {
+            MediaKind::Audio => TOLERATED_AUDIO_JITTER,
+            _ => TOLERATED_JITTER,
+        };
+        let delay = self.channel_delay + self.get_jitter().saturating_sub(tolerated_jitter);
         let deadline = frame.capture_time + self.playout_delay - delay;
         match kind {
             MediaKind::Audio => self.audio.push_frame(now, index, frame, deadline),
