@@ -83,6 +83,10 @@ Three of 1,800 random scenarios broke `screen_freshness` by up to 0.12 s, all wi
 ended. The promise leaves 2 s, of which the hop and a hold-down take up to 0.7 s, and a transfer took 1.4 s. It now takes 1.1 s. On those three
 scenarios with 24 seeds each, failures fell from 4 to 0.
 
+One scenario in 20,000 still failed, after an outage of the *uplink*. There the hop counts too: 0.3 s, about 0.7 s for a window of video, and the transfer.
+`deck-after-outage` shows it as a longest join of 1.97 to 2.05 s over six seeds. A transfer of 0.9 s did not cure the failing seed, and cost a dense deck 0.1 dB.
+The sender sees such an outage in its echoes, so a gap of over 230 ms now counts in full towards the loss rate that leaves the page uncombined: 1.36 to 1.42 s.
+
 ## On real processes
 
 Five seeds of each deck on an idle host (bc4c421; `docs/performance.md` has the table) gave p99 within 10 ms of the fades' floor, and a median 8 ms above the

@@ -114,3 +114,8 @@ fn returning_holder_sends_no_video_from_its_successors_time() {
 fn blind_holder_sends_the_page_of_a_new_deck() {
     assert_seeds_pass(load_scenario("links/blind-deck-change"), 1..=1);
 }
+
+#[test]
+fn page_does_not_wait_for_video_after_a_cut_uplink() {
+    assert_metrics("deck-after-outage", &[("join_max_ms", 0.0..1800.0)]);
+}

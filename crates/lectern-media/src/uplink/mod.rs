@@ -28,6 +28,8 @@ const MIN_FULL_RATE_PERCENT: u64 = 94;
 /// The most lost packets that one gap adds to the echo loss rate. It covers a collision with a
 /// thinned stream's burst, and little of a fade.
 const MAX_COUNTED_GAP_LENGTH: usize = 20;
+/// A gap that is longer than this exceeds a rain fade, and counts in full.
+const MAX_FADE_DURATION: Duration = Duration::from_millis(230);
 
 #[derive(Clone, Copy, Debug)]
 struct SentPacket {
@@ -108,7 +110,7 @@ impl UplinkController {
         self.black_hole.is_detected
     }
 
-    /// Returns the recent share of packets without an echo, leaving out most of each fade.
+    /// Returns the recent share of packets without an echo, leaving out most of each short fade.
     pub fn get_echo_loss_rate(&self) -> f64 {
         self.echo_loss.rate
     }
@@ -146,7 +148,12 @@ impl UplinkController {
         self.echo_time = Some(arrival_time);
         let lost_packets = self.log.range(..position).map(is_large);
         self.black_hole.record_echo(is_large(&packet), lost_packets);
-        for distance in (0..=position.min(MAX_COUNTED_GAP_LENGTH)).rev() {
+        let lost_count = if packet.send_time - self.log[0].send_time > MAX_FADE_DURATION {
+            position
+        } else {
+            position.min(MAX_COUNTED_GAP_LENGTH)
+        };
+        for distance in (0..=lost_count).rev() {
             self.echo_loss.add_sample(distance > 0);
         }
         self.log.drain(..=position);
