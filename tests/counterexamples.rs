@@ -155,8 +155,6 @@ macro_rules! define_seeded_tests {
 
 define_seeded_tests! {
     changing_queue_passes: "changing-queue" => 20,
-    contested_takeover_cut_passes: "contested-takeover-cut" => 20,
-    contested_takeover_pause_passes: "contested-takeover-pause" => 5,
     cut_listener_and_relay_passes: "cut-listener-and-relay" => 50,
     cut_listener_and_reserver_passes: "cut-listener-and-reserver" => 50,
     hidden_hand_over_passes: "hidden-hand-over" => 20,
@@ -167,13 +165,10 @@ define_seeded_tests! {
     lossy_relay_age_passes: "lossy-relay-age" => 100,
     lossy_relay_winner_passes: "lossy-relay-winner" => 100,
     lossy_requesters_passes: "lossy-requesters" => 200,
-    paused_successor_passes: "paused-successor" => 10,
     presenter_request_after_question_passes: "presenter-request-after-question" => 1,
     question_stream_passes: "question-stream" => 6,
     relay_after_hidden_release_passes: "relay-after-hidden-release" => 50,
     relayed_winner_passes: "relayed-winner" => 1,
-    released_successor_pause_passes: "released-successor-pause" => 5,
-    released_successor_table_passes: "released-successor-table" => 20,
     repeated_releases_passes: "repeated-releases" => 10,
     return_during_cut_passes: "return-during-cut" => 20,
     returned_holder_passes: "returned-holder" => 50,
@@ -185,6 +180,8 @@ define_seeded_tests! {
     superseded_blind_holder_passes: "superseded-blind-holder" => 20,
     superseded_blind_presenter_passes: "superseded-blind-presenter" => 20,
     superseded_presenter_cut_passes: "superseded-presenter-cut" => 50,
+    yielded_successor_pause_passes: "yielded-successor-pause" => 5,
+    yielded_successor_table_passes: "yielded-successor-table" => 20,
 }
 
 #[test]

@@ -111,7 +111,7 @@ impl Floor {
                 let run =
                     request.handle_echo(arrival, echo, stage, &self.channel, &mut self.random);
                 if let Some(run) = run.filter(|_| echo.is_fresh(now)) {
-                    let holder = HolderState::new(grant, run, echo, &self.channel);
+                    let holder = HolderState::new(grant, run, echo);
                     let description = self.describe_grant(now, &holder);
                     let record = GrantRecord::new(grant, &description, now, arrival.time);
                     self.channel.get_slot_mut(grant.slot).handle_win(record);
@@ -161,7 +161,7 @@ impl Floor {
                 }
             }
             SlotRole::Holding(holder) if holder.grant.slot == slot => {
-                holder.handle_rival_packet(arrival, header.grant, phase);
+                holder.handle_rival_packet(arrival, phase);
             }
             _ => {}
         }

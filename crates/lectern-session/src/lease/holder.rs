@@ -23,11 +23,7 @@ pub struct HolderState {
     pub verified_time: LocalTime,
     pub next_send_time: LocalTime,
     win_time: LocalTime,
-    /// The grant whose silence allowed the win.
-    superseded_grant: Option<GrantId>,
-    /// Whether a packet that was sent after the win has echoed.
-    is_heard: bool,
-    /// Whether a holder that other stations may have followed first transmitted at about the time of the win.
+    /// Whether another holder transmitted in the slot at about the time of the win.
     has_predecessor: bool,
     /// The current run of all echoes, which continues the reservation's.
     short_run: EchoRun,
@@ -48,16 +44,13 @@ pub struct HolderState {
 
 impl HolderState {
     /// Starts to hold the slot that the reservations of `run` won with `echo`.
-    pub fn new(grant: GrantId, run: EchoRun, echo: Echo, channel: &Channel) -> Self {
+    pub fn new(grant: GrantId, run: EchoRun, echo: Echo) -> Self {
         let win_time = echo.nominal_time;
-        let record = channel.get_slot(grant.slot).grant.as_ref();
         Self {
             grant,
             verified_time: win_time,
             next_send_time: win_time,
             win_time,
-            superseded_grant: record.map(|record| record.holder.grant),
-            is_heard: false,
             has_predecessor: false,
             short_run: run,
             holder_run: EchoRun::default(),
@@ -110,7 +103,6 @@ impl HolderState {
     /// Handles the echo of an announcement in `phase`, or of a media or state packet.
     pub fn handle_echo(&mut self, echo: Echo, phase: Option<HolderPhase>, channel: &Channel) {
         self.record_echo(echo);
-        self.is_heard = true;
         // A rival learns of a run from its announcements, and blind ones are too sparse for that.
         let is_in_run = match phase {
             Some(phase) => phase != HolderPhase::Blind,
@@ -136,17 +128,9 @@ impl HolderState {
     }
 
     /// Handles another holder's packet in this slot. `phase` is that of an announcement.
-    pub fn handle_rival_packet(
-        &mut self,
-        arrival: &Timer,
-        rival: GrantId,
-        phase: Option<HolderPhase>,
-    ) {
-        // The superseded holder yields, unless this station's uplink has failed. Any other rival may
-        // be established by now, while this grant cannot be.
-        let is_uplink_working = self.is_heard || arrival.is_within(SHORT_GAP, self.last_echo_time);
-        let will_rival_yield = self.superseded_grant == Some(rival) && is_uplink_working;
-        self.has_predecessor |= !will_rival_yield && arrival.is_within(MEDIUM_RUN, self.win_time);
+    pub fn handle_rival_packet(&mut self, arrival: &Timer, phase: Option<HolderPhase>) {
+        // The rival's grant may be established by now, while this one cannot be.
+        self.has_predecessor |= arrival.is_within(MEDIUM_RUN, self.win_time);
         let may_have_lease = match phase {
             Some(HolderPhase::OnAir) => true,
             Some(HolderPhase::Confirming) => !self.has_fresh_lease(arrival),

@@ -168,7 +168,8 @@ impl SlotRecord {
                 self.uncertainty.clear_causes();
                 // The possible winner of a table, even of one that is still in flight, is this holder.
                 (self.uncertainty.cause_time, self.relayed_win_time) = (None, None);
-                if !has_rival {
+                // A winner that nobody has heard for longer may have a successor already.
+                if !has_rival && description.verified_age < LONG_GAP {
                     grant.hold_down_end_time = None;
                 }
             }
@@ -312,17 +313,9 @@ impl SlotRecord {
             return false;
         }
         let record = GrantRecord::new(grant, description, send_time, last_packet_time);
-        let has_just_won = arrival.is_within(SHORT_GAP, self.get_reservation_time(grant));
-        self.last_rival_time = match self.grant.replace(record) {
-            // It returned too late to prevent this win, so its hold-down lasts at every station.
-            Some(rival)
-                if has_just_won && rival.hold_down_end_time > Some(arrival.time + SHORT_GAP) =>
-            {
-                None
-            }
-            Some(rival) => rival.last_direct_time,
-            None => self.contested_release_time,
-        };
+        let previous_grant = self.grant.replace(record);
+        self.last_rival_time =
+            previous_grant.map_or(self.contested_release_time, |grant| grant.last_direct_time);
         true
     }
 }

@@ -116,7 +116,13 @@ impl Sender {
             }
             StationEvent::Floor(view) => {
                 let is_presenting = view.presenter_status == PresenterStatus::Presenting;
-                self.floor_status.set_value(time, view.floor_status);
+                // A grant that is won and given up at one instant still ends its predecessor's lease.
+                let get_grant = |time| self.floor_status.get_value(time).grant();
+                let is_instant = get_grant(time).is_some_and(|grant| {
+                    ![get_grant(time - 1), view.floor_status.grant()].contains(&Some(grant))
+                });
+                self.floor_status
+                    .set_value(time + Micros::from(is_instant), view.floor_status);
                 self.presenting_grant
                     .set_value(time, view.floor_status.grant().filter(|_| is_presenting));
                 self.floor.set_value(time, *view);
