@@ -153,9 +153,15 @@ impl TrackReader {
         // A live screen with nothing to keep in sync with is sent as it arrives.
         let is_urgent =
             !shared.location.is_file() && shared.media == MediaSet::from_iter([MediaKind::Screen]);
+        // A camera's repair deadline counts from its capture time, so that must precede decoding.
+        // Sound is captured after decoding, and pictures that come with it keep in sync.
+        let datagram_time = shared.lock_status().datagram_time;
+        let arrival_time = datagram_time
+            .filter(|_| !shared.media.contains(MediaKind::Audio))
+            .unwrap_or(now);
         let time = match header.timestamp_micros.filter(|_| !is_urgent) {
             Some(timestamp) => {
-                lock_mutex(&self.timeline).schedule_frame(now, header.kind, timestamp)
+                lock_mutex(&self.timeline).schedule_frame(arrival_time, header.kind, timestamp)
             }
             None => now,
         };

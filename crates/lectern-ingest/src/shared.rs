@@ -31,6 +31,8 @@ pub(crate) struct Shared {
 pub(crate) struct Status {
     /// The later of the arrival and the capture time of each medium's newest frame.
     pub frame_times: [Option<LocalTime>; MediaKind::ALL.len()],
+    /// When the newest datagram of a transport stream arrived.
+    pub datagram_time: Option<LocalTime>,
     /// The requested media that the current sender does not have.
     pub missing_media: MediaSet,
     /// Whether a clip has been decoded to its end.

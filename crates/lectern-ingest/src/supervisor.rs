@@ -161,7 +161,10 @@ impl Supervisor {
                 Some(Reception::NewSender) => return Ok(Outcome::NewSender),
                 Some(Reception::Problem(message)) => shared.report_failure(message),
                 Some(Reception::Nothing) => {}
-                Some(Reception::Data) => input_time = now,
+                Some(Reception::Data) => {
+                    input_time = shared.sink.read_time();
+                    shared.lock_status().datagram_time = Some(input_time);
+                }
                 None => {
                     input_time = now;
                     std::thread::sleep(POLL_INTERVAL);

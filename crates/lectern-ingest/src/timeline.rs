@@ -83,7 +83,7 @@ impl Timeline {
         }
     }
 
-    /// Returns the capture time of a frame that was decoded at `now`.
+    /// Returns the capture time of a frame that arrived at `now`.
     pub fn schedule_frame(&mut self, now: LocalTime, kind: MediaKind, timestamp: i64) -> LocalTime {
         let now = now.as_micros();
         let offset = if self.is_live {
