@@ -12,11 +12,12 @@ const BLOCK_AREA: u32 = (BLOCK_SIDE * BLOCK_SIDE) as u32;
 const MAX_NOISE_MEAN: u32 = 5;
 /// The root mean square of noise in a block of text. A new full stop has twice as much.
 const MAX_NOISE_RMS: u32 = 16;
-/// While three changes fall within this time, the screen is moving and every picture passes.
+/// While three changes fall within this time, the screen is moving and only repeated pictures are dropped.
 const MOTION_WINDOW: Duration = Duration::from_millis(400);
 /// An encoder with a rate limit sharpens a new slide for up to this long.
 const SETTLING_TIME: Duration = Duration::from_millis(900);
-/// Sharpening below this mean squared error (46 dB) is not worth a frame.
+/// Sharpening below this mean squared error (46 dB) is not worth a frame. A film of 25 pictures a
+/// second in a stream of 30 has five repeated ones, which differ by about 0.3.
 const MIN_SHARPENING_ERROR: f64 = 1.6;
 
 /// Passes the pictures of a screen that differ visibly from the last one that passed.
@@ -42,7 +43,9 @@ impl ChangeFilter {
                 self.is_settled = false;
                 true
             }
-            Some(error) if is_recent(self.change_times[2], MOTION_WINDOW) => error > 0.0,
+            Some(error) if is_recent(self.change_times[2], MOTION_WINDOW) => {
+                error > MIN_SHARPENING_ERROR
+            }
             Some(_) if is_recent(self.change_times[0], SETTLING_TIME) => false,
             Some(error) => {
                 !std::mem::replace(&mut self.is_settled, true) && error > MIN_SHARPENING_ERROR
@@ -126,8 +129,9 @@ mod tests {
             (3000, create_picture(0, add_dot), true),
             (3100, create_picture(0, add_tint), true),
             (3200, create_picture(0, add_dot), true),
-            (3233, create_picture(1, add_dot), true),
-            (3700, create_picture(2, add_dot), false),
+            (3233, create_picture(1, add_dot), false),
+            (3267, create_picture(2, add_dot), true),
+            (3700, create_picture(4, add_dot), false),
         ] {
             let now = LocalTime::from_micros(time_ms * 1000);
             assert_eq!(filter.admit_picture(now, &picture), expected, "{time_ms}");

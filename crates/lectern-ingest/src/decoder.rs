@@ -24,6 +24,8 @@ use crate::{FrameHeader, IngestError, Location, LogParser};
 /// up to 1 s before their sound.
 const MAX_PICTURE_LEAD: Duration = Duration::from_millis(1200);
 const MAX_SOUND_LEAD: Duration = Duration::from_secs(3);
+/// The least time by which a picture's capture precedes its packets. x264 takes 12 to 16 ms at 1280x720.
+const MIN_ENCODING_TIME: Duration = Duration::from_millis(10);
 
 pub(crate) type PictureQueues = [Option<PictureQueue>; MediaKind::ALL.len()];
 
@@ -153,12 +155,12 @@ impl TrackReader {
         // A live screen with nothing to keep in sync with is sent as it arrives.
         let is_urgent =
             !shared.location.is_file() && shared.media == MediaSet::from_iter([MediaKind::Screen]);
-        // A camera's repair deadline counts from its capture time, so that must precede decoding.
-        // Sound is captured after decoding, and pictures that come with it keep in sync.
+        // A camera's deadline counts from its capture time, which must not include decoding. Sound
+        // is captured after decoding, and pictures that come with it keep in sync.
         let datagram_time = shared.lock_status().datagram_time;
         let arrival_time = datagram_time
             .filter(|_| !shared.media.contains(MediaKind::Audio))
-            .unwrap_or(now);
+            .map_or(now, |time| time - MIN_ENCODING_TIME);
         let time = match header.timestamp_micros.filter(|_| !is_urgent) {
             Some(timestamp) => {
                 lock_mutex(&self.timeline).schedule_frame(arrival_time, header.kind, timestamp)
