@@ -10,6 +10,8 @@ use super::frame::QueuedFrame;
 use super::repair::RepairWindow;
 use super::{SCREEN, Streams, VIDEO};
 
+/// A moving screen with frequent keyframes.
+const FILM: ScreenActivity = ScreenActivity::Moving(KeyframeRate::Frequent);
 /// The typical length of a fade. A burst that one fade hits is repeated after that fade has ended.
 pub(super) const FADE_DURATION: Duration = Duration::from_millis(200);
 /// The most extra packets by which the second burst starts early, for fades that began before the first.
@@ -19,7 +21,10 @@ const MIN_VIDEO_SLACK: Duration = Duration::from_millis(20);
 /// The slack that video keeps for its own repair while it yields to a moving screen. A screen with
 /// frequent keyframes has time to spare before it is stale, so video then keeps a fade length.
 const MOVING_VIDEO_SLACK: Duration = Duration::from_millis(80);
-/// The same beside unmarked keyframes, whose second bursts leave video little fill.
+/// The slack that video keeps while it yields to one of frequent keyframes. Its frames still arrive
+/// within the playout delay, and a fade is less likely to hit the shorter burst.
+const KEYFRAME_VIDEO_SLACK: Duration = Duration::from_millis(100);
+/// The slack that video keeps beside unmarked keyframes, whose second bursts leave video little fill.
 const UNMARKED_VIDEO_SLACK: Duration = Duration::from_millis(170);
 /// The queueing time after which a screen with frequent keyframes no longer yields to video, so
 /// that two keyframes arrive between a fade and the freshness limit.
@@ -32,6 +37,10 @@ const KEYFRAME_FILL_DURATION: Duration = Duration::from_millis(900);
 const PROTECTION_DURATION: Duration = Duration::from_millis(50);
 /// Allowance for jitter and hand-over before a video frame's send deadline.
 const ARRIVAL_MARGIN: Duration = Duration::from_millis(8);
+/// The share of fill in the symbol packets below which it cannot save the frames that a fade hit.
+const MIN_AMPLE_FILL_SHARE: f64 = 0.14;
+/// The weight of the newest packet in that share, which then spans about 2 s.
+const FILL_SHARE_SMOOTHING: f64 = 0.001;
 /// Approximate rate of audio and control packets.
 const OTHER_TRAFFIC_KBPS: u32 = 380;
 
@@ -54,6 +63,8 @@ pub(super) struct Scheduler {
     /// Mean time between symbol packets.
     pub packet_interval: Duration,
     fill_count: u64,
+    /// The moving average of the share of fill in the selected packets.
+    fill_share: f64,
 }
 
 impl Scheduler {
@@ -63,6 +74,7 @@ impl Scheduler {
         Self {
             packet_interval: Duration::from_millis(bit_count) / rate_kbps,
             fill_count: 0,
+            fill_share: MIN_AMPLE_FILL_SHARE,
         }
     }
 
@@ -72,7 +84,10 @@ impl Scheduler {
         activity: ScreenActivity,
         streams: &mut Streams,
     ) -> Option<Selection> {
-        let Some((stream, position)) = self.select_frame(now, activity, streams) else {
+        let selected_frame = self.select_frame(now, activity, streams);
+        self.fill_share +=
+            FILL_SHARE_SMOOTHING * (f64::from(selected_frame.is_none()) - self.fill_share);
+        let Some((stream, position)) = selected_frame else {
             return self.select_fill(now, activity, streams);
         };
         let frame = &mut streams[stream].frames[position];
@@ -80,6 +95,7 @@ impl Scheduler {
             return Some(Selection::Source { stream, position });
         }
         frame.repair_count += 1;
+        let is_film_delta = frame.activity == FILM && !frame.is_keyframe();
         let mut window = RepairWindow::default();
         window.add_chain(streams, stream, position);
         if stream == VIDEO {
@@ -89,6 +105,10 @@ impl Scheduler {
                 }
             }
         } else {
+            // Most receivers have lost none of this frame, and a keyframe soon serves the others.
+            if is_film_delta && let Some(position) = find_expiring_reference(now, streams) {
+                window.add_chain(streams, VIDEO, position);
+            }
             add_first_video_frame(&mut window, streams);
         }
         Some(Selection::Repair { stream, window })
@@ -116,14 +136,17 @@ impl Scheduler {
         let mut video_frames = streams[VIDEO].frames.iter();
         let video = video_frames.position(|frame| count_pending_video(now, frame) > 0);
         let screen = self.find_pending_screen(now, streams);
+        let is_keyframe =
+            screen.is_some_and(|position| streams[SCREEN].frames[position].is_keyframe());
         let required_slack = match activity {
             ScreenActivity::Unchanged => Duration::MAX,
             ScreenActivity::Isolated => MIN_VIDEO_SLACK,
-            ScreenActivity::Moving(KeyframeRate::Frequent) => FADE_DURATION,
+            FILM if is_keyframe => KEYFRAME_VIDEO_SLACK,
+            FILM => FADE_DURATION,
             ScreenActivity::Moving(_) => MOVING_VIDEO_SLACK,
             ScreenActivity::Unmarked => UNMARKED_VIDEO_SLACK,
         };
-        let is_overdue = activity == ScreenActivity::Moving(KeyframeRate::Frequent)
+        let is_overdue = activity == FILM
             && screen.is_some_and(|position| {
                 now - streams[SCREEN].frames[position].queue_time > MAX_SCREEN_WAIT
             });
@@ -180,9 +203,12 @@ impl Scheduler {
         let mut video = find_expiring_video(now, streams);
         let mut screen = streams[SCREEN].frames.len().checked_sub(1);
         if video.is_some() && screen.is_some() {
-            if activity == ScreenActivity::Moving(KeyframeRate::Frequent) {
+            if activity == FILM {
                 // The next keyframe comes before the fill could replace what a fade destroyed.
                 screen = None;
+                if self.fill_share < MIN_AMPLE_FILL_SHARE {
+                    video = find_expiring_reference(now, streams);
+                }
             } else if self.is_screen_only_fill(now, activity, streams) {
                 video = None;
             }
@@ -260,4 +286,16 @@ fn find_expiring_video(now: LocalTime, streams: &Streams) -> Option<usize> {
         .iter()
         .position(is_reachable)
         .or(frames.len().checked_sub(1))
+}
+
+/// Returns the position of the oldest video frame that repair can still reach in time and that the
+/// newest sent frame depends on. A window that ends there is the smallest that ends a freeze.
+fn find_expiring_reference(now: LocalTime, streams: &Streams) -> Option<usize> {
+    let video = &streams[VIDEO];
+    let newest = video.frames.iter().rposition(QueuedFrame::is_sent)?;
+    let expiring = find_expiring_video(now, streams)?.min(newest);
+    let positions = video.get_chain_positions(newest);
+    positions
+        .take_while(|&position| position >= expiring)
+        .last()
 }

@@ -84,6 +84,29 @@ fn moving_screen_recovers_at_its_next_keyframe_and_leaves_the_fill_to_video() {
 }
 
 #[test]
+fn keyframe_of_a_film_precedes_video_and_makes_none_of_it_late() {
+    let film = (0..175).map(|index| {
+        let is_keyframe = index % 11 == 0;
+        SourceFrame {
+            reference_distance: (!is_keyframe).into(),
+            is_scene_change: false,
+            is_change: is_keyframe,
+            ..create_slide(
+                index * 40 * MILLISECOND,
+                if is_keyframe { 42_000 } else { 6_000 },
+            )
+        }
+    });
+    let transmission = transmit_with_camera(film.collect());
+    let period = 2 * SECOND..6 * SECOND;
+    let unfaded = [transmission.receive_frames(ReceiverSetup::default())];
+    let delay = get_max_screen_delay(&unfaded, period.clone());
+    // 270 ms of channel, 50 of encoding and 76 in the slot. Behind video it takes 450 ms.
+    assert!(delay < 415 * MILLISECOND, "delay of {delay} us");
+    assert_eq!(get_loss_percent(&unfaded, Video, period), 0.0);
+}
+
+#[test]
 fn fade_at_the_start_of_a_grant_delays_the_join_by_little_more_than_its_length() {
     let transmission = transmit_with_camera(vec![create_slide(0, 60_000)]);
     let receptions = sweep_fade(&transmission, 100 * MILLISECOND..SECOND);
