@@ -45,6 +45,9 @@ Together, on new seeds, 33 of 36 runs pass. The three failures have 5% corruptio
 The faster transfers have a price: a full slot loses 21% of its packets beside slides, and 42% beside a film from an outside encoder (computed from the send times).
 Keeping 500 ms for still pictures and 32% of the slot for moving ones passed only 20 of those 36 runs, and was dropped.
 
+A later sweep of `blind-moving-screens` failed 3 of 60 seeds, all 1.4 s after thinning had *ended*. The requested keyframe superseded one that was nearly sent, and a fade then took
+its own end. A partly sent frame is now finished first: 0 of 48, with those three seeds among them.
+
 A deck that turned a page every 0.3 s in a 3,750 kbit/s slot failed 8 of 8 runs with joiners, blind or not. Every burst was combined with video repair,
 and a joiner never had the video. Finishing a replaced page's uncombined burst passes all 8.
 

@@ -77,7 +77,7 @@ fn successor_keeps_its_audio_and_slides_beside_a_blind_predecessor() {
 
 #[test]
 fn blind_holders_moving_screen_survives_a_listeners_fade() {
-    assert_seeds_pass(load_scenario("links/blind-moving-screens"), 1..=2);
+    assert_seeds_pass(load_scenario("links/blind-moving-screens"), [1, 2, 1026]);
 }
 
 #[test]

@@ -60,11 +60,15 @@ impl StreamQueue {
     }
 
     /// Prepares the frames that were held back. They go out in case the source supplies no keyframe,
-    /// but they are not overdue, and the next keyframe supersedes them at once.
+    /// but they are not overdue, and the next keyframe supersedes them at once, unless they are partly sent.
     pub fn resume(&mut self, now: LocalTime) {
         for frame in self.frames.iter_mut().filter(|frame| !frame.is_sent()) {
             frame.queue_time = now;
-            frame.send_deadline = now + MIN_LIFETIME * u32::from(frame.is_keyframe());
+            frame.send_deadline = match (frame.sent_count, frame.is_keyframe()) {
+                (1.., _) => now + MAX_LIFETIME,
+                (0, true) => now + MIN_LIFETIME,
+                (0, false) => now,
+            };
         }
     }
 
