@@ -1,6 +1,6 @@
 //! Recovery of lost source symbols from repair symbols with arbitrary windows.
 
-use std::collections::VecDeque;
+use smallvec::SmallVec;
 
 use crate::equations::LinearSystem;
 use crate::store::SymbolStore;
@@ -15,7 +15,8 @@ pub struct WindowDecoder {
     pub(crate) symbol_bytes: usize,
     stores: [SymbolStore; STREAM_COUNT],
     system: LinearSystem,
-    new_symbols: VecDeque<SymbolId>,
+    /// The symbols that have not been polled, newest first.
+    new_symbols: SmallVec<[SymbolId; 2]>,
 }
 
 impl WindowDecoder {
@@ -26,7 +27,7 @@ impl WindowDecoder {
             symbol_bytes,
             stores: Default::default(),
             system: LinearSystem::default(),
-            new_symbols: VecDeque::new(),
+            new_symbols: SmallVec::new(),
         }
     }
 
@@ -35,12 +36,13 @@ impl WindowDecoder {
         let store = &self.stores[id.stream];
         if symbol.len() > self.symbol_bytes
             || store.is_released(id.sequence)
-            || store.get(id.sequence).is_some()
+            || store.contains_range(&(id.sequence..id.sequence + 1))
         {
             return;
         }
         self.limit_span(id.stream, id.sequence + 1);
-        self.store_symbol(id, symbol);
+        self.stores[id.stream].insert(id.sequence, symbol, self.symbol_bytes);
+        self.new_symbols.insert(0, id);
         if self.system.substitute_symbol(id, symbol) {
             self.store_solutions();
         }
@@ -67,13 +69,18 @@ impl WindowDecoder {
             return;
         }
         let mut value = Box::<[u8]>::from(symbol);
-        let mut unknowns = Vec::new();
-        for id in window.flat_map(SymbolRange::into_ids) {
-            match self.get_symbol(id) {
+        let mut unknowns = SmallVec::<[_; 8]>::new();
+        for SymbolRange { stream, sequences } in window {
+            let (store, mut start) = (&self.stores[stream], sequences.start);
+            let get_ids = |sequences| SymbolRange { stream, sequences }.into_ids();
+            for known in store.iter_known_ranges(sequences.clone()) {
+                unknowns.extend(get_ids(start..known.start));
+                start = known.end;
                 // Addition and subtraction are the same operation in GF(256).
-                Some(known) => encode_repair(seed, [(id, known)], &mut value),
-                None => unknowns.push(id),
+                let sources = get_ids(known).map(|id| (id, store.get_known(id.sequence)));
+                encode_repair(seed, sources, &mut value);
             }
+            unknowns.extend(get_ids(start..sequences.end));
         }
         self.system.add_equation(seed, &unknowns, value);
         self.store_solutions();
@@ -103,7 +110,11 @@ impl WindowDecoder {
     /// Returns the next symbol that became known, by reception or by recovery.
     #[inline]
     pub fn poll_symbol(&mut self) -> Option<SymbolId> {
-        self.new_symbols.pop_front()
+        let id = self.new_symbols.pop()?;
+        if self.new_symbols.is_empty() && self.new_symbols.spilled() {
+            self.new_symbols = SmallVec::new();
+        }
+        Some(id)
     }
 
     /// Returns a known source symbol. A recovered one is padded with zeros to the symbol size.
@@ -115,7 +126,9 @@ impl WindowDecoder {
     /// Frees the symbols of `end.stream` that precede `end`.
     #[inline]
     pub fn release_before(&mut self, end: SymbolId) {
-        if self.stores[end.stream].release_before(end.sequence) {
+        let store = &mut self.stores[end.stream];
+        if end.sequence > 0 && !store.is_released(end.sequence - 1) {
+            store.release_before(end.sequence);
             self.system
                 .remove_unknowns(|id| id.stream == end.stream && id.sequence < end.sequence);
         }
@@ -127,13 +140,9 @@ impl WindowDecoder {
     }
 
     fn store_solutions(&mut self) {
-        while let Some((id, symbol)) = self.system.pop_solution() {
-            self.store_symbol(id, &symbol);
-        }
-    }
-
-    fn store_symbol(&mut self, id: SymbolId, symbol: &[u8]) {
-        self.stores[id.stream].insert(id.sequence, symbol, self.symbol_bytes);
-        self.new_symbols.push_back(id);
+        self.system.take_solutions(|id, symbol| {
+            self.stores[id.stream].insert(id.sequence, symbol, self.symbol_bytes);
+            self.new_symbols.insert(0, id);
+        });
     }
 }

@@ -82,6 +82,31 @@ proptest! {
         }
         assert!(symbol_count > 80);
     }
+
+    #[test]
+    fn recovery_needs_no_more_repair_after_a_release(seed in any::<u64>()) {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let mut decoder = WindowDecoder::new(SYMBOL_BYTES);
+        // Unknowns of both streams alternate, in windows that grow in either direction.
+        for step in 1..=20 {
+            let window = [create_range(0, 0..step), create_range(1, 20 - step..20)];
+            add_repair(&mut decoder, random.random::<u16>().into(), &window);
+        }
+        for _ in 0..12 {
+            let window = [create_range(0, 0..20), create_range(1, 0..20)];
+            add_repair(&mut decoder, random.random::<u32>() >> 1, &window);
+        }
+        let stream = random.random_range(0..STREAM_COUNT);
+        let mut symbol_count = verify_new_symbols(&mut decoder);
+        decoder.release_before(SymbolId { stream, sequence: 20 });
+        // 32 equations imply 12 about the other stream. Two more cover linear dependence.
+        for _ in 0..10 {
+            let window = [create_range(1 - stream, 0..20)];
+            add_repair(&mut decoder, random.random::<u32>() >> 1, &window);
+            symbol_count += verify_new_symbols(&mut decoder);
+        }
+        assert!(symbol_count >= 20, "{symbol_count} symbols");
+    }
 }
 
 #[test]
