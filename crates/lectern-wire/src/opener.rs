@@ -2,6 +2,7 @@
 
 use lectern_types::GrantId;
 use lectern_types::limits::SLOT_COUNT;
+use smallvec::SmallVec;
 
 use crate::control::is_release;
 use crate::key::GrantKey;
@@ -30,7 +31,7 @@ pub enum OpenError {
 pub struct Opener {
     keys: KeyRing,
     /// The subkeys of the grant last seen in each slot.
-    grant_keys: [Option<(GrantId, Vec<GrantKey>)>; SLOT_COUNT],
+    grant_keys: [Option<(GrantId, SmallVec<[GrantKey; 1]>)>; SLOT_COUNT],
     replay_filter: ReplayFilter,
 }
 
@@ -61,9 +62,10 @@ impl Opener {
         packet: &'a mut [u8],
     ) -> Result<(Header, &'a [u8]), OpenError> {
         let (header, body) = self.decrypt_packet(packet)?;
-        let is_obsolete =
-            self.replay_filter.is_released(header.grant) && !is_release(&header, body);
-        if !is_obsolete && self.replay_filter.accept_packet(&header) {
+        if self
+            .replay_filter
+            .accept_packet(&header, is_release(&header, body))
+        {
             Ok((header, body))
         } else {
             Err(OpenError::Replayed)
@@ -87,8 +89,15 @@ impl Opener {
 
         let cache_entry = &mut self.grant_keys[header.grant.slot.index()];
         cache_entry.take_if(|(grant, _)| *grant != header.grant);
-        let (_, keys) = cache_entry
-            .get_or_insert_with(|| (header.grant, self.keys.derive_grant_keys(header.grant)));
+        let (_, keys) = cache_entry.get_or_insert_with(|| {
+            (
+                header.grant,
+                self.keys
+                    .derive_grant_keys(header.grant)
+                    .into_iter()
+                    .collect(),
+            )
+        });
 
         // A failed attempt overwrites the buffer, so each further key needs a copy.
         let ciphertext = (keys.len() > 1).then(|| body_and_tag.to_vec());

@@ -3,39 +3,65 @@
 use std::collections::BTreeMap;
 
 use lectern_types::GrantId;
+use lectern_types::limits::SLOT_COUNT;
 
 use crate::{Header, PacketKind};
 
 /// The least number of recently used keys that a [`RecentMap`] retains.
 const GENERATION_CAPACITY: usize = 8192;
+/// The cache has an entry for each kind that a holder sends.
+const CACHED_KIND_COUNT: usize = 6;
 
 /// The accepted sequence numbers of each stream, and the released grants.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct ReplayFilter {
+    /// The streams in use, by slot and kind. Their windows replace those in `holder_windows`.
+    cached_streams: [[Option<CachedStream>; CACHED_KIND_COUNT]; SLOT_COUNT],
     /// Separate from `holder_windows`, so that thousands of claims cannot evict a holder.
     claim_windows: RecentMap<(GrantId, PacketKind), SequenceWindow>,
     holder_windows: RecentMap<(GrantId, PacketKind), SequenceWindow>,
     released_grants: RecentMap<GrantId, ()>,
 }
 
+#[derive(Clone, Copy, Debug)]
+struct CachedStream {
+    key: (GrantId, PacketKind),
+    window: SequenceWindow,
+    is_released: bool,
+}
+
 impl ReplayFilter {
-    /// Records an authenticated packet and returns whether it is new.
-    pub(crate) fn accept_packet(&mut self, header: &Header) -> bool {
-        let windows = match header.kind {
-            PacketKind::Claim => &mut self.claim_windows,
-            _ => &mut self.holder_windows,
+    /// Records an authenticated packet and returns whether it is new. Of a released grant, only
+    /// the release itself can be.
+    pub(crate) fn accept_packet(&mut self, header: &Header, is_release: bool) -> bool {
+        let key = (header.grant, header.kind);
+        let (is_released, window) = if header.kind == PacketKind::Claim {
+            let is_released = self.released_grants.contains_key(&header.grant);
+            (is_released, self.claim_windows.get_or_default(key))
+        } else {
+            let stream = self.load_stream(key);
+            (stream.is_released, &mut stream.window)
         };
-        windows
-            .get_or_default((header.grant, header.kind))
-            .insert(header.sequence)
+        (is_release || !is_released) && window.insert(header.sequence)
     }
 
-    pub(crate) fn is_released(&self, grant: GrantId) -> bool {
-        self.released_grants.contains_key(&grant)
+    fn load_stream(&mut self, key @ (grant, kind): (GrantId, PacketKind)) -> &mut CachedStream {
+        let entry = &mut self.cached_streams[grant.slot.index()][kind.index() % CACHED_KIND_COUNT];
+        if let Some(evicted) = entry.take_if(|stream| stream.key != key) {
+            *self.holder_windows.get_or_default(evicted.key) = evicted.window;
+        }
+        entry.get_or_insert_with(|| CachedStream {
+            key,
+            window: *self.holder_windows.get_or_default(key),
+            is_released: self.released_grants.contains_key(&grant),
+        })
     }
 
     pub(crate) fn release_grant(&mut self, grant: GrantId) {
         self.released_grants.get_or_default(grant);
+        for stream in self.cached_streams[grant.slot.index()].iter_mut().flatten() {
+            stream.is_released |= stream.key.0 == grant;
+        }
     }
 }
 
@@ -106,6 +132,31 @@ mod tests {
             results,
             [true, false, true, true, false, true, true, false, false]
         );
+    }
+
+    #[test]
+    fn streams_that_share_a_cache_entry_keep_their_windows_and_releases() {
+        let mut filter = ReplayFilter::default();
+        let create_header = |nonce, sequence| Header {
+            kind: PacketKind::Audio,
+            grant: GrantId {
+                slot: lectern_types::Slot::ALL[0],
+                nonce,
+            },
+            source_id: lectern_types::SourceId(0),
+            sequence,
+            send_time: Default::default(),
+        };
+        let accept_packets = |filter: &mut ReplayFilter, packets: [(u64, u64); 4]| {
+            packets.map(|(nonce, sequence)| {
+                filter.accept_packet(&create_header(nonce, sequence), false)
+            })
+        };
+        let results = accept_packets(&mut filter, [(1, 5), (2, 5), (1, 5), (2, 5)]);
+        assert_eq!(results, [true, true, false, false]);
+        filter.release_grant(create_header(2, 0).grant);
+        let results = accept_packets(&mut filter, [(2, 6), (1, 6), (2, 7), (1, 7)]);
+        assert_eq!(results, [false, true, false, true]);
     }
 
     #[test]
