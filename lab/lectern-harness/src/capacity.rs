@@ -19,7 +19,8 @@ const SLIDE_CORES: f64 = 0.05;
 const MOVING_SCREEN_CORES: f64 = 0.8;
 /// A sender's cost with an outside encoder, and the decoding of its stream, relative to that without.
 const STUDIO_COST_FACTOR: f64 = 3.0;
-const STATION_MIB: u64 = 8;
+/// A listener's own pages under heavy loss, with its page tables, socket buffer and trace file.
+const STATION_MIB: u64 = 11;
 const SENDER_MIB: u64 = 150;
 /// The estimate's uncertainty between processors. A host is refused only beyond it.
 const REFUSAL_FACTOR: f64 = 2.0;
