@@ -98,10 +98,8 @@ impl SlotReceiver {
         }
     }
 
-    pub(crate) fn is_packet_urgent(&self) -> bool {
-        self.current
-            .as_ref()
-            .is_some_and(|(_, receiver)| receiver.is_packet_urgent())
+    pub(crate) fn get_urgency_time(&self) -> Option<LocalTime> {
+        self.current.as_ref()?.1.get_urgency_time()
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<LocalTime> {

@@ -281,9 +281,16 @@ impl Station {
         self.receivers[slot.index()].is_picture_withdrawn(kind)
     }
 
-    /// Returns whether a delay in reading packets would delay a slide, or lose an audio frame or a turn.
-    pub fn is_packet_urgent(&self) -> bool {
-        self.short_grants.is_urgent() || self.receivers.iter().any(SlotReceiver::is_packet_urgent)
+    /// Returns the time from which a delay in reading packets would delay a slide, or lose an audio
+    /// frame or a turn.
+    pub fn get_urgency_time(&self, now: LocalTime) -> Option<LocalTime> {
+        let times = self
+            .receivers
+            .iter()
+            .filter_map(SlotReceiver::get_urgency_time);
+        times
+            .chain(self.short_grants.is_urgent().then_some(now))
+            .min()
     }
 
     /// Returns the longest channel delay that a followed holder announces.

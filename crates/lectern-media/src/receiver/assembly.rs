@@ -1,19 +1,21 @@
 //! Joins the source symbols of one stream into frames.
 
-use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use lectern_fec::{MAX_WINDOW_SPAN, SymbolId, SymbolRange, WindowDecoder};
 use lectern_types::PagePosition;
 use lectern_wire::Reader;
 use lectern_wire::media::{Fragment, FrameHeader, SYMBOL_BYTES, WindowRange};
+use smallvec::SmallVec;
 
+use super::arena::FrameArena;
 use super::clock::SenderTime;
 
 /// Time for which repair windows may still cover the symbols that precede a keyframe.
 const SUPERSEDED_SYMBOL_LIFETIME: Duration = Duration::from_millis(700);
+const ARENA_BLOCK_BYTES: usize = 32 << 10;
 
 /// A frame whose symbols are all known.
 #[derive(Debug)]
@@ -27,6 +29,7 @@ pub(super) struct AssembledFrame {
 
 #[derive(Debug, Default)]
 struct PartialFrame {
+    first_sequence: u64,
     known_count: u64,
     /// Known once the last fragment is.
     fragment_count: Option<u64>,
@@ -37,10 +40,11 @@ pub(super) struct FrameAssembler {
     stream: usize,
     /// The highest sequence number that any packet covered, plus one.
     end_sequence: Option<u64>,
-    /// Incomplete frames by first sequence number.
-    partial_frames: BTreeMap<u64, PartialFrame>,
-    /// Completion time and first sequence number of the keyframes whose predecessors are retained.
-    keyframes: VecDeque<(SenderTime, u64)>,
+    /// Incomplete frames in sequence order.
+    partial_frames: SmallVec<[PartialFrame; 3]>,
+    /// Send time and sequence number of the first symbol of the keyframes whose predecessors are retained.
+    keyframes: SmallVec<[(SenderTime, u64); 4]>,
+    arena: FrameArena<ARENA_BLOCK_BYTES>,
 }
 
 impl FrameAssembler {
@@ -48,8 +52,9 @@ impl FrameAssembler {
         Self {
             stream,
             end_sequence: None,
-            partial_frames: BTreeMap::new(),
-            keyframes: VecDeque::new(),
+            partial_frames: SmallVec::new(),
+            keyframes: SmallVec::new(),
+            arena: FrameArena::default(),
         }
     }
 
@@ -83,9 +88,31 @@ impl FrameAssembler {
         send_time: SenderTime,
     ) -> Option<AssembledFrame> {
         self.release_symbols(decoder, send_time);
-        let fragment = self.get_fragment(decoder, sequence)?;
+        let fragment = get_fragment(
+            decoder,
+            SymbolId {
+                stream: self.stream,
+                sequence,
+            },
+        )?;
         let first_sequence = sequence - u64::from(fragment.index);
-        let partial = self.partial_frames.entry(first_sequence).or_default();
+        if fragment.index == 0 {
+            self.record_keyframe(sequence, fragment.payload, send_time);
+        }
+        let frames = &mut self.partial_frames;
+        let position = frames
+            .binary_search_by_key(&first_sequence, |partial| partial.first_sequence)
+            .unwrap_or_else(|position| {
+                frames.insert(
+                    position,
+                    PartialFrame {
+                        first_sequence,
+                        ..Default::default()
+                    },
+                );
+                position
+            });
+        let partial = &mut frames[position];
         partial.known_count += 1;
         if fragment.is_last {
             partial.fragment_count = Some(u64::from(fragment.index) + 1);
@@ -93,41 +120,56 @@ impl FrameAssembler {
         let fragment_count = partial
             .fragment_count
             .filter(|&count| count == partial.known_count)?;
-        self.partial_frames.remove(&first_sequence);
-        let frame =
-            self.join_fragments(decoder, first_sequence..first_sequence + fragment_count)?;
-        let newest_keyframe = self.keyframes.back();
-        if frame.header.reference_distance == 0
-            && newest_keyframe.is_none_or(|&(_, sequence)| sequence < first_sequence)
-        {
-            self.keyframes.push_back((send_time, first_sequence));
+        frames.remove(position);
+        if frames.is_empty() {
+            frames.shrink_to_fit();
         }
-        Some(frame)
+        self.join_fragments(decoder, first_sequence..first_sequence + fragment_count)
     }
 
-    fn get_fragment<'a>(&self, decoder: &'a WindowDecoder, sequence: u64) -> Option<Fragment<'a>> {
-        let stream = self.stream;
-        Fragment::parse(decoder.get_symbol(SymbolId { stream, sequence })?).ok()
+    /// Records the frame at `sequence` if its first `payload` shows a keyframe. That supersedes the
+    /// earlier symbols even if it is never complete here.
+    fn record_keyframe(&mut self, sequence: u64, payload: &[u8], send_time: SenderTime) {
+        let header = FrameHeader::read(&mut Reader::new(payload));
+        if header.is_ok_and(|header| header.reference_distance == 0)
+            && self
+                .keyframes
+                .last()
+                .is_none_or(|&(_, newest)| newest < sequence)
+        {
+            self.keyframes.push((send_time, sequence));
+        }
     }
 
     fn join_fragments(
-        &self,
+        &mut self,
         decoder: &WindowDecoder,
         sequences: Range<u64>,
     ) -> Option<AssembledFrame> {
-        let mut content = Vec::with_capacity(sequences.clone().count() * SYMBOL_BYTES);
+        let stream = self.stream;
+        let content = self
+            .arena
+            .start_frame(sequences.clone().count() * SYMBOL_BYTES);
         for (sequence, index) in sequences.clone().zip(0..) {
-            let fragment = self.get_fragment(decoder, sequence);
+            let fragment = get_fragment(decoder, SymbolId { stream, sequence });
             content.extend_from_slice(fragment.filter(|fragment| fragment.index == index)?.payload);
         }
-        let content = Bytes::from(content);
+        let mut content = content.split().freeze();
         let mut reader = Reader::new(&content);
+        let header = FrameHeader::read(&mut reader).ok()?;
+        let header_bytes = content.len() - reader.read_remaining().len();
+        content.advance(header_bytes);
         Some(AssembledFrame {
-            header: FrameHeader::read(&mut reader).ok()?,
+            header,
             sequences,
             page: None,
-            data: content.slice_ref(reader.read_remaining()),
+            data: content,
         })
+    }
+
+    /// Forgets the incomplete frames, whose symbols the decoder no longer has.
+    pub fn clear_partial_frames(&mut self) {
+        self.partial_frames.clear();
     }
 
     /// Frees the symbols and incomplete frames that no future repair window covers.
@@ -135,18 +177,24 @@ impl FrameAssembler {
         let end_sequence = self.end_sequence.unwrap_or_default();
         let mut sequence = end_sequence.saturating_sub(MAX_WINDOW_SPAN as u64);
         let expiry_time = send_time.subtract_age(SUPERSEDED_SYMBOL_LIFETIME);
-        while let Some(&(completion_time, first_sequence)) = self.keyframes.front()
-            && (completion_time < expiry_time || first_sequence < sequence)
+        while let Some(&(start_time, first_sequence)) = self.keyframes.first()
+            && (start_time < expiry_time || first_sequence < sequence)
         {
             sequence = sequence.max(first_sequence);
-            self.keyframes.pop_front();
+            self.keyframes.remove(0);
         }
-        while let Some(partial) = self.partial_frames.first_entry()
-            && *partial.key() < sequence
+        let frames = &mut self.partial_frames;
+        if frames
+            .first()
+            .is_some_and(|partial| partial.first_sequence < sequence)
         {
-            partial.remove();
+            frames.retain(|partial| partial.first_sequence >= sequence);
         }
         let stream = self.stream;
         decoder.release_before(SymbolId { stream, sequence });
     }
+}
+
+fn get_fragment(decoder: &WindowDecoder, id: SymbolId) -> Option<Fragment<'_>> {
+    Fragment::parse(decoder.get_symbol(id)?).ok()
 }

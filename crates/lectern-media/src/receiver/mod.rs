@@ -1,5 +1,6 @@
 //! The receiving side of one grant.
 
+mod arena;
 mod assembly;
 mod audio;
 mod clock;
@@ -28,12 +29,17 @@ const PLAYOUT_MARGIN: Duration = Duration::from_millis(35);
 /// Time by which a timeout follows a frame's output time. While packets arrive, one of them
 /// triggers the output first, so the timer costs no wake-up.
 const TIMER_SLACK: Duration = Duration::from_millis(4);
+/// Time before an audio frame's deadline from which the last copy of its successor may arrive.
+const LAST_COPY_MARGIN: Duration = Duration::from_millis(5);
 
 /// Repairs the media of one grant and outputs whole frames at their playout times.
 #[derive(Debug)]
 pub struct MediaReceiver {
     clock: SenderClock,
+    playout_delay: Duration,
     audio: AudioPlayout,
+    /// The capture time of the newest output audio frame.
+    audio_capture_time: LocalTime,
     decoder: WindowDecoder,
     assemblers: [FrameAssembler; STREAM_COUNT],
     pictures: [PicturePlayout; STREAM_COUNT],
@@ -46,7 +52,9 @@ impl MediaReceiver {
         let playout_delay = config.playout_delay;
         Self {
             clock: SenderClock::new(),
+            playout_delay,
             audio: AudioPlayout::new(grant, playout_delay),
+            audio_capture_time: LocalTime::from_micros(i64::MIN / 2),
             decoder: WindowDecoder::new(SYMBOL_BYTES),
             assemblers: std::array::from_fn(FrameAssembler::new),
             pictures: SYMBOL_STREAMS.map(|kind| PicturePlayout::new(grant, kind, playout_delay)),
@@ -152,10 +160,12 @@ impl MediaReceiver {
     /// frame is returned only if `now` is before its deadline.
     #[inline]
     pub fn poll_frame(&mut self, now: LocalTime) -> Option<OutputFrame> {
-        self.audio.poll_frame(now, &self.clock).or_else(|| {
-            let mut pictures = self.pictures.iter_mut();
-            pictures.find_map(|picture| picture.poll_frame(now, &self.clock))
-        })
+        if let Some(frame) = self.audio.poll_frame(now, &self.clock) {
+            self.audio_capture_time = frame.capture_time;
+            return Some(frame);
+        }
+        let mut pictures = self.pictures.iter_mut();
+        pictures.find_map(|picture| picture.poll_frame(now, &self.clock))
     }
 
     /// Returns when to call [`Self::poll_frame`] if no packet arrives first.
@@ -167,12 +177,17 @@ impl MediaReceiver {
         Some(self.clock.convert_time(due_time) + TIMER_SLACK)
     }
 
-    /// Returns whether packets are worth reading without delay: the next audio frame is missing, or
-    /// a change of a screen that was still has begun to arrive.
+    /// Returns the time from which packets are worth reading without delay: the last copy of a
+    /// missing audio frame is due, or a change of a screen that was still has begun to arrive.
     #[inline]
-    pub fn is_packet_urgent(&self) -> bool {
+    pub fn get_urgency_time(&self) -> Option<LocalTime> {
         let [_, screen] = &self.pictures;
-        self.audio.is_after_gap() || (screen.is_frame_incomplete() && screen.is_still())
+        if let Some(time) = screen.get_incomplete_change_time() {
+            return Some(self.clock.convert_time(time));
+        }
+        let lead_time = || LAST_COPY_MARGIN + self.clock.get_uncertainty();
+        (self.audio.is_after_gap())
+            .then(|| self.audio_capture_time + self.playout_delay - lead_time())
     }
 
     /// Returns the part of the playout delay that the channel and its jitter take.
@@ -204,9 +219,13 @@ impl MediaReceiver {
         self.pages.cache.evict_object();
     }
 
-    /// Removes every object from the cache.
+    /// Frees the cached objects and the symbols, which only repair needs.
     pub fn clear_cache(&mut self) {
         self.pages.cache = Default::default();
+        self.decoder = WindowDecoder::new(SYMBOL_BYTES);
+        self.assemblers
+            .iter_mut()
+            .for_each(FrameAssembler::clear_partial_frames);
     }
 
     /// Subtracts whichever term of `sum` is known, and uses the other.

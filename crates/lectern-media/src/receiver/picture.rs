@@ -16,6 +16,10 @@ use super::clock::{SenderClock, SenderTime};
 const CONFIRMATION_LIFETIME: Duration = Duration::from_millis(500);
 /// Time from the newest output frame's capture after which a picture counts as still.
 const STILL_DURATION: Duration = Duration::from_millis(500);
+/// Time without new symbols after which the next one starts a change. It exceeds a usual fade.
+const MIN_CHANGE_INTERVAL: Duration = Duration::from_millis(300);
+/// Time after the start of a change from which its delay no longer depends on prompt reading.
+const CHANGE_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 struct BufferedFrame {
@@ -50,6 +54,10 @@ pub(super) struct PicturePlayout {
     reference_indices: VecDeque<FrameIndex>,
     /// The highest end sequence number of any packet, and the newest send time of such a packet.
     newest_packet: (u64, SenderTime),
+    /// The send time of the first packet with the end sequence number of `newest_packet`.
+    extension_time: Option<SenderTime>,
+    /// The newest `extension_time` that followed the previous one by [`MIN_CHANGE_INTERVAL`].
+    change_time: SenderTime,
     /// When the newest output frame was last known to be the sender's newest frame.
     pub current_time: Option<SenderTime>,
     /// The newest time at which the source is known to have been off.
@@ -73,6 +81,8 @@ impl PicturePlayout {
             page: None,
             reference_indices: VecDeque::new(),
             newest_packet: Default::default(),
+            extension_time: None,
+            change_time: SenderTime::default(),
             current_time: None,
             withdrawal_time: None,
             withdrawn_end_sequence: 0,
@@ -119,6 +129,12 @@ impl PicturePlayout {
 
     /// Confirms the frames that are at least as new as a packet that ends at `end_sequence`.
     pub fn confirm_frames(&mut self, end_sequence: u64, send_time: SenderTime) {
+        if end_sequence > self.newest_packet.0
+            && self.extension_time.replace(send_time)
+                < Some(send_time.subtract_age(MIN_CHANGE_INTERVAL))
+        {
+            self.change_time = send_time;
+        }
         self.newest_packet = self.newest_packet.max((end_sequence, send_time));
         self.update_withdrawn_frames();
         self.update_current_time();
@@ -148,12 +164,19 @@ impl PicturePlayout {
     }
 
     /// Returns whether a packet has covered symbols beyond the newest output frame.
-    pub fn is_frame_incomplete(&self) -> bool {
+    fn is_frame_incomplete(&self) -> bool {
         self.previous.map_or(0, |(_, end)| end) < self.newest_packet.0
     }
 
+    /// Returns when a still picture began to change, if that is recent and its frame is incomplete.
+    /// A moving picture that loss has stalled has no such time.
+    pub fn get_incomplete_change_time(&self) -> Option<SenderTime> {
+        let is_recent = || self.newest_packet.1 <= self.change_time.add_duration(CHANGE_TIMEOUT);
+        (self.is_frame_incomplete() && self.is_still() && is_recent()).then_some(self.change_time)
+    }
+
     /// Returns whether no recently captured frame has been output.
-    pub fn is_still(&self) -> bool {
+    fn is_still(&self) -> bool {
         let threshold = self.newest_packet.1.subtract_age(STILL_DURATION);
         self.previous_capture_time
             .is_none_or(|time| time < threshold)

@@ -104,6 +104,32 @@ fn audio_resumes_after_the_sender_clock_stood_still() {
     assert!((191..200).all(|index| !audio_indices.contains(&index)));
 }
 
+fn is_urgent(receiver: &MediaReceiver, now: LocalTime) -> bool {
+    receiver.get_urgency_time().is_some_and(|time| time <= now)
+}
+
+#[test]
+fn moving_screen_that_loss_stalls_is_urgent_only_at_its_start() {
+    let mut sender = create_sender();
+    let mut receiver = MediaReceiver::new(&MediaConfig::default(), GRANT);
+    // One packet of each frame arrives, and a frame needs three.
+    let urgent_times_ms = (0..3000).step_by(100).filter(|&time_ms| {
+        let send_time = LocalTime::default() + Duration::from_millis(time_ms);
+        let frame = InputFrame {
+            capture_time: send_time,
+            ..create_frame(3000, 0)
+        };
+        sender
+            .handle_frame(send_time, MediaKind::Screen, frame)
+            .unwrap();
+        let packets = [(); 8].map(|()| poll_packet(&mut sender, send_time).unwrap());
+        let (now, (header, body)) = (send_time + Duration::from_millis(270), &packets[0]);
+        receiver.handle_packet(now, now, header, body).unwrap();
+        is_urgent(&receiver, now)
+    });
+    assert_eq!(urgent_times_ms.last(), Some(1000));
+}
+
 #[test]
 fn screen_age_grows_only_without_confirmation() {
     let mut sender = create_sender();
@@ -125,7 +151,7 @@ fn screen_age_grows_only_without_confirmation() {
         let now = send_time + Duration::from_millis(270);
         receiver.handle_packet(now, now, &header, &body).unwrap();
         assert_eq!(receiver.poll_frame(now).is_some(), second == 0);
-        assert_eq!(receiver.is_packet_urgent(), second >= 3);
+        assert_eq!(is_urgent(&receiver, now), second >= 3);
         receiver.get_screen_age(now).unwrap().as_millis()
     });
     assert_eq!(ages_ms, [270, 270, 270, 1270, 2270]);
@@ -140,7 +166,7 @@ fn packets_are_urgent_while_the_next_audio_frame_is_missing() {
         if header.kind == MediaKind::Audio.into() && !(2000..2200).contains(&time_ms) {
             receiver.handle_packet(now, now, &header, &body).unwrap();
             while receiver.poll_frame(now).is_some() {}
-            urgent_times_ms.extend(receiver.is_packet_urgent().then_some(time_ms));
+            urgent_times_ms.extend(is_urgent(&receiver, now).then_some(time_ms));
         }
     }
     assert!(!urgent_times_ms.is_empty());

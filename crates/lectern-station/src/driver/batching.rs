@@ -9,7 +9,8 @@ use std::time::Duration;
 use lectern_types::limits::SLOT_COUNT;
 use lectern_types::{LocalTime, Slot};
 
-/// One audio frame, so that each batch outputs one frame per source.
+/// One audio frame, so that each batch outputs one frame per source. It also applies while video
+/// recovers from a fade.
 pub(super) const BATCH_INTERVAL: Duration = Duration::from_millis(10);
 /// The interval of a station that feeds neither an RTP output nor a browser, so pacing is irrelevant.
 pub(super) const UNPACED_BATCH_INTERVAL: Duration = Duration::from_millis(20);
@@ -43,20 +44,18 @@ impl MediaArrivals {
         self.video_deadlines[slot.index()] = Some(deadline);
     }
 
-    fn get_recovery_time(&self, now: LocalTime) -> Duration {
+    /// Returns whether repair may still complete a video frame just before its deadline.
+    pub fn is_video_recovering(&self, now: LocalTime) -> bool {
         let stall_times = now - VIDEO_RECOVERY_TIME..now;
         let mut deadlines = self.video_deadlines.iter().flatten();
-        if deadlines.any(|deadline| stall_times.contains(deadline)) {
-            VIDEO_RECOVERY_TIME
-        } else {
-            AUDIO_RECOVERY_TIME
-        }
+        self.fade_end_time > Some(stall_times.start)
+            && deadlines.any(|deadline| stall_times.contains(deadline))
     }
 
-    /// Returns whether media is arriving and no slot is in a fade or recovering from one.
+    /// Returns whether media is arriving and no slot's audio is in a fade or recovering from one.
     pub fn is_steady(&self, now: LocalTime) -> bool {
         let mut silences = self.last_times.iter().flatten().map(|&time| now - time);
-        self.fade_end_time <= Some(now - self.get_recovery_time(now))
+        self.fade_end_time <= Some(now - AUDIO_RECOVERY_TIME)
             && silences.clone().any(|silence| silence < BATCH_INTERVAL)
             && !silences.any(|silence| FADE_DURATIONS.contains(&silence))
     }
@@ -85,16 +84,17 @@ mod tests {
     }
 
     #[test]
-    fn stalled_video_prolongs_the_pause() {
+    fn video_recovers_only_while_it_is_stalled_after_a_fade() {
         let (mut arrivals, slot) = (MediaArrivals::default(), Slot::ALL[0]);
         let now = LocalTime::from_micros(300_000);
         for time_ms in 0..=300 {
             arrivals.record_arrival(slot, LocalTime::from_micros(1000 * time_ms));
         }
         arrivals.record_video_output(slot, now - BATCH_INTERVAL);
-        assert!(!arrivals.is_steady(now));
+        assert!(arrivals.is_video_recovering(now) && arrivals.is_steady(now));
+        assert!(!arrivals.is_video_recovering(now + VIDEO_RECOVERY_TIME / 4 * 3));
         arrivals.record_video_output(slot, now + BATCH_INTERVAL);
-        assert!(arrivals.is_steady(now));
+        assert!(!arrivals.is_video_recovering(now));
     }
 
     #[test]

@@ -207,16 +207,18 @@ impl Driver {
     /// Returns the time until which the downlink and the timers can wait, unless something is urgent.
     pub fn get_next_batch_time(&self, now: LocalTime) -> Option<LocalTime> {
         let can_wait = self.media_arrivals.is_steady(now)
-            && self.views.floor.floor_status == FloorStatus::Idle
-            && !self.station.is_packet_urgent();
-        let interval = if self.has_realtime_consumer() {
-            BATCH_INTERVAL
-        } else if self.station.is_any_page_shown() {
-            DECK_BATCH_INTERVAL
-        } else {
-            UNPACED_BATCH_INTERVAL
-        };
-        can_wait.then(|| now + interval)
+            && self.views.floor.floor_status == FloorStatus::Idle;
+        let interval =
+            if self.has_realtime_consumer() || self.media_arrivals.is_video_recovering(now) {
+                BATCH_INTERVAL
+            } else if self.station.is_any_page_shown() {
+                DECK_BATCH_INTERVAL
+            } else {
+                UNPACED_BATCH_INTERVAL
+            };
+        let urgency_times = self.station.get_urgency_time(now).into_iter();
+        let batch_time = urgency_times.fold(now + interval, LocalTime::min);
+        (can_wait && now < batch_time).then_some(batch_time)
     }
 
     /// Returns how much earlier than its nominal time audio is output.
