@@ -8,6 +8,7 @@ use lectern_types::{FrameIndex, GrantId, LocalTime, MediaKind, OutputFrame, Scen
 use lectern_wire::media::AudioEntry;
 
 use super::PLAYOUT_MARGIN;
+use super::arena::FrameArena;
 use super::clock::{SenderClock, SenderTime};
 
 /// A frame that is closer than this to its deadline is dropped.
@@ -20,6 +21,7 @@ const NOMINAL_UNCERTAINTY: Duration = Duration::from_millis(24);
 /// burst of a modem, and a rise would drop the frames that are nearly due.
 const UNCERTAINTY_DECAY: Duration = Duration::from_micros(250);
 const MAX_BUFFERED_FRAME_COUNT: usize = 2048;
+const ARENA_BLOCK_BYTES: usize = 4 << 10;
 
 #[derive(Debug)]
 struct BufferedFrame {
@@ -39,6 +41,7 @@ pub(super) struct AudioPlayout {
     pub lookahead: Duration,
     /// Frames in index order, all after `previous_index`.
     frames: VecDeque<BufferedFrame>,
+    arena: FrameArena<ARENA_BLOCK_BYTES>,
     /// The newest frame that was played or dropped.
     previous_index: Option<FrameIndex>,
     /// The output time of the first frame.
@@ -58,6 +61,7 @@ impl AudioPlayout {
             uncertainty: Duration::ZERO,
             lookahead: Duration::ZERO,
             frames: VecDeque::new(),
+            arena: FrameArena::default(),
             previous_index: None,
             due_time: None,
         }
@@ -90,11 +94,13 @@ impl AudioPlayout {
         }
         let compare_index = |frame: &BufferedFrame| get_distance(frame.index, entry.index).cmp(&0);
         if let Err(position) = self.frames.binary_search_by(compare_index) {
+            let data = self.arena.start_frame(entry.data.len());
+            data.extend_from_slice(entry.data);
             let frame = BufferedFrame {
                 index: entry.index,
                 capture_time: send_time.subtract_age(entry.age),
                 rtp_timestamp: entry.rtp_timestamp,
-                data: Bytes::copy_from_slice(entry.data),
+                data: data.split().freeze(),
             };
             self.frames.insert(position, frame);
             self.due_time = self.compute_due_time();

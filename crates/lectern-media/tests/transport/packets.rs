@@ -158,15 +158,15 @@ fn screen_age_grows_only_without_confirmation() {
 }
 
 #[test]
-fn packets_are_urgent_while_the_next_audio_frame_is_missing() {
+fn last_copies_of_missing_audio_frames_are_urgent() {
     let mut receiver = MediaReceiver::new(&MediaConfig::default(), GRANT);
     let mut urgent_times_ms = Vec::new();
     for (now, header, body) in create_packets() {
         let time_ms = now.as_micros() / 1000;
         if header.kind == MediaKind::Audio.into() && !(2000..2200).contains(&time_ms) {
+            urgent_times_ms.extend(is_urgent(&receiver, now).then_some(time_ms));
             receiver.handle_packet(now, now, &header, &body).unwrap();
             while receiver.poll_frame(now).is_some() {}
-            urgent_times_ms.extend(is_urgent(&receiver, now).then_some(time_ms));
         }
     }
     assert!(!urgent_times_ms.is_empty());
