@@ -133,7 +133,7 @@ describe("chairing a class", () => {
     const startTime = Date.now();
     await student.waitForMedia("");
     assert.ok(Date.now() - startTime > 12_000);
-    assert.equal(await student.page.locator("#microphone").getAttribute("aria-pressed"), "false");
+    await student.page.locator('#microphone[aria-pressed="false"]').waitFor();
     await waitUntil("the panelist is off air", async () => (await panelist.getOwnStatus()).floor === "idle");
     await page.locator("#questions-wait").waitFor({ state: "hidden" });
     assert.ok(await panelist.page.locator("#floor-lost").isHidden());

@@ -23,7 +23,7 @@ import { LECTERN_PATH, Network } from "./support/network.js";
 
 /**
  * The viewers, the browsers and the other speakers need about ten cores. A smaller host gets a smaller hall,
- * which watches small pictures of the presenter, with a generated microphone and without Firefox.
+ * which watches small pictures of the presenter, with generated microphones and without Firefox.
  */
 const IS_FULL_SIZE = availableParallelism() >= 12;
 const VIEWER_COUNT = IS_FULL_SIZE ? 500 : 25;
@@ -79,7 +79,7 @@ describe(`a hall of ${VIEWER_COUNT} students`, () => {
       "audio-input": IS_FULL_SIZE ? null : "generated",
     });
     reserveTwoCores(hall);
-    const presenterStation = await network.startStation("Namur");
+    const presenterStation = await network.startStation("Namur", { "audio-input": IS_FULL_SIZE ? null : "generated" });
     const filmStation = await network.startStation("Arlon", inputs);
     await filmStation.sendRequest("PUT", "screen", { screen: "motion" });
     await filmStation.sendRequest("POST", "floor", IS_FULL_SIZE ? {} : { media: ["audio"] });

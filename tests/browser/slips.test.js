@@ -260,7 +260,7 @@ describe("a slip of a finger", () => {
     await page.keyboard.press("PageDown");
     await waitForInputToSettle();
     assert.deepEqual((await lecturer.getOwnStatus()).requested_media, ["screen"]);
-    assert.equal(await page.locator("#microphone").getAttribute("aria-pressed"), "false");
+    await page.locator('#microphone[aria-pressed="false"]').waitFor();
     assert.ok(await page.evaluate(() => window.openedTracks.every((track) => track.readyState === "ended")));
   });
 
