@@ -63,6 +63,25 @@ export function sendFiles(method, path, body) {
 }
 
 /**
+ * Uploads one file as the body of a POST request. Only `XMLHttpRequest` reports an upload's progress.
+ * @param {string} path The path after `/api/`.
+ * @param {File} file
+ * @param {AbortSignal} signal
+ * @param {(sentBytes: number) => void} onProgress
+ */
+export async function uploadFile(path, file, signal, onProgress) {
+  signal.throwIfAborted();
+  const request = new XMLHttpRequest();
+  request.open("POST", `/api/${path}`);
+  request.responseType = "json";
+  request.upload.onprogress = ({ loaded }) => onProgress(loaded);
+  signal.addEventListener("abort", () => request.abort());
+  await new Promise((resolve) => Object.assign(request, { onloadend: resolve }).send(file));
+  if (request.status === 0) throw new Error("It cannot be read, or the station ended the connection.");
+  if (request.status !== 200) throw new RefusalError(request.response?.error, request.status);
+}
+
+/**
  * @param {string} path
  * @param {RequestInit} options
  * @returns {Promise<unknown>}

@@ -4,6 +4,8 @@ import { AudioOutput } from "./audio/output.js";
 import { FloorRequest } from "./capture/floor-request.js";
 import { Sources } from "./capture/sources.js";
 import { DeckTools } from "./deck/deck-tools.js";
+import { FileSender } from "./files/file-sender.js";
+import { FilesPanel } from "./files/files-panel.js";
 import { installActivationGuard, recordLayout } from "./input/activation.js";
 import { installFocusRule, restoreFocus } from "./input/focus.js";
 import { installShortcuts, renderShortcutList } from "./input/shortcuts.js";
@@ -27,7 +29,15 @@ import { SpeakerTools } from "./ui/speaker-tools.js";
 import { Stage } from "./ui/stage.js";
 import { ViewTools } from "./ui/view-tools.js";
 
-/** @typedef {{session: Session, audio: AudioOutput, sources: Sources, floor: FloorRequest, stage: Stage}} App */
+/**
+ * @typedef {object} App
+ * @property {Session} session
+ * @property {AudioOutput} audio
+ * @property {Sources} sources
+ * @property {FloorRequest} floor
+ * @property {Stage} stage
+ * @property {FileSender} fileSender
+ */
 
 /** Returns why this browser cannot play a seminar, or null if it can. */
 async function findMissingSupport() {
@@ -45,7 +55,7 @@ function startViews(session) {
   const sources = new Sources(session);
   const floor = new FloorRequest(session, sources);
   const audio = new AudioOutput();
-  const app = { session, sources, floor, audio, stage: new Stage(session, audio) };
+  const app = { session, sources, floor, audio, stage: new Stage(session, audio), fileSender: new FileSender() };
   const tiles = new SpeakerTiles(app);
   const views = [
     new DeckTools(app),
@@ -59,6 +69,7 @@ function startViews(session) {
     new PollPanel(session),
     new ChairTools(session),
     new ClassroomPanel(session),
+    new FilesPanel(app),
     new RecordingsPanel(app),
     new SessionPanel(session),
     new LinkPanel(app, tiles),

@@ -127,6 +127,7 @@ export class Session {
    * @returns {Speaker | null}
    */
   #deriveSpeaker(slot, index) {
+    if (slot.sending_file) return null;
     const previous = this.speakers.find((speaker) => speaker.slot === index);
     if (slot.grant === null) {
       const isRetained =

@@ -22,6 +22,7 @@ interface SlotState {
   screen_stalled: boolean;
   presenter_requested: boolean;
   idle: boolean;
+  sending_file: boolean;
   countdown: Countdown | null;
   description: string | null;
 }
@@ -79,6 +80,39 @@ interface ClassroomStatus {
   student_limit: number;
   questions: StudentQuestion[];
   answers: { poll_id: string; counts: number[]; address_count: number } | null;
+}
+
+interface FileTransfer {
+  id: string;
+  name: string;
+  size_bytes: number;
+  error: string | null;
+}
+
+interface OutgoingFile extends FileTransfer {
+  state: "waiting" | "sending" | "repeating" | "finished" | "failed";
+  sent_bytes: number;
+  repeat_left_s: number | null;
+}
+
+interface IncomingFile extends FileTransfer {
+  state: "receiving" | "interrupted" | "verifying" | "refused";
+  received_bytes: number;
+}
+
+interface ReceivedFile {
+  name: string;
+  size_bytes: number;
+  time_s: number;
+}
+
+interface FilesState {
+  storing: boolean;
+  quota_bytes: number;
+  used_bytes: number;
+  outgoing: OutgoingFile[];
+  incoming: IncomingFile[];
+  received: ReceivedFile[];
 }
 
 interface Chapter {
@@ -193,6 +227,7 @@ interface StationState {
   slot_reserved: boolean;
   seminar_ended: boolean;
   deck: DeckState | null;
+  files: FilesState;
   shown_decks: (ShownDeck | null)[];
   own: OwnStatus;
   link: LinkStats;

@@ -157,3 +157,17 @@ fn check_free_space(directory: &Path) -> Result<()> {
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn file_system_without_free_space_is_refused() {
+        let error = check_free_space(Path::new("/proc")).unwrap_err();
+        assert!(
+            error.to_string().contains("too full for the video"),
+            "{error}"
+        );
+    }
+}

@@ -63,6 +63,7 @@ pub fn run_demo(
         },
         process_group: ProcessGroup::new()?,
         deck: script::write_deck(temporary_directory.path())?,
+        directory: temporary_directory.path().into(),
         page_address,
         ports,
         bus,

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
@@ -32,6 +33,8 @@ pub struct Network {
     pub process_group: ProcessGroup,
     /// The lecturer's screen.
     pub deck: ScreenSettings,
+    /// Holds the state and the received files of each station.
+    pub directory: PathBuf,
     pub page_address: SocketAddr,
     /// By station index.
     pub ports: Vec<StationPorts>,
@@ -166,6 +169,13 @@ impl<'a> Supervisor<'a> {
         if std::thread::available_parallelism()?.get() < FULL_VIDEO_CORE_COUNT {
             command.args(REDUCED_VIDEO_OPTIONS);
         }
+        let directory = self.network.directory.join(name);
+        command
+            .arg("--files-directory")
+            .arg(directory.join("files"));
+        command
+            .arg("--state-directory")
+            .arg(directory.join("state"));
         let mut process = Scheduling::default().run_function(Priority::Sender, || {
             process_group.spawn_process(&mut command)
         })?;

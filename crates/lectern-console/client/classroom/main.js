@@ -1,6 +1,7 @@
 /** @file The students' page. */
 
 import { AudioOutput } from "../audio/output.js";
+import { ReceivedFiles } from "../files/received-files.js";
 import { clearLayouts, installActivationGuard, recordLayout } from "../input/activation.js";
 import { installShortcuts } from "../input/shortcuts.js";
 import { findMissingDecoder } from "../media/support.js";
@@ -26,6 +27,7 @@ function completeState(state) {
       silence_ms: link.slots[index].silence_ms,
     })),
     own: { floor: "idle", requested_media: null, grant: null, can_transmit: false, playout_delay_ms },
+    files: { received: state.received_files },
     problems: [],
   };
 }
@@ -47,11 +49,14 @@ function startViews(session) {
   audio.isMuted = true;
   const stage = new Stage(session, audio);
   const views = [stage, new CameraView(session, audio, stage), new PollView(session), new QuestionsView(session)];
+  const receivedFiles = new ReceivedFiles();
   const renderViews = () => {
     audio.update(session);
     renderHeading(session);
     setPressed("#sound", !audio.isMuted);
     for (const view of views) view.render();
+    receivedFiles.render(session.state.files.received);
+    findElement("#files").hidden = session.state.files.received.length === 0;
     recordLayout();
   };
   findElement("#sound").onclick = () => (audio.isMuted = !audio.isMuted);

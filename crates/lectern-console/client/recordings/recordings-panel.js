@@ -31,6 +31,8 @@ function describeVideo({ recording, video }) {
 }
 
 export class RecordingsPanel {
+  #session;
+  #sender;
   #player;
   #panel = findElement("#recordings-panel");
   /** @type {RecordedSeminar[]} */
@@ -42,7 +44,9 @@ export class RecordingsPanel {
   #nextPollTime = 0;
 
   /** @param {import("../main.js").App} app */
-  constructor({ audio }) {
+  constructor({ session, fileSender, audio }) {
+    this.#session = session;
+    this.#sender = fileSender;
     this.#player = new VideoPlayer(audio);
   }
 
@@ -80,6 +84,10 @@ export class RecordingsPanel {
       ".cancel": { hidden: !isExporting, onclick: runCommand("DELETE") },
       ".play": { hidden: !isReady, onclick: () => this.#player.open(id, getTitle(seminar)) },
       ".download": { hidden: !isReady, href: video.url ?? "" },
+      ".send": {
+        hidden: !isReady || !this.#session.state.own.can_transmit,
+        onclick: () => this.#sender.sendVideo(seminar),
+      },
     };
     for (const [selector, values] of Object.entries(properties)) Object.assign(findPart(selector), values);
   }

@@ -15,7 +15,7 @@ export class SpeakerTools {
   #floor;
 
   /** @param {import("../main.js").App} app */
-  constructor({ session, sources, floor }) {
+  constructor({ session, sources, floor, fileSender }) {
     this.#session = session;
     this.#sources = sources;
     this.#floor = floor;
@@ -50,7 +50,7 @@ export class SpeakerTools {
       clipInput.value = "";
       if (file) this.#presentClip(file);
     };
-    this.#installDropTarget();
+    this.#installDropTarget(fileSender);
   }
 
   render() {
@@ -75,14 +75,20 @@ export class SpeakerTools {
       !state.own.configured_inputs.includes("screen") && sources.screenMode !== "station";
   }
 
-  /** Takes every dropped file, which the browser would otherwise open in place of the console. */
-  #installDropTarget() {
+  /**
+   * Takes every dropped file, which the browser would otherwise open in place of the console.
+   * @param {import("../files/file-sender.js").FileSender} fileSender
+   */
+  #installDropTarget(fileSender) {
     for (const type of /** @type {const} */ (["dragover", "dragleave", "drop"])) {
       addEventListener(type, async (event) => {
         if (!event.dataTransfer?.types.includes("Files")) return;
         event.preventDefault();
         document.body.classList.toggle("dropping", type === "dragover" && this.#session.state.own.can_transmit);
-        if (type === "drop") await this.#presentFiles(await listDroppedFiles(event.dataTransfer));
+        if (type !== "drop") return;
+        const isForSending = fileSender.takesDrops;
+        const files = await listDroppedFiles(event.dataTransfer);
+        await (isForSending ? fileSender.sendFiles(files) : this.#presentFiles(files));
       });
     }
   }

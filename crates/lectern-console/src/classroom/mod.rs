@@ -102,7 +102,7 @@ pub fn start_classroom(
     let limits = ConnectionLimits::for_classroom();
     let fanout =
         Fanout::start("class", &station, limits, read_state, false).map_err(to_listen_error)?;
-    let context = StudentContext::new(station, fanout, questions, answers);
+    let context = StudentContext::new(station, fanout, questions, answers, limits.download_count);
     let assets =
         build_asset_router("classroom.html", None).expect("only a frame ancestor can be invalid");
     let router = build_router(routes::list_routes(), context.clone(), MAX_BODY_BYTES)

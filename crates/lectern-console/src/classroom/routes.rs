@@ -19,10 +19,12 @@ use super::questions::{QuestionInbox, StudentQuestion, StudentQuestionRequest, p
 use super::student::{Student, StudentId};
 use crate::api::PollIdText;
 use crate::body::JsonBody;
+use crate::download::Downloads;
 use crate::error::ApiError;
 use crate::fanout::{Fanout, ViewerRequest};
 use crate::rate_limit::RateLimiter;
 use crate::router::Routes;
+use crate::routes::download_file;
 
 /// Fits the longest question and name with every byte written as a six-character escape.
 pub(super) const MAX_BODY_BYTES: usize = 4096;
@@ -33,6 +35,7 @@ pub(crate) struct StudentContext {
     pub fanout: Arc<Fanout>,
     pub questions: Arc<QuestionInbox>,
     pub answers: Arc<BallotBox>,
+    downloads: Arc<Downloads>,
     limiters: Arc<(RateLimiter<IpAddr>, RateLimiter<StudentId>)>,
 }
 
@@ -42,17 +45,31 @@ impl FromRef<StudentContext> for Arc<Fanout> {
     }
 }
 
+impl FromRef<StudentContext> for Arc<Downloads> {
+    fn from_ref(context: &StudentContext) -> Self {
+        context.downloads.clone()
+    }
+}
+
+impl FromRef<StudentContext> for StationHandle {
+    fn from_ref(context: &StudentContext) -> Self {
+        context.station.clone()
+    }
+}
+
 impl StudentContext {
     pub(super) fn new(
         station: StationHandle,
         fanout: Arc<Fanout>,
         questions: Arc<QuestionInbox>,
         answers: Arc<BallotBox>,
+        max_download_count: usize,
     ) -> Self {
         // An address may be a whole hall that answers a poll at once.
         let by_address = RateLimiter::new(1200, Duration::from_millis(50));
         let by_student = RateLimiter::new(10, Duration::from_secs(2));
         Self {
+            downloads: Downloads::new(max_download_count, Some(fanout.clone())),
             station,
             fanout,
             questions,
@@ -88,6 +105,7 @@ pub(crate) fn list_routes() -> Routes<StudentContext> {
     let routes = vec![
         ("/api/state", get(get_state)),
         ("/api/events", get(open_events)),
+        ("/api/files/received/{name}", get(download_file)),
         ("/api/questions", get(list_questions).post(ask_question)),
         ("/api/questions/{id}", delete(withdraw_question)),
         ("/api/polls/{id}/answer", get(get_answer).put(answer_poll)),

@@ -16,6 +16,7 @@ pub(super) fn select_public_state(state: &StateResponse) -> Value {
             "sources": slot.sources,
             "screen_stalled": slot.screen_stalled,
             "idle": slot.idle,
+            "sending_file": slot.sending_file,
             "description": slot.description,
         })
     });
@@ -44,6 +45,7 @@ pub(super) fn select_public_state(state: &StateResponse) -> Value {
         "questions": state.questions,
         "replies": state.replies,
         "poll": state.poll,
+        "received_files": state.files.received,
         "seminar_ended": state.seminar_ended,
         "playout_delay_ms": state.own.playout_delay_ms,
         "link": {

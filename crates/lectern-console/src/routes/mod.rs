@@ -6,6 +6,7 @@ mod deck;
 mod events;
 pub(crate) mod files;
 mod floor;
+mod handout;
 mod polls;
 mod presenter;
 mod questions;
@@ -13,6 +14,7 @@ mod recordings;
 mod screen;
 mod status;
 
+pub(crate) use self::files::download_file;
 use crate::context::Routes;
 
 /// Lists every route of the operator's API.
@@ -24,6 +26,7 @@ pub(crate) fn list_routes() -> Routes {
         events::list_routes(),
         files::list_routes(),
         floor::list_routes(),
+        handout::list_routes(),
         polls::list_routes(),
         presenter::list_routes(),
         questions::list_routes(),

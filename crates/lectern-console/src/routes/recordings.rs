@@ -11,11 +11,13 @@ use axum::http::StatusCode;
 use axum::response::Response;
 use axum::routing::{get, post};
 use lectern_export::{Archive, ExportError, Listing, Seminar, VideoState};
+use lectern_station::{OutgoingFile, StationError};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
+use super::files::parse_repeat;
 use crate::body::{JsonBody, NoFields};
-use crate::context::{CommandResult, Context, Routes};
+use crate::context::{CommandResult, Context, Routes, run_blocking};
 use crate::download::DownloadRequest;
 use crate::error::ApiError;
 
@@ -32,6 +34,7 @@ pub(super) fn list_routes() -> Routes {
             post(start_export).delete(cancel_export),
         ),
         ("/api/recordings/{id}/video", get(download_video)),
+        ("/api/recordings/{id}/send", post(send_video)),
     ]
 }
 
@@ -190,8 +193,30 @@ async fn download_video(
     request.serve_file(&name, "video/mp4", open_file).await
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct SendRequest {
+    repeat_s: Option<f64>,
+}
+
+async fn send_video(
+    State(context): State<Context>,
+    Path(id): Path<String>,
+    JsonBody(request): JsonBody<SendRequest>,
+) -> Result<Json<OutgoingFile>, ApiError> {
+    let repeat = parse_repeat(request.repeat_s)?;
+    let (name, path) = find_video(&context, id, None).await?;
+    let send_file = move || match File::open(&path) {
+        Ok(file) => context.station.send_file(&name, file, repeat),
+        Err(error) => Err(StationError::NotFound(format!(
+            "cannot open {path:?}: {error}"
+        ))),
+    };
+    Ok(Json(run_blocking(send_file).await?))
+}
+
 /// Returns the name for users and the path of the video, if it covers the whole seminar.
-pub(super) async fn find_video(
+async fn find_video(
     context: &Context,
     id: String,
     revision: Option<u64>,

@@ -12,10 +12,11 @@ use crate::support::{
 
 const METHODS: [&str; 7] = ["GET", "HEAD", "POST", "PUT", "PATCH", "DELETE", "OPTIONS"];
 /// Everything that the classroom answers, other than with 404 or 405. `HEAD` goes with `GET`.
-const STUDENT_REQUESTS: [&str; 12] = [
+const STUDENT_REQUESTS: [&str; 13] = [
     "GET /",
     "GET /api/audio",
     "GET /api/events",
+    "GET /api/files/received/{name}",
     "GET /api/state",
     "GET /api/streams/{grant}/{kind}",
     "GET /api/viewers",

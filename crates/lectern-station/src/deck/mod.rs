@@ -4,6 +4,7 @@
 //! renders, encodes or touches a disk runs without the driver's lock.
 
 mod commands;
+mod handout;
 mod open_deck;
 mod store;
 mod threads;

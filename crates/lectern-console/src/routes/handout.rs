@@ -1,0 +1,32 @@
+//! Sends the open deck to every station as a file.
+
+use axum::Json;
+use axum::extract::State;
+use axum::routing::post;
+use lectern_station::OutgoingFile;
+use serde::Deserialize;
+
+use super::files::parse_repeat;
+use crate::body::JsonBody;
+use crate::context::{Routes, Station, run_blocking};
+use crate::error::ApiError;
+
+pub(super) fn list_routes() -> Routes {
+    vec![("/api/deck/send", post(send_deck))]
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct HandoutRequest {
+    deck_id: Option<String>,
+    repeat_s: Option<f64>,
+}
+
+async fn send_deck(
+    State(station): Station,
+    JsonBody(request): JsonBody<HandoutRequest>,
+) -> Result<Json<OutgoingFile>, ApiError> {
+    let repeat = parse_repeat(request.repeat_s)?;
+    let send_deck = move || station.send_deck(request.deck_id.as_deref(), repeat);
+    Ok(Json(run_blocking(send_deck).await?))
+}
