@@ -8,6 +8,7 @@ mod support;
 use lectern_check::Report;
 use lectern_sim::explore::simulate_and_check;
 use lectern_trace::scenario::{Action, Scenario};
+use lectern_trace::{BusRecord, DeliveryOutcome, Micros, SECOND, StationIndex};
 use support::run::load_scenario;
 
 /// Simulates `scenario` and asserts that every action was accepted and every promise held.
@@ -165,6 +166,7 @@ define_seeded_tests! {
     lossy_relay_age_passes: "lossy-relay-age" => 100,
     lossy_relay_winner_passes: "lossy-relay-winner" => 100,
     lossy_requesters_passes: "lossy-requesters" => 200,
+    paused_successor_passes: "paused-successor" => 10,
     presenter_request_after_question_passes: "presenter-request-after-question" => 1,
     question_stream_passes: "question-stream" => 6,
     relay_after_hidden_release_passes: "relay-after-hidden-release" => 50,
@@ -175,13 +177,69 @@ define_seeded_tests! {
     returned_predecessor_passes: "returned-predecessor" => 50,
     silence_starts_in_cut_passes: "silence-starts-in-cut" => 20,
     simultaneous_releases_passes: "simultaneous-releases" => 5,
+    unheard_winner_new_station_passes: "unheard-winner-new-station" => 20,
     unheard_winner_passes: "unheard-winner" => 30,
+    successor_in_fade_passes: "successor-in-fade" => 3,
     silent_presenter_requests_passes: "silent-presenter-requests" => 1,
     superseded_blind_holder_passes: "superseded-blind-holder" => 20,
     superseded_blind_presenter_passes: "superseded-blind-presenter" => 20,
     superseded_presenter_cut_passes: "superseded-presenter-cut" => 50,
     yielded_successor_pause_passes: "yielded-successor-pause" => 5,
     yielded_successor_table_passes: "yielded-successor-table" => 20,
+}
+
+/// Returns the packets that `station` received in `scenario`, with their arrival times.
+fn list_received_packets(scenario: &Scenario, station: StationIndex) -> Vec<(Micros, Vec<u8>)> {
+    let evidence = lectern_sim::simulate_scenario(scenario, Default::default(), drop).unwrap();
+    let records = evidence.bus_log.read_records().unwrap();
+    let packets = records.filter_map(|record| match record.unwrap() {
+        BusRecord::Packet(packet)
+            if packet.outcome == DeliveryOutcome::Broadcast
+                && !packet.lost_by.contains(&station) =>
+        {
+            Some((packet.send_time + packet.delivery_delay, packet.bytes))
+        }
+        _ => None,
+    });
+    packets.collect()
+}
+
+/// Asserts that `station` cannot tell the two runs of a limit apart before `end_s`, that the first
+/// passes, and that the second fails `check`.
+fn assert_limit(name: &str, station: StationIndex, end_s: Micros, check: &str) {
+    let runs = ["a", "b"].map(|run| load_scenario(&format!("arbitration/limits/{name}-{run}")));
+    let [first, second] = runs.each_ref().map(|run| {
+        let mut packets = list_received_packets(run, station);
+        packets.retain(|&(time, _)| time < end_s * SECOND);
+        packets.sort();
+        packets
+    });
+    assert!(
+        !first.is_empty() && first == second,
+        "station {station} can tell the runs apart"
+    );
+    simulate_scenario(&runs[0]);
+    let report = simulate_and_check(&runs[1]).unwrap();
+    assert!(
+        report.get_failed_checks().contains(&check),
+        "{:#?}",
+        report.violations
+    );
+}
+
+#[test]
+fn listener_cannot_tell_an_unheard_release_from_silence() {
+    assert_limit("unheard-release", 5, 19, "agreement");
+}
+
+#[test]
+fn returning_holder_cannot_tell_whether_it_has_a_silent_successor() {
+    assert_limit("silent-successor", 3, 19, "media_continuity");
+}
+
+#[test]
+fn requester_cannot_tell_whether_a_holder_transmitted_during_its_fade() {
+    assert_limit("hidden-return", 4, 15, "floor_stability");
 }
 
 #[test]

@@ -161,7 +161,7 @@ impl Floor {
                 }
             }
             SlotRole::Holding(holder) if holder.grant.slot == slot => {
-                holder.handle_rival_packet(arrival, phase);
+                holder.handle_rival_packet(arrival, header.grant.nonce, phase);
             }
             _ => {}
         }

@@ -35,6 +35,8 @@ pub struct HolderState {
     full_rate_start_time: Option<LocalTime>,
     /// When the short or medium lease of another holder that was heard in the slot has expired.
     rival_lease_end_time: Option<LocalTime>,
+    /// The nonce of that holder, unless there were several. Its release ends its lease.
+    rival_nonce: Option<u64>,
     last_echo_time: LocalTime,
     /// Other stations' claim and control packets since the last echo.
     other_packet_count: u32,
@@ -57,6 +59,7 @@ impl HolderState {
             lease_end_time: win_time + SHORT_LEASE,
             full_rate_start_time: Some(win_time),
             rival_lease_end_time: None,
+            rival_nonce: None,
             last_echo_time: win_time,
             other_packet_count: 0,
             last_send_time: win_time,
@@ -128,7 +131,7 @@ impl HolderState {
     }
 
     /// Handles another holder's packet in this slot. `phase` is that of an announcement.
-    pub fn handle_rival_packet(&mut self, arrival: &Timer, phase: Option<HolderPhase>) {
+    pub fn handle_rival_packet(&mut self, arrival: &Timer, nonce: u64, phase: Option<HolderPhase>) {
         // The rival's grant may be established by now, while this one cannot be.
         self.has_predecessor |= arrival.is_within(MEDIUM_RUN, self.win_time);
         let may_have_lease = match phase {
@@ -137,6 +140,9 @@ impl HolderState {
             Some(HolderPhase::Blind) | None => false,
         };
         if may_have_lease {
+            let is_only_rival =
+                self.rival_nonce == Some(nonce) || !arrival.is_before(self.rival_lease_end_time);
+            self.rival_nonce = is_only_rival.then_some(nonce);
             self.rival_lease_end_time = Some(arrival.time + MEDIUM_WAIT);
             self.full_rate_start_time = None;
             self.restart_runs();
@@ -164,7 +170,9 @@ impl HolderState {
             && channel.last_arrival_time >= channel.last_gap_end_time.map(|time| time + LONG_WAIT);
         // A successor may have started and fallen silent, and its packets may have overflowed the socket.
         let was_paused = !now.is_within(LONG_LEASE, self.last_send_time);
-        self.has_predecessor || has_successor || is_uplink_cut || was_paused
+        // After a pause this grant may be established too.
+        let has_predecessor = self.has_predecessor && now.is_within(LONG_GAP, self.win_time);
+        has_predecessor || has_successor || is_uplink_cut || was_paused
     }
 
     /// Records an announcement in `phase`. Returns whether it must carry the table.
@@ -215,12 +223,16 @@ impl HolderState {
 
     fn renew_lease(&mut self, echo: Echo, channel: &Channel) {
         let arrival = &Timer::new(echo.nominal_time);
+        let record = channel.get_slot(self.grant.slot);
         // A gap that ended within the lease cannot have hidden a successor.
         let has_no_successor = (channel.last_gap_end_time <= Some(self.lease_end_time)
-            || channel.get_slot(self.grant.slot).is_certain(arrival))
+            || record.is_certain(arrival))
             && self.find_successor(arrival, channel).is_none();
-        let may_rival_have_lease =
-            !self.has_lease(arrival) && arrival.is_before(self.rival_lease_end_time);
+        let may_rival_have_lease = !self.has_lease(arrival)
+            && arrival.is_before(self.rival_lease_end_time)
+            && !self
+                .rival_nonce
+                .is_some_and(|nonce| record.is_released(nonce));
         if !self.short_run.has_lasted(SHORT_RUN) || !has_no_successor || may_rival_have_lease {
             return;
         }
