@@ -34,6 +34,7 @@ fn file_is_stored_listed_and_served_as_an_attachment() {
     let (sender, _) = start_station(&mut network, 0, "");
     let (receiver, console) = start_station(&mut network, 1, "--files-directory files");
     let (limited, _) = start_station(&mut network, 2, "--files-directory small --files-quota-mib 1");
+    fs::create_dir_all(network.get_path("files")).unwrap();
     fs::write(network.get_path("files/private.txt"), "not received").unwrap();
     let content = "<script>alert(1)</script>".repeat(50_000);
     fs::write(network.get_path(NAME), &content).unwrap();
@@ -101,7 +102,14 @@ fn bad_request_is_refused_and_a_transfer_can_be_cancelled() {
 fn full_disk_is_a_problem_and_the_file_completes_once_there_is_room() {
     let mut network = TestNetwork::start(Profile::Clear, 1);
     let (sender, _) = start_station(&mut network, 0, "");
-    let (receiver, _) = start_station(&mut network, 1, "--files-directory files");
+    // The disk is also full when the station starts.
+    fs::write(network.get_path("errno"), libc::ENOSPC.to_string()).unwrap();
+    let (mut command, console) = network.create_station_command(1, "--files-directory files");
+    command.env("LD_PRELOAD", network.build_shim(include_str!("disk_fault_shim.c")));
+    let receiver = TestStation::start(command, console, &network.get_path("1.log"));
+    assert!(receiver.wait_for_problem(ProblemKind::Files).contains("No space left"));
+    fs::remove_file(network.get_path("errno")).unwrap();
+    wait_until_healthy(&receiver);
     let limit_file_size = |limit| {
         let command_line = format!("prlimit --pid {} --fsize={limit}:", receiver.process.id());
         run_to_success(&mut network.create_command(&command_line));
@@ -115,7 +123,11 @@ fn full_disk_is_a_problem_and_the_file_completes_once_there_is_room() {
     limit_file_size("unlimited");
     wait_for_file(&receiver, "a.bin");
     assert!(fs::read(network.get_path("files/a.bin")).unwrap() == [7; 300_000]);
+    wait_until_healthy(&receiver);
+}
+
+fn wait_until_healthy(station: &TestStation) {
     wait_until("the problem is cleared", TIMEOUT, || {
-        receiver.find_problem(ProblemKind::Files).is_none().then_some(())
+        station.find_problem(ProblemKind::Files).is_none().then_some(())
     });
 }

@@ -4,6 +4,8 @@ use std::future::poll_fn;
 use std::pin::Pin;
 
 use axum::body::{Body, HttpBody};
+use axum::extract::Request;
+use axum::http::header::CONTENT_TYPE;
 use lectern_station::StationError;
 
 use crate::context::run_blocking;
@@ -29,6 +31,12 @@ pub(crate) async fn update_upload<T: Send + 'static>(
     operation: impl FnOnce(&mut T) -> Result<(), StationError> + Send + 'static,
 ) -> Result<T, ApiError> {
     run_blocking(move || operation(&mut upload).map(|()| upload)).await
+}
+
+/// Returns whether the body of `request` is an HTML form with files.
+pub(crate) fn is_form(request: &Request) -> bool {
+    let content_type = request.headers().get(CONTENT_TYPE);
+    content_type.is_some_and(|value| value.as_bytes().starts_with(b"multipart/form-data"))
 }
 
 pub(crate) fn describe_body_error(error: impl std::fmt::Display) -> ApiError {

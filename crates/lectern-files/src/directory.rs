@@ -52,7 +52,7 @@ impl FilesDirectory {
         if let Err(TryLockError::WouldBlock) = directory.handle.try_lock() {
             bail!("another station uses it");
         }
-        tempfile::tempfile_in(directory.create_subdirectory(PARTIAL_DIRECTORY)?)?;
+        directory.create_partial_directory()?;
         directory.scan_files()?;
         Ok(directory)
     }

@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind, Write};
 use std::path::Path;
 
 /// Creates `directory` if necessary and verifies that a file in it accepts data.
-pub(crate) fn probe_directory(directory: &Path) -> io::Result<()> {
+pub fn probe_directory(directory: &Path) -> io::Result<()> {
     create_directory(directory)?;
     // An error without an OS code names the temporary file, which would change its message each time.
     let mut file =
@@ -27,7 +27,7 @@ pub(crate) fn create_directory(directory: &Path) -> io::Result<()> {
 /// Returns whether `error` means that the path is wrong, whatever the state of the disk.
 ///
 /// A denied permission does not, because the mount point of a missing disk causes it.
-pub(crate) fn is_invalid_path(error: &io::Error) -> bool {
+pub fn is_invalid_path(error: &io::Error) -> bool {
     matches!(
         error.kind(),
         ErrorKind::NotADirectory | ErrorKind::InvalidFilename | ErrorKind::InvalidInput

@@ -20,6 +20,7 @@ mod status;
 mod wall_clock;
 mod writer;
 
+pub use directory::{is_invalid_path, probe_directory};
 pub use element::Block;
 pub use event::{Change, RecordedEvent, Speaker};
 pub use event_log::MIN_OUTAGE;

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lectern_types::limits::SLOT_COUNT;
-use lectern_types::{Command, FloorView, LocalTime, MediaKind, MediaSet, Slot, StateView};
+use lectern_types::{
+    Command, FloorStatus, FloorView, LocalTime, MediaKind, MediaSet, Slot, StateView,
+};
 
 use crate::metrics::render_metrics;
 use crate::shared::Shared;
@@ -57,11 +59,11 @@ impl StationHandle {
 
     /// Returns the counters and the current faults in the Prometheus text format.
     pub fn render_metrics(&self) -> String {
-        render_metrics(
-            &self.get_status(),
-            &self.get_floor_view(),
-            &self.get_files(),
-        )
+        let mut floor = self.get_floor_view();
+        if self.is_file_only() {
+            floor.floor_status = FloorStatus::Idle;
+        }
+        render_metrics(&self.get_status(), &floor, &self.get_files())
     }
 
     /// Returns the SDP file for `media` of `slot`.

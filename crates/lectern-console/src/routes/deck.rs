@@ -13,7 +13,7 @@ use serde_json::json;
 use crate::body::{JsonBody, NoFields};
 use crate::context::{CommandResult, Routes, Station, run_blocking};
 use crate::error::ApiError;
-use crate::upload::{describe_body_error, update_upload, write_body};
+use crate::upload::{describe_body_error, is_form, update_upload, write_body};
 
 const DEFAULT_NAME: &str = "deck.pdf";
 
@@ -54,12 +54,9 @@ async fn open_deck(
     request: Request,
 ) -> Result<Json<DeckView>, ApiError> {
     DeckUpload::check_size(request.body().size_hint().lower())?;
-    let content_type = request.headers().get(CONTENT_TYPE);
-    let is_form =
-        content_type.is_some_and(|value| value.as_bytes().starts_with(b"multipart/form-data"));
     let upload_station = station.clone();
     let upload = run_blocking(move || upload_station.start_upload()).await?;
-    let upload = if is_form {
+    let upload = if is_form(&request) {
         receive_form(upload, request).await?
     } else {
         let name = query.name.unwrap_or_else(|| DEFAULT_NAME.into());

@@ -15,7 +15,7 @@ use serde_json::json;
 use crate::context::{CommandResult, Routes, Station, run_blocking};
 use crate::download::DownloadRequest;
 use crate::error::ApiError;
-use crate::upload::write_body;
+use crate::upload::{is_form, write_body};
 
 const MAX_REPEAT_S: f64 = 7.0 * 24.0 * 3600.0;
 
@@ -56,6 +56,11 @@ async fn send_file(
 ) -> Result<Json<OutgoingFile>, ApiError> {
     let Query(query) = query.map_err(|rejection| ApiError::bad_request(rejection.body_text()))?;
     let repeat = parse_repeat(query.repeat_s)?;
+    if is_form(&request) {
+        return Err(ApiError::bad_request(
+            "the body is a multipart form, expected the file itself (curl --upload-file)",
+        ));
+    }
     FileUpload::check_size(request.body().size_hint().lower())?;
     let upload_station = station.clone();
     let upload = run_blocking(move || upload_station.start_file_upload(&query.name)).await?;

@@ -1,11 +1,13 @@
 //! The thread that stores received files.
 
-use std::sync::Arc;
+use std::path::Path;
+use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use lectern_files::FileStore;
+use lectern_record::{is_invalid_path, probe_directory};
 
 use super::lock_mutex;
 use crate::ProblemKind;
@@ -14,40 +16,51 @@ use crate::shared::Shared;
 /// The interval at which packets are collected while a file is on air.
 const ACTIVE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(250);
+const OPEN_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// The longest time for which a stalled disk delays the start of the station.
+const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// Opens the files directory and starts the thread, if the station has such a directory.
+/// Starts the thread, if the station has a files directory.
+///
+/// A path that cannot be a directory is an error. A disk fault is a problem, and is retried.
 pub(crate) fn start_receiving(shared: &Arc<Shared>) -> Result<()> {
     let Some(directory) = &shared.files.directory else {
         return Ok(());
     };
-    let store = FileStore::open(directory, shared.files.quota_bytes)
-        .with_context(|| format!("cannot use --files-directory {directory:?}"))?;
-    *lock_mutex(&shared.files.store_view) = store.get_view(shared.clock.read_time());
-    let shared = shared.clone();
+    let (probe_sender, probe_receiver) = mpsc::sync_channel(1);
+    let (thread_shared, thread_directory) = (shared.clone(), directory.clone());
     thread::Builder::new()
         .name("file-store".into())
-        .spawn(move || store_files(&shared, store))?;
-    Ok(())
+        .spawn(move || {
+            _ = probe_sender.send(probe_directory(&thread_directory));
+            if let Some(store) = open_store(&thread_shared, &thread_directory) {
+                store_files(&thread_shared, store);
+            }
+        })?;
+    match probe_receiver.recv_timeout(PROBE_TIMEOUT) {
+        Ok(Err(error)) if is_invalid_path(&error) => {
+            Err(error).with_context(|| format!("cannot use --files-directory {directory:?}"))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Returns `None` if the station stops first.
+fn open_store(shared: &Shared, directory: &Path) -> Option<FileStore> {
+    loop {
+        let error = match FileStore::open(directory, shared.files.quota_bytes) {
+            Ok(store) => return Some(store),
+            Err(error) => error,
+        };
+        let problem = format!("cannot use the files directory {directory:?}: {error:#}");
+        take_packets(shared, Some(problem))?;
+        thread::sleep(OPEN_RETRY_INTERVAL);
+    }
 }
 
 fn store_files(shared: &Shared, mut store: FileStore) {
     let mut problem = None;
-    loop {
-        let bodies = {
-            let mut driver = shared.lock_driver();
-            if driver.is_stopped {
-                return;
-            }
-            match problem {
-                Some(message) => driver.diagnosis.report_incident(
-                    shared.clock.read_time(),
-                    ProblemKind::Files,
-                    message,
-                ),
-                None => driver.diagnosis.clear_problem(ProblemKind::Files),
-            }
-            driver.station.take_file_packets()
-        };
+    while let Some(bodies) = take_packets(shared, problem) {
         let interval = match bodies.is_empty() {
             true => IDLE_POLL_INTERVAL,
             false => ACTIVE_POLL_INTERVAL,
@@ -60,4 +73,15 @@ fn store_files(shared: &Shared, mut store: FileStore) {
             thread::sleep(interval);
         }
     }
+}
+
+/// Reports or clears `problem`, and returns the new packet bodies unless the station has stopped.
+fn take_packets(shared: &Shared, problem: Option<String>) -> Option<Vec<Vec<u8>>> {
+    let mut driver = shared.lock_driver();
+    let now = shared.clock.read_time();
+    match problem {
+        Some(message) => (driver.diagnosis).report_incident(now, ProblemKind::Files, message),
+        None => driver.diagnosis.clear_problem(ProblemKind::Files),
+    }
+    (!driver.is_stopped).then(|| driver.station.take_file_packets())
 }
