@@ -14,7 +14,11 @@ use crate::support::{create_command, wait_until};
 const NAME: &str = "Übung <1> & \"2\".html";
 const ENCODED_NAME: &str = "%C3%9Cbung%20%3C1%3E%20%26%20%222%22.html";
 
-fn start_station(network: &mut TestNetwork, index: usize, options: &str) -> (TestStation, SocketAddr) {
+fn start_station(
+    network: &mut TestNetwork,
+    index: usize,
+    options: &str,
+) -> (TestStation, SocketAddr) {
     let options = format!("--state-directory state {options}");
     let (command, console) = network.create_station_command(index, &options);
     let log_path = network.get_path(&format!("station-{index}.log"));
@@ -33,18 +37,28 @@ fn file_is_stored_listed_and_served_as_an_attachment() {
     let mut network = TestNetwork::start(Profile::Clear, 1);
     let (sender, _) = start_station(&mut network, 0, "");
     let (receiver, console) = start_station(&mut network, 1, "--files-directory files");
-    let (limited, _) = start_station(&mut network, 2, "--files-directory small --files-quota-mib 1");
+    let (limited, _) = start_station(
+        &mut network,
+        2,
+        "--files-directory small --files-quota-mib 1",
+    );
     fs::create_dir_all(network.get_path("files")).unwrap();
     fs::write(network.get_path("files/private.txt"), "not received").unwrap();
     let content = "<script>alert(1)</script>".repeat(50_000);
     fs::write(network.get_path(NAME), &content).unwrap();
     let mut command = create_command("send");
-    command.arg(network.get_path(NAME)).args(["--repeat-s=0", "--config"]);
+    command
+        .arg(network.get_path(NAME))
+        .args(["--repeat-s=0", "--config"]);
     command.arg(network.get_path("station-0.toml"));
     std::thread::scope(|scope| {
         scope.spawn(|| run_to_success(&mut command));
         wait_until("the slot is shown as a file's", TIMEOUT, || {
-            receiver.get_state().slots.into_iter().find(|slot| slot.sending_file)
+            receiver
+                .get_state()
+                .slots
+                .into_iter()
+                .find(|slot| slot.sending_file)
         });
         assert_eq!(sender.get_state().own.floor, FloorPhase::Idle);
     });
@@ -56,25 +70,44 @@ fn file_is_stored_listed_and_served_as_an_attachment() {
     wait_for_file(&receiver, NAME);
     assert!(fs::read_to_string(network.get_path("files").join(NAME)).unwrap() == content);
     let agent = ureq::Agent::from(ureq::Agent::config_builder().proxy(None).build());
-    let download = |name| agent.get(format!("http://{console}/api/files/received/{name}")).call();
+    let download = |name| {
+        agent
+            .get(format!("http://{console}/api/files/received/{name}"))
+            .call()
+    };
     let mut response = download(ENCODED_NAME).unwrap();
     let read_header = |name| response.headers()[name].to_str().unwrap();
     assert!(read_header("content-disposition").starts_with("attachment"));
     assert_eq!(read_header("content-type"), "application/octet-stream");
     assert!(response.body_mut().read_to_string().unwrap() == content);
     for name in ["private.txt", "..%2Fnetwork.key", ".lectern"] {
-        assert!(matches!(download(name), Err(ureq::Error::StatusCode(404))), "{name}");
+        assert!(
+            matches!(download(name), Err(ureq::Error::StatusCode(404))),
+            "{name}"
+        );
     }
 
-    assert!(limited.wait_for_problem(ProblemKind::Files).contains("quota"));
-    assert_eq!(limited.get_state().files.incoming[0].state, IncomingState::Refused);
+    assert!(
+        limited
+            .wait_for_problem(ProblemKind::Files)
+            .contains("quota")
+    );
+    assert_eq!(
+        limited.get_state().files.incoming[0].state,
+        IncomingState::Refused
+    );
 }
 
 #[test]
 fn bad_request_is_refused_and_a_transfer_can_be_cancelled() {
     let mut network = TestNetwork::start(Profile::Clear, 1);
     let (sender, _) = start_station(&mut network, 0, "");
-    let post_file = |query: &str| sender.client.post_bytes(&format!("/api/files{query}"), b"text").unwrap();
+    let post_file = |query: &str| {
+        sender
+            .client
+            .post_bytes(&format!("/api/files{query}"), b"text")
+            .unwrap()
+    };
     for (query, expected) in [
         ("", "name"),
         ("?name=", "is empty"),
@@ -86,15 +119,24 @@ fn bad_request_is_refused_and_a_transfer_can_be_cancelled() {
         ("?name=a&repeat_s=NaN", "repeat_s"),
     ] {
         let response = post_file(query);
-        assert!(response.status == 400 && response.body.contains(expected), "{response:?}");
+        assert!(
+            response.status == 400 && response.body.contains(expected),
+            "{response:?}"
+        );
     }
     let files = [(); 16].map(|()| post_file("?name=a").parse_json::<OutgoingFile>().unwrap());
     assert_eq!(post_file("?name=a").status, 409);
     for file in files {
-        sender.send_command("DELETE", &format!("/api/files/outgoing/{}", file.id), json!({}));
+        sender.send_command(
+            "DELETE",
+            &format!("/api/files/outgoing/{}", file.id),
+            json!({}),
+        );
     }
     assert_eq!(sender.get_state().files.outgoing, []);
-    let response = sender.client.send_request("DELETE", "/api/files/outgoing/0", None);
+    let response = sender
+        .client
+        .send_request("DELETE", "/api/files/outgoing/0", None);
     assert_eq!(response.unwrap().status, 404);
 }
 
@@ -105,9 +147,16 @@ fn full_disk_is_a_problem_and_the_file_completes_once_there_is_room() {
     // The disk is also full when the station starts.
     fs::write(network.get_path("errno"), libc::ENOSPC.to_string()).unwrap();
     let (mut command, console) = network.create_station_command(1, "--files-directory files");
-    command.env("LD_PRELOAD", network.build_shim(include_str!("disk_fault_shim.c")));
+    command.env(
+        "LD_PRELOAD",
+        network.build_shim(include_str!("disk_fault_shim.c")),
+    );
     let receiver = TestStation::start(command, console, &network.get_path("1.log"));
-    assert!(receiver.wait_for_problem(ProblemKind::Files).contains("No space left"));
+    assert!(
+        receiver
+            .wait_for_problem(ProblemKind::Files)
+            .contains("No space left")
+    );
     fs::remove_file(network.get_path("errno")).unwrap();
     wait_until_healthy(&receiver);
     let limit_file_size = |limit| {
@@ -115,10 +164,15 @@ fn full_disk_is_a_problem_and_the_file_completes_once_there_is_room() {
         run_to_success(&mut network.create_command(&command_line));
     };
     limit_file_size("100000");
-    let response = sender.client.post_bytes("/api/files?name=a.bin&repeat_s=90", &[7; 300_000]);
+    let response = sender
+        .client
+        .post_bytes("/api/files?name=a.bin&repeat_s=90", &[7; 300_000]);
     assert!(response.unwrap().is_success());
     let problem = receiver.wait_for_problem(ProblemKind::Files);
-    assert!(problem.contains("cannot store the file \"a.bin\""), "{problem}");
+    assert!(
+        problem.contains("cannot store the file \"a.bin\""),
+        "{problem}"
+    );
     assert!(!network.get_path("files/a.bin").exists());
     limit_file_size("unlimited");
     wait_for_file(&receiver, "a.bin");
@@ -128,6 +182,9 @@ fn full_disk_is_a_problem_and_the_file_completes_once_there_is_room() {
 
 fn wait_until_healthy(station: &TestStation) {
     wait_until("the problem is cleared", TIMEOUT, || {
-        station.find_problem(ProblemKind::Files).is_none().then_some(())
+        station
+            .find_problem(ProblemKind::Files)
+            .is_none()
+            .then_some(())
     });
 }

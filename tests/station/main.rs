@@ -8,6 +8,7 @@ mod configuration;
 mod decks;
 mod export;
 mod faults;
+mod files;
 mod inputs;
 mod links;
 mod logging;
