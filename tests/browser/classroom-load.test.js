@@ -100,6 +100,8 @@ describe(`a hall of ${VIEWER_COUNT} students`, () => {
       await clickButton(await openConsole(operatorBrowser, hall.url, { width: 800, height: 450 }), "Request floor");
     else await hall.sendRequest("POST", "floor", {});
     for (const name of ["Camera", "Share"]) await clickButton(presenter, name);
+    // Nothing is measured at the presenter's loudspeaker, and playing four speakers takes a quarter of a small host.
+    if (!IS_FULL_SIZE) await presenter.evaluate(() => window.suspendAudio());
     await waitUntil("four speakers are heard", async () => {
       const { slots, presenter: name } = await hall.getState();
       const sourceCount = slots.find(({ holder }) => holder === "Namur")?.sources?.length;

@@ -15,5 +15,11 @@ export function listAllowedCores() {
   });
 }
 
-/** Precedes a `lectern` command, so that browsers on the same cores do not delay it. Only root may raise a priority. */
-export const PRIORITY_WRAPPER = process.getuid() === 0 ? ["nice", "-n", "-10"] : [];
+/**
+ * Precedes a real-time command, so that browsers on the same cores do not delay it. Linux divides the CPU between
+ * sessions first, and each browser has its own. Ctrl-C does not reach a new session, so the command dies with its parent.
+ */
+export const PRIORITY_WRAPPER = [
+  ...["setpriv", "--pdeathsig=KILL", "setsid"],
+  ...(process.getuid() === 0 ? ["nice", "-n", "-10"] : []),
+];
