@@ -1,5 +1,7 @@
 //! Decks on real stations: uploads, restarts, changed files, and files that exceed the limits.
 
+mod handout;
+
 use std::fs;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};

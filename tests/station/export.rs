@@ -1,5 +1,7 @@
 //! `lectern export`, and the files of release 0.2.0.
 
+mod archive;
+
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
