@@ -111,6 +111,7 @@ describe("files and recordings", () => {
   });
 
   it("hands out the open deck with one click", async () => {
+    await clickButton(sender, "Files");
     await openSlides(sender, [1, 2]);
     await waitUntil("the deck is on air", async () => (await senderStation.getState()).own.floor === "on_air");
     await clickButton(sender, "Hand out");

@@ -38,7 +38,7 @@ function describeUpload({ id, file: { name, size }, sentBytes, controller }) {
 function describeOutgoingFile({ id, name, size_bytes, sent_bytes, state, repeat_left_s, error }) {
   const progress = formatProgress(sent_bytes, size_bytes);
   const status = {
-    waiting: `Waiting for room on the channel: ${progress} sent`,
+    waiting: `${sent_bytes < size_bytes ? progress : "Sent once"}. Waiting for room on the channel`,
     sending: `Sending: ${progress}`,
     repeating: `Sent once. Repeating for ${formatLength(1000 * (repeat_left_s ?? 0))} more, for campuses that lost some`,
     finished: "Sent. Campuses cannot confirm that it arrived",
