@@ -65,24 +65,23 @@ impl Pacer {
     }
 }
 
-/// Runs stations 0 to 3 as senders and every station as a receiver, and returns each stream's record.
+/// Runs the scenario's speakers as senders and every station as a receiver, and returns each stream's record.
 pub fn run_seminar(configuration: &Configuration, scenario: &Scenario) -> Result<Vec<Recording>> {
     let group = ProcessGroup::new()?;
     let mut allocator = PortAllocator::default();
     let media = MediaSet::from_iter([MediaKind::Video, MediaKind::Screen]);
-    let configs =
-        Slot::ALL.map(|_| StudioConfig::allocate(OutsideInput::Mpegts, media, &mut allocator));
-    let configs = configs.into_iter().collect::<Result<Vec<_>>>()?;
-    let seeds = Slot::ALL.map(|slot| {
-        scenario
-            .draw_station_setup(slot.index(), slot.index(), 0)
-            .media_seed
-    });
+    let seeds: Vec<_> = (0..scenario.find_speakers().iter().count())
+        .map(|index| scenario.draw_station_setup(index, index, 0).media_seed)
+        .collect();
+    let configs = seeds
+        .iter()
+        .map(|_| StudioConfig::allocate(OutsideInput::Mpegts, media, &mut allocator))
+        .collect::<Result<Vec<_>>>()?;
     thread::scope(|scope| {
         let mut studios = Vec::new();
-        let mut recordings = run_stations(configuration, scenario, &configs, seeds, || {
-            let start_studio = |(&config, seed)| Studio::start(scope, &group, config, seed);
-            studios.extend(configs.iter().zip(seeds).map(start_studio));
+        let mut recordings = run_stations(configuration, scenario, &configs, &seeds, || {
+            let start_studio = |(&config, &seed)| Studio::start(scope, &group, config, seed);
+            studios.extend(configs.iter().zip(&seeds).map(start_studio));
         })?;
         let handovers = studios
             .into_iter()
@@ -100,12 +99,12 @@ fn run_stations(
     configuration: &Configuration,
     scenario: &Scenario,
     studios: &[StudioConfig],
-    media_seeds: [u64; Slot::ALL.len()],
+    media_seeds: &[u64],
     start_studios: impl FnOnce(),
 ) -> Result<Vec<Recording>> {
     let (packet_sender, packets) = mpsc::channel();
     let (mut senders, mut receivers) = (Vec::new(), Vec::new());
-    for media_seed in media_seeds {
+    for &media_seed in media_seeds {
         for settings in configuration.streams {
             senders.push(StreamSender::new(
                 settings,

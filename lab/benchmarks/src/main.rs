@@ -43,7 +43,10 @@ struct Arguments {
     /// The length of each run, in place of the scenario's.
     #[arg(long, value_parser = clap::value_parser!(u64).range(10..=3600))]
     duration_s: Option<u64>,
-    /// How many GStreamer set-ups run at once. Each needs about 12 otherwise idle cores.
+    /// How many stations send.
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u8).range(1..=4))]
+    sender_count: u8,
+    /// How many GStreamer set-ups run at once. Each needs about 3 otherwise idle cores per sender.
     #[arg(long, default_value = "1")]
     jobs: NonZeroUsize,
     /// Where to write the plot.
@@ -59,6 +62,9 @@ fn main() -> Result<()> {
     scenario.duration = arguments
         .duration_s
         .map_or(scenario.duration, Duration::from_secs);
+    for event in &mut scenario.events {
+        event.stations = (0..usize::from(arguments.sender_count)).collect();
+    }
     let systems = std::iter::once(None).chain(CONFIGURATIONS.iter().map(Some));
     let systems = systems.filter(|&system| get_name(system).contains(&arguments.filter));
     let seeds = arguments.seeds.iter();
