@@ -68,6 +68,31 @@ With 5% loss and 5% corruption the slot is over-full: video loses 19.8% beside t
 On real processes the same film had 888 ms and 3.62%, and as MPEG-TS 975 ms and 4.85% on one seed. The outside encoder and the decoder add 80 ms
 to the screen's median, and take their share of the camera's 220 ms. Five MPEG-TS runs at once on 6 cores each failed `host_overload`, with 41% video loss.
 
+### The keyframe first
+
+The camera's groups went back to 40 frames, and the MPEG-TS path needed 40 ms more. `evaluate`, 16 senders of 8 receivers for 120 s from seed 1, with 11 ms of encoding.
+Rows after the second differ from it.
+
+| Variant | Delay p99, ms | Video loss, % |
+|---|--:|--:|
+| Before (24 senders) | 896 | 3.84 |
+| Fill over video's base chain (24 senders: 892, 3.74) | 890 | 3.67 |
+| A keyframe goes first while video has 150 ms of slack | 868 | 3.75 |
+| The same with 100 ms | 846 | 3.76 |
+| The same with 40 ms | 832 | 3.74 |
+| All screen frames go first with 150 ms | 855 | 3.91 |
+| One deviation less for keyframes | 908 | 3.54 |
+| No margin for delta frames | 927 | 3.58 |
+| 100 ms, and a keyframe's protection also covers video's base chain | 861 | 3.59 |
+| **100 ms, and a delta frame's protection does (as built)** | **848** | **3.69** |
+
+- A keyframe between video's packets took 150 ms, so most fades hit one. It now takes 90. With 40 ms of slack video would arrive after its sound twice a second.
+- Fill over the base chain cost 0.76 points in a 6,500 kbit/s slot and 0.14 at 5,400, where fill can save a fade's own frames. It applies only while fill is under 14% of the packets.
+- Shared protection of keyframes was rejected: a station that joins lacks video, and could not use it.
+- With 5% loss and 5% corruption, video loss fell from 25.0% to 20.5% and join p99 from 2.3 to 1.7 s, and the screen's p99 rose from 942 to 978 ms. Those are with a threshold of 10%.
+
+Fades alone take 2.7% of video, and a partly hit frame at each end makes that about 3.1%. The rest is mostly the fifth of fades that hit the camera's keyframe.
+
 ## The browser
 
 A window's slide should take about 400 ms: 270 in the channel, 45 to encode, 30 to send, and about 55 to capture, upload, decode and draw. The measured

@@ -62,4 +62,46 @@ place of 6, and a slide 88 in place of 53. The figures in `docs/performance.md` 
 
 Those times include the outside encoder. Judging seed 1425 as if each picture had been handed over 12 ms later, which is that encoder's
 least delay, lowers its video loss from 2.72% to 2.13%. The station repairs up to a deadline that counts from the end of decoding, so some
-frames arrive just too late. Stamping a picture with the arrival of its last packet would move that deadline by 9 ms, and has not been tried.
+frames arrive just too late.
+
+## The deadline, not the delay
+
+On cores that ran nothing else, the steps took these medians in ms, counted from the handover:
+
+| | First packet | Decoded | Read from the pipe | Filtered | Encoded |
+|---|--:|--:|--:|--:|--:|
+| Camera | 16.2 | 22.5 | 23.3 | 23.5 | 29.6 |
+| Slide (two samples) | 24.7 | 39.8 | 41.7 | 41.8 | 80 to 92 |
+| Film | 26.0 | 34.4 | 36.1 | 36.2 | 46.2 |
+
+We expected to gain from pipe copies and the filter, but they take 1 to 2 ms. The rest is the two encoders and ffmpeg's decoder, whose threads are limited
+by the slices that the studio sends. Nothing there was changed.
+
+The larger cost was that the station did not know a picture's age. Fill serves the frame that is about to expire, so with a deadline 24 ms late it spent most of each
+frame's turn on one that was already lost. `evaluate`, with the camera's frames 28 ms old when queued, beside slides (24 senders of 8 receivers, 120 s):
+
+| The station's capture time is late by | Arrival margin | Video loss |
+|---|--:|--:|
+| 24 ms: the end of decoding (12 senders) | 8 ms | 2.41% |
+| 15 ms: the arrival of the packets | 8 ms | 2.25% |
+| 15 ms | 16 ms | 1.77% |
+| 15 ms | 23 ms | 1.78% |
+| 0 ms (12 senders) | 8 ms | 1.73% |
+
+A margin of 16 ms for every source cost a camera beside a deck 0.12 points in the simulator. So the capture time of a picture without sound is now the arrival of the newest
+datagram, less 10 ms for the studio's encoder. The newest datagram is never older than the picture's own, so no timestamps need matching. Receivers show such a camera
+17 ms sooner. A stream with sound is unchanged, because its pictures wait for the sound.
+
+A film of 25 pictures a second in a stream of 30 has five repeated ones. They differ from their predecessors by a mean squared error of 0.1 to 0.4, and were
+encoded again. They are now dropped. That gain was not measured by itself.
+
+**Tried and not kept: fill for video alone after a slide.** Each row applies from 400 ms after a screen frame. Generated slides, as above:
+
+| Variant | Video loss, % | Join p99, ms |
+|---|--:|--:|
+| None | 1.50 | 894 |
+| Every other fill packet, until 1 s | 1.34 | 919 |
+| That, also between the packets of a sharp keyframe | 1.31 | 1,125 |
+| The last `n + 1` packets before each frame's deadline, until 1 s, also between those packets | 1.19 | 1,422 |
+
+Each gain is paid for by stations that join.

@@ -123,3 +123,35 @@ The price is joining beside a film, where a station that misses a keyframe's rep
 and 48 was the default for a while (b02b99b). A larger sample then showed joins of up to 3.05 s there, because one lost keyframe costs 3.2 s.
 With 40 frames two keyframes fit in the 3 s of `late_join`, which outranks the last 0.1 point of loss.
 Without temporal layers (group 60) loss was 0.89% against 0.82%, and joins took 275 ms longer.
+
+## A second attempt at 1%
+
+Real runs beside a deck lost 1.10% to 1.14%. Each row is one change, in `evaluate` beside a static screen (16 senders, 8 receivers, 120 s), with the real encoder's sizes.
+
+| Encoder | PSNR, dB | Video loss, % |
+|---|--:|--:|
+| None | 42.10 | 0.86 |
+| Keyframes 2 or 3 steps coarser | 41.83, 41.70 | 0.81, 0.80 |
+| Base layer 1 step coarser | 41.75 | 0.82 |
+| Middle layer 1 step coarser | 42.21 | 0.88 |
+| Both layers 1 step coarser | 42.01 | 0.82 |
+| Groups of 44 frames | 42.10 | 0.81 |
+| OpenH264's high complexity | 42.13 | 0.85 |
+| Background detection, or other deblocking offsets | 41.91 to 42.08 | 0.86 to 0.87 |
+
+| Schedule (24 senders) | Video loss, % |
+|---|--:|
+| None | 0.87 |
+| Fill moves on to the next frame once the expiring one has had its share | 0.90 to 1.09 |
+| Fill moves on to a larger frame | 1.20 to 1.82 |
+| Protection yields to the expiring frame's repair | 0.85 |
+| New frames yield to it | 0.87, 0.88 |
+| An arrival margin of 4, 16 or 24 ms | 0.84, 0.87, 1.01 |
+
+A fade is exactly six frames long, so a frame's last repair and the source symbols of the sixth after it compete for the same instant. Whichever yields loses what the other gains.
+
+In `lectern simulate` beside the Beamer deck (24 stations, four seeds), loss was 1.07%. Giving video 90% of the idle packets in place of 30% made it 1.00%, but the pages' p99 rose from 442 to
+462 ms and their PSNR fell by 1 dB. A second burst that never precedes video gave 1.06%.
+
+Groups that follow the spare capacity were not built. A station that joins needs a whole window of video before it can use a page's combined packets, so longer groups delay its
+first page even where capacity is ample. Every remaining 0.05 points costs PSNR, page delay or join time, so nothing was changed.
