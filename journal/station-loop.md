@@ -119,6 +119,7 @@ stations in rain for 35 s, on seeds 1, 12 and 13:
 The sender schedules its last copies for the last instant, so any wait loses them. Three cases were
 missing: an uplink fade silences only one slot; random loss alone makes about 0.1% of audio frames depend on
 their last copy; and video repair can outlast a fixed pause. Batching now also pauses for each of these.
+Two of those pauses were later shortened: see [listener-cost.md](listener-cost.md).
 
 Whole runs were too noisy to confirm that, so one relay fed identical packets (3% loss, a 200 ms fade every
 2.4 s) to a batching and a non-batching station, three times for 70 s:
