@@ -184,6 +184,7 @@ define_seeded_tests! {
     superseded_blind_holder_passes: "superseded-blind-holder" => 20,
     superseded_blind_presenter_passes: "superseded-blind-presenter" => 20,
     superseded_presenter_cut_passes: "superseded-presenter-cut" => 50,
+    yielded_successor_fade_passes: "yielded-successor-fade" => 20,
     yielded_successor_pause_passes: "yielded-successor-pause" => 5,
     yielded_successor_table_passes: "yielded-successor-table" => 20,
 }

@@ -118,13 +118,18 @@ impl Channel {
         if !lower_slots.any(|&slot| self.is_on_air(arrival, slot)) {
             self.clock_reference = Some((arrival.time, header.send_time));
         }
+        let is_before_fade_end = Some(send_time) < self.last_fade_end_time;
         for entry in &announcement.table {
             let slot = entry.slot;
             if let Some(nonce) = entry.released_nonce {
                 self.handle_release(arrival.time, GrantId { slot, nonce });
             }
-            self.get_slot_mut(slot)
-                .merge_table_entry(arrival, send_time, entry);
+            self.get_slot_mut(slot).merge_table_entry(
+                arrival,
+                send_time,
+                entry,
+                is_before_fade_end,
+            );
         }
     }
 

@@ -207,11 +207,13 @@ impl SlotRecord {
     }
 
     /// Merges another holder's record, sent at `send_time`, except for its release.
+    /// `is_before_fade_end` tells whether this station may have lost a release that arrived since.
     pub fn merge_table_entry(
         &mut self,
         arrival: &Timer,
         send_time: LocalTime,
         entry: &TableEntry<'_>,
+        is_before_fade_end: bool,
     ) {
         let cause_time = self.uncertainty.cause_time;
         if entry.has_possible_winner {
@@ -221,8 +223,12 @@ impl SlotRecord {
         if entry.is_certain && covers_cause {
             self.uncertainty.clear_causes();
         }
+        let live_grant = self.grant.as_ref().filter(|grant| {
+            is_before_fade_end && arrival.is_within(MEDIUM_GAP, grant.last_direct_time)
+        });
         if let Some(relayed) = &entry.grant
             && !self.is_released(relayed.nonce)
+            && live_grant.is_none_or(|grant| grant.has_nonce(relayed.nonce))
         {
             // The skew makes each relay older, so that a relay loop never extends a grant.
             self.merge_relayed_grant(arrival, send_time - DELIVERY_SKEW, entry.slot, relayed);
