@@ -355,4 +355,50 @@ so most of the fall is the definition's. The generator now also draws decks and 
   probably drop such a frame.
 - 206566: a holder resumed from a pause for 11 ms and was killed. Stations timed it out from the start of the pause.
 - Five scenarios leave the presenter role free for over 10 s, four of them at a cold start. 0.2.0 had that once in over 100,000, so this is probably
-  a regression of the rebuild. It has not been traced.
+  a regression of the rebuild. The next section traces it.
+
+## Searching without media
+
+Arbitration doesn't depend on media, and a random scenario without them takes 65 ms in place of 1 s (`explore --no-media`). A profile of it is flat, and one with
+media was mostly the one-time encoding of clips, so we changed nothing else. Each failure was read as a timeline of announcements, views and faults.
+
+### The presenter role that stayed free
+
+Every case that we traced was two waits of 5.25 s in a row, and in most of them one wait was needless. Each fix has a test in `silent_requests.rs` or `recovery.rs`.
+
+| Seeds | Needless wait | Fix |
+|---|---|---|
+| 211725, 213628, 217983 | A new holder's first request had no earlier announcement to date it, so 130 to 290 ms of requesting counted as a possible win | Its last reservation dates it |
+| 211725 | A holder requested for seconds while it waited for a silent one, and then looked like a possible winner itself | It doesn't request until it can win |
+| 213628 | A relay's fade moved the silence start of a short request at stations that had heard the silence | They keep their own |
+| 217983, 375026 | A winner and its returning predecessor both yielded, and each left the slot uncertain on the other's account | A release cancels the uncertainty that its grant caused |
+
+### Other fixes
+
+| Found by | Failure | Fix | Failing seeds before, after |
+|---|---|---|---|
+| Seed 304187, `simultaneous-releases` | Two releases in one slot had no dither, and collided for 2 s after a common pause | Dither | 30, 0 of 30 |
+| Seed 350737, `yielded-successor-fade` | A fade hid a winner's release, and an older table then displaced the live holder for 50 ms | Such a table doesn't displace it | 7, 0 of 40 |
+| Aimed search, `unheard-winner-new-station` | `single_sender`: an unheard winner's announcement ended the hold-down, although a second winner could exist by then | Only a verified age under 700 ms ends it | 23, 0 of 100 |
+| Aimed search, `paused-successor` | A winner read its predecessor's packets after a pause, and yielded although it was established | It yields only in its first 700 ms | 30 of 30, 0 of 10 |
+| Aimed search, `successor-in-fade` | A successor sent no video for 1.55 s on account of a rival that had released | The release ends that wait | 6, 0 of 6 |
+
+The last two took 600 contested takeovers with a second fault from 91 failures to 18. Sixteen of those are the hold-down of a successor whose fade hid its predecessor.
+
+### Wrong guess: a winner need not yield to the holder that it superseded
+
+No promise protects that holder, and yielding caused about 10 of 26 failures in an aimed search without media. With audio, the hold-down then cost the winner its first 405 ms.
+Exempting a winner whose predecessor was still held down passed with audio only. With all media, about a sixth of 500 contested takeovers failed, against 3 of 1,500 before:
+the predecessor's announcements stopped the winner's video, and where collisions let the predecessor renew its lease, stations output both. Commit 8896bb6 has this variant.
+A search without media finds causes, but cannot accept a change to the hold-down.
+
+### What stays
+
+| Seeds | Failure | Why |
+|---|---|---|
+| 205450, 380584 | Fades and loss take three or four rounds of probes | Random loss |
+| 206338, 355789 | Holders are all cut off, wait 5.25 s for a presenter that they may have missed, and the first requester then stops in the 0.35 s before its win | The promises force the second wait only from the instant of the win. The 0.27 s before it follow from our stronger rule that two stations never present at once, which the model check asserts. |
+| 355782 | All four reservers die 4.4 s into a cold start, and the fifth requester starts its wait again | Their silence looks like a cut downlink that hides a win. Probing sooner would shorten the gap by 0.4 s at most. |
+| 377762 | A requester that waits out its own long gap outranks one that could win sooner, and is then paused | Not forced. It had over 20 stations in faults. |
+
+`scenarios/arbitration/limits` has a pair of runs for three more limits. None of them has occurred in a random scenario.

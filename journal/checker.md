@@ -152,3 +152,15 @@ turn is repeated. In the other a speaker claims it before the presenter can know
 A misbehaving station behind a switch would put faulty code in the product. The tests provoke the real
 code with a fault or a command instead, assert that the run passes, and delete the cause from the
 evidence. Each numeric limit is also tested from both sides on a synthetic run.
+
+## Silence as each process saw it
+
+Seeds 205578 and 206566 failed on three places where the checker departed from the definition of silence. **The protocol did not change for them.**
+
+| Seed | The checker | The definition |
+|---|---|---|
+| 206566 | Clause 4 of `agreement` never added up silences | They add up for a station that received nothing between them, in every promise |
+| 206566 | A restarted process was credited with the packets that its predecessor received | It received nothing. We still credit it with them unless some station, a possible relay, missed them all. |
+| 205578 | After 6.5 s of silence a holder returned during a station's fade, and the station timed it out. That passed only if the station never heard the rest of the transmission. | The grant ended there by 5 s of silence. No timeout avoids this on a silent channel, since the holder may return 0.6 s before any of them. |
+
+A grant that was won and given up in one microsecond had no length, so stations that named it broke `agreement`. It now lasts 1 µs. That took 1 of about 1,000 contested takeovers.

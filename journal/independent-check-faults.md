@@ -75,3 +75,6 @@ The first 300 random scenarios pass. These sequences were traced, and the other 
 | `floor_stability` | Every relay misses a successor's last packets before a 4.6 s pause, so the returned predecessor resumes 0.5 s early. | It is the limit of a holder that transmits only during the others' fade. |
 | `floor_stability` | A successor wins and yields in the same microsecond, with one announcement between. Stations drop the predecessor for 13 ms. | A grant of no length does not interrupt the predecessor's lease in the checker, as any longer one would. |
 | `agreement`, `late_join` | A successor and all relays are killed while the predecessor hears nothing. It resumes, and listeners protect the dead successor for the rest of its 5.25 s. | Listeners cannot tell a dead successor from a paused one. |
+
+The paused winner and the grant of no length have since been fixed, and the unheard release, the missed packets and the dead successor are
+[proven limits](../docs/guarantees.md#what-no-protocol-can-guarantee). The first row stays. See [arbitration](arbitration.md#searching-without-media).

@@ -27,6 +27,8 @@ pub struct SlotRecord {
     pub last_holder_packet_time: Option<LocalTime>,
     /// The last packet of an unreleased grant other than `grant`.
     last_rival_time: Option<LocalTime>,
+    /// The nonce of that grant. `None` if `last_rival_time` is a `contested_release_time`.
+    last_rival_nonce: Option<u64>,
     /// When the recorded grant was released while it had a rival. Its last packets may be in flight.
     contested_release_time: Option<LocalTime>,
     /// The nonce and the arrival of the last reservation. That grant announced nothing earlier.
@@ -115,7 +117,10 @@ impl SlotRecord {
         let has_rival = self.has_rival(arrival);
         let Some(grant) = self.grant.as_mut().filter(|grant| grant.has_nonce(nonce)) else {
             self.last_rival_time = Some(arrival.time);
-            return self.uncertainty.add_cause(arrival.time, LONG_WAIT);
+            self.last_rival_nonce = Some(nonce);
+            return self
+                .uncertainty
+                .add_rival(arrival.time, nonce, arrival.time);
         };
         let previous_time = grant.last_direct_time.replace(arrival.time);
         if !arrival.is_within(MEDIUM_GAP, previous_time) {
@@ -191,6 +196,7 @@ impl SlotRecord {
         self.released_nonces.truncate(RELEASED_NONCE_COUNT - 1);
         self.released_nonces.push_front(nonce);
         self.last_release_time = Some(arrival_time);
+        self.uncertainty.handle_release(nonce);
         if self.grant.take_if(|grant| grant.has_nonce(nonce)).is_some() {
             self.last_holder_packet_time = None;
             let has_rival = self.has_rival(&Timer::new(arrival_time));
@@ -198,9 +204,11 @@ impl SlotRecord {
             // The rival that this grant outranked is the holder again.
             if let Some(rival_time) = self.last_rival_time
                 && arrival_time - rival_time < LONG_WAIT
+                && let Some(rival) = self
+                    .last_rival_nonce
+                    .filter(|&rival| !self.is_released(rival))
             {
-                let wait = rival_time + LONG_WAIT - arrival_time;
-                self.uncertainty.add_cause(arrival_time, wait);
+                self.uncertainty.add_rival(arrival_time, rival, rival_time);
             }
         }
         true
@@ -320,6 +328,9 @@ impl SlotRecord {
         }
         let record = GrantRecord::new(grant, description, send_time, last_packet_time);
         let previous_grant = self.grant.replace(record);
+        self.last_rival_nonce = previous_grant
+            .as_ref()
+            .map(|grant| grant.holder.grant.nonce);
         self.last_rival_time =
             previous_grant.map_or(self.contested_release_time, |grant| grant.last_direct_time);
         true

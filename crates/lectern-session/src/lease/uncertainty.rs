@@ -15,6 +15,8 @@ pub struct Uncertainty {
     pub cause_time: Option<LocalTime>,
     /// When the lease or grant of such a holder has expired.
     end_time: Option<LocalTime>,
+    /// The nonce of an unrecorded holder and the same time for it, until its release.
+    rival: Option<(u64, LocalTime)>,
     /// The end of a gap in which a claimant may have won, until a later claim shows that it did not.
     hidden_win_time: Option<LocalTime>,
     /// The tie breaker of that claimant, if it was reserving.
@@ -30,6 +32,7 @@ impl Uncertainty {
     /// Returns when the station can exclude a grant or lease that it has no record of.
     pub fn get_end_time(&self) -> Option<LocalTime> {
         self.end_time
+            .max(self.rival.map(|(_, end_time)| end_time))
             .max(self.hidden_win_time.map(|time| time + LONG_WAIT))
     }
 
@@ -38,7 +41,20 @@ impl Uncertainty {
         self.end_time = self.end_time.max(Some(cause_time + wait));
     }
 
+    /// Adds the unrecorded holder with `nonce`, whose last packet arrived at `packet_time`.
+    pub fn add_rival(&mut self, cause_time: LocalTime, nonce: u64, packet_time: LocalTime) {
+        self.cause_time = Some(cause_time);
+        let previous = self.rival.replace((nonce, packet_time + LONG_WAIT));
+        let other = previous.filter(|&(other, _)| other != nonce);
+        self.end_time = self.end_time.max(other.map(|(_, end_time)| end_time));
+    }
+
+    pub fn handle_release(&mut self, nonce: u64) {
+        self.rival.take_if(|(other, _)| *other == nonce);
+    }
+
     pub fn clear_causes(&mut self) {
+        self.rival = None;
         self.end_time = None;
         self.hidden_win_time = None;
     }

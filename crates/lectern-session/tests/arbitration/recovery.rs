@@ -364,3 +364,18 @@ fn third_holder_presents_within_13500_ms_after_two_winners_in_turn_pause_at_thei
     let wait_ms = (network.now - start_time) / 1000;
     assert!(wait_ms < 13_500, "{wait_ms}");
 }
+
+#[test]
+fn slot_is_held_again_within_3_s_after_a_winner_and_its_predecessor_both_yield() {
+    let mut network = Network::new(5, 1).with_holders(4);
+    network.request_floors(4..5);
+    network.start_fault(0, CutUplink, 5450);
+    network.wait_until(6000, |network| network.is_on_air(4));
+    let has_no_holder = |network: &Network| {
+        [0, 4]
+            .iter()
+            .all(|&index| network.stations[index].get_grant().is_none())
+    };
+    network.wait_until(500, has_no_holder);
+    network.wait_until(3000, |network| !has_no_holder(network));
+}
