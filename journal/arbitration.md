@@ -397,8 +397,11 @@ A search without media finds causes, but cannot accept a change to the hold-down
 | Seeds | Failure | Why |
 |---|---|---|
 | 205450, 380584 | Fades and loss take three or four rounds of probes | Random loss |
-| 206338, 355789 | Holders are all cut off, wait 5.25 s for a presenter that they may have missed, and the first requester then stops in the 0.35 s before its win | The promises force the second wait only from the instant of the win. The 0.27 s before it follow from our stronger rule that two stations never present at once, which the model check asserts. |
+| 206338, 355789, 386045 | Holders are all cut off, wait 5.25 s for a presenter that they may have missed, and the first requester then stops in the 0.35 s before its win | The promises force the second wait only from the instant of the win. The 0.27 s before it follow from our stronger rule that two stations never present at once, which the model check asserts. |
 | 355782 | All four reservers die 4.4 s into a cold start, and the fifth requester starts its wait again | Their silence looks like a cut downlink that hides a win. Probing sooner would shorten the gap by 0.4 s at most. |
 | 377762 | A requester that waits out its own long gap outranks one that could win sooner, and is then paused | Not forced. It had over 20 stations in faults. |
 
-`scenarios/arbitration/limits` has a pair of runs for three more limits. None of them has occurred in a random scenario.
+`scenarios/arbitration/limits` has a pair of runs for three more limits. Only `hidden-return` has occurred in a random scenario: in seed 206566, a presenter
+transmitted for 11 ms between a pause and its death, during a fade of the only other holder, which then took the role.
+
+Seeds 350000 to 383999, played without media before the fixes for 350737 and 375026, gave those two failures and four of the table above.
