@@ -104,8 +104,9 @@ describe("files and recordings", () => {
     assert.equal((await senderStation.getState()).own.floor, "idle");
     for (const page of [receiver, student]) {
       const link = findLink(page, PAGE_NAME);
-      // The link is then followed like an address that the user typed.
-      await link.evaluate((element) => element.removeAttribute("download"));
+      await link.waitFor();
+      // That attribute would save any response, and fails on a new connection with a self-signed certificate.
+      assert.equal(await link.getAttribute("download"), null);
       assert.equal(String(await downloadFile(link)), PAGE_CONTENT);
     }
   });

@@ -16,13 +16,15 @@ export class ReceivedFiles {
    * @param {ReceivedFile[]} files
    */
   render(files) {
+    // With the attribute `download`, Chromium refuses a certificate that the user has accepted for the page.
+    // The tab closes when the download starts, and otherwise shows the refusal without ending the seminar.
     renderList("#received-files", files, ({ name, size_bytes, time_s }) =>
       createElement(
         "li",
         {},
         createElement(
           "a",
-          { href: `/api/files/received/${encodeURIComponent(name)}`, download: "", dir: "auto" },
+          { href: `/api/files/received/${encodeURIComponent(name)}`, target: "_blank", dir: "auto" },
           name,
         ),
         createElement("small", { className: "secondary" }, `${formatSize(size_bytes)} · ${formatDate(time_s)}`),
