@@ -1,0 +1,47 @@
+# The tests and the demo on 2 cores and on 32
+
+## Problem
+
+`scripts/demo` and `scripts/test` must work on 2 cores, and CI should take about 20 minutes on 32. On 2 cores, five browser test files
+failed, and the demo page did not respond to a click for 30 s. CI would have taken about 35 minutes, with every step in sequence.
+
+All figures are single runs on two cores of a 32-core virtual machine whose other cores were busy.
+
+## The demo
+
+Three generated cameras and a Chromium without a GPU share the two cores. The cameras' threads took 38% of them.
+
+| Cameras | Frames drawn per second, of those sent | Idle cores |
+|---|---|---|
+| 1280x720 at 30 frames/s | 59 of 90 | 0.00 |
+| 640x360 at 30 frames/s | 87 of 90 | 0.08 |
+| 640x360 at 15 frames/s, chosen below 6 cores | 45 of 45 | 0.58 |
+
+The smaller size saved less than expected, because the scene is rendered at full size and scaling it takes a third of the thread's time.
+
+A wrong guess: a tile is about 100 pixels wide, so drawing each camera into a canvas of 320x180 should save most of the page's `drawImage` time.
+The page's script time was 0.38 cores before and 0.39 after, probably because the browser converts the whole picture to RGB first. The change was dropped.
+
+## The browser tests
+
+No limit changed. The tests' own work exhausted the cores:
+
+- Polling copied every sample since the start through Playwright's serializer, every 50 ms. It now reads only new samples, and audio levels as JSON.
+- The fake camera reallocated its canvas for each frame. With these two changes and a camera of 320x180, the audio test leaves 37% of
+  two cores idle, against 11% (then beside a 1,000-station run).
+- The film test assumed that a clip of 12 s was still playing after two slow steps. The clip is longer, and the test seeks to its end.
+- The hall's audio was up to 35 ms later than a single viewer's, against a limit of 20. A nice value of -10 for the stations passed one run of two,
+  because Linux's autogroups divide the CPU between sessions first, and each browser is a session. With a session for each station the audio was 4 ms
+  later, but the browsers starved in two runs of three. With the presenter's loudspeaker off as well, four runs of four passed.
+
+The console ignores a click on a button that moved in the last 500 ms. Tests had waits only where someone had seen that race, so every
+`clickButton` now waits for a stable position. Retrying an ignored click would be faster, but would hide a guard that drops too much.
+
+## CI
+
+- Lint, the fuzzers, the installation test and the build of the tests run concurrently, in separate target directories.
+- Test targets that use only virtual time run concurrently. They are named in `scripts/test`, so that a new target is run alone by default.
+- Browser test files run on disjoint sets of ten cores.
+
+Running real-time Rust tests beside simulations or browsers would save about three more minutes. It was not tried, because virtual cores that
+share a physical one slow each other, and one late frame fails a fault test.
