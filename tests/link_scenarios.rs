@@ -119,3 +119,8 @@ fn blind_holder_sends_the_page_of_a_new_deck() {
 fn page_does_not_wait_for_video_after_a_cut_uplink() {
     assert_metrics("deck-after-outage", &[("join_max_ms", 0.0..1800.0)]);
 }
+
+#[test]
+fn superseded_presenters_call_withdraws_no_hand() {
+    assert_seeds_pass(load_scenario("links/superseded-call"), 1..=1);
+}

@@ -53,9 +53,13 @@ pub fn add_implied_commands(process: &mut Process, sender: &Sender) {
                 CommandSummary::ClearQuestions | CommandSummary::SetSeminarEnded(true) => {
                     (entry.submit_time..=entry.response_time).contains(&span.start)
                 }
-                // A hand is lowered when its station accepts the call.
+                // A presenter lowers a hand when its station accepts the call. A former presenter
+                // that adopts a successor's queue lowers none.
                 CommandSummary::CallOn(called_id) => {
-                    called_id == Some(id) && text.byte_count == 0 && entry.submit_time <= span.start
+                    called_id == Some(id)
+                        && text.byte_count == 0
+                        && entry.submit_time <= span.start
+                        && sender.presenting_grant.get_value(span.start - 1).is_some()
                 }
                 _ => false,
             });
