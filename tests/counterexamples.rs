@@ -240,7 +240,7 @@ fn returning_holder_cannot_tell_whether_it_has_a_silent_successor() {
 
 #[test]
 fn requester_cannot_tell_whether_a_holder_transmitted_during_its_fade() {
-    assert_limit("hidden-return", 4, 15, "floor_stability");
+    assert_limit("hidden-return", 4, 24, "floor_stability");
 }
 
 #[test]
