@@ -493,3 +493,43 @@ runnable threads on 32 cores it counted 6, 0 and 16, and with fewer, 0, 0 and 0 
 
 Under the tighter checker, 120 random scenarios, 1,216 seeds of `scenarios/arbitration`, and two real runs with generated and RTP inputs passed.
 `links/burst-delivery` fails `media_continuity` on seed 2 under both checkers: two late stations output 91 and 94% of the audio from 2 to 5 s after their start.
+
+## Changes to tests and the checker after 0f0f3e3
+
+A model that wrote none of them compared each change with the text of the promises.
+
+| Change | Verdict |
+|---|---|
+| 59f9bae: clause 4 of `agreement` adds up silences | Looser than the old checker, and within the promise: "Separate silences don't add up, except for a station that the bus's log shows received nothing sent between them", and a winner that was silent for 5 s is no holder. |
+| 59f9bae: a new process is not credited with packets from before its start | Within the same sentence, and stricter than it: the silences add up only if some station lost those packets too. |
+| 59f9bae: an expiry lasts until the first packet that the process receives | Within the promise. The grant "ends ... by 5 s of its holder's silence", and that silence did occur. |
+| 4d1ff05: a question's timer runs on when a speaker takes its slot | Stricter |
+| 094d0be: a grant of no length lasts 1 µs | Equal. A real station reads its clock between the win and the release, so only the simulator had such grants. |
+| 8896bb6: two scenarios renamed and two added | Reverted whole by 094d0be. The two that it removed again still pass 20 of 20 seeds. |
+| A grant that serves only files releases itself, and a pending file excuses transmission | The promises' own words. A run without `send_file` is judged as before. |
+| `jitter_never_slows_the_sender` | Stricter: each run must exceed 4,970 kbit/s, where the mean had to exceed 4,750. The tests' link now carries a claim first, as every real one does. |
+| Browser tests: smaller cameras on hosts under 8 cores, and a higher priority for stations | **A lighter workload** on such hosts, with the same limits. Larger hosts keep the old sizes. |
+| Two assertions that the microphone's button is off became waits of 30 s | **Looser** |
+| The export job's idle priority | Moved with the code: a station test reads the policy of ffmpeg itself. |
+| 6a56829: `hidden-return` is listed as a forced limit | **Not proven by its pair.** The runs were equal until 15 s, and `floor_progress` allowed the rival until about 23 s. |
+
+## Files and past seminars: 6e271ff
+
+Four Python programs and one browser script drove up to nine stations on a `lectern bus` in `rain`, with a speaker on air, through the command line,
+the API, the console and the classroom. A thread listed every files directory each 20 ms, and compared the hash of each new entry with those of the sent files.
+Full disks were small tmpfs mounts. No power was cut: the order of `fsync` calls was only read.
+
+| Promise | Trial | Result |
+|---|---|---|
+| Whole and verified, or absent | Three senders at once, two with one name. A receiver was killed five times, once at its last symbols. Others were paused for 8 s, cut for 12 s and 14 s late. | Held. No entry was partial, executable or stored twice. The late station missed a file whose repeat time was 10 s, as documented. |
+| A restart keeps what arrived | The same kills, and a restart of a sender | Held |
+| Names | 15 that must be refused, and 14 awkward ones: 200 bytes, both forms of `é`, `%2e%2e%2f`, markup, spaces at both ends. Files of 0 and 1 bytes. | Held, in downloads from the console and the classroom too. The user's own files were not overwritten or served. |
+| Nothing is stored without the option | A station without it | Held |
+| Cancel, an aborted upload, a 17th file, 5 GiB | | Held. The slot was free 0.3 s after a cancel. |
+| Quota and full disk | Before a file, and during one | A clear problem each time. The file was completed once there was space. |
+| Giving way | Two speakers and two files; then two more speakers at once, a reservation and questions | The fourth speaker was on air after 2.4 s. A question took 1.0 s, against 1.1 s without files. |
+| The seminar is not disturbed | The same seed with and without three files, over 79 s | Two listeners lost 1.62 and 1.06% of the audio, against 1.64 and 1.04%. |
+| A speaker's own file costs nothing | Simulated pairs on seeds 771 to 773, with and without a camera | Audio loss rose by at most 0.01 points, video loss by at most 0.08, and the 99th percentile of screen delay by at most 5 ms. |
+| Past seminars | A cut, a kill and a pause of the recorder; a kill and a cancel during the export | All three outages were marked. Neither left a process or a temporary file. |
+| Durability | Reading | Content, rename, directory, marker and its directory are synchronized in that order, and the symbols are removed last. |
+
