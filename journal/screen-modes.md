@@ -90,6 +90,8 @@ Rows after the second differ from it.
 - Fill over the base chain cost 0.76 points in a 6,500 kbit/s slot and 0.14 at 5,400, where fill can save a fade's own frames. It applies only while fill is under 14% of the packets.
 - Shared protection of keyframes was rejected: a station that joins lacks video, and could not use it.
 - With 5% loss and 5% corruption, video loss fell from 25.0% to 20.5% and join p99 from 2.3 to 1.7 s, and the screen's p99 rose from 942 to 978 ms. Those are with a threshold of 10%.
+  We took that for a gain, but seed 160019 of `scenarios/media/corrupt-moving-screens.toml`, one of 24, then broke `screen_freshness` by 79 ms: a receiver that lacks
+  video cannot use shared protection. From 2% of excess loss, the keyframe's priority and the shared protection are therefore off.
 
 Fades alone take 2.7% of video, and a partly hit frame at each end makes that about 3.1%. The rest is mostly the fifth of fades that hit the camera's keyframe.
 

@@ -301,6 +301,7 @@ impl MediaSender {
                     Some(_) => ScreenActivity::Unchanged,
                     None => self.activity.get_activity(now),
                 };
+                self.scheduler.excess_loss_rate = self.link.get_excess_loss_rate();
                 self.scheduler
                     .select_packet(now, activity, &mut self.streams)
             }

@@ -41,6 +41,8 @@ const ARRIVAL_MARGIN: Duration = Duration::from_millis(8);
 const MIN_AMPLE_FILL_SHARE: f64 = 0.14;
 /// The weight of the newest packet in that share, which then spans about 2 s.
 const FILL_SHARE_SMOOTHING: f64 = 0.001;
+/// The excess loss rate from which a film needs all of its protection, and video all of its slack.
+const HEAVY_EXCESS_LOSS_RATE: f64 = 0.02;
 /// Approximate rate of audio and control packets.
 const OTHER_TRAFFIC_KBPS: u32 = 380;
 
@@ -62,6 +64,7 @@ pub(super) enum Selection {
 pub(super) struct Scheduler {
     /// Mean time between symbol packets.
     pub packet_interval: Duration,
+    pub excess_loss_rate: f64,
     fill_count: u64,
     /// The moving average of the share of fill in the selected packets.
     fill_share: f64,
@@ -73,6 +76,7 @@ impl Scheduler {
         let bit_count = 8 * (symbol_bytes + PACKET_OVERHEAD_BYTES) as u64;
         Self {
             packet_interval: Duration::from_millis(bit_count) / rate_kbps,
+            excess_loss_rate: 0.0,
             fill_count: 0,
             fill_share: MIN_AMPLE_FILL_SHARE,
         }
@@ -106,7 +110,10 @@ impl Scheduler {
             }
         } else {
             // Most receivers have lost none of this frame, and a keyframe soon serves the others.
-            if is_film_delta && let Some(position) = find_expiring_reference(now, streams) {
+            if is_film_delta
+                && !self.has_heavy_loss()
+                && let Some(position) = find_expiring_reference(now, streams)
+            {
                 window.add_chain(streams, VIDEO, position);
             }
             add_first_video_frame(&mut window, streams);
@@ -125,6 +132,10 @@ impl Scheduler {
         self.get_video_slack(now, streams) >= MIN_VIDEO_SLACK
     }
 
+    fn has_heavy_loss(&self) -> bool {
+        self.excess_loss_rate >= HEAVY_EXCESS_LOSS_RATE
+    }
+
     /// Returns the stream and position of the most urgent frame that has packets pending.
     /// The screen goes first for as long as video's deadlines allow.
     fn select_frame(
@@ -141,7 +152,7 @@ impl Scheduler {
         let required_slack = match activity {
             ScreenActivity::Unchanged => Duration::MAX,
             ScreenActivity::Isolated => MIN_VIDEO_SLACK,
-            FILM if is_keyframe => KEYFRAME_VIDEO_SLACK,
+            FILM if is_keyframe && !self.has_heavy_loss() => KEYFRAME_VIDEO_SLACK,
             FILM => FADE_DURATION,
             ScreenActivity::Moving(_) => MOVING_VIDEO_SLACK,
             ScreenActivity::Unmarked => UNMARKED_VIDEO_SLACK,
