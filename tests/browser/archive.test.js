@@ -118,6 +118,12 @@ describe("files and recordings", () => {
     await clickButton(sender, "Hand out");
     const content = await downloadFile(findLink(student, "2 images.zip"));
     assert.ok(["PK", "Slide 1.png", "Slide 2.png"].every((text) => content.includes(text)));
+  });
+
+  it("keeps listing a transfer that a restart of the station ended", async () => {
+    await senderStation.restart();
+    await sender.keyboard.press("Shift+F");
+    await waitForText(sender, "#outgoing-files .failed", /ü\.html[^]*the station restarted/);
     assert.deepEqual([sender.errors, receiver.errors, student.errors], [[], [], []]);
   });
 });

@@ -10,7 +10,7 @@ use serde_json::json;
 use crate::network::{TIMEOUT, TOKEN, TestNetwork, run_to_success};
 use crate::support::{create_command, wait_until};
 
-const FILE_PATH: &str = "/api/files/received/Week%203%20%22%C3%BC%22.pdf";
+const FILE_PATH: &str = "/api/files/received/Week%203%20%27%C3%BC%27.pdf";
 /// What the downloads of a hall without viewers of the state share while it receives media.
 const SHARED_BYTES_PER_S: f64 = 1_250_000.0;
 
@@ -34,7 +34,7 @@ fn send_request(
 #[test]
 fn deck_is_handed_out_and_students_download_it_in_ranges_at_a_shared_rate() {
     let mut network = TestNetwork::start(Profile::Clear, 2);
-    let deck_path = network.get_path("Week 3 \"ü\".pdf");
+    let deck_path = network.get_path("Week 3 'ü'.PDF");
     run_to_success(
         create_command("generate-deck")
             .args(["ordinary", "--page-count=2", "--output"])
@@ -62,7 +62,7 @@ fn deck_is_handed_out_and_students_download_it_in_ranges_at_a_shared_rate() {
     assert!(body == content && read_header("content-security-policy").starts_with("sandbox"));
     assert_eq!(
         read_header("content-disposition"),
-        "attachment; filename*=UTF-8''Week%203%20%22%C3%BC%22.pdf"
+        "attachment; filename*=UTF-8''Week%203%20%27%C3%BC%27.pdf"
     );
     let (length, date) = (content.len(), read_header("last-modified"));
     for (range, date, expected_status, expected_range) in [

@@ -87,6 +87,16 @@ export class FilesPanel {
   #unseenCount = 0;
   #isPreparingDeck = false;
   /**
+   * The station's transfers at the previous render.
+   * @type {OutgoingFile[]}
+   */
+  #previousFiles = [];
+  /**
+   * The transfers that a restart of the station ended. They stay listed until the user removes them.
+   * @type {Transfer[]}
+   */
+  #lostTransfers = [];
+  /**
    * The deck that was handed out last, and its transfer.
    * @type {{deckId: string | undefined, fileId: string} | null}
    */
@@ -116,7 +126,12 @@ export class FilesPanel {
     setText("#new-file-count", String(this.#unseenCount));
     findElement("#send-tools").hidden = !own.can_transmit;
 
-    const outgoing = [...files.outgoing.map(describeOutgoingFile), ...this.#sender.uploads.map(describeUpload)];
+    this.#updateLostTransfers();
+    const outgoing = [
+      ...this.#lostTransfers,
+      ...files.outgoing.map(describeOutgoingFile),
+      ...this.#sender.uploads.map(describeUpload),
+    ];
     const handout = this.#handout?.deckId === deck?.id ? this.#handout : null;
     const isHandingOut = outgoing.some(({ id, fraction }) => id === handout?.fileId && fraction !== null);
     for (const button of this.#handoutButtons) {
@@ -133,6 +148,21 @@ export class FilesPanel {
       "#files-summary",
       files.storing ? summary : "This station stores no files. Start it with --files-directory.",
     );
+  }
+
+  #updateLostTransfers() {
+    const { state, isFirstState } = this.#session;
+    const isAbsent = (/** @type {{id: string}} */ { id }) => !state.files.outgoing.some((file) => file.id === id);
+    const lostFiles = isFirstState ? this.#previousFiles.filter(isAbsent) : [];
+    this.#previousFiles = state.files.outgoing.filter((file) => !["finished", "failed"].includes(file.state));
+    this.#lostTransfers = this.#lostTransfers.filter(isAbsent);
+    for (const { id, name } of lostFiles) {
+      const status = "Not finished, because the station restarted. Send it again";
+      const cancel = () => (this.#lostTransfers = this.#lostTransfers.filter((transfer) => transfer.id !== id));
+      this.#lostTransfers.push({ id, name, status, fraction: null, isFailed: true, cancel });
+      this.#unseenCount++;
+      showNotice(`${name}: ${status}.`);
+    }
   }
 
   async #handOutDeck() {

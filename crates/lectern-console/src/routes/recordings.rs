@@ -11,7 +11,7 @@ use axum::http::StatusCode;
 use axum::response::Response;
 use axum::routing::{get, post};
 use lectern_export::{Archive, ExportError, Listing, Seminar, VideoState};
-use lectern_station::{OutgoingFile, StationError};
+use lectern_station::{OutgoingFile, StationError, build_file_name};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -23,7 +23,6 @@ use crate::error::ApiError;
 
 /// The first listing reads every file without an index whole, and yields to the station meanwhile.
 const LISTING_NICE_INCREMENT: i32 = 10;
-const MAX_TITLE_BYTES: usize = 120;
 
 pub(super) fn list_routes() -> Routes {
     vec![
@@ -239,28 +238,10 @@ async fn find_video(
     .await
 }
 
-/// Returns a name that every file system accepts, such as `2027-01-08 Fourier series.mp4`.
+/// Returns a name such as `2027-01-08 Fourier series.mp4`, or the ID if there is no title.
 fn format_video_name(id: &str, title: &str) -> String {
-    let is_separator = |character: char| {
-        character.is_whitespace() || character.is_control() || "/\\:*?\"<>|".contains(character)
-    };
-    let title = &title[..title.floor_char_boundary(MAX_TITLE_BYTES)];
-    let words = Vec::from_iter(title.split(is_separator).filter(|word| !word.is_empty()));
     match id.split_once('T') {
-        Some((date, _)) if !words.is_empty() => format!("{date} {}.mp4", words.join(" ")),
+        Some((date, _)) if !title.is_empty() => build_file_name(&format!("{date} {title}"), "mp4"),
         _ => format!("{id}.mp4"),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn video_name_keeps_the_words_of_any_title() {
-        let format_name = |title: &str| format_video_name("2027-01-08T09-30-00Z", title);
-        assert_eq!(format_name("I/O: \"why\"?\r"), "2027-01-08 I O why.mp4");
-        assert_eq!(format_name(" /"), "2027-01-08T09-30-00Z.mp4");
-        assert_eq!(format_name(&format!("a{}", "é".repeat(500))).len(), 134);
     }
 }

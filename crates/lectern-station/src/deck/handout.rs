@@ -10,7 +10,7 @@ use lectern_codec::SlideFiles;
 use zip::ZipWriter;
 use zip::write::SimpleFileOptions;
 
-use crate::{OutgoingFile, StationError, StationHandle};
+use crate::{OutgoingFile, StationError, StationHandle, build_file_name};
 
 impl StationHandle {
     /// Sends the PDF file of the deck `deck_id`, or a ZIP file of its images. It blocks.
@@ -26,13 +26,15 @@ impl StationHandle {
             let deck = deck.filter(|deck| deck_id.is_none_or(|id| id == deck.format_id()));
             deck.ok_or(StationError::NoDeck)?.spec.clone()
         };
-        let (name, file) = match spec.path.is_dir() {
-            true => (format!("{}.zip", spec.name), pack_images(&spec.path)),
-            false => (
-                spec.name.clone(),
-                File::open(&spec.path).map_err(Into::into),
-            ),
+        let (extension, file) = match spec.path.is_dir() {
+            true => ("zip", pack_images(&spec.path)),
+            false => ("pdf", File::open(&spec.path).map_err(Into::into)),
         };
+        let title = match spec.name.rsplit_once('.') {
+            Some((stem, suffix)) if suffix.eq_ignore_ascii_case(extension) => stem,
+            _ => &spec.name,
+        };
+        let name = build_file_name(title, extension);
         let file = file.with_context(|| format!("cannot hand out {:?}", spec.name));
         self.send_file(&name, file.map_err(StationError::from_cause)?, repeat)
     }
