@@ -55,6 +55,11 @@ fn files_arrive_through_faults_in_a_storm() {
 }
 
 #[test]
+fn time_without_echoes_does_not_count_as_time_on_air() {
+    simulate_transfer(&load_scenario("files/uplink-cuts"));
+}
+
+#[test]
 fn file_crosses_a_small_mtu() {
     simulate_transfer(&load_scenario("files/small-mtu"));
 }

@@ -116,6 +116,7 @@ fn bad_request_is_refused_and_a_transfer_can_be_cancelled() {
         ("?name=a%0Ab", "control character"),
         (&format!("?name={}", "a".repeat(201)), "200 bytes"),
         ("?name=a&repeat_s=-1", "repeat_s"),
+        ("?name=a&repeat=600", "unknown field"),
         ("?name=a&repeat_s=NaN", "repeat_s"),
     ] {
         let response = post_file(query);

@@ -67,7 +67,7 @@ pub enum ClassroomError {
 /// A refused request, sent as `{"error": message}`.
 #[derive(Debug)]
 pub(crate) struct ApiError {
-    status: StatusCode,
+    pub status: StatusCode,
     pub message: String,
 }
 

@@ -1,5 +1,6 @@
 //! Streams a request body to the disk.
 
+use std::borrow::BorrowMut;
 use std::future::poll_fn;
 use std::pin::Pin;
 
@@ -14,15 +15,21 @@ use crate::error::ApiError;
 /// Passes each part of `body` to `write_data` as it arrives.
 pub(crate) async fn write_body<T: Send + 'static>(
     mut upload: T,
-    mut body: Body,
+    mut body: impl BorrowMut<Body>,
     write_data: fn(&mut T, &[u8]) -> Result<(), StationError>,
 ) -> Result<T, ApiError> {
+    let mut body: &mut Body = body.borrow_mut();
     while let Some(frame) = poll_fn(|context| Pin::new(&mut body).poll_frame(context)).await {
         let data = frame.map_err(describe_body_error)?.into_data();
         let data = data.unwrap_or_default();
         upload = update_upload(upload, move |upload| write_data(upload, &data)).await?;
     }
     Ok(upload)
+}
+
+/// Reads the rest of `body`. A client that is still sending would see a reset and not the response.
+pub(crate) async fn discard_body(mut body: Body) {
+    while let Some(Ok(_)) = poll_fn(|context| Pin::new(&mut body).poll_frame(context)).await {}
 }
 
 /// Applies `operation`, which waits for the disk, to `upload` on another thread.

@@ -52,13 +52,16 @@ impl SpoolWriter {
         self.size_bytes
     }
 
+    /// Fails unless the disk has room for `byte_count` more bytes, and for the file's symbols.
+    pub fn check_space(&self, byte_count: u64) -> Result<()> {
+        let ring_bytes = 2 * (self.size_bytes + byte_count) / BATCH_DIVISOR;
+        check_free_space(&self.file, byte_count + ring_bytes)
+    }
+
     /// Appends `data`. The total must not exceed [`lectern_wire::file::MAX_FILE_BYTES`].
     pub fn write_data(&mut self, data: &[u8]) -> Result<()> {
         let size_bytes = self.size_bytes + data.len() as u64;
-        check_free_space(
-            &self.file,
-            data.len() as u64 + 2 * size_bytes / BATCH_DIVISOR,
-        )?;
+        self.check_space(data.len() as u64)?;
         self.file.write_all(data)?;
         if size_bytes / SYNC_INTERVAL_BYTES > self.size_bytes / SYNC_INTERVAL_BYTES {
             self.file.sync_data()?;

@@ -381,6 +381,7 @@ impl FileStore {
             let result = entry.partial.as_mut().map(PartialFile::sync_symbols);
             entry.record_result(now, result.unwrap_or(Ok(())).map_err(Into::into));
         }
+        self.directory.create_partial_directory()?;
         Ok(self.directory.scan_files()?)
     }
 

@@ -509,7 +509,7 @@ impl Station {
 
     /// Writes the next state or media body if the lease and the pacer allow one.
     fn fill_body_buffer(&mut self, now: LocalTime) -> Option<(GrantId, PacketKind)> {
-        let is_file_ready = self.prepare_file_packet();
+        let is_file_ready = self.prepare_file_packet(now);
         let (_, sender) = self.sender.as_mut()?;
         let permit = self
             .floor

@@ -6,6 +6,8 @@ use axum::Json;
 use axum::body::HttpBody;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{DefaultBodyLimit, Path, Query, Request, State};
+use axum::http::StatusCode;
+use axum::http::header::EXPECT;
 use axum::response::Response;
 use axum::routing::{delete, get, post};
 use lectern_station::{FileUpload, FilesView, OutgoingFile};
@@ -15,7 +17,7 @@ use serde_json::json;
 use crate::context::{CommandResult, Routes, Station, run_blocking};
 use crate::download::DownloadRequest;
 use crate::error::ApiError;
-use crate::upload::{is_form, write_body};
+use crate::upload::{discard_body, is_form, write_body};
 
 const MAX_REPEAT_S: f64 = 7.0 * 24.0 * 3600.0;
 
@@ -30,7 +32,11 @@ pub(super) fn list_routes() -> Routes {
 }
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct UploadQuery {
+    /// The access check has read it.
+    #[serde(rename = "token")]
+    _token: Option<String>,
     name: String,
     repeat_s: Option<f64>,
 }
@@ -54,20 +60,36 @@ async fn send_file(
     query: Result<Query<UploadQuery>, QueryRejection>,
     request: Request,
 ) -> Result<Json<OutgoingFile>, ApiError> {
-    let Query(query) = query.map_err(|rejection| ApiError::bad_request(rejection.body_text()))?;
-    let repeat = parse_repeat(query.repeat_s)?;
-    if is_form(&request) {
-        return Err(ApiError::bad_request(
-            "the body is a multipart form, expected the file itself (curl --upload-file)",
-        ));
+    let size_bytes = request.body().size_hint().lower();
+    FileUpload::check_size(size_bytes)?;
+    let mut is_client_sending = !request.headers().contains_key(EXPECT);
+    let is_form = is_form(&request);
+    let mut body = request.into_body();
+    let receive_file = async {
+        let Query(query) =
+            query.map_err(|rejection| ApiError::bad_request(rejection.body_text()))?;
+        let repeat = parse_repeat(query.repeat_s)?;
+        if is_form {
+            return Err(ApiError::bad_request(
+                "the body is a multipart form, expected the file itself (curl --upload-file)",
+            ));
+        }
+        let upload_station = station.clone();
+        let upload = run_blocking(move || {
+            let upload = upload_station.start_file_upload(&query.name)?;
+            upload.check_space(size_bytes).map(|()| upload)
+        });
+        let upload = upload.await?;
+        is_client_sending = true;
+        let upload = write_body(upload, &mut body, FileUpload::write_data).await?;
+        run_blocking(move || station.send_file_upload(upload, repeat)).await
+    };
+    let result = receive_file.await;
+    let is_too_large = |error: &ApiError| error.status == StatusCode::PAYLOAD_TOO_LARGE;
+    if is_client_sending && result.as_ref().is_err_and(|error| !is_too_large(error)) {
+        discard_body(body).await;
     }
-    FileUpload::check_size(request.body().size_hint().lower())?;
-    let upload_station = station.clone();
-    let upload = run_blocking(move || upload_station.start_file_upload(&query.name)).await?;
-    let upload = write_body(upload, request.into_body(), FileUpload::write_data).await?;
-    Ok(Json(
-        run_blocking(move || station.send_file_upload(upload, repeat)).await?,
-    ))
+    result.map(Json)
 }
 
 async fn cancel_file(station: Station, Path(id): Path<String>) -> CommandResult {

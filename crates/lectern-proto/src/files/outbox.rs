@@ -16,6 +16,9 @@ const MIN_DEFAULT_REPEAT_DURATION: Duration = Duration::from_secs(30);
 /// A longer time between two file packets is a pause, and does not count as time on air.
 const MAX_PACKET_INTERVAL: Duration = Duration::from_secs(1);
 
+/// The packets of this long are probably lost when their sender notices that nothing comes back.
+const UNCONFIRMED_DURATION: Duration = Duration::from_millis(1500);
+
 /// Identifies one of a station's own transfers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct TransferId(pub u64);
@@ -43,6 +46,8 @@ struct Transfer {
     pass_duration: Duration,
     remaining_repeat: Option<Duration>,
     packet_time: Option<LocalTime>,
+    /// `sent_bytes` and `remaining_repeat` before each packet of the last [`UNCONFIRMED_DURATION`].
+    history: VecDeque<(LocalTime, u64, Option<Duration>)>,
     bodies: VecDeque<Vec<u8>>,
 }
 
@@ -55,7 +60,18 @@ impl Transfer {
         self.sent_bytes >= self.get_pass_bytes()
     }
 
+    fn expire_history(&mut self, now: LocalTime) {
+        while self
+            .history
+            .pop_front_if(|(time, ..)| now - *time > UNCONFIRMED_DURATION)
+            .is_some()
+        {}
+    }
+
     fn record_packet(&mut self, now: LocalTime, body_bytes: usize, air_time: Duration) {
+        self.expire_history(now);
+        self.history
+            .push_back((now, self.sent_bytes, self.remaining_repeat));
         if self.is_repeating() {
             let default_duration = self.pass_duration.max(MIN_DEFAULT_REPEAT_DURATION);
             let duration = self.remaining_repeat.unwrap_or(default_duration);
@@ -89,6 +105,7 @@ impl Outbox {
             pass_duration: Duration::ZERO,
             remaining_repeat: repeat.map(|duration| duration.max(MIN_REPEAT_DURATION)),
             packet_time: None,
+            history: VecDeque::new(),
             bodies: VecDeque::new(),
         });
     }
@@ -109,6 +126,17 @@ impl Outbox {
             if (transfer.bodies.front()).is_some_and(|body| body.len() > max_body_bytes) {
                 transfer.bodies.clear();
                 transfer.sent_bytes = 0;
+                transfer.history.clear();
+            }
+        }
+    }
+
+    /// Takes the newest packets off the progress of their files, because their echoes are missing.
+    pub fn revert_unconfirmed_packets(&mut self, now: LocalTime) {
+        for transfer in &mut self.transfers {
+            transfer.expire_history(now);
+            if let Some((_, sent_bytes, remaining_repeat)) = transfer.history.drain(..).next() {
+                (transfer.sent_bytes, transfer.remaining_repeat) = (sent_bytes, remaining_repeat);
             }
         }
     }

@@ -16,6 +16,9 @@ use crate::files::{FileProgress, Outbox, SlotRequest, TransferId};
 /// The received bodies that wait for the disk, about 9 s of one slot. Later ones are lost.
 const MAX_RECEIVED_PACKET_COUNT: usize = 4096;
 
+/// The time without an echo after which files pause. It outlasts a fade.
+const MAX_ECHO_SILENCE_MS: u32 = 1000;
+
 /// The state of a station that has sent a file.
 #[derive(Debug)]
 pub(super) struct FileSender {
@@ -110,8 +113,14 @@ impl Station {
     }
 
     /// Returns whether a file packet is ready.
-    pub(super) fn prepare_file_packet(&mut self) -> bool {
+    pub(super) fn prepare_file_packet(&mut self, now: LocalTime) -> bool {
         self.file_sender.as_mut().is_some_and(|sender| {
+            if let Some((grant, _)) = &self.sender
+                && self.floor.get_silence_ms(now)[grant.slot.index()] >= MAX_ECHO_SILENCE_MS
+            {
+                sender.outbox.revert_unconfirmed_packets(now);
+                return false;
+            }
             if self.uplink.controller.has_small_mtu() {
                 sender.outbox.limit_body_size(SMALL_BODY_BYTES);
             }

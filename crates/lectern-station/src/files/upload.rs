@@ -31,6 +31,12 @@ impl FileUpload {
         Ok(())
     }
 
+    /// Refuses a file whose remaining `byte_count` bytes do not fit the disk.
+    pub fn check_space(&self, byte_count: u64) -> Result<(), StationError> {
+        (self.writer.check_space(byte_count))
+            .map_err(|error| describe_error(&self.directory, error))
+    }
+
     /// Appends `data` to the file.
     pub fn write_data(&mut self, data: &[u8]) -> Result<(), StationError> {
         Self::check_size(self.writer.get_size() + data.len() as u64)?;

@@ -22,6 +22,9 @@ const EARLY_TOLERANCE: Micros = 100 * MILLISECOND;
 /// The time by which it may end late, as it does if it starts again with smaller packets.
 const LATE_TOLERANCE: Micros = 5 * SECOND;
 
+/// The time on air that a sender repeats after its echoes have stopped.
+const REVERTED_DURATION: Micros = 1500 * MILLISECOND;
+
 /// One `send_file` command.
 struct Transfer {
     sender: ProcessIndex,
@@ -60,6 +63,9 @@ pub fn find_file_only_times(truth: &Truth, index: ProcessIndex) -> TimeSet {
 fn find_pending_times(truth: &Truth, index: ProcessIndex) -> TimeSet {
     let transfers = Vec::from_iter(iter_transfers(truth, index));
     let packets = list_file_packets(truth, index);
+    let link = truth.get_link(truth.run.processes[index].id.station);
+    let outages = (&link.uplink_outages | &link.downlink_outages).select_longer_than(SECOND / 2);
+    let late_tolerance = LATE_TOLERANCE + REVERTED_DURATION * outages.iter().count() as Micros;
     let mut times = TimeSet::default();
     let (mut pass_bytes, mut repeat_time, mut has_default_repeat) = (0, 0, false);
     let mut previous_time = -FOREVER;
@@ -85,7 +91,7 @@ fn find_pending_times(truth: &Truth, index: ProcessIndex) -> TimeSet {
             }
             repeat_time -= air_time;
             let extension = (pass_time - 30 * SECOND).max(0) * Micros::from(has_default_repeat);
-            if (-LATE_TOLERANCE..=EARLY_TOLERANCE).contains(&(repeat_time + extension)) {
+            if (-late_tolerance..=EARLY_TOLERANCE).contains(&(repeat_time + extension)) {
                 end = time + 1;
             }
         }
