@@ -14,6 +14,7 @@ use lectern_station::{FileUpload, FilesView, OutgoingFile};
 use serde::Deserialize;
 use serde_json::json;
 
+use crate::body::{JsonBody, NoFields};
 use crate::context::{CommandResult, Routes, Station, run_blocking};
 use crate::download::DownloadRequest;
 use crate::error::ApiError;
@@ -92,7 +93,11 @@ async fn send_file(
     result.map(Json)
 }
 
-async fn cancel_file(station: Station, Path(id): Path<String>) -> CommandResult {
+async fn cancel_file(
+    station: Station,
+    Path(id): Path<String>,
+    _: JsonBody<NoFields>,
+) -> CommandResult {
     station.cancel_file(&id)?;
     Ok(Json(json!({})))
 }
