@@ -533,3 +533,38 @@ Full disks were small tmpfs mounts. No power was cut: the order of `fsync` calls
 | Past seminars | A cut, a kill and a pause of the recorder; a kill and a cancel during the export | All three outages were marked. Neither left a process or a temporary file. |
 | Durability | Reading | Content, rename, directory, marker and its directory are synchronized in that order, and the symbols are removed last. |
 
+
+## Release 0.3.0 under faults: ae79b8e
+
+A model that wrote none of it ran up to eight stations on a `lectern bus` in `lossy` or `rain`, and killed, paused, cut and restarted them.
+Its own programs recorded the API, WebSockets, RTP output, files directories and recordings, and judged that record without `lectern-check`.
+Each check failed on a mutated record. Counts are for seeds 1 and 2 together.
+
+| Promise | Trial | Result |
+|---|---|---|
+| `single_sender`, `frame_integrity`, `audio_playout` | Five RTP senders with unique frames competed for four slots, through nine faults of holders a run, and faults of listeners | Held for 396,132 output frames, of which 285,228 were audio |
+| `agreement` (clause 1 and the 8 s bound), `floor_stability` at the holder, `media_continuity`, `late_join`, `silent_receivers` | The same runs | Held. After each fault, all slots and the presenter role were taken again. |
+| A holder without a downlink stays on air | A fade of 16 s among four holders, and in one run 30 s of the only holder | It kept its grant and at least 95% of its audio in each 3 s. |
+| Decks | Pages with barcodes in random order, through a fade and a restart of the presenter | No page was streamed or served before it was shown. All 26 turns took 0.27 to 0.28 s at a listener without faults. The restart kept the page. |
+| Questions, calls and `poll_tally` | Station `i` answered with `2^i` votes, through restarts, a hand-over and a restart of the presenter | Each counted once in every sampled state. |
+| Countdowns | Shown, not shown, declined, and paused for 3.5 s near the end | Stations complied only after 15.1 s of unbroken showing. |
+| The classroom token | 36 forbidden requests, and 12 with a missing or wrong token | All were refused. The state had no tally, deck name or waiting question. |
+| Files are whole or absent | Cuts and pauses of senders, and kills of a receiver | Held for all 104 stored files |
+| The first pass reaches every listener | Up to 4 MiB with a repeat time of 2 s, and cuts of the uplink | Held for cuts of 1.5 to 7 s. **With a cut of 0.9 s every 2 s, both transfers finished and no station had the file.** With 0.6 s, a listener without faults missed one of two. Only 1 s without echoes is taken off a file's progress. The default repeat time delivered all files in one run. |
+| Refused uploads, cancellations and generated names | Bodies of 50 MiB, 300 cancellations on one connection, and titles with bidirectional marks | Held |
+| MPEG-TS input | Two stalls and two restarts a run, one with other codecs | Each was marked, sound and screen were back within 3 s, and the grant stayed. |
+| Recording and export | The deck's runs, with one recorder killed | Files and video had the shown pages in order. |
+| Release 0.2.0 | The key, configuration and recordings in `tests/fixtures` | The station joined, and the export decoded without error. |
+| A film, pointer and focus under heavy loss | 60 s with fades and 9.75% loss, in one run | The oldest picture was 1.59 s old. Pointer and focus were current after 3 s. |
+
+Not checked: `control_budget`, corrupt packets, power cuts and the browser's pages.
+
+| Change since 6e271ff, by reading | Verdict |
+|---|---|
+| 3808344: a file stays pending 1.5 s longer for each outage over 0.5 s | **Looser** for `silent_receivers` than the fix needs. It counts the station's outages in the whole run, even before the file was sent or after it ended. |
+| c9a56e9: only a presenter lowers a called hand | As strict. It infers fewer dismissals, and the promises know none by a former presenter. |
+| 46203c6: `hidden-return` | Stricter: the runs must be equal for 24 s, past the deadline of `floor_progress`. |
+| ae79b8e: `every-action` sends a file | Stricter: the same faults and seed, with more work. |
+| `archive.test.js` | Stricter: it follows the unmodified link, and checks for page errors after a restart too. |
+| Browser tests: stations get their own session, and on small hosts the presenter's page plays no sound | The same limits under **a lighter load**. |
+| All others | They only add cases. |
