@@ -405,3 +405,29 @@ A search without media finds causes, but cannot accept a change to the hold-down
 transmitted for 11 ms between a pause and its death, during a fade of the only other holder, which then took the role.
 
 Seeds 350000 to 383999, played without media before the fixes for 350737 and 375026, gave those two failures and four of the table above.
+
+## Seeds 500000 to 519999
+
+Three of the five failures at ae79b8e concern arbitration.
+
+**516528, `floor_stability`: fixed.** The requester and every relay had 99% loss for 3.5 s, and a holder without media died 1.2 s into it. They received
+none of its last 1.5 s of announcements, but about 15 media packets a second from other slots. So every gap was short, short gaps don't add up, and the
+requester won 0.5 s early. Now each short gap moves the silence start while the downlink is lossy and the grant is protected. The second condition bounds the
+wait under loss that never ends.
+
+| Loss in `lossy-last-packets` | Failing seeds of 120, before | After |
+|---|--:|--:|
+| 98% | 2 | 0 |
+| 99% | 13 | 0 |
+| 99.5% | 20 | 19 |
+
+The fix does almost nothing at 99.5%. The likely reason is that the loss estimate ignores every sequence gap that spans a reception gap, so that a fade is not heavy loss,
+and then has too few samples. Two other options were only reasoned. Adding up all short gaps blocks takeovers behind a burst modem. Adding up gaps from 145 ms would
+not have fixed this seed, in which 0.8 s passed between two of them.
+
+**508275, `media_continuity`: a limit.** A successor released while its blind predecessor was still sending. Of the predecessor's 53 lost frames, 39 were captured before the release,
+while stations played the successor, so `single_sender` forbids them. The promise allows 15. `limits/release-in-flight` is the pair of runs. Its listener loses 79, because
+the hold-down starts when the release arrives. We left the checker as it is.
+
+**507775, `media_continuity`: a known failure, unchanged.** The predecessor's uplink returned 50 ms before the win, and the successor's downlink was cut 5 ms before the first of those packets
+arrived, so it didn't yield. The hold-down took 32 frames. We have no proof that this is forced, but the last change to this contest broke `single_sender` (8896bb6).

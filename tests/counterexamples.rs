@@ -162,6 +162,7 @@ define_seeded_tests! {
     hidden_last_packets_passes: "hidden-last-packets" => 50,
     interrupted_reservations_passes: "interrupted-reservations" => 200,
     isolated_presenter_passes: "isolated-presenter" => 50,
+    lossy_last_packets_passes: "lossy-last-packets" => 25,
     lossy_presenter_request_passes: "lossy-presenter-request" => 50,
     lossy_relay_age_passes: "lossy-relay-age" => 100,
     lossy_relay_winner_passes: "lossy-relay-winner" => 100,
@@ -231,6 +232,11 @@ fn assert_limit(name: &str, station: StationIndex, end_s: Micros, check: &str) {
 #[test]
 fn listener_cannot_tell_an_unheard_release_from_silence() {
     assert_limit("unheard-release", 5, 19, "agreement");
+}
+
+#[test]
+fn listener_cannot_tell_whether_a_release_is_in_flight() {
+    assert_limit("release-in-flight", 5, 20, "media_continuity");
 }
 
 #[test]

@@ -79,7 +79,7 @@ impl Channel {
         if gap >= SHORT_GAP {
             let (start, echo_timeout) = (Timer::new(start_time), self.get_echo_timeout());
             for record in &mut self.slots {
-                record.handle_gap(&start, arrival_time, echo_timeout);
+                record.handle_gap(&start, arrival_time, echo_timeout, self.is_lossy);
             }
         }
         if gap >= DELIVERY_JITTER + PACKET_INTERVAL {

@@ -96,7 +96,13 @@ impl SlotRecord {
     }
 
     /// Accounts for an interval of at least [`SHORT_GAP`] with no packet in any slot.
-    pub fn handle_gap(&mut self, start: &Timer, end_time: LocalTime, echo_timeout: Duration) {
+    pub fn handle_gap(
+        &mut self,
+        start: &Timer,
+        end_time: LocalTime,
+        echo_timeout: Duration,
+        is_lossy: bool,
+    ) {
         self.uncertainty.handle_gap(start, end_time, echo_timeout);
         if let Some(grant) = &mut self.grant {
             // Short gaps may recur without end, so only medium ones add up.
@@ -105,7 +111,9 @@ impl SlotRecord {
             } else {
                 grant.last_packet_time
             };
-            if start.is_within(MEDIUM_GAP, activity_time) {
+            // Loss that causes gaps can also take all of the grant's packets between them.
+            let may_hide_packets = is_lossy && grant.is_protected(start);
+            if may_hide_packets || start.is_within(MEDIUM_GAP, activity_time) {
                 grant.silence_start_time = end_time.min(start.time + LONG_GAP);
             }
         }
