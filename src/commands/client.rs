@@ -29,6 +29,32 @@ pub struct ConnectionArguments {
     config: Option<PathBuf>,
 }
 
+impl ConnectionArguments {
+    /// Returns the options that were given, as words for a POSIX shell.
+    pub fn format_options(&self) -> String {
+        let format_path = |path: &PathBuf| path.display().to_string();
+        let options = [
+            ("console", self.console.map(|address| address.to_string())),
+            (
+                "console-token-file",
+                self.console_token_file.as_ref().map(format_path),
+            ),
+            ("config", self.config.as_ref().map(format_path)),
+        ];
+        let words = (options.into_iter())
+            .filter_map(|(name, value)| Some(format!("--{name} {}", quote_word(&value?))));
+        Vec::from_iter(words).join(" ")
+    }
+}
+
+fn quote_word(word: &str) -> String {
+    let is_literal = |character: char| character.is_alphanumeric() || "/._-:".contains(character);
+    match word.chars().all(is_literal) {
+        true => word.into(),
+        false => format!("'{}'", word.replace('\'', r"'\''")),
+    }
+}
+
 pub struct Client {
     address: SocketAddr,
     token: Option<String>,

@@ -35,6 +35,7 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
+    let options = arguments.connection.format_options();
     let client = Client::new(arguments.connection)?;
     let Some(path) = arguments.file else {
         let id = u64::from_str_radix(&arguments.cancel.unwrap_or_default(), 16)
@@ -45,7 +46,9 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
     let OutgoingFile { id, name, .. } =
         upload_file(&client, &path, arguments.name, arguments.repeat_s)
             .with_context(|| format!("cannot send {path:?}"))?;
-    println!("The station sends {name:?} as transfer {id}. To stop it: lectern send --cancel {id}");
+    println!(
+        "The station sends {name:?} as transfer {id}. To stop it: lectern send --cancel {id} {options}"
+    );
     if !arguments.no_wait {
         follow_transfer(&client, &id)?;
     }

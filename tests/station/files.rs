@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::net::SocketAddr;
+use std::process::Command;
 
 use lectern_console::api::FloorPhase;
 use lectern_station::{IncomingState, OutgoingFile, OutgoingState, ProblemKind};
@@ -139,6 +140,26 @@ fn bad_request_is_refused_and_a_transfer_can_be_cancelled() {
         .client
         .send_request("DELETE", "/api/files/outgoing/0", None);
     assert_eq!(response.unwrap().status, 404);
+}
+
+#[test]
+fn printed_cancel_command_stops_the_transfer() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let (sender, _) = start_station(&mut network, 0, "");
+    let path = network.get_path("the hall's station.toml");
+    fs::copy(network.get_path("station-0.toml"), &path).unwrap();
+    let mut command = create_command("send");
+    let output = run_to_success(
+        command
+            .arg(&path)
+            .args(["--no-wait", "--config"])
+            .arg(&path),
+    );
+    assert_eq!(sender.get_state().files.outgoing.len(), 1);
+    let (_, arguments) = output.split_once("To stop it: lectern ").unwrap();
+    let script = format!("\"$0\" {arguments}");
+    run_to_success(Command::new("sh").args(["-c", &script, env!("CARGO_BIN_EXE_lectern")]));
+    assert_eq!(sender.get_state().files.outgoing, []);
 }
 
 #[test]
