@@ -33,8 +33,14 @@ test("a user speaks from one station while another crashes and recovers", async 
   await findConsole("Liège").getByRole("button", { name: "Never" }).waitFor();
   await waitForText(findConsole("Liège"), "footer", "3 of 4 slots");
 
+  await findConsole("Liège").locator('[aria-controls="files-panel"]').click();
+  const file = { name: "notes.txt", mimeType: "text/plain", buffer: Buffer.alloc(20_000) };
+  await findConsole("Liège").locator("#send-files").setInputFiles(file);
+  await waitForText(findConsole("Liège"), "#outgoing-files", "Request the floor");
+
   await clickButton(findConsole("Liège"), "Request floor");
   await waitForText(findCard("Liège"), ".badge", "On air");
+  await waitForText(findConsole("Liège"), "#outgoing-files", /Sending|Repeating/);
   await findCard("Tournai").locator(".select").click();
   await waitForText(findConsole("Tournai"), ".speaker", "Liège");
 

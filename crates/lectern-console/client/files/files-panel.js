@@ -31,14 +31,24 @@ function describeUpload({ id, file: { name, size }, sentBytes, controller }) {
   return { id, name, status, fraction: sentBytes / (size || 1), cancel: () => controller.abort() };
 }
 
+/** @param {import("../session.js").Session} session */
+function explainWait({ state, isFloorRequested }) {
+  const takenCount = state.slots.filter((slot) => slot.state === "held").length + Number(state.slot_reserved);
+  const isSending = state.files.outgoing.some((file) => ["sending", "repeating"].includes(file.state));
+  return !isFloorRequested && !isSending && takenCount + 1 >= state.slots.length
+    ? "Waiting, because a file never takes the last free slot. Request the floor to send it in your own slot"
+    : "Waiting for room on the channel";
+}
+
 /**
  * @param {OutgoingFile} file
+ * @param {string} waitExplanation
  * @returns {Transfer}
  */
-function describeOutgoingFile({ id, name, size_bytes, sent_bytes, state, repeat_left_s, error }) {
+function describeOutgoingFile({ id, name, size_bytes, sent_bytes, state, repeat_left_s, error }, waitExplanation) {
   const progress = formatProgress(sent_bytes, size_bytes);
   const status = {
-    waiting: `${sent_bytes < size_bytes ? progress : "Sent once"}. Waiting for room on the channel`,
+    waiting: `${sent_bytes < size_bytes ? progress : "Sent once"}. ${waitExplanation}`,
     sending: `Sending: ${progress}`,
     repeating: `Sent once. Repeating for ${formatLength(1000 * (repeat_left_s ?? 0))} more, for campuses that lost some`,
     finished: "Sent. Campuses cannot confirm that it arrived",
@@ -129,7 +139,7 @@ export class FilesPanel {
     this.#updateLostTransfers();
     const outgoing = [
       ...this.#lostTransfers,
-      ...files.outgoing.map(describeOutgoingFile),
+      ...files.outgoing.map((file) => describeOutgoingFile(file, explainWait(this.#session))),
       ...this.#sender.uploads.map(describeUpload),
     ];
     const handout = this.#handout?.deckId === deck?.id ? this.#handout : null;
