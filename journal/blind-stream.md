@@ -59,3 +59,15 @@ and a joiner never had the video. Finishing a replaced page's uncombined burst p
   then sent a keyframe from that successor's time, which broke `single_sender` in 1 of 20,000 random scenarios and 4 of 12 seeds of `return-after-successor`. The queue is now
   dropped when echoes return (0 of 24). That costs no promise, since `late_join` counts only frames from after the outage.
 - That a burst always ends. The unfinished burst of a replaced deck's page had no symbols, so it set the thinned stream's rate to 0 and stayed until echoes returned (`blind-deck-change`).
+
+## Two failures with decks
+
+Two of 20,000 random scenarios on ae79b8e broke `screen_freshness` in a thinned stream.
+
+**Seed 518426.** A blind holder turned a dense page every 0.3 s, and a joiner got none for 3.2 s. A turn lets only an uncombined transfer finish. The transfer of a
+delivered page was marked as combined although a thinned stream combines nothing, so each turn ended it after about 36 packets, for pages of 30 to 50 symbols. The mark
+is now cleared. `links/blind-page-turns` went from 10 late joins to none. Repair for excess loss, which a live screen gets, was not tried for pages.
+
+**Seed 508460** was a defect of the simulator. A sharp keyframe of 203 kB replaced a picture that a station had not finished, and took 1.3 s. The first guess was the
+scheduler or the size limit of sharpening. But a real blind holder encodes at two fifths of its rate, and the simulator applied that to clips only, not to a live deck.
+Two smaller scenarios did not reproduce it, so `links/blind-sharp-keyframe` is the whole random one.

@@ -116,6 +116,16 @@ fn blind_holder_sends_the_page_of_a_new_deck() {
 }
 
 #[test]
+fn blind_holder_finishes_a_replaced_page_for_joiners() {
+    assert_seeds_pass(load_scenario("links/blind-page-turns"), 1..=2);
+}
+
+#[test]
+fn blind_holder_sharpens_a_live_page_at_the_thinned_rate() {
+    assert_seeds_pass(load_scenario("links/blind-sharp-keyframe"), [508460]);
+}
+
+#[test]
 fn page_does_not_wait_for_video_after_a_cut_uplink() {
     assert_metrics("deck-after-outage", &[("join_max_ms", 0.0..1800.0)]);
 }

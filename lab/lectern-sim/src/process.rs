@@ -422,6 +422,9 @@ impl Process {
         if std::mem::replace(&mut self.encoder_rates, rates) == rates {
             return Ok(());
         }
+        if let Some(deck) = &mut self.deck {
+            deck.set_encoder_rates(rates);
+        }
         for kind in [MediaKind::Video, MediaKind::Screen] {
             let key = self.get_clip_key(kind);
             if let Some(player) = &mut self.players[kind as usize] {
@@ -447,7 +450,7 @@ impl Process {
             let deck = self.deck.as_mut();
             match (action, deck) {
                 (SourceAction::Start(MediaKind::Screen), Some(deck)) => {
-                    deck.start_source(now, self.rates)?
+                    deck.start_source(now, self.encoder_rates)?
                 }
                 (SourceAction::Stop(MediaKind::Screen), Some(deck)) => deck.stop_source(),
                 (SourceAction::Announce(media), _) => self

@@ -256,7 +256,12 @@ impl PageScheduler {
 
     /// Returns the object for a packet of a thinned stream, which sends no page ahead.
     pub fn select_thinned(&mut self, now: LocalTime) -> Option<ObjectSelection> {
-        self.bursts[1] = None;
+        // The first burst is now uncombined, so the next turn lets it finish.
+        let first = self.bursts[0].map(|burst| Burst {
+            is_combined: false,
+            ..burst
+        });
+        self.bursts = [first, None];
         let id = self
             .select_burst(now, true)
             .map(|burst| burst.id)

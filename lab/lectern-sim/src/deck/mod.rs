@@ -101,6 +101,13 @@ impl DeckPlayer {
         }
     }
 
+    /// Sets the rates of a live deck's encoder.
+    pub fn set_encoder_rates(&mut self, rates: MediaRates) {
+        if let Some(encoder) = &mut self.live_encoder {
+            encoder.pipeline.set_rates(rates);
+        }
+    }
+
     /// Encodes the deck again if the screen rate has halved or doubled.
     pub fn set_rates(
         &mut self,
@@ -109,9 +116,7 @@ impl DeckPlayer {
         station: &mut Station,
     ) -> Result<()> {
         let screen_kbps = rates.screen_kbps;
-        if let Some(encoder) = &mut self.live_encoder {
-            encoder.pipeline.set_rates(rates);
-        } else if !self.settings.is_live
+        if !self.settings.is_live
             && !(self.screen_kbps / 2..=self.screen_kbps * 2).contains(&screen_kbps)
         {
             self.pages = load_pages(&self.path, &self.settings, screen_kbps)?;
