@@ -81,3 +81,10 @@ A requester is silent while all slots are held, so a file cannot yield on demand
 takes it, and the price is that three speakers stop all other stations' files. Holders release in the order of their slots, so that usually only one does.
 
 150 seeds each of `scenarios/files/faults.toml` and `giving-way.toml`, and 60 of a variant with cameras, a deck and blind holders, kept every promise and delivered every file.
+
+## Short cuts of the uplink
+
+Uplink cuts of 0.9 s every 2 s never paused the sender, so a transfer with a short repeat time finished and no station had the file. Pausing after 250 ms was not built, because it
+would take 1.5 s off the progress for each long fade. The sender takes off exactly the packets of each echo gap of over 230 ms. In `files/short-uplink-cuts`, missing files fell from 4 to 0.
+
+The checker allowed 1.5 s more on air for each outage of over 0.5 s in the whole run. It now counts only outages during the transfer: the length of one of 0.2 to 0.9 s, and 1.5 s for a longer one.

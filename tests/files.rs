@@ -60,6 +60,11 @@ fn time_without_echoes_does_not_count_as_time_on_air() {
 }
 
 #[test]
+fn cut_under_1_s_does_not_count_as_time_on_air() {
+    simulate_transfer(&load_scenario("files/short-uplink-cuts"));
+}
+
+#[test]
 fn file_crosses_a_small_mtu() {
     simulate_transfer(&load_scenario("files/small-mtu"));
 }

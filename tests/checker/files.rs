@@ -17,8 +17,7 @@ pub static FILE_RUN: LazyLock<Records> = LazyLock::new(|| {
     )
 });
 
-fn alter_events(mut alter_event: impl FnMut(&mut RunnerEvent)) -> Records {
-    let mut records = FILE_RUN.clone();
+fn alter_events(mut records: Records, mut alter_event: impl FnMut(&mut RunnerEvent)) -> Records {
     records
         .runner
         .iter_mut()
@@ -35,7 +34,7 @@ fn file_is_no_control_traffic_and_its_grant_may_release_itself() {
 
 #[test]
 fn damaged_file_violates_file_transfer_and_counts_as_missing() {
-    let records = alter_events(|event| {
+    let records = alter_events(FILE_RUN.clone(), |event| {
         if let RunnerEvent::FileStored {
             station: 1, file, ..
         } = event
@@ -49,9 +48,9 @@ fn damaged_file_violates_file_transfer_and_counts_as_missing() {
     assert_eq!(report.get_metric("file_rate_min_kbps"), Some(0.0));
 }
 
-#[test]
-fn sending_past_the_repeat_time_violates_silent_receivers() {
-    let records = alter_events(|event| {
+/// Asserts that the run fails if its user asked for a repeat time of only 2 s.
+fn assert_repeat_is_too_long(records: Records) {
+    let records = alter_events(records, |event| {
         if let RunnerEvent::Command {
             command: CommandSummary::SendFile(_, repeat),
             ..
@@ -61,6 +60,32 @@ fn sending_past_the_repeat_time_violates_silent_receivers() {
         }
     });
     records.assert_violation("silent_receivers", "over 5 s after");
+}
+
+#[test]
+fn sending_past_the_repeat_time_violates_silent_receivers() {
+    assert_repeat_is_too_long(FILE_RUN.clone());
+}
+
+#[test]
+fn outage_excuses_only_the_time_that_it_took_from_the_transfer() {
+    for (first_cut_s, cut_duration_s) in [(0, 1.2), (23, 0.6), (55, 1.2)] {
+        let cuts = String::from_iter((0..6).map(|index| {
+            let at_s = first_cut_s + 2 * index;
+            format!(
+                r#"{{ at_s = {at_s}, stations = 0, action = "cut", link = "up", duration_s = {cut_duration_s} }},"#
+            )
+        }));
+        let records = Records::simulate_control(&format!(
+            r#"
+            duration_s = 70
+            station_count = 2
+            channel.profile = "clear"
+            event = [{cuts} {{ at_s = 14, stations = 0, action = "send_file", bytes = 100000, repeat_s = 14 }}]"#
+        ));
+        records.assert_passes();
+        assert_repeat_is_too_long(records);
+    }
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Shares the file packets between the files that a station sends, and ends each after its time.
 
 use std::collections::VecDeque;
+use std::ops::RangeBounds;
 use std::time::Duration;
 
 use lectern_types::LocalTime;
@@ -38,6 +39,15 @@ pub struct FileProgress {
     pub missing_packet_count: usize,
 }
 
+/// What one packet added to the progress of its file.
+#[derive(Debug)]
+struct SentPacket {
+    send_time: LocalTime,
+    body_bytes: usize,
+    air_time: Duration,
+    is_repeat: bool,
+}
+
 #[derive(Debug)]
 struct Transfer {
     id: TransferId,
@@ -46,8 +56,8 @@ struct Transfer {
     pass_duration: Duration,
     remaining_repeat: Option<Duration>,
     packet_time: Option<LocalTime>,
-    /// `sent_bytes` and `remaining_repeat` before each packet of the last [`UNCONFIRMED_DURATION`].
-    history: VecDeque<(LocalTime, u64, Option<Duration>)>,
+    /// The packets of the last [`UNCONFIRMED_DURATION`].
+    history: VecDeque<SentPacket>,
     bodies: VecDeque<Vec<u8>>,
 }
 
@@ -60,18 +70,29 @@ impl Transfer {
         self.sent_bytes >= self.get_pass_bytes()
     }
 
-    fn expire_history(&mut self, now: LocalTime) {
-        while self
-            .history
-            .pop_front_if(|(time, ..)| now - *time > UNCONFIRMED_DURATION)
-            .is_some()
-        {}
+    fn revert_packets(&mut self, send_times: &impl RangeBounds<LocalTime>) {
+        self.history.retain(|packet| {
+            if !send_times.contains(&packet.send_time) {
+                return true;
+            }
+            self.sent_bytes -= packet.body_bytes as u64;
+            match &mut self.remaining_repeat {
+                Some(duration) if packet.is_repeat => *duration += packet.air_time,
+                _ => self.pass_duration -= packet.air_time,
+            }
+            false
+        });
     }
 
     fn record_packet(&mut self, now: LocalTime, body_bytes: usize, air_time: Duration) {
-        self.expire_history(now);
-        self.history
-            .push_back((now, self.sent_bytes, self.remaining_repeat));
+        let is_expired = |packet: &mut SentPacket| now - packet.send_time > UNCONFIRMED_DURATION;
+        while self.history.pop_front_if(is_expired).is_some() {}
+        self.history.push_back(SentPacket {
+            send_time: now,
+            body_bytes,
+            air_time,
+            is_repeat: self.is_repeating(),
+        });
         if self.is_repeating() {
             let default_duration = self.pass_duration.max(MIN_DEFAULT_REPEAT_DURATION);
             let duration = self.remaining_repeat.unwrap_or(default_duration);
@@ -133,11 +154,13 @@ impl Outbox {
 
     /// Takes the newest packets off the progress of their files, because their echoes are missing.
     pub fn revert_unconfirmed_packets(&mut self, now: LocalTime) {
+        self.revert_packets(now - UNCONFIRMED_DURATION..);
+    }
+
+    /// Takes the recent packets with `send_times` off the progress of their files.
+    pub fn revert_packets(&mut self, send_times: impl RangeBounds<LocalTime>) {
         for transfer in &mut self.transfers {
-            transfer.expire_history(now);
-            if let Some((_, sent_bytes, remaining_repeat)) = transfer.history.drain(..).next() {
-                (transfer.sent_bytes, transfer.remaining_repeat) = (sent_bytes, remaining_repeat);
-            }
+            transfer.revert_packets(&send_times);
         }
     }
 

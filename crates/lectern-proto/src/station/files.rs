@@ -115,6 +115,9 @@ impl Station {
     /// Returns whether a file packet is ready.
     pub(super) fn prepare_file_packet(&mut self, now: LocalTime) -> bool {
         self.file_sender.as_mut().is_some_and(|sender| {
+            if let Some(send_times) = self.uplink.controller.take_echo_gap() {
+                sender.outbox.revert_packets(send_times);
+            }
             if let Some((grant, _)) = &self.sender
                 && self.floor.get_silence_ms(now)[grant.slot.index()] >= MAX_ECHO_SILENCE_MS
             {
