@@ -40,3 +40,16 @@ The first real run of `two-hour-seminar`, near commit `fcb9c5a`, broke `screen_f
 during the film, with 0.2 MiB of memory growth and about 2 GB of evidence per host. Three later runs lost their machines
 before a result was read. The fifth, on `b58a771` and three hosts of 20, 65 and 65 stations, passed, although the hypervisor withheld up to 38%
 of a host's time. Its evidence also passes the stricter checker of `3773211`. Memory grew by 0.44 to 0.58 MiB in the second hour.
+
+## Release 0.3.0
+
+`faults-1000` failed on seven of eight machines, all between 67.2 and 67.8 s. On the second speakers' machine, one station logged audio 103 ms after its capture
+at 67.38 s, another played a frame late at 67.47 s, and the speaker whose audio was lost ran there too. We read that as a stall of the machine, which had
+18 stations, encoding senders and the observers, with up to 30% steal. `host_overload` counts only stalls of over 200 ms, so it did not say so.
+The same seed with 7 stations on that machine passed there, and failed on another with 69% steal. We made no third run. `docs/performance.md` has both.
+
+Two runs of `two-hour-seminar` lost their machines before the end, the second after more than 70 minutes. Neither has a verdict.
+
+Thirty random scenarios on real processes (seeds from 600000) ran on 8 cores while simulations and builds filled the other 24. Fifteen failed, most with
+late audio, skipped frames or `host_overload`. The hypervisor withholds time from every core when all are busy, so separate cores do not isolate a real-time run.
+We had expected that they would. The failures were not examined one by one.

@@ -58,7 +58,7 @@ that SRT and RTMP were run only on 5.1.
 
 With two runs at once, and the senders' four cores shared with the outside encoders, p99 was 645 and 666 ms and video loss 3.6% and 3.3%.
 The runner now keeps the rest of a run off those cores. Other load still doubled the encoders' times: a camera frame took 14 ms in
-place of 6, and a slide 88 in place of 53. The figures in `docs/performance.md` were taken under that load, and miss both targets: 615 ms and 2.8%.
+place of 6, and a slide 88 in place of 53. Figures taken under that load missed both targets: 615 ms and 2.8%. After the next section's change, an idle host gave 527 ms and 1.80%.
 
 Those times include the outside encoder. Judging seed 1425 as if each picture had been handed over 12 ms later, which is that encoder's
 least delay, lowers its video loss from 2.72% to 2.13%. The station repairs up to a deadline that counts from the end of decoding, so some
