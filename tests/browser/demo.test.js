@@ -33,9 +33,10 @@ test("a user speaks from one station while another crashes and recovers", async 
   await findConsole("Liège").getByRole("button", { name: "Never" }).waitFor();
   await waitForText(findConsole("Liège"), "footer", "3 of 4 slots");
 
-  await findConsole("Liège").locator('[aria-controls="files-panel"]').click();
+  await clickButton(findConsole("Liège"), "Files");
   const file = { name: "notes.txt", mimeType: "text/plain", buffer: Buffer.alloc(20_000) };
   await findConsole("Liège").locator("#send-files").setInputFiles(file);
+  await clickButton(findConsole("Liège"), "Send");
   await waitForText(findConsole("Liège"), "#outgoing-files", "Request the floor");
 
   await clickButton(findConsole("Liège"), "Request floor");
