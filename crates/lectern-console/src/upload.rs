@@ -1,6 +1,5 @@
 //! Streams a request body to the disk.
 
-use std::borrow::BorrowMut;
 use std::future::poll_fn;
 use std::pin::Pin;
 
@@ -15,10 +14,9 @@ use crate::error::ApiError;
 /// Passes each part of `body` to `write_data` as it arrives.
 pub(crate) async fn write_body<T: Send + 'static>(
     mut upload: T,
-    mut body: impl BorrowMut<Body>,
+    mut body: &mut Body,
     write_data: fn(&mut T, &[u8]) -> Result<(), StationError>,
 ) -> Result<T, ApiError> {
-    let mut body: &mut Body = body.borrow_mut();
     while let Some(frame) = poll_fn(|context| Pin::new(&mut body).poll_frame(context)).await {
         let data = frame.map_err(describe_body_error)?.into_data();
         let data = data.unwrap_or_default();

@@ -137,9 +137,10 @@ export class FilesPanel {
     findElement("#send-tools").hidden = !own.can_transmit;
 
     this.#updateLostTransfers();
+    const waitExplanation = explainWait(this.#session);
     const outgoing = [
       ...this.#lostTransfers,
-      ...files.outgoing.map((file) => describeOutgoingFile(file, explainWait(this.#session))),
+      ...files.outgoing.map((file) => describeOutgoingFile(file, waitExplanation)),
       ...this.#sender.uploads.map(describeUpload),
     ];
     const handout = this.#handout?.deckId === deck?.id ? this.#handout : null;

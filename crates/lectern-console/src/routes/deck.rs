@@ -70,10 +70,10 @@ async fn open_deck(
 async fn receive_file(
     upload: DeckUpload,
     name: String,
-    body: Body,
+    mut body: Body,
 ) -> Result<DeckUpload, ApiError> {
     let upload = update_upload(upload, move |upload| upload.start_file(&name)).await?;
-    write_body(upload, body, DeckUpload::write_data).await
+    write_body(upload, &mut body, DeckUpload::write_data).await
 }
 
 async fn receive_form(mut upload: DeckUpload, request: Request) -> Result<DeckUpload, ApiError> {
