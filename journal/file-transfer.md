@@ -85,6 +85,14 @@ takes it, and the price is that three speakers stop all other stations' files. H
 ## Short cuts of the uplink
 
 Uplink cuts of 0.9 s every 2 s never paused the sender, so a transfer with a short repeat time finished and no station had the file. Pausing after 250 ms was not built, because it
-would take 1.5 s off the progress for each long fade. The sender takes off exactly the packets of each echo gap of over 230 ms. In `files/short-uplink-cuts`, missing files fell from 4 to 0.
+would take 1.5 s off the progress for each long fade. The sender makes up for each echo gap of over 230 ms. In `files/short-uplink-cuts`, missing files fell from 4 to 0.
 
-The checker allowed 1.5 s more on air for each outage of over 0.5 s in the whole run. It now counts only outages during the transfer: the length of one of 0.2 to 0.9 s, and 1.5 s for a longer one.
+The first version took the lost bytes off the progress without a bound, and the checker gained an excuse for each outage. We removed that excuse and bounded the sender.
+
+| Sender, under the checker without the excuse | Result |
+|---|---|
+| Lost bytes are sent again, without a bound | `files/faults` and `files/short-uplink-cuts` fail |
+| The same for at most 4 s of lost time | Both pass, but 6 of 64 new seeds of `files/faults` fail, probably because bytes lost at a high rate are repeated at a low one |
+| **At most 4 s of lost time is added to the repeat time** | Both pass, and so do seeds 9000 to 9127 of `files/faults` and `giving-way` |
+
+The bound has a price. With 12 MB, 32 cuts of 0.9 s and a repeat time of 2 s, no station gets the file, where all did without the bound. The default repeat time delivers it.

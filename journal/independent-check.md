@@ -569,5 +569,4 @@ Not checked: `control_budget`, corrupt packets, power cuts and the browser's pag
 | Browser tests: stations get their own session, and on small hosts the presenter's page plays no sound | The same limits under **a lighter load**. |
 | All others | They only add cases. |
 
-Commit 6f92886 answers both findings. Every gap of over 230 ms in the echoes comes off a file's progress, and the checker counts only outages during
-the transfer. An outage of 0.2 to 0.5 s now excuses its own length, which it did not before. That commit and the four before it have had no independent check.
+The checker's excuse is removed, and a sender [makes up for at most 4 s](file-transfer.md#short-cuts-of-the-uplink) of gaps in its echoes. The code after ae79b8e has had no independent check.

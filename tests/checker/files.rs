@@ -68,7 +68,7 @@ fn sending_past_the_repeat_time_violates_silent_receivers() {
 }
 
 #[test]
-fn outage_excuses_only_the_time_that_it_took_from_the_transfer() {
+fn outages_do_not_excuse_sending_past_the_repeat_time() {
     for (first_cut_s, cut_duration_s) in [(0, 1.2), (23, 0.6), (55, 1.2)] {
         let cuts = String::from_iter((0..6).map(|index| {
             let at_s = first_cut_s + 2 * index;

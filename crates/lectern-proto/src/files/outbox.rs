@@ -19,6 +19,8 @@ const MAX_PACKET_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The packets of this long are probably lost when their sender notices that nothing comes back.
 const UNCONFIRMED_DURATION: Duration = Duration::from_millis(1500);
+/// The time on air that all files of an outbox may make up, within the 5 s of `silent_receivers`.
+const MAX_REVERTED_DURATION: Duration = Duration::from_secs(4);
 
 /// Identifies one of a station's own transfers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -39,13 +41,10 @@ pub struct FileProgress {
     pub missing_packet_count: usize,
 }
 
-/// What one packet added to the progress of its file.
 #[derive(Debug)]
 struct SentPacket {
     send_time: LocalTime,
-    body_bytes: usize,
     air_time: Duration,
-    is_repeat: bool,
 }
 
 #[derive(Debug)]
@@ -58,6 +57,8 @@ struct Transfer {
     packet_time: Option<LocalTime>,
     /// The packets of the last [`UNCONFIRMED_DURATION`].
     history: VecDeque<SentPacket>,
+    /// Reverted time on air that has yet to be added to `remaining_repeat`.
+    reverted_duration: Duration,
     bodies: VecDeque<Vec<u8>>,
 }
 
@@ -70,16 +71,13 @@ impl Transfer {
         self.sent_bytes >= self.get_pass_bytes()
     }
 
-    fn revert_packets(&mut self, send_times: &impl RangeBounds<LocalTime>) {
+    fn revert_packets(&mut self, send_times: &impl RangeBounds<LocalTime>, budget: &mut Duration) {
         self.history.retain(|packet| {
-            if !send_times.contains(&packet.send_time) {
+            if !send_times.contains(&packet.send_time) || packet.air_time > *budget {
                 return true;
             }
-            self.sent_bytes -= packet.body_bytes as u64;
-            match &mut self.remaining_repeat {
-                Some(duration) if packet.is_repeat => *duration += packet.air_time,
-                _ => self.pass_duration -= packet.air_time,
-            }
+            *budget -= packet.air_time;
+            self.reverted_duration += packet.air_time;
             false
         });
     }
@@ -89,13 +87,12 @@ impl Transfer {
         while self.history.pop_front_if(is_expired).is_some() {}
         self.history.push_back(SentPacket {
             send_time: now,
-            body_bytes,
             air_time,
-            is_repeat: self.is_repeating(),
         });
         if self.is_repeating() {
             let default_duration = self.pass_duration.max(MIN_DEFAULT_REPEAT_DURATION);
-            let duration = self.remaining_repeat.unwrap_or(default_duration);
+            let duration = self.remaining_repeat.unwrap_or(default_duration)
+                + std::mem::take(&mut self.reverted_duration);
             self.remaining_repeat = Some(duration.saturating_sub(air_time));
         } else {
             self.pass_duration += air_time;
@@ -111,6 +108,8 @@ pub(crate) struct Outbox {
     /// The transfer that sent last is at the back.
     transfers: VecDeque<Transfer>,
     packet_time: Option<LocalTime>,
+    /// What is left of [`MAX_REVERTED_DURATION`] since the outbox was last empty.
+    revert_budget: Duration,
 }
 
 impl Outbox {
@@ -119,6 +118,9 @@ impl Outbox {
     }
 
     pub fn add_transfer(&mut self, id: TransferId, size_bytes: u64, repeat: Option<Duration>) {
+        if self.is_empty() {
+            self.revert_budget = MAX_REVERTED_DURATION;
+        }
         self.transfers.push_back(Transfer {
             id,
             size_bytes,
@@ -127,6 +129,7 @@ impl Outbox {
             remaining_repeat: repeat.map(|duration| duration.max(MIN_REPEAT_DURATION)),
             packet_time: None,
             history: VecDeque::new(),
+            reverted_duration: Duration::ZERO,
             bodies: VecDeque::new(),
         });
     }
@@ -152,15 +155,15 @@ impl Outbox {
         }
     }
 
-    /// Takes the newest packets off the progress of their files, because their echoes are missing.
+    /// Reverts the newest packets, because their echoes are missing.
     pub fn revert_unconfirmed_packets(&mut self, now: LocalTime) {
         self.revert_packets(now - UNCONFIRMED_DURATION..);
     }
 
-    /// Takes the recent packets with `send_times` off the progress of their files.
+    /// Adds the time on air of the recent packets with `send_times` to their files' repeat times.
     pub fn revert_packets(&mut self, send_times: impl RangeBounds<LocalTime>) {
         for transfer in &mut self.transfers {
-            transfer.revert_packets(&send_times);
+            transfer.revert_packets(&send_times, &mut self.revert_budget);
         }
     }
 

@@ -22,11 +22,6 @@ const EARLY_TOLERANCE: Micros = 100 * MILLISECOND;
 /// The time by which it may end late, as it does if it starts again with smaller packets.
 const LATE_TOLERANCE: Micros = 5 * SECOND;
 
-/// The time on air that a sender repeats after its echoes have stopped.
-const REVERTED_DURATION: Micros = 1500 * MILLISECOND;
-/// With jitter, an outage of this length can stop the echoes for the 1 s after which files pause.
-const MIN_PAUSING_OUTAGE: Micros = 900 * MILLISECOND;
-
 /// One `send_file` command.
 struct Transfer {
     sender: ProcessIndex,
@@ -65,10 +60,6 @@ pub fn find_file_only_times(truth: &Truth, index: ProcessIndex) -> TimeSet {
 fn find_pending_times(truth: &Truth, index: ProcessIndex) -> TimeSet {
     let transfers = Vec::from_iter(iter_transfers(truth, index));
     let packets = list_file_packets(truth, index);
-    let link = truth.get_link(truth.run.processes[index].id.station);
-    let outages = (&link.uplink_outages | &link.downlink_outages).select_longer_than(SHORT_OUTAGE);
-    // The time of the first of the transfers that overlap the current one.
-    let mut first_time = None;
     let mut times = TimeSet::default();
     let (mut pass_bytes, mut repeat_time, mut has_default_repeat) = (0, 0, false);
     let mut previous_time = -FOREVER;
@@ -80,7 +71,6 @@ fn find_pending_times(truth: &Truth, index: ProcessIndex) -> TimeSet {
         has_default_repeat |= transfer.repeat.is_none();
         let (mut end, mut pass_time) = (next_time, 0);
         let period = transfer.time..next_time;
-        let start = *first_time.get_or_insert(transfer.time);
         for &(time, body_bytes) in packets.iter().filter(|(time, _)| period.contains(time)) {
             let interval = time - std::mem::replace(&mut previous_time, time);
             let air_time = if interval <= MAX_PACKET_INTERVAL {
@@ -95,27 +85,14 @@ fn find_pending_times(truth: &Truth, index: ProcessIndex) -> TimeSet {
             }
             repeat_time -= air_time;
             let extension = (pass_time - 30 * SECOND).max(0) * Micros::from(has_default_repeat);
-            let lateness = -(repeat_time + extension);
-            if lateness >= -EARLY_TOLERANCE
-                && lateness <= LATE_TOLERANCE + sum_reverted_time(&outages.clip(&(start..time)))
-            {
+            if (-LATE_TOLERANCE..=EARLY_TOLERANCE).contains(&(repeat_time + extension)) {
                 end = time + 1;
             }
         }
         times.push_span(transfer.time..end, 0);
         repeat_time = repeat_time.max(0);
-        first_time.take_if(|_| end < next_time - MAX_PACKET_INTERVAL);
     }
     times
-}
-
-/// Returns the time on air that a sender may repeat because of its `outages`.
-fn sum_reverted_time(outages: &TimeSet) -> Micros {
-    let reverted_times = outages.iter().map(|outage| match get_length(&outage) {
-        MIN_PAUSING_OUTAGE.. => REVERTED_DURATION,
-        length => length,
-    });
-    reverted_times.sum()
 }
 
 fn check_giving_way(truth: &Truth, findings: &mut Findings) {
