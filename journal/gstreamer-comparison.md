@@ -35,3 +35,5 @@ Screen PSNR was 40.5 dB for Lectern and 41.3 for GStreamer; video PSNR was 41.8 
 - Sender pipelines started before the first capture, so `raptorqenc` found every repair packet already
   due and did not spread it. The SMPTE encoder schedules nothing by the clock.
 - At first one thread delivered to every receiver pipeline. Each stream now has its own.
+- With outside encoders and two senders, three set-ups at once delivered packets 19 to 41 ms late, and lost 14% to 80% of the video. That run was
+  discarded. One sender and one set-up at a time still left two of them over 5 ms.

@@ -94,3 +94,8 @@ simulator's, which leaves out the request and the listeners' read batch. The cam
 
 The same runs alternated the live scenarios with 0.2.0. Video loss and slide quality improved, but screen p99 rose by 7 to 52 ms, a listener's memory by
 6 MiB and its CPU time by about a seventh. We have not separated the causes: the sharpening keyframe, longer camera groups, and a larger program.
+
+## Dense decks on a small host
+
+Four dense decks with 150 stations on 8 or 9 cores gave a p99 of 1,616 ms, and four of five runs failed. With 50 stations on 10 or 11 cores, the same seeds gave 421 ms and passed.
+We take that for a lack of CPU time, but changed both at once, and did not run 150 stations on more cores.

@@ -53,3 +53,4 @@ Two runs of `two-hour-seminar` lost their machines before the end, the second af
 Thirty random scenarios on real processes (seeds from 600000) ran on 8 cores while simulations and builds filled the other 24. Fifteen failed, most with
 late audio, skipped frames or `host_overload`. The hypervisor withholds time from every core when all are busy, so separate cores do not isolate a real-time run.
 We had expected that they would. The failures were not examined one by one.
+On an idle host, commit 6f92886 passed the same thirty.

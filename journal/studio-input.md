@@ -105,3 +105,8 @@ encoded again. They are now dropped. That gain was not measured by itself.
 | The last `n + 1` packets before each frame's deadline, until 1 s, also between those packets | 1.19 | 1,422 |
 
 Each gain is paid for by stations that join.
+
+## RTP against release 0.2.0
+
+The runner of 0.2.0 feeds no outside encoder, so both releases' `evaluate` played the x264 frame sizes of one real run (40 senders, seeds from 8401).
+Video loss was 7.65% against 7.62% for 0.2.0, and screen delay p99 643 against 640 ms.
