@@ -8,10 +8,7 @@ use lectern_types::limits::SLOT_COUNT;
 use lectern_types::{FloorView, GrantId, LinkStats, LocalTime, MediaKind, SlotState, SourceId};
 use lectern_wire::{FORMAT_VERSION, Header, OpenError, PacketKind, ParseError, WireTime};
 
-use crate::loss::{HeavyLossDetector, NewestPacket, SequenceGap};
-
-/// The shortest gap in reception that counts as a fade.
-const MIN_FADE_DURATION: Duration = Duration::from_millis(80);
+use crate::loss::{HeavyLossDetector, MIN_FADE_DURATION, NewestPacket, SequenceGap};
 
 /// The time after a grant in which its predecessor's release and its rivals' claims are expected.
 const HAND_OVER_DURATION: Duration = Duration::from_secs(5);

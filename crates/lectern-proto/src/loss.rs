@@ -10,6 +10,8 @@ const SMOOTHING_PACKET_COUNT: f64 = 64.0;
 const MAX_MISSING_COUNT: i64 = 8;
 /// The time without a sample after which the mean is discarded.
 const ESTIMATE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The shortest gap in reception that counts as a fade.
+pub(crate) const MIN_FADE_DURATION: Duration = Duration::from_millis(80);
 
 /// The newest packet of one sender's packets of one kind.
 #[derive(Clone, Copy, Debug)]
@@ -48,10 +50,19 @@ pub(crate) struct HeavyLossDetector {
     last_sample_time: LocalTime,
     /// The end of the last fade, which says nothing about the time after it.
     pub fade_end_time: Option<LocalTime>,
+    /// The first and the last jump of [`MAX_MISSING_COUNT`] since a packet last arrived in sequence.
+    /// Near 100% loss every jump spans a fade, so the mean has no samples.
+    jump_times: Option<(LocalTime, LocalTime)>,
 }
 
 impl HeavyLossDetector {
     pub fn add_gap(&mut self, arrival_time: LocalTime, gap: SequenceGap) {
+        if gap.missing_count >= MAX_MISSING_COUNT {
+            let times = (arrival_time, arrival_time);
+            self.jump_times.get_or_insert(times).1 = arrival_time;
+        } else if gap.missing_count <= 0 {
+            self.jump_times = None;
+        }
         if Some(gap.start_time) < self.fade_end_time {
             return;
         }
@@ -65,7 +76,11 @@ impl HeavyLossDetector {
 
     /// Returns whether more than half of the recent packets were lost.
     pub fn is_lossy(&self, now: LocalTime) -> bool {
-        self.missing_mean > 1.0 && now - self.last_sample_time < ESTIMATE_TIMEOUT
+        let has_only_jumps = self.jump_times.is_some_and(|(first_time, last_time)| {
+            last_time - first_time >= MIN_FADE_DURATION && now - last_time < ESTIMATE_TIMEOUT
+        });
+        has_only_jumps
+            || (self.missing_mean > 1.0 && now - self.last_sample_time < ESTIMATE_TIMEOUT)
     }
 }
 
@@ -114,5 +129,22 @@ mod tests {
             add_sequences(&mut detector, &mut stream, [sequence, sequence + 1]);
         }
         assert!(!detector.is_lossy(now));
+    }
+
+    #[test]
+    fn jumps_across_two_fades_are_heavy_loss_until_a_packet_arrives_in_sequence() {
+        let (mut detector, mut stream): (HeavyLossDetector, _) = Default::default();
+        let samples = [
+            (0, false),
+            (100_000, false),
+            (200_000, true),
+            (200_001, false),
+        ];
+        for (sequence, expected) in samples {
+            let now = LocalTime::from_micros(sequence as i64);
+            detector.fade_end_time = Some(now);
+            add_sequences(&mut detector, &mut stream, [sequence]);
+            assert_eq!(detector.is_lossy(now), expected, "sequence {sequence}");
+        }
     }
 }

@@ -203,6 +203,11 @@ impl Station {
     ) -> Result<Option<(GrantId, FrameIndex)>, FrameError> {
         match &mut self.sender {
             Some((grant, sender)) if self.requested_sources.unwrap_or_default().contains(kind) => {
+                // A thinned stream repeats a keyframe for long, so it would outlast every hold-down.
+                if kind == MediaKind::Video && self.floor.is_slot_contested(now) {
+                    sender.stop_source(kind);
+                    return Ok(None);
+                }
                 self.has_pending_media = true;
                 self.state.record_frame(now);
                 Ok(Some((*grant, sender.handle_frame(now, kind, frame)?)))

@@ -9,6 +9,7 @@ use lectern_types::LocalTime;
 use lectern_wire::control::ClaimPriority;
 use rand::Rng;
 
+use crate::lease::EARLY_SENIORITY;
 use crate::random::Random;
 use crate::timer::Timer;
 use crate::timing::{BACKOFF_WINDOW, DELIVERY_JITTER, PACKET_INTERVAL, SLOW_INTERVAL};
@@ -43,7 +44,7 @@ impl Backoff {
     pub fn new(random: &mut Random) -> Self {
         Self {
             priority: ClaimPriority {
-                seniority: 1,
+                seniority: EARLY_SENIORITY + 1,
                 tie_breaker: random.fork_generator().random(),
             },
             queue_index: None,
@@ -65,12 +66,14 @@ impl Backoff {
     }
 
     /// Discards the estimate, which this round replaces, and returns the attempt's priority.
-    pub fn start_attempt(&mut self, is_downlink_lossy: bool) -> ClaimPriority {
+    pub fn start_attempt(&mut self, is_downlink_lossy: bool, is_early: bool) -> ClaimPriority {
         self.queue_index = None;
         let seniority = if is_downlink_lossy || self.is_link_failing() {
             0
         } else if self.is_called {
             u16::MAX
+        } else if is_early {
+            EARLY_SENIORITY
         } else {
             self.priority.seniority
         };
@@ -95,7 +98,7 @@ impl Backoff {
     }
 
     /// Counts another station's bid. Bids less than [`SLOW_INTERVAL`] apart form a round.
-    pub fn handle_bid(&mut self, arrival: &Timer, priority: ClaimPriority) {
+    pub fn handle_bid(&mut self, arrival: &Timer, mut priority: ClaimPriority) {
         if !arrival.is_within(SLOW_INTERVAL, self.last_bid_time) {
             self.higher_bid_count = 0;
         } else if self.last_bid_priority == Some(priority) {
@@ -103,6 +106,8 @@ impl Backoff {
         }
         self.last_bid_time = Some(arrival.time);
         self.last_bid_priority = Some(priority);
+        // An early claimant's next attempt has at least the initial seniority.
+        priority.seniority += u16::from(priority.seniority == EARLY_SENIORITY);
         if priority > self.priority {
             self.higher_bid_count = self.higher_bid_count.saturating_add(1);
             self.queue_index = self.queue_index.max(Some(self.higher_bid_count));

@@ -187,7 +187,7 @@ impl Request {
             self.backoff.handle_failure();
         }
         self.phase = match (&self.phase, channel.is_receiving(now, LONG_GAP)) {
-            _ if select_slot(now, channel).is_none() => Phase::Blocked,
+            _ if select_slot(now, channel, &self.backoff).is_none() => Phase::Blocked,
             (Phase::Backoff { .. }, true) | (Phase::Probing(_), false) => return,
             (_, false) => Phase::Probing(Prober::new(now.time, channel, random)),
             (_, true) => {
@@ -230,7 +230,7 @@ impl Request {
                 prober.schedule_next_probe(now.time, random);
                 (
                     ClaimStage::Probe,
-                    self.backoff.start_attempt(channel.is_lossy),
+                    self.backoff.start_attempt(channel.is_lossy, false),
                 )
             }
             Phase::Backoff { .. } => {
@@ -267,8 +267,11 @@ impl Request {
         channel: &Channel,
         random: &mut Random,
     ) -> Option<ClaimPriority> {
-        let slot = select_slot(now, channel)?;
-        let priority = self.backoff.start_attempt(channel.is_lossy);
+        let slot = select_slot(now, channel, &self.backoff)?;
+        // This station must wait out a long gap that a rival may not have had.
+        let certain_time = channel.get_slot(slot).uncertainty.get_end_time();
+        let is_early = certain_time > Some(now.time + MEDIUM_WAIT);
+        let priority = self.backoff.start_attempt(channel.is_lossy, is_early);
         self.phase = Phase::Claiming(Attempt {
             grant: GrantId {
                 slot,
@@ -301,7 +304,7 @@ fn list_grants(now: &Timer, channel: &Channel) -> [Option<GrantId>; SLOT_COUNT] 
 }
 
 /// Returns the silent, uncontested and unreserved slot that is available first.
-fn select_slot(now: &Timer, channel: &Channel) -> Option<Slot> {
+fn select_slot(now: &Timer, channel: &Channel, backoff: &Backoff) -> Option<Slot> {
     let is_heard =
         |slot, silence| now.is_within(silence, channel.get_slot(slot).last_holder_packet_time);
     // If every holder is silent, only a reservation's echoes can verify that, so it starts early.
@@ -312,9 +315,17 @@ fn select_slot(now: &Timer, channel: &Channel) -> Option<Slot> {
     let fade_start = channel.last_arrival_time.map(Timer::new);
     let fade_start = fade_start.filter(|_| channel.is_receiving(now, LONG_GAP));
     let is_claimed = |slot| {
-        let claim_time = channel.get_slot(slot).uncertainty.last_claim_time;
+        let (record, timeout) = (channel.get_slot(slot), channel.get_echo_timeout());
+        // A junior claimant does not keep the slot from a station that could have won it.
+        let is_ready = !channel.is_lossy
+            && !backoff.is_link_failing()
+            && !now.is_within(timeout, record.get_available_time());
+        let claim_time = match is_ready {
+            true => record.uncertainty.last_senior_claim_time,
+            false => record.uncertainty.last_claim_time,
+        };
         let observation = fade_start.as_ref().unwrap_or(now);
-        observation.is_within(channel.get_echo_timeout(), claim_time)
+        observation.is_within(timeout, claim_time)
     };
     let slots = Slot::ALL.into_iter();
     let silent_slots = slots.filter(|&slot| is_cold || !is_heard(slot, CLAIMABLE_SILENCE));

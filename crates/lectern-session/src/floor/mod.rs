@@ -225,6 +225,13 @@ impl Floor {
         holder.is_some_and(|holder| holder.has_lease(&Timer::new(now)))
     }
 
+    /// Returns whether this station sends the thinned stream while a reserver may have won its slot.
+    pub fn is_slot_contested(&self, now: LocalTime) -> bool {
+        let now = &Timer::new(now);
+        let holder = self.get_holder().filter(|holder| !holder.is_on_air(now));
+        holder.is_some_and(|holder| self.channel.get_slot(holder.grant.slot).is_contested(now))
+    }
+
     /// Returns whether a packet that is sent in `slot` at `now` precedes every packet of its next holder.
     pub fn is_slot_idle(&self, now: LocalTime, slot: Slot) -> bool {
         self.channel.is_idle(&Timer::new(now), slot)

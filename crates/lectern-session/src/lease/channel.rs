@@ -79,7 +79,14 @@ impl Channel {
         if gap >= SHORT_GAP {
             let (start, echo_timeout) = (Timer::new(start_time), self.get_echo_timeout());
             for record in &mut self.slots {
-                record.handle_gap(&start, arrival_time, echo_timeout, self.is_lossy);
+                record.handle_gap(&start, arrival_time, echo_timeout);
+            }
+        }
+        if self.is_lossy {
+            // Heavy loss can take all of a grant's packets, so the time since `start_time` is no silence.
+            let grants = self.slots.iter_mut().flat_map(|record| &mut record.grant);
+            for grant in grants.filter(|grant| grant.is_protected(&Timer::new(start_time))) {
+                grant.silence_start_time = start_time + gap.min(LONG_GAP);
             }
         }
         if gap >= DELIVERY_JITTER + PACKET_INTERVAL {

@@ -233,7 +233,12 @@ impl HolderState {
             && !self
                 .rival_nonce
                 .is_some_and(|nonce| record.is_released(nonce));
-        if !self.short_run.has_lasted(SHORT_RUN) || !has_no_successor || may_rival_have_lease {
+        let may_rival_have_won = !self.has_lease(arrival) && record.is_contested(arrival);
+        if !self.short_run.has_lasted(SHORT_RUN)
+            || !has_no_successor
+            || may_rival_have_lease
+            || may_rival_have_won
+        {
             return;
         }
         let lease = [(LONG_RUN, LONG_LEASE), (MEDIUM_RUN, MEDIUM_LEASE)]

@@ -72,6 +72,11 @@ impl SlotRecord {
         now.is_within(LONG_GAP, self.last_rival_time)
     }
 
+    /// Returns whether another station reserved so recently that collisions may still hide its win.
+    pub fn is_contested(&self, now: &Timer) -> bool {
+        now.is_within(MEDIUM_RUN, self.uncertainty.last_reservation_time)
+    }
+
     pub fn is_released(&self, nonce: u64) -> bool {
         self.released_nonces.contains(&nonce)
     }
@@ -96,13 +101,7 @@ impl SlotRecord {
     }
 
     /// Accounts for an interval of at least [`SHORT_GAP`] with no packet in any slot.
-    pub fn handle_gap(
-        &mut self,
-        start: &Timer,
-        end_time: LocalTime,
-        echo_timeout: Duration,
-        is_lossy: bool,
-    ) {
+    pub fn handle_gap(&mut self, start: &Timer, end_time: LocalTime, echo_timeout: Duration) {
         self.uncertainty.handle_gap(start, end_time, echo_timeout);
         if let Some(grant) = &mut self.grant {
             // Short gaps may recur without end, so only medium ones add up.
@@ -111,9 +110,7 @@ impl SlotRecord {
             } else {
                 grant.last_packet_time
             };
-            // Loss that causes gaps can also take all of the grant's packets between them.
-            let may_hide_packets = is_lossy && grant.is_protected(start);
-            if may_hide_packets || start.is_within(MEDIUM_GAP, activity_time) {
+            if start.is_within(MEDIUM_GAP, activity_time) {
                 grant.silence_start_time = end_time.min(start.time + LONG_GAP);
             }
         }
@@ -135,7 +132,12 @@ impl SlotRecord {
             let may_have_successor = !arrival.is_within(SILENCE_LIMIT, previous_time);
             let was_held_down = previous_time < grant.hold_down_end_time;
             if may_have_successor || was_held_down || has_rival {
-                grant.hold_down_end_time = Some(arrival.time + MEDIUM_RUN);
+                // A reserver may win as this packet reaches it, and is heard one channel delay later.
+                let is_contested = self.last_reservation.is_some_and(|(other, time)| {
+                    other != nonce && arrival.is_within(LONG_GAP, time)
+                });
+                let win_delay = grant.channel_delay * u32::from(is_contested);
+                grant.hold_down_end_time = Some(arrival.time + win_delay + MEDIUM_RUN);
             }
         }
         grant.last_packet_time = arrival.time;
@@ -181,19 +183,13 @@ impl SlotRecord {
                 self.uncertainty.clear_causes();
                 // The possible winner of a table, even of one that is still in flight, is this holder.
                 (self.uncertainty.cause_time, self.relayed_win_time) = (None, None);
-                // A winner that nobody has heard for longer may have a successor already.
-                if !has_rival && description.verified_age < LONG_GAP {
+                // If a winner went unheard for longer, other stations may be following a rival.
+                if !has_rival && description.verified_age < MEDIUM_GAP {
                     grant.hold_down_end_time = None;
                 }
             }
         }
         Some(send_time)
-    }
-
-    /// Records the grant that this station has won.
-    pub fn handle_win(&mut self, mut grant: GrantRecord) {
-        grant.last_direct_time = Some(grant.last_packet_time);
-        self.grant = Some(grant);
     }
 
     /// Ends the grant with `nonce`. Returns whether the release was new to this station.
@@ -335,12 +331,17 @@ impl SlotRecord {
             return false;
         }
         let record = GrantRecord::new(grant, description, send_time, last_packet_time);
+        // A predecessor that returned too late to prevent this win is held down at every station.
+        let has_just_won = arrival.is_within(SHORT_GAP, self.get_reservation_time(grant));
         let previous_grant = self.grant.replace(record);
         self.last_rival_nonce = previous_grant
             .as_ref()
             .map(|grant| grant.holder.grant.nonce);
-        self.last_rival_time =
-            previous_grant.map_or(self.contested_release_time, |grant| grant.last_direct_time);
+        self.last_rival_time = match previous_grant {
+            Some(rival) if has_just_won && arrival.is_before(rival.hold_down_end_time) => None,
+            Some(rival) => rival.last_direct_time,
+            None => self.contested_release_time,
+        };
         true
     }
 }

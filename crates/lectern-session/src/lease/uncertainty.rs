@@ -8,6 +8,9 @@ use lectern_wire::control::{Claim, ClaimStage};
 use crate::timer::Timer;
 use crate::timing::{LONG_GAP, LONG_WAIT, MEDIUM_GAP, MEDIUM_WAIT, SHORT_GAP, SHORT_RUN};
 
+/// The seniority of a claim whose sender must still wait out a long gap.
+pub const EARLY_SENIORITY: u16 = 1;
+
 /// Why and until when a slot is uncertain. All times are arrival times.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Uncertainty {
@@ -25,6 +28,8 @@ pub struct Uncertainty {
     last_reserver: Option<u16>,
     /// Another station's last bid or reservation.
     pub last_claim_time: Option<LocalTime>,
+    /// The last of those with a seniority above [`EARLY_SENIORITY`].
+    pub last_senior_claim_time: Option<LocalTime>,
     pub last_reservation_time: Option<LocalTime>,
 }
 
@@ -91,6 +96,9 @@ impl Uncertainty {
             return;
         }
         self.last_claim_time = Some(arrival.time);
+        if claim.priority.seniority > EARLY_SENIORITY {
+            self.last_senior_claim_time = self.last_claim_time;
+        }
         self.last_reserver = None;
         if claim.stage == ClaimStage::Reservation {
             self.last_reserver = claimant;
