@@ -265,8 +265,10 @@ impl SlotRecord {
         let released_nonce = self.released_nonces.front().copied();
         let is_certain = is_receiving && self.is_certain(now) && !has_relayed_winner;
         // If a gap hid later packets, the age would make a new station time the grant out early.
+        // A rival must learn of the grant all the same, and its packets keep the slot uncertain.
         let grant = grant.filter(|grant| {
-            is_certain || (is_receiving && last_gap_end_time <= Some(grant.last_packet_time))
+            let has_no_gap = last_gap_end_time <= Some(grant.last_packet_time);
+            is_certain || (is_receiving && (has_no_gap || self.has_rival(now)))
         });
         TableEntry {
             slot,
