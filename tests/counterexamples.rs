@@ -171,6 +171,7 @@ define_seeded_tests! {
     lossy_requesters_passes: "lossy-requesters" => 200,
     paused_successor_passes: "paused-successor" => 10,
     predecessor_before_win_passes: "predecessor-before-win" => 5,
+    predecessor_in_collisions_passes: "predecessor-in-collisions" => 3,
     predecessor_keyframe_passes: "predecessor-keyframe" => 5,
     presenter_request_after_question_passes: "presenter-request-after-question" => 1,
     question_stream_passes: "question-stream" => 6,
@@ -185,6 +186,7 @@ define_seeded_tests! {
     sparse_last_packets_passes: "sparse-last-packets" => 25,
     unheard_winner_new_station_passes: "unheard-winner-new-station" => 20,
     unheard_winner_passes: "unheard-winner" => 30,
+    successor_in_collisions_passes: "successor-in-collisions" => 3,
     successor_in_fade_passes: "successor-in-fade" => 3,
     silent_presenter_requests_passes: "silent-presenter-requests" => 1,
     superseded_blind_holder_passes: "superseded-blind-holder" => 20,
@@ -211,10 +213,21 @@ fn list_received_packets(scenario: &Scenario, station: StationIndex) -> Vec<(Mic
     packets.collect()
 }
 
-/// Asserts that `station` cannot tell the two runs of a limit apart before `end_s`, that the first
-/// passes, and that the second fails `check`.
+/// Asserts that `station` cannot tell runs a and b of a limit apart before `end_s`, that a passes,
+/// and that b fails `check`.
 fn assert_limit(name: &str, station: StationIndex, end_s: Micros, check: &str) {
-    let runs = ["a", "b"].map(|run| load_scenario(&format!("arbitration/limits/{name}-{run}")));
+    assert_limit_runs(name, ["a", "b"], station, end_s, check);
+}
+
+/// Does the same for any two `runs` of a limit.
+fn assert_limit_runs(
+    name: &str,
+    runs: [&str; 2],
+    station: StationIndex,
+    end_s: Micros,
+    check: &str,
+) {
+    let runs = runs.map(|run| load_scenario(&format!("arbitration/limits/{name}-{run}")));
     let [first, second] = runs.each_ref().map(|run| {
         let mut packets = list_received_packets(run, station);
         packets.retain(|&(time, _)| time < end_s * SECOND);
@@ -252,6 +265,23 @@ fn returning_holder_cannot_tell_whether_it_has_a_silent_successor() {
 #[test]
 fn requester_cannot_tell_whether_a_holder_transmitted_during_its_fade() {
     assert_limit("hidden-return", 4, 24, "floor_stability");
+}
+
+#[test]
+fn requester_cannot_tell_whether_reservers_died_before_or_after_their_wins() {
+    assert_limit("dead-reservers", 2, 14, "floor_progress");
+}
+
+#[test]
+fn returning_holder_cannot_tell_whether_anyone_heard_its_successor() {
+    assert_limit("unheard-successor", 3, 19, "floor_stability");
+    assert_limit("unheard-presenter", 0, 20, "floor_stability");
+}
+
+#[test]
+fn winner_cannot_tell_which_link_is_cut_and_its_rival_cannot_tell_that_it_won() {
+    assert_limit("unheard-winner", 0, 14, "media_continuity");
+    assert_limit_runs("unheard-winner", ["c", "b"], 2, 8, "media_continuity");
 }
 
 #[test]

@@ -114,7 +114,7 @@ impl Floor {
                     let holder = HolderState::new(grant, run, echo);
                     let description = self.describe_grant(now, &holder);
                     let record = GrantRecord::new(grant, &description, now, arrival.time);
-                    self.channel.get_slot_mut(grant.slot).grant = Some(record);
+                    self.channel.get_slot_mut(grant.slot).replace_grant(record);
                     self.slot_role = SlotRole::Holding(holder);
                 }
             }

@@ -228,17 +228,12 @@ impl HolderState {
         let has_no_successor = (channel.last_gap_end_time <= Some(self.lease_end_time)
             || record.is_certain(arrival))
             && self.find_successor(arrival, channel).is_none();
-        let may_rival_have_lease = !self.has_lease(arrival)
-            && arrival.is_before(self.rival_lease_end_time)
-            && !self
-                .rival_nonce
-                .is_some_and(|nonce| record.is_released(nonce));
-        let may_rival_have_won = !self.has_lease(arrival) && record.is_contested(arrival);
-        if !self.short_run.has_lasted(SHORT_RUN)
-            || !has_no_successor
-            || may_rival_have_lease
-            || may_rival_have_won
-        {
+        let is_released = |nonce| record.is_released(nonce);
+        let has_rival_lease = arrival.is_before(self.rival_lease_end_time)
+            && !self.rival_nonce.is_some_and(is_released);
+        let may_rival_have_lease =
+            !self.has_lease(arrival) && (has_rival_lease || record.is_contested(arrival));
+        if !self.short_run.has_lasted(SHORT_RUN) || !has_no_successor || may_rival_have_lease {
             return;
         }
         let lease = [(LONG_RUN, LONG_LEASE), (MEDIUM_RUN, MEDIUM_LEASE)]

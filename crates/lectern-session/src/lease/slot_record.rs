@@ -91,7 +91,13 @@ impl SlotRecord {
     fn has_heard_possible_winner(&self, now: &Timer) -> bool {
         let reservation_time = self.uncertainty.last_reservation_time;
         let packet_time = reservation_time.max(self.last_holder_packet_time);
-        packet_time > self.last_release_time && now.is_within(LONG_WAIT, packet_time)
+        // A released grant may have destroyed every packet of the one that it superseded.
+        let rival = self
+            .last_rival_nonce
+            .filter(|&nonce| !self.is_released(nonce));
+        let has_predecessor = self.grant.is_some() || rival.is_some();
+        (has_predecessor || packet_time > self.last_release_time)
+            && now.is_within(LONG_WAIT, packet_time.max(self.last_release_time))
     }
 
     /// Returns the arrival of the slot's last reservation, if `grant` sent it.
@@ -190,6 +196,12 @@ impl SlotRecord {
             }
         }
         Some(send_time)
+    }
+
+    /// Records `grant`, and returns the record that it supersedes.
+    pub fn replace_grant(&mut self, grant: GrantRecord) -> Option<GrantRecord> {
+        self.last_rival_nonce = self.grant.as_ref().map(|rival| rival.holder.grant.nonce);
+        self.grant.replace(grant)
     }
 
     /// Ends the grant with `nonce`. Returns whether the release was new to this station.
@@ -335,11 +347,7 @@ impl SlotRecord {
         let record = GrantRecord::new(grant, description, send_time, last_packet_time);
         // A predecessor that returned too late to prevent this win is held down at every station.
         let has_just_won = arrival.is_within(SHORT_GAP, self.get_reservation_time(grant));
-        let previous_grant = self.grant.replace(record);
-        self.last_rival_nonce = previous_grant
-            .as_ref()
-            .map(|grant| grant.holder.grant.nonce);
-        self.last_rival_time = match previous_grant {
+        self.last_rival_time = match self.replace_grant(record) {
             Some(rival) if has_just_won && arrival.is_before(rival.hold_down_end_time) => None,
             Some(rival) => rival.last_direct_time,
             None => self.contested_release_time,
