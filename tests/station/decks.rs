@@ -181,6 +181,28 @@ fn configured_pdf_keeps_its_page_through_a_restart_and_a_new_export() {
 }
 
 #[test]
+fn screen_follows_turns_that_are_faster_than_the_renderer() {
+    let mut network = TestNetwork::start(Profile::Clear, 2);
+    let lecturer = DeckStation::start(&mut network, 0, "");
+    let pages = [(PAGE_BOX, "", "0 0 99 99 re f"); 2000];
+    assert_eq!(lecturer.upload_deck(&write_pdf(&pages, &[])).0, 200);
+    let slot_index = lecturer.acquire_floor().slot.index();
+    lecturer.wait_for_page(1);
+
+    // These pages are too far from the first to have been prepared.
+    let turned_pages = Vec::from_iter((1000..2000).rev().step_by(2));
+    for &page in &turned_pages {
+        lecturer.turn_page(page);
+        std::thread::sleep(Duration::from_millis(4));
+    }
+    let deck = lecturer.get_state().shown_decks[slot_index].clone();
+    let shown_pages = deck.unwrap().shown_pages;
+    assert!(shown_pages.len() > 3, "{shown_pages:?}");
+    assert!((shown_pages[1..].iter()).all(|page| turned_pages.contains(page)));
+    lecturer.wait_for_page(1001);
+}
+
+#[test]
 fn files_beyond_the_limits_are_refused_while_pages_keep_turning() {
     let mut network = TestNetwork::start(Profile::Clear, 2);
     let lecturer = DeckStation::start(&mut network, 0, "");

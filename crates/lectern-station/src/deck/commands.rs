@@ -250,6 +250,7 @@ impl Shared {
             page_index: page_index.min(summary.page_count - 1),
             first_index: page_index,
             pending_turn_time: None,
+            preparing_turn: None,
             shown_index: None,
             next_turn_time: None,
             screen_kbps: 0,

@@ -52,6 +52,9 @@ pub(crate) struct PageRecord {
 /// A rendered page, and its keyframes unless the deck is live.
 pub(crate) type PreparedPage = (RenderedPage, Option<EncodedPage>);
 
+/// The time of a page turn, and the index of its page.
+pub(crate) type Turn = (LocalTime, usize);
+
 pub(crate) struct OpenDeck {
     pub id: u64,
     pub spec: DeckSpec,
@@ -61,6 +64,9 @@ pub(crate) struct OpenDeck {
     pub first_index: usize,
     /// The time of the turn to `page_index`, until that page is shown.
     pub pending_turn_time: Option<LocalTime>,
+    /// The turn whose page is being prepared, until a page is shown. It is shown even if a later turn
+    /// is pending, so that the screen follows turns that are faster than the renderer.
+    pub preparing_turn: Option<Turn>,
     /// The page that was shown last. It stays while the current one is pending or has failed.
     pub shown_index: Option<usize>,
     /// When the next page is due, if the deck is on air and advances by itself.
@@ -98,12 +104,19 @@ impl OpenDeck {
             .is_some_and(|(index, _)| *index == page_index)
     }
 
-    /// Returns the page that belongs on the screen: the current one or, if it has failed, the last one shown.
-    pub fn find_pending_index(&self) -> Option<usize> {
-        match self.has_failed(self.page_index) {
-            true => self.shown_index.filter(|&index| !self.has_failed(index)),
-            false => Some(self.page_index),
-        }
+    /// Returns the pending turn: to the current page or, if it has failed, to the last one shown.
+    pub fn find_pending_turn(&self) -> Option<Turn> {
+        let mut indices = [Some(self.page_index), self.shown_index]
+            .into_iter()
+            .flatten();
+        self.pending_turn_time
+            .zip(indices.find(|&index| !self.has_failed(index)))
+    }
+
+    /// Has the current page shown again as of `time`, and no page of an earlier turn.
+    pub fn restart_turn(&mut self, time: LocalTime) {
+        (self.pending_turn_time, self.preparing_turn) = (Some(time), None);
+        self.wake_threads();
     }
 
     /// Converts `page`, counted from 1, to an index.

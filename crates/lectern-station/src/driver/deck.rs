@@ -68,8 +68,7 @@ impl Driver {
         });
         (deck.screen_kbps, deck.max_page_bytes) = (self.inputs.rates.screen_kbps, 0);
         deck.shown_index = None;
-        deck.pending_turn_time = Some(self.clock.read_time());
-        deck.wake_threads();
+        deck.restart_turn(self.clock.read_time());
     }
 
     /// Has the pages encoded again if their sizes no longer suit the screen rate.
@@ -93,8 +92,7 @@ impl Driver {
         if let Some(deck) = &mut self.inputs.deck {
             let interval = deck.spec.slide_interval.filter(|_| is_running);
             deck.next_turn_time = interval.map(|interval| now + interval.max(MIN_SLIDE_INTERVAL));
-            deck.pending_turn_time = Some(now);
-            deck.wake_threads();
+            deck.restart_turn(now);
             self.show_pending_page();
         }
     }
@@ -121,15 +119,22 @@ impl Driver {
         }
     }
 
-    /// Completes the pending turn, unless its page is not ready or a client's capture is the screen.
+    /// Completes the newest turn whose page is ready, unless a client's capture is the screen.
     fn show_pending_page(&mut self) {
         let is_captured = self.inputs.by_kind[SCREEN as usize].is_captured;
         let Some(deck) = self.inputs.deck.as_mut().filter(|_| !is_captured) else {
             return;
         };
-        let Some((time, index)) = deck.pending_turn_time.zip(deck.find_pending_index()) else {
+        let pending_turn = deck.find_pending_turn();
+        let mut turns = pending_turn.into_iter().chain(deck.preparing_turn);
+        let Some((time, index)) = turns.find(|&(_, index)| {
+            !deck.has_failed(index) && (deck.has_live_page(index) || self.station.has_page(index))
+        }) else {
             return;
         };
+        deck.pending_turn_time
+            .take_if(|_| pending_turn == Some((time, index)));
+        (deck.preparing_turn, deck.shown_index) = (None, Some(index));
         let content_id = deck.pages[index]
             .as_ref()
             .and_then(|record| record.content_id.clone());
@@ -137,7 +142,6 @@ impl Driver {
             .live_page
             .take_if(|(ready_index, _)| *ready_index == index)
         {
-            (deck.pending_turn_time, deck.shown_index) = (None, Some(index));
             deck.live_screen.push_picture(LivePicture {
                 capture_time: time,
                 picture: Arc::new(page.picture),
@@ -145,11 +149,8 @@ impl Driver {
                 content_id,
             });
             deck.wake_threads();
-        } else if self.station.has_page(index) {
-            (deck.pending_turn_time, deck.shown_index) = (None, Some(index));
-            if let Err(error) = self.show_page(index, time, content_id.as_deref()) {
-                self.report_input_incident(SCREEN, error);
-            }
+        } else if let Err(error) = self.show_page(index, time, content_id.as_deref()) {
+            self.report_input_incident(SCREEN, error);
         }
     }
 
@@ -161,8 +162,13 @@ impl Driver {
             .deck
             .as_ref()
             .filter(|deck| !is_captured && !deck.spec.is_live);
+        // A waiting turn's page follows this frame, so its capture time must not precede it.
+        let turn_time = deck.and_then(|deck| {
+            (deck.preparing_turn.map(|(time, _)| time)).or(deck.pending_turn_time)
+        });
+        let capture_time = turn_time.unwrap_or_else(|| self.clock.read_time());
         if let Some(index) = deck.and_then(|deck| deck.shown_index)
-            && let Err(error) = self.show_page(index, self.clock.read_time(), None)
+            && let Err(error) = self.show_page(index, capture_time, None)
         {
             self.report_input_incident(SCREEN, error);
         }
@@ -180,10 +186,10 @@ impl Driver {
             let index = (deck.page_index + 1) % deck.pages.len();
             self.select_page(now, index);
         }
-        let deck = self.inputs.deck.as_ref()?;
-        deck.pending_turn_time?;
-        deck.find_pending_index()
-            .filter(|&index| !self.station.has_page(index) && !deck.has_live_page(index))
+        let deck = self.inputs.deck.as_mut()?;
+        deck.preparing_turn = (deck.find_pending_turn())
+            .filter(|&(_, index)| !self.station.has_page(index) && !deck.has_live_page(index));
+        deck.preparing_turn.map(|(_, index)| index)
     }
 
     /// Returns the page to prepare in the background.

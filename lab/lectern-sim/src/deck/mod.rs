@@ -45,6 +45,8 @@ pub(crate) struct DeckPlayer {
     capture_time: Option<LocalTime>,
     /// The page that is being encoded, and when it is ready.
     job: Option<(usize, LocalTime)>,
+    /// The time of the turn to that page, until a page is shown.
+    job_turn_time: Option<LocalTime>,
     live_encoder: Option<LiveEncoder>,
 }
 
@@ -68,12 +70,13 @@ impl DeckPlayer {
             change_time: None,
             capture_time: Some(LocalTime::default()),
             job: None,
+            job_turn_time: None,
             live_encoder: None,
         })
     }
 
     pub fn start_source(&mut self, now: LocalTime, rates: MediaRates) -> Result<()> {
-        self.is_on_air = true;
+        (self.is_on_air, self.job_turn_time) = (true, None);
         if self.settings.is_live {
             self.live_encoder = Some(LiveEncoder::new(now, rates)?);
         }
@@ -151,21 +154,25 @@ impl DeckPlayer {
             return Ok(capture.map(DeckOutput::Capture));
         }
         let mut is_deck_changed = is_due;
+        let mut job_turn = None;
         if let Some((index, _)) = self.job.take_if(|_| is_due) {
             station.add_page(index, &self.pages[index].encoded)?;
+            job_turn = self.job_turn_time.map(|time| (time, index));
         }
         let mut output = None;
         let has_page = station.has_page(self.page_index);
-        if let Some(capture_time) = self.capture_time.take_if(|_| has_page) {
-            let frames = station.show_page(now, self.page_index, capture_time)?;
-            let frames = frames.into_iter().zip(page.psnrs_db.iter().copied());
-            output = Some(DeckOutput::Page(frames.collect()));
-            is_deck_changed = true;
+        let turn = (self.capture_time.take_if(|_| has_page)).map(|time| (time, self.page_index));
+        if let Some((capture_time, index)) = turn.or(job_turn) {
+            let frames = station.show_page(now, index, capture_time)?;
+            let psnrs_db = self.pages[index].psnrs_db.iter().copied();
+            output = Some(DeckOutput::Page(frames.into_iter().zip(psnrs_db).collect()));
+            (is_deck_changed, self.job_turn_time) = (true, None);
         }
         if self.job.is_none() && (is_deck_changed || !has_page) {
             let index = (!has_page).then_some(self.page_index);
             let index = index.or_else(|| station.find_missing_page());
             self.job = index.map(|index| (index, now + PAGE_ENCODING_DURATION));
+            self.job_turn_time = self.capture_time;
         }
         Ok(output)
     }
