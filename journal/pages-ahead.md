@@ -99,3 +99,42 @@ The same runs alternated the live scenarios with 0.2.0. Video loss and slide qua
 
 Four dense decks with 150 stations on 8 or 9 cores gave a p99 of 1,616 ms, and four of five runs failed. With 50 stations on 10 or 11 cores, the same seeds gave 421 ms and passed.
 We take that for a lack of CPU time, but changed both at once, and did not run 150 stations on more cores.
+
+## A page that does not wait for video
+
+Two of another 12,000 random scenarios broke `screen_freshness`, by 8 and 34 ms, at a station that lacked a dense page and video after its own outage.
+Both earlier fixes had shortened one of two waits that add up: about 0.8 s for a window of video, and then 1 s for the page. Four senders, 18 stations, 120 s,
+seeds 11 and 12; the last column is 30 stations that restart at 5% loss.
+
+| Variant | Beamer: video loss, % | Dense: video loss, % | Dense: PSNR, dB | Longest join in rain, ms | At 5% loss, ms |
+|---|--:|--:|--:|--:|--:|
+| Before | 1.14 | 1.51 | 42.4 | 2,034 | 1,781 |
+| The shown page's refresh is never combined, and takes 1.5 s | 1.26 | 2.01 | 42.4 | 1,687 | 1,482 |
+| **The shown page is combined with the expiring frame alone** | **1.16** | **1.62** | **42.4** | **1,768** | **1,533** |
+| All urgent pages are | 1.16 | 1.69 | 42.4 | 1,764 | 1,411 |
+| All pages are | 1.20 | 1.73 | 42.4 | 1,761 | 1,557 |
+
+A station that joins has most single frames of video after 0.2 s, long before it has their chain, so the two waits now overlap. A station that has just
+left a fade usually lacks only the expiring frame, so the short window repairs almost as well. `deck-joiners` went from 1,909 to 1,487 ms over six seeds.
+
+Keeping unusable packets until the chain is solved was not built. In the worst case a new keyframe arrives first, and they stay unusable.
+
+## Page packets at the instants that video does not need
+
+A third attempt at 1% of video loss. The last packets before a frame's deadline are worth the most, so uncombined page symbols kept out of the last `n + M`.
+
+| Variant | Beamer: video loss, % | Dense: video loss, % | Dense: PSNR, dB |
+|---|--:|--:|--:|
+| None | 1.14 | 1.51 | 42.4 |
+| `M` = 1 | 1.09 | 1.38 | 36.9 |
+| `M` = 3, and the second burst too | 1.01 | 1.11 | 33.3 |
+| `M` = 3, but a page symbol waits at most 100 ms | 1.14 | 1.50 | 42.4 |
+| That with `M` = 5 | 1.15 | 1.45 | 42.4 |
+
+We expected the timing to matter. All of the gain came from sending fewer pages, which a dense deck pays for in PSNR and any deck in the minute per 5 MB. It was not kept.
+
+## Turns that are faster than the renderer
+
+The independent check held an arrow key in a deck that had just been opened, and the campuses kept one page for up to 4.5 s. Each page was finished after
+the next turn, and only the current page could be shown. A finished page is now shown if no later turn has been. The simulator had the same rule, and
+its ten quick presses end within 2 s, so no search found it.

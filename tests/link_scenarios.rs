@@ -131,6 +131,11 @@ fn page_does_not_wait_for_video_after_a_cut_uplink() {
 }
 
 #[test]
+fn page_does_not_wait_for_video_at_a_station_that_joins() {
+    assert_metrics("deck-joiners", &[("join_max_ms", 0.0..1650.0)]);
+}
+
+#[test]
 fn superseded_presenters_call_withdraws_no_hand() {
     assert_seeds_pass(load_scenario("links/superseded-call"), 1..=1);
 }

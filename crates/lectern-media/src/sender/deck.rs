@@ -7,7 +7,7 @@ use lectern_wire::{PacketKind, WireTime};
 use super::activity::ScreenActivity;
 use super::pages::ObjectSelection;
 use super::repair::RepairWindow;
-use super::scheduler::build_video_fill;
+use super::scheduler::{build_frame_fill, build_video_fill};
 use super::{MediaSender, SCREEN};
 use crate::{Deck, FrameError};
 
@@ -115,6 +115,10 @@ impl MediaSender {
             None => (None, 0.0),
         };
         let selection = burst.or_else(|| self.pages.select_idle(now, repair_share))?;
+        // The shown page must reach a station that lacks video within the freshness limit.
+        if self.pages.is_shown(selection.id) {
+            return Some((selection, build_frame_fill(now, &self.streams)));
+        }
         Some((selection, window))
     }
 }

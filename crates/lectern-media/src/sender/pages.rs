@@ -19,7 +19,7 @@ const MAX_TURN_INTERVAL: Duration = Duration::from_millis(100);
 const CAROUSEL_SHARE: f64 = 0.35;
 /// A refresh of a page's smallest frame is this many times as fast while no station has it.
 const FIRST_TRANSFER_SPEEDUP: u32 = 3;
-/// The echo loss rate from which a station that joins may never get a whole window of video, as
+/// The echo loss rate from which a station that joins seldom gets a whole frame of video, as
 /// in collisions with a thinned stream. The shown page is then not combined.
 const MAX_COMBINED_LOSS_RATE: f64 = 0.1;
 /// The longest second burst of a delivered page that goes before video.
@@ -313,10 +313,14 @@ impl PageScheduler {
         self.bursts = [Some(first), Some(second)];
     }
 
+    /// Returns whether `id` is the smallest frame of the page that is on air.
+    pub fn is_shown(&self, id: ObjectId) -> bool {
+        Some(id) == self.refresh_ids[0]
+    }
+
     fn can_combine(&self, id: ObjectId) -> bool {
-        let is_shown = Some(id) == self.refresh_ids[0];
         self.carousel.is_delivered(id)
-            && !(is_shown && self.echo_loss_rate > MAX_COMBINED_LOSS_RATE)
+            && !(self.is_shown(id) && self.echo_loss_rate > MAX_COMBINED_LOSS_RATE)
     }
 
     /// Returns the object of the most urgent of the first `refresh_count` refreshes that is due.

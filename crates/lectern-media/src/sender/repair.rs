@@ -7,6 +7,7 @@ use lectern_wire::media::{
 };
 
 use super::Streams;
+use super::frame::QueuedFrame;
 
 /// The source symbols that one repair packet combines.
 #[derive(Debug, Default)]
@@ -17,11 +18,14 @@ pub(super) struct RepairWindow {
 impl RepairWindow {
     /// Adds the frame at `position` of `stream` and its reference chain.
     pub fn add_chain(&mut self, streams: &Streams, stream: usize, position: usize) {
-        let chain = streams[stream].get_chain(position);
-        self.ranges.extend(chain.map(|frame| SymbolRange {
-            stream,
-            sequences: frame.get_sequences(),
-        }));
+        for frame in streams[stream].get_chain(position) {
+            self.add_frame(stream, frame);
+        }
+    }
+
+    pub fn add_frame(&mut self, stream: usize, frame: &QueuedFrame) {
+        let sequences = frame.get_sequences();
+        self.ranges.push(SymbolRange { stream, sequences });
     }
 
     /// Returns the number of source symbols. One that is in two chains counts twice.

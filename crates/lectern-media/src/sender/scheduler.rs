@@ -271,6 +271,17 @@ pub(super) fn build_video_fill(now: LocalTime, streams: &Streams) -> Option<Repa
     Some(window)
 }
 
+/// Returns the window of the expiring video frame without its chain, if there is video. A station
+/// that lacks the chain usually has that frame.
+pub(super) fn build_frame_fill(now: LocalTime, streams: &Streams) -> Option<RepairWindow> {
+    let mut window = RepairWindow::default();
+    window.add_frame(
+        VIDEO,
+        &streams[VIDEO].frames[find_expiring_video(now, streams)?],
+    );
+    Some(window)
+}
+
 /// Adds the first keyframe of a new video source while it is retained. A receiver that lost the
 /// first screen frame has usually lost that too, and shows no video at all without it.
 fn add_first_video_frame(window: &mut RepairWindow, streams: &Streams) {
