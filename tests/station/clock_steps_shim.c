@@ -15,7 +15,8 @@
 static int step_file;
 
 __attribute__((constructor)) static void open_step_file(void) {
-    step_file = open(getenv("CLOCK_STEP_FILE"), O_RDONLY);
+    /* An update of the access time can make a read wait for the file system's journal. */
+    step_file = open(getenv("CLOCK_STEP_FILE"), O_RDONLY | O_NOATIME);
 }
 
 static void apply_steps(struct timespec *time) {
