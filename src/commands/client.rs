@@ -31,7 +31,7 @@ pub struct ConnectionArguments {
 
 impl ConnectionArguments {
     /// Returns the options that were given, as words for a POSIX shell.
-    pub fn format_options(&self) -> String {
+    pub fn format_options(&self) -> Result<String> {
         let format_path = |path: &PathBuf| path.display().to_string();
         let options = [
             ("console", self.console.map(|address| address.to_string())),
@@ -41,17 +41,10 @@ impl ConnectionArguments {
             ),
             ("config", self.config.as_ref().map(format_path)),
         ];
-        let words = (options.into_iter())
-            .filter_map(|(name, value)| Some(format!("--{name} {}", quote_word(&value?))));
-        Vec::from_iter(words).join(" ")
-    }
-}
-
-fn quote_word(word: &str) -> String {
-    let is_literal = |character: char| character.is_alphanumeric() || "/._-:".contains(character);
-    match word.chars().all(is_literal) {
-        true => word.into(),
-        false => format!("'{}'", word.replace('\'', r"'\''")),
+        let words =
+            (options.into_iter()).filter_map(|(name, value)| Some([format!("--{name}"), value?]));
+        let words = Vec::from_iter(words.flatten());
+        Ok(shlex::try_join(words.iter().map(String::as_str))?)
     }
 }
 

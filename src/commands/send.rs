@@ -35,7 +35,7 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
-    let options = arguments.connection.format_options();
+    let options = arguments.connection.format_options()?;
     let client = Client::new(arguments.connection)?;
     let Some(path) = arguments.file else {
         let id = u64::from_str_radix(&arguments.cancel.unwrap_or_default(), 16)
