@@ -58,3 +58,9 @@ A turn may start at most 5 ms late. On a host with a load average of over 400 on
 Four seeds had suggested that the rebuilt arbitration was slower than 0.2.0 (an access p99 of 2,467 against 2,229 ms). With 46 grants, a run's p99 is its single worst grant.
 On ten new seeds, 301 to 310, simulated just before short grants, the mean of that p99 is 2,281 ms against 2,302 ms for 0.2.0, and the worst is 2,802 against 3,592. Its median is 2,418 against 2,307, and the seeds
 differ by up to 1.9 s. That is no measurable difference, so contention was left alone.
+
+## A predecessor behind a release
+
+One of 20,000 random scenarios broke `single_sender`. A speaker released its slot and bid there 0.3 s later, for a question. Its own packets had destroyed all those of
+a predecessor that heard nothing, so the slot looked idle until the first intact ones arrived. A release now counts like a claim, and the slot is not idle for one
+echo timeout. `hidden-predecessor` broke the promise with 6 of 6 seeds before, and with none after.

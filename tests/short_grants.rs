@@ -54,3 +54,12 @@ fn real_stations_use_their_turns() {
     let run = ScenarioRun::assert_passes(&load_scenario("short-grants/small-flood"));
     assert!(run.read_metric("question_delay_max_ms") < 5000.0);
 }
+
+#[test]
+fn question_after_a_release_waits_until_a_hidden_predecessor_would_be_heard() {
+    let report = simulate_and_check(&load_scenario("short-grants/hidden-predecessor")).unwrap();
+    let mut checks = Vec::from_iter(report.violations.iter().map(|violation| &violation.check));
+    checks.dedup();
+    // The predecessor's first audio is lost in any protocol: see `limits/release-in-flight`.
+    assert_eq!(checks, ["media_continuity"]);
+}

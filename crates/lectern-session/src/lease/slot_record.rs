@@ -35,7 +35,7 @@ pub struct SlotRecord {
     pub last_reservation: Option<(u64, LocalTime)>,
     /// Released grants, newest first.
     released_nonces: VecDeque<u64>,
-    last_release_time: Option<LocalTime>,
+    pub last_release_time: Option<LocalTime>,
     /// The last time at which this station could have missed a win that a table reports as possible.
     relayed_win_time: Option<LocalTime>,
 }
