@@ -119,6 +119,9 @@ left a fade usually lacks only the expiring frame, so the short window repairs a
 
 Keeping unusable packets until the chain is solved was not built. In the worst case a new keyframe arrives first, and they stay unusable.
 
+One more of 20,000 lost 43% of its packets to a blind predecessor's collisions, and its refresh still had repair for 5%. The refresh now speeds up by the
+share of missing echoes. Over four seeds of `deck-beside-predecessor`, the longest join fell from 1,463 to 1,200 ms, and video loss rose from 14.0% to 14.9%.
+
 ## Page packets at the instants that video does not need
 
 A third attempt at 1% of video loss. The last packets before a frame's deadline are worth the most, so uncombined page symbols kept out of the last `n + M`.

@@ -136,6 +136,11 @@ fn page_does_not_wait_for_video_at_a_station_that_joins() {
 }
 
 #[test]
+fn page_is_repeated_faster_while_a_predecessor_collides_with_it() {
+    assert_metrics("deck-beside-predecessor", &[("join_max_ms", 0.0..1400.0)]);
+}
+
+#[test]
 fn superseded_presenters_call_withdraws_no_hand() {
     assert_seeds_pass(load_scenario("links/superseded-call"), 1..=1);
 }

@@ -22,6 +22,8 @@ const FIRST_TRANSFER_SPEEDUP: u32 = 3;
 /// The echo loss rate from which a station that joins seldom gets a whole frame of video, as
 /// in collisions with a thinned stream. The shown page is then not combined.
 const MAX_COMBINED_LOSS_RATE: f64 = 0.1;
+/// The highest echo loss rate for which the shown page's refresh is faster in proportion.
+const MAX_COMPENSATED_LOSS_RATE: f64 = 0.5;
 /// The longest second burst of a delivered page that goes before video.
 const MAX_PREEMPTIVE_BURST_COUNT: usize = 32;
 /// How far a refresh may fall behind its schedule and still catch up.
@@ -331,6 +333,9 @@ impl PageScheduler {
         let mut duration = Duration::from_millis(duration_ms);
         if !is_full && !self.carousel.is_delivered(id) {
             duration /= FIRST_TRANSFER_SPEEDUP;
+        }
+        if self.is_shown(id) {
+            duration = duration.mul_f64(1.0 - self.echo_loss_rate.min(MAX_COMPENSATED_LOSS_RATE));
         }
         let interval = duration / self.carousel.count_transfer_symbols(id).max(1) as u32;
         self.refresh_times[index] = self.refresh_times[index].max(now - MAX_REFRESH_LAG) + interval;
