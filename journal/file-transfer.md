@@ -96,3 +96,18 @@ The first version took the lost bytes off the progress without a bound, and the 
 | **At most 4 s of lost time is added to the repeat time** | Both pass, and so do seeds 9000 to 9127 of `files/faults` and `giving-way` |
 
 The bound has a price. With 12 MB, 32 cuts of 0.9 s and a repeat time of 2 s, no station gets the file, where all did without the bound. The default repeat time delivers it.
+
+## A transfer that nobody received was "finished"
+
+That price was also a silent wrong result: the sender reported success. It had two detectors of lost time, one for gaps in the echoes and one for 1 s without any, and neither knew how much had arrived.
+Both are replaced by one count, of the file's symbols that the sender receives. It decides whether to use the 4 s, and whether the transfer has failed.
+
+| Option | Result |
+|---|---|
+| Send until the echoes suffice | Not built again. `silent_receivers` counts packets that a cut drops, so it breaks that promise, as the table above shows. |
+| Match each echo to its packet, and add lost time as before | Not built. It needs a log of send times, and still needs the count for the verdict. |
+| One threshold for the overtime and the verdict | Not built. At 1.1 times the size a cut would leave no margin for a listener in a storm. At 1.25 times, every large file with a short repeat time would fail in rain. |
+| **Overtime up to 1.25 times the size, failure under 1.1 times** | `transfer_fails_if_short_uplink_cuts_take_most_of_it` passes, and so do the scenarios of `scenarios/files`. |
+
+The sender cannot tell its downlink's loss from its uplink's. By calculation, a storm takes 17% of its echoes, so a file of over about 50 MB with the shortest repeat time is then reported
+as failed although it probably arrived. The message says that the sender could not confirm it. A sender that hears nothing at all still waits, so that rain on its receiver does not end a day's repeat.

@@ -3,10 +3,11 @@
 use std::fs;
 use std::net::SocketAddr;
 use std::process::Command;
+use std::time::Duration;
 
 use lectern_console::api::FloorPhase;
 use lectern_station::{IncomingState, OutgoingFile, OutgoingState, ProblemKind};
-use lectern_trace::scenario::Profile;
+use lectern_trace::scenario::{Link, Profile};
 use serde_json::json;
 
 use crate::network::{TIMEOUT, TestNetwork, TestStation, run_to_success};
@@ -209,4 +210,34 @@ fn wait_until_healthy(station: &TestStation) {
             .is_none()
             .then_some(())
     });
+}
+
+#[test]
+fn transfer_fails_if_short_uplink_cuts_take_most_of_it() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let (sender, _) = start_station(&mut network, 0, "");
+    fs::write(network.get_path("notes.bin"), vec![7; 4_000_000]).unwrap();
+    let mut command = create_command("send");
+    command.arg(network.get_path("notes.bin"));
+    command.args(["--repeat-s=2", "--config"]);
+    command.arg(network.get_path("station-0.toml"));
+    let output = std::thread::scope(|scope| {
+        let send_thread = scope.spawn(|| command.output().unwrap());
+        wait_until("the file is on air", TIMEOUT, || {
+            let mut files = sender.get_state().files.outgoing.into_iter();
+            files.find(|file| file.state == OutgoingState::Sending)
+        });
+        while !send_thread.is_finished() {
+            network.bus.cut(0, Link::Up, Duration::from_millis(800));
+            std::thread::sleep(Duration::from_millis(1300));
+        }
+        send_thread.join().unwrap()
+    });
+    let file = &sender.get_state().files.outgoing[0];
+    assert_eq!(file.state, OutgoingState::Failed);
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        !output.status.success() && message.contains("send it again"),
+        "{message}"
+    );
 }

@@ -5,7 +5,6 @@ mod mtu;
 mod pacer;
 
 use std::collections::VecDeque;
-use std::ops::Range;
 use std::time::Duration;
 
 use lectern_types::LocalTime;
@@ -53,7 +52,6 @@ pub struct UplinkController {
     black_hole: BlackHoleDetector,
     echo_time: Option<LocalTime>,
     echo_loss: EventRate,
-    echo_gap: Option<Range<LocalTime>>,
 }
 
 fn count_bits(datagram_bytes: usize) -> u64 {
@@ -78,7 +76,6 @@ impl UplinkController {
             echo_time: None,
             black_hole: BlackHoleDetector::default(),
             echo_loss: EventRate::default(),
-            echo_gap: None,
         }
     }
 
@@ -118,11 +115,6 @@ impl UplinkController {
         self.echo_loss.rate
     }
 
-    /// Returns, once, the send times of the newest gap in the echoes that exceeded a rain fade.
-    pub fn take_echo_gap(&mut self) -> Option<Range<LocalTime>> {
-        self.echo_gap.take()
-    }
-
     /// Accounts for a packet of any kind, with a UDP payload of `datagram_bytes`, sent at `now`.
     pub fn record_packet(&mut self, now: LocalTime, datagram_bytes: usize) {
         self.pacer.set_rate(self.estimator.get_send_rate_kbps(now));
@@ -157,7 +149,6 @@ impl UplinkController {
         let lost_packets = self.log.range(..position).map(is_large);
         self.black_hole.record_echo(is_large(&packet), lost_packets);
         let lost_count = if packet.send_time - self.log[0].send_time > MAX_FADE_DURATION {
-            self.echo_gap = Some(self.log[0].send_time..packet.send_time);
             position
         } else {
             position.min(MAX_COUNTED_GAP_LENGTH)

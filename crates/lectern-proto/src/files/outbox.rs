@@ -1,10 +1,10 @@
 //! Shares the file packets between the files that a station sends, and ends each after its time.
 
 use std::collections::VecDeque;
-use std::ops::RangeBounds;
 use std::time::Duration;
 
 use lectern_types::LocalTime;
+use lectern_wire::file::{FileBody, FileId};
 
 /// The first pass exceeds the file's size by this share, which covers the losses of a storm.
 const PASS_OVERHEAD_PERCENT: u64 = 25;
@@ -16,11 +16,12 @@ const MIN_REPEAT_DURATION: Duration = Duration::from_secs(2);
 const MIN_DEFAULT_REPEAT_DURATION: Duration = Duration::from_secs(30);
 /// A longer time between two file packets is a pause, and does not count as time on air.
 const MAX_PACKET_INTERVAL: Duration = Duration::from_secs(1);
-
-/// The packets of this long are probably lost when their sender notices that nothing comes back.
-const UNCONFIRMED_DURATION: Duration = Duration::from_millis(1500);
-/// The time on air that all files of an outbox may make up, within the 5 s of `silent_receivers`.
-const MAX_REVERTED_DURATION: Duration = Duration::from_secs(4);
+/// The time on air by which all files of an outbox may exceed their repeat times, to replace symbols
+/// without an echo. It is within the 5 s of `silent_receivers`.
+const MAX_OVERTIME: Duration = Duration::from_secs(4);
+/// A transfer is confirmed if its echoes exceed the file's size by this share and by half of
+/// [`PASS_OVERHEAD_BYTES`]. That covers the headers and another station's losses in rain.
+const CONFIRMED_OVERHEAD_PERCENT: u64 = 10;
 
 /// Identifies one of a station's own transfers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -42,12 +43,6 @@ pub struct FileProgress {
 }
 
 #[derive(Debug)]
-struct SentPacket {
-    send_time: LocalTime,
-    air_time: Duration,
-}
-
-#[derive(Debug)]
 struct Transfer {
     id: TransferId,
     size_bytes: u64,
@@ -55,10 +50,10 @@ struct Transfer {
     pass_duration: Duration,
     remaining_repeat: Option<Duration>,
     packet_time: Option<LocalTime>,
-    /// The packets of the last [`UNCONFIRMED_DURATION`].
-    history: VecDeque<SentPacket>,
-    /// Reverted time on air that has yet to be added to `remaining_repeat`.
-    reverted_duration: Duration,
+    /// The ID in the symbols that were sent since the start of the first pass.
+    file_id: Option<FileId>,
+    /// The bodies of the received symbols with `file_id`, whichever station sent them.
+    echoed_bytes: u64,
     bodies: VecDeque<Vec<u8>>,
 }
 
@@ -71,33 +66,29 @@ impl Transfer {
         self.sent_bytes >= self.get_pass_bytes()
     }
 
-    fn revert_packets(&mut self, send_times: &impl RangeBounds<LocalTime>, budget: &mut Duration) {
-        self.history.retain(|packet| {
-            if !send_times.contains(&packet.send_time) || packet.air_time > *budget {
-                return true;
-            }
-            *budget -= packet.air_time;
-            self.reverted_duration += packet.air_time;
-            false
-        });
+    fn is_confirmed(&self) -> bool {
+        self.echoed_bytes
+            >= self.size_bytes * (100 + CONFIRMED_OVERHEAD_PERCENT) / 100 + PASS_OVERHEAD_BYTES / 2
     }
 
-    fn record_packet(&mut self, now: LocalTime, body_bytes: usize, air_time: Duration) {
-        let is_expired = |packet: &mut SentPacket| now - packet.send_time > UNCONFIRMED_DURATION;
-        while self.history.pop_front_if(is_expired).is_some() {}
-        self.history.push_back(SentPacket {
-            send_time: now,
-            air_time,
-        });
+    fn is_repeat_over(&self) -> bool {
+        self.is_repeating() && self.remaining_repeat == Some(Duration::ZERO)
+    }
+
+    fn record_packet(&mut self, now: LocalTime, body: &[u8], air_time: Duration) {
+        if let Ok(FileBody::Symbol(symbol)) = FileBody::parse(body)
+            && self.file_id.replace(symbol.file_id) != Some(symbol.file_id)
+        {
+            self.echoed_bytes = 0;
+        }
         if self.is_repeating() {
             let default_duration = self.pass_duration.max(MIN_DEFAULT_REPEAT_DURATION);
-            let duration = self.remaining_repeat.unwrap_or(default_duration)
-                + std::mem::take(&mut self.reverted_duration);
+            let duration = self.remaining_repeat.unwrap_or(default_duration);
             self.remaining_repeat = Some(duration.saturating_sub(air_time));
         } else {
             self.pass_duration += air_time;
         }
-        self.sent_bytes += body_bytes as u64;
+        self.sent_bytes += body.len() as u64;
         self.packet_time = Some(now);
     }
 }
@@ -108,8 +99,10 @@ pub(crate) struct Outbox {
     /// The transfer that sent last is at the back.
     transfers: VecDeque<Transfer>,
     packet_time: Option<LocalTime>,
-    /// What is left of [`MAX_REVERTED_DURATION`] since the outbox was last empty.
-    revert_budget: Duration,
+    /// What is left of [`MAX_OVERTIME`] since the outbox was last empty.
+    remaining_overtime: Duration,
+    /// The transfers that ended unconfirmed and have not been removed.
+    unconfirmed_ids: Vec<TransferId>,
 }
 
 impl Outbox {
@@ -119,7 +112,7 @@ impl Outbox {
 
     pub fn add_transfer(&mut self, id: TransferId, size_bytes: u64, repeat: Option<Duration>) {
         if self.is_empty() {
-            self.revert_budget = MAX_REVERTED_DURATION;
+            self.remaining_overtime = MAX_OVERTIME;
         }
         self.transfers.push_back(Transfer {
             id,
@@ -128,14 +121,19 @@ impl Outbox {
             pass_duration: Duration::ZERO,
             remaining_repeat: repeat.map(|duration| duration.max(MIN_REPEAT_DURATION)),
             packet_time: None,
-            history: VecDeque::new(),
-            reverted_duration: Duration::ZERO,
+            file_id: None,
+            echoed_bytes: 0,
             bodies: VecDeque::new(),
         });
     }
 
     pub fn remove_transfer(&mut self, id: TransferId) {
         self.transfers.retain(|transfer| transfer.id != id);
+        self.unconfirmed_ids.retain(|&other| other != id);
+    }
+
+    pub fn is_unconfirmed(&self, id: TransferId) -> bool {
+        self.unconfirmed_ids.contains(&id)
     }
 
     pub fn add_packets(&mut self, id: TransferId, bodies: Vec<Vec<u8>>) {
@@ -150,20 +148,20 @@ impl Outbox {
             if (transfer.bodies.front()).is_some_and(|body| body.len() > max_body_bytes) {
                 transfer.bodies.clear();
                 transfer.sent_bytes = 0;
-                transfer.history.clear();
+                // The discarded part of the pass is beyond the file's time too.
+                let discarded_duration = std::mem::take(&mut transfer.pass_duration);
+                self.remaining_overtime =
+                    self.remaining_overtime.saturating_sub(discarded_duration);
             }
         }
     }
 
-    /// Reverts the newest packets, because their echoes are missing.
-    pub fn revert_unconfirmed_packets(&mut self, now: LocalTime) {
-        self.revert_packets(now - UNCONFIRMED_DURATION..);
-    }
-
-    /// Adds the time on air of the recent packets with `send_times` to their files' repeat times.
-    pub fn revert_packets(&mut self, send_times: impl RangeBounds<LocalTime>) {
+    /// Records a received symbol of `file_id`, in a body of `body_bytes`.
+    pub fn record_echo(&mut self, file_id: FileId, body_bytes: usize) {
         for transfer in &mut self.transfers {
-            transfer.revert_packets(&send_times, &mut self.revert_budget);
+            if transfer.file_id == Some(file_id) {
+                transfer.echoed_bytes += body_bytes as u64;
+            }
         }
     }
 
@@ -176,10 +174,18 @@ impl Outbox {
         let mut transfer = self.transfers.remove(self.find_next_index()?)?;
         let body = transfer.bodies.pop_front()?;
         let interval = self.packet_time.replace(now).map(|time| now - time);
-        let air_time = interval.filter(|&interval| interval <= MAX_PACKET_INTERVAL);
-        transfer.record_packet(now, body.len(), air_time.unwrap_or_default());
-        if transfer.remaining_repeat != Some(Duration::ZERO) {
+        let air_time =
+            (interval.filter(|&interval| interval <= MAX_PACKET_INTERVAL)).unwrap_or_default();
+        if transfer.is_repeat_over() {
+            self.remaining_overtime = self.remaining_overtime.saturating_sub(air_time);
+        }
+        transfer.record_packet(now, &body, air_time);
+        let needs_overtime =
+            transfer.echoed_bytes < transfer.get_pass_bytes() && !self.remaining_overtime.is_zero();
+        if !transfer.is_repeat_over() || needs_overtime {
             self.transfers.push_back(transfer);
+        } else if !transfer.is_confirmed() {
+            self.unconfirmed_ids.push(transfer.id);
         }
         Some(body)
     }

@@ -58,13 +58,19 @@ impl Station {
         self.propagate_changes(now);
     }
 
-    /// Returns `None` once the file has been sent or removed.
+    /// Returns `None` once the transfer has ended or been removed.
     pub fn get_file_progress(&self, now: LocalTime, id: TransferId) -> Option<FileProgress> {
         let packets_per_second = self.media_config.slot_rate_kbps as usize * 125 / SYMBOL_BYTES;
         self.file_sender
             .as_ref()?
             .outbox
             .get_progress(now, id, packets_per_second)
+    }
+
+    /// Returns whether the transfer ended with too few echoes for a station to decode the file.
+    /// That stays true until [`Self::remove_file`].
+    pub fn is_file_unconfirmed(&self, id: TransferId) -> bool {
+        (self.file_sender.as_ref()).is_some_and(|sender| sender.outbox.is_unconfirmed(id))
     }
 
     /// Returns the symbol size that this station's path carries.
@@ -97,6 +103,11 @@ impl Station {
     }
 
     pub(super) fn handle_file_packet(&mut self, body: &[u8]) -> Result<(), ParseError> {
+        if let Some(sender) = &mut self.file_sender
+            && let FileBody::Symbol(symbol) = FileBody::parse(body)?
+        {
+            sender.outbox.record_echo(symbol.file_id, body.len());
+        }
         if let Some(bodies) = &mut self.received_file_packets
             && bodies.len() < MAX_RECEIVED_PACKET_COUNT
         {
@@ -115,13 +126,9 @@ impl Station {
     /// Returns whether a file packet is ready.
     pub(super) fn prepare_file_packet(&mut self, now: LocalTime) -> bool {
         self.file_sender.as_mut().is_some_and(|sender| {
-            if let Some(send_times) = self.uplink.controller.take_echo_gap() {
-                sender.outbox.revert_packets(send_times);
-            }
             if let Some((grant, _)) = &self.sender
                 && self.floor.get_silence_ms(now)[grant.slot.index()] >= MAX_ECHO_SILENCE_MS
             {
-                sender.outbox.revert_unconfirmed_packets(now);
                 return false;
             }
             if self.uplink.controller.has_small_mtu() {

@@ -15,6 +15,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_ACTIVE_FILE_COUNT: usize = 16;
 /// The oldest finished or failed files leave the list beyond this length.
 const MAX_LISTED_FILE_COUNT: usize = 64;
+const UNCONFIRMED_ERROR: &str = "too little of it came back from the satellite to confirm that it was broadcast; \
+     send it again with a longer repeat time, and stations continue from what they have";
 
 /// The phase of an [`OutgoingFile`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,9 +28,9 @@ pub enum OutgoingState {
     Sending,
     /// It is on air for the stations that missed a part.
     Repeating,
-    /// Its repeat time is over.
+    /// Its repeat time is over, and enough of it came back from the satellite.
     Finished,
-    /// Its copy could not be read or encoded.
+    /// Its copy could not be read or encoded, or too little of it came back from the satellite.
     Failed,
 }
 
@@ -174,6 +176,16 @@ fn remove_transfer(shared: &Shared, id: TransferId) {
     shared.access_driver(|driver| driver.station.remove_file(driver.clock.read_time(), id));
 }
 
+fn fail_transfer(shared: &Shared, id: TransferId, spool: &Spool, message: String) {
+    let name = &spool.get_descriptor().name;
+    tracing::warn!("cannot send the file {name:?}: {message}");
+    remove_transfer(shared, id);
+    lock_mutex(&shared.files.outgoing).update_file(id, |file| {
+        file.state = OutgoingState::Failed;
+        file.error = Some(message);
+    });
+}
+
 /// Runs until no file is left.
 fn encode_files(shared: &Shared) {
     let mut spools = Vec::new();
@@ -193,11 +205,20 @@ fn encode_files(shared: &Shared) {
 
 /// Returns whether the file is still being sent.
 fn supply_packets(shared: &Shared, id: TransferId, spool: &mut Spool) -> bool {
-    let (progress, symbol_bytes) = {
+    let (progress, is_unconfirmed, symbol_bytes) = {
         let driver = shared.lock_driver();
-        let progress = (driver.station).get_file_progress(driver.clock.read_time(), id);
-        (progress, driver.station.get_file_symbol_bytes())
+        let station = &driver.station;
+        let progress = station.get_file_progress(driver.clock.read_time(), id);
+        (
+            progress,
+            station.is_file_unconfirmed(id),
+            station.get_file_symbol_bytes(),
+        )
     };
+    if is_unconfirmed {
+        fail_transfer(shared, id, spool, UNCONFIRMED_ERROR.into());
+        return false;
+    }
     lock_mutex(&shared.files.outgoing).update_file(id, |file| file.apply_progress(progress));
     let Some(progress) = progress else {
         return false;
@@ -206,15 +227,8 @@ fn supply_packets(shared: &Shared, id: TransferId, spool: &mut Spool) -> bool {
         Ok(bodies) if bodies.is_empty() => {}
         Ok(bodies) => shared.access_driver(|driver| driver.station.add_file_packets(id, bodies)),
         Err(error) => {
-            let name = &spool.get_descriptor().name;
-            tracing::warn!("cannot send the file {name:?}: {error:#}");
-            remove_transfer(shared, id);
-            lock_mutex(&shared.files.outgoing).update_file(id, |file| {
-                file.state = OutgoingState::Failed;
-                file.error = Some(format!(
-                    "cannot encode its copy in the state directory: {error:#}"
-                ));
-            });
+            let message = format!("cannot encode its copy in the state directory: {error:#}");
+            fail_transfer(shared, id, spool, message);
             return false;
         }
     }
