@@ -33,6 +33,7 @@ enum SlotRole {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Floor {
     name: Arc<str>,
+    max_announcement_rate_bps: u32,
     random: Random,
     channel: Channel,
     delay_filter: DelayFilter,
@@ -61,6 +62,7 @@ impl Floor {
         );
         Self {
             name,
+            max_announcement_rate_bps: u32::MAX,
             random: Random::new(seed),
             channel: Channel::default(),
             delay_filter: DelayFilter::default(),
@@ -73,6 +75,11 @@ impl Floor {
             last_update_time: now,
             next_update_time: None,
         }
+    }
+
+    /// Limits the rate of announcements without their tables, for a small slot.
+    pub fn set_max_announcement_rate(&mut self, rate_bps: u32) {
+        self.max_announcement_rate_bps = rate_bps;
     }
 
     /// Asks for a slot, unless the station already holds or requests one.
@@ -314,7 +321,9 @@ impl Floor {
             _ => return None,
         };
         let (grant, phase) = (holder.grant, holder.get_phase(now, &self.channel));
-        let is_table_due = holder.schedule_announcement(now, phase, &self.name, &mut self.random);
+        let rate_bps = self.max_announcement_rate_bps;
+        let is_table_due =
+            holder.schedule_announcement(now, phase, &self.name, rate_bps, &mut self.random);
         let table = is_table_due.then(|| self.channel.build_table(now, grant.slot));
         let announcement = Announcement {
             phase,

@@ -1,5 +1,8 @@
 //! A held slot: the lease that echoes renew, and the announcement schedule.
 
+use std::time::Duration;
+
+use lectern_types::limits::MAX_NAME_BYTES;
 use lectern_types::{GrantId, LocalTime};
 use lectern_wire::control::HolderPhase;
 
@@ -9,7 +12,8 @@ use crate::timer::Timer;
 use crate::timing::*;
 
 /// Other stations' control packets without an echo among them that no rate of random loss explains.
-const UPLINK_CUT_PACKET_COUNT: u32 = 100;
+/// One holder sends as many in about 2 s at the longest interval, which `agreement` leaves time for.
+const UPLINK_CUT_PACKET_COUNT: u32 = 60;
 /// The size of an announcement with an empty name, with its IP and UDP headers.
 const BASE_ANNOUNCEMENT_BYTES: u32 = 84;
 /// The size of an announcement that is sent once per [`PACKET_INTERVAL`].
@@ -181,12 +185,17 @@ impl HolderState {
         now: &Timer,
         phase: HolderPhase,
         name: &str,
+        max_rate_bps: u32,
         random: &mut Random,
     ) -> bool {
         let size = BASE_ANNOUNCEMENT_BYTES + name.len() as u32;
+        let scale_interval = |size| PACKET_INTERVAL * size / NOMINAL_ANNOUNCEMENT_BYTES;
+        // The timers allow for no longer interval than that of the longest name.
+        let max_interval = scale_interval(BASE_ANNOUNCEMENT_BYTES + MAX_NAME_BYTES as u32);
+        let paced_interval = Duration::from_secs(8) * size / max_rate_bps.max(1);
         let interval = match phase {
             HolderPhase::Blind => SLOW_INTERVAL,
-            _ => PACKET_INTERVAL * size / NOMINAL_ANNOUNCEMENT_BYTES,
+            _ => paced_interval.clamp(scale_interval(size), max_interval),
         };
         self.last_send_time = now.time;
         self.next_send_time = now.time + interval + random.draw_dither();
