@@ -62,4 +62,29 @@ advance of the output decays slowly. Together they leave 0.05%.
 Four descriptions of 16 kB took 6.1% of a channel of 2,500 kbit/s slots, and now take 3.4%. State gets what arbitration leaves.
 The rate left room for one packet of the current items, so a second that ended with the first large symbol of a new version was 0.4% over the share
 (`growing-state`: 12 of 12 seeds). It now leaves room for the largest possible symbol (0 of 30).
-Arbitration's 40 kbit/s cannot shrink, because a rival learns of a run only from announcements 20 ms apart. So the share is exceeded in a slot under about 1,600 kbit/s.
+
+### Slower announcements
+
+We first held that arbitration's 40 kbit/s cannot shrink, so the share was exceeded under about 1,600 kbit/s. Random scenarios with the slot rate overridden showed that
+`state_sync` failed too, up to 2,250 kbit/s: state got only what arbitration left. Announcements now leave 52 kbit/s of the share, down to a longest interval.
+
+| Failing runs | 20 ms, as before | Up to 60 ms | **Up to 32 ms** |
+|---|--:|--:|--:|
+| `links/smallest-slot` at 1,000 kbit/s, of 24 | 24 | 0 | Not run: 23 kbit/s of announcements, 7 of tables and 12 of state exceed 35.6 |
+| The same at 1,250 kbit/s | 24 | | 0 |
+| `links/small-slot-labels` at 2,000 kbit/s, of 24 | 24 | 0 | 2 |
+| The same at 2,250 kbit/s, of 48 | 48 | | 0 |
+| `state_sync` in random scenarios without media at 2,000 kbit/s | 32 of 3,000 | 0 of 1,000 | 1 of 1,000 |
+| `arbitration/silent-presenter-requests` at 1,750 kbit/s, of 200 | 0 | 37 | 0 |
+| `arbitration/lossy-last-packets`, the same | 3 | 16 | 3 |
+| `arbitration/lossy-relay-age`, the same | 0 | 2 | 0 |
+| `arbitration/superseded-presenter-cut`, the same | 0 | 198 | 59 |
+
+**Wrong guess:** that 60 ms is harmless, because 12,000 random scenarios at 1,000 to 1,500 kbit/s failed no safety promise with it. The 50 aimed scenarios of arbitration, replayed in a small slot,
+found the last four rows in two minutes. It would buy `control_budget` with `floor_stability` and `agreement`, so the limit is 32 ms, which a 64-byte name has in any slot.
+
+The last row was therefore also a defect at 5,000 kbit/s: with names of 63 bytes it failed 30 of 100 runs. A holder learns that it is unheard from a count of other stations' control packets,
+and 100 of them took 3.4 s. A count of 75 left 11 failures of 200, and 60 leaves none. With that count `lossy-last-packets` at 1,750 kbit/s fails 28 of 1,000 runs, for 18 before.
+
+Long names also broke the share, in 57 of 500 random scenarios at 2,000 kbit/s, because state assumed short announcements and tables until it had measured a whole second. It now predicts
+both from the station's name and the largest recent announcement (0 of 500, measured with the 60 ms limit).

@@ -66,6 +66,23 @@ fn control_traffic_scales_with_the_slot() {
 }
 
 #[test]
+fn holder_keeps_its_control_share_at_1250_kbps() {
+    assert_seeds_pass(load_scenario("links/smallest-slot"), 1..=5);
+}
+
+#[test]
+fn labels_arrive_in_time_beside_256_rectangles_at_2250_kbps() {
+    assert_seeds_pass(load_scenario("links/small-slot-labels"), 1..=3);
+}
+
+#[test]
+fn unheard_presenter_yields_in_time_at_the_longest_announcement_interval() {
+    let mut scenario = load_scenario("arbitration/superseded-presenter-cut");
+    scenario.channel.slot_rate_kbps = 1750;
+    assert_seeds_pass(scenario, 1..=12);
+}
+
+#[test]
 fn blind_holder_keeps_audio_screen_and_pointer_on_air() {
     assert_seeds_pass(load_scenario("links/blind-holder"), 1..=3);
 }

@@ -20,6 +20,14 @@ fn slow_slot_is_reported_and_lowers_the_encoders_rates() {
 }
 
 #[test]
+fn slot_too_small_for_the_guarantees_is_a_problem() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let station = network.start_station(0, "--slot-rate-kbps 1999");
+    let message = station.wait_for_problem(ProblemKind::SlotRate);
+    assert!(message.contains("1999 is under 2000"), "{message}");
+}
+
+#[test]
 fn jitter_and_burst_delivery_name_the_playout_delay_to_use() {
     let channels = [
         ChannelSettings {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use lectern_media::{Deck, FrameError, MediaConfig, MediaSender, get_media_rates};
 use lectern_session::{Floor, FollowedGrant};
 use lectern_short_grants::ShortGrants;
-use lectern_state::SoftState;
+use lectern_state::{SoftState, get_announcement_rate_bps};
 use lectern_types::limits::SLOT_COUNT;
 use lectern_types::{
     Command, CommandError, Event, FloorStatus, FloorView, FrameIndex, GrantId, InputFrame,
@@ -68,7 +68,8 @@ impl Station {
     /// two stations with equal seeds would draw equal grants and reuse encryption nonces.
     pub fn new(config: StationConfig, now: LocalTime, seed: [u8; 32]) -> Self {
         let mut rng = ChaCha20Rng::from_seed(seed);
-        let floor = Floor::new(config.name.clone(), now, rng.random());
+        let mut floor = Floor::new(config.name.clone(), now, rng.random());
+        floor.set_max_announcement_rate(get_announcement_rate_bps(config.media.slot_rate_kbps));
         let mut state = SoftState::new(config.name.clone(), now, rng.random());
         state.set_slot_rate(config.media.slot_rate_kbps);
         Self {
@@ -411,10 +412,12 @@ impl Station {
             .filter(|followed| followed.grant == grant)
     }
 
-    /// Passes a change of the slot's capacity on to the encoders and the soft state.
+    /// Passes a change of the slot's capacity on to the encoders and the control traffic.
     fn apply_usable_rate(&mut self) {
         let rate_kbps = self.uplink.controller.get_usable_rate_kbps();
         if std::mem::replace(&mut self.usable_rate_kbps, rate_kbps) != rate_kbps {
+            self.floor
+                .set_max_announcement_rate(get_announcement_rate_bps(rate_kbps));
             self.state.set_slot_rate(rate_kbps);
             self.short_grants.set_usable_rate(rate_kbps);
             self.view_events

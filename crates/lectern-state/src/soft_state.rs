@@ -43,9 +43,11 @@ pub struct SoftState {
 impl SoftState {
     /// Creates empty state. `seed` must be random: question and poll IDs count up from it.
     pub fn new(station_name: Arc<str>, now: LocalTime, seed: u64) -> Self {
+        let mut announcer = Announcer::new(now);
+        announcer.carousel.budget.name_bytes = station_name.len();
         Self {
             floor: FloorView::default(),
-            announcer: Announcer::new(now),
+            announcer,
             collectors: Default::default(),
             seminar: Seminar::new(station_name, seed),
             speaker: Speaker::new(seed as u32),

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lectern_record::RecordingStatus;
+use lectern_types::limits::DEFAULT_SLOT_RATE_KBPS;
 use lectern_types::{FloorStatus, LinkStats, LocalTime, WaitReason};
 use lectern_wire::FORMAT_VERSION;
 
@@ -27,6 +28,9 @@ const RECOMMENDED_PLAYOUT_MARGIN: Duration = Duration::from_millis(100);
 /// A recommendation raises the playout delay by a multiple of this, so that jitter does not change it.
 const PLAYOUT_STEP: Duration = Duration::from_millis(150);
 
+/// The smallest slot whose share of control traffic carries all that the guarantees promise.
+const MIN_GUARANTEED_SLOT_RATE_KBPS: u32 = 2000;
+
 /// The most that a power cut may take from a recording.
 const MAX_RECORDING_BACKLOG: Duration = Duration::from_secs(2);
 /// A longer time between two health checks means that the process was paused.
@@ -45,6 +49,7 @@ pub(crate) struct LinkSample {
 pub(crate) struct Diagnosis {
     downlink_description: String,
     receive_buffer_bytes: usize,
+    pub configured_slot_rate_kbps: u32,
     previous_sample: LinkSample,
     no_echo_check_count: u32,
     max_delays: [Duration; DELAY_CHECK_COUNT],
@@ -59,6 +64,7 @@ impl Diagnosis {
         Self {
             downlink_description,
             receive_buffer_bytes,
+            configured_slot_rate_kbps: DEFAULT_SLOT_RATE_KBPS,
             previous_sample: LinkSample::default(),
             no_echo_check_count: 0,
             max_delays: Default::default(),
@@ -168,6 +174,13 @@ impl Diagnosis {
                  unless rain is the cause, lower --slot-rate-kbps to the modem's rate"
             );
             self.report_incident(now, ProblemKind::SlotRate, message);
+        } else if self.configured_slot_rate_kbps < MIN_GUARANTEED_SLOT_RATE_KBPS {
+            let message = format!(
+                "--slot-rate-kbps {} is under {MIN_GUARANTEED_SLOT_RATE_KBPS}, so descriptions, labels and questions \
+                 can be late and control traffic can exceed 5% of the channel; use a larger slot",
+                self.configured_slot_rate_kbps
+            );
+            self.report_problem(now, ProblemKind::SlotRate, message);
         }
     }
 
