@@ -66,6 +66,23 @@ fn control_traffic_scales_with_the_slot() {
 }
 
 #[test]
+fn holder_keeps_its_control_share_at_1250_kbps() {
+    assert_seeds_pass(load_scenario("links/smallest-slot"), 1..=5);
+}
+
+#[test]
+fn labels_arrive_in_time_beside_256_rectangles_at_2250_kbps() {
+    assert_seeds_pass(load_scenario("links/small-slot-labels"), 1..=3);
+}
+
+#[test]
+fn unheard_presenter_yields_in_time_at_the_longest_announcement_interval() {
+    let mut scenario = load_scenario("arbitration/superseded-presenter-cut");
+    scenario.channel.slot_rate_kbps = 1750;
+    assert_seeds_pass(scenario, 1..=12);
+}
+
+#[test]
 fn blind_holder_keeps_audio_screen_and_pointer_on_air() {
     assert_seeds_pass(load_scenario("links/blind-holder"), 1..=3);
 }
@@ -128,6 +145,16 @@ fn blind_holder_sharpens_a_live_page_at_the_thinned_rate() {
 #[test]
 fn page_does_not_wait_for_video_after_a_cut_uplink() {
     assert_metrics("deck-after-outage", &[("join_max_ms", 0.0..1800.0)]);
+}
+
+#[test]
+fn page_does_not_wait_for_video_at_a_station_that_joins() {
+    assert_metrics("deck-joiners", &[("join_max_ms", 0.0..1650.0)]);
+}
+
+#[test]
+fn page_is_repeated_faster_while_a_predecessor_collides_with_it() {
+    assert_metrics("deck-beside-predecessor", &[("join_max_ms", 0.0..1400.0)]);
 }
 
 #[test]
