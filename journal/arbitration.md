@@ -431,3 +431,76 @@ the hold-down starts when the release arrives. We left the checker as it is.
 
 **507775, `media_continuity`: a known failure, unchanged.** The predecessor's uplink returned 50 ms before the win, and the successor's downlink was cut 5 ms before the first of those packets
 arrived, so it didn't yield. The hold-down took 32 frames. We have no proof that this is forced, but the last change to this contest broke `single_sender` (8896bb6).
+
+## The last known failures
+
+Four rows of the known failures were left, and one limit had no pair of runs. They are too rare for random scenarios, so each got a generator that aims at it.
+
+### Loss near 100%
+
+The loss estimate ignores a sequence gap that spans a reception gap, and at 99.5% every one does. Two changes: jumps of 8 or more that recur for 80 ms with no packet in
+sequence mean a lossy downlink, and on one, every arrival moves the silence start, not only a gap. We measured them together.
+
+| Runs | Failing before | After |
+|---|--:|--:|
+| `lossy-last-packets` at seven rates from 90 to 99.8%, 120 seeds each | 26 (23 at 99.5%, 3 at 99.8%) | 0 |
+| 600 with a random rate, length of loss and time of death | 7 | 4, then 0 |
+| `sparse-last-seconds`, 100 seeds, without and with the third change | 48 | 0 |
+
+Those four were `agreement`: the grant timed out 6.8 s after its last known packet, and the view said `free` while the station itself still waited out the silence.
+The third change is that a slot is free only once it is available. Counting jumps across fades in the mean was only reasoned: one rain fade gives a jump in each of up to 20 streams.
+
+### A claimant that must wait out its cut (seed 377762)
+
+A station that had just been cut off reserved the slot for 3.5 s, and everyone else stayed blocked. Such a claim now has seniority 1, and doesn't block a station for which
+the slot has been available for an echo timeout.
+
+| Option | Failing of 600 aimed runs |
+|---|--:|
+| None | 30 |
+| Seniority 0, and only while a holder is heard | 20. Wrong guess: the returning stations bid before they hear the returning holders. |
+| Seniority 1, on a silent channel too. The queue estimate reads it as 2, so that a cold rush keeps its backoff. | 1, in rain, with failed echoes. We did not trace it. |
+| Don't claim until the slot is nearly available | Reasoned only. Without reservations, the death of the last holder is a long gap, and restarts the 5 s. |
+
+### A successor's first 0.4 s (seed 507775)
+
+The pair of runs that we looked for doesn't exist: a returned predecessor is owed nothing for 2 s, so stations may hold *it* down and play the winner. The generator returns the
+predecessor within 0.4 s of the win, hides that from the winner, and adds up to three more faults. The counts are of the same 1,500 runs with all media.
+
+| Step | Failing | `single_sender` among them |
+|---|--:|--:|
+| Before | 160 | 2 |
+| A winner doesn't count a held-down predecessor as a rival (as in 8896bb6, but it still yields), and each reservation restarts that hold-down | 20 | 7 |
+| A winner holds its own grant down, and only a verified age under 280 ms ends a hold-down | 19 | 6 |
+| Wrong guess, twice: that a restored receiver outputs packets of its hold-down | 19 | 6 |
+| No lease within 405 ms of a reservation. The hold-down is one delay longer in place of the restarts, which a cut requester had stretched until a screen was stale. | 10 | 3 |
+| Receivers skip video from before their last dropped packet | 9 | 2 |
+| In place of that, a contested thinned stream drops its video | 8 | 1 |
+| The possible winner of the next section | 6 | 1 |
+
+The new `single_sender` failures were all late video of the predecessor. Its own packets hid the reservations from it, so it renewed its lease and resumed, or its thinned stream
+repeated one camera keyframe for over a second. No receiver can repair the second case: one that missed the whole successor has no reason to skip the frame, and
+`predecessor-keyframe` failed 33 of 40 seeds with the receiver's rule. The third row fixed an older `single_sender` failure, `late-first-echo`: 24 of 40 seeds before, none after.
+
+Of the six that stay, three are `unheard-release`, one is `coverage`, and one is a screen 0.35 s late after a cut. The last is the `single_sender` row of the known failures, and failed before too.
+On 1,500 new runs, five failed a promise, all of which fail without these changes too, and none `single_sender`. By their scenarios they are `unheard-winner`, `unheard-release` and `release-in-flight`.
+
+### Two failures of seeds 700000 to 719999
+
+| Seed | Failure | Fix | Failing seeds of 24, before and after |
+|---|---|---|---|
+| 710002, `successor-in-collisions` | A returned holder destroyed all packets of its successor, which the others named. Its own packets kept the slot uncertain, so relays that had had a fade never told it. | They relay the grant while it has a rival | 24, 0 |
+| 714235, `predecessor-in-collisions` | A successor destroyed all packets of its predecessor, released, and sent a short bid in that slot | The release of a grant that replaced an unreleased one leaves a possible winner | 24, 0 |
+
+When a holder became unheard after 60 packets in place of 100, for small slots, `successor-in-collisions` failed 4 of 24 seeds again. Four holders send 60 packets in 0.33 s, so a
+successor whose links had both just returned yielded before its first echo. The packets of the first 405 ms after a gap no longer count.
+
+Seed 705596 lost three rounds of probes to fades and loss, the known limit. Four more seeds had a late screen.
+
+### Three more limits
+
+| Runs | Who cannot tell them apart | Fixes that we only reasoned |
+|---|---|---|
+| `dead-reservers` | The fifth requester, which has a 200 ms fade. The promises force the failure only for deaths in about the last 0.5 s before the win. Without a fade we fail for a second more, because a blocked requester doesn't transmit and so has a long gap. | Blocked requesters could keep the channel busy, but not 1,000 of them. |
+| `unheard-successor`, `unheard-presenter` | The returned holder | It could take a new verified time when it resumes. Stations would then drop every silent successor before its 5 s. |
+| `unheard-winner` | The first winner (a and b), and the second (c and b). On a silent channel the second must win by 10 s, and the first must send video until 10.8 s. We win sooner, so we collide for longer, and on a busy channel too. | Waiting 5 s after every reservation that stops would fail `floor_progress` whenever one reserver dies in a cold start. |

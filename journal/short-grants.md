@@ -62,5 +62,7 @@ differ by up to 1.9 s. That is no measurable difference, so contention was left 
 ## A predecessor behind a release
 
 One of 20,000 random scenarios broke `single_sender`. A speaker released its slot and bid there 0.3 s later, for a question. Its own packets had destroyed all those of
-a predecessor that heard nothing, so the slot looked idle until the first intact ones arrived. A release now counts like a claim, and the slot is not idle for one
-echo timeout. `hidden-predecessor` broke the promise with 6 of 6 seeds before, and with none after.
+a predecessor that heard nothing, so the slot looked idle until the first intact ones arrived. `hidden-predecessor` broke the promise with 6 of 6 seeds.
+Counting every release like a claim fixed that (60dd42b), but delayed each question after an ordinary release by an echo timeout, and failed
+`slot_is_idle_after_a_release_although_a_fade_hid_the_win`. Now only the release of a grant that superseded an unreleased one leaves a
+[possible winner](arbitration.md#two-failures-of-seeds-700000-to-719999).

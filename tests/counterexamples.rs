@@ -184,6 +184,7 @@ define_seeded_tests! {
     silence_starts_in_cut_passes: "silence-starts-in-cut" => 20,
     simultaneous_releases_passes: "simultaneous-releases" => 5,
     sparse_last_packets_passes: "sparse-last-packets" => 25,
+    sparse_last_seconds_passes: "sparse-last-seconds" => 25,
     unheard_winner_new_station_passes: "unheard-winner-new-station" => 20,
     unheard_winner_passes: "unheard-winner" => 30,
     successor_in_collisions_passes: "successor-in-collisions" => 3,

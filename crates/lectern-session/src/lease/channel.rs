@@ -65,10 +65,8 @@ impl Channel {
     /// Returns whether `slot` is free and unclaimed, and no gap hides a run that could win it.
     pub fn is_idle(&self, now: &Timer, slot: Slot) -> bool {
         let record = self.get_slot(slot);
-        // Until a release, collisions can hide a predecessor that is still on air.
-        let use_time = (record.uncertainty.last_claim_time).max(record.last_release_time);
         record.is_free(now)
-            && !now.is_within(self.get_echo_timeout(), use_time)
+            && !now.is_within(self.get_echo_timeout(), record.uncertainty.last_claim_time)
             && self.is_receiving(now, SHORT_RUN)
             && !now.is_within(SHORT_GAP, self.last_fade_end_time)
     }

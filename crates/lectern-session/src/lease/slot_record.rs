@@ -35,7 +35,7 @@ pub struct SlotRecord {
     pub last_reservation: Option<(u64, LocalTime)>,
     /// Released grants, newest first.
     released_nonces: VecDeque<u64>,
-    pub last_release_time: Option<LocalTime>,
+    last_release_time: Option<LocalTime>,
     /// The last time at which this station could have missed a win that a table reports as possible.
     relayed_win_time: Option<LocalTime>,
 }
@@ -57,7 +57,7 @@ impl SlotRecord {
     /// Returns whether the slot has no current grant, recorded or not.
     pub fn is_free(&self, now: &Timer) -> bool {
         self.get_current_grant(now).is_none()
-            && self.is_certain(now)
+            && !now.is_before(self.get_available_time())
             && !self.has_possible_winner(now)
     }
 
