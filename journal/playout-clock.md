@@ -52,3 +52,11 @@ A first version added each fall of the minimum to a mean excess. It forgot the m
   every 10 ms. Only frames after a loss wait longer.
 - **Three copies of each frame.** By calculation, two lose 1.16 times the floor in rain, because every frame
   near a fade then rests on one packet.
+
+## A frame between two batches
+
+The independent check found a listener that dropped up to 19 of a speaker's first 300 frames under 30 ms of jitter, with no packet lost. At the highest
+uncertainty a frame has 8 ms from its output time to its drop, and a listener sleeps for 10. The simulator does not batch, so no search could see it.
+
+Advancing the output from 16 ms of uncertainty, not 24, halved the loss in a model of batches, and changed the pacing of every speaker's first frames. A batch now
+ends 7 ms before the first frame's drop. That shortens no batch while the uncertainty is under 15 ms. Real listeners then lost at most 1 of the 300 frames, in eight grants.

@@ -99,7 +99,12 @@ impl SlotReceiver {
     }
 
     pub(crate) fn get_urgency_time(&self) -> Option<LocalTime> {
-        self.current.as_ref()?.1.get_urgency_time()
+        let (_, receiver) = self.current.as_ref()?;
+        let wake_time = receiver.get_wake_time().filter(|_| !self.is_held_down);
+        wake_time
+            .into_iter()
+            .chain(receiver.get_urgency_time())
+            .min()
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<LocalTime> {

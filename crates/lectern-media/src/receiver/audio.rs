@@ -13,6 +13,8 @@ use super::clock::{SenderClock, SenderTime};
 
 /// A frame that is closer than this to its deadline is dropped.
 const HANDOVER_MARGIN: Duration = Duration::from_millis(3);
+/// How late a sleeping reader may wake. It is less than the time from a frame's output to its drop.
+const WAKE_LATENCY: Duration = Duration::from_millis(7);
 /// A frame that may be this close to its deadline no longer waits for a missing predecessor.
 const REORDER_MARGIN: Duration = Duration::from_millis(12);
 /// The clock uncertainty up to which a frame at its nominal output time is not dropped.
@@ -111,6 +113,12 @@ impl AudioPlayout {
     pub fn is_after_gap(&self) -> bool {
         let pair = self.frames.front().zip(self.previous_index);
         pair.is_some_and(|(frame, previous)| get_distance(frame.index, previous) > 1)
+    }
+
+    pub fn get_wake_time(&self) -> Option<SenderTime> {
+        let margin = HANDOVER_MARGIN + WAKE_LATENCY + self.uncertainty;
+        let capture_time = self.frames.front()?.capture_time;
+        Some(capture_time.add_duration(self.playout_delay.saturating_sub(margin)))
     }
 
     fn compute_due_time(&self) -> Option<SenderTime> {

@@ -190,6 +190,12 @@ impl MediaReceiver {
             .then(|| self.audio_capture_time + self.playout_delay - lead_time())
     }
 
+    /// Returns the time by which a caller that ignores [`Self::poll_timeout`] must wake, or an audio
+    /// frame that arrived in time may be dropped.
+    pub fn get_wake_time(&self) -> Option<LocalTime> {
+        Some(self.clock.convert_time(self.audio.get_wake_time()?))
+    }
+
     /// Returns the part of the playout delay that the channel and its jitter take.
     pub fn get_max_delay(&self) -> Duration {
         self.clock.get_max_delay()

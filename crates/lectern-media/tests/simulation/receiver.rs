@@ -13,6 +13,8 @@ use super::sender::GRANT;
 use super::{SourceFrame, Transmission};
 
 const BUNDLE_INTERVAL: Micros = 3 * MILLISECOND;
+const BATCH_INTERVAL: Micros = 10 * MILLISECOND;
+const WAKE_LATENCY: Micros = 3 * MILLISECOND;
 
 #[derive(Clone)]
 pub struct ReceiverSetup {
@@ -25,6 +27,8 @@ pub struct ReceiverSetup {
     pub cut: Range<Micros>,
     /// When the process is stopped. Afterwards it reads the backlog, without arrival timestamps.
     pub pause: Range<Micros>,
+    /// Whether it sleeps between batches of packets like a listening station, and wakes late.
+    pub is_batching: bool,
 }
 
 impl Default for ReceiverSetup {
@@ -35,6 +39,7 @@ impl Default for ReceiverSetup {
             drift_ppm: 0,
             cut: 0..0,
             pause: 0..0,
+            is_batching: false,
         }
     }
 }
@@ -64,21 +69,31 @@ impl Transmission {
         reception
             .receiver
             .set_channel_delay(self.setup.get_channel_delay());
+        let mut time = 0;
         for broadcast in &self.broadcasts[broadcasts] {
-            let time =
+            let arrival_time =
                 reception.skip_pause((broadcast.time / BUNDLE_INTERVAL + 1) * BUNDLE_INTERVAL);
-            reception.fire_timers(time);
+            if setup.is_batching {
+                while time < arrival_time {
+                    time = reception.get_batch_time(time) + WAKE_LATENCY;
+                    reception.poll_frames(time);
+                }
+            } else {
+                time = arrival_time;
+                reception.fire_timers(time);
+            }
             // Authentication rejects a corrupt packet.
             if setup.cut.contains(&broadcast.time) || broadcast.is_corrupt(setup.station) {
                 continue;
             }
             broadcast.deliver_copies(setup.station, |packet| {
-                let now = reception.convert_time(time);
+                let [now, arrival_time] =
+                    [time, arrival_time].map(|time| reception.convert_time(time));
                 let header = Header::parse(packet).unwrap();
                 let body = &packet[HEADER_BYTES..packet.len() - TAG_BYTES];
                 reception
                     .receiver
-                    .handle_packet(now, now, &header, body)
+                    .handle_packet(now, arrival_time, &header, body)
                     .unwrap();
                 reception.poll_frames(time);
             });
@@ -149,6 +164,17 @@ impl Reception<'_> {
         } else {
             time
         }
+    }
+
+    fn get_batch_time(&self, time: Micros) -> Micros {
+        let urgency_times = [
+            self.receiver.get_urgency_time(),
+            self.receiver.get_wake_time(),
+        ]
+        .into_iter()
+        .flatten();
+        let delays = urgency_times.map(|urgency| (urgency - self.convert_time(time)).as_micros());
+        time + delays.fold(BATCH_INTERVAL as u128, u128::min) as Micros
     }
 
     fn fire_timers(&mut self, end: Micros) {

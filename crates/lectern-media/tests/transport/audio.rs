@@ -74,3 +74,15 @@ fn playout_is_paced_under_jitter() {
         );
     }
 }
+
+#[test]
+fn first_audio_under_jitter_survives_late_batches() {
+    let mut setup = create_setup(Profile::Clear, 5 * SECOND);
+    setup.channel.jitter_ms = 30.0;
+    let transmission = setup.transmit_frames(create_audio(4 * SECOND));
+    let reception = transmission.receive_frames(ReceiverSetup {
+        is_batching: true,
+        ..ReceiverSetup::default()
+    });
+    assert_eq!(reception.outputs[Audio as usize].len(), 400);
+}
