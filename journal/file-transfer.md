@@ -111,3 +111,8 @@ Both are replaced by one count, of the file's symbols that the sender receives. 
 
 The sender cannot tell its downlink's loss from its uplink's. By calculation, a storm takes 17% of its echoes, so a file of over about 50 MB with the shortest repeat time is then reported
 as failed although it probably arrived. The message says that the sender could not confirm it. A sender that hears nothing at all still waits, so that rain on its receiver does not end a day's repeat.
+
+## A handout behind its own deck
+
+A file used to wait until every page of the deck had been sent once. The independent check handed out a 100-page deck, half of it dense: nothing was sent for 75 to 90 s,
+and with a camera for over 285 s. A file now waits only for the pages next to the shown one. Beside a camera it takes a sixteenth of the carousel's packets meanwhile.

@@ -76,6 +76,11 @@ fn speaker_sends_a_file_in_its_own_slot() {
 }
 
 #[test]
+fn file_does_not_wait_for_distant_pages_of_a_deck() {
+    simulate_transfer(&load_scenario("files/handout-beside-deck"));
+}
+
+#[test]
 fn real_station_that_is_killed_keeps_its_symbols() {
     let run = ScenarioRun::assert_passes(&load_scenario("files/restart"));
     assert_eq!(run.read_metric("file_missing_count"), 0.0);

@@ -82,11 +82,6 @@ impl Carousel {
         count_transfer_packets(get_source_symbol_count(object_bytes, self.symbol_bytes))
     }
 
-    /// Returns whether [`Self::is_delivered`] holds for every object.
-    pub fn is_all_delivered(&self) -> bool {
-        self.objects.keys().all(|&id| self.is_delivered(id))
-    }
-
     /// Returns whether a station that listened all the time very probably has the object.
     pub fn is_delivered(&self, id: ObjectId) -> bool {
         let object = self.objects.get(&id);

@@ -113,12 +113,13 @@ impl PageScheduler {
         self.shown.as_ref().map(|shown| shown.position)
     }
 
-    /// Returns whether a page was shown within `duration`, has a burst left, or has never been sent.
+    /// Returns whether a page was shown within `duration`, has a burst left, or is near the shown
+    /// one and has never been sent.
     pub fn is_busy(&self, now: LocalTime, duration: Duration) -> bool {
         self.shown.as_ref().is_some_and(|shown| {
             now - shown.turn_time < duration
                 || self.bursts.iter().any(Option::is_some)
-                || !self.carousel.is_all_delivered()
+                || !(self.refresh_ids.iter().flatten()).all(|&id| self.carousel.is_delivered(id))
         })
     }
 
