@@ -90,10 +90,11 @@ export class QuestionsView {
     return this.#questions.find((question) => question.text === "" && isOpen(question));
   }
 
-  /** Says so if a restart of the station has lost an open question, and offers its text again. */
+  /** Says so if a restart of the station has lost a question that the presenter lacks, and offers its text again. */
   async #loadQuestions() {
     const { questions } = /** @type {{questions: StudentQuestion[]}} */ (await sendCommand("GET", "questions"));
-    const lost = this.#questions.filter((known) => isOpen(known) && !questions.some(({ id }) => id === known.id));
+    const unsent = this.#questions.filter((known) => isOpen(known) && known.status !== "queued");
+    const lost = unsent.filter((known) => !questions.some(({ id }) => id === known.id));
     this.#questions = questions;
     if (lost.length === 0) return;
     showNotice("The station restarted and no longer has your question. Please ask again.");
