@@ -71,3 +71,22 @@ is now cleared. `links/blind-page-turns` went from 10 late joins to none. Repair
 **Seed 508460** was a defect of the simulator. A sharp keyframe of 203 kB replaced a picture that a station had not finished, and took 1.3 s. The first guess was the
 scheduler or the size limit of sharpening. But a real blind holder encodes at two fifths of its rate, and the simulator applied that to clips only, not to a live deck.
 Two smaller scenarios did not reproduce it, so `links/blind-sharp-keyframe` is the whole random one.
+
+## What random loss still breaks
+
+Each scenario was run on the same seeds (100 up) with the same faults and fades, at three rates of random loss. The cells are failing runs.
+
+| Scenario | Promise | No loss | 5% loss | 5% loss and 5% corruption |
+|---|---|--:|--:|--:|
+| `links/blind-moving-screens` | `screen_freshness` | 0 of 1,000 | 7 of 300 | 10 of 100 |
+| The same without the cut, so not thinned | `screen_freshness` | 0 of 120 | 0 of 120 | 0 of 60 |
+| `links/blind-audio` | `media_continuity` | 0 of 60 | 23 of 200 | 12 of 12 |
+
+Without loss, neither screen scenario failed in a slot of 2,000 kbit/s (48 runs each).
+
+**Audio** matches the calculation. A burst of 9 frames is lost with probability 0.05³, and two within 3 s are 6% of the frames. At 11 bursts a second that is once in 50 hours for one listener and one blind speaker.
+The runs had 1,333 such hours, so 58 per failing run. A fourth copy would make it 400 times rarer. It was not built, because it adds a full packet to each burst, at the successor's expense.
+
+**The screen** was stale for 2 to 123 ms at 5% loss. In the two runs that we traced, random loss took one keyframe, a fade the next, and the delta frames that followed were useless.
+We guessed that two more repair packets in each transfer of a moving screen would cure it. They did not: 6 of 300 and 11 of 100, with the failures now at large keyframes, which the 40% share already delays,
+and just after thinning ends. The change was dropped. A larger share or shorter transfers would take more from a successor, and were not tried.

@@ -87,4 +87,19 @@ The last row was therefore also a defect at 5,000 kbit/s: with names of 63 bytes
 and 100 of them took 3.4 s. A count of 75 left 11 failures of 200, and 60 leaves none. With that count `lossy-last-packets` at 1,750 kbit/s fails 28 of 1,000 runs, for 18 before.
 
 Long names also broke the share, in 57 of 500 random scenarios at 2,000 kbit/s, because state assumed short announcements and tables until it had measured a whole second. It now predicts
-both from the station's name and the largest recent announcement (0 of 500, measured with the 60 ms limit).
+both from the station's name and the largest recent announcement (0 of 500).
+
+What remains is a limit of these timers, and no contradiction between the promises: announcements every 250 ms would take only 3 kbit/s. Failures in 1,000 random scenarios without media
+(seeds 630000 up, with the generator's slot rate overridden), and in 500 with names of 63 bytes:
+
+| Slot, kbit/s | `control_budget` | `state_sync` | `control_budget`, long names | `state_sync`, long names |
+|--:|--:|--:|--:|--:|
+| 1,000 | 588 | 77 | | |
+| 1,250 | 0 | 87 | | |
+| 1,500 | 0 | 22 | 285 | 52 |
+| 2,000 | 0 | 1 | 0 | 28 |
+| 2,500 | 0 | 0 | 0 | 2 |
+
+The largest queue needs more. Without random loss, `questions/long-queue-fades` fails 12 of 12 runs at 2,500 to 3,250 kbit/s, 9 of 12 at 3,500 and none of 200 at 3,750. At 2,500 and 3,000 it did before too.
+Its two transfers reserve 86 kbit/s in proportion to the slot, beside 62 for arbitration, rectangles and summaries that hardly shrink.
+A rate under 2,000 is a problem and not a refusal, because configuration files of 0.2.0 must keep opening.

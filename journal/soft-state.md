@@ -180,3 +180,9 @@ A seminar that started a minute after another inherited its 100 questions, becau
 A shorter timeout would lose the queue when a presenter's host restarts. So only a presenter that gave up the role, followed by 45 s with no
 holder, ends a seminar. Discarding the queue was not enough: a station that missed the end submits its questions again. They are dismissed instead, and
 the dismissed list carries that to every station with no new field.
+
+## The rate of a late question
+
+`questions/long-queue-fades` aims at a transfer that is lost just before a compaction, with nearly all of the rate reserved. It failed none of 400 runs without random loss, and none of 2,000 at 5%.
+With 5% corruption on top, it failed 1 of 100: a restarted station lacked a question for 1.3 s too long. We did not trace that run. At 3,750 kbit/s it failed none of 200, with or without loss.
+Nothing was changed, since the first transfer already takes all that the cycle has spare.

@@ -28,8 +28,8 @@ const RECOMMENDED_PLAYOUT_MARGIN: Duration = Duration::from_millis(100);
 /// A recommendation raises the playout delay by a multiple of this, so that jitter does not change it.
 const PLAYOUT_STEP: Duration = Duration::from_millis(150);
 
-/// The smallest slot whose share of control traffic carries all that the guarantees promise.
-const MIN_GUARANTEED_SLOT_RATE_KBPS: u32 = 2000;
+/// The smallest slot whose share of control traffic carries a seminar's usual state in time.
+const MIN_RECOMMENDED_SLOT_RATE_KBPS: u32 = 2000;
 
 /// The most that a power cut may take from a recording.
 const MAX_RECORDING_BACKLOG: Duration = Duration::from_secs(2);
@@ -174,9 +174,9 @@ impl Diagnosis {
                  unless rain is the cause, lower --slot-rate-kbps to the modem's rate"
             );
             self.report_incident(now, ProblemKind::SlotRate, message);
-        } else if self.configured_slot_rate_kbps < MIN_GUARANTEED_SLOT_RATE_KBPS {
+        } else if self.configured_slot_rate_kbps < MIN_RECOMMENDED_SLOT_RATE_KBPS {
             let message = format!(
-                "--slot-rate-kbps {} is under {MIN_GUARANTEED_SLOT_RATE_KBPS}, so descriptions, labels and questions \
+                "--slot-rate-kbps {} is under {MIN_RECOMMENDED_SLOT_RATE_KBPS}, so descriptions, labels and questions \
                  can be late and control traffic can exceed 5% of the channel; use a larger slot",
                 self.configured_slot_rate_kbps
             );
