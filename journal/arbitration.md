@@ -459,7 +459,7 @@ the slot has been available for an echo timeout.
 |---|--:|
 | None | 30 |
 | Seniority 0, and only while a holder is heard | 20. Wrong guess: the returning stations bid before they hear the returning holders. |
-| Seniority 1, on a silent channel too. The queue estimate reads it as 2, so that a cold rush keeps its backoff. | 1, in rain, with failed echoes. We did not trace it. |
+| Seniority 1, on a silent channel too. The queue estimate reads it as 2, so that a cold rush keeps its backoff. | 1, in rain. A fade took the echo of the ready station's bid, and its rivals were then paused in turn. |
 | Don't claim until the slot is nearly available | Reasoned only. Without reservations, the death of the last holder is a long gap, and restarts the 5 s. |
 
 ### A successor's first 0.4 s (seed 507775)
@@ -482,7 +482,7 @@ The new `single_sender` failures were all late video of the predecessor. Its own
 repeated one camera keyframe for over a second. No receiver can repair the second case: one that missed the whole successor has no reason to skip the frame, and
 `predecessor-keyframe` failed 33 of 40 seeds with the receiver's rule. The third row fixed an older `single_sender` failure, `late-first-echo`: 24 of 40 seeds before, none after.
 
-Of the six that stay, three are `unheard-release`, one is `coverage`, and one is a screen 0.35 s late after a cut. The last is the `single_sender` row of the known failures, and failed before too.
+Of the six that stay, three are `unheard-release`, one is `coverage`, and in one an unheard winner goes on naming itself, as in `silent-successor`. The last is the `single_sender` row of the known failures, and failed before too.
 On 1,500 new runs, five failed a promise, all of which fail without these changes too, and none `single_sender`. By their scenarios they are `unheard-winner`, `unheard-release` and `release-in-flight`.
 
 ### Two failures of seeds 700000 to 719999
@@ -497,6 +497,9 @@ successor whose links had both just returned yielded before its first echo. The 
 
 Seed 705596 lost three rounds of probes to fades and loss, the known limit. Four more seeds had a late screen.
 
+Of 39,000 more scenarios without media, played between these changes, three failed, and all three fail without them too: 421195 (the presenter role), 438612 (`hidden-return`)
+and 469475 (`unheard-release`).
+
 ### Three more limits
 
 | Runs | Who cannot tell them apart | Fixes that we only reasoned |
@@ -504,3 +507,5 @@ Seed 705596 lost three rounds of probes to fades and loss, the known limit. Four
 | `dead-reservers` | The fifth requester, which has a 200 ms fade. The promises force the failure only for deaths in about the last 0.5 s before the win. Without a fade we fail for a second more, because a blocked requester doesn't transmit and so has a long gap. | Blocked requesters could keep the channel busy, but not 1,000 of them. |
 | `unheard-successor`, `unheard-presenter` | The returned holder | It could take a new verified time when it resumes. Stations would then drop every silent successor before its 5 s. |
 | `unheard-winner` | The first winner (a and b), and the second (c and b). On a silent channel the second must win by 10 s, and the first must send video until 10.8 s. We win sooner, so we collide for longer, and on a busy channel too. | Waiting 5 s after every reservation that stops would fail `floor_progress` whenever one reserver dies in a cold start. |
+
+With all changes, `question-rush` has the same access times as before on seeds 301 to 306, and seeds 450000 to 451999 pass with media.
