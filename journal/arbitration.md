@@ -509,3 +509,11 @@ and 469475 (`unheard-release`).
 | `unheard-winner` | The first winner (a and b), and the second (c and b). On a silent channel the second must win by 10 s, and the first must send video until 10.8 s. We win sooner, so we collide for longer, and on a busy channel too. | Waiting 5 s after every reservation that stops would fail `floor_progress` whenever one reserver dies in a cold start. |
 
 With all changes, `question-rush` has the same access times as before on seeds 301 to 306, and seeds 450000 to 451999 pass with media.
+
+## A winner that is first heard among a rival's reservations
+
+Random seed 742450 broke `single_sender` for 10 ms. A winner's uplink fade began just before its win and hid it for 0.5 s. The echoes of its last reservations had
+renewed its verified time, so its first announcement looked 0.25 s old and ended the hold-down, while a rival that had heard nothing of it was about to win.
+
+Letting any other grant's reservation keep the hold-down failed three scenario tests, `question-rush` among them: a loser's reservation is often the last that a listener hears.
+The age that ends a hold-down is now under `SHORT_GAP`, not `MEDIUM_GAP`. An ordinary winner's first announcements have an age near 0.

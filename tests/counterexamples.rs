@@ -198,6 +198,11 @@ define_seeded_tests! {
     yielded_successor_table_passes: "yielded-successor-table" => 20,
 }
 
+#[test]
+fn winner_that_is_first_heard_among_a_rivals_reservations_is_held_down() {
+    simulate_scenario(&load_scenario("arbitration/winner-behind-reservations"));
+}
+
 /// Returns the packets that `station` received in `scenario`, with their arrival times.
 fn list_received_packets(scenario: &Scenario, station: StationIndex) -> Vec<(Micros, Vec<u8>)> {
     let evidence = lectern_sim::simulate_scenario(scenario, Default::default(), drop).unwrap();

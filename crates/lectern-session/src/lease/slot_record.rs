@@ -190,7 +190,7 @@ impl SlotRecord {
                 // The possible winner of a table, even of one that is still in flight, is this holder.
                 (self.uncertainty.cause_time, self.relayed_win_time) = (None, None);
                 // If a winner went unheard for longer, other stations may be following a rival.
-                if !has_rival && description.verified_age < MEDIUM_GAP {
+                if !has_rival && description.verified_age < SHORT_GAP {
                     grant.hold_down_end_time = None;
                 }
             }
