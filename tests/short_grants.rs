@@ -62,4 +62,5 @@ fn question_after_a_release_waits_until_a_hidden_predecessor_would_be_heard() {
     checks.dedup();
     // The predecessor's first audio is lost in any protocol: see `limits/release-in-flight`.
     assert_eq!(checks, ["media_continuity"]);
+    assert!(report.get_metric("join_max_ms") < Some(1000.0));
 }
