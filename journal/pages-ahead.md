@@ -98,7 +98,7 @@ The same runs alternated the live scenarios with 0.2.0. Video loss and slide qua
 ## Dense decks on a small host
 
 Four dense decks with 150 stations on 8 or 9 cores gave a p99 of 1,616 ms, and four of five runs failed. With 50 stations on 10 or 11 cores, the same seeds gave 421 ms and passed.
-We take that for a lack of CPU time, but changed both at once, and did not run 150 stations on more cores.
+We take that for a lack of CPU time, and 150 stations on an idle host of 32 cores then passed six runs of six, with 393 ms, 42.4 dB and 1.54% of video loss (bb8cd4d).
 
 ## A page that does not wait for video
 

@@ -46,7 +46,7 @@ of a host's time. Its evidence also passes the stricter checker of `3773211`. Me
 `faults-1000` failed on seven of eight machines, all between 67.2 and 67.8 s. On the second speakers' machine, one station logged audio 103 ms after its capture
 at 67.38 s, another played a frame late at 67.47 s, and the speaker whose audio was lost ran there too. We read that as a stall of the machine, which had
 18 stations, encoding senders and the observers, with up to 30% steal. `host_overload` counts only stalls of over 200 ms, so it did not say so.
-The same seed with 7 stations on that machine passed there, and failed on another with 69% steal. We made no third run. `docs/performance.md` has both.
+The same seed with 7 stations on that machine passed there, and failed on another with 69% steal. On ca5007d, the second layout passed on all eight surviving machines, with at most 7% steal.
 
 Two runs of `two-hour-seminar` lost their machines before the end, the second after more than 70 minutes. Neither has a verdict.
 

@@ -113,3 +113,8 @@ The camera first chose by the host name, but an SSH tunnel is also `localhost`. 
 
 The first test of a clip showed 5 to 13 frames a second, and we blamed the host's load. Playwright was copying every uploaded picture to the test process in
 Base64. Without that it is 25.0. A shared tab was silent in the test because Playwright starts Chromium muted.
+
+## The film on an idle host
+
+Six seeds of 100 s (bb8cd4d, no steal) gave 820 ms and 3.50% of video loss, and as MPEG-TS 890 ms and 3.84%. Five earlier seeds of 70 s, three at a time with up to 16% steal, had given 843 ms and 3.78%, and
+933 ms and 4.28%. The code was the same in this respect, so the difference is the host and the seeds' fades: loss is 3.0 and 3.3 times each seed's audio floor.
