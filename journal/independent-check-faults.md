@@ -78,3 +78,51 @@ The first 300 random scenarios pass. These sequences were traced, and the other 
 
 The paused winner and the grant of no length have since been fixed, and the unheard release, the missed packets and the dead successor are
 [proven limits](../docs/guarantees.md#what-no-protocol-can-guarantee). The first row stays. See [arbitration](arbitration.md#searching-without-media).
+
+## The final check of 0.3.0: bb8cd4d to ca5007d
+
+Models that wrote none of the code ran nine networks of 3 to 12 station processes across `lectern bus`, and judged what clients sent and received without
+`lectern-check`. Audio and video frames were unique, and pages carried bar codes. The networks were a seminar with recording, file transfers through cuts, a blind
+lecturer, twelve takeovers at up to 99% loss, silent holders with 3% corrupt packets, 30 ms of jitter, a 2,250 kbit/s slot with names of 64 bytes, fast user actions,
+and a lecturer, an operator and a student in Chromium. Stations were killed, paused and cut. Each of 69 altered records failed the check that it was aimed at.
+One alteration first fell in an excused period, and was moved.
+
+| Promise | Samples on ca5007d, seed 7 | Violations |
+|---|--:|---|
+| `single_sender` | 658,404 | 0 |
+| `agreement`, clauses 1 and 2 and the bounds on silence | 513,643 | 0 |
+| Clause 3 (of a holder that is silent for over 1 s) | 53,056 (2,382) | 0 |
+| Clause 4 (the same) | 169,165 (5,291) | 0 |
+| `frame_integrity` | 58,937 | 0 |
+| `screen_freshness` | 37,200 | **163**, all for unprepared pages |
+| `audio_playout` | 2,104,012 | 0 |
+| `media_continuity` | 34,900 | 0 |
+| `late_join` | 1,787 | 0. The slowest took 1.5 s. |
+| `silent_receivers` | 1,079,700 | 0 |
+| `floor_stability` | 239,449 | 0. The shortest silence before a takeover was 5.5 s. |
+| `floor_progress` | 1,307 | 0 |
+| `state_sync` | 176,137 | 0 |
+| `poll_tally` | 1,112 | 0 |
+| `file_transfer` | 134 | 0 |
+| `control_budget` | 457,258 | 0 |
+| A browser marks any picture over 2 s old | 1,412 | 0 |
+
+Seed 8 shared its cores with other runs and is invalid for timing: the bus was up to 1.2 s late. It failed `media_continuity` and `screen_freshness`, and a station that
+started during a stall of the bus played ten audio frames up to 102 ms late. The other promises held.
+Seed 9 repeated the three networks with dense decks on a host that was still shared. Only unprepared pages failed: 5.9 s while decks were replaced, and 3.3 s, unmarked, during fast key
+presses in a browser whose own requests lagged too. So the first fix below holds only while the renderer gets processor time.
+
+| Finding | Outcome |
+|---|---|
+| Turns that were faster than the renderer kept the old page on air for up to 7.7 s, unmarked. | Fixed in 76a1772. The longest gap between pages was then 0.75 s, and 1.6 s on overloaded cores. |
+| An idle listener dropped audio that had arrived in time: 6% of 3 s with 30 ms of jitter, and 25% with 50 ms. | [Fixed](playout-clock.md#a-frame-between-two-batches). At 50 ms it loses at most 2 frames of 300. |
+| No page is ready: a plot of 100,000 points took up to 3.1 s, and eight decks that were opened about 0.5 s apart left a page for 4.6 s. Jumps among dense pages reached 2.05 s. | A known failure. |
+| A handout waited for its whole deck: 75 to 90 s for 100 pages, and over 285 s with a camera. | Under 15 s without a camera. **With one it still waits 90 to 105 s.** |
+| After a restart of the classroom's station, a student was asked to repeat a question that the presenter had. | Changed in 24ee6bc, and not checked again. |
+| The guarantees were given for 2,000 kbit/s, where `links/small-slot-labels` failed 4 of 40 seeds. | A known failure. |
+| A new test accepted any loss of a predecessor's audio. | It now bounds the gap. |
+| `silent-successor` had no video, so nothing forced its holder to resume. | It has video. |
+| Another policy passes every run of `unheard-presenter` (give up the role), `unheard-successor` (resume later) and `unheard-winner` (win later). | They are known failures, not limits. |
+
+The checker did not change in these commits, and no test was loosened. Not checked: power cuts, clock steps, full disks, several machines, more than 12 stations,
+moving screens under faults, Firefox, and the sound that a browser plays.
