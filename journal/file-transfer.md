@@ -116,3 +116,6 @@ as failed although it probably arrived. The message says that the sender could n
 
 A file used to wait until every page of the deck had been sent once. The independent check handed out a 100-page deck, half of it dense: nothing was sent for 75 to 90 s,
 and with a camera for over 285 s. A file now waits only for the pages next to the shown one. Beside a camera it takes a sixteenth of the carousel's packets meanwhile.
+
+Beside an outside encoder's camera it still waited for 100 s. The joiners' refreshes left so few packets that the carousel was always due, so the shown page's full frame came only after every
+preview of the deck. An undelivered frame near the shown page now goes before the carousel. The handout starts within 7 s, and the dense deck's figures did not move (42.38 dB, 1.58% of video loss, simulated).

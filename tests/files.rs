@@ -78,6 +78,7 @@ fn speaker_sends_a_file_in_its_own_slot() {
 #[test]
 fn file_does_not_wait_for_distant_pages_of_a_deck() {
     simulate_transfer(&load_scenario("files/handout-beside-deck"));
+    simulate_transfer(&load_scenario("files/handout-in-small-slot"));
 }
 
 #[test]

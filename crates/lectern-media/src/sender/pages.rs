@@ -327,9 +327,12 @@ impl PageScheduler {
     }
 
     /// Returns the object of the most urgent of the first `refresh_count` refreshes that is due.
+    /// An undelivered object always counts, because the carousel may not reach it for minutes.
     fn select_refresh(&mut self, now: LocalTime, refresh_count: usize) -> Option<ObjectId> {
-        let mut due_indices = (0..refresh_count).filter(|&index| self.refresh_times[index] <= now);
-        let (index, id) = due_indices.find_map(|index| Some((index, self.refresh_ids[index]?)))?;
+        let (index, id) = (0..REFRESHES.len())
+            .filter(|&index| self.refresh_times[index] <= now)
+            .filter_map(|index| Some((index, self.refresh_ids[index]?)))
+            .find(|&(index, id)| index < refresh_count || !self.carousel.is_delivered(id))?;
         let (_, is_full, duration_ms) = REFRESHES[index];
         let mut duration = Duration::from_millis(duration_ms);
         if !is_full && !self.carousel.is_delivered(id) {
