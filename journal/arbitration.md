@@ -518,16 +518,17 @@ renewed its verified time, so its first announcement looked 0.25 s old and ended
 Letting any other grant's reservation keep the hold-down failed three scenario tests, `question-rush` among them: a loser's reservation is often the last that a listener hears.
 The age that ends a hold-down is now under `SHORT_GAP`, not `MEDIUM_GAP`. An ordinary winner's first announcements have an age near 0.
 
-## Four searches of 20,000
+## Five searches of 20,000
 
 | First seed | Commit | Failed | Fixed since | Left |
 |--:|---|--:|---|---|
 | 700000 | bb8cd4d | 7 | 703092, 705264, 715251 and 715503 (pages), 710002, and the `single_sender` of 714235 | 705596 (probes), 714235 (`release-in-flight`) |
 | 720000 | 5b18924 | 3 | | 721163 (`coverage`), 727880 (a moving screen), 732725 (`silent-successor`) |
 | 740000 | c1fbdba | 7 | 742450 | 746567 (`dead-reservers`), 755831 (`coverage`), 757960 and 758718 (a film under loss), 759457 (a relay at 99% loss), 759737 (`release-in-flight`) |
-| 820000 | ca5007d | 4 | | See `docs/performance.md` |
+| 820000 | ca5007d | 4 | | 825480 (a cut presenter calls on its own hand), 827296 (`silent-successor`), 829281 (probes after 99% loss), 832375 (the presenter role) |
+| 840000 | 8dc9890 | 2 | | 841790 (a moving screen), 843485 (`hidden-return`, as `agreement`) |
 
-A search from seed 800000 was stopped unread, because its commit failed the scenario tests. The target was at most two failures and none of `floor_stability`. What is left is about
+A search from seed 800000 was stopped unread, because its commit failed the scenario tests. The last two commits differ only in the schedule of a deck, so the fall from 4 to 2 is chance. The target was at most two failures, and none of `agreement` or `floor_stability`. What is left is about
 ten kinds, each near 1 in 50,000, so no single fix reaches it.
 
 An independent review rejected three of the new pairs as proofs. In `unheard-presenter` and `unheard-successor`, a holder that stays off the air passes both runs. In `unheard-winner`, a second

@@ -126,3 +126,6 @@ presses in a browser whose own requests lagged too. So the first fix below holds
 
 The checker did not change in these commits, and no test was loosened. Not checked: power cuts, clock steps, full disks, several machines, more than 12 stations,
 moving screens under faults, Firefox, and the sound that a browser plays.
+
+The same programs ran once more on 8dc9890, with seed 10. The result was the same: `screen_freshness` failed for unprepared pages (up to 5.6 s with decks replaced every 0.45 s, and 2.5 s with fast key presses), and
+every other promise held. The handout beside a camera is fixed in that commit.
