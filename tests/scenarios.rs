@@ -123,16 +123,15 @@ fn no_station_outlives_the_runner_even_if_paused() {
     }
 }
 
-#[test]
-fn each_of_two_hosts_checks_its_share_against_remote_speakers() {
+/// Plays a scenario of six stations with two runners, and asserts that both pass.
+fn play_on_two_hosts(text: &str) -> [ScenarioRun; 2] {
     let _cores = reserve_cores(3);
-    let text = reduce_media(load_scenario("faults/every-action")).to_toml();
     let hub_address = PortAllocator::default()
         .allocate_ports(1)
         .unwrap()
         .to_string();
     let hosts = [("2-5", "--hub"), ("0-1", "--listen")].map(|(stations, role)| {
-        let run = ScenarioRun::prepare(&text);
+        let run = ScenarioRun::prepare(text);
         let process = spawn_process(
             run.create_command()
                 .args(["--stations", stations, role, &hub_address])
@@ -141,11 +140,33 @@ fn each_of_two_hosts_checks_its_share_against_remote_speakers() {
         );
         (process, run)
     });
-    for (mut process, run) in hosts {
+    hosts.map(|(mut process, run)| {
         let summary = std::io::read_to_string(process.stdout.take().unwrap()).unwrap();
         assert!(process.wait().unwrap().success(), "{summary}");
+        run
+    })
+}
+
+#[test]
+fn each_of_two_hosts_checks_its_share_against_remote_speakers() {
+    for run in play_on_two_hosts(&reduce_media(load_scenario("faults/every-action")).to_toml()) {
         assert_eq!(run.read_metric("grant_count"), 3.0);
         assert!(run.read_metric("screen_delay_p50_ms") > 270.0);
         assert!(run.read_metric("clock_error_ms") < 50.0);
+    }
+}
+
+#[test]
+fn both_hosts_accept_that_a_holder_without_echoes_stops_its_video() {
+    let runs = play_on_two_hosts(
+        r#"duration_s = 24
+        station_count = 6
+        event = [
+          { at_s = 0, stations = 0, action = "request_floor", media = ["audio", "video"] },
+          { at_s = 12, stations = 0, action = "fade", duration_s = 12, link = "down" },
+        ]"#,
+    );
+    for run in runs {
+        assert!(run.read_metric("video_loss_percent") > 30.0);
     }
 }

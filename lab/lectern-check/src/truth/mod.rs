@@ -169,13 +169,18 @@ impl Truth {
         let held = slot_period.span.clone();
         let sources = MediaKind::ALL
             .map(|kind| Source::new(id, kind, &held, process, &mut self.senders[holder]));
-        let traffic = self.channel.grant_traffic.remove(&id).unwrap_or_default();
+        let mut traffic = self.channel.grant_traffic.remove(&id).unwrap_or_default();
+        let link = self.get_link(process.id.station);
+        // A relay logs the outages of every station, but the lost packets of its own stations only.
+        if self.run.is_remote(process) {
+            traffic.echoes = &traffic.echoes - &(&link.downlink_fades | &link.downlink_cuts);
+        }
         let mut grant = Grant::new(
             (id, holder),
             held,
             traffic,
             sources,
-            (process, self.get_link(process.id.station)),
+            (process, link),
             self.run.info.slot_rate_kbps,
         );
         grant.sources[MediaKind::Video as usize].saturated = grant.find_saturated_times();

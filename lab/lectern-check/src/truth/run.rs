@@ -131,7 +131,12 @@ impl Run {
     pub fn iter_local_processes(&self) -> impl Iterator<Item = &Process> {
         self.processes
             .iter()
-            .filter(|process| !self.remote_stations.contains(&process.id.station))
+            .filter(|process| !self.is_remote(process))
+    }
+
+    /// Returns whether `process` ran on another host.
+    pub fn is_remote(&self, process: &Process) -> bool {
+        self.remote_stations.contains(&process.id.station)
     }
 
     /// Returns the pictures that the outside encoders of `process` were fed, by `MediaKind`.
