@@ -254,3 +254,17 @@ On `a20d7b2`, one run of `standard-motion` lost 1.11 times the audio floor, and 
 | The same in the simulator | 1.045 | 1.044 |
 
 Only the memory clearly differs, so the two misses are probably the host's. We did not repeat this at 1,000 stations.
+
+## 0.3.0 on seeds 9601 to 9605
+
+The manual's figures came from several commits, so we measured them again on `02cc4e9`. The seeds matter as much as the code did:
+
+| Pooled | Before | `02cc4e9` |
+|---|---|---|
+| Public decks, p99 and its floor | 408 and 420 ms (400 and 412), `ae79b8e` | 383 and 389 ms (373 and 380) |
+| Dense deck | 393 ms (388), `bb8cd4d` | 391 ms (377) |
+| Film: p99, video loss | 820 ms, 3.50%, `bb8cd4d` | 857 ms, 3.98% |
+| Film as MPEG-TS | 890 ms, 3.84%, `bb8cd4d` | 927 ms, 4.30% |
+
+The decks did not get faster: their floor fell. The film met its loss target on the earlier seeds and misses it on these. We did not run the earlier commit on these seeds.
+On `6f92886`, four dense decks and 150 stations on 8 or 9 cores had a p99 of 1,616 ms, and four of five runs failed `media_continuity`. These runs had 16 cores.

@@ -45,3 +45,10 @@ The console ignores a click on a button that moved in the last 500 ms. Tests had
 
 Running real-time Rust tests beside simulations or browsers would save about three more minutes. It was not tried, because virtual cores that
 share a physical one slow each other, and one late frame fails a fault test.
+
+## Stalls of the host
+
+`wall_clock_steps_interrupt_neither_audio_nor_the_grant` lost audio in two of about four CI runs. Audio leaves a station 35 ms before its deadline, so a longer
+stall of one virtual core loses frames, and a probe on that host saw stalls of 47 and 84 ms. We suspected the shim's file reads, and then the tests beside it.
+On another day, with almost no steal, it passed 119 of 119 runs, with no output gap over 25 ms: 40 idle, 19 beside the other tests, 30 beside
+`fsync` of 3 GB files, and 30 beside 100 runnable compiler processes. Neither guess was confirmed, so the test is unchanged.
