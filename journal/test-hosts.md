@@ -51,4 +51,8 @@ share a physical one slow each other, and one late frame fails a fault test.
 `wall_clock_steps_interrupt_neither_audio_nor_the_grant` lost audio in two of about four CI runs. Audio leaves a station 35 ms before its deadline, so a longer
 stall of one virtual core loses frames, and a probe on that host saw stalls of 47 and 84 ms. We suspected the shim's file reads, and then the tests beside it.
 On another day, with almost no steal, it passed 119 of 119 runs, with no output gap over 25 ms: 40 idle, 19 beside the other tests, 30 beside
-`fsync` of 3 GB files, and 30 beside 100 runnable compiler processes. Neither guess was confirmed, so the test is unchanged.
+`fsync` of 3 GB files, and 30 beside 100 runnable compiler processes. Neither guess was confirmed.
+
+The next CI run lost one frame. `vmstat` showed no steal just before that test target, and 10% to 18% in the five seconds that the test measures: it starts with the first
+tests, whose stations all win their slots and start their encoders in the same second. Two more runs of the target, with 18 copies of the test, lost nothing, so the cause is inferred and not reproduced.
+The test now reserves every core. Its steps, its stream and its limit of no lost frame are unchanged.

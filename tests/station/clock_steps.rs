@@ -13,7 +13,7 @@ use lectern_types::MediaKind;
 use crate::faults::{check_playout, start_timestamped_audio};
 use crate::media::{RtpSource, encode_clip, read_time};
 use crate::network::{JOIN_LIMIT, TestNetwork, TestStation};
-use crate::support::Signal;
+use crate::support::{Signal, get_core_count};
 
 const SENDER: usize = 0;
 const RECEIVER: usize = 1;
@@ -122,7 +122,8 @@ fn steps_in_a_pause_of_the_receiver_do_not_delay_its_recovery() {
 
 #[test]
 fn wall_clock_steps_interrupt_neither_audio_nor_the_grant() {
-    let mut network = TestNetwork::start(Profile::Clear, 1);
+    // A stall of 35 ms loses a frame, and other tests' encoders can stall a virtual machine's cores.
+    let mut network = TestNetwork::start(Profile::Clear, get_core_count());
     let mut clock = SteppedClock::new(&network);
     let input = network.allocate_address();
     let options = [
