@@ -120,9 +120,10 @@ fn steps_in_a_pause_of_the_receiver_do_not_delay_its_recovery() {
     );
 }
 
-#[test]
-fn wall_clock_steps_interrupt_neither_audio_nor_the_grant() {
-    // A stall of 35 ms loses a frame, and other tests' encoders can stall a virtual machine's cores.
+/// Asserts that three steps lose no audio. Each entry of `pauses` is the index of a station that is
+/// paused around that step, and the milliseconds of its pause.
+fn check_steps_without_loss(pauses: [Option<(usize, u64)>; 3], skips_sockets: bool) {
+    // A stall of 20 to 30 ms loses a frame, and other tests' encoders can stall virtual cores.
     let mut network = TestNetwork::start(Profile::Clear, get_core_count());
     let mut clock = SteppedClock::new(&network);
     let input = network.allocate_address();
@@ -130,10 +131,10 @@ fn wall_clock_steps_interrupt_neither_audio_nor_the_grant() {
         format!("--audio-input rtp://{input}"),
         format!("--rtp-output {}", network.rtp_output),
     ];
-    let stations = [0, 1].map(|index| {
+    let mut stations = [0, 1].map(|index| {
         let (mut command, console) = network.create_station_command(index, &options[index]);
         clock.attach_to(&mut command);
-        command.env("CLOCK_STEP_SKIPS_SOCKETS", "1");
+        command.envs(skips_sockets.then_some(("CLOCK_STEP_SKIPS_SOCKETS", "1")));
         TestStation::start(command, console, &network.get_path(&format!("{index}.log")))
     });
     let grant = stations[0].acquire_floor();
@@ -142,12 +143,41 @@ fn wall_clock_steps_interrupt_neither_audio_nor_the_grant() {
     probe.wait_for_frames(read_time(), 100);
 
     let start_time = read_time();
-    for step_ms in [10_000, -10_000, -10_000] {
+    let mut step_times = Vec::new();
+    for (step_ms, pause) in [10_000, -10_000, -10_000].into_iter().zip(pauses) {
+        if let Some((index, pause_ms)) = pause {
+            stations[index].process.send_signal(Signal::SIGSTOP);
+            sleep(Duration::from_millis(pause_ms));
+        }
         clock.apply_step(step_ms);
+        step_times.push(read_time() - start_time);
+        if let Some((index, _)) = pause {
+            stations[index].process.send_signal(Signal::SIGCONT);
+        }
         sleep(Duration::from_millis(1500));
     }
-    assert_eq!(check_playout(&probe.wait_for_frames(start_time, 450)), 0);
+    let frames = probe.wait_for_frames(start_time, 450);
+    let gaps = frames.windows(2).filter(|pair| check_playout(pair) > 0);
+    let gap_times = Vec::from_iter(gaps.map(|pair| pair[0].last_arrival_time - start_time));
+    assert_eq!(
+        check_playout(&frames),
+        0,
+        "gaps at {gap_times:?}, steps at {step_times:?}"
+    );
     for station in &stations {
         assert_eq!(station.find_grant("station-0"), Some(grant));
     }
+}
+
+#[test]
+fn wall_clock_steps_interrupt_neither_audio_nor_the_grant() {
+    check_steps_without_loss([None; 3], true);
+}
+
+#[test]
+fn steps_in_short_pauses_lose_no_audio() {
+    check_steps_without_loss(
+        [(SENDER, 50), (SENDER, 20), (RECEIVER, 10)].map(Some),
+        false,
+    );
 }
