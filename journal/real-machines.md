@@ -48,7 +48,15 @@ at 67.38 s, another played a frame late at 67.47 s, and the speaker whose audio 
 18 stations, encoding senders and the observers, with up to 30% steal. `host_overload` counts only stalls of over 200 ms, so it did not say so.
 The same seed with 7 stations on that machine passed there, and failed on another with 69% steal. On ca5007d, the second layout passed on all eight surviving machines, with at most 7% steal.
 
-Two runs of `two-hour-seminar` lost their machines before the end, the second after more than 70 minutes. Neither has a verdict.
+Three runs of `two-hour-seminar` lost their machines before the end, and have no verdict. Two others, both of seed 9301, finished and failed:
+
+- On `bb8cd4d`, only `media_continuity` failed: twice for audio while the speaker's machine had 45% steal, and 117 times on each listeners' host for the lecturer's video from 3,709 s on.
+  We first suspected the clock conversion of mirrored logs. But a relay logs the lost packets of its own stations only, so the other hosts' checkers took a lecturer with a cut
+  downlink to hear its echoes, and demanded the video that it must stop. Two runners on loopback reproduced that in a minute. `02cc4e9` subtracts a remote holder's fades and cuts
+  from its echoes. A remote holder under `set_loss` of 100% would still be misjudged.
+- On `02cc4e9` those violations were gone, but the machines were worse, and all three failed `host_overload`. docs/performance.md has the counts. Every listed violation
+  coincides with heavy steal, which does not prove that none is the station's. The video failures were in the film, at 5,011 and 5,087 s, with 54% and 57% steal at the encoder.
+  The scenario keeps about four cores busy, so the next run should use one quiet host.
 
 Thirty random scenarios on real processes (seeds from 600000) ran on 8 cores while simulations and builds filled the other 24. Fifteen failed, most with
 late audio, skipped frames or `host_overload`. The hypervisor withholds time from every core when all are busy, so separate cores do not isolate a real-time run.
