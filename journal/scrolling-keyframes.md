@@ -20,3 +20,10 @@ scrolling senders in rain, one seed.
 The promise comes before the delay, so 7 is the default. It does not remove the failure.
 
 The same scenario failed 6 of 40 before `db04497` and `b71d678`, which were not separated.
+
+## A failure of faults-1000 in 0.3.0
+
+With the product code of `8dc9890`, one of three CI runs of `faults-1000` passed, one failed with 42% steal, and one failed only `screen_freshness`. There, station 6's scrolling screen
+was stale for 0.1 s at 115.87 s, at 38 stations. They showed a frame that was replaced at 113.87 s, and shared a fade from 114.58 to 114.78 s. Steal was about 10% to 13%
+around then, and `host_overload` reported nothing. It looks like the documented case in which loss takes one frame and a fade the next keyframe, but we did not trace
+the packets. The seed fixes that fade, so the failure can recur whenever a keyframe meets it. It is not fixed, and the test is unchanged.
