@@ -1,12 +1,14 @@
-//! Combines the own and the received state into the view that a station shows.
+//! Applies commands, packets and floor changes to the own and the received state.
+
+mod view;
 
 use std::sync::Arc;
 
 use lectern_types::limits::{MAX_DESCRIPTION_BYTES, SLOT_COUNT};
 use lectern_types::{
-    ChairCommand, ChairView, CommandError, CountdownId, FloorPolicy, FloorStatus, FloorView, Focus,
-    FocusArea, GrantId, HolderState, LocalTime, MediaKind, MediaSet, Pointer, PollId,
-    PresenterStatus, QuestionId, SceneId, Slot, SlotState, SpeakerAction, StateView,
+    ChairCommand, CommandError, CountdownId, FloorPolicy, FloorStatus, FloorView, FocusArea,
+    GrantId, LocalTime, MediaKind, MediaSet, Pointer, PollId, PresenterStatus, QuestionId, SceneId,
+    Slot, SlotState, SpeakerAction, StateView,
 };
 use lectern_wire::state::{Item, ItemKind, QuestionList, SpeakerReport, StateBody};
 use lectern_wire::{Header, ParseError};
@@ -515,49 +517,6 @@ impl SoftState {
             self.seminar.questions.get_submissions()
         }
     }
-
-    fn build_view(&self) -> StateView {
-        let (presenter, announcement) = self.get_presenter_announcement().unzip();
-        let seminar = &self.seminar;
-        StateView {
-            holders: Slot::ALL.map(|slot| self.build_holder_state(slot)),
-            presenter,
-            title: self.title.clone(),
-            own_description: get_description(self.announcer.announcement()),
-            pointer: announcement.and_then(|announcement| announcement.summary.pointer),
-            focus: announcement.map(build_focus).unwrap_or_default(),
-            questions: match seminar.is_ended {
-                true => Arc::default(),
-                false => seminar.questions.queue().questions.clone(),
-            },
-            own_questions: seminar.questions.own_questions().into(),
-            replies: seminar.replies.replies.clone(),
-            chair: ChairView {
-                called_id: seminar.directives.called_id,
-                floor_policy: seminar.get_floor_policy(),
-                is_ended: seminar.is_ended,
-                speakers: seminar.chair.build_speaker_states(&self.get_reports()),
-                own_countdown: self.speaker.countdown(),
-                own_countdown_end_time: self.speaker.get_end_time(),
-                undo_question_count: seminar.undo_history.get_question_count(),
-            },
-            poll: seminar.polls.get_shown_poll().filter(|_| !seminar.is_ended),
-            own_answer: seminar.polls.get_own_answer().filter(|_| !seminar.is_ended),
-            poll_records: seminar.polls.records().to_vec(),
-        }
-    }
-
-    fn build_holder_state(&self, slot: Slot) -> Option<HolderState> {
-        let grant = self.get_slot_grant(slot)?;
-        let announcement = self.get_announcement(grant)?;
-        Some(HolderState {
-            grant,
-            sources: announcement.summary.sources,
-            stalled_sources: announcement.summary.stalled_sources,
-            is_presenter_requested: announcement.summary.is_presenter_requested,
-            description: get_description(announcement),
-        })
-    }
 }
 
 fn find_announcement(
@@ -583,20 +542,4 @@ fn build_focus_items(areas: Vec<FocusArea>, scene: SceneId) -> [Item; 2] {
         Item::Rectangles(scene, rectangles),
         Item::Labels(areas.into_iter().map(|area| area.label).collect()),
     ]
-}
-
-fn build_focus(announcement: &Announcement) -> Focus {
-    let mut focus = Focus::default();
-    for item in announcement.items.iter().flatten() {
-        match item {
-            Item::Rectangles(scene, rectangles) => {
-                (focus.scene, focus.rectangles) = (*scene, rectangles.clone())
-            }
-            Item::Labels(labels) if labels.len() == focus.rectangles.len() => {
-                focus.labels = labels.clone()
-            }
-            _ => {}
-        }
-    }
-    focus
 }
