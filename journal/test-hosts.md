@@ -55,7 +55,7 @@ On another day, with almost no steal, it passed 119 of 119 runs, with no output 
 
 The next CI run lost one frame. `vmstat` showed no steal just before that test target, and 10% to 18% in the five seconds that the test measures: it starts with the first
 tests, whose stations all win their slots and start their encoders in the same second. Two more runs of the target, with 18 copies of the test, lost nothing.
-The test now reserves every core, which removes its background load. Its steps, its stream and its limit of no lost frame are unchanged.
+We made the test reserve every core, and it passed the next CI run. We undid that, because it removed the background load under which the test had failed. It can still fail.
 
 An independent review found it as strict about steps, but objected that isolation hides losses that need both a step and a delay. That was right. These are the frames lost
 in three pauses of one station, two runs each. A gap at the receiver's first pause falls before the measured frames.

@@ -13,7 +13,7 @@ use lectern_types::MediaKind;
 use crate::faults::{check_playout, start_timestamped_audio};
 use crate::media::{RtpSource, encode_clip, read_time};
 use crate::network::{JOIN_LIMIT, TestNetwork, TestStation};
-use crate::support::{Signal, get_core_count};
+use crate::support::Signal;
 
 const SENDER: usize = 0;
 const RECEIVER: usize = 1;
@@ -123,8 +123,7 @@ fn steps_in_a_pause_of_the_receiver_do_not_delay_its_recovery() {
 /// Asserts that three steps lose no audio. Each entry of `pauses` is the index of a station that is
 /// paused around that step, and the milliseconds of its pause.
 fn check_steps_without_loss(pauses: [Option<(usize, u64)>; 3], skips_sockets: bool) {
-    // A stall of 20 to 30 ms loses a frame, and other tests' encoders can stall virtual cores.
-    let mut network = TestNetwork::start(Profile::Clear, get_core_count());
+    let mut network = TestNetwork::start(Profile::Clear, 1);
     let mut clock = SteppedClock::new(&network);
     let input = network.allocate_address();
     let options = [
