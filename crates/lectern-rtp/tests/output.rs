@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lectern_rtp::{OutputConfig, OutputPacket, OutputStream};
-use lectern_types::{GrantId, LocalTime, MediaKind, OutputFrame, Slot};
+use lectern_types::{GrantId, LocalTime, MediaKind, OutputFrame, PictureCodec, Slot};
 use rtp_types::RtpPacket;
 
 const DELAY_MS: i64 = 400;
@@ -42,6 +42,7 @@ impl Fixture {
             reference_distance: 0,
             scene: Default::default(),
             data: [vec![0, 0, 0, 1], vec![0x65; frame_bytes]].concat().into(),
+            codec: PictureCodec::H264,
         };
         Self {
             stream: OutputStream::new(config, kind, 0),

@@ -155,6 +155,7 @@ mod tests {
             reference_distance: 0,
             scene: Default::default(),
             data: Default::default(),
+            codec: Default::default(),
         }));
         views.discard_pictures(|slot, kind| (slot, kind) != (grant.slot, MediaKind::Screen));
         let mut earlier = views.subscribe();

@@ -11,9 +11,9 @@ use crate::{FloorStatus, GrantId, LocalTime};
 pub enum MediaKind {
     /// Opus audio.
     Audio,
-    /// H.264 camera video.
+    /// Camera video.
     Video,
-    /// H.264 screen content.
+    /// Screen content.
     Screen,
 }
 
@@ -93,6 +93,29 @@ pub struct FrameIndex(pub u32);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SceneId(pub u16);
 
+/// The encoding of a video or screen frame. A stream may change it at any keyframe.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PictureCodec {
+    /// One access unit in Annex B format with four-byte start codes. A keyframe includes its SPS
+    /// and PPS.
+    #[default]
+    H264,
+    /// One temporal unit in the low-overhead bitstream format, with one shown frame. A keyframe
+    /// includes its sequence header.
+    Av1,
+}
+
+/// What the encoder expects to follow a screen frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ContentClass {
+    /// The picture stays, apart from small changes, as a slide does.
+    Still,
+    /// More changes follow at once, as in a film or a scrolling page.
+    Moving,
+}
+
 /// An encoded frame from a local source.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct InputFrame {
@@ -110,8 +133,11 @@ pub struct InputFrame {
     /// The number of audio frames before this one that were lost on their way from the encoder.
     /// Their indices are skipped, so that a player tells the loss from a pause.
     pub lost_frame_count: u16,
-    /// One Opus packet, or one H.264 access unit in Annex B format with four-byte start codes.
-    /// A keyframe includes its SPS and PPS.
+    /// The class of a screen frame, or `None` if it comes from an outside encoder.
+    pub content_class: Option<ContentClass>,
+    /// The encoding of a picture. Audio is always Opus.
+    pub codec: PictureCodec,
+    /// One Opus packet, or one picture in the format of `codec`.
     pub data: Bytes,
 }
 
@@ -132,6 +158,8 @@ pub struct OutputFrame {
     pub reference_distance: u16,
     /// The scene of a screen frame.
     pub scene: SceneId,
+    /// See [`InputFrame::codec`].
+    pub codec: PictureCodec,
     /// See [`InputFrame::data`].
     pub data: Bytes,
 }

@@ -4,7 +4,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lectern_types::{FrameIndex, GrantId, LocalTime, MediaKind, OutputFrame, SceneId};
+use lectern_types::{
+    FrameIndex, GrantId, LocalTime, MediaKind, OutputFrame, PictureCodec, SceneId,
+};
 use lectern_wire::media::AudioEntry;
 
 use super::PLAYOUT_MARGIN;
@@ -152,6 +154,7 @@ impl AudioPlayout {
                     reference_distance: 0,
                     scene: SceneId::default(),
                     data: frame.data,
+                    codec: PictureCodec::H264,
                 });
             }
         }

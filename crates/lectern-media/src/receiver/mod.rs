@@ -305,7 +305,7 @@ impl MediaReceiver {
         let mut result = Ok(());
         while let Some(id) = self.decoder.poll_symbol() {
             match self.assemblers[id.stream].add_symbol(&mut self.decoder, id.sequence, send_time) {
-                Some(frame) if frame.header.codec == Codec::H264 => {
+                Some(frame) if frame.header.codec.to_picture_codec().is_some() => {
                     self.pictures[id.stream].add_frame(frame, send_time)
                 }
                 Some(frame)

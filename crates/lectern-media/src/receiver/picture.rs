@@ -250,6 +250,7 @@ impl PicturePlayout {
             rtp_timestamp: header.rtp_timestamp,
             reference_distance: header.reference_distance,
             scene: header.scene,
+            codec: header.codec.to_picture_codec()?,
             data,
         })
     }

@@ -220,7 +220,7 @@ impl MediaSender {
         audio_deadline: LocalTime,
     ) -> Result<(), FrameError> {
         let mut header = FrameHeader {
-            codec: Codec::H264,
+            codec: frame.codec.into(),
             index,
             capture_time: frame.capture_time.into(),
             rtp_timestamp: frame.rtp_timestamp,

@@ -7,7 +7,7 @@ use lectern_bus::model::{Broadcast, Channel};
 use lectern_media::{LinkEstimate, MediaConfig, MediaSender, Pacer};
 use lectern_trace::scenario::ChannelSettings;
 use lectern_trace::{BusRecord, Impairment, MILLISECOND, Micros, StationIndex};
-use lectern_types::{FrameIndex, GrantId, InputFrame, LocalTime, Slot, SourceId};
+use lectern_types::{FrameIndex, GrantId, InputFrame, LocalTime, PictureCodec, Slot, SourceId};
 use lectern_wire::{Header, MAX_BODY_BYTES, PacketKind, TAG_BYTES};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -145,6 +145,8 @@ impl SenderRun {
                 is_discardable: frame.is_discardable,
                 is_scene_change: frame.is_scene_change,
                 data: data.clone(),
+                content_class: None,
+                codec: PictureCodec::H264,
             };
             let result = (!data.is_empty()).then(|| {
                 self.sender

@@ -62,6 +62,7 @@ fn encode_until(
                 reference_distance: frame.reference_distance,
                 scene: SceneId(0),
                 data: frame.data,
+                codec: PictureCodec::H264,
             });
         }
     }

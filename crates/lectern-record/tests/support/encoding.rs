@@ -4,7 +4,9 @@ use std::process::Command;
 use std::time::Duration;
 
 use lectern_rtp::convert_to_ticks;
-use lectern_types::{FrameIndex, GrantId, LocalTime, MediaKind, OutputFrame, SceneId};
+use lectern_types::{
+    FrameIndex, GrantId, LocalTime, MediaKind, OutputFrame, PictureCodec, SceneId,
+};
 
 /// Runs ffmpeg or ffprobe, which must report no error, and returns its standard output.
 pub fn run_tool(command: &mut Command) -> Vec<u8> {
@@ -57,6 +59,7 @@ pub fn encode_with_ffmpeg(
                 reference_distance: line.contains("F=0x0").into(),
                 scene: SceneId(0),
                 data: stream.split_to(fields[4].parse().unwrap()),
+                codec: PictureCodec::H264,
             }
         })
         .collect()
