@@ -270,7 +270,7 @@ fn supersede_holder(records: &mut Records) {
         records,
         0,
         16.0..31.0,
-        build_view(false, FloorStatus::Blind(GRANT)),
+        build_view(false, FloorStatus::NoEcho(GRANT)),
     );
     for station in [1, 2] {
         replace_views(records, station, 16.0..31.0, FloorView::default());

@@ -127,7 +127,7 @@ fn video_is_in_an_outage_from_5_s_after_the_last_echo_until_2_s_after_the_next()
 }
 
 /// Station 2 won slot 0 before station 0, and its packets destroy those of station 0 from 10 to 20 s.
-fn add_colliding_predecessor(records: &mut Records, is_blind: bool) {
+fn add_colliding_predecessor(records: &mut Records, is_downlink_cut: bool) {
     add_holder(
         records,
         2,
@@ -136,15 +136,15 @@ fn add_colliding_predecessor(records: &mut Records, is_blind: bool) {
         PacketKind::Control,
     );
     set_outcome(records, 10.0, 20.0, DeliveryOutcome::Collided);
-    if is_blind {
+    if is_downlink_cut {
         records.add_impairment(2, ImpairmentKind::DownlinkCut, 0.6, 30.0);
     }
 }
 
 #[test]
 fn collisions_are_an_outage_of_video_only_if_the_predecessor_hears_nothing() {
-    assert_limit(CONTINUITY, [true, false], |records, is_blind| {
-        add_colliding_predecessor(records, is_blind);
+    assert_limit(CONTINUITY, [true, false], |records, is_downlink_cut| {
+        add_colliding_predecessor(records, is_downlink_cut);
         records.remove_outputs(1, MediaKind::Video, 11.0, 20.0);
     });
     assert_limit(

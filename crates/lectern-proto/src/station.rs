@@ -499,7 +499,7 @@ impl Station {
     fn get_next_send_time(&self) -> Option<LocalTime> {
         let is_on_air = matches!(
             self.floor_view.floor_status,
-            FloorStatus::OnAir(_) | FloorStatus::Blind(_)
+            FloorStatus::OnAir(_) | FloorStatus::NoEcho(_)
         );
         let (_, sender) = self.sender.as_ref().filter(|_| is_on_air)?;
         let due_time = sender
@@ -524,7 +524,7 @@ impl Station {
             .get_send_permit(now)
             .filter(|_| now >= self.uplink.controller.get_ready_time())?;
         let grant = permit.grant;
-        sender.set_thinned(now, permit.is_blind);
+        sender.set_thinned(now, permit.is_rate_reduced);
         let state_time = self.state.get_next_send_time().max(now);
         if state_time <= sender.poll_send_horizon(now)
             && let Some(body) = self.state.poll_body(state_time)

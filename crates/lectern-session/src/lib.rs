@@ -59,5 +59,5 @@ pub struct SendPermit {
     pub grant: GrantId,
     /// Whether the slot may have a successor. The holder may then send only audio, screen and
     /// pointer, in so few packets that the successor's repair absorbs the collisions.
-    pub is_blind: bool,
+    pub is_rate_reduced: bool,
 }

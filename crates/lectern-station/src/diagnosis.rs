@@ -194,7 +194,7 @@ impl Diagnosis {
             self.report_problem(now, ProblemKind::NothingArriving, message);
         }
         self.no_echo_check_count = match sample.floor_status {
-            FloorStatus::Waiting(WaitReason::NoEcho) | FloorStatus::Blind(_) => {
+            FloorStatus::Waiting(WaitReason::NoEcho) | FloorStatus::NoEcho(_) => {
                 self.no_echo_check_count + 1
             }
             _ => 0,
@@ -337,9 +337,9 @@ mod tests {
             slot: Slot::ALL[0],
             nonce: 1,
         };
-        let (on_air, blind) = (FloorStatus::OnAir(grant), FloorStatus::Blind(grant));
+        let (on_air, no_echo) = (FloorStatus::OnAir(grant), FloorStatus::NoEcho(grant));
         let waiting = FloorStatus::Waiting(WaitReason::NoEcho);
-        let statuses = [waiting, blind, on_air, waiting, blind, blind, on_air];
+        let statuses = [waiting, no_echo, on_air, waiting, no_echo, no_echo, on_air];
         let report_times = (0..).zip(statuses).filter(|&(time_s, floor_status)| {
             let sample = LinkSample {
                 floor_status,
@@ -347,7 +347,7 @@ mod tests {
             };
             diagnose_sample(&mut diagnosis, time_s, sample) == [ProblemKind::NoEcho]
         });
-        assert_eq!(Vec::from_iter(report_times), [(5, blind)]);
+        assert_eq!(Vec::from_iter(report_times), [(5, no_echo)]);
     }
 
     #[test]

@@ -36,7 +36,7 @@ pub(crate) fn render_metrics(
             "Whether this station may send media.",
             u8::from(matches!(
                 floor.floor_status,
-                FloorStatus::OnAir(_) | FloorStatus::Blind(_)
+                FloorStatus::OnAir(_) | FloorStatus::NoEcho(_)
             )),
         ),
         render_packet_counts(link),

@@ -54,14 +54,15 @@ pub enum FloorStatus {
     OnAir(GrantId),
     /// The station holds the grant but the slot may have a successor, usually because no echo
     /// came for 5 s. It sends audio, screen and pointer at a low packet rate.
-    Blind(GrantId),
+    #[serde(alias = "Blind")]
+    NoEcho(GrantId),
 }
 
 impl FloorStatus {
     /// Returns the grant that this station holds.
     pub fn grant(self) -> Option<GrantId> {
         match self {
-            Self::OnAir(grant) | Self::Blind(grant) => Some(grant),
+            Self::OnAir(grant) | Self::NoEcho(grant) => Some(grant),
             Self::Idle | Self::Waiting(_) => None,
         }
     }

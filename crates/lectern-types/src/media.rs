@@ -178,7 +178,7 @@ impl MediaRates {
     /// gets two fifths, at which its thinned stream carries three keyframes a second.
     pub fn limit_to_status(self, floor_status: FloorStatus) -> Self {
         match floor_status {
-            FloorStatus::Blind(_) => Self {
+            FloorStatus::NoEcho(_) => Self {
                 screen_kbps: self.screen_kbps * 2 / 5,
                 ..self
             },

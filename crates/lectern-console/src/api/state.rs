@@ -188,7 +188,7 @@ impl StateResponse {
             _ if station.is_file_only() => (FloorPhase::Idle, None),
             FloorStatus::Idle => (FloorPhase::Idle, None),
             FloorStatus::Waiting(reason) => (FloorPhase::Waiting, Some(reason)),
-            FloorStatus::OnAir(_) | FloorStatus::Blind(_) => (FloorPhase::OnAir, None),
+            FloorStatus::OnAir(_) | FloorStatus::NoEcho(_) => (FloorPhase::OnAir, None),
         };
         Self {
             name: info.name.clone(),
@@ -221,7 +221,7 @@ impl StateResponse {
             files: station.get_files(),
             own: OwnStatus {
                 floor: floor_phase,
-                blind: matches!(floor.floor_status, FloorStatus::Blind(_)),
+                blind: matches!(floor.floor_status, FloorStatus::NoEcho(_)),
                 wait_reason,
                 requested_media: station.get_requested_media(),
                 grant: floor.floor_status.grant().map(GrantText),

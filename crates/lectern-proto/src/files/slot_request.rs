@@ -15,7 +15,7 @@ const RETRY_DELAYS: std::ops::Range<Duration> = Duration::from_secs(1)..Duration
 /// Each slot gives way this much later than the one above it, whose release may make that needless.
 const RELEASE_STAGGER: Duration = Duration::from_millis(400);
 /// The time for which a holder that may not send files keeps its slot. It outlasts a confirmation.
-const BLIND_TIMEOUT: Duration = Duration::from_secs(3);
+const NO_ECHO_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Debug)]
 pub(crate) struct SlotRequest {
@@ -65,7 +65,7 @@ impl SlotRequest {
             (true, _) if is_last_slot => Some(own_grant.map_or(Duration::ZERO, |grant| {
                 RELEASE_STAGGER * (SLOT_COUNT - 1 - grant.slot.index()) as u32
             })),
-            (true, FloorStatus::Blind(_)) => Some(BLIND_TIMEOUT),
+            (true, FloorStatus::NoEcho(_)) => Some(NO_ECHO_TIMEOUT),
             (true, _) => None,
         };
         self.is_retry = has_file && (self.is_retry || self.is_active || is_last_slot);

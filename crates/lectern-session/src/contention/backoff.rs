@@ -1,4 +1,4 @@
-//! A requester's priority, and its estimate of how many stations are ahead of it.
+//! A requester's rank, and its estimate of how many stations are ahead of it.
 //!
 //! A station delays its bid in proportion to that estimate. Most of a long queue therefore hears
 //! the winner's bid before sending its own, and sends nothing.
@@ -6,10 +6,10 @@
 use std::time::Duration;
 
 use lectern_types::LocalTime;
-use lectern_wire::control::ClaimPriority;
+use lectern_wire::control::ClaimRank;
 use rand::Rng;
 
-use crate::lease::EARLY_SENIORITY;
+use crate::lease::EARLY_PRIORITY;
 use crate::random::Random;
 use crate::timer::Timer;
 use crate::timing::{BACKOFF_WINDOW, DELIVERY_JITTER, PACKET_INTERVAL, SLOW_INTERVAL};
@@ -26,14 +26,14 @@ const MAX_EXTENSION_COUNT: u8 = 8;
 /// The rank of one floor request.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Backoff {
-    priority: ClaimPriority,
-    /// The estimated number of requesters with a higher priority.
+    rank: ClaimRank,
+    /// The estimated number of requesters with a higher rank.
     queue_index: Option<u16>,
     /// The number of higher bids in the current round.
     higher_bid_count: u16,
     last_bid_time: Option<LocalTime>,
-    /// The priority of the last bid heard, which identifies its copy.
-    last_bid_priority: Option<ClaimPriority>,
+    /// The rank of the last bid heard, which identifies its copy.
+    last_bid_rank: Option<ClaimRank>,
     /// Consecutive attempts that timed out for lack of echoes.
     failure_count: u8,
     /// Whether the presenter calls on this station, and its downlink is not lossy.
@@ -43,14 +43,14 @@ pub struct Backoff {
 impl Backoff {
     pub fn new(random: &mut Random) -> Self {
         Self {
-            priority: ClaimPriority {
-                seniority: EARLY_SENIORITY + 1,
+            rank: ClaimRank {
+                priority: EARLY_PRIORITY + 1,
                 tie_breaker: random.fork_generator().random(),
             },
             queue_index: None,
             higher_bid_count: 0,
             last_bid_time: None,
-            last_bid_priority: None,
+            last_bid_rank: None,
             failure_count: 0,
             is_called: false,
         }
@@ -65,27 +65,27 @@ impl Backoff {
         self.is_called && self.failure_count == 0
     }
 
-    /// Discards the estimate, which this round replaces, and returns the attempt's priority.
-    pub fn start_attempt(&mut self, is_downlink_lossy: bool, is_early: bool) -> ClaimPriority {
+    /// Discards the estimate, which this round replaces, and returns the attempt's rank.
+    pub fn start_attempt(&mut self, is_downlink_lossy: bool, is_early: bool) -> ClaimRank {
         self.queue_index = None;
-        let seniority = if is_downlink_lossy || self.is_link_failing() {
+        let priority = if is_downlink_lossy || self.is_link_failing() {
             0
         } else if self.is_called {
             u16::MAX
         } else if is_early {
-            EARLY_SENIORITY
+            EARLY_PRIORITY
         } else {
-            self.priority.seniority
+            self.rank.priority
         };
-        ClaimPriority {
-            seniority,
-            ..self.priority
+        ClaimRank {
+            priority,
+            ..self.rank
         }
     }
 
     /// Returns whether to send the bid twice. If the highest bidder misses its echo, nobody wins the round.
     pub fn needs_bid_copy(&self) -> bool {
-        self.last_bid_priority.is_some() && !self.is_link_failing()
+        self.last_bid_rank.is_some() && !self.is_link_failing()
     }
 
     pub fn handle_failure(&mut self) {
@@ -98,17 +98,17 @@ impl Backoff {
     }
 
     /// Counts another station's bid. Bids less than [`SLOW_INTERVAL`] apart form a round.
-    pub fn handle_bid(&mut self, arrival: &Timer, mut priority: ClaimPriority) {
+    pub fn handle_bid(&mut self, arrival: &Timer, mut rank: ClaimRank) {
         if !arrival.is_within(SLOW_INTERVAL, self.last_bid_time) {
             self.higher_bid_count = 0;
-        } else if self.last_bid_priority == Some(priority) {
+        } else if self.last_bid_rank == Some(rank) {
             return;
         }
         self.last_bid_time = Some(arrival.time);
-        self.last_bid_priority = Some(priority);
-        // An early claimant's next attempt has at least the initial seniority.
-        priority.seniority += u16::from(priority.seniority == EARLY_SENIORITY);
-        if priority > self.priority {
+        self.last_bid_rank = Some(rank);
+        // An early claimant's next attempt has at least the initial priority.
+        rank.priority += u16::from(rank.priority == EARLY_PRIORITY);
+        if rank > self.rank {
             self.higher_bid_count = self.higher_bid_count.saturating_add(1);
             self.queue_index = self.queue_index.max(Some(self.higher_bid_count));
         }
@@ -116,7 +116,7 @@ impl Backoff {
 
     /// Advances the request because another station won a slot.
     pub fn handle_new_grant(&mut self) {
-        self.priority.seniority = self.priority.seniority.saturating_add(1);
+        self.rank.priority = self.rank.priority.saturating_add(1);
         self.queue_index = self
             .queue_index
             .map(|queue_index| queue_index.saturating_sub(1));

@@ -6,7 +6,7 @@ mod probe;
 use lectern_types::limits::SLOT_COUNT;
 use lectern_types::{GrantId, LocalTime, Slot, WaitReason};
 use lectern_wire::PacketKind;
-use lectern_wire::control::{Claim, ClaimPriority, ClaimStage};
+use lectern_wire::control::{Claim, ClaimRank, ClaimStage};
 
 use self::backoff::Backoff;
 use self::probe::Prober;
@@ -20,7 +20,7 @@ use crate::timing::*;
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Attempt {
     grant: GrantId,
-    priority: ClaimPriority,
+    rank: ClaimRank,
     /// [`ClaimStage::Bid`] until the bid has echoed.
     stage: ClaimStage,
     /// When the next reservation, or the copy of the bid, is due.
@@ -150,14 +150,14 @@ impl Request {
     pub fn handle_claim(&mut self, arrival: &Timer, grant: GrantId, claim: Claim) {
         match claim.stage {
             ClaimStage::Probe => return,
-            ClaimStage::Bid => self.backoff.handle_bid(arrival, claim.priority),
+            ClaimStage::Bid => self.backoff.handle_bid(arrival, claim.rank),
             ClaimStage::Reservation => {}
         }
         if let Phase::Claiming(attempt) = &mut self.phase
             && attempt.grant.slot == grant.slot
             && !(attempt.is_confirmed && claim.stage == ClaimStage::Bid)
         {
-            if (claim.priority, grant.nonce) > (attempt.priority, attempt.grant.nonce) {
+            if (claim.rank, grant.nonce) > (attempt.rank, attempt.grant.nonce) {
                 self.phase = Phase::Blocked;
             } else if claim.stage == ClaimStage::Reservation {
                 attempt.run = EchoRun::default();
@@ -224,7 +224,7 @@ impl Request {
         if now.is_before(self.get_next_send_time()?) {
             return None;
         }
-        let (stage, priority) = match &mut self.phase {
+        let (stage, rank) = match &mut self.phase {
             Phase::Blocked => return None,
             Phase::Probing(prober) => {
                 prober.schedule_next_probe(now.time, random);
@@ -234,50 +234,50 @@ impl Request {
                 )
             }
             Phase::Backoff { .. } => {
-                let priority = self.start_attempt(now, channel, random)?;
+                let rank = self.start_attempt(now, channel, random)?;
                 if let Phase::Claiming(attempt) = &mut self.phase
                     && self.backoff.is_expedited()
                 {
                     attempt.start_reservation(now.time, channel);
                     return self.poll_transmit(now, channel, random);
                 }
-                (ClaimStage::Bid, priority)
+                (ClaimStage::Bid, rank)
             }
             Phase::Claiming(attempt) if attempt.stage == ClaimStage::Bid => {
                 attempt.next_send_time = None;
-                (ClaimStage::Bid, attempt.priority)
+                (ClaimStage::Bid, attempt.rank)
             }
             Phase::Claiming(attempt) => {
                 attempt.next_send_time =
                     Some(now.time + PACKET_INTERVAL / 2 + random.draw_dither());
-                (ClaimStage::Reservation, attempt.priority)
+                (ClaimStage::Reservation, attempt.rank)
             }
         };
         Some(ControlPacket {
             grant: self.get_grant()?,
             kind: PacketKind::Claim,
-            body: Claim { stage, priority }.to_bytes(),
+            body: Claim { stage, rank }.to_bytes(),
         })
     }
 
-    /// Claims the best slot under a new nonce, if there is one, and returns the claim's priority.
+    /// Claims the best slot under a new nonce, if there is one, and returns the claim's rank.
     fn start_attempt(
         &mut self,
         now: &Timer,
         channel: &Channel,
         random: &mut Random,
-    ) -> Option<ClaimPriority> {
+    ) -> Option<ClaimRank> {
         let slot = select_slot(now, channel, &self.backoff)?;
         // This station must wait out a long gap that a rival may not have had.
         let certain_time = channel.get_slot(slot).uncertainty.get_end_time();
         let is_early = certain_time > Some(now.time + MEDIUM_WAIT);
-        let priority = self.backoff.start_attempt(channel.is_lossy, is_early);
+        let rank = self.backoff.start_attempt(channel.is_lossy, is_early);
         self.phase = Phase::Claiming(Attempt {
             grant: GrantId {
                 slot,
                 nonce: random.draw_nonce(),
             },
-            priority,
+            rank,
             stage: ClaimStage::Bid,
             next_send_time: self.backoff.needs_bid_copy().then_some(now.time),
             is_confirmed: false,
@@ -286,7 +286,7 @@ impl Request {
             first_echo_time: None,
             rival_times: None,
         });
-        Some(priority)
+        Some(rank)
     }
 
     fn count_new_grants(&mut self, now: &Timer, channel: &Channel) {
@@ -316,12 +316,12 @@ fn select_slot(now: &Timer, channel: &Channel, backoff: &Backoff) -> Option<Slot
     let fade_start = fade_start.filter(|_| channel.is_receiving(now, LONG_GAP));
     let is_claimed = |slot| {
         let (record, timeout) = (channel.get_slot(slot), channel.get_echo_timeout());
-        // A junior claimant does not keep the slot from a station that could have won it.
+        // A low-priority claimant does not keep the slot from a station that could have won it.
         let is_ready = !channel.is_lossy
             && !backoff.is_link_failing()
             && !now.is_within(timeout, record.get_available_time());
         let claim_time = match is_ready {
-            true => record.uncertainty.last_senior_claim_time,
+            true => record.uncertainty.last_regular_claim_time,
             false => record.uncertainty.last_claim_time,
         };
         let observation = fade_start.as_ref().unwrap_or(now);

@@ -161,7 +161,7 @@ impl Floor {
                 self.presenter.update_role(timer, holder, &self.channel);
                 match holder.is_on_air(timer) {
                     true => FloorStatus::OnAir(holder.grant),
-                    false => FloorStatus::Blind(holder.grant),
+                    false => FloorStatus::NoEcho(holder.grant),
                 }
             }
         };
@@ -222,7 +222,7 @@ impl Floor {
     pub fn get_send_permit(&self, now: LocalTime) -> Option<SendPermit> {
         self.get_holder().map(|holder| SendPermit {
             grant: holder.grant,
-            is_blind: !holder.is_on_air(&Timer::new(now)),
+            is_rate_reduced: !holder.is_on_air(&Timer::new(now)),
         })
     }
 

@@ -95,7 +95,7 @@ impl HolderState {
         } else if channel.is_receiving(now, LONG_GAP) {
             HolderPhase::Confirming
         } else {
-            HolderPhase::Blind
+            HolderPhase::NoEcho
         }
     }
 
@@ -112,7 +112,7 @@ impl HolderState {
         self.record_echo(echo);
         // A rival learns of a run from its announcements, and blind ones are too sparse for that.
         let is_in_run = match phase {
-            Some(phase) => phase != HolderPhase::Blind,
+            Some(phase) => phase != HolderPhase::NoEcho,
             None => self.short_run.is_continued_by(echo),
         };
         if is_in_run {
@@ -141,7 +141,7 @@ impl HolderState {
         let may_have_lease = match phase {
             Some(HolderPhase::OnAir) => true,
             Some(HolderPhase::Confirming) => !self.has_fresh_lease(arrival),
-            Some(HolderPhase::Blind) | None => false,
+            Some(HolderPhase::NoEcho) | None => false,
         };
         if may_have_lease {
             let is_only_rival =
@@ -194,13 +194,13 @@ impl HolderState {
         let max_interval = scale_interval(BASE_ANNOUNCEMENT_BYTES + MAX_NAME_BYTES as u32);
         let paced_interval = Duration::from_secs(8) * size / max_rate_bps.max(1);
         let interval = match phase {
-            HolderPhase::Blind => SLOW_INTERVAL,
+            HolderPhase::NoEcho => SLOW_INTERVAL,
             _ => paced_interval.clamp(scale_interval(size), max_interval),
         };
         self.last_send_time = now.time;
         self.next_send_time = now.time + interval + random.draw_dither();
         let is_table_due =
-            phase != HolderPhase::Blind && !now.is_within(2 * SLOW_INTERVAL, self.last_table_time);
+            phase != HolderPhase::NoEcho && !now.is_within(2 * SLOW_INTERVAL, self.last_table_time);
         if is_table_due {
             self.last_table_time = Some(now.time);
         }

@@ -18,4 +18,4 @@ pub use grant_record::GrantRecord;
 pub use holder::HolderState;
 pub use release::Releases;
 pub use slot_record::SlotRecord;
-pub use uncertainty::EARLY_SENIORITY;
+pub use uncertainty::EARLY_PRIORITY;

@@ -8,8 +8,8 @@ use lectern_wire::control::{Claim, ClaimStage};
 use crate::timer::Timer;
 use crate::timing::{LONG_GAP, LONG_WAIT, MEDIUM_GAP, MEDIUM_WAIT, SHORT_GAP, SHORT_RUN};
 
-/// The seniority of a claim whose sender must still wait out a long gap.
-pub const EARLY_SENIORITY: u16 = 1;
+/// The priority of a claim whose sender must still wait out a long gap.
+pub const EARLY_PRIORITY: u16 = 1;
 
 /// Why and until when a slot is uncertain. All times are arrival times.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -28,8 +28,8 @@ pub struct Uncertainty {
     last_reserver: Option<u16>,
     /// Another station's last bid or reservation.
     pub last_claim_time: Option<LocalTime>,
-    /// The last of those with a seniority above [`EARLY_SENIORITY`].
-    pub last_senior_claim_time: Option<LocalTime>,
+    /// The last of those with a priority above [`EARLY_PRIORITY`].
+    pub last_regular_claim_time: Option<LocalTime>,
     pub last_reservation_time: Option<LocalTime>,
 }
 
@@ -88,7 +88,7 @@ impl Uncertainty {
 
     /// Records another station's claim, in this slot or in another.
     pub fn handle_claim(&mut self, arrival: &Timer, claim: Claim, is_in_slot: bool) {
-        let claimant = Some(claim.priority.tie_breaker);
+        let claimant = Some(claim.rank.tie_breaker);
         if claimant == self.hidden_reserver {
             self.hidden_win_time = None;
         }
@@ -96,8 +96,8 @@ impl Uncertainty {
             return;
         }
         self.last_claim_time = Some(arrival.time);
-        if claim.priority.seniority > EARLY_SENIORITY {
-            self.last_senior_claim_time = self.last_claim_time;
+        if claim.rank.priority > EARLY_PRIORITY {
+            self.last_regular_claim_time = self.last_claim_time;
         }
         self.last_reserver = None;
         if claim.stage == ClaimStage::Reservation {

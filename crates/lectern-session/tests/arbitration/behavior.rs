@@ -196,7 +196,7 @@ fn presenter_request_that_falls_silent_at_once_does_not_block_the_role() {
     assert!(network.is_presenting(0) && network.has_agreement());
 }
 
-/// Stations ask again at once after each 3 s turn, so only seniority prevents starvation.
+/// Stations ask again at once after each 3 s turn, so only priority prevents starvation.
 #[test]
 fn each_continuous_requester_gets_3_turns_when_the_mean_is_4() {
     const STATION_COUNT: usize = 150;

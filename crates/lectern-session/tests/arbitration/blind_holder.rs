@@ -30,7 +30,7 @@ fn holder_with_a_cut_downlink_sends_all_media_for_5_s_and_then_the_blind_stream(
                 assert!(count_outputs(&mut network, 1) >= 25);
                 assert_eq!(
                     network.stations[0].view.floor_status,
-                    FloorStatus::Blind(grant)
+                    FloorStatus::NoEcho(grant)
                 );
                 assert!(network.stations[1].names_holder(grant));
             }

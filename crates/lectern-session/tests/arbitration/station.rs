@@ -15,7 +15,7 @@ pub const MILLISECOND: Micros = 1000;
 pub const SECOND: Micros = 1000 * MILLISECOND;
 
 pub const MEDIA_INTERVAL: Micros = 20 * MILLISECOND;
-const BLIND_MEDIA_INTERVAL: Micros = 30 * MILLISECOND;
+const REDUCED_MEDIA_INTERVAL: Micros = 30 * MILLISECOND;
 /// The packets that a paused station's socket keeps.
 const SOCKET_PACKET_COUNT: usize = 100;
 
@@ -113,7 +113,7 @@ impl Station {
     /// Returns the grant under which the station may send all media.
     pub fn get_sending_grant(&self, now: Micros) -> Option<GrantId> {
         let permit = self.floor.get_send_permit(self.get_local_time(now))?;
-        (!permit.is_blind).then_some(permit.grant)
+        (!permit.is_rate_reduced).then_some(permit.grant)
     }
 
     pub fn has_lease(&self, now: Micros) -> bool {
@@ -193,10 +193,13 @@ impl Station {
         let packet = packet.or_else(|| self.short_grants.poll_transmit(local_time, &self.floor));
         let packet = packet.or_else(|| {
             let permit = self.floor.get_send_permit(local_time);
-            let SendPermit { grant, is_blind } = permit.filter(|_| now >= self.next_media_time)?;
+            let SendPermit {
+                grant,
+                is_rate_reduced,
+            } = permit.filter(|_| now >= self.next_media_time)?;
             self.next_media_time = now
-                + if is_blind {
-                    BLIND_MEDIA_INTERVAL
+                + if is_rate_reduced {
+                    REDUCED_MEDIA_INTERVAL
                 } else {
                     MEDIA_INTERVAL
                 };

@@ -68,8 +68,11 @@ impl SoftState {
         if self.floor.presenter.is_some() {
             self.seminar.questions.mark_own_questions();
         }
-        let is_blind = matches!(floor.floor_status, FloorStatus::Blind(_));
-        self.announcer.carousel.budget.set_batched(now, is_blind);
+        let is_rate_reduced = matches!(floor.floor_status, FloorStatus::NoEcho(_));
+        self.announcer
+            .carousel
+            .budget
+            .set_batched(now, is_rate_reduced);
         self.floor = floor;
         let is_presenter = self.is_presenter();
         self.announcer.update_summary(|summary| {

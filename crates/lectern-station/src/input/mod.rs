@@ -78,7 +78,7 @@ pub(crate) struct Inputs {
     pub is_stall_announced: bool,
     pub screen_settings: ScreenSettings,
     pub rates: MediaRates,
-    /// What the encoders were last given. It is below `rates` while the holder is blind.
+    /// What the encoders were last given. It is below `rates` while the holder has no echo.
     pub encoder_rates: MediaRates,
     generator: Generator,
 }

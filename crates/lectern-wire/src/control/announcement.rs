@@ -20,10 +20,10 @@ const NO_SLOT: u8 = u8::MAX;
 pub enum HolderPhase {
     /// All media.
     OnAir,
-    /// The blind stream. The echo of this packet counts towards a lease.
+    /// The reduced-rate stream. The echo of this packet counts towards a lease.
     Confirming,
-    /// The blind stream, while the holder receives nothing. The echo of this packet doesn't count.
-    Blind,
+    /// The reduced-rate stream, while the holder receives nothing. The echo of this packet doesn't count.
+    NoEcho,
 }
 
 /// A holder's relation to the presenter role.
@@ -76,7 +76,7 @@ impl<'a> Announcement<'a> {
         const PHASES: [HolderPhase; 3] = [
             HolderPhase::OnAir,
             HolderPhase::Confirming,
-            HolderPhase::Blind,
+            HolderPhase::NoEcho,
         ];
         let phase = read_variant(reader, &PHASES, "holder phase")?;
         let description = GrantDescription::read(reader)?;

@@ -18,9 +18,9 @@ pub enum ClaimStage {
 
 /// The order of competing claims: the greater value wins, compared field by field.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct ClaimPriority {
+pub struct ClaimRank {
     /// One more than the number of grants that began during the request, or 0 on a failing link.
-    pub seniority: u16,
+    pub priority: u16,
     /// Random bits, fixed for the whole request.
     pub tie_breaker: u16,
 }
@@ -31,7 +31,7 @@ pub struct Claim {
     /// How far the claim has progressed.
     pub stage: ClaimStage,
     /// The rank among competing claims.
-    pub priority: ClaimPriority,
+    pub rank: ClaimRank,
 }
 
 impl Claim {
@@ -41,18 +41,18 @@ impl Claim {
             [ClaimStage::Probe, ClaimStage::Bid, ClaimStage::Reservation];
         let mut reader = Reader::new(body);
         let stage = read_variant(&mut reader, &STAGES, "claim stage")?;
-        let priority = ClaimPriority {
-            seniority: reader.read_u16()?,
+        let rank = ClaimRank {
+            priority: reader.read_u16()?,
             tie_breaker: reader.read_u16()?,
         };
-        Ok(Self { stage, priority })
+        Ok(Self { stage, rank })
     }
 
     /// Returns the on-air form.
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut body = vec![self.stage as u8];
-        body.put_u16(self.priority.seniority);
-        body.put_u16(self.priority.tie_breaker);
+        body.put_u16(self.rank.priority);
+        body.put_u16(self.rank.tie_breaker);
         body
     }
 }

@@ -12,7 +12,7 @@ mod tests;
 use bytes::BufMut;
 
 pub use announcement::{Announcement, GrantDescription, HolderPhase, PresenterState};
-pub use claim::{Claim, ClaimPriority, ClaimStage};
+pub use claim::{Claim, ClaimRank, ClaimStage};
 pub use short_grant::{
     Schedule, ShortBid, ShortGrantBody, Submission, Turn, TurnId, is_outside_arbitration,
 };

@@ -125,8 +125,8 @@ fn load_test_vector(name: &str) -> Vec<u8> {
 fn bodies_match_the_test_vectors_of_the_specification() {
     let claim = Claim {
         stage: ClaimStage::Reservation,
-        priority: ClaimPriority {
-            seniority: 3,
+        rank: ClaimRank {
+            priority: 3,
             tie_breaker: 0xbeef,
         },
     };

@@ -69,7 +69,7 @@ impl Grant {
         for source in &mut sources {
             source.outages = &outages | &capacity_falls;
         }
-        sources[MediaKind::Video as usize].add_outages(&find_blind_times(&traffic, &held, link));
+        sources[MediaKind::Video as usize].add_outages(&find_no_echo_times(&traffic, &held, link));
         Self {
             id,
             holder,
@@ -119,7 +119,7 @@ impl Grant {
 
 /// Returns the times from 5 s after the last echo until 2 s after echoes return, if the holder's
 /// downlink had an outage in them.
-fn find_blind_times(traffic: &GrantTraffic, held: &Span, link: &Link) -> TimeSet {
+fn find_no_echo_times(traffic: &GrantTraffic, held: &Span, link: &Link) -> TimeSet {
     let gaps = traffic.echoes.complement_within(held);
     gaps.offset_bounds(LEASE_DURATION, 0)
         .iter()

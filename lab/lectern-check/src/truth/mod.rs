@@ -227,14 +227,14 @@ impl Truth {
     }
 
     fn add_collision_outages(&mut self) {
-        let blind_transmissions = Vec::from_iter(self.grants.iter().map(|grant| {
+        let no_echo_transmissions = Vec::from_iter(self.grants.iter().map(|grant| {
             let link = self.get_link(self.get_holder(grant).id.station);
             let times = &grant.traffic.find_burst_times() & &link.downlink_outages;
             let times = times.offset_bounds(-COLLISION_MARGIN, COLLISION_MARGIN);
             (grant.id.slot, grant.held.start, times)
         }));
         for grant in &mut self.grants {
-            let interference = blind_transmissions
+            let interference = no_echo_transmissions
                 .iter()
                 .filter(|(slot, win_time, _)| {
                     *slot == grant.id.slot && *win_time < grant.held.start
