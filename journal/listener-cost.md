@@ -50,7 +50,8 @@ The changes within a group were built together, so the gain of each is what the 
 
 ## The runner
 
-- On a host that a run keeps busy, the runner starts the stations without address randomization. Those on a core then share branch predictions.
+- The runner of 0.3.0 started the stations of a busy host without address randomization, so that those on a core shared branch predictions.
+  That hid 12% of the CPU time that an installed station spends, and was removed.
   This is a gain of the test bench, and it is in the CPU figure of a 1,000-station run but not of a 150-station one.
 - It touched 8 MiB for each station in advance, and a station at 40% loss had 13 MiB of its own. It now touches 11.
 

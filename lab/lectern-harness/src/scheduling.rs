@@ -49,9 +49,6 @@ impl Scheduling {
     pub(crate) fn new(requirement: HostRequirement) -> nix::Result<Self> {
         let allowed_cores = sched_getaffinity(Pid::this())?;
         let cores = list_cores(allowed_cores);
-        if is_host_busy(requirement, cores.len()) {
-            share_address_layout();
-        }
         let Some(reserved_count) = count_reserved_cores(requirement, cores.len()) else {
             return Ok(Self::default());
         };
@@ -135,14 +132,6 @@ pub(crate) fn list_cores(cores: CpuSet) -> Vec<usize> {
 
 fn is_host_busy(requirement: HostRequirement, core_count: usize) -> bool {
     requirement.core_count > MIN_BUSY_FRACTION * core_count as f64
-}
-
-/// Gives the processes that the calling thread starts later the same code addresses, if that is
-/// permitted. The stations on a core then share its branch predictions, which saves 12% of their time.
-fn share_address_layout() {
-    const QUERY: libc::c_ulong = 0xffff_ffff;
-    // SAFETY: Both calls take only an integer.
-    unsafe { libc::personality((libc::personality(QUERY) | libc::ADDR_NO_RANDOMIZE) as _) };
 }
 
 /// Returns `None` if the host has idle cores to spare, or if the receivers are not its main load.
