@@ -224,6 +224,7 @@ impl<'a> Simulation<'a> {
                 self.log_event(RunnerEvent::Kill(station));
                 self.end_process(index)?;
             }
+            Step::SaveDisk => {}
             Step::Pause => {
                 self.log_event(RunnerEvent::Pause(station));
                 self.get_process(index)?.pause();

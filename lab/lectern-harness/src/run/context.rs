@@ -5,6 +5,7 @@ use std::sync::OnceLock;
 
 use lectern_bus::Bus;
 
+use super::disks::Disks;
 use super::sender_cores::SenderCores;
 use crate::observer::Observers;
 use crate::runner_log::RunnerLog;
@@ -20,6 +21,7 @@ pub struct RunContext<'a> {
     /// The first failure of a studio.
     pub studio_error: OnceLock<anyhow::Error>,
     pub sender_cores: SenderCores,
+    pub disks: Disks,
     pub launcher: StationLauncher,
     pub process_group: ProcessGroup,
     pub scheduling: Scheduling,

@@ -1,6 +1,7 @@
 //! One run: set-up, the threads that play the scenario, and tear-down.
 
 mod context;
+mod disks;
 mod provenance;
 mod scheduler;
 mod sender_cores;
@@ -10,6 +11,7 @@ mod worker;
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::ops::Range;
 use std::sync::{OnceLock, mpsc};
 use std::thread;
 use std::time::Duration;
@@ -17,7 +19,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use lectern_bus::{Bus, BusConfig, Delivery, Hub, HubConfig, RelayConfig};
 use lectern_codec::ScreenContent;
-use lectern_trace::scenario::Scenario;
+use lectern_trace::scenario::{Action, Disk, Scenario};
 use lectern_trace::{BUS_LOG_FILE_NAME, KEY_FILE_NAME, read_observer_clock};
 
 use crate::cluster::{Cluster, JOIN_TIMEOUT};
@@ -53,6 +55,7 @@ pub fn run_share(config: &RunConfig, share: Option<&HostShare>) -> Result<()> {
     } = config;
     let stations = share.map_or(0..scenario.station_count, |share| share.stations.clone());
     validate_events(scenario)?;
+    validate_disk_sources(scenario, &stations)?;
     let requirement = HostRequirement::estimate(scenario, stations.clone());
     requirement.check_host()?;
     raise_open_file_limit()?;
@@ -95,6 +98,7 @@ pub fn run_share(config: &RunConfig, share: Option<&HostShare>) -> Result<()> {
             uplink,
         },
         observers: Observers::start(config, scheduling, &ports, &mut allocator)?,
+        disks: disks::Disks::create().context("cannot create the stations' directories")?,
         process_group: ProcessGroup::new()?,
         log: RunnerLog::create(output_directory)?,
         scheduling,
@@ -143,6 +147,28 @@ fn validate_events(scenario: &Scenario) -> Result<()> {
         .count();
     if late_count > 0 {
         tracing::warn!("{late_count} events will not run: their at_s is not below duration_s");
+    }
+    Ok(())
+}
+
+/// Fails if one of this host's `stations` copies the state directory of another host's station.
+fn validate_disk_sources(scenario: &Scenario, stations: &Range<usize>) -> Result<()> {
+    for event in &scenario.events {
+        if let Action::Kill {
+            disk: Disk::CopyOf(source_index),
+            ..
+        }
+        | Action::Start {
+            disk_of: Some(source_index),
+            ..
+        } = event.action
+            && event.stations.iter().any(|index| stations.contains(index))
+        {
+            ensure!(
+                stations.contains(&source_index),
+                "`disk_of = {source_index}` names a station of another host"
+            );
+        }
     }
     Ok(())
 }

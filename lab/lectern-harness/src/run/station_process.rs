@@ -62,12 +62,13 @@ impl StationProcess {
             .arg("--trace-file")
             .arg(trace_path)
             .stderr(File::create(&error_log_path)?);
-        if let Some(directory) = files_directory {
-            command
-                .arg("--state-directory")
-                .arg(directory.join(".state"));
-            command.arg("--files-directory").arg(directory);
-        }
+        let disks = &context.disks;
+        disks.prepare_state(station_index, setup.disk)?;
+        command
+            .arg("--state-directory")
+            .arg(disks.get_state_directory(station_index))
+            .arg("--files-directory")
+            .arg(files_directory.unwrap_or_else(|| disks.get_files_directory(station_index)));
         context.log.record_event(RunnerEvent::Spawn {
             process: id,
             name: setup.name.clone(),

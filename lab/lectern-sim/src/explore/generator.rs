@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use lectern_generator::{DeckKind, GENERATED_PAGE_COUNT, get_deck_content};
 use lectern_trace::scenario::{
-    Action, ChannelSettings, Collision, GeneratedContent, Link, PictureSize, Profile, Scenario,
-    ScenarioEvent, ScreenContent, StationSet, StationSettings,
+    Action, ChannelSettings, Collision, Disk, GeneratedContent, Link, PictureSize, Profile,
+    Scenario, ScenarioEvent, ScreenContent, StationSet, StationSettings,
 };
 use lectern_types::limits::{
     MAX_DESCRIPTION_BYTES, MAX_FOCUS_AREA_COUNT, MAX_LABEL_BYTES, MAX_QUESTION_BYTES, SLOT_COUNT,
@@ -72,12 +72,14 @@ const ACTIONS: [(DrawAction, u32); 14] = [
     (
         |generator| Action::Kill {
             restart_after: generator.draw_optional(0.8, Generator::draw_fault_duration),
+            disk: Disk::Empty,
         },
         3,
     ),
     (
         |generator| Action::Start {
             clone_of: generator.draw_optional(0.5, Generator::draw_station),
+            disk_of: None,
         },
         1,
     ),
@@ -227,7 +229,14 @@ impl Generator {
                     self.draw_event_time(),
                     self.draw_optional(0.4, Self::draw_station),
                 );
-                self.add_event(time, [station], Action::Start { clone_of });
+                self.add_event(
+                    time,
+                    [station],
+                    Action::Start {
+                        clone_of,
+                        disk_of: None,
+                    },
+                );
                 self.add_optional_request(time, &[station]);
             }
         }
@@ -258,6 +267,7 @@ impl Generator {
                 .unwrap_or_default();
             if let Action::Kill {
                 restart_after: Some(delay),
+                ..
             } = action
             {
                 self.add_optional_request(time + spread + delay, &stations);
@@ -308,6 +318,7 @@ impl Generator {
                 [station],
                 Action::Kill {
                     restart_after: Some(Duration::ZERO),
+                    disk: Disk::Empty,
                 },
             );
         }
@@ -318,12 +329,20 @@ impl Generator {
         let station = self.scenario.station_count;
         self.scenario.station_count += 1;
         let media = MediaSet::from_iter([MediaKind::Audio]);
-        self.add_event(time, [station], Action::Start { clone_of: None });
+        self.add_event(
+            time,
+            [station],
+            Action::Start {
+                clone_of: None,
+                disk_of: None,
+            },
+        );
         self.add_event(
             time,
             [station],
             Action::RequestFloor {
                 media,
+                camera: None,
                 screen: None,
                 is_live: None,
                 input: None,
@@ -393,6 +412,7 @@ impl Generator {
         let random_media = MediaSet::from_bits(self.rng.random());
         Action::RequestFloor {
             media: self.choose_uniform(&[MediaSet::ALL, random_media]),
+            camera: None,
             screen: self.draw_optional(0.7, Self::draw_screen_content),
             is_live: None,
             input: None,

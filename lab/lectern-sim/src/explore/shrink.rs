@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lectern_trace::scenario::{Action, ChannelSettings, Profile, Scenario, ScenarioEvent};
+use lectern_trace::scenario::{Action, ChannelSettings, Disk, Profile, Scenario, ScenarioEvent};
 use lectern_types::MediaSet;
 
 /// Returns the simplest variant of `scenario` found for which `is_failing` holds.
@@ -85,7 +85,10 @@ fn list_simplifications(scenario: &Scenario) -> Vec<Scenario> {
 
 fn get_highest_station(event: &ScenarioEvent) -> usize {
     let other_station = match event.action {
-        Action::ReleasePresenter { to: other } | Action::Start { clone_of: other } => other,
+        Action::ReleasePresenter { to: other }
+        | Action::Start {
+            clone_of: other, ..
+        } => other,
         _ => None,
     };
     event
@@ -147,6 +150,7 @@ fn list_simpler_actions(action: &Action) -> Vec<Action> {
     match *action {
         Action::RequestFloor {
             media,
+            ref camera,
             ref screen,
             is_live,
             input,
@@ -154,6 +158,7 @@ fn list_simpler_actions(action: &Action) -> Vec<Action> {
         } => {
             let create_request = |media, screen, hold| Action::RequestFloor {
                 media,
+                camera: camera.clone(),
                 screen,
                 is_live,
                 input,
@@ -172,8 +177,12 @@ fn list_simpler_actions(action: &Action) -> Vec<Action> {
         }
         Action::Kill { .. } => vec![Action::Kill {
             restart_after: None,
+            disk: Disk::Empty,
         }],
-        Action::Start { .. } => vec![Action::Start { clone_of: None }],
+        Action::Start { .. } => vec![Action::Start {
+            clone_of: None,
+            disk_of: None,
+        }],
         _ => Vec::new(),
     }
 }

@@ -1,13 +1,16 @@
 //! The `[[event]]` tables.
 
 use std::fmt;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use lectern_types::MediaSet;
 use serde::{Deserialize, Serialize};
 
 use super::seminar::CONFIRMATION_RATE_HZ;
-use super::{GeneratedFile, OutsideInput, PictureSize, ScreenContent, SeminarAction, seconds};
+use super::{
+    Disk, GeneratedFile, OutsideInput, PictureSize, ScreenContent, SeminarAction, seconds,
+};
 
 /// One `[[event]]` table.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -59,6 +62,8 @@ pub enum Action {
     RequestFloor {
         /// The sources to send.
         media: MediaSet,
+        /// A video file that replaces the generated camera.
+        camera: Option<PathBuf>,
         /// New screen content.
         screen: Option<ScreenContent>,
         /// Whether the station gets a deck's pages only as they appear.
@@ -136,11 +141,18 @@ pub enum Action {
         #[serde(rename = "restart_after_s")]
         #[serde(serialize_with = "seconds::serialize_option")]
         restart_after: Option<Duration>,
+        /// The state directory of the station's next process.
+        #[serde(flatten, serialize_with = "Disk::serialize_key")]
+        disk: Disk,
     },
+    /// Copies the station's state directory, for a later `restore_disk`.
+    SaveDisk,
     /// Starts the station.
     Start {
         /// Index of the station whose name and source IDs this one copies.
         clone_of: Option<usize>,
+        /// Index of the station whose state directory this one copies.
+        disk_of: Option<usize>,
     },
     /// Sends SIGSTOP, then SIGCONT.
     Pause {
@@ -209,7 +221,7 @@ impl Action {
     pub fn is_user_action(&self) -> bool {
         let is_process_fault = matches!(
             self,
-            Self::Kill { .. } | Self::Start { .. } | Self::Pause { .. }
+            Self::Kill { .. } | Self::Start { .. } | Self::Pause { .. } | Self::SaveDisk
         );
         !is_process_fault && !self.is_link_fault()
     }

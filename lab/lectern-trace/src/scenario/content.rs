@@ -8,7 +8,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
-use super::Scenario;
+use super::{Disk, Scenario};
 
 /// The configuration of one station process that differs between stations.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -23,6 +23,8 @@ pub struct StationSetup {
     pub clock_drift_ppm: f64,
     /// Error of the station's wall clock.
     pub clock_offset_s: f64,
+    /// What the process finds in its state directory.
+    pub disk: Disk,
 }
 
 /// Independent random streams, so that one draw never shifts another.
@@ -57,6 +59,7 @@ impl Scenario {
                 .random(),
             clock_drift_ppm: draw_error(self.stations.clock_drift_ppm),
             clock_offset_s: draw_error(self.stations.clock_offset_s),
+            disk: Disk::Empty,
         }
     }
 }

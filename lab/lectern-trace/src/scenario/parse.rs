@@ -11,8 +11,8 @@ use lectern_types::{MediaKind, MediaSet};
 use super::fields::{Field, MAX_SECONDS, Result, Table};
 use super::seminar::{SEMINAR_ACTION_KEYS, SeminarAction};
 use super::{
-    Action, ChannelSettings, GeneratedContent, MAX_STATION_COUNT, Profile, Scenario, ScenarioEvent,
-    ScreenContent, StationSet, StationSettings,
+    Action, ChannelSettings, Disk, GeneratedContent, MAX_STATION_COUNT, Profile, Scenario,
+    ScenarioEvent, ScreenContent, StationSet, StationSettings,
 };
 use crate::UPLINK_RATE_RANGE_KBPS;
 
@@ -50,7 +50,7 @@ const EVENT_KEYS: &[&str] = &["at_s", "stations", "spread_s", "action"];
 /// A deck under this directory is generated, so the scenario needs no file.
 const GENERATED_DECK_PREFIX: &str = "generated:";
 
-const ACTION_KEYS: [(&str, &[&str]); 19] = [
+const ACTION_KEYS: [(&str, &[&str]); 20] = [
     (
         "request_floor",
         &["media", "screen", "is_live", "input", "hold_s"],
@@ -66,8 +66,12 @@ const ACTION_KEYS: [(&str, &[&str]); 19] = [
     ("ask_question", &["bytes"]),
     ("remove_question", &[]),
     ("send_file", &["bytes", "content", "repeat_s"]),
-    ("kill", &["restart_after_s"]),
-    ("start", &["clone_of"]),
+    (
+        "kill",
+        &["restart_after_s", "keep_disk", "restore_disk", "disk_of"],
+    ),
+    ("save_disk", &[]),
+    ("start", &["clone_of", "disk_of"]),
     ("pause", &["duration_s"]),
     ("cut", &["duration_s", "link"]),
     ("fade", &["duration_s", "link"]),
@@ -204,6 +208,7 @@ impl EventParser<'_> {
                 media: table
                     .read_optional("media", Field::deserialize)?
                     .unwrap_or(default_media),
+                camera: None,
                 screen: table.read_optional("screen", |field| self.parse_screen(field))?,
                 is_live: table.read_optional("is_live", Field::deserialize)?,
                 input: table.read_optional("input", Field::deserialize)?,
@@ -256,10 +261,13 @@ impl EventParser<'_> {
             },
             "kill" => Action::Kill {
                 restart_after: table.read_optional("restart_after_s", Field::to_duration)?,
+                disk: self.parse_disk(table)?,
             },
+            "save_disk" => Action::SaveDisk,
             "start" => Action::Start {
                 clone_of: table
                     .read_optional("clone_of", |field| self.parse_station_index(field))?,
+                disk_of: table.read_optional("disk_of", |field| self.parse_station_index(field))?,
             },
             "pause" => Action::Pause {
                 duration: read_duration(table)?,
@@ -284,6 +292,24 @@ impl EventParser<'_> {
             },
             _ => Action::Seminar(SeminarAction::parse(name, table)?),
         })
+    }
+
+    fn parse_disk(&self, table: &mut Table) -> Result<Disk> {
+        let source_index =
+            table.read_optional("disk_of", |field| self.parse_station_index(field))?;
+        let mut disk = source_index.map_or(Disk::Empty, Disk::CopyOf);
+        for (key, selected_disk) in [("keep_disk", Disk::Own), ("restore_disk", Disk::Saved)] {
+            let previous_disk = disk;
+            table.read_into(key, &mut disk, |field| {
+                match (field.deserialize()?, previous_disk) {
+                    (false, _) => Ok(previous_disk),
+                    (true, Disk::Empty) => Ok(selected_disk),
+                    (true, _) => Err(field
+                        .build_error("expected only one of keep_disk, restore_disk and disk_of")),
+                }
+            })?;
+        }
+        Ok(disk)
     }
 
     fn parse_station_index(&self, field: &Field) -> Result<usize> {

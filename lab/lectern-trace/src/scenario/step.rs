@@ -18,6 +18,8 @@ pub enum Step {
     Start(StationSetup),
     /// Sends SIGKILL.
     Kill,
+    /// Copies the state directory for [`Disk::Saved`](super::Disk::Saved), whether or not the station runs.
+    SaveDisk,
     /// Sends SIGSTOP.
     Pause,
     /// Sends SIGCONT.
@@ -60,6 +62,7 @@ impl Step {
         match self {
             Self::Start(_) => "start",
             Self::Kill => "kill",
+            Self::SaveDisk => "save_disk",
             Self::Pause | Self::Resume => "pause",
             Self::RequestFloor(_) => "request_floor",
             Self::ReleaseFloor => "release_floor",

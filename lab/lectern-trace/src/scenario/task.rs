@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Action, ScreenSettings};
+use super::{Action, Disk, ScreenSettings};
 
 /// When a queued action still applies.
 #[derive(Clone, Copy)]
@@ -45,6 +45,8 @@ pub struct StationState {
     /// Number of processes started so far.
     pub start_count: u32,
     pub original_index: usize,
+    /// The state directory of the next process.
+    pub disk: Disk,
     pub resume_time: Option<Duration>,
     pub screen: ScreenSettings,
     /// Incremented by every step that changes the screen or turns its page.

@@ -273,3 +273,28 @@ fn deck_cursor_wraps_and_refuses_a_missing_page() {
     assert_eq!(turns, [Err(Refusal::NoSuchPage(3)), Ok(Some(2)), Ok(None)]);
     assert_eq!(cursor.turn_page(PageTarget::Next), Ok(Some(0)));
 }
+
+#[test]
+fn restarted_station_gets_the_disk_that_its_kill_selected() {
+    let parse = |keys: &str| {
+        Scenario::parse(&format!(
+            "duration_s = 9\nstation_count = 2\nevent = [{{ at_s = 1, stations = 0, action = 'kill', restart_after_s = 1, {keys} }}]"
+        ))
+    };
+    for (keys, expected) in [
+        ("keep_disk = false", Disk::Empty),
+        ("keep_disk = true", Disk::Own),
+        ("restore_disk = true", Disk::Saved),
+        ("disk_of = 1", Disk::CopyOf(1)),
+    ] {
+        let scenario = parse(keys).unwrap();
+        assert_eq!(Scenario::parse(&scenario.to_toml()).unwrap(), scenario);
+        let mut timeline = Timeline::new(&scenario);
+        let last_step = std::iter::from_fn(|| timeline.poll_step(scenario.duration)).last();
+        assert!(matches!(last_step.unwrap().step, Step::Start(setup) if setup.disk == expected));
+    }
+    assert_eq!(
+        parse("keep_disk = true, disk_of = 1").unwrap_err().key,
+        "keep_disk"
+    );
+}

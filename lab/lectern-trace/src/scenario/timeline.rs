@@ -9,7 +9,7 @@ use rand_chacha::ChaCha8Rng;
 use super::content::{self, Stream};
 use super::deck::{PageTarget, build_station_settings, is_deck};
 use super::task::{StationState, Task, Trigger};
-use super::{Action, Refusal, Scenario, ScreenSettings, StationSetup, Step, TimedStep};
+use super::{Action, Disk, Refusal, Scenario, ScreenSettings, StationSetup, Step, TimedStep};
 use crate::LinkFault;
 
 const DESCRIPTION_LINE_BYTES: usize = 56;
@@ -217,6 +217,7 @@ impl Timeline {
         let station = &self.stations[task.station_index];
         match (&task.action, task.trigger) {
             (action, _) if action.is_link_fault() => None,
+            (Action::SaveDisk, _) => None,
             (Action::Start { .. }, _) => station.is_running.then_some(Refusal::AlreadyRunning),
             _ if !station.is_running => Some(Refusal::NotRunning),
             (Action::Pause { .. }, Trigger::Scripted) => {
@@ -270,14 +271,18 @@ impl Timeline {
             Action::SendFile { file, repeat } => Step::SendFile(file, repeat),
             Action::Seminar(action) => Step::Seminar(action, task.content_seed),
             Action::Kill { .. } => Step::Kill,
-            Action::Start { clone_of } => {
+            Action::SaveDisk => Step::SaveDisk,
+            Action::Start { clone_of, disk_of } => {
                 let original_index =
                     self.stations[clone_of.unwrap_or(task.station_index)].original_index;
-                Step::Start(self.scenario.draw_station_setup(
-                    task.station_index,
-                    original_index,
-                    station.start_count,
-                ))
+                Step::Start(StationSetup {
+                    disk: disk_of.map_or(station.disk, Disk::CopyOf),
+                    ..self.scenario.draw_station_setup(
+                        task.station_index,
+                        original_index,
+                        station.start_count,
+                    )
+                })
             }
             Action::Pause { .. } if matches!(task.trigger, Trigger::PauseEnd(_)) => Step::Resume,
             Action::Pause { .. } => Step::Pause,
@@ -298,6 +303,7 @@ impl Timeline {
     fn apply_step(&mut self, time: Duration, task: &Task, step: &Step) {
         if let Action::Start {
             clone_of: Some(index),
+            ..
         } = task.action
         {
             self.stations[task.station_index].original_index = self.stations[index].original_index;
@@ -330,12 +336,25 @@ impl Timeline {
                 let trigger = Trigger::PauseEnd(station.start_count);
                 self.queue_urgent_task(time + duration, derive_task(task.action.clone(), trigger));
             }
-            (_, &Action::Kill { restart_after }) => {
+            (
+                _,
+                &Action::Kill {
+                    restart_after,
+                    disk,
+                },
+            ) => {
+                station.disk = disk;
                 station.end_process();
                 if let Some(delay) = restart_after {
                     self.queue_urgent_task(
                         time + delay,
-                        derive_task(Action::Start { clone_of: None }, Trigger::Scripted),
+                        derive_task(
+                            Action::Start {
+                                clone_of: None,
+                                disk_of: None,
+                            },
+                            Trigger::Scripted,
+                        ),
                     );
                 }
             }
