@@ -4,7 +4,8 @@
 
 use std::time::Duration;
 
-use lectern_rtp::{CaptureClock, SourceSelector, read_opus_duration, renumber_keyframe};
+use lectern_picture::h264::{renumber_keyframe};
+use lectern_rtp::{CaptureClock, SourceSelector, read_opus_duration};
 use lectern_types::{LocalTime, MediaKind};
 
 libfuzzer_sys::fuzz_target!(|datagrams: Vec<(u8, &[u8])>| {

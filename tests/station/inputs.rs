@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::thread::sleep;
 use std::time::Duration;
 
-use lectern_rtp::{renumber_keyframe, split_nal_units};
+use lectern_picture::h264::{renumber_keyframe, split_nal_units};
 use lectern_station::ProblemKind;
 use lectern_trace::scenario::Profile;
 use lectern_types::{MediaKind, MediaSet, Slot};

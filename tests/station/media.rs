@@ -6,7 +6,8 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use lectern_rtp::{Depacketizer, Packetizer, RtpFrame, split_nal_units};
+use lectern_picture::h264::split_nal_units;
+use lectern_rtp::{Depacketizer, Packetizer, RtpFrame};
 use lectern_station::DatagramReceiver;
 use lectern_trace::read_observer_clock;
 use lectern_types::{LocalTime, MediaKind};

@@ -4,7 +4,8 @@ use std::fs;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use lectern_rtp::{Packetizer, RtpFrame, SourceSelector, split_nal_units};
+use lectern_picture::h264::split_nal_units;
+use lectern_rtp::{Packetizer, RtpFrame, SourceSelector};
 use lectern_station::ProblemKind;
 use lectern_trace::scenario::{Link, Profile};
 use lectern_types::{MediaKind, MediaSet};

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use lectern_picture::h264::H264Analyzer;
 use lectern_record::{Block, is_skip_frame, serialize_clip};
-use lectern_rtp::H264Analyzer;
 use lectern_types::MediaKind;
 
 use crate::error::Result;

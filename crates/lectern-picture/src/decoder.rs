@@ -1,61 +1,48 @@
-//! H.264 decoding.
+//! Decoding of a stream that may change between H.264 and AV1 at any keyframe.
 
-use openh264::decoder::Decoder;
-use openh264::formats::YUVSource;
+use lectern_types::PictureCodec;
 
-use crate::{Picture, PictureSize};
-
-/// An H.264 access unit did not decode to a picture.
-#[derive(Debug, thiserror::Error)]
-#[error("H.264 decoding failed: {0}")]
-pub struct DecodeError(String);
+use crate::av1::decoder::Av1Decoder;
+use crate::h264::decoder::H264Decoder;
+use crate::{DecodeError, Picture};
 
 /// One encoded picture.
 #[derive(Clone, Debug)]
 pub struct AccessUnit {
-    /// NAL units in Annex B format. A keyframe includes its SPS and PPS.
+    /// See [`InputFrame::data`](lectern_types::InputFrame::data).
     pub data: Vec<u8>,
-    /// Whether this is an IDR picture.
+    /// Whether decoding can start with this picture.
     pub is_keyframe: bool,
 }
 
-/// Decodes one H.264 stream that has no frame reordering.
+/// Returns the codec of one encoded picture. Annex B begins with a zero byte, and no OBU does.
+pub fn identify_codec(data: &[u8]) -> PictureCodec {
+    match data.first() {
+        None | Some(0) => PictureCodec::H264,
+        Some(_) => PictureCodec::Av1,
+    }
+}
+
+/// Decodes one stream that has no frame reordering. Its codec and size may change at any keyframe.
 pub struct VideoDecoder {
-    decoder: Decoder,
+    h264: H264Decoder,
+    av1: Av1Decoder,
 }
 
 impl VideoDecoder {
-    /// Creates a decoder. The first access unit must be a keyframe.
+    /// Creates a decoder. The first frame must be a keyframe.
     pub fn new() -> Result<Self, DecodeError> {
         Ok(Self {
-            decoder: Decoder::new().map_err(convert_error)?,
+            h264: H264Decoder::new()?,
+            av1: Av1Decoder::new()?,
         })
     }
 
-    /// Decodes one Annex B `access_unit` to its picture.
-    pub fn decode(&mut self, access_unit: &[u8]) -> Result<Picture, DecodeError> {
-        let decoded = self
-            .decoder
-            .decode(access_unit)
-            .map_err(convert_error)?
-            .ok_or_else(|| DecodeError("the access unit contains no picture".into()))?;
-        let (width, height) = decoded.dimensions();
-        let (luma_stride, blue_stride, red_stride) = decoded.strides();
-        let sources = [
-            (decoded.y(), luma_stride),
-            (decoded.u(), blue_stride),
-            (decoded.v(), red_stride),
-        ];
-        let mut picture = Picture::new(PictureSize::new(width as u32, height as u32));
-        for (plane, (samples, stride)) in picture.planes.iter_mut().zip(sources) {
-            for (row, source_row) in plane.iter_rows_mut().zip(samples.chunks(stride)) {
-                row.copy_from_slice(&source_row[..row.len()]);
-            }
+    /// Decodes `data`, which is one H.264 access unit in Annex B format or one AV1 temporal unit.
+    pub fn decode(&mut self, data: &[u8]) -> Result<Picture, DecodeError> {
+        match identify_codec(data) {
+            PictureCodec::H264 => self.h264.decode(data),
+            PictureCodec::Av1 => self.av1.decode(data),
         }
-        Ok(picture)
     }
-}
-
-fn convert_error(error: openh264::Error) -> DecodeError {
-    DecodeError(error.to_string())
 }

@@ -100,6 +100,20 @@ impl Picture {
         }
     }
 
+    /// Copies the Y', Cb and Cr samples of a picture of `size`, each given with its stride.
+    pub(crate) fn from_strided_planes(size: PictureSize, sources: [(&[u8], usize); 3]) -> Self {
+        let sizes = size.get_plane_sizes();
+        let planes = std::array::from_fn(|index| {
+            let (size, (source, stride)) = (sizes[index], sources[index]);
+            let mut samples = Vec::with_capacity(size.get_pixel_count());
+            for row in source.chunks(stride).take(size.height as usize) {
+                samples.extend_from_slice(&row[..size.width as usize]);
+            }
+            Plane { size, samples }
+        });
+        Self { planes }
+    }
+
     /// Converts sRGB pixels of four bytes each, ignoring alpha. An odd side is padded by one pixel.
     pub fn try_from_rgba(size: PictureSize, rgba: &[u8]) -> Result<Self, InvalidValue> {
         if rgba.len() != size.validate()?.get_pixel_count() * 4 {

@@ -2,7 +2,8 @@
 
 use bytes::BufMut;
 use h264_reader::nal::UnitType;
-use lectern_rtp::{find_nal_units, get_clock_rate, read_sps, split_nal_units};
+use lectern_picture::h264::{find_nal_units, read_sps, split_nal_units};
+use lectern_rtp::get_clock_rate;
 use lectern_types::MediaKind;
 
 /// A stereo Opus decoder also decodes mono packets, so this suits every source.

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use lectern_rtp::renumber_keyframe;
+use lectern_picture::h264::renumber_keyframe;
 use lectern_types::{FrameIndex, LocalTime, OutputFrame};
 
 use crate::skip_frame::SkipFrameBuilder;

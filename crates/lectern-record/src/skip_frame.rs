@@ -5,7 +5,7 @@ use std::io;
 use h264_reader::nal::UnitType;
 use h264_reader::nal::sps::{FrameMbsFlags, PicOrderCntType, SeqParameterSet};
 use h264_reader::rbsp::{BitWrite, BitWriter, ByteWriter};
-use lectern_rtp::{find_nal_units, read_sps};
+use lectern_picture::h264::{find_nal_units, read_sps};
 
 const PPS_NAL_HEADER: u8 = 0x68;
 const REFERENCE_SLICE_NAL_HEADER: u8 = 0x61;

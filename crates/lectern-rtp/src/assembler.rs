@@ -9,9 +9,9 @@ use std::collections::VecDeque;
 use std::mem;
 use std::time::Duration;
 
+use lectern_picture::h264::{self, START_CODE, nal_type};
 use lectern_types::LocalTime;
 
-use crate::h264::{self, START_CODE, nal_type};
 use crate::packet::Packet;
 use crate::payload::{Fragment, parse_payload};
 use crate::reorder::REORDER_TIMEOUT;

@@ -2,8 +2,7 @@
 
 use h264_reader::nal::sps::{ChromaFormat, FrameMbsFlags, SeqParameterSet};
 use lectern_picture::VideoDecoder;
-
-use crate::read_sps;
+use lectern_picture::h264::read_sps;
 
 /// The pixels of a 4096x2304 picture, the largest that the decoder accepts.
 const MAX_PIXEL_COUNT: u64 = 4096 * 2304;

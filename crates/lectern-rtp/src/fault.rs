@@ -33,7 +33,7 @@ pub enum InputFault {
     )]
     NotH264,
     /// A keyframe arrived before any SPS or PPS of its encoder.
-    #[error("{}", crate::H264Error::MissingParameterSets)]
+    #[error("{}", lectern_picture::h264::H264Error::MissingParameterSets)]
     MissingParameterSets,
     /// The stream has recovery points in place of IDR pictures.
     #[error(

@@ -10,7 +10,6 @@ mod capture_clock;
 mod completeness;
 mod depacketizer;
 mod fault;
-mod h264;
 mod opus;
 mod output;
 mod packet;
@@ -18,11 +17,9 @@ mod packetizer;
 mod payload;
 mod picture_stream;
 mod reorder;
-mod repetition;
 mod sdp;
 mod selector;
 mod source;
-mod sps;
 mod timeline;
 
 use std::time::Duration;
@@ -32,14 +29,11 @@ use lectern_types::MediaKind;
 pub use capture_clock::CaptureClock;
 pub use depacketizer::{Depacketizer, MAX_FRAME_BYTES, RtpFrame};
 pub use fault::InputFault;
-pub use h264::{AccessUnit, H264Analyzer, H264Error, split_nal_units};
 pub use opus::read_opus_duration;
 pub use output::{OutputConfig, OutputPacket, OutputStream};
 pub use packetizer::Packetizer;
-pub use repetition::renumber_keyframe;
 pub use sdp::{OUTPUT_PORT_COUNT, format_sdp, get_port_offset};
 pub use selector::{ACTIVITY_TIMEOUT, SelectedFrame, SourceSelector};
-pub use sps::{find_nal_units, read_sps};
 pub use timeline::{Position, Timeline};
 
 /// Returns the RTP clock rate of `kind` in hertz.

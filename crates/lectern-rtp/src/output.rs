@@ -4,13 +4,14 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
+use lectern_picture::h264::read_profile_level_id;
+use lectern_picture::h264::renumber_keyframe;
 use lectern_types::{FrameIndex, GrantId, LocalTime, MediaKind, OutputFrame};
 use rtcp_types::prelude::*;
 use rtcp_types::{Compound, Sdes, SdesChunk, SdesItem, SenderReport};
 
-use crate::h264::read_profile_level_id;
+use crate::Packetizer;
 use crate::timeline::{Position, Timeline};
-use crate::{Packetizer, renumber_keyframe};
 
 /// Sustained packet interval: about 23 Mbit/s, so that a reference chain catches up quickly.
 const PACKET_INTERVAL: Duration = Duration::from_micros(500);

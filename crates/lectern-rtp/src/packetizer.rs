@@ -1,9 +1,10 @@
 //! Cuts Opus packets and H.264 access units into RTP packets.
 
+use lectern_picture::h264::{NAL_TYPE_MASK, nal_type, split_nal_units};
 use lectern_types::MediaKind;
 use rtp_types::RtpPacketBuilder;
 
-use crate::h264::{FRAGMENT_END, FRAGMENT_START, NAL_TYPE_MASK, nal_type, split_nal_units};
+use crate::payload::{FRAGMENT_END, FRAGMENT_START};
 use crate::{get_payload_type, read_opus_duration};
 
 /// Largest H.264 payload: with the RTP, UDP and IP headers it fits a 1,500-byte MTU.

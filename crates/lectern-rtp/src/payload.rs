@@ -1,8 +1,11 @@
 //! The H.264 payload structures of RFC 6184, section 5.
 
-use crate::InputFault;
-use crate::h264::{FRAGMENT_END, FRAGMENT_START, NAL_TYPE_MASK, nal_type};
+use lectern_picture::h264::{NAL_TYPE_MASK, nal_type};
 
+use crate::InputFault;
+
+pub(crate) const FRAGMENT_START: u8 = 0x80;
+pub(crate) const FRAGMENT_END: u8 = 0x40;
 const FORBIDDEN_BIT: u8 = 0x80;
 /// The first header byte of the H.265 units that encoders send: trailing and IDR pictures,
 /// parameter sets, SEI, aggregation packets and fragmentation units.

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use lectern_picture::h264::has_recovery_point;
+use lectern_picture::h264::{H264Analyzer, H264Error};
 use lectern_types::{InputFrame, MediaKind};
 
 use crate::completeness::is_incomplete;
-use crate::h264::has_recovery_point;
-use crate::{H264Analyzer, H264Error, InputFault, RtpFrame, measure_interval};
+use crate::{InputFault, RtpFrame, measure_interval};
 
 /// A reference chain is refused once it exceeds both limits. A sparse stream may have a long one.
 const MAX_CHAIN_DURATION: Duration = Duration::from_millis(2200);

@@ -1,6 +1,7 @@
 //! Depacketization and H.264 analysis.
 
-use lectern_rtp::{Depacketizer, H264Analyzer, H264Error, Packetizer, RtpFrame};
+use lectern_picture::h264::{H264Analyzer, H264Error};
+use lectern_rtp::{Depacketizer, Packetizer, RtpFrame};
 use lectern_types::{LocalTime, MediaKind};
 use proptest::collection::vec;
 use proptest::prelude::*;

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lectern_codec::{LivePicture, Picture};
-use lectern_rtp::{CaptureClock, H264Analyzer, H264Error};
+use lectern_picture::h264::{H264Analyzer, H264Error};
+use lectern_rtp::CaptureClock;
 use lectern_types::{InputFrame, LocalTime, MediaKind};
 
 use crate::StationError;

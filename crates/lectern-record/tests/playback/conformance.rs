@@ -4,8 +4,8 @@ use std::fs::{self, File};
 use std::path::Path;
 use std::time::Duration;
 
+use lectern_picture::h264::split_nal_units;
 use lectern_record::{Recorder, read_contents};
-use lectern_rtp::split_nal_units;
 use lectern_types::{MediaKind, OutputFrame};
 use webm_iterable::WebmIterator;
 use webm_iterable::matroska_spec::{Master, MatroskaSpec as Element};

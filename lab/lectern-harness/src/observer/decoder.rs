@@ -74,7 +74,7 @@ pub fn decode_frames(
 }
 
 fn is_keyframe(data: &[u8]) -> bool {
-    lectern_rtp::split_nal_units(data).any(|unit| {
+    lectern_picture::h264::split_nal_units(data).any(|unit| {
         unit.first()
             .is_some_and(|header| header & 0x1f == IDR_SLICE_TYPE)
     })

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use lectern_rtp::{Depacketizer, RtpFrame, get_port_offset, renumber_keyframe};
+use lectern_picture::h264::renumber_keyframe;
+use lectern_rtp::{Depacketizer, RtpFrame, get_port_offset};
 use lectern_station::DatagramReceiver;
 use lectern_trace::{ObserverEvent, ObserverRecord, hash_content, read_observer_clock};
 use lectern_types::{LocalTime, MediaKind, Slot};

@@ -4,7 +4,7 @@ use h264_reader::nal::sps::SeqParameterSet;
 use h264_reader::nal::{NalHeader, UnitType};
 use h264_reader::rbsp::{BitRead, BitReader, BitReaderError, ByteReader, Integer, Primitive};
 
-use crate::split_nal_units;
+use super::nal::split_nal_units;
 
 /// A `level_idc` without limits, because encoders declare levels that their pictures exceed.
 const UNDEFINED_LEVEL: u8 = 0xff;

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use h264_reader::nal::sps::{FrameMbsFlags, SeqParameterSet};
 use h264_reader::rbsp::{BitRead, BitReader, BitWrite, BitWriter, ByteWriter, decode_nal};
 
-use crate::h264::{START_CODE, get_nal_type, nal_type};
-use crate::{read_sps, split_nal_units};
+use super::nal::{START_CODE, get_nal_type, nal_type, split_nal_units};
+use super::sps::read_sps;
 
 /// The fewest suffix bits in the Exp-Golomb code of a new ID. Encoders count their IDs from 0, so
 /// the keyframe after a repetition does not have one this high.

@@ -1,88 +1,20 @@
-//! The structure of H.264 access units: NAL units, parameter sets and dependencies.
+//! The dependencies between the access units of one H.264 stream.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use h264_reader::nal::sei::{HeaderType, SeiReader};
-use h264_reader::rbsp::{BitRead, BitReader, ByteReader};
 use lectern_types::{InputFrame, LocalTime};
-use memchr::memmem;
 
-pub(crate) const START_CODE: [u8; 4] = [0, 0, 0, 1];
-pub(crate) const NAL_TYPE_MASK: u8 = 0x1f;
-pub(crate) const FRAGMENT_START: u8 = 0x80;
-pub(crate) const FRAGMENT_END: u8 = 0x40;
+use super::nal::{START_CODE, get_nal_type, is_slice, nal_type, read_fields, split_nal_units};
+
 const REFERENCE_IDC_MASK: u8 = 0x60;
 const MAX_PARAMETER_SET_BYTES: usize = 1024;
 /// Profile, constraint flags and level, which precede the ID in an SPS.
 const SPS_PREFIX_BITS: u32 = 24;
 
-pub(crate) mod nal_type {
-    pub const SLICE: u8 = 1;
-    pub const IDR_SLICE: u8 = 5;
-    pub const SEI: u8 = 6;
-    pub const SPS: u8 = 7;
-    pub const PPS: u8 = 8;
-    pub const DELIMITER: u8 = 9;
-    pub const STAP_A: u8 = 24;
-    pub const FU_A: u8 = 28;
-}
-
-/// Iterates over the non-empty NAL units of Annex B `data`, without their start codes.
-pub fn split_nal_units(data: &[u8]) -> impl Iterator<Item = &[u8]> {
-    let mut offsets = memmem::find_iter(data, &START_CODE[1..]).peekable();
-    std::iter::from_fn(move || {
-        let start = offsets.next()? + START_CODE.len() - 1;
-        Some(&data[start..offsets.peek().copied().unwrap_or(data.len())])
-    })
-    .filter_map(|padded| Some(&padded[..=padded.iter().rposition(|&byte| byte != 0)?]))
-}
-
-pub(crate) fn get_nal_type(nal_unit: &[u8]) -> u8 {
-    nal_unit[0] & NAL_TYPE_MASK
-}
-
-pub(crate) fn is_slice(nal_unit: &&[u8]) -> bool {
-    matches!(
-        get_nal_type(nal_unit),
-        nal_type::SLICE | nal_type::IDR_SLICE
-    )
-}
-
-fn is_parameter_set(nal_unit: &&[u8]) -> bool {
-    matches!(get_nal_type(nal_unit), nal_type::SPS | nal_type::PPS)
-}
-
-/// Iterates over the Exp-Golomb fields that follow the first `skipped_bits` of the payload.
-pub(crate) fn read_fields(nal_unit: &[u8], skipped_bits: u32) -> impl Iterator<Item = u32> {
-    let mut reader = BitReader::new(ByteReader::skipping_h264_header(nal_unit));
-    let is_readable = reader.skip(skipped_bits, "prefix").is_ok();
-    std::iter::from_fn(move || is_readable.then(|| reader.read_ue("field").ok())?)
-}
-
-/// Returns whether the access unit `data` has a recovery point SEI message.
-pub(crate) fn has_recovery_point(data: &[u8]) -> bool {
-    let mut buffer = Vec::new();
-    split_nal_units(data)
-        .take_while(|nal_unit| !is_slice(nal_unit))
-        .filter(|nal_unit| get_nal_type(nal_unit) == nal_type::SEI)
-        .any(|nal_unit| {
-            let payload = ByteReader::skipping_h264_header(nal_unit);
-            let mut reader = SeiReader::from_rbsp_bytes(payload, &mut buffer);
-            std::iter::from_fn(|| Some(reader.next().ok()??.payload_type))
-                .any(|payload_type| payload_type == HeaderType::RecoveryPoint)
-        })
-}
-
-/// Returns the profile, the constraint flags and the level of the first SPS in `keyframe`.
-pub(crate) fn read_profile_level_id(keyframe: &[u8]) -> Option<[u8; 3]> {
-    let sps = split_nal_units(keyframe).find(|nal_unit| get_nal_type(nal_unit) == nal_type::SPS)?;
-    sps[1..].first_chunk().copied()
-}
-
 /// An access unit whose reference chain is complete.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct AccessUnit {
+pub struct AnalyzedFrame {
     /// Distance in frames back to the newest reference frame, or 0 for a keyframe.
     pub reference_distance: u16,
     /// Whether no later frame depends on this one.
@@ -91,7 +23,7 @@ pub struct AccessUnit {
     pub data: Bytes,
 }
 
-impl AccessUnit {
+impl AnalyzedFrame {
     /// Adds the timing that makes this access unit a station's input.
     pub fn into_frame(self, capture_time: LocalTime, rtp_timestamp: u32) -> InputFrame {
         InputFrame {
@@ -139,7 +71,7 @@ impl H264Analyzer {
     }
 
     /// Analyzes the next access unit, given in Annex B format. Its NAL units are left unchanged.
-    pub fn analyze_frame(&mut self, data: &[u8]) -> Result<AccessUnit, H264Error> {
+    pub fn analyze_frame(&mut self, data: &[u8]) -> Result<AnalyzedFrame, H264Error> {
         let nal_units: Vec<&[u8]> = split_nal_units(data).collect();
         let has_parameter_set = nal_units.iter().any(is_parameter_set);
         for parameter_set in nal_units.iter().copied().filter(is_parameter_set) {
@@ -165,7 +97,7 @@ impl H264Analyzer {
         } else {
             Some(1)
         };
-        Ok(AccessUnit {
+        Ok(AnalyzedFrame {
             reference_distance,
             is_discardable,
             data,
@@ -219,4 +151,8 @@ fn join_nal_units(nal_units: &[&[u8]]) -> Bytes {
         .flat_map(|&unit| [&START_CODE, unit])
         .collect();
     parts.concat().into()
+}
+
+fn is_parameter_set(nal_unit: &&[u8]) -> bool {
+    matches!(get_nal_type(nal_unit), nal_type::SPS | nal_type::PPS)
 }
