@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { it } from "node:test";
 
-import { explainFloor } from "../../crates/lectern-console/client/ui/explanations.js";
+import { explainFloor } from "../../crates/lectern-console/client/explanations.js";
 
 it("asks a waiting speaker to check the uplink only when the station reports a missing echo", () => {
   const explainWait = (problems) => {

@@ -1,6 +1,6 @@
 /** @file Shows errors and announcements to the user. */
 
-import { createElement, findElement } from "./ui/dom.js";
+import { createElement, findElement } from "./dom.js";
 
 const DISPLAY_DURATION_MS = 8000;
 

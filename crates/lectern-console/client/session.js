@@ -1,8 +1,8 @@
 /** @file The station's state, and the list of speakers derived from it. */
 
 import { CLIENT_ID } from "./api.js";
+import { showPlaceholder } from "./dom.js";
 import { ReconnectingSocket } from "./socket.js";
-import { showPlaceholder } from "./ui/dom.js";
 
 /** The station sends its state five times a second. */
 const CONNECTION_TIMEOUT_MS = 1500;

@@ -9,8 +9,6 @@ use include_dir::{Dir, include_dir};
 use crate::error::{ApiError, ConsoleError};
 
 static CLIENT_FILES: Dir<'_> = include_dir!("$CARGO_MANIFEST_DIR/client");
-/// A page has this comment in place of the elements that both pages share.
-const HEAD_MARKER: &str = "<!-- head.html -->";
 
 /// Serves `page` at `/`, and the client's other files at their paths. Only `frame_ancestor` may embed it.
 pub(crate) fn build_asset_router(
@@ -66,8 +64,19 @@ async fn get_asset(
         (header::CONTENT_SECURITY_POLICY, policy),
     ];
     let body = match (path == page).then(|| file.contents_utf8()).flatten() {
-        Some(text) => Body::from(text.replace(HEAD_MARKER, include_str!("../client/head.html"))),
+        Some(text) => Body::from(expand_includes(text)),
         None => Body::from(file.contents()),
     };
     Ok((headers, body))
+}
+
+/// Replaces each line of `page` that reads `<!-- include PATH -->` with the client's file at `PATH`.
+fn expand_includes(page: &str) -> String {
+    let find_included_text = |line: &str| {
+        let path = line.trim().strip_prefix("<!-- include ")?.strip_suffix(" -->")?;
+        CLIENT_FILES.get_file(path)?.contents_utf8()
+    };
+    page.split_inclusive('\n')
+        .map(|line| find_included_text(line).unwrap_or(line))
+        .collect()
 }

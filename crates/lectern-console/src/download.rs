@@ -8,12 +8,13 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use axum::body::Body;
-use axum::extract::{FromRef, FromRequestParts};
+use axum::extract::{FromRef, FromRequestParts, Path, State};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use headers::{ContentLength, ContentRange, HeaderMapExt, IfRange, LastModified};
+use lectern_station::StationHandle;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
@@ -197,4 +198,15 @@ fn build_headers(name: &str, content_type: &'static str) -> HeaderMap {
         disposition.expect("the name is percent-encoded"),
     );
     headers
+}
+
+/// Serves a received file as an attachment, which a browser never runs as a page.
+pub(crate) async fn download_file(
+    State(station): State<StationHandle>,
+    Path(name): Path<String>,
+    request: DownloadRequest,
+) -> Result<Response, ApiError> {
+    let file_name = name.clone();
+    let open_file = move || Ok(station.open_received_file(&file_name)?);
+    (request.serve_file(&name, "application/octet-stream", open_file)).await
 }

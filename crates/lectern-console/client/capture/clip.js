@@ -1,6 +1,6 @@
 /** @file Plays a video file in the console, as the source of a shared screen. */
 
-import { findElement } from "../ui/dom.js";
+import { findElement } from "../dom.js";
 
 /** The element's own capture samples 30 times a second, which misses a picture whenever its timer is late. */
 const POLL_INTERVAL_MS = 8;

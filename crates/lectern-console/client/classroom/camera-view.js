@@ -1,12 +1,12 @@
 /** @file The one camera that a student receives, and the buttons that choose its speaker. */
 
+import { createElement, findElement, insertChildAt, setText } from "../dom.js";
 import { reconcileMap } from "../reconcile.js";
-import { CameraPicture } from "../ui/camera-picture.js";
-import { createElement, findElement, insertChildAt, setText } from "../ui/dom.js";
+import { CameraPicture } from "../speakers/camera-picture.js";
 
 /** @import { AudioOutput } from "../audio/output.js" */
 /** @import { Session } from "../session.js" */
-/** @import { Stage } from "../ui/stage.js" */
+/** @import { Stage } from "../stage/stage.js" */
 
 export class CameraView {
   #session;

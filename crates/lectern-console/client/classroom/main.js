@@ -1,14 +1,14 @@
 /** @file The students' page. */
 
 import { AudioOutput } from "../audio/output.js";
+import { findElement, setPressed, setText, showPlaceholder } from "../dom.js";
 import { ReceivedFiles } from "../files/received-files.js";
 import { clearLayouts, installActivationGuard, recordLayout } from "../input/activation.js";
 import { installShortcuts } from "../input/shortcuts.js";
 import { findMissingDecoder } from "../media/support.js";
 import { showUnhandledErrors } from "../notices.js";
 import { Session } from "../session.js";
-import { findElement, setPressed, setText, showPlaceholder } from "../ui/dom.js";
-import { Stage } from "../ui/stage.js";
+import { Stage } from "../stage/stage.js";
 import { CameraView } from "./camera-view.js";
 import { PollView } from "./poll-view.js";
 import { QuestionsView } from "./questions-view.js";

@@ -1,8 +1,8 @@
 /** @file The current poll: a student's answer, and the result once the presenter publishes it. */
 
 import { sendCommand } from "../api.js";
-import { createElement, findElement, renderList, setText } from "../ui/dom.js";
-import { renderResult } from "../ui/poll-result.js";
+import { createElement, findElement, renderList, setText } from "../dom.js";
+import { renderResult } from "../polls/poll-result.js";
 
 export class PollView {
   #session;

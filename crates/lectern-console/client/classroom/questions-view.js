@@ -1,9 +1,9 @@
 /** @file A student's questions and hand, and the queue that is on air. */
 
 import { sendCommand } from "../api.js";
+import { createElement, findElement, renderList, setPressed } from "../dom.js";
 import { limitText } from "../input/text-limit.js";
 import { showNotice } from "../notices.js";
-import { createElement, findElement, renderList, setPressed } from "../ui/dom.js";
 
 const MAX_NAME_BYTES = 64;
 const MAX_TEXT_BYTES = 400;

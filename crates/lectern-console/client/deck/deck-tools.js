@@ -1,7 +1,7 @@
 /** @file The presenter's view of the station's deck: its controls, its own page and the next one. */
 
+import { findElement, setPressed, setText } from "../dom.js";
 import { showNotice } from "../notices.js";
-import { findElement, setPressed, setText } from "../ui/dom.js";
 import { DeckPosition } from "./deck.js";
 import { PageImages } from "./page-images.js";
 import { Thumbnails } from "./thumbnails.js";

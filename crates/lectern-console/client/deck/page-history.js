@@ -1,7 +1,7 @@
 /** @file Lets a viewer go back through the pages that a speaker has shown, and return to live. */
 
+import { createElement, findElement, setText } from "../dom.js";
 import { DECODER_CONFIG } from "../media/picture-player.js";
-import { createElement, findElement, setText } from "../ui/dom.js";
 
 /**
  * @param {ArrayBuffer} keyframe

@@ -1,6 +1,6 @@
 /** @file Loads the station's previews of its own deck. */
 
-import { createElement } from "../ui/dom.js";
+import { createElement } from "../dom.js";
 
 /** A preview that failed because the station was restarting is requested again after this time. */
 const RETRY_DELAY_MS = 3000;

@@ -1,7 +1,7 @@
 /** @file The row of thumbnails. Only those in view exist, so its cost does not depend on the deck's length. */
 
+import { createElement, findElement } from "../dom.js";
 import { reconcileMap } from "../reconcile.js";
-import { createElement, findElement } from "../ui/dom.js";
 import { PageImages } from "./page-images.js";
 
 const THUMBNAIL_WIDTH_PX = 320;

@@ -1,8 +1,8 @@
 /** @file Asks for the repeat time, and hands files to the station one at a time. */
 
 import { sendLongCommand, uploadFile } from "../api.js";
+import { createElement, findElement } from "../dom.js";
 import { showNotice } from "../notices.js";
-import { createElement, findElement } from "../ui/dom.js";
 import { formatSize } from "./format.js";
 
 /** The station's limit. */

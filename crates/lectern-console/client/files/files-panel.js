@@ -1,8 +1,8 @@
 /** @file The files that this station is sending, is receiving and has received. */
 
 import { sendCommand, sendLongCommand } from "../api.js";
+import { findElement, renderRows, setText } from "../dom.js";
 import { showNotice } from "../notices.js";
-import { findElement, renderRows, setText } from "../ui/dom.js";
 import { formatLength, formatSize } from "./format.js";
 import { ReceivedFiles } from "./received-files.js";
 

@@ -1,7 +1,7 @@
 /** @file The list of received files, in the console and in the students' page. */
 
+import { createElement, renderList } from "../dom.js";
 import { showNotice } from "../notices.js";
-import { createElement, renderList } from "../ui/dom.js";
 import { formatDate, formatSize } from "./format.js";
 
 export class ReceivedFiles {

@@ -9,8 +9,8 @@
  * word goes to the field with `data-digits`.
  */
 
+import { createElement, findElement } from "../dom.js";
 import { showNotice } from "../notices.js";
-import { createElement, findElement } from "../ui/dom.js";
 import { isTextField } from "./focus.js";
 
 /** Longer than the interval between two letters of a word. */

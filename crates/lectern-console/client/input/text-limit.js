@@ -1,6 +1,6 @@
 /** @file Shows the station's limits on text, which count UTF-8 bytes, in characters while the user types. */
 
-import { createElement } from "../ui/dom.js";
+import { createElement } from "../dom.js";
 
 /**
  * Makes `field` invalid while its text exceeds `maxBytes`, and states the excess after the field.

@@ -1,9 +1,9 @@
 /** @file The seminars that this station has recorded, and their videos. */
 
 import { RefusalError, sendLongCommand } from "../api.js";
+import { createElement, findElement, formatCount, renderList, renderRows, setText } from "../dom.js";
 import { formatDate, formatLength, formatSize } from "../files/format.js";
 import { showNotice } from "../notices.js";
-import { createElement, findElement, formatCount, renderList, renderRows, setText } from "../ui/dom.js";
 import { VideoPlayer } from "./video-player.js";
 
 const POLL_INTERVAL_MS = 1000;

@@ -1,8 +1,8 @@
 /** @file Plays the video of a past seminar, with its chapters and outages along a timeline. */
 
 import { sendLongCommand } from "../api.js";
+import { createElement, findElement, setText } from "../dom.js";
 import { formatLength, formatPosition } from "../files/format.js";
-import { createElement, findElement, setText } from "../ui/dom.js";
 
 /** @param {Outage} outage */
 function describeOutage({ speaker, duration_ms }) {

@@ -19,12 +19,11 @@ use super::questions::{QuestionInbox, StudentQuestion, StudentQuestionRequest, p
 use super::student::{Student, StudentId};
 use crate::api::PollIdText;
 use crate::body::JsonBody;
-use crate::download::Downloads;
+use crate::download::{Downloads, download_file};
 use crate::error::ApiError;
 use crate::fanout::{Fanout, ViewerRequest};
 use crate::rate_limit::RateLimiter;
 use crate::router::Routes;
-use crate::routes::download_file;
 
 /// Fits the longest question and name with every byte written as a six-character escape.
 pub(super) const MAX_BODY_BYTES: usize = 4096;

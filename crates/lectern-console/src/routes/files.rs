@@ -8,7 +8,6 @@ use axum::extract::rejection::QueryRejection;
 use axum::extract::{DefaultBodyLimit, Path, Query, Request, State};
 use axum::http::StatusCode;
 use axum::http::header::EXPECT;
-use axum::response::Response;
 use axum::routing::{delete, get, post};
 use lectern_station::{FileUpload, FilesView, OutgoingFile};
 use serde::Deserialize;
@@ -16,7 +15,7 @@ use serde_json::json;
 
 use crate::body::{JsonBody, NoFields};
 use crate::context::{CommandResult, Routes, Station, run_blocking};
-use crate::download::DownloadRequest;
+use crate::download::download_file;
 use crate::error::ApiError;
 use crate::upload::{discard_body, is_form, write_body};
 
@@ -100,15 +99,4 @@ async fn cancel_file(
 ) -> CommandResult {
     station.cancel_file(&id)?;
     Ok(Json(json!({})))
-}
-
-/// Serves a received file as an attachment, which a browser never runs as a page.
-pub(crate) async fn download_file(
-    State(station): Station,
-    Path(name): Path<String>,
-    request: DownloadRequest,
-) -> Result<Response, ApiError> {
-    let file_name = name.clone();
-    let open_file = move || Ok(station.open_received_file(&file_name)?);
-    (request.serve_file(&name, "application/octet-stream", open_file)).await
 }

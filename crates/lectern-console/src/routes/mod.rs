@@ -14,7 +14,6 @@ mod recordings;
 mod screen;
 mod status;
 
-pub(crate) use self::files::download_file;
 use crate::context::Routes;
 
 /// Lists every route of the operator's API.

@@ -1,0 +1,87 @@
+/** @file What the presenter asks of this station: to go on air, or to mute or release after a countdown. */
+
+import { sendCommand } from "../api.js";
+import { findElement, setText } from "../dom.js";
+import { isCountdownOpen } from "../explanations.js";
+import { showNotice } from "../notices.js";
+
+/** The station stops the countdown after 2 s without a confirmation. */
+const CONFIRMATION_INTERVAL_MS = 500;
+
+export class Prompts {
+  #session;
+  #sources;
+  #floor;
+  /**
+   * The countdown that this page saw open, until the page has followed its outcome.
+   * @type {number | null}
+   */
+  #openId = null;
+  #confirmationTime = -Infinity;
+  #wasCalled = false;
+
+  /** @param {import("../main.js").App} app */
+  constructor({ session, sources, floor }) {
+    this.#session = session;
+    this.#sources = sources;
+    this.#floor = floor;
+    findElement("#accept-call").onclick = () => floor.request(false);
+    findElement("#decline-call").onclick = () => sendCommand("DELETE", `questions/${session.state.called_question}`);
+    findElement("#comply").onclick = () => this.#comply();
+    findElement("#decline-countdown").onclick = () =>
+      sendCommand("DELETE", `countdowns/${session.state.own.countdown?.id}`);
+  }
+
+  render() {
+    this.#renderCall();
+    const { countdown } = this.#session.state.own;
+    const isOpen = this.#session.isConnected && isCountdownOpen(countdown);
+    findElement("#countdown").hidden = !isOpen;
+    if (countdown && isOpen) this.#renderCountdown(countdown);
+    else if (countdown?.status === "complied" && countdown.id === this.#openId) this.#followCompliance(countdown);
+  }
+
+  #renderCall() {
+    const { state, isConnected, isFloorRequested } = this.#session;
+    const isCalled = isConnected && state.own.called && state.own.can_transmit;
+    findElement("#call").hidden = !isCalled || isFloorRequested;
+    setText("#call h2", `${state.presenter} calls on you`);
+    const isHand = state.questions.find(({ id }) => id === state.called_question)?.text === "";
+    setText("#decline-call", isHand ? "Lower hand" : "Withdraw question");
+    if (isCalled && !this.#wasCalled && isFloorRequested) showNotice(`${state.presenter} calls on you.`, "info");
+    this.#wasCalled = isCalled;
+  }
+
+  /** @param {OwnCountdown} countdown */
+  #renderCountdown({ id, action, cause, remaining_ms: remainingMs }) {
+    this.#openId = id;
+    const isMute = action === "mute";
+    const request = `${this.#session.state.presenter} asks you to ${isMute ? "mute" : "release the floor"}`;
+    setText("#countdown h2", cause === "idle" ? "You send nothing, and all four slots are held" : request);
+    setText("#countdown-effect", isMute ? "Your microphone goes off in" : "You go off air in");
+    setText("#countdown-time", `${Math.ceil(remainingMs / 1000)} s`);
+    setText("#comply", isMute ? "Mute now" : "Release now");
+    setText("#decline-countdown", isMute ? "Keep talking" : "Stay on air");
+    // A user who cannot see or press the buttons must not lose the floor.
+    const isShown = document.visibilityState === "visible" && !document.querySelector("dialog[open]");
+    if (isShown && performance.now() - this.#confirmationTime >= CONFIRMATION_INTERVAL_MS) {
+      this.#confirmationTime = performance.now();
+      sendCommand("PUT", `countdowns/${id}/shown`).catch(console.debug);
+    }
+  }
+
+  /**
+   * Switches this computer's devices off, as the user's own command would have.
+   * @param {OwnCountdown} countdown
+   */
+  #followCompliance({ action }) {
+    showNotice(action === "mute" ? "Your microphone is off, as asked." : "You released the floor, as asked.", "info");
+    this.#comply();
+  }
+
+  #comply() {
+    this.#openId = null;
+    const isMute = this.#session.state.own.countdown?.action === "mute";
+    return isMute ? this.#sources.disable("audio") : this.#floor.release();
+  }
+}

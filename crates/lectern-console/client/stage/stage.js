@@ -1,0 +1,190 @@
+/** @file The large screen, or an explanation of why there is none. */
+
+import { PageHistory } from "../deck/page-history.js";
+import { findElement, formatDuration, setText, showPlaceholder } from "../dom.js";
+import { explainEmptyStage, explainFreeze } from "../explanations.js";
+import { PicturePlayer } from "../media/picture-player.js";
+import { renderOverlay } from "./overlay.js";
+
+/**
+ * The banner must appear before a picture is two seconds old. The known age can be too low by the
+ * time that the next picture spends in the sender's capture and encoder.
+ */
+const FROZEN_SCREEN_AGE_MS = 1200;
+/** A speaker that is unheard for longer than a fade is marked without waiting for that age. */
+const FROZEN_SILENCE_MS = 600;
+/** The end of an outage can be reported before its first frame arrives on the other socket. */
+const BANNER_HOLD_MS = 500;
+/** Frames that are captured this often are drawn evenly and with their sound, and all others at once. */
+const MAX_FILM_INTERVAL_MS = 70;
+/** A film trails its sound by this, within the limit of lip sync, so that the frames behind a keyframe are in time. */
+const FILM_MARGIN_MS = 60;
+
+/** @typedef {{image: HTMLImageElement, page: number}} OwnPage */
+
+export class Stage {
+  /**
+   * The speaker whose screen the user selected in place of the presenter's.
+   * @type {string | null}
+   */
+  pinnedGrant = null;
+  /** @type {import("../session.js").Speaker | undefined} */
+  speaker;
+  #session;
+  #audio;
+  #screen = findElement("#screen");
+  #canvas = findElement("#screen-canvas", HTMLCanvasElement);
+  #history = new PageHistory(() => this.#renderPicture());
+  /** @type {OwnPage | null} */
+  #ownPage = null;
+  /**
+   * The own page or the earlier page that is shown in place of the canvas.
+   * @type {HTMLImageElement | HTMLCanvasElement | null}
+   */
+  #cover = null;
+  /** @type {PicturePlayer | undefined} */
+  #player;
+  /** @type {string | null} */
+  #presenterGrant = null;
+  /** The last time at which the drawn picture was known to be on the sender's screen. */
+  #confirmedTime = -Infinity;
+  /** When a frame was last found frozen, and the capture time of that frame. */
+  #lastFreeze = { time: -Infinity, captureTime: NaN };
+
+  /**
+   * @param {import("../session.js").Session} session
+   * @param {import("../audio/output.js").AudioOutput} audio
+   */
+  constructor(session, audio) {
+    this.#audio = audio;
+    this.#session = session;
+  }
+
+  /** @returns {import("./overlay.js").DrawnScene | null} */
+  get drawnScene() {
+    const frame = this.#player?.drawnFrame;
+    return frame && this.speaker ? { grant: this.speaker.grant, scene: frame.scene } : null;
+  }
+
+  /** Returns the milliseconds since the drawn picture was last known to be on the sender's screen. */
+  getAge() {
+    if (!this.#player?.drawnFrame) return null;
+    return performance.now() - Math.max(this.#player.drawnFrame.captureTime, this.#confirmedTime);
+  }
+
+  /** @param {OwnPage | null} ownPage Stands for this station's screen, whether or not its echo arrives. */
+  setOwnPage(ownPage) {
+    const isChanged = ownPage?.image !== this.#ownPage?.image;
+    this.#ownPage = ownPage;
+    if (isChanged) this.render();
+  }
+
+  /** Whether the station's own page is shown in place of its echo. */
+  get hasOwnPage() {
+    return this.#visibleOwnPage !== null;
+  }
+
+  get #visibleOwnPage() {
+    return !this.speaker || this.speaker.isOwn ? this.#ownPage : null;
+  }
+
+  render() {
+    const session = this.#session;
+    this.#selectSpeaker();
+    const { speaker } = this;
+    const reportedAge = speaker && session.state.link.slots[speaker.slot].screen_age_ms;
+    if (speaker && session.state.slots[speaker.slot].screen_stalled) {
+      this.#confirmedTime = -Infinity;
+    } else if (typeof reportedAge === "number" && speaker?.isHeard && this.#player) {
+      this.#confirmedTime = Math.min(session.updateTime, performance.now() - this.#player.getLag()) - reportedAge;
+    }
+    this.#history.render(session.state, speaker);
+    const hasScreen = speaker || this.#visibleOwnPage;
+    findElement("#main").dataset.layout = hasScreen ? "screen" : session.speakers.length > 0 ? "speakers" : "empty";
+    const [title, text] = explainEmptyStage(session, speaker);
+    showPlaceholder(title, text);
+    findElement("#stage-caption").hidden = !speaker;
+    setText("#stage-speaker", speaker?.name ?? "");
+    setText("#stage-role", speaker?.isOwn ? "(you)" : speaker?.isPresenter ? "" : "(not the presenter)");
+    this.#renderPicture();
+  }
+
+  #selectSpeaker() {
+    const { state, speakers } = this.#session;
+    if (state.presenter_grant && state.presenter_grant !== this.#presenterGrant) {
+      this.#presenterGrant = state.presenter_grant;
+      this.pinnedGrant = null;
+    }
+    const candidates = speakers.filter(({ sources }) => sources.includes("screen"));
+    const speaker =
+      candidates.find(({ grant }) => grant === this.pinnedGrant) ??
+      candidates.find(({ isPresenter }) => isPresenter) ??
+      candidates.find(({ grant }) => grant === this.speaker?.grant) ??
+      candidates.at(0);
+    if (speaker?.grant !== this.speaker?.grant) {
+      this.#player?.close();
+      this.#player =
+        speaker &&
+        new PicturePlayer(speaker.grant, "screen", this.#canvas, {
+          getDelay: (interval) => (interval < MAX_FILM_INTERVAL_MS ? this.#audio.totalDelayMs + FILM_MARGIN_MS : 0),
+          onDraw: () => this.#renderPicture(),
+        });
+      this.#confirmedTime = -Infinity;
+    }
+    this.speaker = speaker;
+  }
+
+  /** Returns the milliseconds since the speaker's last media packet that this page knows of. */
+  #getSilence() {
+    const { state, updateTime } = this.#session;
+    const silences = this.speaker ? state.link.slots[this.speaker.slot].source_silence_ms : [];
+    return Math.min(...silences.map((silence) => silence ?? Infinity)) + performance.now() - updateTime;
+  }
+
+  #renderPicture() {
+    const age = this.getAge();
+    const isStale =
+      age !== null && (age > FROZEN_SCREEN_AGE_MS || Math.min(age, this.#getSilence()) > FROZEN_SILENCE_MS);
+    const captureTime = this.#player?.drawnFrame?.captureTime ?? NaN;
+    if (isStale) this.#lastFreeze = { time: performance.now(), captureTime };
+    const cover = this.#renderCover();
+    const isFrozen =
+      !cover &&
+      this.#lastFreeze.captureTime === captureTime &&
+      performance.now() - this.#lastFreeze.time < BANNER_HOLD_MS;
+    this.#screen.hidden = age === null && !cover;
+    this.#screen.classList.toggle("frozen", isFrozen);
+    const { width, height } =
+      cover instanceof HTMLImageElement
+        ? { width: cover.naturalWidth, height: cover.naturalHeight }
+        : (cover ?? this.#canvas);
+    this.#screen.style.setProperty("--aspect-ratio", String(width / height));
+    findElement("#placeholder").hidden = !this.#screen.hidden;
+    findElement("#frozen-banner").hidden = !isFrozen;
+    if (isFrozen && this.speaker) {
+      setText(
+        "#frozen-banner",
+        `Not live. This picture is ${formatDuration(age)} old: ${explainFreeze(this.#session, this.speaker)}.`,
+      );
+    }
+    renderOverlay(this.#session.state, this.isCoverDifferent() ? null : this.drawnScene);
+  }
+
+  #renderCover() {
+    const cover = this.#visibleOwnPage?.image ?? this.#history.canvas;
+    if (cover !== this.#cover) {
+      if (this.#cover?.parentNode === this.#screen) this.#cover.remove();
+      if (cover) this.#canvas.after(cover);
+      this.#cover = cover;
+    }
+    return cover;
+  }
+
+  /** Returns whether the cover shows another page than the canvas, to which the pointer and the focus refer. */
+  isCoverDifferent() {
+    const ownPage = this.#visibleOwnPage;
+    if (!ownPage) return this.#cover !== null;
+    const echo = this.speaker && this.#session.state.shown_decks[this.speaker.slot];
+    return echo ? echo.page !== ownPage.page : false;
+  }
+}
