@@ -73,7 +73,10 @@ async fn get_asset(
 /// Replaces each line of `page` that reads `<!-- include PATH -->` with the client's file at `PATH`.
 fn expand_includes(page: &str) -> String {
     let find_included_text = |line: &str| {
-        let path = line.trim().strip_prefix("<!-- include ")?.strip_suffix(" -->")?;
+        let path = line
+            .trim()
+            .strip_prefix("<!-- include ")?
+            .strip_suffix(" -->")?;
         CLIENT_FILES.get_file(path)?.contents_utf8()
     };
     page.split_inclusive('\n')

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use lectern_types::limits::MAX_REPLY_BYTES;
 use lectern_types::{
-    ChairCommand, CommandError, FloorPolicy, GrantId, Question, QuestionId, Reply, Slot,
+    ChairCommand, CommandError, FloorPolicy, GrantId, Question, QuestionId, Reply, SeminarStatus,
+    Slot,
 };
 use lectern_wire::state::{Directives, Item, ItemKind, QuestionList};
 
@@ -29,6 +30,7 @@ pub(crate) struct Seminar {
     pub directives: Directives,
     /// Whether the last presenter that was heard has ended the seminar.
     pub is_ended: bool,
+    pub status: SeminarStatus,
     /// The presenter whose queue `questions` holds.
     pub queue_author: Option<GrantId>,
 }
@@ -43,6 +45,7 @@ impl Seminar {
             undo_history: UndoHistory::default(),
             directives: Directives::default(),
             is_ended: false,
+            status: SeminarStatus::default(),
             queue_author: None,
         }
     }
@@ -135,6 +138,7 @@ impl Seminar {
 
     pub(crate) fn handle_expiry(&mut self, expiry: Expiry) {
         self.replies.replies = Arc::default();
+        self.set_over(true);
         match expiry {
             Expiry::SeminarEnded => {
                 self.questions.dismiss_all_questions();
@@ -171,6 +175,7 @@ impl Seminar {
         self.update_call(reports);
         self.directives = self.chair.directives;
         self.is_ended = self.directives.is_ended;
+        self.set_over(self.is_ended);
         let [poll, answers] = self.polls.announce_poll();
         let queue = Item::Queue(self.questions.queue().clone());
         [
@@ -195,6 +200,7 @@ impl Seminar {
             self.close_questions();
         }
         self.is_ended = self.directives.is_ended;
+        self.set_over(self.is_ended);
         self.polls.follow_presenter(announcement);
         if let Some(Item::Replies(replies)) = announcement.get_item(ItemKind::Replies)
             && !self.is_ended
@@ -223,6 +229,11 @@ impl Seminar {
             _ => {}
         }
         self.chair.directives.called_id = None;
+    }
+
+    fn set_over(&mut self, is_over: bool) {
+        self.status.end_count += u32::from(is_over && !self.status.is_over);
+        self.status.is_over = is_over;
     }
 
     fn close_questions(&mut self) {

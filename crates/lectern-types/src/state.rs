@@ -137,6 +137,16 @@ pub struct HolderState {
     pub description: Arc<str>,
 }
 
+/// Which seminar is on. A seminar ends with its presenter's command, 45 s without a speaker after a
+/// user gave up the presenter role, or 15 minutes without a presenter.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SeminarStatus {
+    /// The number of seminars that ended since this process started. It rises at each end.
+    pub end_count: u32,
+    /// Whether a seminar has ended and no presenter has begun the next one.
+    pub is_over: bool,
+}
+
 /// All soft state that one station shows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct StateView {
@@ -144,6 +154,8 @@ pub struct StateView {
     pub holders: [Option<HolderState>; SLOT_COUNT],
     /// The grant that announced `pointer` and `focus`.
     pub presenter: Option<GrantId>,
+    /// Which seminar is on.
+    pub seminar: SeminarStatus,
     /// The title of the seminar, which survives a change of presenter.
     pub title: Arc<str>,
     /// The description that this station announces whenever it holds a slot.

@@ -15,6 +15,7 @@ impl SoftState {
         StateView {
             holders: Slot::ALL.map(|slot| self.build_holder_state(slot)),
             presenter,
+            seminar: seminar.status,
             title: self.title.clone(),
             own_description: get_description(self.announcer.announcement()),
             pointer: announcement.and_then(|announcement| announcement.summary.pointer),
