@@ -1,8 +1,9 @@
 //! Runs every check: first each process by itself, in parallel, then those across processes.
 
+use std::collections::BTreeMap;
+
 use lectern_trace::Evidence;
 use lectern_types::MediaKind;
-use lectern_types::limits::SLOT_COUNT;
 use rayon::prelude::*;
 
 use crate::CheckError;
@@ -18,7 +19,7 @@ use crate::promises::{
     frame_integrity, late_join, media_continuity, poll_tally, questions, screen_freshness,
     silent_receivers, single_sender, state_sync,
 };
-use crate::truth::{Process, Truth};
+use crate::truth::{GrantIndex, Process, Truth};
 use crate::validity::observer_agreement::{self, Observations};
 use crate::validity::{coverage, host_overload, reporting};
 
@@ -31,8 +32,8 @@ const MAX_BATCH_SIZE: usize = 256;
 #[derive(Debug, Default)]
 pub struct Evaluation {
     pub findings: Findings,
-    /// The reception of each slot.
-    pub reception: [Reception; SLOT_COUNT],
+    /// The reception of each grant.
+    pub reception: BTreeMap<GrantIndex, Reception>,
     pub join_times: Histogram,
     pub first_audio_times: FirstAudioTimes,
     /// The metrics that the checks across processes yield.
@@ -93,7 +94,11 @@ fn evaluate_process<'a>(
         if stream.source.kind != MediaKind::Screen {
             media_continuity::check_stream(truth, receiver, stream, findings);
         }
-        evaluation.reception[stream.grant.id.slot.index()].add_stream(truth, receiver, stream);
+        evaluation
+            .reception
+            .entry(stream.grant_index)
+            .or_default()
+            .add_stream(truth, receiver, stream);
     }
     state_sync::check_playback(truth, &playback, findings);
     questions::check_playback(truth, &playback, findings);
@@ -116,10 +121,9 @@ fn evaluate_process<'a>(
 impl Evaluation {
     fn merge(&mut self, other: Self) {
         self.findings.merge(other.findings);
-        self.reception
-            .iter_mut()
-            .zip(&other.reception)
-            .for_each(|(reception, other)| reception.merge(other));
+        for (&index, reception) in &other.reception {
+            self.reception.entry(index).or_default().merge(reception);
+        }
         self.join_times.merge(&other.join_times);
         self.first_audio_times.merge(other.first_audio_times);
         self.observations

@@ -10,6 +10,7 @@ mod document;
 mod figure;
 mod film;
 mod layer;
+mod meter;
 mod pdf_file;
 mod prose;
 mod room;
@@ -21,6 +22,7 @@ mod speaker;
 mod speech;
 mod text;
 mod texture;
+mod video_file;
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -30,11 +32,13 @@ pub use clip::{ClipEntry, record_clip};
 pub use deck::{DeckKind, create_deck};
 pub use deck_path::{GENERATED_PAGE_COUNT, get_deck_content, resolve_deck_path};
 pub use descriptor::ContentDescriptor;
+pub use meter::PsnrMeter;
 pub use pdf_file::write_pdf;
 pub use screen::iter_screen_contents;
 pub use slide_directory::SlideDirectory;
 pub use sources::*;
 pub use speech::SpeechSynthesizer;
+pub use video_file::VideoFile;
 
 /// Returns an independent generator for each `seed`, `purpose` (at most 16 bytes) and `index`.
 pub(crate) fn create_rng(seed: u64, purpose: &str, index: u64) -> ChaCha8Rng {

@@ -1,7 +1,7 @@
 //! Estimates the host that a scenario needs.
 
 use anyhow::{Result, ensure};
-use lectern_trace::scenario::{Action, GeneratedContent, Scenario};
+use lectern_trace::scenario::{Action, GeneratedContent, Scenario, find_video_file};
 use lectern_types::MediaKind;
 use lectern_types::limits::SLOT_COUNT;
 
@@ -95,8 +95,9 @@ impl HostRequirement {
 fn estimate_encoder_cores(scenario: &Scenario) -> Vec<f64> {
     let mut screen_cores = vec![SLIDE_CORES; scenario.station_count];
     for event in &scenario.events {
-        if let Some(Ok(content)) = event.action.screen().map(GeneratedContent::try_from)
-            && content.is_moving()
+        if let Some(screen) = event.action.screen()
+            && (find_video_file(screen).is_some()
+                || GeneratedContent::try_from(screen).is_ok_and(GeneratedContent::is_moving))
         {
             event
                 .stations

@@ -53,6 +53,21 @@ pub fn read_cpu_time(pid: u32) -> Option<Duration> {
     clock.now().ok().map(Duration::from)
 }
 
+/// Returns the CPU time of those running threads of a process that are named `thread_name`.
+pub fn read_thread_cpu_time(pid: u32, thread_name: &str) -> Duration {
+    let entries = std::fs::read_dir(format!("/proc/{pid}/task"))
+        .into_iter()
+        .flatten()
+        .flatten();
+    let read_time = |entry: std::fs::DirEntry| {
+        let read_file = |name| std::fs::read_to_string(entry.path().join(name)).ok();
+        read_file("comm").filter(|name| name.trim_end() == thread_name)?;
+        let nanoseconds = read_file("schedstat")?.split(' ').next()?.parse().ok()?;
+        Some(Duration::from_nanos(nanoseconds))
+    };
+    entries.filter_map(read_time).sum()
+}
+
 /// Returns the value of a line such as `VmRSS: 100 kB` in the text of a file in `/proc`.
 pub fn parse_kib_field(text: &str, name: &str) -> Option<u64> {
     let value = text

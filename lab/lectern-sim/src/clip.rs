@@ -1,21 +1,23 @@
 //! Media that the real encoders produce once per process, for every simulated sender to replay.
 
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use lectern_codec::Pipeline;
 use lectern_generator::{
-    ClipEntry, create_audio_pipeline, create_screen_pipeline, create_video_pipeline,
+    ClipEntry, create_audio_pipeline, create_screen_pipeline, create_video_pipeline, record_clip,
 };
 use lectern_media::get_media_rates;
 use lectern_trace::scenario::{
     GeneratedContent, Scenario, ScreenContent, ScreenSettings, Step, TimedStep, Timeline,
+    find_video_file,
 };
 use lectern_types::{LocalTime, MediaKind, MediaRates, MediaSet};
 use rayon::prelude::*;
 
 use crate::cache::EncodingCache;
+use crate::video_file::FileEncoder;
 
 /// Length of a clip of moving content: a whole scroll cycle and the keyframe after it.
 const CLIP_DURATION: Duration = Duration::from_secs(7);
@@ -31,6 +33,7 @@ pub(crate) enum ClipKey {
     Audio,
     Video(MediaRates),
     Screen(MediaRates, ScreenSettings, u64),
+    File(MediaRates, MediaKind, PathBuf),
 }
 
 impl ClipKey {
@@ -39,6 +42,7 @@ impl ClipKey {
         kind: MediaKind,
         rates: MediaRates,
         screen: &ScreenSettings,
+        camera: Option<&Path>,
         station_index: usize,
     ) -> Self {
         let mut screen = screen.clone();
@@ -52,36 +56,20 @@ impl ClipKey {
         };
         match kind {
             MediaKind::Audio => Self::Audio,
-            MediaKind::Video => Self::Video(MediaRates {
-                screen_kbps: 0,
-                ..rates
-            }),
+            MediaKind::Video => {
+                let rates = MediaRates {
+                    screen_kbps: 0,
+                    ..rates
+                };
+                camera.map_or(Self::Video(rates), |path| {
+                    Self::File(rates, kind, path.into())
+                })
+            }
+            MediaKind::Screen if let Some(path) = find_video_file(&screen.screen) => {
+                Self::File(rates, kind, path.into())
+            }
             MediaKind::Screen => Self::Screen(rates, screen, seed),
         }
-    }
-
-    /// Returns the pipeline and the time for which to record it.
-    fn create_pipeline(&self) -> Result<(Box<dyn Pipeline>, Duration)> {
-        let start = LocalTime::default();
-        let (rates, screen, seed) = match self {
-            Self::Audio => return Ok((Box::new(create_audio_pipeline(start, 0)?), CLIP_DURATION)),
-            Self::Video(rates) => {
-                return Ok((
-                    Box::new(create_video_pipeline(start, 0, *rates)),
-                    CLIP_DURATION,
-                ));
-            }
-            Self::Screen(rates, screen, seed) => (*rates, screen, *seed),
-        };
-        let slide_interval = screen.validate()?;
-        let duration = match GeneratedContent::try_from(&screen.screen) {
-            Ok(GeneratedContent::Slides) => slide_interval.mul_f64(SLIDES_PER_CLIP),
-            _ => CLIP_DURATION,
-        };
-        Ok((
-            Box::new(create_screen_pipeline(start, seed, rates, screen.clone())?),
-            duration,
-        ))
     }
 }
 
@@ -110,22 +98,52 @@ pub(crate) fn is_keyframe(entry: &ClipEntry) -> bool {
 /// Returns the clip of `key`, recording it if this process has not done so yet.
 pub(crate) fn load_clip(key: &ClipKey) -> Result<Arc<Clip>> {
     static CACHE: EncodingCache<ClipKey, Clip> = EncodingCache::new();
-    CACHE.get_or_encode(key, || record_clip(key))
+    CACHE.get_or_encode(key, || encode_clip(key))
 }
 
-fn record_clip(key: &ClipKey) -> Result<Clip> {
-    let (mut pipeline, duration) = key.create_pipeline()?;
-    if let ClipKey::Screen(_, screen, _) = key
-        && GeneratedContent::try_from(&screen.screen)
-            .is_ok_and(|content| content.is_moving() && content != GeneratedContent::Scroll)
-    {
-        lectern_generator::record_clip(pipeline.as_mut(), MOTION_START_DURATION)?;
+fn record_generated_screen(
+    rates: MediaRates,
+    screen: &ScreenSettings,
+    seed: u64,
+) -> Result<Vec<ClipEntry>> {
+    let mut pipeline = create_screen_pipeline(LocalTime::default(), seed, rates, screen.clone())?;
+    let content = GeneratedContent::try_from(&screen.screen)?;
+    if content.is_moving() && content != GeneratedContent::Scroll {
+        record_clip(&mut pipeline, MOTION_START_DURATION)?;
     }
-    let mut entries = lectern_generator::record_clip(pipeline.as_mut(), duration)?;
+    let duration = match content {
+        GeneratedContent::Slides => screen.validate()?.mul_f64(SLIDES_PER_CLIP),
+        _ => CLIP_DURATION,
+    };
+    Ok(record_clip(&mut pipeline, duration)?)
+}
+
+fn encode_clip(key: &ClipKey) -> Result<Clip> {
+    let (start, mut file_period) = (LocalTime::default(), None);
+    let mut entries = match key {
+        ClipKey::Audio => record_clip(&mut create_audio_pipeline(start, 0)?, CLIP_DURATION)?,
+        ClipKey::Video(rates) => {
+            record_clip(&mut create_video_pipeline(start, 0, *rates), CLIP_DURATION)?
+        }
+        ClipKey::Screen(rates, screen, seed) => record_generated_screen(*rates, screen, *seed)?,
+        ClipKey::File(rates, kind, path) => {
+            let mut encoder = FileEncoder::open(path, *kind, *rates)?;
+            encoder.record_entries(MOTION_START_DURATION)?;
+            // Whole passes give every picture the same weight, whatever the keyframe interval.
+            let period = file_period.insert(encoder.round_up_to_passes(CLIP_DURATION));
+            encoder.record_entries(*period)?
+        }
+    };
     for index in 1..entries.len() {
         if entries[index].change.is_none() {
             entries[index].change = entries[index - 1].change.clone();
         }
+    }
+    if file_period.is_some() {
+        return Ok(Clip {
+            entries,
+            period: file_period,
+        });
     }
     let is_still = matches!(key, ClipKey::Screen(..))
         && entries
@@ -145,7 +163,7 @@ fn record_clip(key: &ClipKey) -> Result<Clip> {
 pub(crate) fn preload_clips(scenario: &Scenario) -> Result<()> {
     let rates = get_media_rates(scenario.channel.slot_rate_kbps);
     let mut sources =
-        vec![(MediaSet::default(), ScreenSettings::default()); scenario.station_count];
+        vec![(MediaSet::default(), ScreenSettings::default(), None); scenario.station_count];
     let mut timeline = Timeline::new(scenario);
     let mut keys = Vec::new();
     while let Some(TimedStep {
@@ -154,19 +172,22 @@ pub(crate) fn preload_clips(scenario: &Scenario) -> Result<()> {
         ..
     }) = timeline.poll_step(scenario.duration)
     {
-        let (media, screen) = &mut sources[station_index];
+        let (media, screen, camera) = &mut sources[station_index];
         match step {
             Step::RequestFloor(requested_media) => *media = requested_media,
             Step::SetScreen(settings) => *screen = settings,
+            Step::SetCamera(path) => *camera = Some(path),
             _ => continue,
         }
         for key in media
             .iter()
             .filter(|&kind| get_available_media(screen).contains(kind))
             .filter(|&kind| {
-                kind != MediaKind::Screen || !matches!(screen.screen, ScreenContent::Directory(_))
+                kind != MediaKind::Screen
+                    || !matches!(screen.screen, ScreenContent::Directory(_))
+                    || find_video_file(&screen.screen).is_some()
             })
-            .map(|kind| ClipKey::new(kind, rates, screen, station_index))
+            .map(|kind| ClipKey::new(kind, rates, screen, camera.as_deref(), station_index))
         {
             if !keys.contains(&key) {
                 keys.push(key);

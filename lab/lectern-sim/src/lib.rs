@@ -12,5 +12,6 @@ mod log_output;
 mod player;
 mod process;
 mod simulation;
+mod video_file;
 
 pub use simulation::{SimulationConfig, simulate_scenario};

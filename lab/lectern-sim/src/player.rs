@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lectern_codec::AUDIO_FRAME_DURATION;
+use lectern_trace::Psnr;
 use lectern_types::{InputFrame, LocalTime, MediaKind};
 
 use crate::clip::{Clip, is_keyframe};
@@ -22,7 +23,7 @@ pub(crate) struct ReplayedCapture {
     pub time: LocalTime,
     pub frame: Option<InputFrame>,
     pub change: Option<String>,
-    pub psnr_db: Option<f64>,
+    pub psnr: Option<Psnr>,
 }
 
 pub(crate) struct ClipPlayer {
@@ -70,7 +71,7 @@ impl ClipPlayer {
                 .change
                 .clone()
                 .filter(|_| entry.change != self.reported_content),
-            psnr_db: entry.psnr_db,
+            psnr: entry.get_psnr(),
         };
         self.reported_content.clone_from(&entry.change);
         self.index += 1;

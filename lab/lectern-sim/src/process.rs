@@ -1,5 +1,6 @@
 //! One station process in virtual time: the state machine with a clock, sources, a socket and a log.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -9,7 +10,7 @@ use lectern_proto::{Station, StationConfig};
 use lectern_station::{Clock, SourceAction, SourceLifecycle};
 use lectern_trace::scenario::{
     GeneratedFile, PageTarget, Refusal, ScreenContent, ScreenSettings, SeminarView, StationSetup,
-    build_removal_command,
+    build_removal_command, find_video_file,
 };
 use lectern_trace::{HEARTBEAT_INTERVAL, LogSource, Micros, ProcessId, StationLogWriter};
 use lectern_types::limits::DEFAULT_RECEIVE_BUFFER_BYTES;
@@ -57,6 +58,8 @@ pub(crate) struct Process {
     packet_buffer: Vec<u8>,
     lifecycle: SourceLifecycle,
     screen: ScreenSettings,
+    /// The video file that replaces the generated camera.
+    camera: Option<PathBuf>,
     rates: MediaRates,
     /// The rates of the clips that are playing.
     encoder_rates: MediaRates,
@@ -99,6 +102,7 @@ impl Process {
             packet_buffer: Vec::new(),
             lifecycle: SourceLifecycle::default(),
             screen: ScreenSettings::default(),
+            camera: None,
             media_seed: setup.media_seed,
             players: Default::default(),
             deck: None,
@@ -197,17 +201,23 @@ impl Process {
     pub fn set_screen(&mut self, screen: ScreenSettings) -> Result<()> {
         self.station.set_deck(0);
         self.deck = match &screen.screen {
-            ScreenContent::Directory(path) => Some(DeckPlayer::open(
-                path,
-                &screen,
-                self.rates,
-                &mut self.station,
-            )?),
+            ScreenContent::Directory(path) if find_video_file(&screen.screen).is_none() => Some(
+                DeckPlayer::open(path, &screen, self.rates, &mut self.station)?,
+            ),
             _ => None,
         };
         self.screen = screen;
-        self.players[MediaKind::Screen as usize] = None;
-        self.lifecycle.reset_source(MediaKind::Screen);
+        self.restart_source(MediaKind::Screen)
+    }
+
+    pub fn set_camera(&mut self, path: PathBuf) -> Result<()> {
+        self.camera = Some(path);
+        self.restart_source(MediaKind::Video)
+    }
+
+    fn restart_source(&mut self, kind: MediaKind) -> Result<()> {
+        self.players[kind as usize] = None;
+        self.lifecycle.reset_source(kind);
         self.reconcile_players()?;
         self.flush_output()
     }
@@ -296,6 +306,10 @@ impl Process {
                 .record_screen_change(self.time, capture_time, &descriptor);
         }
         let Some(frame) = capture.frame else {
+            if kind == MediaKind::Video {
+                self.log
+                    .record_skipped_capture(self.time, kind, capture_time);
+            }
             return;
         };
         let result = self
@@ -303,9 +317,9 @@ impl Process {
             .handle_frame(self.get_local_time(), kind, frame.clone());
         self.log
             .record_input(self.time, kind, capture_time, &frame, result.ok().flatten());
-        if let Some(psnr_db) = capture.psnr_db {
+        if let Some(psnr) = capture.psnr {
             self.log
-                .record_psnr(self.time, kind, frame.rtp_timestamp, psnr_db as f32);
+                .record_psnr(self.time, kind, frame.rtp_timestamp, psnr);
         }
     }
 
@@ -322,7 +336,7 @@ impl Process {
                 }
                 DeckOutput::Capture(capture) => self.handle_capture(kind, capture),
                 DeckOutput::Page(frames) => {
-                    for ((frame, assignment), psnr_db) in frames {
+                    for ((frame, assignment), psnr) in frames {
                         let capture_time = self.clock.to_host_time(frame.capture_time);
                         self.log.record_input(
                             self.time,
@@ -332,7 +346,7 @@ impl Process {
                             Some(assignment),
                         );
                         self.log
-                            .record_psnr(self.time, kind, frame.rtp_timestamp, psnr_db as f32);
+                            .record_psnr(self.time, kind, frame.rtp_timestamp, psnr);
                     }
                 }
             }
@@ -439,6 +453,7 @@ impl Process {
             kind,
             self.encoder_rates,
             &self.screen,
+            self.camera.as_deref(),
             self.id.station as usize,
         )
     }

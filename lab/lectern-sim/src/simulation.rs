@@ -237,6 +237,10 @@ impl<'a> Simulation<'a> {
                 self.log_event(RunnerEvent::from_screen_settings(station, &settings));
                 self.get_process(index)?.set_screen(settings)?;
             }
+            Step::SetCamera(camera) => {
+                self.get_process(index)?.set_camera(camera.clone())?;
+                self.log_event(RunnerEvent::SetCamera { station, camera });
+            }
             Step::TurnPage(target) => match self.get_process(index)?.turn_page(target)? {
                 // The conversion to the station's clock and back can lose 1 µs.
                 Ok(true) => self.runner_log.append(&RunnerRecord {

@@ -1,6 +1,7 @@
 //! The runner log: the run's parameters, process lifetimes, user actions and resource use.
 
 use std::fmt;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use lectern_types::{
@@ -162,6 +163,17 @@ pub enum RunnerEvent {
         /// The file that it is, unless its name or its content is wrong.
         file: Option<GeneratedFile>,
     },
+    /// A video file is about to become a station's camera.
+    SetCamera {
+        /// The station.
+        station: StationIndex,
+        /// The file.
+        camera: PathBuf,
+    },
+    /// The video file that is a station's screen has a new picture, whether or not the station takes it.
+    ScreenChange(StationIndex),
+    /// A station was not ready for a picture of the video file that is its camera.
+    SkippedCameraPicture(StationIndex),
 }
 
 /// A scripted change to one station's link.

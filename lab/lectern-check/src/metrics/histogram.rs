@@ -1,4 +1,4 @@
-//! A distribution of durations.
+//! Distributions of durations and of PSNR.
 
 use std::collections::BTreeMap;
 
@@ -35,13 +35,37 @@ impl Histogram {
 
     /// Returns the nearest-rank percentile, or `None` if there is no sample.
     pub fn get_percentile_ms(&self, percent: f64) -> Option<f64> {
+        self.get_percentile(percent).map(to_milliseconds)
+    }
+
+    fn get_percentile(&self, percent: f64) -> Option<i64> {
         let rank = (self.count_samples() as f64 * percent / 100.0).ceil() as u64;
         let mut cumulative_count = 0;
         let bucket = self.0.iter().find(|&(_, count)| {
             cumulative_count += count;
             cumulative_count >= rank
         });
-        bucket.map(|(&value, _)| to_milliseconds(value))
+        bucket.map(|(&value, _)| value)
+    }
+}
+
+/// Sample counts by PSNR, with a resolution of 0.01 dB.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PsnrHistogram(Histogram);
+
+impl PsnrHistogram {
+    const UNITS_PER_DB: f64 = 100.0 * BUCKET_WIDTH as f64;
+
+    pub fn add_sample(&mut self, psnr_db: f64) {
+        self.0.add_samples((psnr_db * Self::UNITS_PER_DB) as i64, 1);
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        self.0.merge(&other.0);
+    }
+
+    pub fn get_percentile_db(&self, percent: f64) -> Option<f64> {
+        Some(self.0.get_percentile(percent)? as f64 / Self::UNITS_PER_DB)
     }
 }
 

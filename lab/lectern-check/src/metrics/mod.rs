@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::histogram::Histogram;
 pub use self::reception::Reception;
-pub use self::samples::Samples;
+pub use self::samples::{Metrics, Samples};
 use crate::terms::CONVERGENCE_LIMIT;
 use crate::time_set::TimeSet;
 use crate::truth::{Grant, Source, Truth};
@@ -46,6 +46,16 @@ impl Mean {
 
     fn get_value(self) -> Option<f64> {
         (self.weight > 0.0).then(|| self.total / self.weight)
+    }
+}
+
+impl<T: Into<f64>> FromIterator<T> for Mean {
+    fn from_iter<I: IntoIterator<Item = T>>(values: I) -> Self {
+        let mut mean = Self::default();
+        values
+            .into_iter()
+            .for_each(|value| mean.add_total(value.into(), 1.0));
+        mean
     }
 }
 

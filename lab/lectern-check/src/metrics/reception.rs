@@ -3,9 +3,9 @@
 use lectern_trace::{MILLISECOND, Micros};
 use lectern_types::MediaKind;
 
-use super::{Histogram, Mean, Samples, find_measured_times};
+use super::histogram::PsnrHistogram;
+use super::{Histogram, Mean, Metrics, Samples, find_measured_times};
 use crate::playback::{Receiver, Stream};
-use crate::report::Metrics;
 use crate::terms::{CONVERGENCE_LIMIT, FRESHNESS_LIMIT};
 use crate::time_set::{Span, TimeSet};
 use crate::truth::Truth;
@@ -21,6 +21,8 @@ pub struct Reception {
     screen_delay_floor: Histogram,
     video_freezes: Histogram,
     screen_psnr_db: Mean,
+    screen_chroma_psnr_db: Mean,
+    screen_psnrs: PsnrHistogram,
     screen_psnr_min_db: Option<f64>,
     audio_loss: Mean,
     audio_loss_floor: Mean,
@@ -104,8 +106,11 @@ impl Reception {
                     self.screen_delay.add_samples(output.time - change_time, 1);
                     if let Some(psnr_db) = output.frame.psnr_db.map(f64::from) {
                         self.screen_psnr_db.add_total(psnr_db, 1.0);
+                        self.screen_psnrs.add_sample(psnr_db);
                         self.lower_min_psnr(Some(psnr_db));
                     }
+                    self.screen_chroma_psnr_db
+                        .merge(Mean::from_iter(output.frame.chroma_psnr_db));
                 }
                 // A fault or the end cut the wait short. An overdue change counts with its age.
                 None if span.end - change_time > FRESHNESS_LIMIT => {
@@ -142,6 +147,9 @@ impl Reception {
         self.screen_delay_floor.merge(&other.screen_delay_floor);
         self.video_freezes.merge(&other.video_freezes);
         self.screen_psnr_db.merge(other.screen_psnr_db);
+        self.screen_chroma_psnr_db
+            .merge(other.screen_chroma_psnr_db);
+        self.screen_psnrs.merge(&other.screen_psnrs);
         self.lower_min_psnr(other.screen_psnr_min_db);
         self.audio_loss.merge(other.audio_loss);
         self.audio_loss_floor.merge(other.audio_loss_floor);
@@ -158,6 +166,8 @@ impl Reception {
         samples.add_durations("screen_delay_floor", &self.screen_delay_floor);
         samples.add_durations("video_freeze", &self.video_freezes);
         samples.add_mean("screen_psnr_db", self.screen_psnr_db);
+        samples.add_mean("screen_chroma_psnr_db", self.screen_chroma_psnr_db);
+        samples.add_psnrs("screen_psnr_p5_db", &self.screen_psnrs);
         for (name, share) in [
             ("screen_psnr_coverage_percent", psnr_coverage),
             ("audio_loss_percent", self.audio_loss),

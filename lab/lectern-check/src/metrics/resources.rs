@@ -2,8 +2,8 @@
 
 use lectern_trace::Micros;
 
-use super::{Metric, find_median};
-use crate::truth::{Truth, Usage};
+use super::{Mean, Metric, Samples, find_median};
+use crate::truth::{Grant, Truth, Usage};
 
 const KIB_PER_MIB: f64 = 1024.0;
 
@@ -45,6 +45,20 @@ pub fn list_metrics(truth: &Truth) -> Vec<Metric> {
                 .map(|sample| sample.unplanned_drop_count as f64),
         ),
     ]
+}
+
+/// Adds the CPU use of the holder of `grant`, while it held it.
+pub fn add_sender_samples(truth: &Truth, grant: &Grant, samples: &mut Samples) {
+    let usage = truth.get_holder(grant).usage.iter();
+    let mut usage = usage.filter(|sample| grant.held.contains(&sample.time));
+    let cores = usage
+        .next()
+        .zip(usage.next_back())
+        .map(|(first, last)| Mean {
+            total: (last.cpu_time - first.cpu_time) as f64,
+            weight: (last.time - first.time) as f64,
+        });
+    samples.add_mean("sender_cpu_percent", cores.unwrap_or_default().to_percent());
 }
 
 /// Returns the CPU time per wall time between the first and the last sample from time 0 on.

@@ -4,13 +4,17 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use super::histogram::PsnrHistogram;
 use super::{Histogram, Mean};
-use crate::report::Metrics;
+
+/// Metric values by name. A metric for which the run gave no sample is `None`.
+pub type Metrics = BTreeMap<String, Option<f64>>;
 
 /// The name of each percentile metric, of its distribution, and its percentile.
-const PERCENTILE_METRICS: [(&str, &str, f64); 15] = [
+const PERCENTILE_METRICS: [(&str, &str, f64); 16] = [
     ("screen_delay_p50_ms", "screen_delay", 50.0),
     ("screen_delay_p99_ms", "screen_delay", 99.0),
+    ("screen_delay_p999_ms", "screen_delay", 99.9),
     ("screen_delay_max_ms", "screen_delay", 100.0),
     ("screen_delay_floor_p99_ms", "screen_delay_floor", 99.0),
     ("video_freeze_p99_ms", "video_freeze", 99.0),
@@ -31,6 +35,9 @@ const PERCENTILE_METRICS: [(&str, &str, f64); 15] = [
 pub struct Samples {
     pub(crate) durations_us: BTreeMap<String, Histogram>,
     means: BTreeMap<String, Mean>,
+    /// Distributions of luma PSNR, by the name of the metric that is their 5th percentile.
+    #[serde(default)]
+    psnrs: BTreeMap<String, PsnrHistogram>,
 }
 
 impl Samples {
@@ -43,10 +50,20 @@ impl Samples {
         self.means.entry(name.to_owned()).or_default().merge(mean);
     }
 
+    pub(super) fn add_psnrs(&mut self, name: &str, histogram: &PsnrHistogram) {
+        self.psnrs
+            .entry(name.to_owned())
+            .or_default()
+            .merge(histogram);
+    }
+
     /// Adds the samples of `other`.
     pub fn merge(&mut self, other: &Self) {
         for (name, histogram) in &other.durations_us {
             self.add_durations(name, histogram);
+        }
+        for (name, histogram) in &other.psnrs {
+            self.add_psnrs(name, histogram);
         }
         for (name, &mean) in &other.means {
             self.add_mean(name, mean);
@@ -63,6 +80,9 @@ impl Samples {
             if let Some(histogram) = self.durations_us.get(distribution) {
                 metrics.insert(name.to_owned(), histogram.get_percentile_ms(percent));
             }
+        }
+        for (name, histogram) in &self.psnrs {
+            metrics.insert(name.clone(), histogram.get_percentile_db(5.0));
         }
         // Video that lost no frame has freezes of length 0.
         if let Some(Some(_)) = metrics.get("video_loss_percent") {

@@ -2,13 +2,15 @@
 
 use std::collections::BTreeMap;
 
+use lectern_types::limits::SLOT_COUNT;
 use strum::IntoEnumIterator;
 
 use super::faults::list_faults;
+use super::sources::{Content, find_content, summarize_sources};
 use super::{Distribution, HolderEntry, Report, round_metrics};
 use crate::evaluation::Evaluation;
 use crate::findings::{Check, Findings, Tally, to_seconds};
-use crate::metrics::{Histogram, Reception, encoding, questions, resources};
+use crate::metrics::{Histogram, Reception, Samples, encoding, questions, resources};
 use crate::truth::{Role, Truth};
 
 const TAIL_PERCENTILES: [f64; 10] = [96.0, 97.0, 98.0, 98.5, 99.0, 99.3, 99.5, 99.7, 99.9, 100.0];
@@ -16,17 +18,34 @@ const TAIL_PERCENTILES: [f64; 10] = [96.0, 97.0, 98.0, 98.5, 99.0, 99.3, 99.5, 9
 pub fn build_report(truth: &Truth, evaluation: Evaluation) -> Report {
     let findings = &evaluation.findings;
     let mut reception = Reception::default();
-    evaluation
-        .reception
-        .iter()
-        .for_each(|slot_reception| reception.merge(slot_reception));
+    let mut slot_receptions: [Reception; SLOT_COUNT] = Default::default();
+    for (&index, grant_reception) in &evaluation.reception {
+        reception.merge(grant_reception);
+        slot_receptions[truth.grants[index].id.slot.index()].merge(grant_reception);
+    }
     let mut samples = reception.to_samples();
     samples.add_durations("join", &evaluation.join_times);
     samples.add_durations("question_delay", &questions::measure_delays(truth));
     samples.add_durations("answer_delay", &questions::measure_answer_delays(truth));
     let floor_access = evaluation.first_audio_times.measure_access(truth);
     floor_access.add_samples(&mut samples);
-    encoding::add_samples(truth, &mut samples);
+    encoding::add_empty_samples(&mut samples);
+    let mut content_samples = BTreeMap::<Content, Samples>::new();
+    for (index, grant) in truth.grants.iter().enumerate() {
+        let mut grant_samples = Samples::default();
+        encoding::add_samples(truth, grant, &mut grant_samples);
+        resources::add_sender_samples(truth, grant, &mut grant_samples);
+        samples.merge(&grant_samples);
+        if let Some((content, reception)) =
+            find_content(truth, grant).zip(evaluation.reception.get(&index))
+        {
+            grant_samples.merge(&reception.to_samples());
+            content_samples
+                .entry(content)
+                .or_default()
+                .merge(&grant_samples);
+        }
+    }
     let mut metrics = reception.compute_metrics();
     metrics.extend(samples.compute_metrics());
     let others = [evaluation.metrics.clone(), resources::list_metrics(truth)].concat();
@@ -55,8 +74,8 @@ pub fn build_report(truth: &Truth, evaluation: Evaluation) -> Report {
             .collect(),
         checks: collect_tallies(findings, |check| !check.is_promise()),
         metrics: round_metrics(metrics),
-        slot_metrics: evaluation
-            .reception
+        sources: summarize_sources(content_samples),
+        slot_metrics: slot_receptions
             .iter()
             .map(|reception| round_metrics(reception.compute_metrics()))
             .collect(),

@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
 use super::chart::{render_distribution, render_timeline};
+use super::sources::SOURCE_METRIC_NAMES;
 use super::text::format_metric;
-use super::{FaultEntry, RefusedAction, Report};
+use super::{FaultEntry, Metrics, RefusedAction, Report};
 use crate::Tally;
 
 const HEADLINE_METRICS: [(&str, &str, &str); 6] = [
@@ -53,6 +54,7 @@ pub fn render_page(report: &Report) -> Markup {
                 (render_tallies(report, "Promises", &report.promises))
                 @if !report.faults.is_empty() { (render_faults(&report.faults)) }
                 (render_distributions(report))
+                @if !report.sources.is_empty() { (render_sources(report)) }
                 (render_tallies(report, "Validity of the evidence", &report.checks))
                 div.columns {
                     (render_metrics(report))
@@ -175,12 +177,33 @@ fn render_slot_metrics(report: &Report) -> Markup {
             table {
                 tr { th {} @for index in 0..report.slot_metrics.len() { th { "Slot " (index) } } }
                 @for name in ["screen_delay_p50_ms", "screen_delay_p99_ms", "audio_loss_percent", "video_loss_percent"] {
-                    tr {
-                        td.text { code { (name) } }
-                        @for metrics in &report.slot_metrics { td { (format_metric(name, metrics.get(name).copied().flatten())) } }
-                    }
+                    (render_metric_row(name, report.slot_metrics.iter()))
                 }
             }
+        }
+    }
+}
+
+fn render_sources(report: &Report) -> Markup {
+    html! {
+        section {
+            h2 { "Metrics by source" }
+            div.wide { table {
+                tr { th.text { "Screen" } @for source in &report.sources { th { (source.content.screen) } } }
+                tr { th.text { "Camera" } @for source in &report.sources { th { (source.content.camera) } } }
+                @for name in SOURCE_METRIC_NAMES {
+                    (render_metric_row(name, report.sources.iter().map(|source| &source.metrics)))
+                }
+            } }
+        }
+    }
+}
+
+fn render_metric_row<'a>(name: &str, columns: impl Iterator<Item = &'a Metrics>) -> Markup {
+    html! {
+        tr {
+            td.text { code { (name) } }
+            @for metrics in columns { td { (format_metric(name, metrics.get(name).copied().flatten())) } }
         }
     }
 }

@@ -5,6 +5,7 @@ mod chart;
 mod faults;
 mod html;
 mod pool;
+mod sources;
 mod text;
 
 use std::collections::BTreeMap;
@@ -18,15 +19,14 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::build::build_report;
 pub use self::faults::{FaultEntry, FaultKind};
 pub use self::pool::{Pool, PooledRun};
+pub use self::sources::{Content, SourceSummary};
+pub use crate::metrics::Metrics;
 use crate::{CheckError, Samples, Tally, Violation};
 
 /// The name of the JSON report in an output directory.
 pub const JSON_REPORT_FILE_NAME: &str = "report.json";
 /// The name of the HTML report in an output directory.
 pub const HTML_REPORT_FILE_NAME: &str = "report.html";
-
-/// Metric values by name. A metric for which the run gave no sample is `None`.
-pub type Metrics = BTreeMap<String, Option<f64>>;
 
 /// The verdict on a run. Times are in seconds from time 0 of the scenario.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -57,6 +57,9 @@ pub struct Report {
     pub metrics: Metrics,
     /// The reception metrics of each slot.
     pub slot_metrics: Vec<Metrics>,
+    /// The metrics of each pair of screen and camera content.
+    #[serde(default)]
+    pub sources: Vec<SourceSummary>,
     /// The first 50 violations of each check, in time order.
     pub violations: Vec<Violation>,
     /// The actions that stations refused.

@@ -1,12 +1,13 @@
 //! The metrics of several runs together.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::path::Path;
 
 use serde::Serialize;
 
-use super::text::write_metrics;
-use super::{Metrics, Report, round_metrics};
+use super::text::{write_metrics, write_source_table};
+use super::{Content, Metrics, Report, round_metrics};
 use crate::metrics::Samples;
 use crate::{CheckError, JSON_REPORT_FILE_NAME};
 
@@ -19,6 +20,8 @@ pub struct Pool {
     pub runs: Vec<PooledRun>,
     /// Percentiles and means over all samples, and the extremes of any run.
     pub metrics: Metrics,
+    /// The metrics of each pair of screen and camera content, and of each group, by label.
+    pub sources: BTreeMap<String, Metrics>,
 }
 
 /// One run of a [`Pool`].
@@ -55,12 +58,43 @@ impl Pool {
             seed: report.seed,
             verdict: report.describe_verdict(),
         });
+        let contents = reports
+            .iter()
+            .flat_map(|report| &report.sources)
+            .map(|source| &source.content);
+        let sources = BTreeSet::from_iter(contents).into_iter().map(|content| {
+            (
+                content.to_string(),
+                pool_sources(reports, |other| other == content),
+            )
+        });
         Self {
+            sources: sources.collect(),
             passed: reports.iter().all(|report| report.passed),
             runs: runs.collect(),
             metrics: round_metrics(metrics),
         }
     }
+
+    /// Adds the metrics over those sources of `reports` whose screen or camera has `text` in its name.
+    /// Returns whether there is any.
+    pub fn add_group(&mut self, reports: &[Report], text: &str) -> bool {
+        let metrics = pool_sources(reports, |content| {
+            content.screen.contains(text) || content.camera.contains(text)
+        });
+        let has_sources = !metrics.is_empty();
+        self.sources.insert(format!("group {text}"), metrics);
+        has_sources
+    }
+}
+
+fn pool_sources(reports: &[Report], is_selected: impl Fn(&Content) -> bool) -> Metrics {
+    let mut samples = Samples::default();
+    let sources = reports.iter().flat_map(|report| &report.sources);
+    sources
+        .filter(|source| is_selected(&source.content))
+        .for_each(|source| samples.merge(&source.samples));
+    round_metrics(samples.compute_metrics())
 }
 
 impl fmt::Display for Pool {
@@ -77,7 +111,8 @@ impl fmt::Display for Pool {
             formatter,
             &format!("Metric over {} runs", self.runs.len()),
             &self.metrics,
-        )
+        )?;
+        write_source_table(formatter, &Vec::from_iter(&self.sources))
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use super::sources::SOURCE_METRIC_NAMES;
 use super::{Metrics, Report};
 
 /// The number of violations of each check that the summary quotes.
@@ -27,6 +28,11 @@ impl fmt::Display for Report {
             }
         }
         write_metrics(formatter, "Metric", &self.metrics)?;
+        let columns = self
+            .sources
+            .iter()
+            .map(|source| (source.content.to_string(), &source.metrics));
+        write_source_table(formatter, &Vec::from_iter(columns))?;
         for name in &self.unexercised_promises {
             writeln!(
                 formatter,
@@ -65,6 +71,29 @@ pub(super) fn write_metrics(
         writeln!(formatter, "  {name:<30}{:>10}", format_metric(name, *value))?;
     }
     Ok(())
+}
+
+/// Writes a numbered column for each label and its metrics.
+pub(super) fn write_source_table(
+    formatter: &mut fmt::Formatter<'_>,
+    columns: &[(impl fmt::Display, &Metrics)],
+) -> fmt::Result {
+    if columns.is_empty() {
+        return Ok(());
+    }
+    for (number, (label, _)) in (1..).zip(columns) {
+        writeln!(formatter, "Source {number}: {label}")?;
+    }
+    write!(formatter, "{:<32}", "Metric by source")?;
+    (1..=columns.len()).try_for_each(|number| write!(formatter, "{number:>10}"))?;
+    for name in SOURCE_METRIC_NAMES {
+        let mut values = columns.iter().map(|(_, metrics)| *metrics.get(name)?);
+        if values.clone().any(|value| value.is_some()) {
+            write!(formatter, "\n  {name:<30}")?;
+            values.try_for_each(|value| write!(formatter, "{:>10}", format_metric(name, value)))?;
+        }
+    }
+    writeln!(formatter)
 }
 
 /// Formats `value` with the precision that suits the unit at the end of `name`.

@@ -12,6 +12,7 @@ mod source;
 mod state;
 mod studio;
 mod traffic;
+mod uploads;
 
 use std::collections::BTreeMap;
 
@@ -62,6 +63,7 @@ impl Truth {
                     Sender::read(log, run.origin, run.build_studio_streams(process.id))
                         .map_err(CheckError::in_log(process.id))?;
                 sender.add_page_turns(&process.page_turns);
+                sender.add_uploads(&process.uploads);
                 Ok::<_, CheckError>(sender)
             }
             _ => Ok(Sender::default()),

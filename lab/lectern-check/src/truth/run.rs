@@ -10,6 +10,7 @@ use lectern_trace::{
 use lectern_types::{MediaKind, MediaSet};
 
 use super::studio::{FrameSources, StudioStream};
+use super::uploads::Uploads;
 use crate::CheckError;
 use crate::findings::to_seconds;
 use crate::report::RefusedAction;
@@ -58,6 +59,8 @@ pub struct Process {
     pub screen_settings: Timeline<ScreenSettings>,
     /// The time from each command that turned a page until its response.
     pub page_turns: Vec<Span>,
+    /// The video files that the runner fed it.
+    pub uploads: Uploads,
     pub usage: Vec<Usage>,
     pub unexpected_exit: Option<String>,
 }
@@ -232,6 +235,21 @@ impl Run {
                 let turns = &mut self.get_current_process(station)?.page_turns;
                 turns.push(time..time + latency);
             }
+            RunnerEvent::SetCamera { station, camera } => self
+                .get_current_process(station)?
+                .uploads
+                .camera
+                .set_value(time, Some(camera)),
+            RunnerEvent::ScreenChange(station) => self
+                .get_current_process(station)?
+                .uploads
+                .screen_changes
+                .push(time),
+            RunnerEvent::SkippedCameraPicture(station) => self
+                .get_current_process(station)?
+                .uploads
+                .skipped_camera_times
+                .push(time),
             RunnerEvent::Usage {
                 station,
                 cpu_time,
@@ -315,6 +333,7 @@ impl Process {
             commands: Vec::new(),
             screen_settings: Timeline::default(),
             page_turns: Vec::new(),
+            uploads: Uploads::default(),
             usage: Vec::new(),
             unexpected_exit: None,
         }

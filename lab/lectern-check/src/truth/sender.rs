@@ -10,6 +10,7 @@ use lectern_types::{
     FloorStatus, FloorView, GrantId, MediaKind, PresenterStatus, QuestionId, SpeakerAction,
 };
 
+use super::uploads::Uploads;
 use super::{Frame, StudioStream};
 use crate::time_set::Span;
 use crate::timeline::Timeline;
@@ -48,6 +49,8 @@ pub struct Sender {
     pub frames: BTreeMap<(GrantId, MediaKind), Vec<Frame>>,
     studio_streams: [Option<StudioStream>; MediaKind::ALL.len()],
     last_grant: Option<GrantId>,
+    /// Whether the next input frame is AV1, by `MediaKind`.
+    is_av1: [bool; MediaKind::ALL.len()],
 }
 
 impl Sender {
@@ -93,6 +96,25 @@ impl Sender {
         }
     }
 
+    /// Adds the pictures of video files, which the process does not log unless it encodes them.
+    pub fn add_uploads(&mut self, uploads: &Uploads) {
+        let video_index = MediaKind::Video as usize;
+        for (times, uploaded_times) in [
+            (&mut self.screen_changes, &uploads.screen_changes),
+            (
+                &mut self.capture_times[video_index],
+                &uploads.skipped_camera_times,
+            ),
+            (
+                &mut self.skipped_times[video_index],
+                &uploads.skipped_camera_times,
+            ),
+        ] {
+            times.extend(uploaded_times);
+            times.sort();
+        }
+    }
+
     fn apply_event(&mut self, time: Micros, event: StationEvent, origin: Micros) {
         match event {
             StationEvent::Input(input) => self.add_input(time, input.capture_time - origin, &input),
@@ -114,6 +136,16 @@ impl Sender {
                     frame.psnr_db = Some(psnr_db);
                 }
             }
+            StationEvent::ChromaPsnr {
+                kind,
+                rtp_timestamp,
+                psnr_db,
+            } => {
+                if let Some(frame) = self.find_recent_frame(kind, rtp_timestamp) {
+                    frame.chroma_psnr_db = Some(psnr_db);
+                }
+            }
+            StationEvent::Codec { kind, is_av1 } => self.is_av1[kind as usize] = is_av1,
             StationEvent::Floor(view) => {
                 let is_presenting = view.presenter_status == PresenterStatus::Presenting;
                 // A grant that is won and given up at one instant still ends its predecessor's lease.
@@ -168,6 +200,8 @@ impl Sender {
                 byte_count: input.byte_count,
                 reference_distance: input.reference_distance,
                 psnr_db: None,
+                chroma_psnr_db: None,
+                is_av1: self.is_av1[input.kind as usize],
             };
             if let Some(stream) = &mut self.studio_streams[input.kind as usize] {
                 stream.retime_frame(input.kind, &mut frame);

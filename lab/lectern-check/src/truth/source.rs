@@ -24,6 +24,8 @@ pub struct Frame {
     pub byte_count: u32,
     pub reference_distance: u16,
     pub psnr_db: Option<f32>,
+    pub chroma_psnr_db: Option<f32>,
+    pub is_av1: bool,
 }
 
 /// One stream of one grant.

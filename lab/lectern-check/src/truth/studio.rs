@@ -76,6 +76,8 @@ mod tests {
                     byte_count: 0,
                     reference_distance: 0,
                     psnr_db: Some(99.0),
+                    chroma_psnr_db: None,
+                    is_av1: false,
                 };
                 stream.retime_frame(kind, &mut frame);
                 frame

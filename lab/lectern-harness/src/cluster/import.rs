@@ -49,6 +49,9 @@ fn get_acting_station(event: &RunnerEvent) -> Option<StationIndex> {
         RunnerEvent::Kill(station)
         | RunnerEvent::Pause(station)
         | RunnerEvent::Resume(station)
+        | RunnerEvent::ScreenChange(station)
+        | RunnerEvent::SkippedCameraPicture(station)
+        | RunnerEvent::SetCamera { station, .. }
         | RunnerEvent::UnexpectedExit { station, .. }
         | RunnerEvent::Command { station, .. }
         | RunnerEvent::LinkFault { station, .. }

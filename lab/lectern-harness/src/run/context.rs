@@ -1,9 +1,12 @@
 //! The state that the threads of a run share.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::OnceLock;
 
 use lectern_bus::Bus;
+use lectern_generator::VideoFile;
+use lectern_types::MediaKind;
 
 use super::disks::Disks;
 use super::sender_cores::SenderCores;
@@ -18,8 +21,10 @@ pub struct RunContext<'a> {
     pub ports: BTreeMap<usize, StationPorts>,
     /// The studios of those that have an outside encoder.
     pub studios: BTreeMap<usize, StudioConfig>,
-    /// The first failure of a studio.
-    pub studio_error: OnceLock<anyhow::Error>,
+    /// The decoded video files that those stations play.
+    pub video_files: BTreeMap<(MediaKind, PathBuf), VideoFile>,
+    /// The first failure of a studio or of an upload.
+    pub source_error: OnceLock<anyhow::Error>,
     pub sender_cores: SenderCores,
     pub disks: Disks,
     pub launcher: StationLauncher,

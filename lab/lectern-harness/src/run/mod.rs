@@ -7,9 +7,10 @@ mod scheduler;
 mod sender_cores;
 mod station_process;
 mod station_studio;
+mod uploader;
 mod worker;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::Range;
 use std::sync::{OnceLock, mpsc};
@@ -19,8 +20,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use lectern_bus::{Bus, BusConfig, Delivery, Hub, HubConfig, RelayConfig};
 use lectern_codec::ScreenContent;
-use lectern_trace::scenario::{Action, Disk, Scenario};
+use lectern_generator::VideoFile;
+use lectern_trace::scenario::{Action, Disk, Scenario, find_video_file};
 use lectern_trace::{BUS_LOG_FILE_NAME, KEY_FILE_NAME, read_observer_clock};
+use rayon::prelude::*;
 
 use crate::cluster::{Cluster, JOIN_TIMEOUT};
 use crate::host::{StealMeter, raise_open_file_limit};
@@ -77,9 +80,22 @@ pub fn run_share(config: &RunConfig, share: Option<&HostShare>) -> Result<()> {
             studios.insert(index, StudioConfig::allocate(input, media, &mut allocator)?);
         }
     }
+    let (mut video_keys, mut confined_stations) = (
+        BTreeSet::new(),
+        BTreeSet::from_iter(studios.keys().copied()),
+    );
+    for (kind, path, indices) in scenario.iter_video_files() {
+        for &index in indices.iter().filter(|index| stations.contains(index)) {
+            video_keys.insert((kind, path));
+            confined_stations.insert(index);
+        }
+    }
+    let video_files = (video_keys.into_par_iter())
+        .map(|(kind, path)| Ok(((kind, path.to_owned()), VideoFile::decode(path, kind)?)))
+        .collect::<Result<_>>()?;
     let scheduling = Scheduling::new(requirement).context("cannot list the available cores")?;
     let sender_cores =
-        SenderCores::assign_cores(studios.keys().copied()).context("cannot assign cores")?;
+        SenderCores::assign_cores(confined_stations.into_iter()).context("cannot assign cores")?;
     // The tick depends on all cores, not on those to which the bus is confined.
     let delivery = Delivery::for_station_count(stations.len());
     let (_hub, bus) = scheduling
@@ -104,20 +120,21 @@ pub fn run_share(config: &RunConfig, share: Option<&HostShare>) -> Result<()> {
         scheduling,
         ports,
         studios,
+        video_files,
         sender_cores,
-        studio_error: OnceLock::new(),
+        source_error: OnceLock::new(),
         bus: &bus,
     };
     let result = play_timeline(&context, cluster.as_mut());
     let RunContext {
         log,
         observers,
-        studio_error,
+        source_error,
         ..
     } = context;
     // Every log is completed even after a failure, so that `lectern check` can read it.
     result
-        .and(studio_error.into_inner().map_or(Ok(()), Err))
+        .and(source_error.into_inner().map_or(Ok(()), Err))
         .and_then(|()| cluster.map_or(Ok(()), |cluster| cluster.finish_exchange(&log)))
         .and(log.flush())
         .and(bus.stop().context("the bus failed"))
@@ -127,7 +144,9 @@ pub fn run_share(config: &RunConfig, share: Option<&HostShare>) -> Result<()> {
 /// Fails on an unusable deck, in place of which a station would show generated slides.
 fn validate_events(scenario: &Scenario) -> Result<()> {
     for event in &scenario.events {
-        if let Some(ScreenContent::Directory(path)) = event.action.screen() {
+        if let Some(screen @ ScreenContent::Directory(path)) = event.action.screen()
+            && find_video_file(screen).is_none()
+        {
             worker::open_deck(path)
                 .with_context(|| format!("invalid `screen` at {:?}", event.time))?;
         }
@@ -138,6 +157,15 @@ fn validate_events(scenario: &Scenario) -> Result<()> {
                 .find_outside_input(index)
                 .is_some_and(|first| first.0 == input),
             "station {index} has two different values of `input`"
+        );
+    }
+    for (_, path, indices) in scenario.iter_video_files() {
+        ensure!(
+            indices
+                .iter()
+                .all(|&index| scenario.find_outside_input(index).is_none()),
+            "a station with `input` cannot play the video file {}",
+            path.display()
         );
     }
     let late_count = scenario

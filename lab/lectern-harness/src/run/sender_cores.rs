@@ -1,4 +1,4 @@
-//! Gives each station with an outside encoder the four cores of a campus's host.
+//! Gives each station with an outside encoder or a video file the four cores of a campus's host.
 
 use std::collections::BTreeMap;
 

@@ -3,22 +3,28 @@
 use std::fs::{self, File};
 use std::path::PathBuf;
 use std::process::Stdio;
+use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use lectern_trace::scenario::{DeckCursor, StationSetup};
 use lectern_trace::{Micros, ProcessId, RunnerEvent, get_station_log_path};
-use lectern_types::MediaKind;
+use lectern_types::{MediaKind, MediaSet};
 
 use super::context::RunContext;
-use crate::host::{parse_kib_field, read_cpu_time};
+use crate::host::{parse_kib_field, read_cpu_time, read_thread_cpu_time};
+use crate::station_trace::METER_THREAD_NAME;
 use crate::{ChildProcess, StationClient};
 
 pub struct StationProcess {
     pub child: ChildProcess,
     pub deck_cursor: DeckCursor,
+    /// The media of the user's open floor request.
+    pub requested_media: Option<MediaSet>,
     id: ProcessId,
     client: StationClient,
     is_ready: bool,
+    /// Whether the station may run a PSNR meter.
+    is_speaker: bool,
     error_log_path: PathBuf,
 }
 
@@ -80,9 +86,11 @@ impl StationProcess {
         Ok(Self {
             child: child?,
             deck_cursor: DeckCursor::default(),
+            requested_media: None,
             id,
             client: StationClient::new(ports.console),
             is_ready: false,
+            is_speaker: scenario.find_speakers().contains(&station_index),
             error_log_path,
         })
     }
@@ -105,9 +113,16 @@ impl StationProcess {
 
     pub fn sample_usage(&self) -> Option<RunnerEvent> {
         let status = fs::read_to_string(format!("/proc/{}/status", self.child.id())).ok()?;
+        let meter_time = if self.is_speaker {
+            read_thread_cpu_time(self.child.id(), METER_THREAD_NAME)
+        } else {
+            Duration::ZERO
+        };
         Some(RunnerEvent::Usage {
             station: self.id.station,
-            cpu_time: read_cpu_time(self.child.id())?.as_micros() as Micros,
+            cpu_time: read_cpu_time(self.child.id())?
+                .saturating_sub(meter_time)
+                .as_micros() as Micros,
             rss_kib: parse_kib_field(&status, "VmRSS")?,
             peak_rss_kib: parse_kib_field(&status, "VmHWM")?,
         })

@@ -11,15 +11,16 @@ use lectern_deck::Document;
 use lectern_generator::resolve_deck_path;
 use lectern_trace::scenario::{
     DeckCursor, FileObserver, PageTarget, Refusal, ScreenContent, ScreenSettings, StationSetup,
-    Step, TimedStep, build_removal_command,
+    Step, TimedStep, build_removal_command, find_video_file,
 };
 use lectern_trace::{CommandSummary, ProcessId, RunnerEvent, StationIndex, read_observer_clock};
-use lectern_types::{Command, Slot};
+use lectern_types::{Command, MediaKind, Slot};
 
 use super::context::RunContext;
 use super::provenance::record_provenance;
 use super::station_process::StationProcess;
 use super::station_studio::StationStudio;
+use super::uploader::UploadThread;
 use crate::seminar_client::build_seminar_view;
 use crate::{Priority, Signal, StationClient};
 
@@ -74,6 +75,7 @@ pub fn start_worker<'scope>(
         start_count: 0,
         process: None,
         studio: None,
+        uploads: Default::default(),
         file_observer: (context.config.scenario.has_files())
             .then(|| FileObserver::create(station_index as StationIndex))
             .transpose()?,
@@ -101,6 +103,8 @@ struct Worker<'scope, 'env> {
     start_count: u32,
     process: Option<StationProcess>,
     studio: Option<StationStudio<'scope>>,
+    /// The video files that the process is being fed, by `MediaKind`.
+    uploads: [Option<UploadThread<'scope>>; MediaKind::ALL.len()],
     file_observer: Option<FileObserver>,
     /// The `move_pointer` events whose refusal has been listed.
     refused_pointer_events: BTreeSet<usize>,
@@ -153,7 +157,7 @@ impl Worker<'_, '_> {
             });
             if let Err(error) = result {
                 let error = error.context(format!("the studio of station {} failed", self.station));
-                _ = self.context.studio_error.set(error);
+                _ = self.context.source_error.set(error);
             }
         }
     }
@@ -256,6 +260,13 @@ impl Worker<'_, '_> {
                 studio.turn_page(*target)
             }
             Step::SetScreen(settings) => self.set_screen(settings.clone()),
+            Step::SetCamera(path) => {
+                let camera = path.clone();
+                self.context
+                    .log
+                    .record_event(RunnerEvent::SetCamera { station, camera });
+                self.replace_upload(MediaKind::Video, Some(path))
+            }
             Step::TurnPage(target) => self.turn_page(*target),
             Step::ReleaseFloor => {
                 self.submit_command(&Command::ReleaseFloor)?;
@@ -293,18 +304,52 @@ impl Worker<'_, '_> {
     }
 
     fn set_screen(&mut self, mut settings: ScreenSettings) -> Result<()> {
+        let video_path = find_video_file(&settings.screen).map(Path::to_owned);
         let mut page_count = 0;
-        if let ScreenContent::Directory(path) = &mut settings.screen {
+        if let (ScreenContent::Directory(path), None) = (&mut settings.screen, &video_path) {
             (*path, page_count) = open_deck(path)?;
         }
         let process = self.process.as_mut().ok_or(Refusal::NotRunning)?;
         let client = process.connect_client()?;
         let time = read_observer_clock();
-        client.set_screen(&settings)?;
+        // A capture replaces the station's own screen, whose deck must not stay on air.
+        client.set_screen(
+            &video_path
+                .as_ref()
+                .map_or(settings.clone(), |_| ScreenSettings::default()),
+        )?;
         process.deck_cursor = DeckCursor::new(page_count);
+        self.replace_upload(MediaKind::Screen, video_path.as_deref())?;
         let event = RunnerEvent::from_screen_settings(self.station, &settings);
         self.context.log.record_event_at(time, event);
         Ok(())
+    }
+
+    /// Makes the video file at `path` the source of `kind`, or else the station's own source.
+    fn replace_upload(&mut self, kind: MediaKind, path: Option<&Path>) -> Result<()> {
+        let client = self.connect_client()?.clone();
+        let had_upload = self.uploads[kind as usize]
+            .take()
+            .map(UploadThread::stop)
+            .is_some();
+        if let Some(path) = path {
+            let file = &self.context.video_files[&(kind, path.to_owned())];
+            self.uploads[kind as usize] = Some(UploadThread::start(
+                self.scope,
+                self.context,
+                self.station,
+                kind,
+                file,
+            )?);
+        }
+        match self
+            .process
+            .as_ref()
+            .and_then(|process| process.requested_media)
+        {
+            Some(media) if had_upload => client.submit_command(&Command::RequestFloor(media)),
+            _ => Ok(()),
+        }
     }
 
     fn turn_page(&mut self, target: PageTarget) -> Result<()> {
@@ -358,7 +403,13 @@ impl Worker<'_, '_> {
     }
 
     fn submit_command(&mut self, command: &Command) -> Result<()> {
-        self.submit_request(command.into(), |client| client.submit_command(command))
+        self.submit_request(command.into(), |client| client.submit_command(command))?;
+        match (command, &mut self.process) {
+            (Command::RequestFloor(media), Some(process)) => process.requested_media = Some(*media),
+            (Command::ReleaseFloor, Some(process)) => process.requested_media = None,
+            _ => {}
+        }
+        Ok(())
     }
 
     fn submit_request(

@@ -21,6 +21,7 @@ use rand::rngs::OsRng;
 use file::TraceFile;
 use frames::FrameWriter;
 pub(crate) use frames::{FRAME_FILE_EXTENSION, SentFrame};
+pub(crate) use meter::METER_THREAD_NAME;
 use meter::MeterThread;
 use pages::PageMeter;
 
@@ -70,13 +71,13 @@ struct TraceSink {
 
 impl TraceSink {
     fn record_measurements(&mut self, now: Micros) {
-        for (rtp_timestamp, psnr_db) in self.page_meter.take_results() {
+        for (rtp_timestamp, psnr) in self.page_meter.take_results() {
             self.log
-                .record_psnr(now, MediaKind::Screen, rtp_timestamp, psnr_db);
+                .record_psnr(now, MediaKind::Screen, rtp_timestamp, psnr);
         }
         for (kind, meter) in MediaKind::ALL.into_iter().zip(&self.meters) {
-            for (rtp_timestamp, psnr_db) in meter.iter().flat_map(MeterThread::iter_results) {
-                self.log.record_psnr(now, kind, rtp_timestamp, psnr_db);
+            for (rtp_timestamp, psnr) in meter.iter().flat_map(MeterThread::iter_results) {
+                self.log.record_psnr(now, kind, rtp_timestamp, psnr);
             }
         }
     }

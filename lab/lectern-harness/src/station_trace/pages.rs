@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use lectern_codec::Picture;
-use lectern_trace::hash_content;
+use lectern_trace::{Psnr, hash_content};
 use lectern_types::{EncodedPage, InputFrame, MediaKind};
 
 use super::meter::MeterThread;
@@ -14,7 +14,7 @@ pub(super) struct PageMeter {
     /// Each frame is submitted with its hash in place of a timestamp.
     meter: Option<MeterThread>,
     /// By frame hash. The value is `None` until the frame has been measured.
-    psnrs_db: HashMap<u32, Option<f32>>,
+    psnrs: HashMap<u32, Option<Psnr>>,
     /// The RTP timestamps and hashes of the shown frames whose PSNR has not been returned.
     shown_frames: Vec<(u32, u32)>,
 }
@@ -35,7 +35,7 @@ impl PageMeter {
                 data: data.clone(),
                 ..InputFrame::default()
             };
-            self.psnrs_db.entry(frame.rtp_timestamp).or_default();
+            self.psnrs.entry(frame.rtp_timestamp).or_default();
             meter.submit_frame(frame, picture.clone());
         }
     }
@@ -43,21 +43,21 @@ impl PageMeter {
     /// Notes a screen frame that was sent, if it is a page's.
     pub fn record_frame(&mut self, frame: &InputFrame) {
         let hash = self.meter.as_ref().map(|_| hash_content(&frame.data));
-        if let Some(hash) = hash.filter(|hash| self.psnrs_db.contains_key(hash)) {
+        if let Some(hash) = hash.filter(|hash| self.psnrs.contains_key(hash)) {
             self.shown_frames.push((frame.rtp_timestamp, hash));
         }
     }
 
     /// Returns the RTP timestamp and the PSNR of each shown frame that has become known.
-    pub fn take_results(&mut self) -> Vec<(u32, f32)> {
+    pub fn take_results(&mut self) -> Vec<(u32, Psnr)> {
         let results = self.meter.iter().flat_map(MeterThread::iter_results);
-        self.psnrs_db
-            .extend(results.map(|(hash, psnr_db)| (hash, Some(psnr_db))));
+        self.psnrs
+            .extend(results.map(|(hash, psnr)| (hash, Some(psnr))));
         let mut results = Vec::new();
         self.shown_frames.retain(|&(rtp_timestamp, hash)| {
-            let psnr_db = self.psnrs_db[&hash];
-            results.extend(psnr_db.map(|psnr_db| (rtp_timestamp, psnr_db)));
-            psnr_db.is_none()
+            let psnr = self.psnrs[&hash];
+            results.extend(psnr.map(|psnr| (rtp_timestamp, psnr)));
+            psnr.is_none()
         });
         results
     }

@@ -4,9 +4,10 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use lectern_codec::{Picture, QualityMeter};
+use lectern_codec::Picture;
 use lectern_deck::{Document, encode_page};
-use lectern_generator::resolve_deck_path;
+use lectern_generator::{PsnrMeter, resolve_deck_path};
+use lectern_trace::Psnr;
 use lectern_trace::scenario::ScreenSettings;
 use lectern_types::EncodedPage;
 use rayon::prelude::*;
@@ -20,7 +21,7 @@ pub(super) struct PreparedPage {
     /// Empty for a live deck.
     pub encoded: EncodedPage,
     /// The PSNR of each of its frames, the preview first.
-    pub psnrs_db: Vec<f64>,
+    pub psnrs: Vec<Psnr>,
 }
 
 /// Returns the pages of the deck at `path`, preparing them if this process has not done so yet.
@@ -57,7 +58,7 @@ fn prepare_page(
             data: Default::default(),
             preview: None,
         },
-        psnrs_db: Vec::new(),
+        psnrs: Vec::new(),
     };
     if settings.is_live {
         page.picture = Some(Arc::new(picture));
@@ -65,8 +66,8 @@ fn prepare_page(
     }
     page.encoded = encode_page(&picture, screen_kbps);
     for data in page.encoded.preview.iter().chain([&page.encoded.data]) {
-        page.psnrs_db
-            .push(QualityMeter::new()?.measure(data, &picture)?);
+        page.psnrs
+            .push(PsnrMeter::new()?.measure_frame(data, &picture)?);
     }
     Ok(page)
 }

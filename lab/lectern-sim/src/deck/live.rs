@@ -3,7 +3,8 @@
 use std::sync::mpsc::{self, Receiver, Sender};
 
 use anyhow::Result;
-use lectern_codec::{LivePicture, LiveScreenPipeline, LiveScreenSource, Pipeline, QualityMeter};
+use lectern_codec::{LivePicture, LiveScreenPipeline, LiveScreenSource, Pipeline};
+use lectern_generator::PsnrMeter;
 use lectern_types::{LocalTime, MediaKind, MediaRates};
 
 use super::encoding::PreparedPage;
@@ -20,7 +21,7 @@ impl LiveScreenSource for PictureQueue {
 pub(super) struct LiveEncoder {
     pub pipeline: LiveScreenPipeline,
     pictures: Sender<LivePicture>,
-    meter: QualityMeter,
+    meter: PsnrMeter,
 }
 
 impl LiveEncoder {
@@ -29,7 +30,7 @@ impl LiveEncoder {
         Ok(Self {
             pipeline: LiveScreenPipeline::new(Box::new(PictureQueue(receiver)), now, rates),
             pictures,
-            meter: QualityMeter::new()?,
+            meter: PsnrMeter::new()?,
         })
     }
 
@@ -52,14 +53,14 @@ impl LiveEncoder {
     pub fn encode_capture(&mut self) -> Result<ReplayedCapture> {
         let capture = self.pipeline.encode()?;
         self.pipeline.render()?;
-        let psnr_db = (capture.frame.as_ref().zip(capture.picture))
-            .map(|(frame, picture)| self.meter.measure(&frame.data, &picture))
+        let psnr = (capture.frame.as_ref().zip(capture.picture))
+            .map(|(frame, picture)| self.meter.measure_frame(&frame.data, &picture))
             .transpose()?;
         Ok(ReplayedCapture {
             time: capture.time,
             frame: capture.frame,
             change: None,
-            psnr_db,
+            psnr,
         })
     }
 }

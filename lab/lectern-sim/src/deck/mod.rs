@@ -10,6 +10,7 @@ use std::time::Duration;
 use anyhow::Result;
 use lectern_codec::Pipeline;
 use lectern_proto::{PageFrame, Station};
+use lectern_trace::Psnr;
 use lectern_trace::scenario::{DeckCursor, ScreenSettings};
 use lectern_types::{LocalTime, MediaRates};
 
@@ -25,7 +26,7 @@ pub(crate) enum DeckOutput {
     /// A page came on the screen at this time, with this content ID.
     Change(LocalTime, String),
     /// The frames of a page, with their PSNRs.
-    Page(Vec<(PageFrame, f64)>),
+    Page(Vec<(PageFrame, Psnr)>),
     /// A capture of a live deck, which the caller passes to the protocol.
     Capture(ReplayedCapture),
 }
@@ -164,8 +165,8 @@ impl DeckPlayer {
         let turn = (self.capture_time.take_if(|_| has_page)).map(|time| (time, self.page_index));
         if let Some((capture_time, index)) = turn.or(job_turn) {
             let frames = station.show_page(now, index, capture_time)?;
-            let psnrs_db = self.pages[index].psnrs_db.iter().copied();
-            output = Some(DeckOutput::Page(frames.into_iter().zip(psnrs_db).collect()));
+            let psnrs = self.pages[index].psnrs.iter().copied();
+            output = Some(DeckOutput::Page(frames.into_iter().zip(psnrs).collect()));
             (is_deck_changed, self.job_turn_time) = (true, None);
         }
         if self.job.is_none() && (is_deck_changed || !has_page) {

@@ -94,6 +94,11 @@ pub enum Action {
         /// Whether the station gets a deck's pages only as they appear.
         is_live: Option<bool>,
     },
+    /// Replaces the camera.
+    SetCamera {
+        /// A video file.
+        camera: PathBuf,
+    },
     /// Jumps to a page of the deck.
     ShowPage {
         /// The page, counted from 1.

@@ -3,7 +3,7 @@
 use lectern_types::{ScreenContent, ScreenSettings};
 use serde::{Deserialize, Serialize};
 
-use super::Refusal;
+use super::{Refusal, find_video_file};
 
 /// The `slide_s` with which a station turns no page by itself during a run.
 const MANUAL_SLIDE_S: f64 = 86_400.0;
@@ -19,6 +19,7 @@ pub(super) fn build_station_settings(settings: &ScreenSettings) -> ScreenSetting
 
 pub(super) fn is_deck(settings: &ScreenSettings) -> bool {
     matches!(settings.screen, ScreenContent::Directory(_))
+        && find_video_file(&settings.screen).is_none()
 }
 
 /// The page that a step turns to.

@@ -17,6 +17,7 @@ mod task;
 #[cfg(test)]
 mod tests;
 mod timeline;
+mod video_file;
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -39,6 +40,7 @@ pub use lectern_types::{PictureSize, ScreenContent, ScreenSettings};
 pub use seminar::{SeminarAction, SeminarView};
 pub use step::{Refusal, Step, TimedStep, build_removal_command};
 pub use timeline::Timeline;
+pub use video_file::find_video_file;
 
 /// Maximum number of stations in a scenario.
 pub const MAX_STATION_COUNT: usize = 10_000;

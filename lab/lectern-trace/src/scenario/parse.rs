@@ -1,6 +1,6 @@
 //! The keys, defaults and limits of a scenario file.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use lectern_types::limits::{
@@ -12,7 +12,7 @@ use super::fields::{Field, MAX_SECONDS, Result, Table};
 use super::seminar::{SEMINAR_ACTION_KEYS, SeminarAction};
 use super::{
     Action, ChannelSettings, Disk, GeneratedContent, MAX_STATION_COUNT, Profile, Scenario,
-    ScenarioEvent, ScreenContent, StationSet, StationSettings,
+    ScenarioEvent, ScreenContent, StationSet, StationSettings, find_video_file,
 };
 use crate::UPLINK_RATE_RANGE_KBPS;
 
@@ -50,15 +50,16 @@ const EVENT_KEYS: &[&str] = &["at_s", "stations", "spread_s", "action"];
 /// A deck under this directory is generated, so the scenario needs no file.
 const GENERATED_DECK_PREFIX: &str = "generated:";
 
-const ACTION_KEYS: [(&str, &[&str]); 20] = [
+const ACTION_KEYS: [(&str, &[&str]); 21] = [
     (
         "request_floor",
-        &["media", "screen", "is_live", "input", "hold_s"],
+        &["media", "camera", "screen", "is_live", "input", "hold_s"],
     ),
     ("release_floor", &[]),
     ("request_presenter", &[]),
     ("release_presenter", &["to"]),
     ("set_screen", &["screen", "size", "slide_s", "is_live"]),
+    ("set_camera", &["camera"]),
     ("show_page", &["page"]),
     ("move_pointer", &["rate_hz", "duration_s"]),
     ("set_focus", &["count", "label_bytes"]),
@@ -208,7 +209,7 @@ impl EventParser<'_> {
                 media: table
                     .read_optional("media", Field::deserialize)?
                     .unwrap_or(default_media),
-                camera: None,
+                camera: table.read_optional("camera", |field| self.parse_video_path(field))?,
                 screen: table.read_optional("screen", |field| self.parse_screen(field))?,
                 is_live: table.read_optional("is_live", Field::deserialize)?,
                 input: table.read_optional("input", Field::deserialize)?,
@@ -225,6 +226,9 @@ impl EventParser<'_> {
                 slide_s: table
                     .read_optional("slide_s", |field| field.to_number(0.1..=MAX_SECONDS))?,
                 is_live: table.read_optional("is_live", Field::deserialize)?,
+            },
+            "set_camera" => Action::SetCamera {
+                camera: table.read_required("camera", |field| self.parse_video_path(field))?,
             },
             "show_page" => Action::ShowPage {
                 page: table.read_required("page", |field| field.to_integer(1..=u16::MAX.into()))?,
@@ -325,24 +329,34 @@ impl EventParser<'_> {
     }
 
     fn parse_screen(&self, field: &Field) -> Result<ScreenContent> {
-        match (field.deserialize()?, self.base_directory) {
-            (ScreenContent::Directory(path), Some(base_directory))
-                if !path.starts_with(GENERATED_DECK_PREFIX) =>
-            {
-                let path = base_directory.join(path);
-                path.canonicalize()
-                    .map(ScreenContent::Directory)
-                    .map_err(|error| {
-                        field.build_error(format!(
-                            "cannot read the deck {}: {error}",
-                            path.display()
-                        ))
-                    })
-            }
-            (content @ ScreenContent::Generated(_), _) => GeneratedContent::try_from(&content)
+        if find_video_file(&ScreenContent::Directory(field.deserialize()?)).is_some() {
+            return self.parse_video_path(field).map(ScreenContent::Directory);
+        }
+        match field.deserialize()? {
+            ScreenContent::Directory(path) if !path.starts_with(GENERATED_DECK_PREFIX) => self
+                .resolve_path(field, path, "deck")
+                .map(ScreenContent::Directory),
+            content @ ScreenContent::Generated(_) => GeneratedContent::try_from(&content)
                 .map(Into::into)
                 .map_err(|error| field.build_error(error.to_string())),
-            (content, _) => Ok(content),
+            content => Ok(content),
         }
+    }
+
+    fn parse_video_path(&self, field: &Field) -> Result<PathBuf> {
+        self.resolve_path(field, field.deserialize()?, "video file")
+    }
+
+    fn resolve_path(&self, field: &Field, path: PathBuf, file_type: &str) -> Result<PathBuf> {
+        let Some(base_directory) = self.base_directory else {
+            return Ok(path);
+        };
+        let path = base_directory.join(path);
+        path.canonicalize().map_err(|error| {
+            field.build_error(format!(
+                "cannot read the {file_type} {}: {error}",
+                path.display()
+            ))
+        })
     }
 }

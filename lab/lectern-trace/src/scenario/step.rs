@@ -1,5 +1,6 @@
 //! The operations that a driver executes on single stations.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use lectern_types::{
@@ -36,6 +37,8 @@ pub enum Step {
     HandOverPresenter(usize),
     /// Replaces the screen settings.
     SetScreen(ScreenSettings),
+    /// Makes a video file the camera.
+    SetCamera(PathBuf),
     /// Turns the deck to another page.
     TurnPage(PageTarget),
     /// Moves the pointer.
@@ -69,6 +72,7 @@ impl Step {
             Self::RequestPresenter => "request_presenter",
             Self::ReleasePresenter | Self::HandOverPresenter(_) => "release_presenter",
             Self::SetScreen(_) => "set_screen",
+            Self::SetCamera(_) => "set_camera",
             Self::TurnPage(_) => "show_page",
             Self::SetPointer(_) => "move_pointer",
             Self::SetFocus(_) => "set_focus",

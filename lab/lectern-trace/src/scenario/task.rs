@@ -9,7 +9,7 @@ use super::{Action, Disk, ScreenSettings};
 pub enum Trigger {
     /// Always.
     Scripted,
-    /// The `screen` key of a floor request, which is not listed as refused by itself.
+    /// The `screen` or `camera` key of a floor request, which is not listed as refused by itself.
     FloorRequest,
     /// The given repetition, after the first, of a pointer movement or an open console.
     Sample(u64),

@@ -152,6 +152,20 @@ impl Timeline {
                     },
                 );
             }
+            if let Action::RequestFloor {
+                camera: Some(camera),
+                ..
+            } = event.action.clone()
+            {
+                self.queue_task(
+                    time,
+                    Task {
+                        action: Action::SetCamera { camera },
+                        trigger: Trigger::FloorRequest,
+                        ..task
+                    },
+                );
+            }
             self.queue_task(time, task);
         }
     }
@@ -233,6 +247,7 @@ impl Timeline {
         match task.action.clone() {
             Action::RequestFloor { media, .. } => Step::RequestFloor(media),
             Action::ReleaseFloor => Step::ReleaseFloor,
+            Action::SetCamera { camera } => Step::SetCamera(camera),
             Action::RequestPresenter => Step::RequestPresenter,
             Action::ReleasePresenter { to } => {
                 to.map_or(Step::ReleasePresenter, Step::HandOverPresenter)

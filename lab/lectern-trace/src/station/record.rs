@@ -65,6 +65,31 @@ pub enum StationEvent {
     Answers(Box<AnswersSummary>),
     /// A countdown ran out, and the station is about to comply.
     CountdownExpired(SpeakerAction),
+    /// The chroma PSNR of the frame that the preceding `Psnr` names.
+    ChromaPsnr {
+        /// The source.
+        kind: MediaKind,
+        /// The frame's media timestamp.
+        rtp_timestamp: u32,
+        /// See [`Psnr::chroma_db`].
+        psnr_db: f32,
+    },
+    /// The following input frames of a source have another codec. At first it is not AV1.
+    Codec {
+        /// The source.
+        kind: MediaKind,
+        /// Whether it is AV1.
+        is_av1: bool,
+    },
+}
+
+/// The PSNR of a frame against its source picture.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Psnr {
+    /// Over the luma plane.
+    pub luma_db: f64,
+    /// Over both chroma planes.
+    pub chroma_db: f64,
 }
 
 /// A frame that a station output.

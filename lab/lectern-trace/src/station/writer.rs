@@ -4,13 +4,13 @@ use std::io::{self, Write};
 use std::sync::Arc;
 
 use lectern_types::{
-    Event, FrameIndex, GrantId, HolderState, InputFrame, MediaKind, OutputFrame, Question,
-    QuestionStatus, StateView,
+    Event, FrameIndex, GrantId, HolderState, InputFrame, MediaKind, OutputFrame, PictureCodec,
+    Question, QuestionStatus, StateView,
 };
 
 use super::stored::{StoredEvent, StoredRecord, StreamPositions};
 use crate::{
-    Digest, HolderSummary, InputRecord, LogWriter, MILLISECOND, Micros, OutputRecord,
+    Digest, HolderSummary, InputRecord, LogWriter, MILLISECOND, Micros, OutputRecord, Psnr,
     SeminarSummary, StateSummary, StationEvent, hash_content, truncate_hash,
 };
 
@@ -27,6 +27,8 @@ pub struct StationLogWriter<W> {
     time: Micros,
     positions: StreamPositions,
     state: StateView,
+    /// Whether the last input frame was AV1, by `MediaKind`.
+    is_av1: [bool; MediaKind::ALL.len()],
 }
 
 impl<W: Write> StationLogWriter<W> {
@@ -37,6 +39,7 @@ impl<W: Write> StationLogWriter<W> {
             time: 0,
             positions: StreamPositions::default(),
             state: StateView::default(),
+            is_av1: Default::default(),
         }
     }
 
@@ -67,6 +70,10 @@ impl<W: Write> StationLogWriter<W> {
         frame: &InputFrame,
         assignment: Option<(GrantId, FrameIndex)>,
     ) {
+        let is_av1 = frame.codec == PictureCodec::Av1;
+        if std::mem::replace(&mut self.is_av1[kind as usize], is_av1) != is_av1 {
+            self.append(now, StationEvent::Codec { kind, is_av1 });
+        }
         let input = InputRecord {
             kind,
             capture_time,
@@ -100,14 +107,22 @@ impl<W: Write> StationLogWriter<W> {
         );
     }
 
-    /// Records the luma PSNR of the input frame with `rtp_timestamp`, after that frame.
-    pub fn record_psnr(&mut self, now: Micros, kind: MediaKind, rtp_timestamp: u32, psnr_db: f32) {
+    /// Records the PSNR of the input frame with `rtp_timestamp`, after that frame.
+    pub fn record_psnr(&mut self, now: Micros, kind: MediaKind, rtp_timestamp: u32, psnr: Psnr) {
         self.append(
             now,
             StationEvent::Psnr {
                 kind,
                 rtp_timestamp,
-                psnr_db,
+                psnr_db: psnr.luma_db as f32,
+            },
+        );
+        self.append(
+            now,
+            StationEvent::ChromaPsnr {
+                kind,
+                rtp_timestamp,
+                psnr_db: psnr.chroma_db as f32,
             },
         );
     }
