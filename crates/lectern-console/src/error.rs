@@ -102,6 +102,7 @@ impl From<StationError> for ApiError {
             StationError::Command(
                 CommandError::InvalidValue(_)
                 | CommandError::InvertedRectangle(_)
+                | CommandError::InvalidPlayoutDelay(_)
                 | CommandError::LimitExceeded { .. },
             )
             | StationError::InvalidInput(_) => StatusCode::BAD_REQUEST,

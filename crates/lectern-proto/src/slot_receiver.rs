@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lectern_media::{MediaConfig, MediaReceiver};
+use lectern_media::MediaReceiver;
 use lectern_session::FollowedGrant;
 use lectern_types::{GrantId, LocalTime, MediaKind, MediaSet, OutputFrame, PagePosition};
 use lectern_wire::WireTime;
@@ -22,7 +22,7 @@ impl SlotReceiver {
     /// Makes `followed` the slot's only source of output and returns its receiver.
     pub(crate) fn select_receiver(
         &mut self,
-        config: &MediaConfig,
+        playout_delay: Duration,
         followed: FollowedGrant,
     ) -> &mut MediaReceiver {
         self.stop_other_grant(followed.grant);
@@ -33,7 +33,7 @@ impl SlotReceiver {
         let (_, receiver) = self.current.get_or_insert_with(|| {
             (
                 followed.grant,
-                Box::new(MediaReceiver::new(config, followed.grant)),
+                Box::new(MediaReceiver::new(playout_delay, followed.grant)),
             )
         });
         receiver.set_channel_delay(followed.channel_delay);
@@ -55,6 +55,17 @@ impl SlotReceiver {
     pub(crate) fn poll_frame(&mut self, now: LocalTime) -> Option<OutputFrame> {
         let (_, receiver) = self.current.as_mut().filter(|_| !self.is_held_down)?;
         receiver.poll_frame(now)
+    }
+
+    pub(crate) fn poll_late_frame(&mut self) -> Option<OutputFrame> {
+        let (_, receiver) = self.current.as_mut().filter(|_| !self.is_held_down)?;
+        receiver.poll_late_frame()
+    }
+
+    pub(crate) fn set_playout_delay(&mut self, playout_delay: Duration) {
+        for (_, receiver) in self.current.iter_mut().chain(&mut self.previous) {
+            receiver.set_playout_delay(playout_delay);
+        }
     }
 
     /// Records that `grant` offered only `sources` at `time` on its sender's clock.
@@ -115,7 +126,7 @@ impl SlotReceiver {
 
 #[cfg(test)]
 mod tests {
-    use lectern_media::MediaSender;
+    use lectern_media::{MediaConfig, MediaSender};
     use lectern_types::{InputFrame, Slot, SourceId};
     use lectern_wire::Header;
 
@@ -144,7 +155,7 @@ mod tests {
                 channel_delay: Duration::ZERO,
                 is_held_down: false,
             };
-            let receiver = slot_receiver.select_receiver(&config, followed);
+            let receiver = slot_receiver.select_receiver(config.playout_delay, followed);
             for sequence in 0..5 {
                 let mut body = Vec::new();
                 let kind = sender.poll_packet(now, &mut body).unwrap();

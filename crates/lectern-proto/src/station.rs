@@ -2,6 +2,7 @@
 
 mod deck;
 mod files;
+mod playout;
 mod short_grants;
 
 use std::collections::VecDeque;
@@ -36,6 +37,8 @@ use crate::uplink::Uplink;
 /// `now` never decreases.
 pub struct Station {
     media_config: MediaConfig,
+    /// The playout delay of the output, which the user may change.
+    playout_delay: Duration,
     audio_lookahead: Duration,
     opener: Opener,
     floor: Floor,
@@ -83,6 +86,7 @@ impl Station {
             key_rng: ChaCha20Rng::from_seed(rng.random()),
             short_grants: ShortGrants::new(config.media.slot_rate_kbps, now, rng.random()),
             opener: Opener::new(config.keys),
+            playout_delay: config.media.playout_delay,
             media_config: config.media,
             audio_lookahead: Duration::ZERO,
             receivers: Default::default(),
@@ -181,6 +185,7 @@ impl Station {
             Command::AnswerPoll { id, counts } => self.state.answer_poll(now, id, &counts)?,
             Command::ConfirmCountdown(id) => self.state.confirm_countdown(now, id)?,
             Command::DeclineCountdown(id) => self.state.decline_countdown(now, id)?,
+            Command::SetPlayoutDelay(delay) => self.set_playout_delay(delay)?,
             Command::Chair(command) => self.state.handle_chair_command(now, command)?,
         }
         self.propagate_changes(now);
@@ -266,12 +271,7 @@ impl Station {
     pub fn poll_event(&mut self, now: LocalTime) -> Option<Event> {
         self.view_events
             .pop_front()
-            .or_else(|| {
-                self.receivers
-                    .iter_mut()
-                    .find_map(|receiver| receiver.poll_frame(now))
-                    .map(Event::Frame)
-            })
+            .or_else(|| self.poll_frame_event(now))
             .or_else(|| {
                 self.sender
                     .as_mut()?
@@ -379,7 +379,7 @@ impl Station {
         result?;
         // Control packets are passed on too: they are the only clock samples of an idle slot.
         let receiver =
-            self.receivers[header.grant.slot.index()].select_receiver(&self.media_config, followed);
+            self.receivers[header.grant.slot.index()].select_receiver(self.playout_delay, followed);
         receiver.set_audio_lookahead(self.audio_lookahead);
         let cache_bytes = receiver.get_cache_bytes();
         let result = receiver.handle_packet(now, arrival_time, header, body);

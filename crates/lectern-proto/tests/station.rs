@@ -119,6 +119,7 @@ impl Network {
                     Event::FloorChanged(view) => outputs.floor_views.push(*view),
                     Event::StateChanged(view) => outputs.state = *view,
                     Event::KeyframeRequired(_)
+                    | Event::LateFrame(_)
                     | Event::MediaRatesChanged(_)
                     | Event::CountdownExpired(_) => {}
                 }

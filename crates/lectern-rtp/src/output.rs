@@ -84,6 +84,11 @@ impl OutputStream {
         }
     }
 
+    /// Replaces [`OutputConfig::playout_delay`].
+    pub fn set_playout_delay(&mut self, playout_delay: Duration) {
+        self.config.playout_delay = playout_delay;
+    }
+
     /// Queues a frame that is due for output.
     pub fn handle_frame(&mut self, now: LocalTime, frame: &OutputFrame) {
         // A slide may have been captured minutes before this station joined.

@@ -1,6 +1,7 @@
 //! The interface between a running station and its clients.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use lectern_types::limits::SLOT_COUNT;
@@ -25,6 +26,11 @@ impl StationHandle {
     /// Reads the clock to which all capture times refer.
     pub fn get_time(&self) -> LocalTime {
         self.0.clock.read_time()
+    }
+
+    /// Returns the current audio deadline, counted from capture.
+    pub fn get_playout_delay(&self) -> Duration {
+        self.0.lock_driver().station.get_playout_delay()
     }
 
     /// Executes a user's command.

@@ -22,8 +22,8 @@ pub(crate) struct RtpOutput {
     playout_delay: Duration,
     pub socket: DatagramSender,
     multicast_ttl: u8,
-    /// The age before which audio is not sent, if the station outputs it early for browsers.
-    min_audio_age: Duration,
+    /// Whether the station outputs audio early for browsers.
+    is_audio_early: bool,
     /// Streams by slot and media kind.
     ports: Vec<[OutputPort; MediaKind::ALL.len()]>,
 }
@@ -70,15 +70,23 @@ impl RtpOutput {
             playout_delay,
             socket: DatagramSender::open(base_address, None, None, ip_header)?,
             multicast_ttl: ip_header.multicast_ttl,
-            min_audio_age: if is_audio_early {
-                playout_delay.saturating_sub(EARLY_AUDIO_LEAD)
-            } else {
-                Duration::ZERO
-            },
+            is_audio_early,
             ports: Slot::ALL
                 .map(|slot| MediaKind::ALL.map(|kind| create_port(slot, kind)))
                 .into(),
         })
+    }
+
+    pub fn set_playout_delay(&mut self, playout_delay: Duration) {
+        self.playout_delay = playout_delay;
+        for port in self.ports.iter_mut().flatten() {
+            port.stream.set_playout_delay(playout_delay);
+        }
+    }
+
+    /// Returns the age at which early audio is sent.
+    fn get_min_audio_age(&self) -> Duration {
+        self.playout_delay.saturating_sub(EARLY_AUDIO_LEAD)
     }
 
     /// Returns the SDP file for `media` of `slot`.
@@ -92,7 +100,7 @@ impl RtpOutput {
 
     /// Returns `false` if `frame` is audio that missed its deadline since `now` and was dropped.
     pub fn send_frame(&mut self, now: LocalTime, frame: &OutputFrame) -> bool {
-        if frame.kind != MediaKind::Audio || self.min_audio_age.is_zero() {
+        if frame.kind != MediaKind::Audio || !self.is_audio_early {
             return self.send_due_frame(now, frame);
         }
         self.ports[frame.grant.slot.index()][frame.kind as usize]
@@ -103,7 +111,7 @@ impl RtpOutput {
     }
 
     fn send_due_audio(&mut self, now: LocalTime, slot: Slot) {
-        let max_capture_time = now - self.min_audio_age;
+        let max_capture_time = now - self.get_min_audio_age();
         while let Some(frame) = self.ports[slot.index()][MediaKind::Audio as usize]
             .early_frames
             .pop_front_if(|frame| frame.capture_time <= max_capture_time)
@@ -153,7 +161,7 @@ impl RtpOutput {
                     port.stream.poll_timeout(),
                     port.early_frames
                         .front()
-                        .map(|frame| frame.capture_time + self.min_audio_age),
+                        .map(|frame| frame.capture_time + self.get_min_audio_age()),
                 ]
             })
             .flatten()

@@ -1,7 +1,6 @@
 //! What a station reports about itself.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use lectern_record::RecordingStatus;
 use lectern_types::{LinkStats, MediaKind, MediaRates, MediaSet};
@@ -16,8 +15,6 @@ pub struct StationInfo {
     pub can_transmit: bool,
     /// The media for which an input is configured.
     pub configured_inputs: MediaSet,
-    /// The audio deadline, counted from capture.
-    pub playout_delay: Duration,
 }
 
 /// Counters and current faults.

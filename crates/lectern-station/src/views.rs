@@ -75,7 +75,8 @@ impl Views {
             Event::Frame(frame) => self.publish_update(MediaUpdate::Frame(frame)),
             Event::FloorChanged(floor) => self.floor = *floor,
             Event::StateChanged(state) => self.state = *state,
-            Event::KeyframeRequired(_)
+            Event::LateFrame(_)
+            | Event::KeyframeRequired(_)
             | Event::MediaRatesChanged(_)
             | Event::CountdownExpired(_) => {}
         }

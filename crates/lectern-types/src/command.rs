@@ -1,5 +1,8 @@
 //! User actions and the reasons for refusing them.
 
+use std::time::Duration;
+
+use crate::limits::PLAYOUT_DELAYS_MS;
 use crate::{
     ChairCommand, CountdownId, FocusArea, MediaSet, Point, PollId, QuestionId, SceneId, Slot,
 };
@@ -48,6 +51,8 @@ pub enum Command {
     ConfirmCountdown(CountdownId),
     /// Declines this station's countdown.
     DeclineCountdown(CountdownId),
+    /// Sets the playout delay of this station's output. What it sends keeps the configured delay.
+    SetPlayoutDelay(Duration),
     /// An action of the presenter.
     Chair(ChairCommand),
 }
@@ -86,6 +91,12 @@ pub enum CommandError {
     /// A rectangle has a negative width or height.
     #[error("focus area {0} has a negative width or height")]
     InvertedRectangle(usize),
+    /// The playout delay is outside [`PLAYOUT_DELAYS_MS`].
+    #[error(
+        "playout_delay_ms is {}, outside the range {} to {}",
+        .0.as_millis(), PLAYOUT_DELAYS_MS.start(), PLAYOUT_DELAYS_MS.end()
+    )]
+    InvalidPlayoutDelay(Duration),
     /// A size, count or coordinate exceeds its limit.
     #[error("{quantity} is {actual}, above the limit of {limit}")]
     LimitExceeded {

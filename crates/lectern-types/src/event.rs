@@ -7,6 +7,9 @@ use crate::{FloorView, MediaKind, MediaRates, OutputFrame, Slot, SpeakerAction, 
 pub enum Event {
     /// A frame is due for output now.
     Frame(OutputFrame),
+    /// An audio frame came too late to play, and is for the recording alone. It may follow newer
+    /// frames. No frame is in more than one event.
+    LateFrame(OutputFrame),
     /// The slots, the presenter or this station's own requests changed.
     FloorChanged(Box<FloorView>),
     /// The soft state changed.

@@ -12,6 +12,8 @@ pub const DEFAULT_SLOT_RATE_KBPS: u32 = 5000;
 pub const DEFAULT_RECEIVE_BUFFER_BYTES: u32 = 2 << 20;
 /// Default audio deadline, counted from capture.
 pub const DEFAULT_PLAYOUT_DELAY: Duration = Duration::from_millis(400);
+/// The playout delays that a user may choose.
+pub const PLAYOUT_DELAYS_MS: std::ops::RangeInclusive<u64> = 50..=5000;
 /// Time by which the video deadline exceeds the audio deadline.
 pub const LIP_SYNC_LIMIT: Duration = Duration::from_millis(90);
 /// Maximum UTF-8 length of a station name.

@@ -122,6 +122,11 @@ impl StationClient {
             Command::DeclineCountdown(id) => {
                 self.submit_request("DELETE", &format!("/api/countdowns/{}", id.0), Value::Null)
             }
+            Command::SetPlayoutDelay(delay) => self.submit_request(
+                "PUT",
+                "/api/playout-delay",
+                json!({ "playout_delay_ms": delay.as_millis() }),
+            ),
             Command::Chair(command) => {
                 let (method, path, body) = build_chair_request(command);
                 self.submit_request(method, &path, body)

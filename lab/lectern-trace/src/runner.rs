@@ -276,6 +276,8 @@ pub enum CommandSummary {
     OtherChairCommand,
     /// Sends a file, and repeats it for the given time or the default one.
     SendFile(GeneratedFile, Option<Duration>),
+    /// See [`Command::SetPlayoutDelay`].
+    SetPlayoutDelay(Duration),
 }
 
 impl From<&Command> for CommandSummary {
@@ -297,6 +299,7 @@ impl From<&Command> for CommandSummary {
             Command::AnswerPoll { id, counts } => Self::AnswerPoll(*id, pad_votes(counts)),
             Command::ConfirmCountdown(id) => Self::ConfirmCountdown(*id),
             Command::DeclineCountdown(id) => Self::DeclineCountdown(*id),
+            Command::SetPlayoutDelay(delay) => Self::SetPlayoutDelay(*delay),
             Command::Chair(command) => match *command {
                 ChairCommand::CallOn(id) => Self::CallOn(id),
                 ChairCommand::ReserveSlot(is_reserved) => Self::ReserveSlot(is_reserved),

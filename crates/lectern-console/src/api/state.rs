@@ -239,7 +239,7 @@ impl StateResponse {
                 can_transmit: info.can_transmit,
                 configured_inputs: info.configured_inputs,
                 media_rates: status.media_rates,
-                playout_delay_ms: info.playout_delay.as_millis() as u64,
+                playout_delay_ms: station.get_playout_delay().as_millis() as u64,
             },
             link: status.link,
             local_drop_count: status.local_drop_count,

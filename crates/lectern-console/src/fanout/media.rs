@@ -142,7 +142,7 @@ impl MediaHub<'_> {
         if self.batch.is_empty() {
             self.batch_time = self.previous_batch_time + AUDIO_BATCH_INTERVAL;
         }
-        let deadline = frame.capture_time + self.station.get_info().playout_delay;
+        let deadline = frame.capture_time + self.station.get_playout_delay();
         let latest_time = Instant::now() + (deadline - MIN_AUDIO_LEAD - self.station.get_time());
         let earliest_time = self.previous_batch_time
             + AUDIO_BATCH_INTERVAL_PER_CONNECTION * connection_count as u32;

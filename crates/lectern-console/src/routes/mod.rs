@@ -7,6 +7,7 @@ mod events;
 pub(crate) mod files;
 mod floor;
 mod handout;
+mod playout;
 mod polls;
 mod presenter;
 mod questions;
@@ -26,6 +27,7 @@ pub(crate) fn list_routes() -> Routes {
         files::list_routes(),
         floor::list_routes(),
         handout::list_routes(),
+        playout::list_routes(),
         polls::list_routes(),
         presenter::list_routes(),
         questions::list_routes(),

@@ -25,6 +25,8 @@ const NOMINAL_UNCERTAINTY: Duration = Duration::from_millis(24);
 /// burst of a modem, and a rise would drop the frames that are nearly due.
 const UNCERTAINTY_DECAY: Duration = Duration::from_micros(250);
 const MAX_BUFFERED_FRAME_COUNT: usize = 2048;
+/// The most missing frames that are still awaited for a recording. They outlast a sender's repair.
+const MAX_MISSING_FRAME_COUNT: usize = 512;
 const ARENA_BLOCK_BYTES: usize = 4 << 10;
 
 #[derive(Debug)]
@@ -48,6 +50,10 @@ pub(super) struct AudioPlayout {
     arena: FrameArena<ARENA_BLOCK_BYTES>,
     /// The newest frame that was played or dropped.
     previous_index: Option<FrameIndex>,
+    /// The frames before `previous_index` that have not arrived, in index order.
+    missing_indices: VecDeque<FrameIndex>,
+    /// Frames that were too late to play.
+    late_frames: VecDeque<BufferedFrame>,
     /// The output time of the first frame.
     pub due_time: Option<SenderTime>,
 }
@@ -67,8 +73,15 @@ impl AudioPlayout {
             frames: VecDeque::new(),
             arena: FrameArena::default(),
             previous_index: None,
+            missing_indices: VecDeque::new(),
+            late_frames: VecDeque::new(),
             due_time: None,
         }
+    }
+
+    pub fn set_playout_delay(&mut self, playout_delay: Duration) {
+        self.playout_delay = playout_delay;
+        self.due_time = self.compute_due_time();
     }
 
     /// Advances the output so that a clock `uncertainty` does not drop frames that arrive early.
@@ -79,9 +92,16 @@ impl AudioPlayout {
 
     pub fn add_entry(&mut self, send_time: SenderTime, entry: &AudioEntry<'_>) {
         let is_finished = |previous| get_distance(entry.index, previous) <= 0;
-        if self.previous_index.is_some_and(is_finished)
-            || self.frames.len() == MAX_BUFFERED_FRAME_COUNT
-        {
+        if self.previous_index.is_some_and(is_finished) {
+            let compare_index = |&index: &FrameIndex| get_distance(index, entry.index).cmp(&0);
+            if let Ok(position) = self.missing_indices.binary_search_by(compare_index) {
+                self.missing_indices.remove(position);
+                let frame = self.copy_entry(send_time, entry);
+                self.add_late_frame(frame);
+            }
+            return;
+        }
+        if self.frames.len() == MAX_BUFFERED_FRAME_COUNT {
             return;
         }
         // Without gaps, the distance from the first frame locates a repeat with no search.
@@ -98,16 +118,38 @@ impl AudioPlayout {
         }
         let compare_index = |frame: &BufferedFrame| get_distance(frame.index, entry.index).cmp(&0);
         if let Err(position) = self.frames.binary_search_by(compare_index) {
-            let data = self.arena.start_frame(entry.data.len());
-            data.extend_from_slice(entry.data);
-            let frame = BufferedFrame {
-                index: entry.index,
-                capture_time: send_time.subtract_age(entry.age),
-                rtp_timestamp: entry.rtp_timestamp,
-                data: data.split().freeze(),
-            };
+            let frame = self.copy_entry(send_time, entry);
             self.frames.insert(position, frame);
             self.due_time = self.compute_due_time();
+        }
+    }
+
+    fn copy_entry(&mut self, send_time: SenderTime, entry: &AudioEntry<'_>) -> BufferedFrame {
+        let data = self.arena.start_frame(entry.data.len());
+        data.extend_from_slice(entry.data);
+        BufferedFrame {
+            index: entry.index,
+            capture_time: send_time.subtract_age(entry.age),
+            rtp_timestamp: entry.rtp_timestamp,
+            data: data.split().freeze(),
+        }
+    }
+
+    fn add_late_frame(&mut self, frame: BufferedFrame) {
+        if self.late_frames.len() < MAX_BUFFERED_FRAME_COUNT {
+            self.late_frames.push_back(frame);
+        }
+    }
+
+    /// Makes `index` the newest finished frame, and records the frames that it passes as missing.
+    fn advance_to(&mut self, index: FrameIndex) {
+        let distance = get_distance(index, self.previous_index.replace(index).unwrap_or(index));
+        for offset in (1..distance.min(MAX_MISSING_FRAME_COUNT as i32)).rev() {
+            if self.missing_indices.len() == MAX_MISSING_FRAME_COUNT {
+                self.missing_indices.pop_front();
+            }
+            self.missing_indices
+                .push_back(FrameIndex(index.0.wrapping_sub(offset as u32)));
         }
     }
 
@@ -140,24 +182,35 @@ impl AudioPlayout {
     pub fn poll_frame(&mut self, now: LocalTime, clock: &SenderClock) -> Option<OutputFrame> {
         while clock.convert_time(self.due_time?) <= now {
             let frame = self.frames.pop_front()?;
-            self.previous_index = Some(frame.index);
+            self.advance_to(frame.index);
             self.due_time = self.compute_due_time();
             let capture_time = clock.convert_time(frame.capture_time);
             if now + HANDOVER_MARGIN + clock.get_uncertainty() <= capture_time + self.playout_delay
             {
-                return Some(OutputFrame {
-                    grant: self.grant,
-                    kind: MediaKind::Audio,
-                    index: frame.index,
-                    capture_time,
-                    rtp_timestamp: frame.rtp_timestamp,
-                    reference_distance: 0,
-                    scene: SceneId::default(),
-                    data: frame.data,
-                    codec: PictureCodec::H264,
-                });
+                return Some(self.build_output(frame, clock));
             }
+            self.add_late_frame(frame);
         }
         None
+    }
+
+    #[inline]
+    pub fn poll_late_frame(&mut self, clock: &SenderClock) -> Option<OutputFrame> {
+        let frame = self.late_frames.pop_front()?;
+        Some(self.build_output(frame, clock))
+    }
+
+    fn build_output(&self, frame: BufferedFrame, clock: &SenderClock) -> OutputFrame {
+        OutputFrame {
+            grant: self.grant,
+            kind: MediaKind::Audio,
+            index: frame.index,
+            capture_time: clock.convert_time(frame.capture_time),
+            rtp_timestamp: frame.rtp_timestamp,
+            reference_distance: 0,
+            scene: SceneId::default(),
+            codec: PictureCodec::default(),
+            data: frame.data,
+        }
     }
 }

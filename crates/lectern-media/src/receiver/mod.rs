@@ -22,7 +22,6 @@ use self::audio::AudioPlayout;
 use self::clock::{SenderClock, SenderTime};
 use self::pages::PageReceiver;
 use self::picture::PicturePlayout;
-use crate::MediaConfig;
 
 /// Time by which a frame's nominal output precedes its deadline, to absorb host scheduling delay.
 const PLAYOUT_MARGIN: Duration = Duration::from_millis(35);
@@ -48,8 +47,7 @@ pub struct MediaReceiver {
 
 impl MediaReceiver {
     /// Creates a receiver for the packets of `grant`.
-    pub fn new(config: &MediaConfig, grant: GrantId) -> Self {
-        let playout_delay = config.playout_delay;
+    pub fn new(playout_delay: Duration, grant: GrantId) -> Self {
         Self {
             clock: SenderClock::new(),
             playout_delay,
@@ -66,6 +64,15 @@ impl MediaReceiver {
     #[inline]
     pub fn set_channel_delay(&mut self, channel_delay: Duration) {
         self.clock.set_channel_delay(channel_delay);
+    }
+
+    /// Changes the playout delay at once. Frames that a shorter one skips become late frames.
+    pub fn set_playout_delay(&mut self, playout_delay: Duration) {
+        self.playout_delay = playout_delay;
+        self.audio.set_playout_delay(playout_delay);
+        for picture in &mut self.pictures {
+            picture.set_playout_delay(playout_delay);
+        }
     }
 
     /// Outputs audio that is in order up to `lookahead` before its nominal time.
@@ -166,6 +173,12 @@ impl MediaReceiver {
         }
         let mut pictures = self.pictures.iter_mut();
         pictures.find_map(|picture| picture.poll_frame(now, &self.clock))
+    }
+
+    /// Returns an audio frame that was too late for [`Self::poll_frame`]. It may follow newer frames.
+    #[inline]
+    pub fn poll_late_frame(&mut self) -> Option<OutputFrame> {
+        self.audio.poll_late_frame(&self.clock)
     }
 
     /// Returns when to call [`Self::poll_frame`] if no packet arrives first.

@@ -89,6 +89,11 @@ impl PicturePlayout {
         }
     }
 
+    pub fn set_playout_delay(&mut self, playout_delay: Duration) {
+        self.playout_delay = playout_delay;
+        self.due_time = self.compute_due_time();
+    }
+
     /// Forgets the output frames as references.
     pub fn restart_chain(&mut self) {
         self.reference_indices.clear();
@@ -207,14 +212,11 @@ impl PicturePlayout {
             let is_confirmed = buffered.confirmation_time.is_some_and(|time| {
                 now - clock.convert_time(time) < clock.channel_delay + CONFIRMATION_LIFETIME
             });
-            if is_late && self.kind == MediaKind::Video && buffered.frame.header.is_discardable {
-                self.frames.remove(position);
-            } else if is_late && !is_confirmed {
-                buffered.confirmation_time = None;
-            } else {
+            if !is_late || is_confirmed {
                 let chain = iter::successors(Some(position), |&later| self.find_reference(later));
                 return self.output_frame(chain.last()?, clock);
             }
+            buffered.confirmation_time = None;
             self.update_frames();
         }
         None

@@ -62,7 +62,7 @@ impl Transmission {
         let mut reception = Reception {
             transmission: self,
             setup: setup.clone(),
-            receiver: MediaReceiver::new(&self.setup.config, GRANT),
+            receiver: MediaReceiver::new(self.setup.config.playout_delay, GRANT),
             outputs: Default::default(),
             chains: Default::default(),
         };

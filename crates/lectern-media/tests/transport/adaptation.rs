@@ -18,7 +18,7 @@ fn run_path(
     slide_interval_ms: i64,
 ) -> Vec<(MediaKind, i64, i64)> {
     let mut sender = create_sender();
-    let mut receiver = MediaReceiver::new(&MediaConfig::default(), GRANT);
+    let mut receiver = MediaReceiver::new(MediaConfig::default().playout_delay, GRANT);
     let mut modem_ready_time = LocalTime::default();
     let mut controller = UplinkController::new(5000, modem_ready_time);
     let (mut in_flight, mut outputs) = (VecDeque::new(), Vec::new());

@@ -58,7 +58,7 @@ fn mutated_packets_cause_no_panic_and_no_busy_timer() {
     let (mut error_count, mut frame_count) = (0, 0);
     for seed in 0..30 {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let mut receiver = MediaReceiver::new(&MediaConfig::default(), GRANT);
+        let mut receiver = MediaReceiver::new(MediaConfig::default().playout_delay, GRANT);
         for (now, mut header, mut body) in packets.clone() {
             let position = random.random_range(0..body.len().min(32));
             match random.random_range(0..10 + 30 * seed) {
@@ -80,7 +80,7 @@ fn mutated_packets_cause_no_panic_and_no_busy_timer() {
 
 #[test]
 fn audio_resumes_after_the_sender_clock_stood_still() {
-    let mut receiver = MediaReceiver::new(&MediaConfig::default(), GRANT);
+    let mut receiver = MediaReceiver::new(MediaConfig::default().playout_delay, GRANT);
     let mut audio_indices = Vec::new();
     for (send_time, header, body) in create_packets() {
         // The sender's host is suspended for 3 s when its clock reads 2 s.
@@ -111,7 +111,7 @@ fn is_urgent(receiver: &MediaReceiver, now: LocalTime) -> bool {
 #[test]
 fn moving_screen_that_loss_stalls_is_urgent_only_at_its_start() {
     let mut sender = create_sender();
-    let mut receiver = MediaReceiver::new(&MediaConfig::default(), GRANT);
+    let mut receiver = MediaReceiver::new(MediaConfig::default().playout_delay, GRANT);
     // One packet of each frame arrives, and a frame needs three.
     let urgent_times_ms = (0..3000).step_by(100).filter(|&time_ms| {
         let send_time = LocalTime::default() + Duration::from_millis(time_ms);
@@ -133,7 +133,7 @@ fn moving_screen_that_loss_stalls_is_urgent_only_at_its_start() {
 #[test]
 fn screen_age_grows_only_without_confirmation() {
     let mut sender = create_sender();
-    let mut receiver = MediaReceiver::new(&MediaConfig::default(), GRANT);
+    let mut receiver = MediaReceiver::new(MediaConfig::default().playout_delay, GRANT);
     assert_eq!(receiver.get_screen_age(LocalTime::default()), None);
     // One packet arrives each second. The second slide needs many more.
     let ages_ms = [(0, 100), (1, 0), (2, 0), (3, 50_000), (4, 0)].map(|(second, byte_count)| {
@@ -159,7 +159,7 @@ fn screen_age_grows_only_without_confirmation() {
 
 #[test]
 fn last_copies_of_missing_audio_frames_are_urgent() {
-    let mut receiver = MediaReceiver::new(&MediaConfig::default(), GRANT);
+    let mut receiver = MediaReceiver::new(MediaConfig::default().playout_delay, GRANT);
     let mut urgent_times_ms = Vec::new();
     for (now, header, body) in create_packets() {
         let time_ms = now.as_micros() / 1000;
@@ -180,7 +180,7 @@ fn last_copies_of_missing_audio_frames_are_urgent() {
 #[test]
 fn lookahead_keeps_audio_on_time_through_a_longer_stall() {
     let frame_counts = [0, 20].map(|lookahead_ms| {
-        let mut receiver = MediaReceiver::new(&MediaConfig::default(), GRANT);
+        let mut receiver = MediaReceiver::new(MediaConfig::default().playout_delay, GRANT);
         receiver.set_audio_lookahead(Duration::from_millis(lookahead_ms));
         let mut frame_count = 0;
         for (now, header, body) in create_packets() {
@@ -198,7 +198,7 @@ fn lookahead_keeps_audio_on_time_through_a_longer_stall() {
 
 #[test]
 fn rise_of_the_channel_delay_causes_no_late_audio_before_it_is_announced() {
-    let mut receiver = MediaReceiver::new(&MediaConfig::default(), GRANT);
+    let mut receiver = MediaReceiver::new(MediaConfig::default().playout_delay, GRANT);
     let mut frame_count = 0;
     let get_delay = |time: LocalTime| {
         Duration::from_millis(if time.as_micros() < 1_000_000 {

@@ -29,7 +29,7 @@ fn run_sender(
     get_screen: fn(i64) -> Option<InputFrame>,
 ) -> Run {
     let (mut run, mut sender) = (Run::default(), create_sender());
-    let mut receiver = MediaReceiver::new(&MediaConfig::default(), GRANT);
+    let mut receiver = MediaReceiver::new(MediaConfig::default().playout_delay, GRANT);
     let mut pacer = Pacer::new(5000, LocalTime::default());
     for time_ms in 0..10_000 {
         let now = LocalTime::from_micros(time_ms * 1000);

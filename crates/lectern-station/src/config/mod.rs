@@ -56,7 +56,7 @@ pub struct StationOptions {
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1000..=100_000))]
     pub slot_rate_kbps: Option<u32>,
     /// Audio deadline from capture, channel delay included [default: 400]
-    #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(50..=5000))]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(lectern_types::limits::PLAYOUT_DELAYS_MS))]
     pub playout_delay_ms: Option<u64>,
     /// Receive buffer to request for the downlink [default: 2097152]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(4096..=1 << 28))]

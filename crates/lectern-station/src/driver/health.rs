@@ -74,8 +74,11 @@ impl Driver {
             self.start_encoder(kind);
         }
         self.diagnosis.check_link(now, sample);
-        self.diagnosis
-            .check_playout_delay(now, self.playout_delay, self.station.get_max_delay());
+        self.diagnosis.check_playout_delay(
+            now,
+            self.station.get_playout_delay(),
+            self.station.get_max_delay(),
+        );
         self.diagnosis.expire_problems(now);
     }
 }

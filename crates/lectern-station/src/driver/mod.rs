@@ -50,7 +50,8 @@ pub(crate) struct Driver {
     pub event_sink: Option<Box<dyn EventSink>>,
     pub link: Link,
     media_arrivals: MediaArrivals,
-    playout_delay: Duration,
+    /// The playout delay for which this station sends.
+    configured_playout_delay: Duration,
     has_classroom: bool,
     next_health_check_time: LocalTime,
     /// The time until which the protocol thread waits.
@@ -144,7 +145,7 @@ impl Driver {
                     return;
                 }
             }
-            Event::StateChanged(_) => {}
+            Event::LateFrame(_) | Event::StateChanged(_) => {}
         }
         let is_floor_change = matches!(event, Event::FloorChanged(_));
         let is_view_change = is_floor_change || matches!(event, Event::StateChanged(_));
@@ -164,7 +165,7 @@ impl Driver {
             self.shown_pages.record_frame(frame, position);
         }
         if frame.kind == MediaKind::Video {
-            let deadline = frame.capture_time + self.playout_delay + LIP_SYNC_LIMIT;
+            let deadline = frame.capture_time + self.station.get_playout_delay() + LIP_SYNC_LIMIT;
             self.media_arrivals
                 .record_video_output(frame.grant.slot, deadline);
         }
@@ -176,6 +177,14 @@ impl Driver {
     }
 
     pub fn execute_command(&mut self, command: Command) -> Result<(), StationError> {
+        if let Command::SetPlayoutDelay(playout_delay) = command {
+            self.station
+                .handle_command(self.clock.read_time(), command)?;
+            if let Some(output) = &mut self.rtp_output {
+                output.set_playout_delay(playout_delay);
+            }
+            return Ok(());
+        }
         let is_release = matches!(command, Command::ReleaseFloor | Command::ReleasePresenter);
         if !is_release && self.link.uplink.is_none() {
             return Err(StationError::ReceiveOnly);

@@ -7,7 +7,8 @@ use super::Driver;
 impl Driver {
     pub fn receive_rtp_inputs(&mut self) {
         let channel_delay = self.station.get_channel_delay();
-        let playout_margin = channel_delay.map(|delay| self.playout_delay.saturating_sub(delay));
+        let playout_margin =
+            channel_delay.map(|delay| self.configured_playout_delay.saturating_sub(delay));
         for kind in MediaKind::ALL {
             let is_selected = self
                 .inputs

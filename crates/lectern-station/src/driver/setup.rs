@@ -37,14 +37,14 @@ pub(crate) fn build_driver(
         name: config.name.clone(),
         can_transmit: options.uplink.is_some(),
         configured_inputs: inputs.get_available_media(),
-        playout_delay: config.media.playout_delay,
     };
+    let configured_playout_delay = config.media.playout_delay;
     let rtp_output = options.rtp_output.map(|address| {
         RtpOutput::open(
             address,
             IpHeader::from_options(options),
             clock,
-            info.playout_delay,
+            configured_playout_delay,
             options.classroom.is_some(),
         )
         .with_context(|| format!("cannot open --rtp-output {address}"))
@@ -66,7 +66,7 @@ pub(crate) fn build_driver(
         event_sink: extensions.event_sink,
         link,
         media_arrivals: MediaArrivals::default(),
-        playout_delay: info.playout_delay,
+        configured_playout_delay,
         has_classroom: options.classroom.is_some(),
         next_health_check_time: now,
         wake_time: now,

@@ -140,6 +140,11 @@ pub enum Action {
         #[serde(rename = "repeat_s", serialize_with = "seconds::serialize_option")]
         repeat: Option<Duration>,
     },
+    /// Changes the playout delay of the station's output.
+    SetPlayoutDelay {
+        /// The audio deadline, counted from capture.
+        playout_delay_ms: u32,
+    },
     /// Sends SIGKILL.
     Kill {
         /// Time until the station starts again.

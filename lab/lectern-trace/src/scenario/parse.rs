@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use lectern_types::limits::{
     MAX_DESCRIPTION_BYTES, MAX_FOCUS_AREA_COUNT, MAX_LABEL_BYTES, MAX_QUESTION_BYTES,
+    PLAYOUT_DELAYS_MS,
 };
 use lectern_types::{MediaKind, MediaSet};
 
@@ -50,7 +51,7 @@ const EVENT_KEYS: &[&str] = &["at_s", "stations", "spread_s", "action"];
 /// A deck under this directory is generated, so the scenario needs no file.
 const GENERATED_DECK_PREFIX: &str = "generated:";
 
-const ACTION_KEYS: [(&str, &[&str]); 21] = [
+const ACTION_KEYS: [(&str, &[&str]); 22] = [
     (
         "request_floor",
         &["media", "camera", "screen", "is_live", "input", "hold_s"],
@@ -71,6 +72,7 @@ const ACTION_KEYS: [(&str, &[&str]); 21] = [
         "kill",
         &["restart_after_s", "keep_disk", "restore_disk", "disk_of"],
     ),
+    ("set_playout_delay", &["playout_delay_ms"]),
     ("save_disk", &[]),
     ("start", &["clone_of", "disk_of"]),
     ("pause", &["duration_s"]),
@@ -166,9 +168,14 @@ fn parse_station_settings(field: &Field) -> Result<StationSettings> {
     table.read_into(
         "playout_delay_ms",
         &mut settings.playout_delay_ms,
-        |field| Ok(field.to_number(50.0..=5000.0)? as u32),
+        parse_playout_delay,
     )?;
     Ok(settings)
+}
+
+fn parse_playout_delay(field: &Field) -> Result<u32> {
+    let (min_ms, max_ms) = PLAYOUT_DELAYS_MS.into_inner();
+    Ok(field.to_number(min_ms as f64..=max_ms as f64)? as u32)
 }
 
 struct EventParser<'a> {
@@ -262,6 +269,9 @@ impl EventParser<'_> {
                         .unwrap_or(0) as u64,
                 },
                 repeat: table.read_optional("repeat_s", Field::to_duration)?,
+            },
+            "set_playout_delay" => Action::SetPlayoutDelay {
+                playout_delay_ms: table.read_required("playout_delay_ms", parse_playout_delay)?,
             },
             "kill" => Action::Kill {
                 restart_after: table.read_optional("restart_after_s", Field::to_duration)?,

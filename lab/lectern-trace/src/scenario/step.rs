@@ -53,6 +53,8 @@ pub enum Step {
     RemoveQuestion,
     /// Sends a file, and repeats it for the given time or the default one.
     SendFile(GeneratedFile, Option<Duration>),
+    /// Changes the playout delay.
+    SetPlayoutDelay(Duration),
     /// Submits what [`SeminarAction::build_command`] returns for the station's view and this seed.
     Seminar(SeminarAction, u64),
     /// Applies a fault to the link for the given time.
@@ -80,6 +82,7 @@ impl Step {
             Self::AskQuestion(_) => "ask_question",
             Self::RemoveQuestion => "remove_question",
             Self::SendFile(..) => "send_file",
+            Self::SetPlayoutDelay(_) => "set_playout_delay",
             Self::Seminar(action, _) => action.into(),
             Self::LinkFault(LinkFault::Cut(_), _) => "cut",
             Self::LinkFault(LinkFault::Fade(_), _) => "fade",
@@ -105,6 +108,7 @@ impl Step {
             },
             Self::SetDescription(text) => Command::SetDescription(text.clone()),
             Self::AskQuestion(text) => Command::AskQuestion(text.clone()),
+            Self::SetPlayoutDelay(delay) => Command::SetPlayoutDelay(*delay),
             _ => return None,
         })
     }

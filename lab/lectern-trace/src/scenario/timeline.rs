@@ -285,6 +285,9 @@ impl Timeline {
             Action::RemoveQuestion => Step::RemoveQuestion,
             Action::SendFile { file, repeat } => Step::SendFile(file, repeat),
             Action::Seminar(action) => Step::Seminar(action, task.content_seed),
+            Action::SetPlayoutDelay { playout_delay_ms } => {
+                Step::SetPlayoutDelay(Duration::from_millis(playout_delay_ms.into()))
+            }
             Action::Kill { .. } => Step::Kill,
             Action::SaveDisk => Step::SaveDisk,
             Action::Start { clone_of, disk_of } => {

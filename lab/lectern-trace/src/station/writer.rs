@@ -56,7 +56,7 @@ impl<W: Write> StationLogWriter<W> {
                 self.append(now, StationEvent::CountdownExpired(action));
                 self.log.write_block();
             }
-            Event::KeyframeRequired(_) | Event::MediaRatesChanged(_) => {}
+            Event::LateFrame(_) | Event::KeyframeRequired(_) | Event::MediaRatesChanged(_) => {}
         }
     }
 
