@@ -141,6 +141,8 @@ impl Daemon {
         });
         // This waits for the disk, so it happens outside the lock.
         drop(files);
+        let state_directory = self.shared.lock_driver().state_directory.clone();
+        state_directory.get_monitor().wait_for_operations();
     }
 
     fn is_uplink_active(&self) -> bool {

@@ -11,6 +11,7 @@ mod config;
 mod daemon;
 mod deck;
 mod diagnosis;
+mod disk;
 mod driver;
 mod error;
 mod extensions;
@@ -33,6 +34,7 @@ pub use clock::{Clock, Micros};
 pub use config::{InputSpec, OptionSources, StationOptions, generate_key_file, read_config_file};
 pub use daemon::Daemon;
 pub use deck::{DeckUpload, DeckView};
+pub use disk::{StateFile, WriteId, WriteStatus};
 pub use error::StationError;
 pub use extensions::{EventSink, Extensions, Generator};
 pub use file_name::build_file_name;
@@ -45,6 +47,10 @@ pub use net::{DatagramReceiver, Interface};
 pub use shown_pages::ShownDeckView;
 pub use status::{Problem, ProblemKind, RecordingStats, StationInfo, StationStatus};
 pub use views::{MediaUpdate, ReferenceChains, Subscription};
+
+fn lock_mutex<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+    (mutex.lock()).unwrap_or_else(std::sync::PoisonError::into_inner)
+}
 
 /// Draws bytes from the operating system, so that cloned disk images differ.
 fn draw_random_bytes<const LENGTH: usize>() -> anyhow::Result<[u8; LENGTH]> {

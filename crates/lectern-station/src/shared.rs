@@ -48,6 +48,12 @@ impl Shared {
         let waker = EventFd::new()?;
         Ok(Arc::new_cyclic(|shared: &Weak<Self>| {
             driver.capture_sink = Some(shared.clone());
+            let shared = shared.clone();
+            driver.state_directory.set_completion_handler(move || {
+                if let Some(shared) = shared.upgrade() {
+                    shared.access_driver(|_| ());
+                }
+            });
             Self {
                 info,
                 clock: driver.clock,

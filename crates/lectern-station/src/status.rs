@@ -118,6 +118,8 @@ pub enum ProblemKind {
     Recording,
     /// A received file cannot be stored.
     Files,
+    /// The state directory cannot be read or written, or its disk does not respond.
+    StateDirectory,
     /// The trace file cannot be written.
     TraceFile,
 }

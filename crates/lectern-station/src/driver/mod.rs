@@ -24,6 +24,7 @@ pub(crate) use setup::build_driver;
 
 use crate::clock::{Clock, read_host_clock};
 use crate::diagnosis::Diagnosis;
+use crate::disk::StateDirectory;
 use crate::input::{CaptureSink, Inputs};
 use crate::link::Link;
 use crate::rtp_output::RtpOutput;
@@ -45,6 +46,7 @@ pub(crate) struct Driver {
     pub views: Views,
     pub shown_pages: ShownPages,
     pub diagnosis: Diagnosis,
+    pub state_directory: StateDirectory,
     pub rtp_output: Option<RtpOutput>,
     pub recorder: Option<Recorder>,
     pub event_sink: Option<Box<dyn EventSink>>,

@@ -10,6 +10,7 @@ use super::{Driver, MediaArrivals};
 use crate::clock::{Clock, read_host_clock};
 use crate::config::{read_key_file, require_option};
 use crate::diagnosis::Diagnosis;
+use crate::disk::StateDirectory;
 use crate::input::Inputs;
 use crate::link::Link;
 use crate::net::IpHeader;
@@ -53,6 +54,7 @@ pub(crate) fn build_driver(
     let recorder = options.record.as_deref().map(|directory| {
         Recorder::start(directory).map_err(|error| options.locate_error(&["record"], error))
     });
+    let state_directory = StateDirectory::new(options);
     let driver = Driver {
         capture_sink: None,
         clock,
@@ -61,6 +63,7 @@ pub(crate) fn build_driver(
         views: Views::default(),
         shown_pages: Default::default(),
         diagnosis,
+        state_directory,
         rtp_output: rtp_output.transpose()?,
         recorder: recorder.transpose()?,
         event_sink: extensions.event_sink,
