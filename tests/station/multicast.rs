@@ -286,9 +286,9 @@ fn multicast_uplink_and_rtp_output_have_a_ttl_and_a_dscp() {
     run_in_namespace(1, || {
         let link = Link::create(0, "host");
         run_ip("-n host route add default dev link0");
-        for (index, options, expected) in [
-            (0, "", "16\t34"),
-            (1, "--multicast-ttl 3 --dscp 46", "3\t46"),
+        for (index, options, output_ttl, uplink_ttl, dscp) in [
+            (0, "", 1, 16, 34),
+            (1, "--multicast-ttl 3 --dscp 46", 3, 3, 46),
         ] {
             let _bus = start_multicast_bus(&[link]);
             let common_options = format!("--downlink {GROUP} --audio-input generated {options}");
@@ -301,22 +301,21 @@ fn multicast_uplink_and_rtp_output_have_a_ttl_and_a_dscp() {
             let uplink_options = format!("{common_options} --uplink 239.3.3.3:8000");
             let requester = link.start_station("host", 2 * index + 1, &uplink_options);
             requester.send_command("POST", "/api/floor", json!({}));
-            for group in ["239.2.2.2", "239.3.3.3"] {
+            for (group, ttl) in [("239.2.2.2", output_ttl), ("239.3.3.3", uplink_ttl)] {
                 let mut capture =
                     parse_command("dumpcap -q -i gateway0 -c 1 -a duration:30 -w sent.pcapng");
                 run_to_success(capture.args(["-f", &format!("udp and dst {group}")]));
                 let fields = run_to_success(&mut parse_command(
                     "tshark -n -r sent.pcapng -T fields -e ip.ttl -e ip.dsfield.dscp",
                 ));
-                assert_eq!(fields.trim(), expected, "{group}");
+                assert_eq!(fields.trim(), format!("{ttl}\t{dscp}"), "{group}");
             }
             let sdp = speaker
                 .client
                 .get_text(&format!("/api/slots/0/sdp?token={TOKEN}"))
                 .unwrap();
-            let (ttl, _) = expected.split_once('\t').unwrap();
             assert!(
-                sdp.contains(&format!("c=IN IP4 239.2.2.2/{ttl}\r\n")),
+                sdp.contains(&format!("c=IN IP4 239.2.2.2/{output_ttl}\r\n")),
                 "{sdp}"
             );
         }

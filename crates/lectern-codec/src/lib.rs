@@ -10,6 +10,7 @@ mod h264;
 mod pipeline;
 mod slides;
 mod source;
+mod transcoder;
 
 pub use encoding::{ScreenMode, VIDEO_FRAME_RATE, encode_largest_keyframe, encode_sharp_keyframe};
 pub use error::CodecError;
@@ -25,3 +26,4 @@ pub use pipeline::{
 };
 pub use slides::{SlideFiles, load_image};
 pub use source::*;
+pub use transcoder::Transcoder;

@@ -97,6 +97,16 @@ impl Assembler {
         }
     }
 
+    /// Queues a whole `frame` of another codec, which ends the current one.
+    pub fn push_frame(&mut self, frame: RtpFrame) {
+        self.find_frame_boundary(
+            frame.rtp_timestamp,
+            PacketRole::FrameStart,
+            frame.follows_gap,
+        );
+        self.frames.push_back(frame);
+    }
+
     pub fn poll_frame(&mut self) -> Option<RtpFrame> {
         self.frames.pop_front()
     }

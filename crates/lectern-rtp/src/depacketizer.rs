@@ -1,14 +1,15 @@
-//! Reassembles whole Opus packets and H.264 access units from the packets of one encoder.
+//! Reassembles whole Opus packets and pictures from the packets of one encoder.
 
 use std::mem;
 
 use bytes::Bytes;
 use lectern_types::{LocalTime, MediaKind};
 
-use crate::InputFault;
 use crate::assembler::Assembler;
+use crate::av1::TemporalUnitBuilder;
 use crate::packet::Packet;
 use crate::reorder::ReorderBuffer;
+use crate::{AV1_PAYLOAD_TYPE, InputFault};
 
 /// Size of the largest access unit that is reassembled.
 pub const MAX_FRAME_BYTES: usize = 4 << 20;
@@ -28,7 +29,7 @@ pub struct RtpFrame {
     pub follows_gap: bool,
     /// Whether silence or loss ended this H.264 frame, and nothing shows that it has its last slice.
     pub is_end_assumed: bool,
-    /// One Opus packet, or one H.264 access unit in Annex B format with four-byte start codes.
+    /// One Opus packet, or one picture in the format of a [`PictureCodec`](lectern_types::PictureCodec).
     pub data: Bytes,
 }
 
@@ -53,17 +54,31 @@ pub struct Depacketizer {
     kind: MediaKind,
     buffer: Option<ReorderBuffer>,
     assembler: Assembler,
-    is_audio_missing: bool,
+    /// Whether [`AV1_PAYLOAD_TYPE`] marks AV1, as it does in a station's RTP output.
+    accepts_av1: bool,
+    /// The AV1 frame whose last packet has not arrived. A corrupt one has no builder.
+    av1_frame: Option<(RtpFrame, Option<TemporalUnitBuilder>)>,
+    is_frame_missing: bool,
 }
 
 impl Depacketizer {
-    /// Creates a depacketizer for Opus if `kind` is audio, and for H.264 otherwise.
+    /// Creates a depacketizer for Opus if `kind` is audio, and for H.264 and AV1 otherwise.
     pub fn new(kind: MediaKind) -> Self {
         Self {
             kind,
             buffer: None,
             assembler: Assembler::default(),
-            is_audio_missing: false,
+            accepts_av1: true,
+            av1_frame: None,
+            is_frame_missing: false,
+        }
+    }
+
+    /// Like [`Self::new`], for an outside encoder, which may send H.264 with any payload type.
+    pub(crate) fn for_input(kind: MediaKind) -> Self {
+        Self {
+            accepts_av1: false,
+            ..Self::new(kind)
         }
     }
 
@@ -98,14 +113,18 @@ impl Depacketizer {
     pub fn poll_frame(&mut self, now: LocalTime) -> Option<RtpFrame> {
         while let Some((packet, follows_gap)) = self.buffer.as_mut()?.poll_packet(now) {
             if self.kind != MediaKind::Audio {
+                if self.accepts_av1 && packet.payload_type == AV1_PAYLOAD_TYPE {
+                    self.push_av1_packet(&packet, follows_gap);
+                    continue;
+                }
                 self.assembler.push_packet(&packet, follows_gap);
                 continue;
             }
-            self.is_audio_missing |= follows_gap;
+            self.is_frame_missing |= follows_gap;
             if !packet.payload.is_empty() {
                 let frame = RtpFrame::from_header(&packet);
                 return Some(RtpFrame {
-                    follows_gap: mem::take(&mut self.is_audio_missing),
+                    follows_gap: mem::take(&mut self.is_frame_missing),
                     data: packet.payload.into(),
                     ..frame
                 });
@@ -115,6 +134,32 @@ impl Depacketizer {
             self.assembler.handle_timeout();
         }
         self.assembler.poll_frame()
+    }
+
+    /// A station marks the last packet of every temporal unit.
+    fn push_av1_packet(&mut self, packet: &Packet, follows_gap: bool) {
+        self.is_frame_missing |= follows_gap;
+        let (frame, builder) = match self.av1_frame.take() {
+            Some((frame, builder)) if frame.rtp_timestamp == packet.rtp_timestamp => {
+                (frame, builder.filter(|_| !follows_gap))
+            }
+            _ => (RtpFrame::from_header(packet), Some(Default::default())),
+        };
+        let builder = builder
+            .and_then(|builder| builder.append_payload(&packet.payload))
+            .filter(|builder| builder.get_byte_count() <= MAX_FRAME_BYTES);
+        if !packet.has_marker {
+            self.av1_frame = Some((frame, builder));
+        } else if let Some(data) = builder.and_then(TemporalUnitBuilder::finish) {
+            self.assembler.push_frame(RtpFrame {
+                last_arrival_time: packet.arrival_time,
+                follows_gap: mem::take(&mut self.is_frame_missing),
+                data: data.into(),
+                ..frame
+            });
+        } else {
+            self.is_frame_missing = true;
+        }
     }
 
     /// Returns when [`Self::poll_frame`] stops waiting for a missing packet or for the end of a frame.

@@ -1,4 +1,5 @@
-//! Plain RTP, RTCP and SDP for studio equipment: Opus by RFC 7587 and H.264 by RFC 6184.
+//! Plain RTP, RTCP and SDP for studio equipment: Opus by RFC 7587, H.264 by RFC 6184, and AV1
+//! by the payload format of the Alliance for Open Media.
 //!
 //! The crate has no I/O and no clock. [`SourceSelector`] turns the datagrams on an input port into
 //! frames, [`CaptureClock`] evens out their capture times, and [`OutputStream`] turns a slot's frames
@@ -6,6 +7,7 @@
 
 mod assembler;
 mod audio_stream;
+mod av1;
 mod capture_clock;
 mod completeness;
 mod depacketizer;
@@ -32,7 +34,7 @@ pub use fault::InputFault;
 pub use opus::read_opus_duration;
 pub use output::{OutputConfig, OutputPacket, OutputStream};
 pub use packetizer::Packetizer;
-pub use sdp::{OUTPUT_PORT_COUNT, format_sdp, get_port_offset};
+pub use sdp::{OUTPUT_PORT_COUNT, StreamFormat, format_sdp, get_port_offset};
 pub use selector::{ACTIVITY_TIMEOUT, SelectedFrame, SourceSelector};
 pub use timeline::{Position, Timeline};
 
@@ -44,7 +46,10 @@ pub const fn get_clock_rate(kind: MediaKind) -> u32 {
     }
 }
 
-/// Returns the payload type with which a station outputs `kind`.
+/// The payload type with which a station outputs AV1.
+pub const AV1_PAYLOAD_TYPE: u8 = 97;
+
+/// Returns the payload type with which a station outputs `kind` as Opus or H.264.
 pub const fn get_payload_type(kind: MediaKind) -> u8 {
     match kind {
         MediaKind::Audio => 111,

@@ -4,13 +4,13 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lectern_picture::h264::read_profile_level_id;
 use lectern_picture::h264::renumber_keyframe;
-use lectern_types::{FrameIndex, GrantId, LocalTime, MediaKind, OutputFrame};
+use lectern_types::{FrameIndex, GrantId, LocalTime, MediaKind, OutputFrame, PictureCodec};
 use rtcp_types::prelude::*;
 use rtcp_types::{Compound, Sdes, SdesChunk, SdesItem, SenderReport};
 
 use crate::Packetizer;
+use crate::sdp::StreamFormat;
 use crate::timeline::{Position, Timeline};
 
 /// Sustained packet interval: about 23 Mbit/s, so that a reference chain catches up quickly.
@@ -21,6 +21,8 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 /// A screen with no more than one frame in this time is static, and its keyframe is repeated.
 /// A source with a keyframe every second stays clear of it.
 const STATIC_SCREEN_TIMEOUT: Duration = Duration::from_millis(2500);
+/// A station that joins a moving picture outputs its reference chain, whose frames keep their times.
+const MAX_CHAIN_DURATION: Duration = Duration::from_secs(10);
 /// With default options, ffmpeg probes a stream's frame rate on dozens of frames before it shows one.
 const REPEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// The largest gap in the sequence numbers. Players take a much larger one for a restart.
@@ -61,7 +63,7 @@ pub struct OutputStream {
     /// The screen's current frame if it is a keyframe, and the time of its next repetition.
     repetition: Option<(Bytes, LocalTime)>,
     repetition_count: u32,
-    profile_level_id: Option<[u8; 3]>,
+    format: Option<StreamFormat>,
     is_source_active: bool,
 }
 
@@ -79,7 +81,7 @@ impl OutputStream {
             last_frame_id: None,
             repetition: None,
             repetition_count: 0,
-            profile_level_id: None,
+            format: None,
             is_source_active: true,
         }
     }
@@ -92,16 +94,20 @@ impl OutputStream {
     /// Queues a frame that is due for output.
     pub fn handle_frame(&mut self, now: LocalTime, frame: &OutputFrame) {
         // A slide may have been captured minutes before this station joined.
+        let max_age = match (frame.kind, frame.codec) {
+            (MediaKind::Screen, PictureCodec::H264) => STATIC_SCREEN_TIMEOUT,
+            _ => MAX_CHAIN_DURATION,
+        };
         let time = frame
             .capture_time
-            .max(now - self.config.playout_delay - STATIC_SCREEN_TIMEOUT);
+            .max(now - self.config.playout_delay - max_age);
         let position = self
             .timeline
             .append_frame(frame.grant, frame.rtp_timestamp, time);
         if frame.kind == MediaKind::Audio {
             self.skip_lost_audio(frame);
         } else if frame.reference_distance == 0 {
-            self.profile_level_id = read_profile_level_id(&frame.data);
+            self.format = StreamFormat::from_keyframe(frame);
         }
         self.enqueue_frame(now, position, &frame.data);
 
@@ -120,9 +126,9 @@ impl OutputStream {
         }
     }
 
-    /// Returns the `profile-level-id` (RFC 6184, section 8.1) of the source that is on air.
-    pub fn get_profile_level_id(&self) -> Option<[u8; 3]> {
-        self.profile_level_id.filter(|_| self.is_source_active)
+    /// Returns the format of the source that is on air.
+    pub fn get_format(&self) -> Option<StreamFormat> {
+        self.format.filter(|_| self.is_source_active)
     }
 
     /// Sets whether the current frame's source is still on air. Otherwise the frame is not repeated.

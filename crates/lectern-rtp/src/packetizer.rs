@@ -1,13 +1,15 @@
-//! Cuts Opus packets and H.264 access units into RTP packets.
+//! Cuts Opus packets, H.264 access units and AV1 temporal units into RTP packets.
 
 use lectern_picture::h264::{NAL_TYPE_MASK, nal_type, split_nal_units};
-use lectern_types::MediaKind;
+use lectern_picture::identify_codec;
+use lectern_types::{MediaKind, PictureCodec};
 use rtp_types::RtpPacketBuilder;
 
+use crate::av1::split_temporal_unit;
 use crate::payload::{FRAGMENT_END, FRAGMENT_START};
-use crate::{get_payload_type, read_opus_duration};
+use crate::{AV1_PAYLOAD_TYPE, get_payload_type, read_opus_duration};
 
-/// Largest H.264 payload: with the RTP, UDP and IP headers it fits a 1,500-byte MTU.
+/// Largest payload of a picture: with the RTP, UDP and IP headers it fits a 1,500-byte MTU.
 const MAX_PAYLOAD_BYTES: usize = 1400;
 const FRAGMENT_HEADER_BYTES: usize = 2;
 
@@ -16,6 +18,8 @@ pub struct Packetizer {
     kind: MediaKind,
     pub(crate) ssrc: u32,
     next_sequence: u16,
+    /// The payload type of the current frame.
+    payload_type: u8,
     /// The timestamp at which the previous Opus packet ends, unless frames were lost after it.
     audio_end_timestamp: Option<u32>,
     /// Wrapping count of packets, for sender reports.
@@ -25,12 +29,13 @@ pub struct Packetizer {
 }
 
 impl Packetizer {
-    /// Creates a stream of Opus if `kind` is audio, and of H.264 otherwise.
+    /// Creates a stream of Opus if `kind` is audio, and of pictures otherwise.
     pub fn new(kind: MediaKind, ssrc: u32, first_sequence: u16) -> Self {
         Self {
             kind,
             ssrc,
             next_sequence: first_sequence,
+            payload_type: get_payload_type(kind),
             audio_end_timestamp: None,
             packet_count: 0,
             octet_count: 0,
@@ -44,7 +49,7 @@ impl Packetizer {
         self.audio_end_timestamp.take_if(|_| packet_count > 0);
     }
 
-    /// Returns the packets of `data`, which is one Opus packet or one Annex B access unit.
+    /// Returns the packets of `data`, which is one Opus packet or one picture of either codec.
     pub fn packetize_frame(&mut self, rtp_timestamp: u32, data: &[u8]) -> Vec<Vec<u8>> {
         if self.kind == MediaKind::Audio {
             // The marker shows the first packet after a silence (RFC 3551, section 4.1).
@@ -55,6 +60,24 @@ impl Packetizer {
                 read_opus_duration(data).map(|ticks| rtp_timestamp.wrapping_add(ticks));
             return vec![self.build_packet(rtp_timestamp, has_marker, &[], data)];
         }
+        match identify_codec(data) {
+            PictureCodec::H264 => self.packetize_h264(rtp_timestamp, data),
+            PictureCodec::Av1 => self.packetize_av1(rtp_timestamp, data),
+        }
+    }
+
+    fn packetize_av1(&mut self, rtp_timestamp: u32, data: &[u8]) -> Vec<Vec<u8>> {
+        self.payload_type = AV1_PAYLOAD_TYPE;
+        let payloads = split_temporal_unit(data, MAX_PAYLOAD_BYTES);
+        (payloads.iter().enumerate())
+            .map(|(index, payload)| {
+                self.build_packet(rtp_timestamp, index + 1 == payloads.len(), &[], payload)
+            })
+            .collect()
+    }
+
+    fn packetize_h264(&mut self, rtp_timestamp: u32, data: &[u8]) -> Vec<Vec<u8>> {
+        self.payload_type = get_payload_type(self.kind);
         let mut packets = Vec::new();
         let mut nal_units = split_nal_units(data).peekable();
         while let Some(nal_unit) = nal_units.next() {
@@ -79,7 +102,7 @@ impl Packetizer {
         body: &[u8],
     ) -> Vec<u8> {
         let packet = RtpPacketBuilder::<&[u8], &[u8]>::new()
-            .payload_type(get_payload_type(self.kind))
+            .payload_type(self.payload_type)
             .ssrc(self.ssrc)
             .sequence_number(self.next_sequence)
             .timestamp(rtp_timestamp)

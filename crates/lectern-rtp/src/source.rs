@@ -59,7 +59,7 @@ impl Source {
             has_loss: false,
             has_frame: false,
             has_slice_or_sps: false,
-            depacketizer: Depacketizer::new(kind),
+            depacketizer: Depacketizer::for_input(kind),
             format: FormatCheck::default(),
             codec: match kind {
                 MediaKind::Audio => Codec::Opus(AudioStream::default()),

@@ -35,7 +35,7 @@ impl Daemon {
     pub fn start(options: &StationOptions, extensions: Extensions) -> Result<Self> {
         let decks = DeckService::new(options, extensions.deck_isolation.clone());
         let (info, driver) = build_driver(options, extensions)?;
-        let shared = Shared::new(info, driver, decks, FileService::new(options))?;
+        let shared = Shared::new(info, driver, decks, FileService::new(options));
         let thread_shared = shared.clone();
         let has_rtp_output = options.rtp_output.is_some();
         let protocol_thread = thread::Builder::new()

@@ -11,7 +11,10 @@ use lectern_types::{
 
 use crate::metrics::render_metrics;
 use crate::shared::Shared;
-use crate::{CaptureInput, ShownDeckView, StationError, StationInfo, StationStatus, Subscription};
+use crate::{
+    CaptureInput, H264Request, ShownDeckView, StationError, StationInfo, StationStatus,
+    Subscription,
+};
 
 /// A cloneable reference to a running station. Its methods wait only for a briefly held lock.
 #[derive(Clone)]
@@ -121,6 +124,11 @@ impl StationHandle {
     /// Returns the current reference chains, and a bounded queue of all later frames.
     pub fn subscribe(&self) -> Subscription {
         self.0.access_driver(|driver| driver.views.subscribe())
+    }
+
+    /// Makes the subscriptions include a stream as H.264 until the result is dropped. It takes no lock.
+    pub fn request_h264(&self, slot: Slot, kind: MediaKind) -> H264Request {
+        self.0.h264_requests.add_request(slot, kind)
     }
 
     /// Replaces the input of `kind` with the caller's frames, until the result is dropped.

@@ -27,11 +27,14 @@ mod rtp_output;
 mod shared;
 mod shown_pages;
 mod status;
+mod transcoding;
 mod views;
 
 pub use capture::CaptureInput;
 pub use clock::{Clock, Micros};
-pub use config::{InputSpec, OptionSources, StationOptions, generate_key_file, read_config_file};
+pub use config::{
+    InputSpec, OptionSources, OutputCodec, StationOptions, generate_key_file, read_config_file,
+};
 pub use daemon::Daemon;
 pub use deck::{DeckUpload, DeckView};
 pub use disk::{StateFile, WriteId, WriteStatus};
@@ -46,6 +49,7 @@ pub use lectern_wire::file::check_file_name;
 pub use net::{DatagramReceiver, Interface};
 pub use shown_pages::ShownDeckView;
 pub use status::{Problem, ProblemKind, RecordingStats, StationInfo, StationStatus};
+pub use transcoding::H264Request;
 pub use views::{MediaUpdate, ReferenceChains, Subscription};
 
 fn lock_mutex<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {

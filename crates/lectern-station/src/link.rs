@@ -192,7 +192,7 @@ fn open_uplink(
         address,
         source_address,
         interface,
-        IpHeader::from_options(options),
+        IpHeader::for_uplink(options),
     )
     .with_context(|| {
         format!(

@@ -24,3 +24,10 @@ fn set_thread_policy(policy: libc::c_int, sched_priority: libc::c_int) {
         tracing::debug!("cannot set scheduling policy {policy}: {error}");
     }
 }
+
+/// Gives the calling thread the normal policy, and adds `nice_increment` to its nice value.
+pub(crate) fn lower_priority(nice_increment: libc::c_int) {
+    drop_real_time_priority();
+    // SAFETY: The call has no preconditions, and a positive increment needs no privilege.
+    unsafe { libc::nice(nice_increment) };
+}

@@ -5,12 +5,12 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use lectern_rtp::{OutputConfig, OutputPacket, OutputStream, format_sdp, get_port_offset};
-use lectern_types::{GrantId, LocalTime, MediaKind, MediaSet, OutputFrame, Slot};
+use lectern_types::{GrantId, LocalTime, MediaKind, MediaSet, OutputFrame, PictureCodec, Slot};
 
 use crate::clock::{Clock, read_wall_clock};
-use crate::draw_random_bytes;
 use crate::net::{DatagramSender, IpHeader};
 use crate::views::Views;
+use crate::{OutputCodec, draw_random_bytes};
 
 /// Allowance for the system call and for the error of the estimated capture time.
 const SEND_MARGIN: Duration = Duration::from_millis(2);
@@ -22,6 +22,7 @@ pub(crate) struct RtpOutput {
     playout_delay: Duration,
     pub socket: DatagramSender,
     multicast_ttl: u8,
+    codec: OutputCodec,
     /// Whether the station outputs audio early for browsers.
     is_audio_early: bool,
     /// Streams by slot and media kind.
@@ -41,6 +42,7 @@ impl RtpOutput {
     pub fn open(
         base_address: SocketAddr,
         ip_header: IpHeader,
+        codec: OutputCodec,
         clock: Clock,
         playout_delay: Duration,
         is_audio_early: bool,
@@ -70,6 +72,7 @@ impl RtpOutput {
             playout_delay,
             socket: DatagramSender::open(base_address, None, None, ip_header)?,
             multicast_ttl: ip_header.multicast_ttl,
+            codec,
             is_audio_early,
             ports: Slot::ALL
                 .map(|slot| MediaKind::ALL.map(|kind| create_port(slot, kind)))
@@ -94,12 +97,22 @@ impl RtpOutput {
         let ports = &self.ports[slot.index()];
         let streams = media
             .iter()
-            .map(|kind| (kind, ports[kind as usize].stream.get_profile_level_id()));
-        format_sdp(self.socket.base_address, self.multicast_ttl, slot, streams)
+            .map(|kind| (kind, ports[kind as usize].stream.get_format()));
+        let has_av1 = self.codec == OutputCodec::Received;
+        format_sdp(
+            self.socket.base_address,
+            self.multicast_ttl,
+            slot,
+            has_av1,
+            streams,
+        )
     }
 
     /// Returns `false` if `frame` is audio that missed its deadline since `now` and was dropped.
     pub fn send_frame(&mut self, now: LocalTime, frame: &OutputFrame) -> bool {
+        if frame.codec != PictureCodec::H264 && self.codec == OutputCodec::H264 {
+            return true;
+        }
         if frame.kind != MediaKind::Audio || !self.is_audio_early {
             return self.send_due_frame(now, frame);
         }
@@ -108,6 +121,13 @@ impl RtpOutput {
             .push_back(frame.clone());
         self.send_due_audio(now, frame.grant.slot);
         true
+    }
+
+    /// Queues the H.264 version of a frame that [`Self::send_frame`] left out.
+    pub fn queue_transcoded_frame(&mut self, now: LocalTime, frame: &OutputFrame) {
+        if self.codec == OutputCodec::H264 {
+            self.ports[frame.grant.slot.index()][frame.kind as usize].queue_frame(now, frame);
+        }
     }
 
     fn send_due_audio(&mut self, now: LocalTime, slot: Slot) {
@@ -122,8 +142,7 @@ impl RtpOutput {
 
     fn send_due_frame(&mut self, now: LocalTime, frame: &OutputFrame) -> bool {
         let port = &mut self.ports[frame.grant.slot.index()][frame.kind as usize];
-        port.source = Some((frame.grant, frame.kind));
-        port.stream.handle_frame(now, frame);
+        port.queue_frame(now, frame);
         if frame.kind == MediaKind::Audio
             && let Some(OutputPacket::Rtp(datagram)) = port.stream.poll_packet(now)
         {
@@ -170,6 +189,11 @@ impl RtpOutput {
 }
 
 impl OutputPort {
+    fn queue_frame(&mut self, now: LocalTime, frame: &OutputFrame) {
+        self.source = Some((frame.grant, frame.kind));
+        self.stream.handle_frame(now, frame);
+    }
+
     fn send_due_packets(&mut self, now: LocalTime, socket: &mut DatagramSender) {
         while let Some(packet) = self.stream.poll_packet(now) {
             match packet {

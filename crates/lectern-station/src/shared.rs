@@ -14,15 +14,17 @@ use crate::deck::DeckService;
 use crate::driver::Driver;
 use crate::files::FileService;
 use crate::input::{CaptureSink, ProducerId};
+use crate::transcoding::H264Requests;
 
 pub(crate) struct Shared {
     pub info: StationInfo,
     pub clock: Clock,
     pub decks: DeckService,
     pub files: FileService,
+    pub h264_requests: Arc<H264Requests>,
     driver: Mutex<Driver>,
     /// Interrupts the protocol thread's wait.
-    waker: EventFd,
+    waker: Arc<EventFd>,
 }
 
 impl CaptureSink for Shared {
@@ -44,9 +46,9 @@ impl Shared {
         mut driver: Driver,
         decks: DeckService,
         files: FileService,
-    ) -> nix::Result<Arc<Self>> {
-        let waker = EventFd::new()?;
-        Ok(Arc::new_cyclic(|shared: &Weak<Self>| {
+    ) -> Arc<Self> {
+        let waker = driver.transcoders.requests.waker.clone();
+        Arc::new_cyclic(|shared: &Weak<Self>| {
             driver.capture_sink = Some(shared.clone());
             let shared = shared.clone();
             driver.state_directory.set_completion_handler(move || {
@@ -59,10 +61,11 @@ impl Shared {
                 clock: driver.clock,
                 decks,
                 files,
+                h264_requests: driver.transcoders.requests.clone(),
                 driver: Mutex::new(driver),
                 waker,
             }
-        }))
+        })
     }
 
     /// Locks the driver without running it.

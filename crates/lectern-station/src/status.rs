@@ -106,6 +106,8 @@ pub enum ProblemKind {
     Uplink,
     /// Sending to the RTP output fails.
     RtpOutput,
+    /// Converting AV1 to H.264 fails, or is too slow for every picture.
+    Transcoding,
     /// The audio input is silent or refused.
     AudioInput,
     /// The video input is silent or refused.

@@ -2,36 +2,51 @@
 
 use lectern_types::limits::SLOT_COUNT;
 use lectern_types::{
-    Event, FloorView, GrantId, Holder, MediaKind, OutputFrame, Slot, SlotState, StateView,
+    Event, FloorView, GrantId, Holder, MediaKind, OutputFrame, PictureCodec, Slot, SlotState,
+    StateView,
 };
 use tokio::sync::broadcast;
 
 /// About two seconds of frames from four full senders.
 const SUBSCRIPTION_CAPACITY: usize = 1024;
 /// Bounds the memory of a stream whose sender never starts a new reference chain.
-const MAX_CHAIN_FRAME_COUNT: usize = 1024;
+pub(crate) const MAX_CHAIN_FRAME_COUNT: usize = 1024;
 
 /// A change to the media that a station outputs.
 #[derive(Clone)]
 pub enum MediaUpdate {
-    /// A frame is due.
+    /// A frame is due, as it was received.
     Frame(OutputFrame),
     /// The picture of a slot's source must no longer be shown.
     Withdrawal(Slot, MediaKind),
+    /// The H.264 version of an earlier AV1 frame. Not every frame has one.
+    TranscodedFrame(OutputFrame),
+    /// The chain of a source's transcoded frames does not continue.
+    TranscodingEnd(Slot, MediaKind),
 }
+
+type ChainTable = [[Vec<OutputFrame>; MediaKind::ALL.len()]; SLOT_COUNT];
 
 /// The frames of each video and screen stream, from its newest keyframe on.
 #[derive(Clone, Default)]
-pub struct ReferenceChains([[Vec<OutputFrame>; MediaKind::ALL.len()]; SLOT_COUNT]);
+pub struct ReferenceChains {
+    received: ChainTable,
+    transcoded: ChainTable,
+}
 
 impl ReferenceChains {
     /// Returns the frames that the current picture of a stream needs, or none if it has no picture.
     pub fn get_chain(&self, grant: GrantId, kind: MediaKind) -> &[OutputFrame] {
-        let chain = &self.0[grant.slot.index()][kind as usize];
-        if chain.first().is_some_and(|frame| frame.grant == grant) {
-            chain
-        } else {
-            &[]
+        find_chain(&self.received, grant, kind)
+    }
+
+    /// Like [`Self::get_chain`], with the transcoded frames if the stream is not H.264.
+    pub fn get_h264_chain(&self, grant: GrantId, kind: MediaKind) -> &[OutputFrame] {
+        match self.get_chain(grant, kind) {
+            [keyframe, ..] if keyframe.codec != PictureCodec::H264 => {
+                find_chain(&self.transcoded, grant, kind)
+            }
+            chain => chain,
         }
     }
 
@@ -39,18 +54,35 @@ impl ReferenceChains {
     pub fn apply_update(&mut self, update: MediaUpdate) {
         match update {
             MediaUpdate::Frame(frame) if frame.kind == MediaKind::Audio => {}
-            MediaUpdate::Frame(frame) => {
-                let chain = &mut self.0[frame.grant.slot.index()][frame.kind as usize];
-                if frame.reference_distance == 0 {
-                    chain.clear();
-                } else if !(1..MAX_CHAIN_FRAME_COUNT).contains(&chain.len()) {
-                    return chain.clear();
-                }
-                chain.push(frame);
+            MediaUpdate::Frame(frame) => append_frame(&mut self.received, frame),
+            MediaUpdate::Withdrawal(slot, kind) => {
+                self.received[slot.index()][kind as usize].clear()
             }
-            MediaUpdate::Withdrawal(slot, kind) => self.0[slot.index()][kind as usize].clear(),
+            MediaUpdate::TranscodedFrame(frame) => append_frame(&mut self.transcoded, frame),
+            MediaUpdate::TranscodingEnd(slot, kind) => {
+                self.transcoded[slot.index()][kind as usize].clear()
+            }
         }
     }
+}
+
+fn find_chain(chains: &ChainTable, grant: GrantId, kind: MediaKind) -> &[OutputFrame] {
+    let chain = &chains[grant.slot.index()][kind as usize];
+    if chain.first().is_some_and(|frame| frame.grant == grant) {
+        chain
+    } else {
+        &[]
+    }
+}
+
+fn append_frame(chains: &mut ChainTable, frame: OutputFrame) {
+    let chain = &mut chains[frame.grant.slot.index()][frame.kind as usize];
+    if frame.reference_distance == 0 {
+        chain.clear();
+    } else if !(1..MAX_CHAIN_FRAME_COUNT).contains(&chain.len()) {
+        return chain.clear();
+    }
+    chain.push(frame);
 }
 
 /// A snapshot and the updates that follow it.
@@ -86,16 +118,18 @@ impl Views {
     pub fn discard_pictures(&mut self, is_withdrawn: impl Fn(Slot, MediaKind) -> bool) {
         for slot in Slot::ALL {
             for kind in MediaKind::ALL {
-                if !self.chains.0[slot.index()][kind as usize].is_empty()
-                    && is_withdrawn(slot, kind)
-                {
+                if !self.get_received_chain(slot, kind).is_empty() && is_withdrawn(slot, kind) {
                     self.publish_update(MediaUpdate::Withdrawal(slot, kind));
                 }
             }
         }
     }
 
-    fn publish_update(&mut self, update: MediaUpdate) {
+    pub fn get_received_chain(&self, slot: Slot, kind: MediaKind) -> &[OutputFrame] {
+        &self.chains.received[slot.index()][kind as usize]
+    }
+
+    pub fn publish_update(&mut self, update: MediaUpdate) {
         self.sender
             .take_if(|sender| sender.send(update.clone()).is_err());
         self.chains.apply_update(update);

@@ -173,7 +173,7 @@ async fn find_picture_paths(connector: &Connector, speaker: Option<&str>) -> Res
                     .is_some_and(|kinds| kinds.contains(&kind.into()))
         };
         let grant = state["slots"].as_array()?.iter().find(has_source)?["grant"].as_str()?;
-        Some(format!("streams/{grant}/{kind}"))
+        Some(format!("streams/{grant}/{kind}?codec=received"))
     });
     Ok([
         screen.context("no screen is on air")?,

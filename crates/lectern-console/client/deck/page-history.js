@@ -1,7 +1,7 @@
 /** @file Lets a viewer go back through the pages that a speaker has shown, and return to live. */
 
 import { createElement, findElement, setText } from "../dom.js";
-import { DECODER_CONFIG } from "../media/picture-player.js";
+import { H264_CONFIG } from "../media/support.js";
 
 /**
  * @param {ArrayBuffer} keyframe
@@ -16,7 +16,7 @@ async function decodePage(keyframe) {
   };
   // A failure also rejects `flush`, and closes the decoder.
   const decoder = new VideoDecoder({ output: drawPicture, error: () => {} });
-  decoder.configure(DECODER_CONFIG);
+  decoder.configure(H264_CONFIG);
   decoder.decode(new EncodedVideoChunk({ type: "key", timestamp: 0, data: keyframe }));
   await decoder.flush();
   decoder.close();

@@ -7,6 +7,7 @@ const HEADER_BYTES = 23;
 const GRANT_BYTES = 9;
 const KEYFRAME_FLAG = 1;
 const SUPERSEDED_FLAG = 2;
+const AV1_FLAG = 4;
 /** The largest rate difference between the station's clock and the browser's that is followed. */
 const MAX_CLOCK_DRIFT = 0.001;
 /** A connection whose messages are this late is replaced, which discards its backlog. */
@@ -19,6 +20,7 @@ const MAX_BACKLOG_MS = 1000;
  * @property {number} scene
  * @property {boolean} isKeyframe
  * @property {boolean} isSuperseded Whether the frame is only a reference for a newer one.
+ * @property {"h264" | "av1"} codec The codec of a picture. It may change at any keyframe.
  * @property {Uint8Array} data
  */
 
@@ -27,9 +29,10 @@ const MAX_BACKLOG_MS = 1000;
  * @param {string} grant
  * @param {MediaKind} kind
  * @param {(frame: Frame) => void} onFrame
+ * @param {"received" | "h264"} codec With `h264`, the station transcodes AV1.
  */
-export function openFrameSocket(grant, kind, onFrame) {
-  return openSocket(`streams/${grant}/${kind}`, 0, onFrame);
+export function openFrameSocket(grant, kind, onFrame, codec = "received") {
+  return openSocket(`streams/${grant}/${kind}?codec=${codec}`, 0, onFrame);
 }
 
 /**
@@ -70,6 +73,7 @@ function openSocket(path, prefixLength, onFrame) {
           scene: header.getUint16(20),
           isKeyframe: Boolean(header.getUint8(22) & KEYFRAME_FLAG),
           isSuperseded: Boolean(header.getUint8(22) & SUPERSEDED_FLAG),
+          codec: header.getUint8(22) & AV1_FLAG ? "av1" : "h264",
           data: new Uint8Array(message, prefixLength + HEADER_BYTES),
         },
         new DataView(message, 0, prefixLength),

@@ -1,20 +1,12 @@
 /** @file Decodes one video or screen source onto a canvas. */
 
+import { Av1Monitor, chooseCodec } from "./codec-choice.js";
 import { openFrameSocket } from "./frame-socket.js";
 import { PictureQueue } from "./picture-queue.js";
+import { AV1_CONFIG, H264_CONFIG } from "./support.js";
 
 /** @import { Frame } from "./frame-socket.js" */
 
-/**
- * High profile at level 5.2 includes every stream that a station outputs. Hardware decoders may
- * hold a frame back until the next one, which for a static slide never comes.
- * @type {VideoDecoderConfig}
- */
-export const DECODER_CONFIG = {
-  codec: "avc1.640034",
-  optimizeForLatency: true,
-  hardwareAcceleration: "prefer-software",
-};
 /** A decoder that is this far behind skips to the next keyframe. */
 const MAX_DECODE_LAG_MS = 300;
 
@@ -33,6 +25,9 @@ export class PicturePlayer {
   #socket = null;
   /** @type {VideoDecoder | null} */
   #decoder = null;
+  #isDecodingAv1 = false;
+  #av1Monitor = new Av1Monitor();
+  #isClosed = false;
   /**
    * The frames inside the decoder, by chunk timestamp.
    * @type {Map<number, {frame: Frame, submitTime: number}>}
@@ -86,14 +81,17 @@ export class PicturePlayer {
   }
 
   close() {
+    this.#isClosed = true;
     document.removeEventListener("visibilitychange", this.#restart);
     this.#stop();
   }
 
   /** A hidden tab decodes nothing, so it has no backlog when it becomes visible. */
-  #restart = () => {
+  #restart = async () => {
     this.#stop();
-    if (!document.hidden) this.#socket = openFrameSocket(this.#grant, this.#kind, (frame) => this.#decodeFrame(frame));
+    const codec = await chooseCodec();
+    if (document.hidden || this.#isClosed) return;
+    this.#socket ??= openFrameSocket(this.#grant, this.#kind, (frame) => this.#decodeFrame(frame), codec);
   };
 
   #stop() {
@@ -113,19 +111,36 @@ export class PicturePlayer {
   /** Replaces a failed or reclaimed decoder. The new connection resends the reference chain. */
   #recover() {
     this.#closeDecoder();
-    this.#socket?.reconnect();
+    if (this.#isDecodingAv1 && this.#av1Monitor.recordFailure()) this.#restart();
+    else this.#socket?.reconnect();
+    this.#isDecodingAv1 = false;
+  }
+
+  /**
+   * Replaces the decoder if it is behind or is for another codec than `keyframe`.
+   * @param {Frame} keyframe
+   */
+  #prepareDecoder(keyframe) {
+    const isAv1 = keyframe.codec === "av1";
+    const isBehind = this.getLag() > MAX_DECODE_LAG_MS;
+    if (this.#decoder && this.#isDecodingAv1) {
+      if (performance.now() - this.#upToDateTime <= MAX_DECODE_LAG_MS) this.#av1Monitor.recordSuccess();
+      else if (this.#av1Monitor.recordFailure()) return void this.#restart();
+    }
+    if (this.#decoder && !isBehind && isAv1 === this.#isDecodingAv1) return;
+    this.#closeDecoder();
+    this.#decoder = new VideoDecoder({
+      output: (picture) => this.#schedulePicture(picture),
+      error: () => this.#recover(),
+    });
+    this.#isDecodingAv1 = isAv1;
+    this.#decoder.configure(isAv1 ? AV1_CONFIG : H264_CONFIG);
   }
 
   /** @param {Frame} frame */
   #decodeFrame(frame) {
-    if (frame.isKeyframe && (!this.#decoder || this.getLag() > MAX_DECODE_LAG_MS)) {
-      this.#closeDecoder();
-      this.#decoder = new VideoDecoder({
-        output: (picture) => this.#schedulePicture(picture),
-        error: () => this.#recover(),
-      });
-      this.#decoder.configure(DECODER_CONFIG);
-    }
+    if (frame.isKeyframe) this.#prepareDecoder(frame);
+    if (!this.#socket) return;
     if (this.#decoder?.state !== "configured") {
       this.#recover();
       return;

@@ -5,8 +5,8 @@ use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lectern_station::{MediaUpdate, StationHandle, Subscription};
-use lectern_types::{GrantId, LocalTime, MediaKind, OutputFrame};
+use lectern_station::{MediaUpdate, OutputCodec, StationHandle, Subscription};
+use lectern_types::{GrantId, LocalTime, MediaKind, OutputFrame, PictureCodec};
 use tokio::sync::{broadcast, mpsc, oneshot};
 use tokio::time::{Instant, interval, sleep_until};
 use tungstenite::protocol::frame::coding::{Data, OpCode};
@@ -16,7 +16,8 @@ use super::socket::{ViewerSocket, write_header};
 const KEYFRAME_FLAG: u8 = 1;
 /// The frame is needed only as a reference: a newer one follows at once.
 const SUPERSEDED_FLAG: u8 = 2;
-/// At least two seconds of batches.
+const AV1_FLAG: u8 = 4;
+/// At least two seconds of batches, or the burst of a reference chain that was repaired late.
 const QUEUE_CAPACITY: usize = 256;
 /// The interval at which unused queues, and finally the subscription, are dropped.
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(2);
@@ -31,13 +32,13 @@ const AUDIO_BATCH_INTERVAL_PER_CONNECTION: Duration = Duration::from_micros(16);
 /// The frames that one connection receives.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum Selection {
-    Stream(GrantId, MediaKind),
+    Stream(GrantId, MediaKind, OutputCodec),
     AllAudio,
 }
 
 impl Selection {
     pub fn is_audio(self) -> bool {
-        matches!(self, Self::AllAudio | Self::Stream(_, MediaKind::Audio))
+        matches!(self, Self::AllAudio | Self::Stream(_, MediaKind::Audio, _))
     }
 }
 
@@ -104,8 +105,10 @@ impl MediaHub<'_> {
     }
 
     fn open_feed(&mut self, (selection, reply): FeedRequest) {
+        let chains = &self.subscription.chains;
         let chain = match selection {
-            Selection::Stream(grant, kind) => self.subscription.chains.get_chain(grant, kind),
+            Selection::Stream(grant, kind, OutputCodec::Received) => chains.get_chain(grant, kind),
+            Selection::Stream(grant, kind, OutputCodec::H264) => chains.get_h264_chain(grant, kind),
             Selection::AllAudio => &[],
         };
         // A client can name any number of grants, so their queues must not outlive their connections.
@@ -123,11 +126,19 @@ impl MediaHub<'_> {
         match &update {
             MediaUpdate::Frame(frame) if frame.kind == MediaKind::Audio => self.add_to_batch(frame),
             MediaUpdate::Frame(frame) => {
-                self.publish_frames(Selection::Stream(frame.grant, frame.kind), [frame])
+                self.publish_picture(frame, OutputCodec::Received);
+                if frame.codec == PictureCodec::H264 {
+                    self.publish_picture(frame, OutputCodec::H264);
+                }
             }
-            MediaUpdate::Withdrawal(..) => {}
+            MediaUpdate::TranscodedFrame(frame) => self.publish_picture(frame, OutputCodec::H264),
+            MediaUpdate::Withdrawal(..) | MediaUpdate::TranscodingEnd(..) => {}
         }
         self.subscription.chains.apply_update(update);
+    }
+
+    fn publish_picture(&self, frame: &OutputFrame, codec: OutputCodec) {
+        self.publish_frames(Selection::Stream(frame.grant, frame.kind, codec), [frame]);
     }
 
     fn add_to_batch(&mut self, frame: &OutputFrame) {
@@ -152,12 +163,9 @@ impl MediaHub<'_> {
 
     fn publish_batch(&mut self) {
         for &selection in self.queues.keys().filter(|selection| selection.is_audio()) {
-            let is_selected = |frame: &&OutputFrame| {
-                [
-                    Selection::AllAudio,
-                    Selection::Stream(frame.grant, frame.kind),
-                ]
-                .contains(&selection)
+            let is_selected = |frame: &&OutputFrame| match selection {
+                Selection::Stream(grant, ..) => grant == frame.grant,
+                Selection::AllAudio => true,
             };
             self.publish_frames(selection, self.batch.iter().filter(is_selected));
         }
@@ -196,6 +204,12 @@ pub(super) async fn send_frames(
     hub: mpsc::UnboundedSender<FeedRequest>,
     selection: Selection,
 ) -> io::Result<()> {
+    let _h264_request = match selection {
+        Selection::Stream(grant, kind, OutputCodec::H264) => {
+            Some(station.request_h264(grant.slot, kind))
+        }
+        _ => None,
+    };
     let (reply, feed) = oneshot::channel();
     _ = hub.send((selection, reply));
     let (chain, frames) = feed.await.map_err(io::Error::other)?;
@@ -220,7 +234,8 @@ fn encode_header(
     is_superseded: bool,
 ) -> Vec<u8> {
     let flags = (u8::from(frame.reference_distance == 0) * KEYFRAME_FLAG)
-        | (u8::from(is_superseded) * SUPERSEDED_FLAG);
+        | (u8::from(is_superseded) * SUPERSEDED_FLAG)
+        | (u8::from(frame.codec == PictureCodec::Av1) * AV1_FLAG);
     let fields: [&[u8]; 7] = [
         &[frame.grant.slot.into()],
         &frame.grant.nonce.to_be_bytes(),

@@ -13,7 +13,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::{FromRef, FromRequestParts, Path, State};
+use axum::extract::{FromRef, FromRequestParts, Path, Query, State};
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::http::request::Parts;
@@ -21,7 +21,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Json};
 use bytes::Bytes;
-use lectern_station::StationHandle;
+use lectern_station::{OutputCodec, StationHandle};
 use lectern_types::{MediaKind, Slot};
 use serde_json::{Value, json};
 use tokio::sync::mpsc;
@@ -246,11 +246,18 @@ where
     ]
 }
 
+#[derive(serde::Deserialize)]
+struct StreamQuery {
+    #[serde(default)]
+    codec: OutputCodec,
+}
+
 async fn open_stream(
     Path((grant, kind)): Path<(GrantText, MediaKind)>,
+    Query(query): Query<StreamQuery>,
     request: ViewerRequest,
 ) -> Result<Response, ApiError> {
-    request.send_media(Selection::Stream(grant.0, kind))
+    request.send_media(Selection::Stream(grant.0, kind, query.codec))
 }
 
 /// Answers with the keyframe of a page that has been on air.

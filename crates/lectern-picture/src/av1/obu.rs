@@ -20,6 +20,8 @@ pub mod obu_type {
     pub const FRAME_HEADER: u8 = 3;
     /// A frame header with its tile data.
     pub const FRAME: u8 = 6;
+    /// The tiles of large-scale tile decoding.
+    pub const TILE_LIST: u8 = 8;
 }
 
 /// One OBU.

@@ -2,6 +2,7 @@
 
 mod file;
 mod keys;
+mod output_codec;
 mod values;
 
 use std::collections::BTreeMap;
@@ -14,6 +15,7 @@ use lectern_types::PictureSize;
 pub use file::{OptionSources, read_config_file};
 pub use keys::generate_key_file;
 pub(crate) use keys::read_key_file;
+pub use output_codec::OutputCodec;
 pub use values::InputSpec;
 pub(crate) use values::require_option;
 use values::{
@@ -46,7 +48,7 @@ pub struct StationOptions {
     /// Source address of uplink packets
     #[arg(long, value_name = "IP:PORT")]
     pub uplink_source: Option<SocketAddr>,
-    /// TTL of multicast packets on the uplink and the RTP output; 1 crosses no router [default: 16]
+    /// TTL of multicast packets on the uplink and the RTP output; 1 crosses no router [default: 16 on the uplink, 1 on the RTP output]
     #[arg(long, value_name = "N")]
     pub multicast_ttl: Option<u8>,
     /// DSCP of the packets on the uplink and the RTP output [default: 34, which is AF41]
@@ -100,6 +102,9 @@ pub struct StationOptions {
     /// Slot s is output as RTP to PORT + 6s (audio), + 2 (video) and + 4 (screen)
     #[arg(long, value_name = "IP:PORT", value_parser = parse_output_address, help_heading = "Media")]
     pub rtp_output: Option<SocketAddr>,
+    /// Codec of the RTP output's pictures [default: h264]
+    #[arg(long, value_name = "CODEC", help_heading = "Media")]
+    pub rtp_output_codec: Option<OutputCodec>,
     /// Directory in which to record the seminar
     #[arg(long, value_name = "DIRECTORY", value_parser = create_path_parser(), help_heading = "Media")]
     pub record: Option<PathBuf>,

@@ -8,6 +8,7 @@ mod inputs;
 mod pages;
 mod rtp;
 mod setup;
+mod transcoding;
 
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
@@ -29,6 +30,7 @@ use crate::input::{CaptureSink, Inputs};
 use crate::link::Link;
 use crate::rtp_output::RtpOutput;
 use crate::shown_pages::ShownPages;
+use crate::transcoding::Transcoders;
 use crate::views::Views;
 use crate::{EventSink, StationError};
 
@@ -48,6 +50,7 @@ pub(crate) struct Driver {
     pub diagnosis: Diagnosis,
     pub state_directory: StateDirectory,
     pub rtp_output: Option<RtpOutput>,
+    pub transcoders: Transcoders,
     pub recorder: Option<Recorder>,
     pub event_sink: Option<Box<dyn EventSink>>,
     pub link: Link,
@@ -107,6 +110,7 @@ impl Driver {
             let Some(event) = self.station.poll_event(now) else {
                 self.views
                     .discard_pictures(|slot, kind| self.station.is_picture_withdrawn(slot, kind));
+                self.update_transcoders(now);
                 if let Some(output) = &mut self.rtp_output {
                     output.handle_timeout(now, &self.views);
                 }
@@ -151,7 +155,16 @@ impl Driver {
         }
         let is_floor_change = matches!(event, Event::FloorChanged(_));
         let is_view_change = is_floor_change || matches!(event, Event::StateChanged(_));
+        let picture_stream = match &event {
+            Event::Frame(frame) if frame.kind != MediaKind::Audio => {
+                Some((frame.grant.slot, frame.kind))
+            }
+            _ => None,
+        };
         self.views.handle_event(event);
+        if let Some((slot, kind)) = picture_stream {
+            self.update_transcoder(now, slot, kind);
+        }
         if is_view_change && let Some(recorder) = &self.recorder {
             recorder.record_views(now, &self.views.floor, &self.views.state);
         }

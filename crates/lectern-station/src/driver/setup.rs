@@ -15,8 +15,9 @@ use crate::input::Inputs;
 use crate::link::Link;
 use crate::net::IpHeader;
 use crate::rtp_output::RtpOutput;
+use crate::transcoding::Transcoders;
 use crate::views::Views;
-use crate::{Extensions, StationInfo, StationOptions, draw_random_bytes};
+use crate::{Extensions, OutputCodec, StationInfo, StationOptions, draw_random_bytes};
 
 pub(crate) fn build_driver(
     options: &StationOptions,
@@ -40,10 +41,12 @@ pub(crate) fn build_driver(
         configured_inputs: inputs.get_available_media(),
     };
     let configured_playout_delay = config.media.playout_delay;
+    let rtp_output_codec = options.rtp_output_codec.unwrap_or_default();
     let rtp_output = options.rtp_output.map(|address| {
         RtpOutput::open(
             address,
-            IpHeader::from_options(options),
+            IpHeader::for_rtp_output(options),
+            rtp_output_codec,
             clock,
             configured_playout_delay,
             options.classroom.is_some(),
@@ -64,6 +67,9 @@ pub(crate) fn build_driver(
         shown_pages: Default::default(),
         diagnosis,
         state_directory,
+        transcoders: Transcoders::new(
+            rtp_output.is_some() && rtp_output_codec == OutputCodec::H264,
+        )?,
         rtp_output: rtp_output.transpose()?,
         recorder: recorder.transpose()?,
         event_sink: extensions.event_sink,

@@ -9,7 +9,9 @@ use super::Interface;
 use crate::StationOptions;
 
 /// Crosses a campus's routers, and stays below 32, the conventional boundary of a site.
-const DEFAULT_MULTICAST_TTL: u8 = 16;
+const DEFAULT_UPLINK_TTL: u8 = 16;
+/// The RTP output is not encrypted, so it crosses no router unless the operator says so.
+const DEFAULT_RTP_OUTPUT_TTL: u8 = 1;
 /// AF41, the class of multimedia conferencing in RFC 4594.
 const DEFAULT_DSCP: u8 = 34;
 
@@ -21,9 +23,17 @@ pub(crate) struct IpHeader {
 }
 
 impl IpHeader {
-    pub fn from_options(options: &StationOptions) -> Self {
+    pub fn for_uplink(options: &StationOptions) -> Self {
+        Self::from_options(options, DEFAULT_UPLINK_TTL)
+    }
+
+    pub fn for_rtp_output(options: &StationOptions) -> Self {
+        Self::from_options(options, DEFAULT_RTP_OUTPUT_TTL)
+    }
+
+    fn from_options(options: &StationOptions, default_multicast_ttl: u8) -> Self {
         Self {
-            multicast_ttl: options.multicast_ttl.unwrap_or(DEFAULT_MULTICAST_TTL),
+            multicast_ttl: options.multicast_ttl.unwrap_or(default_multicast_ttl),
             dscp: options.dscp.unwrap_or(DEFAULT_DSCP),
         }
     }

@@ -1,0 +1,95 @@
+//! Re-encodes the pictures of a received stream as H.264, for a local network.
+//!
+//! See `journal/transcoding.md` for the settings.
+
+use std::time::Duration;
+
+use lectern_picture::{AccessUnit, Picture, VideoDecoder};
+use lectern_types::{LocalTime, MediaKind, OutputFrame, PictureCodec};
+
+use crate::{CodecError, EncoderConfig, H264Encoder};
+
+/// An RTP player cannot ask for the reference chain, and waits for a keyframe.
+const KEYFRAME_INTERVAL: Duration = Duration::from_millis(1300);
+/// With the screen's rate, the audio and the packet headers, a speaker stays under 8 Mbit/s.
+const VIDEO_BITS_PER_SECOND: f64 = 3_000_000.0;
+const SCREEN_BITS_PER_SECOND: f64 = 4_400_000.0;
+/// The quantizers of an empty and of a full rate buffer, which holds one second.
+const MIN_QUANTIZER: f64 = 14.0;
+const MAX_QUANTIZER: f64 = 44.0;
+const NOMINAL_FRAME_RATE: u32 = 30;
+
+/// Decodes every frame of one stream, and encodes those that its caller has time for.
+pub struct Transcoder {
+    decoder: VideoDecoder,
+    encoder: Option<H264Encoder>,
+    /// The capture time from which a keyframe is due, or `None` if it is due at once.
+    next_keyframe_time: Option<LocalTime>,
+    /// The time by which the output so far would have been sent at the stream's rate.
+    buffer_empty_time: Option<LocalTime>,
+}
+
+impl Transcoder {
+    /// Creates a transcoder. The first frame must be a keyframe.
+    pub fn new() -> Result<Self, CodecError> {
+        Ok(Self {
+            decoder: VideoDecoder::new()?,
+            encoder: None,
+            next_keyframe_time: None,
+            buffer_empty_time: None,
+        })
+    }
+
+    /// Decodes `frame`, which later frames may refer to, and does not encode it.
+    pub fn decode_frame(&mut self, frame: &OutputFrame) -> Result<Picture, CodecError> {
+        if frame.reference_distance == 0 {
+            self.next_keyframe_time = None;
+        }
+        Ok(self.decoder.decode(&frame.data)?)
+    }
+
+    /// Returns `frame` as H.264. Unless it is a keyframe, it refers to the previous result.
+    pub fn transcode_frame(&mut self, frame: &OutputFrame) -> Result<OutputFrame, CodecError> {
+        let picture = self.decode_frame(frame)?;
+        let unit = self.encode_picture(&picture, frame.kind, frame.capture_time)?;
+        Ok(OutputFrame {
+            reference_distance: (!unit.is_keyframe).into(),
+            codec: PictureCodec::H264,
+            data: unit.data.into(),
+            ..frame.clone()
+        })
+    }
+
+    fn encode_picture(
+        &mut self,
+        picture: &Picture,
+        kind: MediaKind,
+        time: LocalTime,
+    ) -> Result<AccessUnit, CodecError> {
+        let config = EncoderConfig {
+            has_cabac: true,
+            ..EncoderConfig::new(picture.get_size(), NOMINAL_FRAME_RATE)
+        };
+        let mut encoder = match self.encoder.take() {
+            Some(encoder) if encoder.get_config() == config => encoder,
+            _ => H264Encoder::new(config)?,
+        };
+        let buffer_duration =
+            (self.buffer_empty_time.unwrap_or(time) - time).min(Duration::from_secs(1));
+        let quantizer =
+            MIN_QUANTIZER + (MAX_QUANTIZER - MIN_QUANTIZER) * buffer_duration.as_secs_f64();
+        let is_keyframe_due = self.next_keyframe_time <= Some(time);
+        let unit = encoder.encode(picture, quantizer.round() as u8, is_keyframe_due)?;
+        self.encoder = Some(encoder);
+        if unit.is_keyframe {
+            self.next_keyframe_time = Some(time + KEYFRAME_INTERVAL);
+        }
+        let bits_per_second = match kind {
+            MediaKind::Screen => SCREEN_BITS_PER_SECOND,
+            _ => VIDEO_BITS_PER_SECOND,
+        };
+        let send_duration = Duration::from_secs_f64(unit.data.len() as f64 * 8.0 / bits_per_second);
+        self.buffer_empty_time = Some(time + buffer_duration + send_duration);
+        Ok(unit)
+    }
+}
