@@ -209,8 +209,8 @@ impl Station {
     ) -> Result<Option<(GrantId, FrameIndex)>, FrameError> {
         match &mut self.sender {
             Some((grant, sender)) if self.requested_sources.unwrap_or_default().contains(kind) => {
-                // A thinned stream repeats a keyframe for long, so it would outlast every hold-down.
-                if kind == MediaKind::Video && self.floor.is_slot_contested(now) {
+                let permit = self.floor.get_send_permit(now);
+                if kind == MediaKind::Video && permit.is_some_and(|permit| !permit.allows_video) {
                     sender.stop_source(kind);
                     return Ok(None);
                 }

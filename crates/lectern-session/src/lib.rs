@@ -26,9 +26,7 @@ use lectern_wire::PacketKind;
 
 pub use floor::Floor;
 pub use random::Random;
-pub use timing::{
-    BACKOFF_WINDOW, DELIVERY_JITTER, DELIVERY_SKEW, PACKET_INTERVAL, SILENCE_LIMIT, SLOW_INTERVAL,
-};
+pub use timing::{DECISION_TIMERS, DELIVERY_JITTER, DELIVERY_SKEW};
 
 /// A packet of arbitration to send now.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -60,4 +58,7 @@ pub struct SendPermit {
     /// Whether the slot may have a successor. The holder may then send only audio, screen and
     /// pointer, in so few packets that the successor's repair absorbs the collisions.
     pub is_rate_reduced: bool,
+    /// Whether new video frames may be queued. A reduced-rate stream repeats a keyframe for longer
+    /// than a hold-down lasts, so it takes none while a reserver may have won the slot.
+    pub allows_video: bool,
 }

@@ -8,7 +8,7 @@ use lectern_wire::control::PresenterState;
 
 use crate::lease::{Channel, Echo, EchoRun, GrantRecord, HolderState};
 use crate::timer::Timer;
-use crate::timing::{GRANT_TIMEOUT, MEDIUM_GAP, MEDIUM_RUN, PRESENTER_TIMEOUT, SHORT_GAP};
+use crate::timing::*;
 
 /// The priority of a request that answers an offer.
 const ACCEPTANCE_PRIORITY: u32 = u32::MAX;
@@ -50,7 +50,7 @@ pub struct Presenter {
     priority: u32,
     /// Since when the request has lacked a complete run without being outranked.
     stall_start_time: Option<LocalTime>,
-    /// Whether that lasted [`PRESENTER_TIMEOUT`] in this election. The request then ranks last.
+    /// Whether that lasted [`ELECTION_TIMEOUT`] in this election. The request then ranks last.
     is_stalled: bool,
     /// Until when this station pursues the role because it was offered.
     acceptance_deadline: Option<LocalTime>,
@@ -82,7 +82,7 @@ impl Presenter {
         self.is_requested_after_offer = false;
         let offer = Some(Offer {
             target,
-            deadline: now + PRESENTER_TIMEOUT,
+            deadline: now + OFFER_TIMEOUT,
         });
         self.set_role(Role::Presenting { offer });
     }
@@ -141,7 +141,7 @@ impl Presenter {
                 self.stall_start_time = None;
             } else {
                 let start_time = *self.stall_start_time.get_or_insert(now.time);
-                self.is_stalled |= !now.is_within(PRESENTER_TIMEOUT, start_time);
+                self.is_stalled |= !now.is_within(ELECTION_TIMEOUT, start_time);
             }
             let priority = priority.filter(|_| holder.has_fresh_lease(now));
             self.set_role(priority.map_or(Role::Idle, |priority| Role::Requesting { priority }));
@@ -184,7 +184,7 @@ impl Presenter {
                 {
                     self.acceptance_deadline = other
                         .last_announcement_time
-                        .map(|time| time + GRANT_TIMEOUT);
+                        .map(|time| time + ACCEPTANCE_TIMEOUT);
                 }
                 PresenterState::Presenting { .. } => {
                     let wait = now.time - self.request_time.unwrap_or(now.time);
@@ -244,7 +244,7 @@ fn is_silent(now: &Timer, grant: &GrantRecord) -> bool {
 
 /// Returns the state of `grant`, without a request that fell silent too early to have won.
 fn get_effective_state(now: &Timer, grant: &GrantRecord) -> PresenterState {
-    let is_too_short = |time| grant.silence_start_time - time < MEDIUM_RUN - SHORT_GAP;
+    let is_too_short = |time| grant.silence_start_time - time < MIN_WINNING_REQUEST;
     match grant.presenter_state {
         PresenterState::Requesting { .. }
             if grant.earliest_version_time.is_some_and(is_too_short) && is_silent(now, grant) =>

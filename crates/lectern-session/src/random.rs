@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::timing::PACKET_INTERVAL;
+use crate::timing::MAX_DITHER;
 
 /// Draws each value from a new ChaCha stream of one seed.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -38,7 +38,7 @@ impl Random {
 
     /// Returns an addition to a packet interval, so that two senders don't collide repeatedly.
     pub fn draw_dither(&mut self) -> Duration {
-        self.draw_duration(PACKET_INTERVAL / 5)
+        self.draw_duration(MAX_DITHER)
     }
 
     /// Returns a uniform duration from zero to `limit`.

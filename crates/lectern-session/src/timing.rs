@@ -15,13 +15,15 @@ pub const DEFAULT_CHANNEL_DELAY: Duration = Duration::from_millis(350);
 /// The largest channel delay that timeouts adapt to.
 pub const MAX_CHANNEL_DELAY: Duration = Duration::from_secs(2);
 /// The interval between a holder's announcements.
-pub const PACKET_INTERVAL: Duration = Duration::from_millis(20);
+pub const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(20);
+/// The largest random addition to the interval of a periodic packet.
+pub const MAX_DITHER: Duration = Duration::from_millis(4);
 
 // Mutual exclusion. A RUN of echoes earns a LEASE. A station whose reception GAP could hide that
 // run takes the slot only after a WAIT, which outlasts the lease.
 
 /// Three consecutive losses make a short gap, which also ends a run.
-pub const SHORT_GAP: Duration = multiply(PACKET_INTERVAL, 4);
+pub const SHORT_GAP: Duration = multiply(ANNOUNCEMENT_INTERVAL, 4);
 pub const SHORT_LEASE: Duration = add_millis(SHORT_GAP, 10);
 /// The short wait is a short run of the station's own.
 pub const SHORT_RUN: Duration = SHORT_LEASE.saturating_add(DELIVERY_SKEW);
@@ -42,23 +44,59 @@ pub const LONG_WAIT: Duration = derive_wait(LONG_LEASE);
 
 // Holders
 
-/// The announcement interval of a holder that receives nothing. Tables repeat at twice this.
-pub const SLOW_INTERVAL: Duration = multiply(PACKET_INTERVAL, 5);
+/// The announcement interval of a holder that receives nothing.
+pub const NO_ECHO_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(100);
+/// The interval between the announcements that carry a table.
+pub const TABLE_INTERVAL: Duration = Duration::from_millis(200);
 /// The time from the return of echoes until all media resume without a lease, in which the holder
 /// listens for a successor. With two channel delays and a keyframe it must fit `late_join`'s 3 s.
 pub const RECOVERY_WAIT: Duration = Duration::from_millis(1900);
-/// How long a release repeats. The station must be silent 5 s after its user's command.
-pub const RELEASE_DURATION: Duration = Duration::from_millis(4600);
-/// How long the role is offered, and how long a request for it may go without a run.
-pub const PRESENTER_TIMEOUT: Duration = Duration::from_secs(2);
+/// The time after a medium gap in which the echoes of an uplink that returned with it are in flight.
+pub const ECHO_RETURN_WAIT: Duration = MEDIUM_RUN;
+/// A rival's packet that arrives this soon after a win was sent before its sender could hear the winner.
+pub const PREDECESSOR_WINDOW: Duration = MEDIUM_RUN;
+/// No grant is established sooner after its win: 500 ms after the shortest channel delay.
+pub const MIN_ESTABLISHMENT_DELAY: Duration = Duration::from_millis(700);
+/// How long after a reservation collisions may hide its sender's win.
+pub const CONTEST_DURATION: Duration = MEDIUM_RUN;
 /// The minimum delay forgets a sample after one to two windows. A longer window would keep the
 /// idle slot's minimum, which receivers of the loaded slot never see.
 pub const DELAY_WINDOW: Duration = Duration::from_millis(500);
 
+// Releases
+
+/// How long a release repeats. The station must be silent 5 s after its user's command.
+pub const RELEASE_DURATION: Duration = Duration::from_millis(4600);
+/// How long its first copies follow closely, so that one loss doesn't delay a successor.
+pub const RELEASE_BURST_DURATION: Duration = Duration::from_millis(80);
+/// The interval between those copies.
+pub const RELEASE_BURST_INTERVAL: Duration = Duration::from_millis(20);
+/// The interval between the later copies.
+pub const RELEASE_INTERVAL: Duration = Duration::from_millis(60);
+/// The same for a station that holds a slot again, whose control share has no room for more.
+pub const HOLDER_RELEASE_INTERVAL: Duration = Duration::from_millis(280);
+
+// The presenter role
+
+/// How long the role is offered.
+pub const OFFER_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long the target of an offer pursues the role. It outlasts a presenter that falls silent.
+pub const ACCEPTANCE_TIMEOUT: Duration = GRANT_TIMEOUT;
+/// How long the highest request may go without a run before it ranks last.
+pub const ELECTION_TIMEOUT: Duration = Duration::from_secs(2);
+/// A request that was heard for less cannot have won, even if its last announcements were lost.
+pub const MIN_WINNING_REQUEST: Duration = MEDIUM_RUN.saturating_sub(SHORT_GAP);
+
 // Receivers
 
+/// The shortest gap that is not the pause between two bursts of a modem.
+pub const FADE_GAP: Duration = DELIVERY_JITTER.saturating_add(ANNOUNCEMENT_INTERVAL);
+/// How long the output of a grant waits for a rival to be heard, even through a rain fade.
+pub const HOLD_DOWN: Duration = MEDIUM_RUN;
+/// How long after a rival's packet other stations may still follow that rival.
+pub const RIVAL_TIMEOUT: Duration = LONG_GAP;
 /// The reception gap through which a station must go on naming a holder: 1 s of outage.
-pub const TOLERATED_GAP: Duration = add_millis(SLOW_INTERVAL, 1000);
+pub const TOLERATED_GAP: Duration = add_millis(NO_ECHO_ANNOUNCEMENT_INTERVAL, 1000);
 /// The time without a packet after which a station stops naming, following and relaying a grant.
 /// With the channel delay it must stay under 8 s.
 pub const GRANT_TIMEOUT: Duration = SILENCE_LIMIT
@@ -67,17 +105,70 @@ pub const GRANT_TIMEOUT: Duration = SILENCE_LIMIT
 
 // Requesters
 
+/// The interval between a claimant's reservations.
+pub const RESERVATION_INTERVAL: Duration = Duration::from_millis(10);
 /// A reservation that completes no run for this long has failed.
 pub const CLAIM_TIMEOUT: Duration = Duration::from_millis(900);
+/// The backoff that lets a called station, or a rival whose link works, go first.
+pub const DEFERRAL_DELAY: Duration = CLAIM_TIMEOUT;
+/// How long an uplink fade may hide the win of a rival whose reservations overlapped this station's.
+pub const OVERLAP_WAIT: Duration = LONG_GAP;
 /// A holder's silence after which requesters contend, so that one is ready after [`LONG_WAIT`].
 pub const CLAIMABLE_SILENCE: Duration = add_millis(SILENCE_LIMIT, -1000);
+/// The same if all holders are silent, which only the echoes of reservations can verify.
+pub const COLD_CHANNEL_SILENCE: Duration = TOLERATED_GAP;
 /// The backoff window without a queue estimate. About a fifth of 1,000 bids survive in it.
 pub const BACKOFF_WINDOW: Duration = Duration::from_millis(150);
+/// The backoff for each requester ahead in the queue.
+pub const QUEUE_STEP: Duration = Duration::from_millis(20);
+/// The time without a bid that ends a round of bids.
+pub const BID_ROUND_GAP: Duration = Duration::from_millis(100);
+
+// Probes
+
+/// The length of a window in which stations send their probes.
+pub const PROBE_WINDOW: Duration = Duration::from_millis(40);
 /// The time between two probe windows that follow a holder's clock.
 pub const ALIGNED_PROBE_INTERVAL: Duration = Duration::from_millis(900);
-/// The same for a station that never heard a holder. It is the longest interval with which a first
+/// How long that interval lasts before the backoff. An echo in this time still wins within 10 s.
+pub const ALIGNED_PROBE_DURATION: Duration = multiply(ALIGNED_PROBE_INTERVAL, 4);
+/// The interval of a station that never heard a holder. It is the longest with which a first
 /// speaker that loses one window is heard within 8 s.
 pub const UNALIGNED_PROBE_INTERVAL: Duration = Duration::from_millis(1700);
+/// How long that interval lasts before the backoff.
+pub const UNALIGNED_PROBE_DURATION: Duration = multiply(UNALIGNED_PROBE_INTERVAL, 2);
+/// The shortest time between two later windows.
+pub const MIN_PROBE_BACKOFF: Duration = multiply(ALIGNED_PROBE_INTERVAL, 2);
+/// The longest time between them, before its random part.
+pub const MAX_PROBE_BACKOFF: Duration = multiply(ALIGNED_PROBE_INTERVAL, 8);
+/// How long probes go without an echo before the user is told so.
+pub const PROBE_ECHO_TIMEOUT: Duration = multiply(ALIGNED_PROBE_INTERVAL, 3);
+
+/// The timers whose expiry changes a decision. A search for faults aims at these.
+pub const DECISION_TIMERS: &[Duration] = &[
+    SHORT_GAP,
+    SHORT_RUN,
+    FADE_GAP,
+    MEDIUM_GAP,
+    MEDIUM_RUN,
+    HOLD_DOWN,
+    LONG_GAP,
+    RIVAL_TIMEOUT,
+    LONG_RUN,
+    CLAIM_TIMEOUT,
+    TOLERATED_GAP,
+    MEDIUM_LEASE,
+    MEDIUM_WAIT,
+    RECOVERY_WAIT,
+    OFFER_TIMEOUT,
+    ELECTION_TIMEOUT,
+    CLAIMABLE_SILENCE,
+    RELEASE_DURATION,
+    SILENCE_LIMIT,
+    LONG_LEASE,
+    LONG_WAIT,
+    GRANT_TIMEOUT,
+];
 
 /// The margin covers the skew, clock drift and a late packet.
 const fn derive_wait(lease: Duration) -> Duration {

@@ -7,7 +7,7 @@ use lectern_types::{FloorStatus, FloorView, PresenterStatus, Slot, SlotState};
 
 use crate::lease::{Channel, GrantRecord};
 use crate::timer::Timer;
-use crate::timing::{DELIVERY_JITTER, MEDIUM_GAP, PACKET_INTERVAL, TOLERATED_GAP};
+use crate::timing::{FADE_GAP, MEDIUM_GAP, TOLERATED_GAP};
 
 pub fn build_view(
     now: &Timer,
@@ -72,8 +72,7 @@ fn get_slot_state(
             // If the holder returns during a gap, a station that names it 500 ms later must go on
             // naming it. An expiring grant is therefore dropped early in a gap, and stays dropped.
             let is_dropped = is_expiring(channel, grant)
-                && (state != *previous_state
-                    || !channel.is_receiving(now, DELIVERY_JITTER + PACKET_INTERVAL));
+                && (state != *previous_state || !channel.is_receiving(now, FADE_GAP));
             if is_dropped {
                 SlotState::Unknown
             } else {

@@ -3,13 +3,13 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use lectern_session::{ControlPacket, DELIVERY_SKEW, Floor, PACKET_INTERVAL, Random};
+use lectern_session::{ControlPacket, DELIVERY_SKEW, Floor, Random};
 use lectern_types::{GrantId, LocalTime, Slot};
 use lectern_wire::control::{Schedule, ShortBid, Submission, TurnId};
 use lectern_wire::{PACKET_OVERHEAD_BYTES, PacketKind};
 
 use crate::select_idle_slot;
-use crate::timing::{ACKNOWLEDGEMENT_TIMEOUT, MAX_TURN_LATENESS};
+use crate::timing::{ACKNOWLEDGEMENT_TIMEOUT, IDLE_SLOT_POLL_INTERVAL, MAX_TURN_LATENESS};
 
 /// The most bodies in progress. Two turns for each stay within a station's share of control traffic.
 const MAX_ENTRY_COUNT: usize = 6;
@@ -202,7 +202,7 @@ impl Bidder {
         let slot = select_idle_slot(now, floor).filter(|_| !self.blocked_times.contains(&now));
         let Some(slot) = slot else {
             let Range { start, end } = self.blocked_times;
-            self.blocked_times = start.min(now)..end.max(now + PACKET_INTERVAL);
+            self.blocked_times = start.min(now)..end.max(now + IDLE_SLOT_POLL_INTERVAL);
             self.backoff_end_time = Some(now);
             return None;
         };

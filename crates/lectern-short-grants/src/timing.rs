@@ -1,19 +1,17 @@
-//! The durations of short grants, derived from the parameters of arbitration.
+//! The durations of short grants.
 
 use std::time::Duration;
 
-use lectern_session::{
-    BACKOFF_WINDOW, DELIVERY_JITTER, DELIVERY_SKEW, PACKET_INTERVAL, SILENCE_LIMIT, SLOW_INTERVAL,
-};
+use lectern_session::{DELIVERY_JITTER, DELIVERY_SKEW};
 use lectern_types::limits::DEFAULT_SLOT_RATE_KBPS;
 
 /// The factor for a slot of 1,000 kbit/s. Smaller slots stretch no duration further.
 const MAX_STRETCH_FACTOR: u32 = 5;
 
 /// How long after its start a turn may still be used.
-pub const MAX_TURN_LATENESS: Duration = PACKET_INTERVAL.checked_div(4).unwrap();
+pub const MAX_TURN_LATENESS: Duration = Duration::from_millis(5);
 /// The time for which the 1,250 bytes of a turn occupy a slot of the default rate.
-const TURN_AIR_TIME: Duration = PACKET_INTERVAL.checked_div(10).unwrap();
+const TURN_AIR_TIME: Duration = Duration::from_millis(2);
 /// Stations' turns reach the satellite up to [`DELIVERY_SKEW`] apart, and still don't overlap.
 pub const TURN_DURATION: Duration = DELIVERY_SKEW
     .saturating_add(MAX_TURN_LATENESS)
@@ -23,11 +21,13 @@ pub const FIRST_TURN_LEAD: Duration = DELIVERY_SKEW;
 /// The same for a repeated turn, whose schedule may have been delivered too late.
 pub const REPEATED_TURN_LEAD: Duration = FIRST_TURN_LEAD.saturating_add(DELIVERY_JITTER);
 /// The least time between two schedules.
-pub const SCHEDULE_INTERVAL: Duration = SLOW_INTERVAL;
+pub const SCHEDULE_INTERVAL: Duration = Duration::from_millis(100);
 /// The first window of a bid's backoff. About 44% of 1,000 bids survive in it.
-pub const BID_WINDOW: Duration = BACKOFF_WINDOW.saturating_mul(2);
+pub const BID_WINDOW: Duration = Duration::from_millis(300);
+/// The interval at which a bidder looks for an idle slot while there is none.
+pub const IDLE_SLOT_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// How long a sent submission waits for the presenter's state to show it.
-pub const ACKNOWLEDGEMENT_TIMEOUT: Duration = SILENCE_LIMIT;
+pub const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Stretches `duration` so that traffic takes the share of `slot_rate_kbps` that it takes of the
 /// default rate.

@@ -12,7 +12,7 @@ use rand::Rng;
 use crate::lease::EARLY_PRIORITY;
 use crate::random::Random;
 use crate::timer::Timer;
-use crate::timing::{BACKOFF_WINDOW, DELIVERY_JITTER, PACKET_INTERVAL, SLOW_INTERVAL};
+use crate::timing::{BACKOFF_WINDOW, BID_ROUND_GAP, DELIVERY_JITTER, QUEUE_STEP};
 
 /// The queue index beyond which the backoff stops growing.
 const MAX_QUEUE_INDEX: u16 = 60;
@@ -97,9 +97,9 @@ impl Backoff {
         DELIVERY_JITTER * self.failure_count.min(MAX_EXTENSION_COUNT).into()
     }
 
-    /// Counts another station's bid. Bids less than [`SLOW_INTERVAL`] apart form a round.
+    /// Counts another station's bid. Bids less than [`BID_ROUND_GAP`] apart form a round.
     pub fn handle_bid(&mut self, arrival: &Timer, mut rank: ClaimRank) {
-        if !arrival.is_within(SLOW_INTERVAL, self.last_bid_time) {
+        if !arrival.is_within(BID_ROUND_GAP, self.last_bid_time) {
             self.higher_bid_count = 0;
         } else if self.last_bid_rank == Some(rank) {
             return;
@@ -127,7 +127,7 @@ impl Backoff {
     pub fn get_backoff_window(&self) -> Duration {
         match (self.queue_index, self.failure_count) {
             _ if self.is_expedited() => Duration::ZERO,
-            (Some(_), 0) => PACKET_INTERVAL,
+            (Some(_), 0) => QUEUE_STEP,
             (_, count) => BACKOFF_WINDOW * (1 << count.saturating_sub(1).min(MAX_DOUBLING_COUNT)),
         }
     }
@@ -135,6 +135,6 @@ impl Backoff {
     /// Returns the part of the backoff that lets the stations ahead bid first.
     pub fn get_queue_delay(&self) -> Duration {
         let queue_index = self.queue_index.filter(|_| !self.is_called);
-        PACKET_INTERVAL * MAX_QUEUE_INDEX.min(queue_index.unwrap_or(0)).into()
+        QUEUE_STEP * MAX_QUEUE_INDEX.min(queue_index.unwrap_or(0)).into()
     }
 }

@@ -48,7 +48,7 @@ impl Attempt {
         times.is_some_and(|(echo_time, (first_time, last_time))| {
             echo_time - first_time >= SHORT_RUN
                 && last_time - echo_time >= DELIVERY_SKEW
-                && now.is_within(LONG_GAP, last_time)
+                && now.is_within(OVERLAP_WAIT, last_time)
         })
     }
 }
@@ -196,7 +196,7 @@ impl Request {
                 let mut start_time = now.time.max(listening_end_time.unwrap_or(now.time));
                 // A called station goes first, and so does any rival of an attempt that is likely to fail.
                 if channel.is_lossy || channel.policy.is_other_called {
-                    start_time += CLAIM_TIMEOUT;
+                    start_time += DEFERRAL_DELAY;
                 }
                 Phase::Backoff {
                     end_time: start_time + random.draw_duration(self.backoff.get_backoff_window()),
@@ -249,7 +249,7 @@ impl Request {
             }
             Phase::Claiming(attempt) => {
                 attempt.next_send_time =
-                    Some(now.time + PACKET_INTERVAL / 2 + random.draw_dither());
+                    Some(now.time + RESERVATION_INTERVAL + random.draw_dither());
                 (ClaimStage::Reservation, attempt.rank)
             }
         };
@@ -310,7 +310,7 @@ fn select_slot(now: &Timer, channel: &Channel, backoff: &Backoff) -> Option<Slot
     // If every holder is silent, only a reservation's echoes can verify that, so it starts early.
     let is_cold = !Slot::ALL
         .into_iter()
-        .any(|slot| is_heard(slot, TOLERATED_GAP));
+        .any(|slot| is_heard(slot, COLD_CHANNEL_SILENCE));
     // A fade hides claims, so their age doesn't grow until the channel counts as silent.
     let fade_start = channel.last_arrival_time.map(Timer::new);
     let fade_start = fade_start.filter(|_| channel.is_receiving(now, LONG_GAP));

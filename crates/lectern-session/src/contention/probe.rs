@@ -13,16 +13,7 @@ use rand::seq::SliceRandom;
 use crate::lease::Channel;
 use crate::random::Random;
 use crate::timer::Timer;
-use crate::timing::{ALIGNED_PROBE_INTERVAL, PACKET_INTERVAL, UNALIGNED_PROBE_INTERVAL};
-
-/// The number of aligned intervals without backoff. An echo in them still wins within 10 s.
-const INITIAL_ALIGNED_COUNT: u32 = 4;
-/// The same for unaligned intervals.
-const INITIAL_UNALIGNED_COUNT: u32 = 2;
-/// The longest backoff, in aligned intervals.
-const MAX_BACKOFF_COUNT: u32 = 8;
-/// The number of aligned intervals without an echo after which the user is told so.
-const NO_ECHO_COUNT: u32 = 3;
+use crate::timing::*;
 
 /// The schedule of one series of probes.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -54,7 +45,7 @@ impl Prober {
                 slot: slots[0],
                 nonce: random.draw_nonce(),
             },
-            next_send_time: first_window_time + random.draw_duration(get_window_length()),
+            next_send_time: first_window_time + random.draw_duration(PROBE_WINDOW),
             clock_origin,
             is_copy_due: false,
             first_window_time,
@@ -65,15 +56,15 @@ impl Prober {
     pub fn schedule_next_probe(&mut self, now: LocalTime, random: &mut Random) {
         self.is_copy_due = self.clock_origin.is_none() && !self.is_copy_due;
         let elapsed = now - self.first_window_time;
-        let window = get_window_length();
         self.next_send_time = match self.clock_origin {
             Some(origin) => {
-                find_next_window(origin, get_aligned_interval(elapsed), now + window)
-                    + random.draw_duration(window)
+                find_next_window(origin, get_aligned_interval(elapsed), now + PROBE_WINDOW)
+                    + random.draw_duration(PROBE_WINDOW)
             }
             None if self.is_copy_due => now,
-            None if elapsed + window < UNALIGNED_PROBE_INTERVAL * INITIAL_UNALIGNED_COUNT => {
-                now + UNALIGNED_PROBE_INTERVAL - window / 2 + random.draw_duration(window)
+            None if elapsed + PROBE_WINDOW < UNALIGNED_PROBE_DURATION => {
+                now + UNALIGNED_PROBE_INTERVAL - PROBE_WINDOW / 2
+                    + random.draw_duration(PROBE_WINDOW)
             }
             None => {
                 // The random half spreads out stations that asked at the same time.
@@ -84,29 +75,19 @@ impl Prober {
     }
 
     pub fn is_echo_overdue(&self, now: &Timer) -> bool {
-        !now.is_within(
-            ALIGNED_PROBE_INTERVAL * NO_ECHO_COUNT,
-            self.first_window_time,
-        )
+        !now.is_within(PROBE_ECHO_TIMEOUT, self.first_window_time)
     }
 }
 
-fn get_window_length() -> Duration {
-    2 * PACKET_INTERVAL
-}
-
 fn limit_backoff(backoff: Duration) -> Duration {
-    backoff.clamp(
-        2 * ALIGNED_PROBE_INTERVAL,
-        MAX_BACKOFF_COUNT * ALIGNED_PROBE_INTERVAL,
-    )
+    backoff.clamp(MIN_PROBE_BACKOFF, MAX_PROBE_BACKOFF)
 }
 
 /// Returns the time between the aligned windows that a station uses `elapsed` after its first.
 ///
 /// It is a power of two times the first, so that stations with unequal intervals share windows.
 fn get_aligned_interval(elapsed: Duration) -> Duration {
-    if elapsed < ALIGNED_PROBE_INTERVAL * INITIAL_ALIGNED_COUNT {
+    if elapsed < ALIGNED_PROBE_DURATION {
         return ALIGNED_PROBE_INTERVAL;
     }
     let backoff_micros = limit_backoff(elapsed / 7).as_micros();

@@ -220,9 +220,12 @@ impl Floor {
 
     /// Returns what this station may send at `now`, apart from [`Self::poll_transmit`]'s packets.
     pub fn get_send_permit(&self, now: LocalTime) -> Option<SendPermit> {
-        self.get_holder().map(|holder| SendPermit {
+        let (now, holder) = (&Timer::new(now), self.get_holder()?);
+        let is_on_air = holder.is_on_air(now);
+        Some(SendPermit {
             grant: holder.grant,
-            is_rate_reduced: !holder.is_on_air(&Timer::new(now)),
+            is_rate_reduced: !is_on_air,
+            allows_video: is_on_air || !self.channel.get_slot(holder.grant.slot).is_contested(now),
         })
     }
 
@@ -230,13 +233,6 @@ impl Floor {
     pub fn has_lease(&self, now: LocalTime) -> bool {
         let holder = self.get_holder();
         holder.is_some_and(|holder| holder.has_lease(&Timer::new(now)))
-    }
-
-    /// Returns whether this station sends the thinned stream while a reserver may have won its slot.
-    pub fn is_slot_contested(&self, now: LocalTime) -> bool {
-        let now = &Timer::new(now);
-        let holder = self.get_holder().filter(|holder| !holder.is_on_air(now));
-        holder.is_some_and(|holder| self.channel.get_slot(holder.grant.slot).is_contested(now))
     }
 
     /// Returns whether a packet that is sent in `slot` at `now` precedes every packet of its next holder.

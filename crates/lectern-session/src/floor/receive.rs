@@ -7,7 +7,7 @@ use lectern_wire::{Header, PacketKind, ParseError};
 use super::{Floor, SlotRole};
 use crate::lease::{GrantRecord, HolderState};
 use crate::timer::Timer;
-use crate::timing::{MEDIUM_RUN, SHORT_GAP};
+use crate::timing::{ECHO_RETURN_WAIT, SHORT_GAP};
 
 /// A parsed packet body.
 enum Body<'a> {
@@ -68,7 +68,7 @@ impl Floor {
             && !is_payload
             && holder.grant != grant
             // The uplink may have returned with the downlink, so that its echoes are still in flight.
-            && !arrival.is_within(MEDIUM_RUN, self.channel.last_gap_end_time)
+            && !arrival.is_within(ECHO_RETURN_WAIT, self.channel.last_gap_end_time)
         {
             holder.count_other_packet();
         }

@@ -23,7 +23,7 @@ pub struct Channel {
     pub last_arrival_time: Option<LocalTime>,
     /// The end of the last gap of at least [`MEDIUM_GAP`].
     pub last_gap_end_time: Option<LocalTime>,
-    /// The end of the last gap that is longer than the pause between a modem's bursts.
+    /// The end of the last gap of at least [`FADE_GAP`].
     last_fade_end_time: Option<LocalTime>,
     pub policy: FloorPolicy,
     /// Whether random loss takes more than half of the packets.
@@ -89,7 +89,7 @@ impl Channel {
                 grant.silence_start_time = start_time + gap.min(LONG_GAP);
             }
         }
-        if gap >= DELIVERY_JITTER + PACKET_INTERVAL {
+        if gap >= FADE_GAP {
             self.last_fade_end_time = Some(arrival_time);
         }
         if gap >= MEDIUM_GAP {

@@ -16,7 +16,7 @@ use crate::timing::*;
 const UPLINK_CUT_PACKET_COUNT: u32 = 60;
 /// The size of an announcement with an empty name, with its IP and UDP headers.
 const BASE_ANNOUNCEMENT_BYTES: u32 = 84;
-/// The size of an announcement that is sent once per [`PACKET_INTERVAL`].
+/// The size of an announcement that is sent once per [`ANNOUNCEMENT_INTERVAL`].
 const NOMINAL_ANNOUNCEMENT_BYTES: u32 = 92;
 
 /// The state of a station from winning a slot until releasing or losing it.
@@ -80,7 +80,7 @@ impl HolderState {
         self.has_lease(now) && now.is_within(MEDIUM_LEASE, self.verified_time)
     }
 
-    /// Returns whether the holder may send all media. Otherwise it sends the blind stream.
+    /// Returns whether the holder may send all media. Otherwise it sends the reduced-rate stream.
     pub fn is_on_air(&self, now: &Timer) -> bool {
         self.has_fresh_lease(now)
             || (self
@@ -110,7 +110,7 @@ impl HolderState {
     /// Handles the echo of an announcement in `phase`, or of a media or state packet.
     pub fn handle_echo(&mut self, echo: Echo, phase: Option<HolderPhase>, channel: &Channel) {
         self.record_echo(echo);
-        // A rival learns of a run from its announcements, and blind ones are too sparse for that.
+        // A rival learns of a run from its announcements, and those of `NoEcho` are too sparse for that.
         let is_in_run = match phase {
             Some(phase) => phase != HolderPhase::NoEcho,
             None => self.short_run.is_continued_by(echo),
@@ -137,7 +137,7 @@ impl HolderState {
     /// Handles another holder's packet in this slot. `phase` is that of an announcement.
     pub fn handle_rival_packet(&mut self, arrival: &Timer, nonce: u64, phase: Option<HolderPhase>) {
         // The rival's grant may be established by now, while this one cannot be.
-        self.has_predecessor |= arrival.is_within(MEDIUM_RUN, self.win_time);
+        self.has_predecessor |= arrival.is_within(PREDECESSOR_WINDOW, self.win_time);
         let may_have_lease = match phase {
             Some(HolderPhase::OnAir) => true,
             Some(HolderPhase::Confirming) => !self.has_fresh_lease(arrival),
@@ -175,7 +175,8 @@ impl HolderState {
         // A successor may have started and fallen silent, and its packets may have overflowed the socket.
         let was_paused = !now.is_within(LONG_LEASE, self.last_send_time);
         // After a pause this grant may be established too.
-        let has_predecessor = self.has_predecessor && now.is_within(LONG_GAP, self.win_time);
+        let has_predecessor =
+            self.has_predecessor && now.is_within(MIN_ESTABLISHMENT_DELAY, self.win_time);
         has_predecessor || has_successor || is_uplink_cut || was_paused
     }
 
@@ -189,18 +190,18 @@ impl HolderState {
         random: &mut Random,
     ) -> bool {
         let size = BASE_ANNOUNCEMENT_BYTES + name.len() as u32;
-        let scale_interval = |size| PACKET_INTERVAL * size / NOMINAL_ANNOUNCEMENT_BYTES;
+        let scale_interval = |size| ANNOUNCEMENT_INTERVAL * size / NOMINAL_ANNOUNCEMENT_BYTES;
         // The timers allow for no longer interval than that of the longest name.
         let max_interval = scale_interval(BASE_ANNOUNCEMENT_BYTES + MAX_NAME_BYTES as u32);
         let paced_interval = Duration::from_secs(8) * size / max_rate_bps.max(1);
         let interval = match phase {
-            HolderPhase::NoEcho => SLOW_INTERVAL,
+            HolderPhase::NoEcho => NO_ECHO_ANNOUNCEMENT_INTERVAL,
             _ => paced_interval.clamp(scale_interval(size), max_interval),
         };
         self.last_send_time = now.time;
         self.next_send_time = now.time + interval + random.draw_dither();
         let is_table_due =
-            phase != HolderPhase::NoEcho && !now.is_within(2 * SLOW_INTERVAL, self.last_table_time);
+            phase != HolderPhase::NoEcho && !now.is_within(TABLE_INTERVAL, self.last_table_time);
         if is_table_due {
             self.last_table_time = Some(now.time);
         }

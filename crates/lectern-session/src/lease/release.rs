@@ -8,7 +8,7 @@ use super::Channel;
 use crate::ControlPacket;
 use crate::random::Random;
 use crate::timer::Timer;
-use crate::timing::{MEDIUM_GAP, PACKET_INTERVAL, RELEASE_DURATION, SHORT_GAP};
+use crate::timing::*;
 
 const MAX_RELEASE_COUNT: usize = 4;
 
@@ -54,8 +54,9 @@ impl Releases {
         is_holding: bool,
         random: &mut Random,
     ) -> Option<ControlPacket> {
-        // A holder's control share has no room for more, and its table relays the releases.
-        let is_throttled = is_holding && now.is_within(MEDIUM_GAP, self.last_send_time);
+        // A holder's table relays the releases too.
+        let is_throttled =
+            is_holding && now.is_within(HOLDER_RELEASE_INTERVAL, self.last_send_time);
         self.releases
             .retain(|release| now.is_within(RELEASE_DURATION, release.start_time));
         for release in self
@@ -63,9 +64,12 @@ impl Releases {
             .iter_mut()
             .filter(|release| !now.is_before(release.next_send_time))
         {
-            // The first copies follow closely, so that one loss doesn't delay a successor.
-            let is_new = now.is_within(SHORT_GAP, release.start_time);
-            let interval = PACKET_INTERVAL * if is_new { 1 } else { 3 };
+            let is_new = now.is_within(RELEASE_BURST_DURATION, release.start_time);
+            let interval = if is_new {
+                RELEASE_BURST_INTERVAL
+            } else {
+                RELEASE_INTERVAL
+            };
             release.next_send_time = now.time + interval + random.draw_dither();
             if is_new || !(is_throttled || channel.is_on_air(now, release.grant.slot)) {
                 self.last_send_time = Some(now.time);

@@ -196,6 +196,7 @@ impl Station {
             let SendPermit {
                 grant,
                 is_rate_reduced,
+                ..
             } = permit.filter(|_| now >= self.next_media_time)?;
             self.next_media_time = now
                 + if is_rate_reduced {

@@ -1,13 +1,13 @@
 //! What a station knows about one slot.
 
+mod table;
+
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use lectern_types::{GrantId, LocalTime, Slot};
+use lectern_types::{GrantId, LocalTime};
 use lectern_wire::Header;
-use lectern_wire::control::{
-    Announcement, GrantDescription, HolderPhase, RelayedGrant, TableEntry,
-};
+use lectern_wire::control::{Announcement, GrantDescription, HolderPhase};
 
 use super::GrantRecord;
 use super::uncertainty::Uncertainty;
@@ -69,12 +69,12 @@ impl SlotRecord {
 
     /// Returns whether other stations may be following another grant than the recorded one.
     pub fn has_rival(&self, now: &Timer) -> bool {
-        now.is_within(LONG_GAP, self.last_rival_time)
+        now.is_within(RIVAL_TIMEOUT, self.last_rival_time)
     }
 
     /// Returns whether another station reserved so recently that collisions may still hide its win.
     pub fn is_contested(&self, now: &Timer) -> bool {
-        now.is_within(MEDIUM_RUN, self.uncertainty.last_reservation_time)
+        now.is_within(CONTEST_DURATION, self.uncertainty.last_reservation_time)
     }
 
     pub fn is_released(&self, nonce: u64) -> bool {
@@ -140,10 +140,10 @@ impl SlotRecord {
             if may_have_successor || was_held_down || has_rival {
                 // A reserver may win as this packet reaches it, and is heard one channel delay later.
                 let is_contested = self.last_reservation.is_some_and(|(other, time)| {
-                    other != nonce && arrival.is_within(LONG_GAP, time)
+                    other != nonce && arrival.is_within(RIVAL_TIMEOUT, time)
                 });
                 let win_delay = grant.channel_delay * u32::from(is_contested);
-                grant.hold_down_end_time = Some(arrival.time + win_delay + MEDIUM_RUN);
+                grant.hold_down_end_time = Some(arrival.time + win_delay + HOLD_DOWN);
             }
         }
         grant.last_packet_time = arrival.time;
@@ -228,103 +228,6 @@ impl SlotRecord {
             }
         }
         true
-    }
-
-    /// Merges another holder's record, sent at `send_time`, except for its release.
-    /// `is_before_fade_end` tells whether this station may have lost a release that arrived since.
-    pub fn merge_table_entry(
-        &mut self,
-        arrival: &Timer,
-        send_time: LocalTime,
-        entry: &TableEntry<'_>,
-        is_before_fade_end: bool,
-    ) {
-        let cause_time = self.uncertainty.cause_time;
-        if entry.has_possible_winner {
-            self.relayed_win_time = cause_time;
-        }
-        let covers_cause = cause_time.is_none_or(|time| send_time - time >= SHORT_GAP);
-        if entry.is_certain && covers_cause {
-            self.uncertainty.clear_causes();
-        }
-        let live_grant = self.grant.as_ref().filter(|grant| {
-            is_before_fade_end && arrival.is_within(MEDIUM_GAP, grant.last_direct_time)
-        });
-        if let Some(relayed) = &entry.grant
-            && !self.is_released(relayed.nonce)
-            && live_grant.is_none_or(|grant| grant.has_nonce(relayed.nonce))
-        {
-            // The skew makes each relay older, so that a relay loop never extends a grant.
-            self.merge_relayed_grant(arrival, send_time - DELIVERY_SKEW, entry.slot, relayed);
-        }
-    }
-
-    /// Returns the record to relay. `is_receiving` tells whether a packet has just arrived.
-    pub fn to_table_entry(
-        &self,
-        now: &Timer,
-        slot: Slot,
-        is_receiving: bool,
-        last_gap_end_time: Option<LocalTime>,
-    ) -> TableEntry<'_> {
-        let grant = self.get_current_grant(now);
-        let has_possible_winner = grant.is_none() && self.has_heard_possible_winner(now);
-        // Relaying a relayed possible winner could keep it alive in a loop.
-        let has_relayed_winner = grant.is_none()
-            && !has_possible_winner
-            && self.has_possible_winner(now)
-            && self.relayed_win_time > self.last_release_time;
-        let released_nonce = self.released_nonces.front().copied();
-        let is_certain = is_receiving && self.is_certain(now) && !has_relayed_winner;
-        // If a gap hid later packets, the age would make a new station time the grant out early.
-        // A rival must learn of the grant all the same, and its packets keep the slot uncertain.
-        let grant = grant.filter(|grant| {
-            let has_no_gap = last_gap_end_time <= Some(grant.last_packet_time);
-            is_certain || (is_receiving && (has_no_gap || self.has_rival(now)))
-        });
-        TableEntry {
-            slot,
-            is_certain,
-            has_possible_winner,
-            released_nonce: released_nonce
-                .filter(|_| now.is_within(GRANT_TIMEOUT, self.last_release_time)),
-            grant: grant.map(|grant| grant.to_relayed_grant(now.time)),
-        }
-    }
-
-    fn merge_relayed_grant(
-        &mut self,
-        arrival: &Timer,
-        send_time: LocalTime,
-        slot: Slot,
-        relayed: &RelayedGrant<'_>,
-    ) {
-        let (nonce, description) = (relayed.nonce, &relayed.description);
-        let last_packet_time = send_time - relayed.last_packet_age;
-        let timeout = match self.get_current_grant(arrival) {
-            Some(grant) if !grant.has_nonce(nonce) => LONG_WAIT,
-            _ => GRANT_TIMEOUT,
-        };
-        if !arrival.is_within(timeout, last_packet_time) {
-            return;
-        }
-        let grant = GrantId { slot, nonce };
-        self.adopt_grant(arrival, grant, description, send_time, last_packet_time);
-        let Some(grant) = self.grant.as_mut().filter(|grant| grant.has_nonce(nonce)) else {
-            return;
-        };
-        if (grant.compare_version(description), last_packet_time) > (0, grant.last_packet_time) {
-            grant.set_description(description, send_time);
-        }
-        // The relay's own gaps matter only if this station may have missed the same packets.
-        if last_packet_time.max(self.uncertainty.cause_time.unwrap_or(last_packet_time))
-            > grant.last_packet_time
-        {
-            let silence_start_time = send_time - relayed.verified_silence;
-            grant.silence_start_time = grant.silence_start_time.max(silence_start_time);
-        }
-        grant.last_packet_time = grant.last_packet_time.max(last_packet_time);
-        self.last_holder_packet_time = self.last_holder_packet_time.max(Some(last_packet_time));
     }
 
     /// Records a described grant, unless the recorded one is protected and was verified later.
