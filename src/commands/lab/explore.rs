@@ -9,7 +9,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use anyhow::Context;
 use lectern_harness::{RunConfig, run_scenario};
 use lectern_sim::explore::{
-    Exploration, Outcome, generate_scenario, play_in_simulator, remove_media,
+    Exploration, Outcome, generate_scenario, generate_sweep_scenario, play_in_simulator,
+    remove_media,
 };
 use lectern_trace::scenario::Scenario;
 
@@ -29,6 +30,9 @@ pub struct Arguments {
     /// Play this scenario with each seed, in place of random scenarios
     #[arg(long, value_name = "FILE")]
     scenario: Option<PathBuf>,
+    /// Aim faults at the edges of arbitration's timers, with 150 listeners. A whole sweep is 5000 scenarios
+    #[arg(long, conflicts_with = "scenario")]
+    sweep: bool,
     /// Send no media, which searches arbitration, state and chairing about 15 times as fast
     #[arg(long)]
     no_media: bool,
@@ -59,6 +63,10 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     fs::create_dir_all(output)
         .with_context(|| format!("cannot create output directory {}", output.display()))?;
     let core_count = std::thread::available_parallelism()?;
+    let generate_scenario = match arguments.sweep {
+        true => generate_sweep_scenario,
+        false => generate_scenario,
+    };
     let played_count = AtomicU64::new(0);
     let exploration = Exploration {
         seeds: seed..seed

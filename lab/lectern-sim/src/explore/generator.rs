@@ -20,6 +20,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::seminar::add_seminar_events;
+use super::storage::{add_file_transfers, assign_disks};
 
 /// The first grants on a silent channel begin at about this time.
 const FIRST_GRANT_S: f64 = 5.0;
@@ -37,7 +38,7 @@ const DECK_PROBABILITY: f64 = 0.3;
 
 type DrawAction = fn(&mut Generator) -> Action;
 
-/// Every scenario action but `set_slot_rate`, `show_page` and those of questions and of chairing, with its relative frequency.
+/// Every scenario action but `set_slot_rate`, `show_page` and those of storage, questions and chairing, with its relative frequency.
 const ACTIONS: [(DrawAction, u32); 14] = [
     (Generator::draw_floor_request, 5),
     (|_| Action::ReleaseFloor, 2),
@@ -145,6 +146,8 @@ pub fn generate_scenario(seed: u64) -> Scenario {
     generator.add_questions();
     generator.add_decks();
     add_seminar_events(&mut generator);
+    add_file_transfers(&mut generator);
+    assign_disks(&mut generator);
     generator.scenario.events.sort_by_key(|event| event.time);
     generator.scenario
 }
@@ -165,6 +168,17 @@ pub fn remove_media(scenario: &mut Scenario) {
         Action::SetScreen { .. } | Action::ShowPage { .. } | Action::MovePointer { .. } => false,
         _ => true,
     });
+}
+
+pub(super) fn build_floor_request(media: MediaSet, screen: Option<ScreenContent>) -> Action {
+    Action::RequestFloor {
+        media,
+        camera: None,
+        screen,
+        is_live: None,
+        input: None,
+        hold: None,
+    }
 }
 
 pub(super) struct Generator {
@@ -337,18 +351,7 @@ impl Generator {
                 disk_of: None,
             },
         );
-        self.add_event(
-            time,
-            [station],
-            Action::RequestFloor {
-                media,
-                camera: None,
-                screen: None,
-                is_live: None,
-                input: None,
-                hold: None,
-            },
-        );
+        self.add_event(time, [station], build_floor_request(media, None));
     }
 
     fn add_optional_request(&mut self, time: Duration, stations: &[usize]) {
@@ -408,7 +411,7 @@ impl Generator {
         }
     }
 
-    fn draw_floor_request(&mut self) -> Action {
+    pub fn draw_floor_request(&mut self) -> Action {
         let random_media = MediaSet::from_bits(self.rng.random());
         Action::RequestFloor {
             media: self.choose_uniform(&[MediaSet::ALL, random_media]),
@@ -441,7 +444,7 @@ impl Generator {
         self.choose_uniform(&[Link::Down, Link::Up, Link::Both])
     }
 
-    fn draw_station(&mut self) -> usize {
+    pub fn draw_station(&mut self) -> usize {
         let count =
             self.choose_weighted(&[(self.speaker_count, 1), (self.scenario.station_count, 1)]);
         self.rng.random_range(0..count)
@@ -483,7 +486,7 @@ impl Generator {
         self.choose_weighted(&[(0, 1), (size, 6), (limit, 2)])
     }
 
-    fn draw_optional<T>(
+    pub fn draw_optional<T>(
         &mut self,
         probability: f64,
         draw: impl FnOnce(&mut Self) -> T,

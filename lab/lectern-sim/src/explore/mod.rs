@@ -3,7 +3,9 @@
 mod generator;
 mod seminar;
 mod shrink;
+mod storage;
 mod summary;
+mod sweep;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -19,6 +21,7 @@ use crate::{SimulationConfig, simulate_scenario};
 pub use generator::{generate_scenario, remove_media};
 pub use shrink::shrink_scenario;
 pub use summary::{CheckTotals, Summary};
+pub use sweep::generate_sweep_scenario;
 
 /// The name under which a panic or a busy loop in the simulator is counted.
 const CRASH_CHECK_NAME: &str = "crash";

@@ -85,10 +85,12 @@ fn list_simplifications(scenario: &Scenario) -> Vec<Scenario> {
 
 fn get_highest_station(event: &ScenarioEvent) -> usize {
     let other_station = match event.action {
-        Action::ReleasePresenter { to: other }
-        | Action::Start {
-            clone_of: other, ..
-        } => other,
+        Action::ReleasePresenter { to } => to,
+        Action::Start { clone_of, disk_of } => clone_of.max(disk_of),
+        Action::Kill {
+            disk: Disk::CopyOf(other),
+            ..
+        } => Some(other),
         _ => None,
     };
     event
@@ -175,10 +177,12 @@ fn list_simpler_actions(action: &Action) -> Vec<Action> {
                 ])
                 .collect()
         }
-        Action::Kill { .. } => vec![Action::Kill {
-            restart_after: None,
-            disk: Disk::Empty,
-        }],
+        Action::Kill { restart_after, .. } => [None, restart_after]
+            .map(|restart_after| Action::Kill {
+                restart_after,
+                disk: Disk::Empty,
+            })
+            .into(),
         Action::Start { .. } => vec![Action::Start {
             clone_of: None,
             disk_of: None,
