@@ -5,7 +5,7 @@ use lectern_trace::{MILLISECOND, SECOND};
 use lectern_types::MediaKind::Audio;
 
 use crate::clips::*;
-use crate::simulation::{ReceiverSetup, SourceFrame, create_audio};
+use lectern_transport_model::{ReceiverSetup, SourceFrame, create_audio};
 
 #[test]
 fn any_frame_duration_size_and_burstiness_is_protected() {

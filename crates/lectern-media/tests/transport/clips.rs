@@ -6,7 +6,9 @@ use lectern_trace::scenario::Profile;
 use lectern_trace::{MILLISECOND, Micros, SECOND};
 use lectern_types::MediaKind;
 
-use crate::simulation::{ReceiverSetup, Reception, Setup, SourceFrame, Transmission, create_audio};
+use lectern_transport_model::{
+    ReceiverSetup, Reception, Setup, SourceFrame, Transmission, create_audio,
+};
 
 /// Returns 30 frames/s in three temporal layers. `byte_counts` is by keyframe, then layer.
 pub fn create_video(duration: Micros, byte_counts: [usize; 4]) -> Vec<SourceFrame> {
@@ -24,6 +26,7 @@ pub fn create_video(duration: Micros, byte_counts: [usize; 4]) -> Vec<SourceFram
             is_discardable: class == 3,
             is_scene_change: false,
             is_change: false,
+            content_class: None,
         }
     };
     (0..duration * 30 / SECOND).map(create_frame).collect()
@@ -42,6 +45,7 @@ pub fn create_slide(capture_time: Micros, byte_count: usize) -> SourceFrame {
         is_discardable: false,
         is_scene_change: true,
         is_change: true,
+        content_class: None,
     }
 }
 

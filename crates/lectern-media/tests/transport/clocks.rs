@@ -5,7 +5,7 @@ use lectern_trace::{MILLISECOND, SECOND};
 use lectern_types::MediaKind::{Audio, Video};
 
 use crate::clips::*;
-use crate::simulation::{ReceiverSetup, create_audio};
+use lectern_transport_model::{ReceiverSetup, create_audio};
 
 #[test]
 fn two_hours_of_drift_keep_audio_on_time_and_in_lip_sync() {

@@ -5,7 +5,7 @@ use lectern_trace::{MILLISECOND, SECOND};
 use lectern_types::MediaKind::{Audio, Screen, Video};
 
 use crate::clips::*;
-use crate::simulation::{ReceiverSetup, SourceFrame, create_audio};
+use lectern_transport_model::{ReceiverSetup, SourceFrame, create_audio};
 
 #[test]
 fn clear_channel_delivers_every_frame() {

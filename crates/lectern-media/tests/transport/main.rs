@@ -8,6 +8,4 @@ mod input;
 mod loss;
 mod packets;
 mod scheduling;
-#[path = "../simulation/mod.rs"]
-mod simulation;
 mod thinning;

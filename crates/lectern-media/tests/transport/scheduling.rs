@@ -8,7 +8,7 @@ use lectern_trace::{MILLISECOND, Micros, SECOND};
 use lectern_types::MediaKind::{Audio, Video};
 
 use crate::clips::*;
-use crate::simulation::{ReceiverSetup, Reception, SourceFrame, Transmission, create_audio};
+use lectern_transport_model::{ReceiverSetup, Reception, SourceFrame, Transmission, create_audio};
 
 /// Returns one reception for each 200 ms fade that starts in `starts`, about 10 ms apart.
 fn sweep_fade(transmission: &Transmission, starts: Range<Micros>) -> Vec<Reception<'_>> {

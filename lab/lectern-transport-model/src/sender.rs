@@ -22,9 +22,12 @@ pub const GRANT: GrantId = GrantId {
 const CONTROL_INTERVAL: Micros = 25 * MILLISECOND;
 const CONTROL_BODY_BYTES: usize = 182;
 
+/// The settings of one run.
 #[derive(Clone, Default)]
 pub struct Setup {
+    /// The settings of every station.
     pub config: MediaConfig,
+    /// The weather and the slot.
     pub channel: ChannelSettings,
     /// Seeds the channel, the frame content and the sender's counters.
     pub seed: u64,
@@ -32,17 +35,21 @@ pub struct Setup {
     pub receiver_count: usize,
     /// The sender's clock at time 0.
     pub clock_offset: Micros,
+    /// How long the sender runs.
     pub duration: Micros,
 }
 
 /// A finished run of the sender.
 pub struct Transmission {
+    /// The settings of the run.
     pub setup: Setup,
     /// In the order in which the sender got them. A frame's RTP timestamp is its position here.
     pub frames: Vec<SourceFrame>,
     /// The index and content of each frame that the sender accepted.
     pub accepted: Vec<Option<(FrameIndex, Bytes)>>,
+    /// The packets that the satellite repeated.
     pub broadcasts: Vec<Broadcast>,
+    /// The impairments of every link.
     pub fades: Vec<Impairment>,
 }
 
@@ -68,7 +75,7 @@ impl Setup {
         run.result
     }
 
-    pub fn get_channel_delay(&self) -> Duration {
+    pub(crate) fn get_channel_delay(&self) -> Duration {
         // An echo also includes the time that a small packet occupies the slot.
         Duration::from_secs_f64((self.channel.delay_ms + 0.5) / 1000.0)
     }
@@ -96,7 +103,7 @@ impl SenderRun {
         let setup = self.result.setup.clone();
         self.sender.set_channel_delay(setup.get_channel_delay());
         let mut link = LinkEstimate::default();
-        let mut now = 0;
+        let (mut now, mut missing_count) = (0, 0);
         while now < setup.duration {
             self.feed_frames(now);
             now = match self.create_packet(now) {
@@ -110,9 +117,16 @@ impl SenderRun {
                 None => now + MILLISECOND / 4,
             };
             while let Some(broadcast) = self.channel.poll_broadcast(now) {
+                let mut is_received = false;
                 broadcast.deliver_copies(setup.receiver_count, |_| {
-                    link.record_packet(broadcast.is_corrupt(setup.receiver_count))
+                    is_received = !broadcast.is_corrupt(setup.receiver_count);
+                    link.record_packet(!is_received);
                 });
+                if is_received {
+                    link.record_sequence_gap(std::mem::take(&mut missing_count));
+                } else {
+                    missing_count += 1;
+                }
                 self.sender.set_link_estimate(link);
                 self.result.broadcasts.push(broadcast);
             }

@@ -16,12 +16,14 @@ const BUNDLE_INTERVAL: Micros = 3 * MILLISECOND;
 const BATCH_INTERVAL: Micros = 10 * MILLISECOND;
 const WAKE_LATENCY: Micros = 3 * MILLISECOND;
 
+/// The faults and the behaviour of one receiver.
 #[derive(Clone)]
 pub struct ReceiverSetup {
     /// Selects the losses and fades.
     pub station: usize,
     /// When the receiver runs.
     pub lifetime: Range<Micros>,
+    /// The rate error of its clock.
     pub drift_ppm: i64,
     /// When the downlink drops every packet.
     pub cut: Range<Micros>,
@@ -56,6 +58,7 @@ pub struct Reception<'a> {
 }
 
 impl Transmission {
+    /// Plays the transmission to one receiver, and panics if it outputs a wrong frame.
     pub fn receive_frames(&self, setup: ReceiverSetup) -> Reception<'_> {
         let count_before = |time| self.broadcasts.partition_point(|packet| packet.time < time);
         let broadcasts = count_before(setup.lifetime.start)..count_before(setup.lifetime.end);

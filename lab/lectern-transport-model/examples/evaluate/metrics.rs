@@ -6,12 +6,11 @@ use lectern_trace::{Impairment, ImpairmentKind, MILLISECOND, Micros, SECOND};
 use lectern_types::MediaKind;
 use rand::Rng;
 
-use crate::simulation::{ReceiverSetup, Reception, Transmission};
+use lectern_transport_model::{ReceiverSetup, Reception, Transmission};
 
 /// Frames this close to the start or the end of a run are not measured. It also bounds a join.
 const MARGIN: Micros = 4 * SECOND;
 const FRESHNESS_LIMIT: Micros = 2 * SECOND;
-const JOINS_PER_RECEIVER: usize = 10;
 
 #[derive(Default)]
 pub struct Samples {
@@ -26,7 +25,7 @@ pub struct Samples {
 }
 
 impl Samples {
-    pub fn measure(transmission: &Transmission, random: &mut impl Rng) -> Self {
+    pub fn measure(transmission: &Transmission, join_count: usize, random: &mut impl Rng) -> Self {
         let mut samples = Self::default();
         let period = MARGIN..transmission.setup.duration - MARGIN;
         for station in 0..transmission.setup.receiver_count {
@@ -51,7 +50,7 @@ impl Samples {
                 .audio_losses
                 .extend(reception.get_losses(MediaKind::Audio, period.clone()));
             samples.audio_floor_count += count_unsavable_audio(transmission, station);
-            for _ in 0..JOINS_PER_RECEIVER {
+            for _ in 0..join_count {
                 let start = random.random_range(period.clone());
                 let joiner = ReceiverSetup {
                     lifetime: start..start + MARGIN,
@@ -153,11 +152,11 @@ fn format_stale_counts(delays: &[Micros]) -> String {
     format!("{} of {}", counts.join("/"), delays.len())
 }
 
-/// Formats the median, the 99th percentile and the maximum, in milliseconds.
+/// Formats the median, the 99th and 99.9th percentiles and the maximum, in milliseconds.
 fn format_percentiles(mut times: Vec<Micros>) -> String {
     times.sort_unstable();
-    let percentiles = [50, 99, 100].map(|percent| {
-        let time = times.get(times.len().saturating_sub(1) * percent / 100);
+    let percentiles = [500, 990, 999, 1000].map(|permille| {
+        let time = times.get(times.len().saturating_sub(1) * permille / 1000);
         time.map_or(0, |time| time / MILLISECOND).to_string()
     });
     percentiles.join("/")

@@ -1,9 +1,7 @@
 //! Measures screen delay, media loss and join time at packet level, with the real sender and
-//! receivers, the channel model, and frame sizes from the `record_frames` example.
+//! receivers, the channel model, and frame sizes from the `measure_source` example.
 
 mod metrics;
-#[path = "../../tests/simulation/mod.rs"]
-mod simulation;
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -17,19 +15,21 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
 use self::metrics::Samples;
-use self::simulation::{Setup, SourceFrame, create_audio};
+use lectern_transport_model::{Setup, SourceFrame, create_audio};
 
 #[derive(Parser)]
 struct Arguments {
-    /// Output of `record_frames` for the camera.
-    video_file: PathBuf,
-    /// Output of `record_frames` for the screen.
-    screen_file: PathBuf,
+    /// Pairs of CSV files from `measure_source`: a camera, then a screen. The senders take the pairs in turn.
+    #[arg(required = true)]
+    files: Vec<PathBuf>,
     #[arg(long, default_value = "rain")]
     profile: Profile,
-    /// Overrides the profile's fade length.
+    /// Overrides the profile's fade length with one value, or with a range such as 50,500.
+    #[arg(long, value_delimiter = ',')]
+    fade_ms: Vec<f64>,
+    /// Overrides the profile's mean time between downlink fades.
     #[arg(long)]
-    fade_ms: Option<f64>,
+    fade_gap_s: Option<f64>,
     /// Overrides the profile's random loss.
     #[arg(long)]
     loss_percent: Option<f64>,
@@ -46,6 +46,9 @@ struct Arguments {
     /// Receivers of each sender.
     #[arg(long, default_value_t = 10)]
     receiver_count: usize,
+    /// Late joins of each receiver.
+    #[arg(long, default_value_t = 10)]
+    join_count: usize,
     #[arg(long, default_value_t = 180)]
     duration_s: i64,
     /// The first sender's seed.
@@ -60,9 +63,11 @@ impl Arguments {
             channel: ChannelSettings {
                 slot_rate_kbps: self.slot_rate_kbps,
                 delay_ms: self.delay_ms,
-                fade_ms: self
-                    .fade_ms
-                    .map_or(profile.fade_ms, |length| [length; 2].into()),
+                fade_ms: (self.fade_ms.first().zip(self.fade_ms.last()))
+                    .map_or(profile.fade_ms, |(&shortest, &longest)| {
+                        [shortest, longest].into()
+                    }),
+                fade_gap_s: self.fade_gap_s.unwrap_or(profile.fade_gap_s),
                 loss_percent: self
                     .loss_percent
                     .map_or(profile.loss_percent, |percent| [percent; 2].into()),
@@ -110,23 +115,33 @@ fn repeat_clip(
 
 fn main() -> anyhow::Result<()> {
     let arguments = Arguments::parse();
-    let clips = [
-        read_clip(&arguments.video_file)?,
-        read_clip(&arguments.screen_file)?,
-    ];
+    ensure!(
+        arguments.files.len().is_multiple_of(2),
+        "the last camera file has no screen file"
+    );
+    let clips = arguments
+        .files
+        .iter()
+        .map(read_clip)
+        .collect::<Result<Vec<_>, _>>()?;
+    let (pairs, _) = clips.as_chunks::<2>();
     let seeds = arguments.seed..arguments.seed + arguments.sender_count;
     let samples = seeds.into_par_iter().map(|seed| {
         let setup = arguments.create_setup(seed);
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let mut frames = create_audio(setup.duration);
-        for clip in &clips {
+        for clip in &pairs[seed as usize % pairs.len()] {
             frames.extend(repeat_clip(
                 clip,
                 random.random_range(0..SECOND),
                 setup.duration,
             ));
         }
-        Samples::measure(&setup.transmit_frames(frames), &mut random)
+        Samples::measure(
+            &setup.transmit_frames(frames),
+            arguments.join_count,
+            &mut random,
+        )
     });
     println!(
         "{}",

@@ -24,6 +24,7 @@ pub fn create_audio(duration: Micros) -> Vec<SourceFrame> {
         is_discardable: false,
         is_scene_change: false,
         is_change: false,
+        content_class: None,
     };
     (0..duration)
         .step_by(10 * MILLISECOND as usize)
