@@ -31,3 +31,9 @@ pub enum IngestError {
     #[error("{0} has no {1}")]
     MissingMedium(String, &'static str),
 }
+
+impl From<IngestError> for String {
+    fn from(error: IngestError) -> Self {
+        error.to_string()
+    }
+}

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use lectern_types::MediaKind;
 
-use crate::IngestError;
+use crate::error::IngestError;
 
 /// A source that ffmpeg decodes.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -42,6 +42,11 @@ impl Location {
         };
         Ok(Some(match (scheme, rest.strip_prefix("//")) {
             ("udp", Some(address)) => Self::Udp(parse_address(address.trim_start_matches('@'))?),
+            ("srt", Some(address)) if address.contains("passphrase=") => {
+                return Err(IngestError::Syntax(
+                    "srt://IP:PORT with no passphrase, because this input has no encryption",
+                ));
+            }
             ("srt", Some(address)) => {
                 Self::Srt(parse_address(address.trim_end_matches("?mode=listener"))?)
             }
@@ -107,14 +112,6 @@ fn parse_address(text: &str) -> Result<SocketAddr, IngestError> {
         .ok_or(IngestError::Syntax(
             "IP:PORT with no options, such as udp://127.0.0.1:5000",
         ))
-}
-
-/// Returns what users call the content of a `kind` stream.
-pub(crate) fn get_content_name(kind: MediaKind) -> &'static str {
-    match kind {
-        MediaKind::Audio => "sound",
-        MediaKind::Video | MediaKind::Screen => "picture",
-    }
 }
 
 #[cfg(test)]

@@ -59,7 +59,7 @@ impl Driver {
             let is_requested = requested_media.is_some_and(|media| media.contains(kind));
             let problem = match is_requested {
                 true => ingest.get_problem(kind),
-                false => ingest.get_failure(),
+                false => ingest.get_failure(kind),
             };
             if let Some(message) = problem {
                 self.diagnosis

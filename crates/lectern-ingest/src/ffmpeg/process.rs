@@ -1,24 +1,19 @@
 //! Starts ffmpeg so that it cannot outlive the station.
 
-use std::fs::File;
 use std::io::{self, BufRead, BufReader};
-use std::net::{TcpListener, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd, RawFd};
 use std::os::unix::process::CommandExt;
-use std::path::Path;
 use std::process::{Child, Command, Stdio};
+use std::time::Duration;
 
-use lectern_types::{MediaKind, MediaSet};
 use nix::fcntl::{FcntlArg, FdFlag, fcntl};
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::signal::Signal;
 use nix::sys::wait::{Id, WaitPidFlag, WaitStatus, waitid};
 use nix::unistd::{Pid, getpid, getppid};
 
-use crate::arguments::{
-    COMMON_OPTIONS, build_input_arguments, get_stream_specifier, split_arguments,
-};
-use crate::location::get_content_name;
-use crate::{IngestError, Location, LogParser};
+use super::arguments::{COMMON_OPTIONS, split_arguments};
+use crate::error::IngestError;
 
 /// The largest pipe that Linux allows by default. A picture then takes few context switches.
 const PIPE_BYTES: i32 = 1 << 20;
@@ -27,7 +22,7 @@ const PIPE_BYTES: i32 = 1 << 20;
 pub(crate) struct Process(pub Child);
 
 impl Process {
-    /// Starts ffmpeg with its log in a pipe. It inherits `descriptors`.
+    /// Starts ffmpeg with its output and its log in pipes. It inherits `descriptors`.
     pub fn spawn(
         arguments: &[String],
         input: Stdio,
@@ -40,7 +35,7 @@ impl Process {
             .args(arguments)
             .env("AV_LOG_FORCE_NOCOLOR", "1")
             .stdin(input)
-            .stdout(Stdio::null())
+            .stdout(Stdio::piped())
             .stderr(Stdio::piped())
             // A terminal's Ctrl-C is for the station alone.
             .process_group(0);
@@ -95,51 +90,8 @@ pub(crate) fn enlarge_pipe(pipe: &impl AsFd) {
     _ = fcntl(pipe, FcntlArg::F_SETPIPE_SZ(PIPE_BYTES));
 }
 
-/// Opens a regular file. Opening a FIFO could block forever.
-pub(crate) fn open_file(path: &Path) -> Result<File, IngestError> {
-    let result = path
-        .metadata()
-        .and_then(|metadata| match metadata.is_file() {
-            true => File::open(path),
-            false => Err(io::Error::other("it is not a regular file")),
-        });
-    result.map_err(|error| IngestError::UnreadableFile(path.into(), error))
-}
-
-/// Checks that ffmpeg is installed, that a port is free, and that a file or a device can supply
-/// `kind`. It waits for ffmpeg, which takes about 0.1 s. A device need not be plugged in yet.
-pub fn check_location(location: &Location, kind: MediaKind) -> Result<(), IngestError> {
-    if !location.can_supply(kind) {
-        let content = get_content_name(kind);
-        return Err(IngestError::MissingMedium(location.to_string(), content));
-    }
-    let binding = match location {
-        Location::File(path) => return check_file(location, path, kind),
-        Location::Srt(address) => UdpSocket::bind(address).map(drop),
-        Location::Rtmp(address, _) => TcpListener::bind(address).map(drop),
-        _ => Ok(()),
-    };
-    binding.map_err(|error| IngestError::Bind(location.to_string(), error))?;
-    Process::spawn(&["-version".into()], Stdio::null(), Vec::new()).map(drop)
-}
-
-fn check_file(location: &Location, path: &Path, kind: MediaKind) -> Result<(), IngestError> {
-    let clip_media = MediaSet::from_iter([MediaKind::Screen]);
-    let mut arguments = build_input_arguments(location, clip_media);
-    let stream = get_stream_specifier(kind);
-    arguments.extend(split_arguments(&format!(
-        "-map {stream} -frames 1 -abort_on empty_output -f null -"
-    )));
-    let mut process = Process::spawn(&arguments, open_file(path)?.into(), Vec::new())?;
-    let mut log = LogParser::default();
-    process
-        .take_log()
-        .for_each(|line| _ = log.parse_line(&line));
-    let status = process.0.wait()?;
-    let cause = match (log.missing_kind, log.last_error) {
-        _ if status.success() => return Ok(()),
-        (Some(_), _) => format!("it has no {}", get_content_name(kind)),
-        (None, error) => error.unwrap_or_else(|| format!("ffmpeg ended with {status}")),
-    };
-    Err(IngestError::InvalidFile(path.into(), cause))
+/// Waits up to `timeout` for `events` on `pipe`. Returns whether one occurred or the pipe is closed.
+pub(crate) fn wait_for_pipe(pipe: &impl AsFd, events: PollFlags, timeout: Duration) -> bool {
+    let timeout = PollTimeout::try_from(timeout).unwrap_or(PollTimeout::MAX);
+    poll(&mut [PollFd::new(pipe.as_fd(), events)], timeout) == Ok(1)
 }

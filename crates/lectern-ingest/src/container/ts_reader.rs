@@ -1,0 +1,77 @@
+//! Splits an MPEG transport stream into its tracks.
+
+use lectern_types::LocalTime;
+use mpeg2ts_reader::packet::Packet as TsPacket;
+
+use super::packet::{Demuxer, Packet};
+use super::pes::{COMPLETION_TIMEOUT, PesAssembler};
+use super::program_tables::ProgramTables;
+use crate::track::Track;
+
+/// Returns whether `bytes` has a sync byte at the start of each whole transport packet.
+pub(crate) fn is_transport_stream(bytes: &[u8]) -> bool {
+    let packets = bytes.as_chunks::<{ TsPacket::SIZE }>().0;
+    !packets.is_empty()
+        && packets
+            .iter()
+            .all(|packet| TsPacket::is_sync_byte(packet[0]))
+}
+
+/// Reads a transport stream whose tracks may appear, disappear and change their codec at any time.
+#[derive(Default)]
+pub struct TransportStreamDemuxer {
+    partial_packet: Vec<u8>,
+    tables: ProgramTables,
+    assemblers: [Option<PesAssembler>; 2],
+}
+
+impl Demuxer for TransportStreamDemuxer {
+    fn push_bytes(&mut self, now: LocalTime, bytes: &[u8]) -> Vec<Packet> {
+        let mut buffer = std::mem::take(&mut self.partial_packet);
+        buffer.extend(bytes);
+        let (mut packets, mut rest) = (Vec::new(), buffer.as_slice());
+        while let Some((bytes, following)) = rest.split_at_checked(TsPacket::SIZE) {
+            rest = match TsPacket::try_new(bytes) {
+                Some(packet) => {
+                    self.read_packet(now, &packet, &mut packets);
+                    following
+                }
+                None => &rest[1..],
+            };
+        }
+        self.partial_packet = rest.to_vec();
+        let assemblers = self.assemblers.iter_mut().flatten();
+        packets.extend(assemblers.filter_map(|assembler| assembler.poll_packet(now)));
+        packets
+    }
+
+    fn lacks_track(&self, track: Track) -> bool {
+        self.tables.has_map() && self.assemblers[track as usize].is_none()
+    }
+}
+
+impl TransportStreamDemuxer {
+    /// Returns the incomplete packets of a stream whose last bytes arrived at `end_time`.
+    pub(crate) fn finish_stream(&mut self, end_time: LocalTime) -> Vec<Packet> {
+        self.push_bytes(end_time + COMPLETION_TIMEOUT, &[])
+    }
+
+    fn read_packet(&mut self, now: LocalTime, packet: &TsPacket, output: &mut Vec<Packet>) {
+        if self.tables.read_packet(packet) {
+            return self.select_streams();
+        }
+        let mut assemblers = self.assemblers.iter_mut().flatten();
+        if let Some(assembler) = assemblers.find(|assembler| assembler.entry.pid == packet.pid()) {
+            assembler.read_packet(now, packet, output);
+        }
+    }
+
+    fn select_streams(&mut self) {
+        for (track, assembler) in Track::ALL.into_iter().zip(&mut self.assemblers) {
+            let entry = self.tables.find_stream(track);
+            if entry != assembler.as_ref().map(|assembler| &assembler.entry) {
+                *assembler = entry.cloned().map(PesAssembler::new);
+            }
+        }
+    }
+}

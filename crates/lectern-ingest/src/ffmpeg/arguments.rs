@@ -1,0 +1,143 @@
+//! The command lines of ffmpeg.
+
+use std::os::fd::RawFd;
+
+use lectern_types::{MediaKind, PictureSize};
+
+use crate::container::Container;
+use crate::location::Location;
+use crate::track::Track;
+
+pub(super) const COMMON_OPTIONS: &str =
+    "-hide_banner -nostdin -nostats -copyts -max_error_rate 1 -filter_complex_threads 2";
+/// Frame threads delay each picture by one frame per thread, and slice threads do not. The default
+/// analysis of a stream takes 5 s.
+const LIVE_OPTIONS: &str = "-threads 4 -thread_type slice -probesize 32 -fpsprobesize 0";
+/// Copies the bytes of a connection to the standard output.
+pub(crate) const RELAY_OPTIONS: &str = "-map 0 -c copy -flush_packets 1 -f data pipe:1";
+/// Selects a camera's compressed format. Most USB cameras have under 30 frames/s without it.
+pub(crate) const MJPEG_OPTIONS: &str = "-input_format mjpeg";
+
+/// The formats that hold all of their media. Playlists, manifests, scripts and session descriptions
+/// refer to other files or addresses. MP4 can too, but ffmpeg follows that only on request.
+const FILE_FORMATS: &str = "aac,ac3,aiff,amr,ape,apng,asf,au,av1,avi,bmp_pipe,caf,dirac,dnxhd,dsf,\
+    dts,dtshd,dv,eac3,flac,flic,flv,gif,gif_pipe,gxf,h261,h263,h264,hevc,ivf,j2k_pipe,jpeg_pipe,\
+    jpegxl_pipe,live_flv,loas,m4v,matroska,mjpeg,mov,mp3,mpc,mpc8,mpeg,mpegts,mpegvideo,mpjpeg,mxf,\
+    nsv,nut,nuv,obu,ogg,pgm_pipe,png_pipe,ppm_pipe,rm,swf,tak,tiff_pipe,truehd,tta,vc1,voc,vvc,w64,\
+    wav,webp_pipe,wtv,wv,xwma,yuv4mpegpipe";
+
+/// The center channel keeps its level, as does a sound that is equal in both stereo channels.
+const SOUND_FILTERS: &str = "aformat=channel_layouts=mono|stereo|5.1|7.1,\
+    pan=mono|c0=FC+0.5*FL+0.5*FR+0.35*SL+0.35*SR+0.35*BL+0.35*BR,\
+    aresample=48000,aformat=flt,asplit[media][index]";
+/// Halves any rate above 35 pictures a second.
+const RATE_FILTER: &str = "select='not(between(t-prev_selected_t,0.0001,0.028))'";
+/// The sample aspect ratio that labels the description of a scaled picture in the log. A filter's name
+/// cannot: it is missing from a message that interrupts another thread's line.
+pub(super) const SCALED_PICTURE_MARKER: &str = "701/1";
+
+/// Returns the size within which pictures of `kind` are scaled.
+pub(crate) fn get_max_size(kind: MediaKind) -> PictureSize {
+    match kind {
+        MediaKind::Screen => PictureSize::FULL_HD,
+        _ => PictureSize::new(1280, 720),
+    }
+}
+
+/// Returns ffmpeg's name of `track` within an input. Cover art is not a picture stream.
+pub(crate) fn get_stream_specifier(track: Track) -> &'static str {
+    match track {
+        Track::Sound => "0:a:0",
+        Track::Picture => "0:V:0",
+    }
+}
+
+/// Returns the arguments that read one track in `container` from the standard input. If it
+/// `is_framed`, they turn off the parser, which would hold each picture until the next.
+pub(crate) fn build_track_arguments(container: Container, is_framed: bool) -> Vec<String> {
+    let format = match container {
+        Container::TransportStream => "mpegts -max_packet_size 16777216",
+        Container::Flv => "flv",
+    };
+    let flags = if is_framed {
+        "-fflags +noparse+nofillin"
+    } else {
+        ""
+    };
+    split_arguments(&format!("{LIVE_OPTIONS} {flags} -f {format} -i pipe:0")).collect()
+}
+
+/// Returns the arguments that open `location` for `kind`, after `extra_options`. A connection is
+/// read as bytes. A file is the standard input, so that ffmpeg never sees its name.
+pub(crate) fn build_input_arguments(
+    location: &Location,
+    kind: MediaKind,
+    extra_options: &str,
+) -> Vec<String> {
+    let camera_options = format!("-f v4l2 -framerate 30 -video_size {}", get_max_size(kind));
+    let file_options = format!("-protocol_whitelist file -format_whitelist {FILE_FORMATS}");
+    let (options, url) = match location {
+        Location::Udp(_) => unreachable!("the station receives UDP itself"),
+        Location::Srt(address) => ("-mode listener", format!("srt://{address}")),
+        Location::Rtmp(address, path) => (
+            "-listen 1 -rw_timeout 12000000",
+            format!("rtmp://{address}/{path}"),
+        ),
+        Location::Camera(path) => (camera_options.as_str(), path.clone()),
+        Location::Alsa(name) => ("-f alsa", name.clone()),
+        Location::Pulse(name) => ("-f pulse -fragment_size 1920", name.clone()),
+        Location::X11(name) => ("-f x11grab -framerate 30", name.clone()),
+        Location::File(_) => (file_options.as_str(), "file:/dev/stdin".into()),
+    };
+    let base_options = match location {
+        Location::File(_) => "-threads 4",
+        _ if location.is_listener() => "-probesize 32 -f data -raw_packet_size 65536",
+        _ => LIVE_OPTIONS,
+    };
+    split_arguments(&format!("{extra_options} {base_options} {options} -i"))
+        .chain([url])
+        .collect()
+}
+
+/// Returns the arguments that write raw `kind` media to the standard output, and one line with the
+/// timestamp of each frame to `index_descriptor`.
+pub(super) fn build_output_arguments(kind: MediaKind, index_descriptor: RawFd) -> Vec<String> {
+    let (filters, codec) = match kind {
+        MediaKind::Audio => (SOUND_FILTERS.into(), "pcm_f32le"),
+        _ => (
+            build_picture_filters(kind),
+            "rawvideo -noautoscale -fps_mode passthrough -enc_time_base 1:48000",
+        ),
+    };
+    let stream = get_stream_specifier(kind.into());
+    let options = format!("-c {codec} -threads 1 -flush_packets 1");
+    split_arguments(&format!(
+        "-filter_complex [{stream}]{filters} \
+         -map [index] {options} -avoid_negative_ts disabled -f framecrc pipe:{index_descriptor} \
+         -map [media] {options} -avioflags direct -f data pipe:1"
+    ))
+    .collect()
+}
+
+/// Scales to square pixels and limited range. ffmpeg would take untagged HD for BT.601, so
+/// `conversion` changes the color matrix instead. The index gets a corner of each picture, because
+/// its checksum of a whole one takes 2 ms.
+fn build_picture_filters(kind: MediaKind) -> String {
+    let PictureSize { width, height } = get_max_size(kind);
+    let factor = format!("min(1,min({width}/(iw*sar),{height}/ih))");
+    let rate_filter = match kind {
+        MediaKind::Video => RATE_FILTER,
+        _ => "null",
+    };
+    format!(
+        "{rate_filter},showinfo@source=checksum=0,\
+        scale=w='max(16,2*round(iw*sar*{factor}/2))':h='max(16,2*round(ih*{factor}/2))':interl=-1:\
+        in_color_matrix=bt709:out_color_matrix=bt709:out_range=tv:flags=bicubic,\
+        format=yuv420p,setsar=r={SCALED_PICTURE_MARKER}:max=1000,showinfo=checksum=0,\
+        split[media][whole];[whole]crop=2:2[index]"
+    )
+}
+
+pub(crate) fn split_arguments(text: &str) -> impl Iterator<Item = String> {
+    text.split_whitespace().map(String::from)
+}

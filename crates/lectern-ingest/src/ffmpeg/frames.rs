@@ -1,0 +1,134 @@
+//! Reads a decoder's frames: raw media from one pipe, and timestamps in the `framecrc` format from another.
+
+use std::io::{BufRead, BufReader, Lines, PipeReader, Read};
+use std::process::ChildStdout;
+use std::sync::mpsc::Receiver;
+
+use lectern_picture::{Picture, Plane};
+
+use super::log::PictureFormat;
+use crate::conversion::{blend_fields, convert_matrix};
+use crate::track::Track;
+
+/// The sample rate, and the unit of the timestamps of both tracks.
+const TICKS_PER_SECOND: i64 = 48_000;
+const MAX_SOUND_BYTES: usize = 1 << 24;
+/// 90 years, which covers a device that counts from 1970. Sums of such timestamps do not overflow.
+const MAX_TICKS: u64 = 1 << 47;
+
+pub(crate) enum Media {
+    /// Mono, at 48 kHz.
+    Sound(Vec<f32>),
+    Picture(Picture),
+}
+
+pub(crate) struct Frame {
+    pub time_micros: i64,
+    pub duration_micros: i64,
+    pub media: Media,
+}
+
+/// One line of the index.
+#[derive(Debug, PartialEq)]
+pub struct IndexEntry {
+    time_micros: i64,
+    duration_micros: i64,
+    /// The length of a frame of sound.
+    pub byte_count: usize,
+}
+
+impl IndexEntry {
+    /// Parses `stream, dts, pts, duration, size, checksum`. Returns `None` for a header line.
+    pub fn parse(line: &str) -> Option<Self> {
+        let mut fields = line.strip_prefix("0,")?.split(',').skip(1).map(str::trim);
+        let mut parse_time = || {
+            let ticks = fields.next()?.parse::<i64>().ok()?;
+            let ticks = if ticks.unsigned_abs() < MAX_TICKS {
+                ticks
+            } else {
+                0
+            };
+            Some(ticks * 1_000_000 / TICKS_PER_SECOND)
+        };
+        Some(Self {
+            time_micros: parse_time()?,
+            duration_micros: parse_time()?,
+            byte_count: fields
+                .next()?
+                .parse()
+                .ok()
+                .filter(|&count| count <= MAX_SOUND_BYTES)?,
+        })
+    }
+}
+
+pub(super) struct FrameReader {
+    track: Track,
+    index: Lines<BufReader<PipeReader>>,
+    media: ChildStdout,
+    formats: Receiver<PictureFormat>,
+}
+
+impl FrameReader {
+    pub fn new(
+        track: Track,
+        index: PipeReader,
+        media: ChildStdout,
+        formats: Receiver<PictureFormat>,
+    ) -> Self {
+        Self {
+            track,
+            index: BufReader::new(index).lines(),
+            media,
+            formats,
+        }
+    }
+
+    /// Returns `None` when the process has ended.
+    pub fn read_frame(&mut self) -> Option<Frame> {
+        let mut lines = self.index.by_ref().map_while(Result::ok);
+        let entry = lines.find_map(|line| IndexEntry::parse(&line))?;
+        let media = match self.track {
+            Track::Sound => {
+                let bytes = self.read_bytes(entry.byte_count)?;
+                Media::Sound(
+                    bytes
+                        .as_chunks()
+                        .0
+                        .iter()
+                        .copied()
+                        .map(f32::from_le_bytes)
+                        .collect(),
+                )
+            }
+            Track::Picture => Media::Picture(self.read_picture()?),
+        };
+        Some(Frame {
+            time_micros: entry.time_micros,
+            duration_micros: entry.duration_micros,
+            media,
+        })
+    }
+
+    fn read_bytes(&mut self, byte_count: usize) -> Option<Vec<u8>> {
+        let mut bytes = vec![0; byte_count];
+        self.media.read_exact(&mut bytes).ok()?;
+        Some(bytes)
+    }
+
+    fn read_picture(&mut self) -> Option<Picture> {
+        let format = self.formats.recv().ok()?;
+        let [luma, blue, red] = format.size.get_plane_sizes().map(|size| {
+            let samples = self.read_bytes(size.get_pixel_count());
+            samples.map(|samples| Plane { size, samples })
+        });
+        let mut picture = Picture {
+            planes: [luma?, blue?, red?],
+        };
+        if format.is_interlaced {
+            picture.planes.iter_mut().for_each(blend_fields);
+        }
+        convert_matrix(&mut picture, format.matrix);
+        Some(picture)
+    }
+}

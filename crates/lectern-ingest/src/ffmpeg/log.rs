@@ -1,0 +1,71 @@
+//! Reads errors, and the `showinfo` filter's description of each picture, from ffmpeg's log.
+//!
+//! No output format of ffmpeg can say that a stream's size, interlacing or color matrix has changed.
+
+use lectern_types::PictureSize;
+
+use super::arguments::SCALED_PICTURE_MARKER;
+use crate::conversion::ColorMatrix;
+
+const MAX_ERROR_LENGTH: usize = 200;
+
+/// Describes the next picture in a decoder's output.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct PictureFormat {
+    /// Even, and at most 1920x1080.
+    pub size: PictureSize,
+    pub(crate) is_interlaced: bool,
+    pub(crate) matrix: ColorMatrix,
+}
+
+/// The state of one ffmpeg process's log.
+#[derive(Debug, Default)]
+pub struct LogParser {
+    matrix: ColorMatrix,
+    pub(crate) last_error: Option<String>,
+    /// Whether the source has no stream of the requested track.
+    pub(crate) lacks_track: bool,
+    /// The name of the file's format, if that is not allowed.
+    pub(crate) refused_format: Option<String>,
+}
+
+impl LogParser {
+    /// Returns the picture that `line` describes.
+    pub fn parse_line(&mut self, line: &str) -> Option<PictureFormat> {
+        let error = line
+            .split_once("[error] ")
+            .or_else(|| line.split_once("[fatal] "));
+        if let Some((prefix, message)) = error {
+            self.record_error(prefix, message);
+        }
+        if line.contains("source @") {
+            self.matrix = ColorMatrix::from_name(find_field(line, " color_space:")?);
+        }
+        self.parse_picture(line)
+    }
+
+    fn record_error(&mut self, prefix: &str, message: &str) {
+        self.lacks_track |= message.contains("matches no streams");
+        if message.starts_with("Format not on whitelist") {
+            self.refused_format = find_field(prefix, "[").map(String::from);
+        }
+        let message = message.trim().trim_start_matches("file:/dev/stdin: ");
+        self.last_error = Some(message.chars().take(MAX_ERROR_LENGTH).collect());
+    }
+
+    fn parse_picture(&self, line: &str) -> Option<PictureFormat> {
+        find_field(line, " sar:").filter(|&ratio| ratio == SCALED_PICTURE_MARKER)?;
+        let size = find_field(line, " s:")?.parse::<PictureSize>().ok()?;
+        let format = PictureFormat {
+            size,
+            is_interlaced: find_field(line, " i:")? != "P",
+            matrix: self.matrix,
+        };
+        let fits = size.get_fit_factor(PictureSize::FULL_HD) >= 1.0;
+        (fits && size == size.to_encodable()).then_some(format)
+    }
+}
+
+fn find_field<'a>(text: &'a str, label: &str) -> Option<&'a str> {
+    text.split_once(label)?.1.split_whitespace().next()
+}

@@ -1,0 +1,63 @@
+//! Captures a camera, a microphone or an X11 screen, each of which has one track.
+
+use std::process::Stdio;
+use std::sync::Arc;
+
+use lectern_types::MediaKind;
+
+use crate::error::IngestError;
+use crate::ffmpeg::arguments::{MJPEG_OPTIONS, build_input_arguments, get_max_size};
+use crate::ffmpeg::decoder::{Decoder, Outcome};
+use crate::ffmpeg::frames::{Frame, Media};
+use crate::ffmpeg::log::LogParser;
+use crate::location::Location;
+use crate::output::Output;
+use crate::shared::Shared;
+use crate::timing::{FrameSequence, StepFilter, Timeline};
+use crate::track::Track;
+
+/// Opens the device again after each failure, until the ingest is stopped.
+pub(super) fn capture_device(shared: &Arc<Shared>, outputs: &[Output]) {
+    shared.retry_until_success(&Track::ALL, || {
+        if matches!(shared.location, Location::Camera(_)) {
+            let (outcome, log) = run_decoder(shared, outputs, MJPEG_OPTIONS)?;
+            if !outcome.has_exit_code() {
+                return Err(outcome.describe_failure(log.last_error));
+            }
+        }
+        let (outcome, log) = run_decoder(shared, outputs, "")?;
+        Err(outcome.describe_failure(log.last_error))
+    });
+}
+
+/// A device can be opened only once. As both camera and screen, it is decoded for the screen.
+fn run_decoder(
+    shared: &Shared,
+    outputs: &[Output],
+    options: &str,
+) -> Result<(Outcome, LogParser), IngestError> {
+    let (output, other_outputs) = outputs.split_last().expect("an ingest has a medium");
+    let (output, camera) = (output.clone(), other_outputs.first().cloned());
+    let arguments = build_input_arguments(&shared.location, output.kind, options);
+    let (mut frames, mut steps) = (FrameSequence::default(), StepFilter::default());
+    *shared.lock_timeline() = Timeline::for_device();
+    let mut decoder = Decoder::spawn(arguments, Stdio::null(), output.kind, move |mut frame| {
+        let (track, now) = (output.get_track(), output.shared.sink.read_time());
+        let timestamp = frames.append_frame(frame.time_micros, frame.duration_micros);
+        (frame.time_micros, _) = steps.convert_timestamp(track, timestamp, Some(now));
+        output
+            .shared
+            .lock_timeline()
+            .record_packet(track, frame.time_micros, now);
+        if let (Some(camera), Media::Picture(picture)) = (&camera, &frame.media) {
+            let factor = picture
+                .get_size()
+                .get_fit_factor(get_max_size(MediaKind::Video));
+            let size = picture.get_size().scale_by(factor.min(1.0)).to_encodable();
+            let media = Media::Picture(picture.resize(size));
+            camera.deliver_frame(Frame { media, ..frame });
+        }
+        output.deliver_frame(frame);
+    })?;
+    Ok((decoder.wait_for_outcome(shared), decoder.finish()))
+}

@@ -1,0 +1,179 @@
+//! Plays a media file. Each medium opens it separately, so its layout cannot couple them.
+
+use std::fs::File;
+use std::io::{self, BufRead, BufReader};
+use std::path::Path;
+use std::sync::{Arc, Mutex};
+
+use lectern_types::{LocalTime, MediaKind};
+
+use super::playback::Pass;
+use super::track_decoder::TrackDecoder;
+use crate::container::{Container, Demuxer, TransportStreamDemuxer, is_transport_stream};
+use crate::error::IngestError;
+use crate::ffmpeg::arguments::build_input_arguments;
+use crate::ffmpeg::decoder::Decoder;
+use crate::ffmpeg::frames::Frame;
+use crate::output::Output;
+use crate::shared::{RESTART_INTERVAL, Shared, lock_mutex, spawn_thread};
+use crate::timing::{FrameSequence, StepFilter};
+use crate::track::Track;
+
+/// Opens a regular file. Opening a FIFO could block forever.
+pub(crate) fn open_file(path: &Path) -> Result<File, IngestError> {
+    let result = path
+        .metadata()
+        .and_then(|metadata| match metadata.is_file() {
+            true => File::open(path),
+            false => Err(io::Error::other("it is not a regular file")),
+        });
+    result.map_err(|error| IngestError::UnreadableFile(path.into(), error))
+}
+
+/// Plays a screen's file once, and any other in a loop until the ingest is stopped.
+pub(super) fn play_file(shared: &Shared, path: &Path, outputs: &[Output]) {
+    let mut start_micros = 0;
+    while shared.is_running() {
+        let pass = Pass::starting_at(start_micros);
+        let threads = Vec::from_iter(outputs.iter().map(|output| {
+            let (output, path, pass) = (output.clone(), path.to_owned(), pass.clone());
+            spawn_thread(output.kind.as_str(), move || {
+                play_track(&output, &path, &pass)
+            })
+        }));
+        for thread in threads {
+            match thread {
+                Ok(thread) => _ = thread.join(),
+                Err(error) => shared.report_failure(&Track::ALL, IngestError::from(error)),
+            }
+        }
+        if shared.media.contains(MediaKind::Screen) {
+            return;
+        }
+        if std::mem::replace(&mut start_micros, pass.get_end_micros()) == start_micros {
+            shared.wait_until(shared.sink.read_time() + RESTART_INTERVAL);
+        }
+    }
+}
+
+fn play_track(output: &Output, path: &Path, pass: &Pass) {
+    let position = Arc::default();
+    let describe_error = |error| format!("cannot read the file: {error}");
+    output
+        .shared
+        .retry_until_success(&[output.get_track()], || {
+            let mut reader = BufReader::new(open_file(path)?);
+            let start = reader.fill_buf().map_err(describe_error)?;
+            // A GIF image starts with a sync byte too.
+            match start.len() >= 1024 && is_transport_stream(start) {
+                true => decode_transport_stream(output, reader, pass).map_err(describe_error),
+                false => decode_container(output, reader.into_inner(), pass, &position),
+            }
+        });
+}
+
+/// A recorded transport stream has the steps and the changes of tracks that a live one has.
+fn decode_transport_stream(
+    output: &Output,
+    mut reader: BufReader<File>,
+    pass: &Pass,
+) -> io::Result<()> {
+    let (shared, track) = (&output.shared, output.get_track());
+    let (frame_output, frame_pass) = (output.clone(), pass.clone());
+    let play_frame = move |frame| frame_pass.play_frame(&frame_output, frame);
+    let mut decoder =
+        TrackDecoder::new(shared, output.kind, Container::TransportStream, play_frame);
+    let (mut demuxer, mut steps) = (TransportStreamDemuxer::default(), StepFilter::default());
+    let mut length = usize::MAX;
+    while length > 0 && shared.is_running() {
+        let bytes = reader.fill_buf()?;
+        length = bytes.len();
+        let packets = match length {
+            0 => demuxer.finish_stream(LocalTime::default()),
+            _ => demuxer.push_bytes(LocalTime::default(), bytes),
+        };
+        reader.consume(length);
+        // The packets of both tracks pass the filter, so that each medium finds the same steps.
+        for mut packet in packets {
+            if let Some(time) = &mut packet.decoding_micros {
+                (*time, _) = steps.convert_timestamp(packet.track, *time, None);
+            }
+            if packet.track == track {
+                decoder.decode_packet(&packet);
+            }
+        }
+    }
+    decoder.drain_frames();
+    shared.set_track_missing(track, !pass.has_frames(output.kind));
+    Ok(())
+}
+
+/// How far one track of a file has been decoded.
+#[derive(Default)]
+struct Position {
+    frames: FrameSequence,
+    /// Whether a new process is repeating frames that were already played.
+    is_resuming: bool,
+}
+
+impl Position {
+    /// Returns `frame` with its time in the track, unless it is a repetition.
+    fn continue_track(&mut self, mut frame: Frame) -> Option<Frame> {
+        self.is_resuming &= Some(frame.time_micros) <= self.frames.get_newest_timestamp();
+        if self.is_resuming {
+            return None;
+        }
+        frame.time_micros = self
+            .frames
+            .append_frame(frame.time_micros, frame.duration_micros);
+        Some(frame)
+    }
+}
+
+/// Lets ffmpeg read `file`, from `position` if an earlier process was killed or hung.
+fn decode_container(
+    output: &Output,
+    file: File,
+    pass: &Pass,
+    position: &Arc<Mutex<Position>>,
+) -> Result<(), String> {
+    let (shared, track) = (&output.shared, output.get_track());
+    let options = match &mut *lock_mutex(position) {
+        // One process loops a single track without a seam, however short it is.
+        _ if shared.media.iter().count() == 1 && output.kind != MediaKind::Screen => {
+            "-stream_loop -1".into()
+        }
+        Position {
+            frame_span: Some((start, _)),
+            is_resuming,
+            ..
+        } => {
+            *is_resuming = true;
+            format!("-noaccurate_seek -seek_timestamp 1 -ss {start}us")
+        }
+        _ => String::new(),
+    };
+    let arguments = build_input_arguments(&shared.location, output.kind, &options);
+    let (frame_output, pass, position) = (output.clone(), pass.clone(), position.clone());
+    let mut decoder = Decoder::spawn(arguments, file.into(), output.kind, move |frame| {
+        let frame = lock_mutex(&position).continue_track(frame);
+        if let Some(frame) = frame {
+            pass.play_frame(&frame_output, frame);
+        }
+    })?;
+    let (outcome, log) = (decoder.wait_for_outcome(shared), decoder.finish());
+    shared.set_track_missing(track, log.lacks_track);
+    if outcome.is_success() || log.lacks_track {
+        return Ok(());
+    }
+    if !outcome.has_exit_code() {
+        return Err(outcome.describe_failure(None));
+    }
+    // The error would recur, and the other track must be able to start its next pass.
+    let cause = log.last_error.unwrap_or_default();
+    shared.report_failure(
+        &[track],
+        format!("cannot decode the {}: {cause}", track.get_name()),
+    );
+    Ok(())
+}

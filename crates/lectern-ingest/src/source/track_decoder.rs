@@ -1,0 +1,171 @@
+//! Keeps one decoder running for the packets of one track, through failures and changes of format.
+
+use std::process::Stdio;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use lectern_types::{LocalTime, MediaKind};
+
+use crate::container::{Container, Packet, TrackFormat, write_packet};
+use crate::error::IngestError;
+use crate::ffmpeg::arguments::build_track_arguments;
+use crate::ffmpeg::decoder::{Decoder, Outcome};
+use crate::ffmpeg::frames::Frame;
+use crate::shared::{RESTART_INTERVAL, Shared};
+use crate::track::Track;
+
+/// The first timestamp that a process gets, so that no later one is negative.
+const FIRST_TIMESTAMP_MICROS: i64 = 100_000_000;
+/// A process is replaced after a day, before the 33 bits of MPEG-TS timestamps wrap.
+const MAX_TIMESTAMP_MICROS: i64 = 24 * 3600 * 1_000_000;
+/// A format's failure hint is reported when its first frame is overdue by this much.
+const HINT_DELAY: Duration = Duration::from_secs(1);
+
+/// One process, which decodes one format.
+struct Session {
+    decoder: Decoder,
+    start_time: LocalTime,
+    is_framed: bool,
+    /// `None` until the first packet.
+    format: Option<Arc<TrackFormat>>,
+    /// The time that the process knows as 0.
+    origin_micros: Arc<OnceLock<i64>>,
+}
+
+impl Session {
+    fn can_decode(&self, packet: &Packet) -> bool {
+        let Some(format) = &self.format else {
+            return self.is_framed == packet.format.is_framed;
+        };
+        let times = packet.decoding_micros.zip(self.origin_micros.get());
+        let is_expired = times.is_some_and(|(time, origin)| time - origin > MAX_TIMESTAMP_MICROS);
+        // A picture decoder would keep the reordering delay of the encoder before a restart.
+        let is_restart = packet.follows_step && packet.track == Track::Picture;
+        Arc::ptr_eq(format, &packet.format) && !(packet.is_keyframe && (is_expired || is_restart))
+    }
+
+    fn write_packet(&mut self, shared: &Shared, packet: &Packet) -> Result<(), Outcome> {
+        if self.format.replace(packet.format.clone()).is_none() {
+            self.decoder.write_packet(shared, &packet.format.header)?;
+        }
+        let get_origin = |time| {
+            *self
+                .origin_micros
+                .get_or_init(|| time - FIRST_TIMESTAMP_MICROS)
+        };
+        let bytes = write_packet(packet, packet.decoding_micros.map_or(0, get_origin));
+        self.decoder.write_packet(shared, &bytes)
+    }
+
+    fn get_failure_hint(&self) -> Option<String> {
+        self.format.as_ref()?.failure_hint.clone()
+    }
+}
+
+pub(super) struct TrackDecoder<'a, Handler> {
+    shared: &'a Shared,
+    kind: MediaKind,
+    container: Container,
+    /// Each process gets a clone.
+    handle_frame: Handler,
+    session: Option<Session>,
+    /// After a failure, packets are dropped until this time.
+    restart_time: Option<LocalTime>,
+}
+
+impl<'a, Handler: FnMut(Frame) + Clone + Send + 'static> TrackDecoder<'a, Handler> {
+    pub fn new(
+        shared: &'a Shared,
+        kind: MediaKind,
+        container: Container,
+        handle_frame: Handler,
+    ) -> Self {
+        Self {
+            shared,
+            kind,
+            container,
+            handle_frame,
+            session: None,
+            restart_time: None,
+        }
+    }
+
+    /// Replaces a failed process. One is started before any packet, since ffmpeg takes 0.1 s to load.
+    pub fn supervise_process(&mut self) {
+        let Some(session) = &mut self.session else {
+            self.session = self.start_session(self.kind != MediaKind::Audio);
+            return;
+        };
+        if let Err(outcome) = session.decoder.check_health(self.shared) {
+            self.handle_failure(outcome);
+        } else if session.decoder.get_start_delay() > HINT_DELAY
+            && let Some(hint) = session.get_failure_hint()
+        {
+            self.shared.report_failure(&[self.kind.into()], hint);
+        }
+    }
+
+    /// Blocks while the process is behind.
+    pub fn decode_packet(&mut self, packet: &Packet) {
+        if !self
+            .session
+            .as_ref()
+            .is_some_and(|session| session.can_decode(packet))
+        {
+            let successor = self.start_session(packet.format.is_framed);
+            self.drain_frames();
+            self.session = successor;
+        }
+        if let Some(session) = &mut self.session
+            && let Err(outcome) = session.write_packet(self.shared, packet)
+        {
+            self.handle_failure(outcome);
+        }
+    }
+
+    /// Ends the process after the frames of all its packets are delivered.
+    pub fn drain_frames(&mut self) {
+        if let Some(mut session) = self.session.take() {
+            session.decoder.wait_for_outcome(self.shared);
+            session.decoder.finish();
+        }
+    }
+
+    fn handle_failure(&mut self, outcome: Outcome) {
+        if let Some(session) = self.session.take() {
+            let hint = session.get_failure_hint();
+            let message = outcome.describe_failure(hint.or(session.decoder.finish().last_error));
+            self.shared.report_failure(&[self.kind.into()], message);
+            self.restart_time = Some(session.start_time + RESTART_INTERVAL);
+        }
+    }
+
+    fn start_session(&mut self, is_framed: bool) -> Option<Session> {
+        let now = self.shared.sink.read_time();
+        if self.restart_time > Some(now) || !self.shared.is_running() {
+            return None;
+        }
+        let result = self.spawn_session(is_framed).inspect_err(|error| {
+            self.shared.report_failure(&[self.kind.into()], error);
+            self.restart_time = Some(now + RESTART_INTERVAL);
+        });
+        result.ok()
+    }
+
+    fn spawn_session(&self, is_framed: bool) -> Result<Session, IngestError> {
+        let origin_micros = Arc::<OnceLock<i64>>::default();
+        let (origin, mut handle_frame) = (origin_micros.clone(), self.handle_frame.clone());
+        let arguments = build_track_arguments(self.container, is_framed);
+        let decoder = Decoder::spawn(arguments, Stdio::piped(), self.kind, move |mut frame| {
+            frame.time_micros += origin.get().unwrap_or(&0);
+            handle_frame(frame);
+        })?;
+        Ok(Session {
+            decoder,
+            start_time: self.shared.sink.read_time(),
+            is_framed,
+            format: None,
+            origin_micros,
+        })
+    }
+}

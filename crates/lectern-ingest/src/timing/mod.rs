@@ -1,0 +1,9 @@
+//! Maps a source's timestamps to the station's clock. All values are in microseconds.
+
+mod frame_sequence;
+mod step_filter;
+mod timeline;
+
+pub(crate) use frame_sequence::FrameSequence;
+pub(crate) use step_filter::StepFilter;
+pub(crate) use timeline::{MAX_PICTURE_LATENESS, Timeline};
