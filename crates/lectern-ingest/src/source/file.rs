@@ -144,10 +144,9 @@ fn decode_container(
             "-stream_loop -1".into()
         }
         Position {
-            frame_span: Some((start, _)),
+            frames,
             is_resuming,
-            ..
-        } => {
+        } if let Some(start) = frames.get_newest_timestamp() => {
             *is_resuming = true;
             format!("-noaccurate_seek -seek_timestamp 1 -ss {start}us")
         }

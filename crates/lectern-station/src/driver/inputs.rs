@@ -18,9 +18,7 @@ impl Driver {
     /// Announces the requested media that are available, and runs exactly the encoders that are on air.
     pub fn reconcile_inputs(&mut self) {
         let available_media = self.inputs.get_available_media();
-        self.inputs.lifecycle.has_screen_sound = self.inputs.by_kind[MediaKind::Screen as usize]
-            .sound
-            .is_some();
+        self.inputs.lifecycle.has_screen_sound = self.inputs.has_screen_sound();
         let grant = self.views.floor.floor_status.grant();
         while let Some(action) = self.inputs.lifecycle.poll_action(available_media, grant) {
             match action {

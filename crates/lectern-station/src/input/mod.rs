@@ -261,13 +261,16 @@ impl Inputs {
             .filter(|_| self.lifecycle.is_running(MediaKind::Screen))
     }
 
+    /// Returns whether the screen is a clip, or a capture with sound.
+    pub fn has_screen_sound(&self) -> bool {
+        self.by_kind[MediaKind::Screen as usize].sound.is_some() || self.find_clip_input().is_some()
+    }
+
     /// Returns the media that have a working producer.
     pub fn get_available_media(&self) -> MediaSet {
-        let has_screen_sound = self.by_kind[MediaKind::Screen as usize].sound.is_some()
-            || self.find_clip_input().is_some();
         let is_available = |&kind: &MediaKind| match &self.by_kind[kind as usize].origin {
             _ if self.is_origin_replaced(kind) => true,
-            _ if kind == MediaKind::Audio && has_screen_sound => true,
+            _ if kind == MediaKind::Audio && self.has_screen_sound() => true,
             Origin::None => false,
             Origin::Rtp(input) => !input.is_refused(),
             Origin::Source(_) | Origin::Ingest | Origin::Deck => true,
