@@ -9,11 +9,14 @@ mod ideal_run;
 mod limits;
 mod metrics;
 mod outages;
+mod playout_delay;
 mod pool;
 mod questions;
 mod records;
 mod report;
+mod sources;
 #[path = "../support/mod.rs"]
 mod support;
+mod transcoding;
 mod validity;
 mod violations;

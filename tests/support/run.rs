@@ -1,5 +1,6 @@
 //! Plays scenarios with `lectern run` and reads their results.
 
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -48,10 +49,13 @@ pub fn fit_to_host(scenario: Scenario) -> Scenario {
     if estimate_cores(&scenario) * CORE_MARGIN <= get_core_count() as f64 {
         return scenario;
     }
-    eprintln!(
-        "sending only audio and one screen: this host has {} cores",
-        get_core_count()
+    // The test harness hides what `eprintln!` prints in a test that passes.
+    let notice = format!(
+        "REDUCED on this host of {} cores: {} sends no camera and one screen\n",
+        get_core_count(),
+        std::thread::current().name().unwrap_or("a test")
     );
+    std::io::stderr().write_all(notice.as_bytes()).unwrap();
     reduce_media(scenario)
 }
 

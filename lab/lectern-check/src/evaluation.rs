@@ -38,7 +38,7 @@ pub struct Evaluation {
     pub first_audio_times: FirstAudioTimes,
     /// The metrics that the checks across processes yield.
     pub metrics: Vec<Metric>,
-    observations: Observations,
+    pub observations: Observations,
     followed_times: FollowedTimes,
 }
 

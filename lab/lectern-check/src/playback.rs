@@ -13,7 +13,7 @@ use crate::findings::{Check, Findings};
 use crate::terms::{CONVERGENCE_LIMIT, EXPIRY_LIMIT, find_agreement_exemptions};
 use crate::time_set::{FOREVER, Span, TimeSet};
 use crate::timeline::Timeline;
-use crate::truth::{Frame, Grant, GrantIndex, Process, Source, Truth};
+use crate::truth::{Frame, Grant, GrantIndex, PlayoutDelay, Process, Source, Truth};
 
 /// A process as a receiver, with its view of the floor. It is retained for the floor promises.
 #[derive(Debug)]
@@ -25,6 +25,7 @@ pub struct Receiver<'a> {
     pub ready_time: Micros,
     /// Downlink fades and cuts, pauses, and random loss above 5%.
     pub outages: TimeSet,
+    pub playout_delay: PlayoutDelay,
     pub floor: Timeline<FloorView>,
 }
 
@@ -101,6 +102,7 @@ impl<'a> Playback<'a> {
             span: process.lifetime.start..process.lifetime.start,
             ready_time: process.lifetime.end,
             outages: &truth.get_link(process.id.station).downlink_outages | &process.pauses,
+            playout_delay: PlayoutDelay::new(process, truth.run.info.playout_delay),
             floor: Timeline::default(),
         };
         Self {

@@ -42,6 +42,11 @@ impl VideoFile {
         &self.pictures[index % self.pictures.len()]
     }
 
+    /// Returns the picture that the loop shows at `offset`.
+    pub fn find_picture(&self, offset: Duration) -> &Arc<Picture> {
+        self.get_picture(offset.div_duration_f64(self.frame_interval) as usize)
+    }
+
     /// Returns whether picture number `index` of the loop differs from its predecessor.
     pub fn is_change(&self, index: usize) -> bool {
         index == 0 || !Arc::ptr_eq(self.get_picture(index), self.get_picture(index - 1))

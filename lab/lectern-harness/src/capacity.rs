@@ -17,6 +17,8 @@ const AUDIO_SENDER_CORES: f64 = 0.1;
 const VIDEO_CORES: f64 = 0.5;
 const SLIDE_CORES: f64 = 0.05;
 const MOVING_SCREEN_CORES: f64 = 0.8;
+/// The transcoding of one speaker.
+const TRANSCODER_CORES: f64 = 1.0;
 /// A sender's cost with an outside encoder, and the decoding of its stream, relative to that without.
 const STUDIO_COST_FACTOR: f64 = 3.0;
 /// A listener's own pages under heavy loss, with its page tables, socket buffer and trace file.
@@ -119,6 +121,10 @@ fn estimate_encoder_cores(scenario: &Scenario) -> Vec<f64> {
             let factor = input.map_or(1.0, |_| STUDIO_COST_FACTOR);
             encoder_cores[index] = encoder_cores[index].max(factor * source_cores.sum::<f64>());
         }
+    }
+    if let Some(index) = scenario.stations.transcoding_station {
+        encoder_cores[index] +=
+            TRANSCODER_CORES * scenario.find_speakers().len().min(SLOT_COUNT) as f64;
     }
     encoder_cores
 }

@@ -10,10 +10,10 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use lectern_bus::model::Channel;
 use lectern_proto::StationConfig;
-use lectern_trace::scenario::{FileObserver, Scenario, StationSetup, Step, TimedStep, Timeline};
+use lectern_trace::scenario::{Scenario, StationSetup, Step, TimedStep, Timeline};
 use lectern_trace::{
-    BUS_LOG_FILE_NAME, BusLogWriter, CommandSummary, Evidence, KEY_FILE_NAME, LogSource,
-    MILLISECOND, Micros, ProcessId, RUNNER_LOG_FILE_NAME, RunnerEvent, RunnerLogWriter,
+    BUS_LOG_FILE_NAME, BusLogWriter, CommandSummary, Evidence, FileObserver, KEY_FILE_NAME,
+    LogSource, MILLISECOND, Micros, ProcessId, RUNNER_LOG_FILE_NAME, RunnerEvent, RunnerLogWriter,
     RunnerRecord, StationIndex, get_station_log_path,
 };
 use lectern_types::Command;

@@ -6,6 +6,7 @@ mod bus;
 mod clock;
 mod digest;
 mod evidence;
+mod file_observer;
 mod json;
 mod log;
 mod observer;
@@ -17,10 +18,12 @@ pub use bus::*;
 pub use clock::*;
 pub use digest::*;
 pub use evidence::*;
+pub use file_observer::*;
 pub use json::*;
 pub use log::*;
 pub use observer::*;
 pub use runner::*;
+pub use scenario::LinkFault;
 pub use station::*;
 
 /// The index of a station in its scenario.

@@ -11,7 +11,7 @@ pub type ObserverLogWriter<W> = LogWriter<ObserverRecord, W>;
 
 /// One observation of a station, in any of its processes.
 ///
-/// A station may have several observer logs. All its `Frame` events are in one of them, and so are
+/// A station may have several observer logs. All frames of a stream are in one of them, and so are
 /// all its `State` events. Each stream's frames and the states are in time order.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ObserverRecord {
@@ -59,6 +59,22 @@ pub enum ObserverEvent {
     },
     /// The observer's own sockets dropped this many datagrams since the previous such event.
     SocketDrops(u64),
+    /// A frame on the RTP output of a transcoding station is none that the station received.
+    TranscodedFrame(TranscodedFrame),
+}
+
+/// A frame that a station encoded for its RTP output.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TranscodedFrame {
+    /// The slot.
+    pub slot: Slot,
+    /// The stream.
+    pub kind: MediaKind,
+    /// The encoded size.
+    pub byte_count: u32,
+    /// The hash of the received frame whose picture is closest, and the luma PSNR against that
+    /// picture. `None` if the frame does not decode as H.264, or the station had received no frame.
+    pub source: Option<(u32, f32)>,
 }
 
 /// The state of a slot in the HTTP API.

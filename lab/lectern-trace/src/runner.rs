@@ -9,8 +9,8 @@ use lectern_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::scenario::{GeneratedFile, Link, ScreenSettings};
-use crate::{Digest, LogRecord, LogWriter, Micros, StationIndex, Votes, pad_votes};
+use crate::scenario::{GeneratedFile, LinkFault, Scenario, ScreenSettings};
+use crate::{Digest, LogRecord, LogWriter, MILLISECOND, Micros, StationIndex, Votes, pad_votes};
 
 /// Writes a runner log.
 pub type RunnerLogWriter<W> = LogWriter<RunnerRecord, W>;
@@ -174,19 +174,8 @@ pub enum RunnerEvent {
     ScreenChange(StationIndex),
     /// A station was not ready for a picture of the video file that is its camera.
     SkippedCameraPicture(StationIndex),
-}
-
-/// A scripted change to one station's link.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum LinkFault {
-    /// Drops all traffic, and is logged as a fault.
-    Cut(Link),
-    /// Drops all traffic, and is logged as weather.
-    Fade(Link),
-    /// Overrides the random downlink loss with this percentage.
-    Loss(f64),
-    /// Overrides the capacity of the uplink with this rate in kbit/s.
-    SlotRate(u32),
+    /// The station's RTP output is about to be configured to transcode AV1 to H.264.
+    TranscodingOutput(StationIndex),
 }
 
 impl RunnerEvent {
@@ -226,6 +215,21 @@ pub struct RunInfo {
     pub playout_delay: Micros,
     /// Whether the run was in virtual time. Any other run must have observer logs.
     pub is_simulated: bool,
+}
+
+impl Scenario {
+    /// Returns the parameters that start a runner log.
+    pub fn to_run_info(&self, title: String, is_simulated: bool) -> RunInfo {
+        RunInfo {
+            title,
+            seed: self.seed,
+            station_count: self.station_count as u32,
+            slot_rate_kbps: self.channel.slot_rate_kbps,
+            channel_delay: (self.channel.delay_ms * MILLISECOND as f64) as Micros,
+            playout_delay: Micros::from(self.stations.playout_delay_ms) * MILLISECOND,
+            is_simulated,
+        }
+    }
 }
 
 /// A [`Command`] with digests in place of its large values.

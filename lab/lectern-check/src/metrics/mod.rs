@@ -22,18 +22,22 @@ pub type Metric = (&'static str, Option<f64>);
 
 /// A weighted mean.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-struct Mean {
+pub struct Mean {
     total: f64,
     weight: f64,
 }
 
 impl Mean {
+    pub fn from_ratio(total: f64, weight: f64) -> Self {
+        Self { total, weight }
+    }
+
     fn add_total(&mut self, total: f64, weight: f64) {
         self.total += total;
         self.weight += weight;
     }
 
-    fn merge(&mut self, other: Self) {
+    pub fn merge(&mut self, other: Self) {
         self.add_total(other.total, other.weight);
     }
 

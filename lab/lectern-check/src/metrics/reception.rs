@@ -1,5 +1,7 @@
 //! Delay, loss and picture quality at the receivers.
 
+use std::collections::BTreeMap;
+
 use lectern_trace::{MILLISECOND, Micros};
 use lectern_types::MediaKind;
 
@@ -7,7 +9,7 @@ use super::histogram::PsnrHistogram;
 use super::{Histogram, Mean, Metrics, Samples, find_measured_times};
 use crate::playback::{Receiver, Stream};
 use crate::terms::{CONVERGENCE_LIMIT, FRESHNESS_LIMIT};
-use crate::time_set::{Span, TimeSet};
+use crate::time_set::{Span, TimeSet, intersect_spans};
 use crate::truth::Truth;
 
 const AUDIO_FRAME_DURATION: Micros = 10 * MILLISECOND;
@@ -24,8 +26,8 @@ pub struct Reception {
     screen_chroma_psnr_db: Mean,
     screen_psnrs: PsnrHistogram,
     screen_psnr_min_db: Option<f64>,
-    audio_loss: Mean,
-    audio_loss_floor: Mean,
+    /// The loss and its floor, by playout delay.
+    audio_losses: BTreeMap<Micros, (Mean, Mean)>,
     video_loss: Mean,
 }
 
@@ -36,7 +38,7 @@ impl Reception {
         let measured = &source_times - &truth.find_scripted_faults(receiver.process);
         match stream.source.kind {
             MediaKind::Audio => self.add_audio(truth, receiver, stream, &measured),
-            MediaKind::Video => self.add_video(truth, stream, &measured),
+            MediaKind::Video => self.add_video(receiver, stream, &measured),
             MediaKind::Screen => {
                 let faded = find_faded_send_times(truth, receiver, stream);
                 for span in measured.iter() {
@@ -54,13 +56,12 @@ impl Reception {
         stream: &Stream,
         measured: &TimeSet,
     ) {
-        let (limit, channel_delay) = (truth.run.info.playout_delay, truth.run.info.channel_delay);
         let faded_send_times = find_faded_send_times(truth, receiver, stream);
-        let last_send_offset =
-            (limit - channel_delay - LOSS_FLOOR_MARGIN).max(AUDIO_FRAME_DURATION);
-        let unrecoverable =
-            faded_send_times.offset_bounds(-AUDIO_FRAME_DURATION, -last_send_offset);
-        for span in measured.offset_bounds(0, -limit).iter() {
+        for (span, limit) in iter_measured_periods(receiver, stream, measured) {
+            let last_send_offset = (limit - truth.run.info.channel_delay - LOSS_FLOOR_MARGIN)
+                .max(AUDIO_FRAME_DURATION);
+            let unrecoverable =
+                faded_send_times.offset_bounds(-AUDIO_FRAME_DURATION, -last_send_offset);
             let frame_count = stream.source.find_captures(&span).len() as f64;
             let lost_count = stream
                 .iter_deliveries(&span, limit)
@@ -71,15 +72,14 @@ impl Reception {
                 .iter()
                 .map(|span| stream.source.find_captures(&span).len())
                 .sum();
-            self.audio_loss.add_total(lost_count as f64, frame_count);
-            self.audio_loss_floor
-                .add_total(floor_count as f64, frame_count);
+            let (loss, loss_floor) = self.audio_losses.entry(limit).or_default();
+            loss.add_total(lost_count as f64, frame_count);
+            loss_floor.add_total(floor_count as f64, frame_count);
         }
     }
 
-    fn add_video(&mut self, truth: &Truth, stream: &Stream, measured: &TimeSet) {
-        let limit = stream.source.get_output_limit(&truth.run.info);
-        for span in measured.offset_bounds(0, -limit).iter() {
+    fn add_video(&mut self, receiver: &Receiver, stream: &Stream, measured: &TimeSet) {
+        for (span, limit) in iter_measured_periods(receiver, stream, measured) {
             let mut freeze_start = None;
             for (capture_time, is_on_time) in stream.iter_deliveries(&span, limit) {
                 self.video_loss.add_total(f64::from(!is_on_time), 1.0);
@@ -151,8 +151,11 @@ impl Reception {
             .merge(other.screen_chroma_psnr_db);
         self.screen_psnrs.merge(&other.screen_psnrs);
         self.lower_min_psnr(other.screen_psnr_min_db);
-        self.audio_loss.merge(other.audio_loss);
-        self.audio_loss_floor.merge(other.audio_loss_floor);
+        for (&delay, &(other_loss, other_floor)) in &other.audio_losses {
+            let (loss, loss_floor) = self.audio_losses.entry(delay).or_default();
+            loss.merge(other_loss);
+            loss_floor.merge(other_floor);
+        }
         self.video_loss.merge(other.video_loss);
     }
 
@@ -170,11 +173,23 @@ impl Reception {
         samples.add_psnrs("screen_psnr_p5_db", &self.screen_psnrs);
         for (name, share) in [
             ("screen_psnr_coverage_percent", psnr_coverage),
-            ("audio_loss_percent", self.audio_loss),
-            ("audio_loss_floor_percent", self.audio_loss_floor),
+            ("audio_loss_percent", Mean::default()),
+            ("audio_loss_floor_percent", Mean::default()),
             ("video_loss_percent", self.video_loss),
         ] {
             samples.add_mean(name, share.to_percent());
+        }
+        for (delay, (loss, loss_floor)) in &self.audio_losses {
+            for suffix in [
+                "percent".to_owned(),
+                format!("at_{}_ms_percent", delay / MILLISECOND),
+            ] {
+                samples.add_mean(&format!("audio_loss_{suffix}"), loss.to_percent());
+                samples.add_mean(
+                    &format!("audio_loss_floor_{suffix}"),
+                    loss_floor.to_percent(),
+                );
+            }
         }
         samples
     }
@@ -184,6 +199,23 @@ impl Reception {
         metrics.insert("screen_psnr_min_db".to_owned(), self.screen_psnr_min_db);
         metrics
     }
+}
+
+/// Iterates over the capture times of the frames that are captured and due within a span of
+/// `measured`, with their output limit.
+fn iter_measured_periods(
+    receiver: &Receiver,
+    stream: &Stream,
+    measured: &TimeSet,
+) -> impl Iterator<Item = (Span, Micros)> {
+    measured.iter().flat_map(|span| {
+        let periods = receiver
+            .playout_delay
+            .list_periods(stream.source.kind, &span);
+        (periods.into_iter())
+            .map(move |period| (intersect_spans(&period.captures, &span), period.limit))
+            .filter(|(captures, _)| !captures.is_empty())
+    })
 }
 
 /// Returns the send times at which a fade at either end destroys a packet of `stream`.

@@ -3,7 +3,8 @@
 use lectern_trace::Micros;
 
 use super::{Mean, Metric, Samples, find_median};
-use crate::truth::{Grant, Truth, Usage};
+use crate::time_set::Span;
+use crate::truth::{Grant, Process, Truth, Usage};
 
 const KIB_PER_MIB: f64 = 1024.0;
 
@@ -49,8 +50,18 @@ pub fn list_metrics(truth: &Truth) -> Vec<Metric> {
 
 /// Adds the CPU use of the holder of `grant`, while it held it.
 pub fn add_sender_samples(truth: &Truth, grant: &Grant, samples: &mut Samples) {
-    let usage = truth.get_holder(grant).usage.iter();
-    let mut usage = usage.filter(|sample| grant.held.contains(&sample.time));
+    samples.add_mean(
+        "sender_cpu_percent",
+        measure_cpu_share(truth.get_holder(grant), &grant.held),
+    );
+}
+
+/// Returns the percentage of one core that `process` used during `span`.
+pub fn measure_cpu_share(process: &Process, span: &Span) -> Mean {
+    let mut usage = process
+        .usage
+        .iter()
+        .filter(|sample| span.contains(&sample.time));
     let cores = usage
         .next()
         .zip(usage.next_back())
@@ -58,7 +69,7 @@ pub fn add_sender_samples(truth: &Truth, grant: &Grant, samples: &mut Samples) {
             total: (last.cpu_time - first.cpu_time) as f64,
             weight: (last.time - first.time) as f64,
         });
-    samples.add_mean("sender_cpu_percent", cores.unwrap_or_default().to_percent());
+    cores.unwrap_or_default().to_percent()
 }
 
 /// Returns the CPU time per wall time between the first and the last sample from time 0 on.

@@ -11,13 +11,15 @@ use super::{Histogram, Mean};
 pub type Metrics = BTreeMap<String, Option<f64>>;
 
 /// The name of each percentile metric, of its distribution, and its percentile.
-const PERCENTILE_METRICS: [(&str, &str, f64); 16] = [
+const PERCENTILE_METRICS: [(&str, &str, f64); 18] = [
     ("screen_delay_p50_ms", "screen_delay", 50.0),
     ("screen_delay_p99_ms", "screen_delay", 99.0),
     ("screen_delay_p999_ms", "screen_delay", 99.9),
     ("screen_delay_max_ms", "screen_delay", 100.0),
     ("screen_delay_floor_p99_ms", "screen_delay_floor", 99.0),
     ("video_freeze_p99_ms", "video_freeze", 99.0),
+    ("transcoding_delay_p50_ms", "transcoding_delay", 50.0),
+    ("transcoding_delay_p99_ms", "transcoding_delay", 99.0),
     ("join_p99_ms", "join", 99.0),
     ("join_max_ms", "join", 100.0),
     ("floor_access_p50_ms", "floor_access", 50.0),
@@ -46,7 +48,7 @@ impl Samples {
         entry.or_default().merge(histogram);
     }
 
-    pub(super) fn add_mean(&mut self, name: &str, mean: Mean) {
+    pub(crate) fn add_mean(&mut self, name: &str, mean: Mean) {
         self.means.entry(name.to_owned()).or_default().merge(mean);
     }
 

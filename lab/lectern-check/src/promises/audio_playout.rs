@@ -54,7 +54,7 @@ impl PlayoutChecker {
                 describe(format!("after frame {last_index}"))
             });
         }
-        let limit = truth.run.info.playout_delay;
+        let limit = receiver.playout_delay.get_delay(output.time);
         let age = output.time - output.frame.capture_time;
         if age > limit && self.claim_pause_exemption(truth, receiver, output) {
             return findings.add_excused(Check::AudioPlayout, 1);
@@ -76,7 +76,8 @@ impl PlayoutChecker {
         output: &Output,
     ) -> bool {
         let (info, capture_time) = (&truth.run.info, output.frame.capture_time);
-        let on_time = capture_time + info.channel_delay..capture_time + info.playout_delay;
+        let on_time = capture_time + info.channel_delay
+            ..capture_time + receiver.playout_delay.get_delay(output.time);
         let pause = receiver
             .process
             .pauses

@@ -5,7 +5,7 @@ use lectern_types::MediaKind;
 
 use crate::findings::{Check, Findings, describe_outages};
 use crate::playback::{Receiver, Stream};
-use crate::time_set::{Span, TimeSet};
+use crate::time_set::{Span, TimeSet, get_length};
 use crate::truth::{Source, Truth};
 
 const WINDOW: Micros = 3 * SECOND;
@@ -37,11 +37,12 @@ pub fn check_stream(truth: &Truth, receiver: &Receiver, stream: &Stream, finding
         MediaKind::Video | MediaKind::Screen => MIN_VIDEO_PERCENT,
     };
     for span in checked.iter() {
-        let frames = list_due_frames(truth, stream, &span);
+        let (frames, end) = list_due_frames(receiver, stream, &span);
         let failed: TimeSet = frames
             .iter()
             .filter(|frame| !frame.is_output)
-            .map(|frame| frame.deadline.min(span.end - WINDOW))
+            .map(|frame| frame.deadline.min(end - WINDOW))
+            .filter(|&start| start >= span.start)
             .filter(|&start| {
                 let (output_count, due_count) = count_frames(&frames, start);
                 100 * output_count < min_percent * due_count
@@ -81,24 +82,27 @@ fn find_running_times(source: &Source) -> TimeSet {
     spans.filter(|span| !span.is_empty()).collect()
 }
 
-/// Lists the frames whose deadlines are in `span`, except video for which the slot had no room.
-fn list_due_frames(truth: &Truth, stream: &Stream, span: &Span) -> Vec<DueFrame> {
+/// Lists the frames whose deadlines are in `span`, except video for which the slot had no room, and
+/// returns the end of their deadlines.
+///
+/// Deadlines continue evenly across a change of the playout delay, so every window has 3 s of frames.
+fn list_due_frames(receiver: &Receiver, stream: &Stream, span: &Span) -> (Vec<DueFrame>, Micros) {
     let source = stream.source;
-    let limit = source.get_output_limit(&truth.run.info);
-    let mut output_count = 0;
-    stream
-        .iter_deliveries(&(span.start - limit..span.end - limit), limit)
-        .filter(|&(time, is_output)| is_output || !source.is_over_capacity(time))
-        .map(|(capture_time, is_output)| {
-            let previous_output_count = output_count;
-            output_count += usize::from(is_output);
-            DueFrame {
-                deadline: capture_time + limit,
-                previous_output_count,
-                is_output,
+    let (mut frames, mut output_count, mut end) = (Vec::new(), 0, span.start);
+    for period in receiver.playout_delay.list_periods(source.kind, span) {
+        for (capture_time, is_output) in stream.iter_deliveries(&period.captures, period.limit) {
+            if is_output || !source.is_over_capacity(capture_time) {
+                frames.push(DueFrame {
+                    deadline: end + capture_time - period.captures.start,
+                    previous_output_count: output_count,
+                    is_output,
+                });
+                output_count += usize::from(is_output);
             }
-        })
-        .collect()
+        }
+        end += get_length(&period.captures);
+    }
+    (frames, end)
 }
 
 /// Returns the numbers of frames that were output and that were due in the window from `start`.

@@ -16,3 +16,4 @@ pub mod screen_freshness;
 pub mod silent_receivers;
 pub mod single_sender;
 pub mod state_sync;
+pub mod transcoding;

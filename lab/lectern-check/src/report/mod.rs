@@ -21,6 +21,7 @@ pub use self::faults::{FaultEntry, FaultKind};
 pub use self::pool::{Pool, PooledRun};
 pub use self::sources::{Content, SourceSummary};
 pub use crate::metrics::Metrics;
+pub use crate::truth::RefusedAction;
 use crate::{CheckError, Samples, Tally, Violation};
 
 /// The name of the JSON report in an output directory.
@@ -72,21 +73,6 @@ pub struct Report {
     pub distributions: BTreeMap<String, Distribution>,
     /// The samples that [`Pool`] combines.
     pub samples: Samples,
-}
-
-/// An action that did not fit the state of its station.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct RefusedAction {
-    /// When it was first refused.
-    pub time_s: f64,
-    /// The station.
-    pub station: StationIndex,
-    /// The name of the scenario action.
-    pub action: String,
-    /// The error message.
-    pub reason: String,
-    /// The number of consecutive identical refusals by the station.
-    pub count: u64,
 }
 
 /// An unbroken time for which a station held a slot or the presenter role.

@@ -68,7 +68,7 @@ pub(super) fn write_metrics(
 ) -> fmt::Result {
     writeln!(formatter, "{heading}")?;
     for (name, value) in metrics.iter().filter(|(_, value)| value.is_some()) {
-        writeln!(formatter, "  {name:<30}{:>10}", format_metric(name, *value))?;
+        writeln!(formatter, "  {name:<36}{:>10}", format_metric(name, *value))?;
     }
     Ok(())
 }

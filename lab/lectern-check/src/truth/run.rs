@@ -8,12 +8,12 @@ use lectern_trace::{
     SECOND, StationIndex,
 };
 use lectern_types::{MediaKind, MediaSet};
+use serde::{Deserialize, Serialize};
 
 use super::studio::{FrameSources, StudioStream};
 use super::uploads::Uploads;
 use crate::CheckError;
 use crate::findings::to_seconds;
-use crate::report::RefusedAction;
 use crate::time_set::{FOREVER, Span, TimeSet};
 use crate::timeline::Timeline;
 
@@ -38,6 +38,8 @@ pub struct Run {
     pub processes: Vec<Process>,
     pub refused_actions: Vec<RefusedAction>,
     pub overloads: Vec<(Micros, String)>,
+    /// The stations whose RTP output transcodes AV1.
+    pub transcoding_stations: BTreeSet<StationIndex>,
     pub stored_files: Vec<StoredFile>,
     /// The largest error of a time measured across hosts, in a run on several.
     pub clock_error: Option<Micros>,
@@ -81,6 +83,21 @@ pub struct StoredFile {
     pub name: String,
     /// `None` if its name or its content is wrong.
     pub file: Option<GeneratedFile>,
+}
+
+/// An action that did not fit the state of its station.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RefusedAction {
+    /// When it was first refused.
+    pub time_s: f64,
+    /// The station.
+    pub station: StationIndex,
+    /// The name of the scenario action.
+    pub action: String,
+    /// The error message.
+    pub reason: String,
+    /// The number of consecutive identical refusals by the station.
+    pub count: u64,
 }
 
 /// A sample of resource use.
@@ -296,6 +313,9 @@ impl Run {
                 name,
                 file,
             }),
+            RunnerEvent::TranscodingOutput(station) => {
+                self.transcoding_stations.insert(station);
+            }
             RunnerEvent::Interruption => self.is_interrupted = true,
             RunnerEvent::HostOverload(reason) => self.overloads.push((time, reason)),
             RunnerEvent::RemoteStation(station) => {

@@ -2,8 +2,7 @@
 
 use std::ops::Range;
 
-use lectern_trace::{MILLISECOND, Micros, RunInfo, SECOND};
-use lectern_types::limits::LIP_SYNC_LIMIT;
+use lectern_trace::{MILLISECOND, Micros, SECOND};
 use lectern_types::{FrameIndex, GrantId, MediaKind};
 
 use super::{Process, Sender};
@@ -73,14 +72,6 @@ impl Source {
 
     pub fn add_outages(&mut self, outages: &TimeSet) {
         self.outages = &self.outages | outages;
-    }
-
-    /// Returns the longest time from the capture of an audio or video frame to its output.
-    pub fn get_output_limit(&self, info: &RunInfo) -> Micros {
-        match self.kind {
-            MediaKind::Audio => info.playout_delay,
-            _ => info.playout_delay + LIP_SYNC_LIMIT.as_micros() as Micros,
-        }
     }
 
     /// Returns whether the sender left out the frame of `capture_time` while its slot was saturated.

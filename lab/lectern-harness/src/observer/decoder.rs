@@ -7,41 +7,30 @@ use std::path::Path;
 use std::sync::mpsc::Receiver;
 
 use anyhow::Result;
-use bytes::Bytes;
 use lectern_codec::VideoDecoder;
-use lectern_trace::{Micros, ObserverEvent, ObserverRecord, hash_content};
-use lectern_types::Slot;
+use lectern_picture::{av1, identify_codec};
+use lectern_trace::{ObserverEvent, ObserverRecord, hash_content};
+use lectern_types::{PictureCodec, Slot};
 
 use super::create_log;
+use super::frame::ObservedFrame;
 use super::quality::ChainSample;
 
 const IDR_SLICE_TYPE: u8 = 5;
 const CACHED_RESULT_COUNT: usize = 256;
 const MAX_DECODER_COUNT: usize = 4;
 
-/// A screen frame from a station's RTP output.
-#[derive(Clone)]
-pub struct ScreenFrame {
-    pub station_index: usize,
-    pub time: Micros,
-    /// The hash of the sender's frame, of which `data` may be a repetition.
-    pub hash: u32,
-    /// The hash of `data`.
-    pub data_hash: u32,
-    pub data: Bytes,
-}
-
 /// Logs the decoding result of each frame until the queue closes, and returns a sample of the chains.
 pub fn decode_frames(
     output_directory: &Path,
     slot: Slot,
-    frames: Receiver<ScreenFrame>,
+    frames: Receiver<ObservedFrame>,
 ) -> Result<ChainSample> {
     let mut stations = BTreeMap::new();
     let mut decoder = ChainDecoder::default();
     let mut sample = ChainSample::default();
     for frame in frames {
-        let ScreenFrame {
+        let ObservedFrame {
             station_index,
             time,
             hash,
@@ -74,6 +63,9 @@ pub fn decode_frames(
 }
 
 fn is_keyframe(data: &[u8]) -> bool {
+    if identify_codec(data) == PictureCodec::Av1 {
+        return av1::is_keyframe(data);
+    }
     lectern_picture::h264::split_nal_units(data).any(|unit| {
         unit.first()
             .is_some_and(|header| header & 0x1f == IDR_SLICE_TYPE)
@@ -81,7 +73,7 @@ fn is_keyframe(data: &[u8]) -> bool {
 }
 
 /// Identifies a sequence of frames, and thereby the state of a decoder that was fed it.
-fn compute_chain_key(chain: &[ScreenFrame]) -> u64 {
+fn compute_chain_key(chain: &[ObservedFrame]) -> u64 {
     let hasher = BuildHasherDefault::<DefaultHasher>::new();
     chain
         .iter()
@@ -97,7 +89,7 @@ struct ChainDecoder {
 
 impl ChainDecoder {
     /// Returns the luma hash of the last frame of `chain`, or `None` if it does not decode.
-    fn decode_chain(&mut self, chain: &[ScreenFrame]) -> Result<Option<u32>> {
+    fn decode_chain(&mut self, chain: &[ObservedFrame]) -> Result<Option<u32>> {
         let key = compute_chain_key(chain);
         if let Some(&(_, pixel_hash)) = self.pixel_hashes.iter().find(|entry| entry.0 == key) {
             return Ok(pixel_hash);
@@ -117,7 +109,7 @@ impl ChainDecoder {
 
     /// Returns a decoder and the number of frames of `chain` that it has decoded. A new chain gets
     /// a new decoder, so that a keyframe cannot rely on the parameter sets of an earlier one.
-    fn take_decoder(&mut self, chain: &[ScreenFrame]) -> Result<(VideoDecoder, usize)> {
+    fn take_decoder(&mut self, chain: &[ObservedFrame]) -> Result<(VideoDecoder, usize)> {
         let prefix = &chain[..chain.len() - 1];
         let prefix_key = compute_chain_key(prefix);
         let index = self.decoders.iter().position(|entry| entry.0 == prefix_key);

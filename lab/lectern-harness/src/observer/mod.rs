@@ -1,10 +1,12 @@
 //! Watches stations from outside, through their RTP output and HTTP API.
 
 mod decoder;
+mod frame;
 mod quality;
 mod rtp;
 mod selection;
 mod state;
+mod transcoding;
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -60,6 +62,7 @@ impl Observers {
                 index,
                 address,
                 create_log(directory, index, "rtp")?,
+                config.scenario.stations.transcoding_station == Some(index),
             )?);
             let (console, log) = (ports[&index].console, create_log(directory, index, "http")?);
             let stop = observers.create_stop_signal();
@@ -78,8 +81,9 @@ impl Observers {
             })?;
         }
         let stop = observers.create_stop_signal();
+        let directory = directory.clone();
         observers.start_thread("observe-rtp", Priority::Instrument, move || {
-            rtp::receive_frames(outputs, screen_queues, &stop)
+            rtp::receive_frames(&directory, outputs, screen_queues, &stop)
         })?;
         Ok(observers)
     }

@@ -13,7 +13,7 @@ use lectern_trace::{
 use lectern_types::{MediaKind, Slot};
 
 use super::create_log;
-use super::decoder::ScreenFrame;
+use super::frame::ObservedFrame;
 
 /// Frames per slot that are compared. It bounds the memory and the time after a long run.
 const MAX_FRAME_COUNT: usize = 150;
@@ -22,12 +22,12 @@ const MAX_FRAME_COUNT: usize = 150;
 #[derive(Default)]
 pub struct ChainSample {
     /// By keyframe hash.
-    chains: BTreeMap<u32, Vec<ScreenFrame>>,
+    chains: BTreeMap<u32, Vec<ObservedFrame>>,
 }
 
 impl ChainSample {
     /// Keeps the chains with the smallest keyframe hashes, each in its longest observed form.
-    pub fn offer_chain(&mut self, mut chain: Vec<ScreenFrame>) {
+    pub fn offer_chain(&mut self, mut chain: Vec<ObservedFrame>) {
         chain.truncate(MAX_FRAME_COUNT);
         let Some(keyframe) = chain.first() else {
             return;
@@ -50,7 +50,7 @@ impl ChainSample {
         let mut records = BTreeMap::<usize, Vec<_>>::new();
         for chain in self.chains.into_values() {
             let mut decoder = VideoDecoder::new()?;
-            for ScreenFrame {
+            for ObservedFrame {
                 station_index,
                 time,
                 hash,

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::path::Path;
 use std::sync::mpsc::Sender;
 use std::time::Duration;
 
@@ -13,7 +14,8 @@ use lectern_station::DatagramReceiver;
 use lectern_trace::{ObserverEvent, ObserverRecord, hash_content, read_observer_clock};
 use lectern_types::{LocalTime, MediaKind, Slot};
 
-use super::decoder::ScreenFrame;
+use super::frame::ObservedFrame;
+use super::transcoding::{ObservedStreams, record_streams};
 use super::{ObserverLog, StopSignal};
 
 /// The kernel timestamps each datagram, so this interval affects only the buffer size required.
@@ -23,6 +25,7 @@ const SHARED_FRAME_COUNT: usize = 32;
 
 /// Drains every socket until `stop`. `screen_queues` is indexed by slot.
 pub fn receive_frames(
+    output_directory: &Path,
     mut outputs: Vec<OutputObserver>,
     mut screen_queues: Vec<ScreenQueue>,
     stop: &StopSignal,
@@ -34,25 +37,27 @@ pub fn receive_frames(
             .iter_mut()
             .for_each(|output| output.drain_streams(&mut screen_queues));
     }
-    outputs.into_iter().try_for_each(OutputObserver::finish_log)
+    outputs
+        .into_iter()
+        .try_for_each(|output| output.finish_log(output_directory))
 }
 
 /// The queue to one slot's decoder. Equal frames of different stations share one buffer, which
 /// limits memory use while the decoder is behind.
 pub struct ScreenQueue {
-    sender: Sender<ScreenFrame>,
+    sender: Sender<ObservedFrame>,
     recent_data: VecDeque<Bytes>,
 }
 
 impl ScreenQueue {
-    pub fn new(sender: Sender<ScreenFrame>) -> Self {
+    pub fn new(sender: Sender<ObservedFrame>) -> Self {
         Self {
             sender,
             recent_data: VecDeque::new(),
         }
     }
 
-    fn push_frame(&mut self, mut frame: ScreenFrame) {
+    fn push_frame(&mut self, mut frame: ObservedFrame) {
         match self.recent_data.iter().find(|data| **data == frame.data) {
             Some(data) => frame.data = data.clone(),
             None => self.recent_data.push_front(frame.data.clone()),
@@ -68,10 +73,17 @@ pub struct OutputObserver {
     station_index: usize,
     streams: Vec<Stream>,
     log: ObserverLog,
+    /// The pictures of a transcoding station, which are logged after the run.
+    transcoded_streams: Option<ObservedStreams>,
 }
 
 impl OutputObserver {
-    pub fn bind(station_index: usize, base_address: SocketAddr, log: ObserverLog) -> Result<Self> {
+    pub fn bind(
+        station_index: usize,
+        base_address: SocketAddr,
+        log: ObserverLog,
+        is_transcoding: bool,
+    ) -> Result<Self> {
         let streams = Slot::ALL
             .into_iter()
             .flat_map(|slot| MediaKind::ALL.map(|kind| Stream::bind(base_address, slot, kind)));
@@ -79,6 +91,7 @@ impl OutputObserver {
             station_index,
             streams: streams.collect::<Result<_>>()?,
             log,
+            transcoded_streams: is_transcoding.then(ObservedStreams::new),
         })
     }
 
@@ -88,16 +101,25 @@ impl OutputObserver {
             for frame in stream.read_frames() {
                 let time = frame.last_arrival_time.as_micros();
                 let data_hash = hash_content(&frame.data);
-                let mut hash = data_hash;
-                if kind == MediaKind::Screen {
-                    hash = stream.find_original_hash(&frame.data, data_hash);
-                    screen_queues[slot.index()].push_frame(ScreenFrame {
-                        station_index: self.station_index,
-                        time,
-                        hash,
-                        data_hash,
-                        data: frame.data,
-                    });
+                let hash = match kind {
+                    MediaKind::Screen => stream.find_original_hash(&frame.data, data_hash),
+                    _ => data_hash,
+                };
+                let frame = ObservedFrame {
+                    station_index: self.station_index,
+                    time,
+                    rtp_timestamp: frame.rtp_timestamp,
+                    hash,
+                    data_hash,
+                    data: frame.data,
+                };
+                match (kind, &mut self.transcoded_streams) {
+                    (MediaKind::Video | MediaKind::Screen, Some(streams)) => {
+                        streams.entry((slot, kind)).or_default().push(frame);
+                        continue;
+                    }
+                    (MediaKind::Screen, None) => screen_queues[slot.index()].push_frame(frame),
+                    _ => {}
                 }
                 self.log.append(&ObserverRecord {
                     time,
@@ -107,7 +129,10 @@ impl OutputObserver {
         }
     }
 
-    fn finish_log(mut self) -> Result<()> {
+    fn finish_log(mut self, output_directory: &Path) -> Result<()> {
+        if let Some(streams) = self.transcoded_streams {
+            record_streams(output_directory, self.station_index, streams)?;
+        }
         let drop_count = self
             .streams
             .iter()

@@ -9,7 +9,7 @@ const OBSERVED_STATION_COUNT: usize = 8;
 /// Returns up to eight of `candidates`, with as many different histories as possible.
 ///
 /// Stations that take part in the same events form a group, and the groups take turns. Stations
-/// that do not start before the end of the run come last.
+/// that do not start before the end of the run come last. A transcoding station is always added.
 pub fn select_stations(scenario: &Scenario, candidates: &[usize]) -> Vec<usize> {
     let mut event_indices = vec![Vec::new(); scenario.station_count];
     for (event_index, event) in scenario.events.iter().enumerate() {
@@ -29,6 +29,8 @@ pub fn select_stations(scenario: &Scenario, candidates: &[usize]) -> Vec<usize> 
         (!is_started[index], *rank)
     });
     stations.truncate(OBSERVED_STATION_COUNT);
+    let is_missing = |index: &usize| candidates.contains(index) && !stations.contains(index);
+    stations.extend(scenario.stations.transcoding_station.filter(is_missing));
     stations
 }
 

@@ -1,8 +1,8 @@
 //! The state that the threads of a run share.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
-use std::sync::OnceLock;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
 
 use lectern_bus::Bus;
 use lectern_generator::VideoFile;
@@ -22,7 +22,7 @@ pub struct RunContext<'a> {
     /// The studios of those that have an outside encoder.
     pub studios: BTreeMap<usize, StudioConfig>,
     /// The decoded video files that those stations play.
-    pub video_files: BTreeMap<(MediaKind, PathBuf), VideoFile>,
+    pub video_files: BTreeMap<(MediaKind, PathBuf), Arc<VideoFile>>,
     /// The first failure of a studio or of an upload.
     pub source_error: OnceLock<anyhow::Error>,
     pub sender_cores: SenderCores,
@@ -33,4 +33,11 @@ pub struct RunContext<'a> {
     pub observers: Observers,
     pub bus: &'a Bus,
     pub log: RunnerLog,
+}
+
+impl RunContext<'_> {
+    /// Returns a video file that the scenario gives to a station of this host.
+    pub fn get_video_file(&self, kind: MediaKind, path: &Path) -> &Arc<VideoFile> {
+        &self.video_files[&(kind, path.to_owned())]
+    }
 }

@@ -91,7 +91,12 @@ pub fn run_share(config: &RunConfig, share: Option<&HostShare>) -> Result<()> {
         }
     }
     let video_files = (video_keys.into_par_iter())
-        .map(|(kind, path)| Ok(((kind, path.to_owned()), VideoFile::decode(path, kind)?)))
+        .map(|(kind, path)| {
+            Ok((
+                (kind, path.to_owned()),
+                VideoFile::decode(path, kind)?.into(),
+            ))
+        })
         .collect::<Result<_>>()?;
     let scheduling = Scheduling::new(requirement).context("cannot list the available cores")?;
     let sender_cores =
@@ -157,15 +162,6 @@ fn validate_events(scenario: &Scenario) -> Result<()> {
                 .find_outside_input(index)
                 .is_some_and(|first| first.0 == input),
             "station {index} has two different values of `input`"
-        );
-    }
-    for (_, path, indices) in scenario.iter_video_files() {
-        ensure!(
-            indices
-                .iter()
-                .all(|&index| scenario.find_outside_input(index).is_none()),
-            "a station with `input` cannot play the video file {}",
-            path.display()
         );
     }
     let late_count = scenario

@@ -68,6 +68,14 @@ impl StationProcess {
             .arg("--trace-file")
             .arg(trace_path)
             .stderr(File::create(&error_log_path)?);
+        if scenario.stations.transcoding_station == Some(station_index) {
+            command.arg("--rtp-output-codec=h264");
+            context
+                .log
+                .record_event(RunnerEvent::TranscodingOutput(id.station));
+        } else {
+            command.arg("--rtp-output-codec=received");
+        }
         let disks = &context.disks;
         disks.prepare_state(station_index, setup.disk)?;
         command

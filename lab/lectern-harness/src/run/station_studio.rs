@@ -6,7 +6,10 @@ use std::thread::Scope;
 use anyhow::{Result, bail};
 use lectern_deck::Document;
 use lectern_generator::resolve_deck_path;
-use lectern_trace::scenario::{DeckCursor, PageTarget, PictureSize, ScreenContent, ScreenSettings};
+use lectern_trace::scenario::{
+    DeckCursor, PageTarget, PictureSize, ScreenContent, ScreenSettings, find_video_file,
+};
+use lectern_types::MediaKind;
 
 use super::context::RunContext;
 use crate::studio::{ScreenProgram, Studio, StudioConfig};
@@ -31,10 +34,11 @@ impl<'scope> StationStudio<'scope> {
         }
     }
 
-    pub fn set_screen(&mut self, settings: &ScreenSettings) -> Result<()> {
+    pub fn set_screen(&mut self, context: &RunContext, settings: &ScreenSettings) -> Result<()> {
+        let video_path = find_video_file(&settings.screen);
         match &settings.screen {
             ScreenContent::Off => bail!("a studio's screen cannot be switched off"),
-            ScreenContent::Directory(path) => {
+            ScreenContent::Directory(path) if video_path.is_none() => {
                 let document = Document::open(&resolve_deck_path(path)?)?;
                 self.cursor = DeckCursor::new(document.get_page_count());
                 self.deck = Some((document, settings.size));
@@ -42,8 +46,12 @@ impl<'scope> StationStudio<'scope> {
             }
             _ => {
                 (self.deck, self.cursor) = Default::default();
-                self.studio
-                    .set_screen(ScreenProgram::Generated(settings.clone()));
+                self.studio.set_screen(match video_path {
+                    Some(path) => ScreenProgram::Video(
+                        context.get_video_file(MediaKind::Screen, path).clone(),
+                    ),
+                    None => ScreenProgram::Generated(settings.clone()),
+                });
                 Ok(())
             }
         }

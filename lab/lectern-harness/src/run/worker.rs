@@ -10,10 +10,12 @@ use anyhow::{Context, Result};
 use lectern_deck::Document;
 use lectern_generator::resolve_deck_path;
 use lectern_trace::scenario::{
-    DeckCursor, FileObserver, PageTarget, Refusal, ScreenContent, ScreenSettings, StationSetup,
-    Step, TimedStep, build_removal_command, find_video_file,
+    DeckCursor, PageTarget, Refusal, ScreenContent, ScreenSettings, StationSetup, Step, TimedStep,
+    build_removal_command, find_video_file,
 };
-use lectern_trace::{CommandSummary, ProcessId, RunnerEvent, StationIndex, read_observer_clock};
+use lectern_trace::{
+    CommandSummary, FileObserver, ProcessId, RunnerEvent, StationIndex, read_observer_clock,
+};
 use lectern_types::{Command, MediaKind, Slot};
 
 use super::context::RunContext;
@@ -254,7 +256,11 @@ impl Worker<'_, '_> {
             Step::Pause => self.send_signal(Signal::SIGSTOP, RunnerEvent::Pause(station)),
             Step::Resume => self.send_signal(Signal::SIGCONT, RunnerEvent::Resume(station)),
             Step::SetScreen(settings) if let Some(studio) = &mut self.studio => {
-                studio.set_screen(settings)
+                studio.set_screen(self.context, settings)
+            }
+            Step::SetCamera(path) if let Some(StationStudio { studio, .. }) = &self.studio => {
+                studio.set_camera(self.context.get_video_file(MediaKind::Video, path).clone());
+                Ok(())
             }
             Step::TurnPage(target) if let Some(studio) = &mut self.studio => {
                 studio.turn_page(*target)
@@ -333,7 +339,7 @@ impl Worker<'_, '_> {
             .map(UploadThread::stop)
             .is_some();
         if let Some(path) = path {
-            let file = &self.context.video_files[&(kind, path.to_owned())];
+            let file = self.context.get_video_file(kind, path);
             self.uploads[kind as usize] = Some(UploadThread::start(
                 self.scope,
                 self.context,

@@ -4,6 +4,7 @@ mod file;
 mod frames;
 mod meter;
 mod pages;
+mod received;
 
 use std::io;
 use std::path::Path;
@@ -12,8 +13,8 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use lectern_codec::{Capture, Picture};
 use lectern_generator::GeneratedSources;
-use lectern_station::{EventSink, Extensions, Generator, InputSpec, StationOptions};
-use lectern_trace::{Micros, StationLogWriter};
+use lectern_station::{EventSink, Extensions, Generator, InputSpec, OutputCodec, StationOptions};
+use lectern_trace::{LogWriter, Micros, StationLogWriter};
 use lectern_types::{EncodedPage, Event, FrameIndex, GrantId, InputFrame, MediaKind};
 use rand::TryRngCore;
 use rand::rngs::OsRng;
@@ -24,6 +25,7 @@ pub(crate) use frames::{FRAME_FILE_EXTENSION, SentFrame};
 pub(crate) use meter::METER_THREAD_NAME;
 use meter::MeterThread;
 use pages::PageMeter;
+pub(crate) use received::{RECEIVED_LOG_EXTENSION, ReceivedFrame};
 
 /// Returns the extensions that the options for generated media and `--trace-file` select.
 pub fn build_station_extensions(options: &StationOptions) -> Result<Extensions> {
@@ -51,9 +53,13 @@ pub fn build_station_extensions(options: &StationOptions) -> Result<Extensions> 
         let frame_file = has_outside_encoder
             .then(|| create_file(&path.with_extension(FRAME_FILE_EXTENSION)))
             .transpose()?;
+        let received_file = (options.rtp_output_codec == Some(OutputCodec::H264))
+            .then(|| create_file(&path.with_extension(RECEIVED_LOG_EXTENSION)))
+            .transpose()?;
         extensions.event_sink = Some(Box::new(TraceSink {
             log: StationLogWriter::new(file),
             frame_writer: frame_file.map(FrameWriter::new),
+            received_log: received_file.map(LogWriter::new),
             meters: Default::default(),
             page_meter: PageMeter::default(),
         }));
@@ -65,6 +71,8 @@ struct TraceSink {
     log: StationLogWriter<TraceFile>,
     /// Present if the runner, which has the original pictures, measures the frames.
     frame_writer: Option<FrameWriter<TraceFile>>,
+    /// Present if the runner compares a transcoded RTP output with the received pictures.
+    received_log: Option<LogWriter<ReceivedFrame, TraceFile>>,
     meters: [Option<MeterThread>; MediaKind::ALL.len()],
     page_meter: PageMeter,
 }
@@ -101,6 +109,13 @@ impl TraceSink {
 impl EventSink for TraceSink {
     fn record_event(&mut self, now: Micros, event: &Event) {
         self.log.record_event(now, event);
+        if let (Some(log), Event::Frame(frame)) = (&mut self.received_log, event)
+            && frame.kind != MediaKind::Audio
+        {
+            log.append(&ReceivedFrame::new(now, frame));
+            // The checker reports the transcoding of a frame that is missing from the log.
+            _ = log.flush();
+        }
     }
 
     fn record_capture(

@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use lectern_codec::{AUDIO_FRAME_DURATION, AudioSamples, Picture, PictureSize, ScreenSettings};
-use lectern_generator::{CameraScene, ContentDescriptor, SpeechSynthesizer, iter_screen_contents};
+use lectern_generator::{
+    CameraScene, ContentDescriptor, SpeechSynthesizer, VideoFile, iter_screen_contents,
+};
 use lectern_trace::{Micros, read_observer_clock};
 use lectern_types::MediaKind;
 
@@ -23,13 +25,15 @@ pub enum ScreenProgram {
     Generated(ScreenSettings),
     /// One page of a deck.
     Page(Arc<Picture>),
+    /// A video file in a loop.
+    Video(Arc<VideoFile>),
 }
 
 #[derive(Clone)]
 enum Content {
     Camera(Arc<CameraScene>, Duration),
     Generated(ContentDescriptor),
-    Page(Arc<Picture>),
+    Picture(Arc<Picture>),
 }
 
 impl Content {
@@ -37,7 +41,7 @@ impl Content {
         let mut picture = match self {
             Self::Camera(scene, offset) => scene.render(*offset),
             Self::Generated(descriptor) => descriptor.render()?,
-            Self::Page(picture) => Picture::clone(picture),
+            Self::Picture(picture) => Picture::clone(picture),
         };
         write_stamp(&mut picture, number);
         Ok(picture)
@@ -46,7 +50,7 @@ impl Content {
     fn is_same_screen(&self, other: &Self) -> bool {
         match (self, other) {
             (Self::Generated(first), Self::Generated(second)) => first == second,
-            (Self::Page(first), Self::Page(second)) => Arc::ptr_eq(first, second),
+            (Self::Picture(first), Self::Picture(second)) => Arc::ptr_eq(first, second),
             _ => false,
         }
     }
@@ -90,6 +94,19 @@ impl Feed<'_> {
         Encoder::spawn(self.group, self.config, self.kind, size)
     }
 
+    /// Returns the encoder in `output`, after replacing one of another size.
+    fn prepare_encoder(
+        self,
+        output: &mut Option<(PictureSize, Encoder)>,
+        size: PictureSize,
+    ) -> Result<&mut Encoder> {
+        let entry = match output.take().filter(|(old_size, _)| *old_size == size) {
+            Some(entry) => entry,
+            None => (size, self.spawn_encoder(Some(size))?),
+        };
+        Ok(&mut output.insert(entry).1)
+    }
+
     fn get_offset(self, picture_index: usize) -> Duration {
         Duration::from_secs(picture_index as u64) / get_frame_rate(self.config.input, self.kind)
     }
@@ -112,16 +129,25 @@ pub(super) fn feed_sound(feed: Feed, stop: &StopSignal) -> Result<Vec<Handover>>
     Ok(Vec::new())
 }
 
-/// Feeds the camera until `stop`.
-pub(super) fn feed_camera(feed: Feed, stop: &StopSignal) -> Result<Vec<Handover>> {
+/// Feeds the camera until `files`, which replace the generated one, is closed.
+pub(super) fn feed_camera(feed: Feed, files: &Receiver<Arc<VideoFile>>) -> Result<Vec<Handover>> {
     let scene = Arc::new(CameraScene::new(feed.seed));
-    let mut encoder = feed.spawn_encoder(Some(scene.render(Duration::ZERO).get_size()))?;
+    let (mut file, mut output) = (None, None);
     let mut handovers = Vec::new();
-    while stop.wait_interval(Duration::ZERO) {
+    loop {
+        match files.try_recv() {
+            Ok(new_file) => file = Some(new_file),
+            Err(TryRecvError::Empty) => {}
+            Err(TryRecvError::Disconnected) => break,
+        }
         let number = handovers.len();
         let offset = feed.get_offset(number);
-        let content = Content::Camera(scene.clone(), offset);
+        let content = match &file {
+            Some(file) => Content::Picture(file.find_picture(offset).clone()),
+            None => Content::Camera(scene.clone(), offset),
+        };
         let picture = content.render_picture(number)?;
+        let encoder = feed.prepare_encoder(&mut output, picture.get_size())?;
         sleep_until(feed.start + offset);
         handovers.push(Handover::new(number, content));
         encoder.write_parts(&picture.get_planes())?;
@@ -129,13 +155,19 @@ pub(super) fn feed_camera(feed: Feed, stop: &StopSignal) -> Result<Vec<Handover>
     Ok(handovers)
 }
 
-/// Feeds the screen until `programs` is closed. A change of size restarts the encoder.
+/// Feeds the screen until `programs` is closed.
 pub(super) fn feed_screen(feed: Feed, programs: &Receiver<ScreenProgram>) -> Result<Vec<Handover>> {
     let mut handovers = Vec::<Handover>::new();
     let (seed, frame_rate) = (feed.seed, get_frame_rate(feed.config.input, feed.kind));
     let open_program = |program| -> Result<Box<dyn Iterator<Item = Content>>> {
         Ok(match program {
-            ScreenProgram::Page(picture) => Box::new(std::iter::repeat(Content::Page(picture))),
+            ScreenProgram::Page(picture) => Box::new(std::iter::repeat(Content::Picture(picture))),
+            ScreenProgram::Video(file) => Box::new((0..).map(move |index| {
+                Content::Picture(
+                    file.find_picture(Duration::from_secs(index) / frame_rate)
+                        .clone(),
+                )
+            })),
             ScreenProgram::Generated(settings) => {
                 Box::new(iter_screen_contents(&settings, seed, frame_rate)?.map(Content::Generated))
             }
@@ -157,14 +189,9 @@ pub(super) fn feed_screen(feed: Feed, programs: &Receiver<ScreenProgram>) -> Res
         };
         let change = contents.next().filter(is_change);
         if let Some(content) = &change {
-            let previous_size = picture.get_size();
             picture = content.render_picture(handovers.len())?;
-            output.take_if(|_| picture.get_size() != previous_size);
         }
-        let encoder = match &mut output {
-            Some(encoder) => encoder,
-            None => output.insert(feed.spawn_encoder(Some(picture.get_size()))?),
-        };
+        let encoder = feed.prepare_encoder(&mut output, picture.get_size())?;
         sleep_until(feed.start + feed.get_offset(index));
         handovers.extend(change.map(|content| Handover::new(handovers.len(), content)));
         encoder.write_parts(&picture.get_planes())?;

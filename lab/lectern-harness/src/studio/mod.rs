@@ -5,11 +5,13 @@ mod feed;
 mod stamp;
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
 use std::thread::{Scope, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
+use lectern_generator::VideoFile;
 use lectern_trace::scenario::OutsideInput;
 use lectern_types::{MediaKind, MediaSet};
 
@@ -68,7 +70,8 @@ pub type Handovers = [Vec<Handover>; MediaKind::ALL.len()];
 /// A running studio. Its encoders end when it is dropped.
 pub struct Studio<'scope> {
     screen_programs: Sender<ScreenProgram>,
-    stop_senders: [Sender<()>; 2],
+    camera_files: Sender<Arc<VideoFile>>,
+    sound_stop_sender: Sender<()>,
     threads: [Option<ScopedJoinHandle<'scope, Result<Vec<Handover>>>>; MediaKind::ALL.len()],
 }
 
@@ -82,8 +85,8 @@ impl<'scope> Studio<'scope> {
     ) -> Self {
         let start = Instant::now() + START_DELAY;
         let (screen_programs, programs) = mpsc::channel();
-        let [(sound_sender, sound_stop), (camera_sender, camera_stop)] =
-            [(); 2].map(|()| StopSignal::new());
+        let (camera_files, files) = mpsc::channel();
+        let (sound_stop_sender, sound_stop) = StopSignal::new();
         let [sound, camera, screen] = MediaKind::ALL.map(|kind| {
             let feed = Feed {
                 group,
@@ -96,10 +99,11 @@ impl<'scope> Studio<'scope> {
         });
         Self {
             screen_programs,
-            stop_senders: [sound_sender, camera_sender],
+            camera_files,
+            sound_stop_sender,
             threads: [
                 sound.map(|feed| scope.spawn(move || feed_sound(feed, &sound_stop))),
-                camera.map(|feed| scope.spawn(move || feed_camera(feed, &camera_stop))),
+                camera.map(|feed| scope.spawn(move || feed_camera(feed, &files))),
                 screen.map(|feed| scope.spawn(move || feed_screen(feed, &programs))),
             ],
         }
@@ -111,9 +115,18 @@ impl<'scope> Studio<'scope> {
         _ = self.screen_programs.send(program);
     }
 
+    /// Makes `file` the camera from its next picture on.
+    pub fn set_camera(&self, file: Arc<VideoFile>) {
+        _ = self.camera_files.send(file);
+    }
+
     /// Ends the encoders. Fails if one of them ended earlier.
     pub fn finish(self) -> Result<Handovers> {
-        drop((self.screen_programs, self.stop_senders));
+        drop((
+            self.screen_programs,
+            self.camera_files,
+            self.sound_stop_sender,
+        ));
         let [sound, camera, screen] = self.threads.map(|thread| match thread {
             Some(thread) => thread.join().map_err(|_| anyhow!("a thread panicked"))?,
             None => Ok(Vec::new()),

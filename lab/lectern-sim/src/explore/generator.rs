@@ -219,6 +219,7 @@ impl Generator {
             clock_offset_s: self.choose_uniform(&[3600.0, 30.0, 1e6]),
             source_id_bits: self.choose_uniform(&[32, 2, 0]),
             playout_delay_ms: self.choose_weighted(&[(400, 6), (670, 1)]),
+            ..StationSettings::default()
         }
     }
 

@@ -54,6 +54,19 @@ impl Link {
     }
 }
 
+/// A scripted change to one station's link.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum LinkFault {
+    /// Drops all traffic, and is logged as a fault.
+    Cut(Link),
+    /// Drops all traffic, and is logged as weather.
+    Fade(Link),
+    /// Overrides the random downlink loss with this percentage.
+    Loss(f64),
+    /// Overrides the capacity of the uplink with this rate in kbit/s.
+    SlotRate(u32),
+}
+
 /// A user action or a fault, as written in a scenario.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 #[serde(tag = "action", rename_all = "snake_case")]

@@ -1,17 +1,14 @@
-//! The files of `send_file`, and the observation of a station's files directory.
+//! The files of `send_file`.
 
-use std::collections::BTreeSet;
-use std::ffi::OsString;
 use std::fs::File;
-use std::io::{self, Read};
-use std::path::{Path, PathBuf};
+use std::io::Read;
+use std::path::Path;
 
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
 use super::{Action, Scenario};
-use crate::{RunnerEvent, StationIndex};
 
 const CHUNK_BYTES: usize = 1 << 16;
 
@@ -42,7 +39,7 @@ impl GeneratedFile {
     }
 
     /// Returns the file that `path` names, if it has that file's content.
-    fn identify(path: &Path) -> Option<Self> {
+    pub(crate) fn identify(path: &Path) -> Option<Self> {
         let name = path.file_name()?.to_str()?;
         let (content, bytes) = name
             .strip_prefix("file-")?
@@ -60,51 +57,6 @@ impl GeneratedFile {
                 file.read_exact(buffer).is_ok() && *buffer == chunk
             });
         is_equal.then_some(generated)
-    }
-}
-
-/// The files directory of one station. It outlives the station's processes.
-#[derive(Debug)]
-pub struct FileObserver {
-    station: StationIndex,
-    directory: tempfile::TempDir,
-    known_names: BTreeSet<OsString>,
-}
-
-impl FileObserver {
-    /// Creates a temporary directory, which is removed with the result.
-    pub fn create(station: StationIndex) -> io::Result<Self> {
-        Ok(Self {
-            station,
-            directory: tempfile::tempdir()?,
-            known_names: BTreeSet::new(),
-        })
-    }
-
-    /// Returns the directory.
-    pub fn get_path(&self) -> PathBuf {
-        self.directory.path().into()
-    }
-
-    /// Reads each visible entry that is new, and returns its [`RunnerEvent::FileStored`].
-    pub fn poll_events(&mut self) -> Vec<RunnerEvent> {
-        let entries = self
-            .directory
-            .path()
-            .read_dir()
-            .into_iter()
-            .flatten()
-            .flatten();
-        let names: BTreeSet<_> = entries.map(|entry| entry.file_name()).collect();
-        (names.into_iter())
-            .filter(|name| !name.as_encoded_bytes().starts_with(b"."))
-            .filter(|name| self.known_names.insert(name.clone()))
-            .map(|name| RunnerEvent::FileStored {
-                station: self.station,
-                file: GeneratedFile::identify(&self.directory.path().join(&name)),
-                name: name.to_string_lossy().into(),
-            })
-            .collect()
     }
 }
 

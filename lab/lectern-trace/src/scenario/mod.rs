@@ -25,15 +25,13 @@ use std::time::Duration;
 use lectern_types::limits::DEFAULT_PLAYOUT_DELAY;
 use serde::Serialize;
 
-use crate::{MILLISECOND, Micros, RunInfo};
-
-pub use action::{Action, Link, ScenarioEvent, StationSet};
+pub use action::{Action, Link, LinkFault, ScenarioEvent, StationSet};
 pub use channel::{Bounds, ChannelSettings, Collision, Profile};
 pub use content::StationSetup;
 pub use deck::{DeckCursor, PageTarget};
 pub use disk::Disk;
 pub use fields::ScenarioError;
-pub use file::{FileObserver, GeneratedFile};
+pub use file::GeneratedFile;
 pub use generated::GeneratedContent;
 pub use input::OutsideInput;
 pub use lectern_types::{PictureSize, ScreenContent, ScreenSettings};
@@ -75,6 +73,8 @@ pub struct StationSettings {
     pub source_id_bits: u8,
     /// Audio deadline, counted from capture.
     pub playout_delay_ms: u32,
+    /// Index of a station that is observed through an RTP output that transcodes to H.264.
+    pub transcoding_station: Option<usize>,
 }
 
 impl Default for StationSettings {
@@ -84,6 +84,7 @@ impl Default for StationSettings {
             clock_offset_s: 3600.0,
             source_id_bits: 32,
             playout_delay_ms: DEFAULT_PLAYOUT_DELAY.as_millis() as u32,
+            transcoding_station: None,
         }
     }
 }
@@ -143,19 +144,6 @@ impl Scenario {
         requests
             .flat_map(|event| event.stations.iter().copied())
             .collect()
-    }
-
-    /// Returns the parameters that start a runner log.
-    pub fn to_run_info(&self, title: String, is_simulated: bool) -> RunInfo {
-        RunInfo {
-            title,
-            seed: self.seed,
-            station_count: self.station_count as u32,
-            slot_rate_kbps: self.channel.slot_rate_kbps,
-            channel_delay: (self.channel.delay_ms * MILLISECOND as f64) as Micros,
-            playout_delay: Micros::from(self.stations.playout_delay_ms) * MILLISECOND,
-            is_simulated,
-        }
     }
 
     /// Returns TOML text that [`Scenario::parse`] reads back as an equal value.

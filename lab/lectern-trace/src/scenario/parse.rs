@@ -46,6 +46,7 @@ const STATION_KEYS: &[&str] = &[
     "clock_offset_s",
     "source_id_bits",
     "playout_delay_ms",
+    "transcoding_station",
 ];
 const EVENT_KEYS: &[&str] = &["at_s", "stations", "spread_s", "action"];
 /// A deck under this directory is generated, so the scenario needs no file.
@@ -94,7 +95,9 @@ pub fn parse_scenario(text: &str, base_directory: Option<&Path>) -> Result<Scena
     })?;
     let mut scenario = Scenario::new(seed, Duration::from_secs_f64(duration_s), station_count);
     table.read_into("channel", &mut scenario.channel, parse_channel)?;
-    table.read_into("stations", &mut scenario.stations, parse_station_settings)?;
+    table.read_into("stations", &mut scenario.stations, |field| {
+        parse_station_settings(field, station_count)
+    })?;
     let parser = EventParser {
         station_count,
         base_directory,
@@ -152,7 +155,7 @@ fn parse_channel(field: &Field) -> Result<ChannelSettings> {
     Ok(channel)
 }
 
-fn parse_station_settings(field: &Field) -> Result<StationSettings> {
+fn parse_station_settings(field: &Field, station_count: usize) -> Result<StationSettings> {
     let mut table = field.to_table()?;
     table.check_keys(STATION_KEYS)?;
     let mut settings = StationSettings::default();
@@ -170,6 +173,9 @@ fn parse_station_settings(field: &Field) -> Result<StationSettings> {
         &mut settings.playout_delay_ms,
         parse_playout_delay,
     )?;
+    settings.transcoding_station = table.read_optional("transcoding_station", |field| {
+        field.to_integer(0..=station_count - 1)
+    })?;
     Ok(settings)
 }
 

@@ -8,8 +8,7 @@ use lectern_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{GeneratedFile, PageTarget, ScreenSettings, SeminarAction, StationSetup};
-use crate::LinkFault;
+use super::{GeneratedFile, LinkFault, PageTarget, ScreenSettings, SeminarAction, StationSetup};
 
 /// One operation on one station, with all generated content filled in.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -9,8 +9,9 @@ use rand_chacha::ChaCha8Rng;
 use super::content::{self, Stream};
 use super::deck::{PageTarget, build_station_settings, is_deck};
 use super::task::{StationState, Task, Trigger};
-use super::{Action, Disk, Refusal, Scenario, ScreenSettings, StationSetup, Step, TimedStep};
-use crate::LinkFault;
+use super::{
+    Action, Disk, LinkFault, Refusal, Scenario, ScreenSettings, StationSetup, Step, TimedStep,
+};
 
 const DESCRIPTION_LINE_BYTES: usize = 56;
 

@@ -9,6 +9,7 @@ use super::Observations;
 use crate::findings::{Check, Findings, to_milliseconds};
 use crate::playback::{Output, Playback, Stream};
 use crate::promises::audio_playout::PlayoutChecker;
+use crate::promises::transcoding::TranscodingChecker;
 use crate::truth::{Role, Truth};
 
 /// The largest difference between a station's time for an event and an observer's.
@@ -29,6 +30,8 @@ pub struct Comparison<'a> {
     findings: &'a mut Findings,
     ports: BTreeMap<(Slot, MediaKind), Port>,
     playout_checker: PlayoutChecker,
+    /// Takes the AV1 frames of a transcoding station, which `ports` then lacks.
+    transcoding_checker: Option<TranscodingChecker<'a>>,
     screen_frame_count: usize,
     observations: Observations,
 }
@@ -43,13 +46,19 @@ fn get_entry<'a>(
 
 impl<'a> Comparison<'a> {
     pub fn new(truth: &'a Truth, playback: &'a Playback<'a>, findings: &'a mut Findings) -> Self {
+        let station = playback.receiver.process.id.station;
+        let is_transcoding = truth.run.transcoding_stations.contains(&station);
         let mut ports = BTreeMap::<_, Port>::new();
         for (stream_index, stream) in (0..).zip(&playback.streams) {
             let port = ports
                 .entry((stream.grant.id.slot, stream.source.kind))
                 .or_default();
             port.entries.extend(
-                (0..stream.outputs.len() as u32).map(|output_index| (stream_index, output_index)),
+                (0..stream.outputs.len() as u32)
+                    .filter(|&index| {
+                        !(is_transcoding && stream.outputs[index as usize].frame.is_av1)
+                    })
+                    .map(|output_index| (stream_index, output_index)),
             );
         }
         for port in ports.values_mut() {
@@ -62,6 +71,7 @@ impl<'a> Comparison<'a> {
             findings,
             ports,
             playout_checker: PlayoutChecker::default(),
+            transcoding_checker: is_transcoding.then(|| TranscodingChecker::new(playback)),
             screen_frame_count: 0,
             observations: Observations::default(),
         }
@@ -101,6 +111,11 @@ impl<'a> Comparison<'a> {
                     let (id, view) = (receiver.process.id, receiver.floor.get_value(time));
                     format!("The HTTP API of {id} showed {slots:?} and presenter {presenter:?}, but its log has {view:?}.")
                 });
+            }
+            ObserverEvent::TranscodedFrame(frame) => {
+                if let Some(checker) = &mut self.transcoding_checker {
+                    checker.check_frame(time, frame, self.findings);
+                }
             }
             ObserverEvent::SocketDrops(count) => {
                 self.findings
@@ -266,6 +281,9 @@ impl<'a> Comparison<'a> {
                     self.report_unobserved(entry);
                 }
             }
+        }
+        if let Some(checker) = self.transcoding_checker {
+            self.observations.transcoding_samples = checker.finish(self.findings);
         }
         let is_decoded = self.screen_frame_count == 0 || !self.observations.pictures.is_empty();
         self.findings.check_sample(

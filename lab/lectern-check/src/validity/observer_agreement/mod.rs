@@ -8,7 +8,7 @@ use lectern_trace::{Evidence, LogError, Micros, ObserverRecord, ProcessId, Stati
 
 use self::comparison::Comparison;
 use crate::findings::{Check, Findings};
-use crate::metrics::Histogram;
+use crate::metrics::{Histogram, Samples};
 use crate::playback::Playback;
 use crate::terms::CONVERGENCE_LIMIT;
 use crate::truth::{GrantIndex, Truth};
@@ -21,6 +21,8 @@ const MIN_OBSERVED_STATION_COUNT: usize = 8;
 pub struct Observations {
     /// The time from a frame's entry in the station's log until its last RTP packet.
     pub lag: Histogram,
+    /// The measurements of transcoded outputs.
+    pub transcoding_samples: Samples,
     pub stations: BTreeSet<StationIndex>,
     /// The pixel hash of each decoded screen frame, by grant and frame index, and who output it.
     pictures: BTreeMap<(GrantIndex, u32), (u32, ProcessId, Micros)>,
@@ -57,6 +59,7 @@ impl Observations {
     /// Adds `other`, and checks that both decoded each common frame to the same pixels.
     pub fn merge(&mut self, other: Self, findings: &mut Findings) {
         self.lag.merge(&other.lag);
+        self.transcoding_samples.merge(&other.transcoding_samples);
         self.stations.extend(other.stations);
         for (key, picture @ (hash, process, time)) in other.pictures {
             let (first_hash, first_process, _) = *self.pictures.entry(key).or_insert(picture);
