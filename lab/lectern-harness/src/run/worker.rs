@@ -333,11 +333,22 @@ impl Worker<'_, '_> {
 
     /// Makes the video file at `path` the source of `kind`, or else the station's own source.
     fn replace_upload(&mut self, kind: MediaKind, path: Option<&Path>) -> Result<()> {
-        let client = self.connect_client()?.clone();
-        let had_upload = self.uploads[kind as usize]
-            .take()
-            .map(UploadThread::stop)
-            .is_some();
+        self.connect_client()?;
+        let time = read_observer_clock();
+        let stopped_upload = self.uploads[kind as usize].take().map(UploadThread::stop);
+        // The end of a capture withdraws its source, which the user then requests again.
+        let interrupted_media =
+            stopped_upload.and_then(|()| self.process.as_ref()?.requested_media);
+        if let Some(media) = interrupted_media {
+            let event = RunnerEvent::Command {
+                station: self.station,
+                command: CommandSummary::RequestFloor(
+                    media.iter().filter(|&other| other != kind).collect(),
+                ),
+                latency: read_observer_clock() - time,
+            };
+            self.context.log.record_event_at(time, event);
+        }
         if let Some(path) = path {
             let file = self.context.get_video_file(kind, path);
             self.uploads[kind as usize] = Some(UploadThread::start(
@@ -348,14 +359,9 @@ impl Worker<'_, '_> {
                 file,
             )?);
         }
-        match self
-            .process
-            .as_ref()
-            .and_then(|process| process.requested_media)
-        {
-            Some(media) if had_upload => client.submit_command(&Command::RequestFloor(media)),
-            _ => Ok(()),
-        }
+        interrupted_media.map_or(Ok(()), |media| {
+            self.submit_command(&Command::RequestFloor(media))
+        })
     }
 
     fn turn_page(&mut self, target: PageTarget) -> Result<()> {
