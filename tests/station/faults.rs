@@ -38,12 +38,18 @@ pub fn start_timestamped_audio(address: SocketAddr) -> Arc<UdpSocket> {
     socket
 }
 
+fn read_field(frame: &RtpFrame, index: usize) -> i64 {
+    i64::from_be_bytes(frame.data.as_chunks().0[index])
+}
+
+fn measure_delay(frame: &RtpFrame) -> Duration {
+    frame.last_arrival_time - LocalTime::from_micros(read_field(frame, 1))
+}
+
 /// Asserts that the frames are in order and on time, and returns how many are missing among them.
 pub fn check_playout(frames: &[RtpFrame]) -> i64 {
-    let read_field =
-        |frame: &RtpFrame, index: usize| i64::from_be_bytes(frame.data.as_chunks().0[index]);
     for frame in frames {
-        let delay = frame.last_arrival_time - LocalTime::from_micros(read_field(frame, 1));
+        let delay = measure_delay(frame);
         assert!(
             delay <= DEFAULT_PLAYOUT_DELAY,
             "a frame was played after {delay:?}"
@@ -88,6 +94,39 @@ fn no_queued_audio_is_played_after_a_receiver_or_a_sender_was_stopped() {
         assert_eq!(check_playout(frames), 0);
         assert_eq!(station.find_grant("station-0"), Some(grant));
     }
+}
+
+#[test]
+fn a_pause_between_timestamping_and_sending_leaves_the_playout_delay_unchanged() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let input = network.allocate_address();
+    let (mut command, console) =
+        network.create_station_command(0, &format!("--audio-input rtp://{input}"));
+    command.env(
+        "LD_PRELOAD",
+        network.build_shim(include_str!("send_pause_shim.c")),
+    );
+    let mut sender = TestStation::start(command, console, &network.get_path("sender.log"));
+    let _receiver = network.start_receiver(1);
+    let probe = network.start_probe(sender.acquire_floor().slot, MediaKind::Audio);
+    let _source = start_timestamped_audio(input);
+    probe.wait_for_frames(read_time(), 150);
+
+    std::fs::write(network.get_path("pause"), "").unwrap();
+    sleep(Duration::from_millis(4700));
+    assert!(
+        probe
+            .get_frames_since(read_time() - Duration::from_secs(3))
+            .is_empty()
+    );
+    sender.process.send_signal(Signal::SIGCONT);
+    let frames = &probe.wait_for_frames(read_time(), 300)[200..];
+    assert_eq!(check_playout(frames), 0);
+    let delay = frames.iter().map(measure_delay).min().unwrap();
+    assert!(
+        delay > Duration::from_millis(340),
+        "a frame was played after {delay:?}"
+    );
 }
 
 #[test]

@@ -3,6 +3,7 @@
 //! [`Station`] has no I/O, clock or hidden randomness, so the daemon and the simulator run the same code.
 
 mod config;
+mod echo_outliers;
 mod files;
 mod link_monitor;
 mod loss;

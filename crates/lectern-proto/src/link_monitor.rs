@@ -8,6 +8,7 @@ use lectern_types::limits::SLOT_COUNT;
 use lectern_types::{FloorView, GrantId, LinkStats, LocalTime, MediaKind, SlotState, SourceId};
 use lectern_wire::{FORMAT_VERSION, Header, OpenError, PacketKind, ParseError, WireTime};
 
+use crate::echo_outliers::EchoOutlierFilter;
 use crate::loss::{HeavyLossDetector, MIN_FADE_DURATION, NewestPacket, SequenceGap};
 
 /// The time after a grant in which its predecessor's release and its rivals' claims are expected.
@@ -32,6 +33,7 @@ struct GrantStreams {
 pub(crate) struct LinkMonitor {
     counters: LinkStats,
     estimate: LinkEstimate,
+    echo_outliers: EchoOutlierFilter,
     streams: [Option<GrantStreams>; SLOT_COUNT],
     /// The last claimant of each slot. Without a holder, only its claims show the loss.
     claim_streams: [(u64, Option<NewestPacket>); SLOT_COUNT],
@@ -135,8 +137,10 @@ impl LinkMonitor {
             self.record_echo();
             let delay_micros = WireTime::from(arrival_time).micros_since(header.send_time);
             self.counters.echo_delay_ms = Some(delay_micros as f64 / 1000.0);
-            self.estimate
-                .record_echo(Duration::from_micros(delay_micros.max(0) as u64));
+            if self.echo_outliers.admit_echo(arrival_time, delay_micros) {
+                self.estimate
+                    .record_echo(Duration::from_micros(delay_micros.max(0) as u64));
+            }
         } else if held_grant.is_some_and(|grant| grant.slot == slot) && !is_hand_over {
             self.counters.collision_count += 1;
         }

@@ -24,6 +24,9 @@ const NOMINAL_UNCERTAINTY: Duration = Duration::from_millis(24);
 /// The most by which one packet lowers the uncertainty of the schedule. The clock's swings with each
 /// burst of a modem, and a rise would drop the frames that are nearly due.
 const UNCERTAINTY_DECAY: Duration = Duration::from_micros(250);
+/// The most uncertainty that outlasts its cause. More would take minutes to decay, during which
+/// frames would be output on arrival and no repeat would be in time.
+const MAX_RETAINED_UNCERTAINTY: Duration = Duration::from_millis(130);
 const MAX_BUFFERED_FRAME_COUNT: usize = 2048;
 /// The most missing frames that are still awaited for a recording. They outlast a sender's repair.
 const MAX_MISSING_FRAME_COUNT: usize = 512;
@@ -86,7 +89,8 @@ impl AudioPlayout {
 
     /// Advances the output so that a clock `uncertainty` does not drop frames that arrive early.
     pub fn set_uncertainty(&mut self, uncertainty: Duration) {
-        self.uncertainty = uncertainty.max(self.uncertainty.saturating_sub(UNCERTAINTY_DECAY));
+        let retained_uncertainty = self.uncertainty.min(MAX_RETAINED_UNCERTAINTY);
+        self.uncertainty = uncertainty.max(retained_uncertainty.saturating_sub(UNCERTAINTY_DECAY));
         self.due_time = self.compute_due_time();
     }
 
