@@ -17,6 +17,7 @@ mod output;
 mod packet;
 mod packetizer;
 mod payload;
+mod picture_clock;
 mod picture_stream;
 mod reorder;
 mod sdp;

@@ -7,6 +7,7 @@ use lectern_picture::h264::{H264Analyzer, H264Error};
 use lectern_types::{InputFrame, MediaKind};
 
 use crate::completeness::is_incomplete;
+use crate::picture_clock::PictureClock;
 use crate::{InputFault, RtpFrame, measure_interval};
 
 /// A reference chain is refused once it exceeds both limits. A sparse stream may have a long one.
@@ -27,6 +28,7 @@ struct Chain {
 #[derive(Default)]
 pub(crate) struct PictureStream {
     pub analyzer: H264Analyzer,
+    clock: PictureClock,
     chain: Chain,
     /// Lasts until a keyframe ends a chain that was within the limits.
     chain_fault: Option<InputFault>,
@@ -42,7 +44,7 @@ impl PictureStream {
     }
 
     /// Returns `None` if the frame's last slice, reference chain or parameter sets have not arrived.
-    pub fn handle_frame(&mut self, frame: RtpFrame) -> Option<InputFrame> {
+    pub fn handle_frame(&mut self, mut frame: RtpFrame) -> Option<InputFrame> {
         if frame.follows_gap {
             self.analyzer.handle_gap();
             // The loss may have taken a keyframe, for which the encoder is not at fault.
@@ -62,6 +64,9 @@ impl PictureStream {
             _ => self.chain.has_recovery_point |= has_recovery_point(&frame.data),
         }
         self.extend_chain(frame.rtp_timestamp);
+        frame.rtp_timestamp = self
+            .clock
+            .convert_timestamp(frame.rtp_timestamp, frame.first_arrival_time);
         Some(
             result
                 .ok()?

@@ -103,3 +103,45 @@ fn unusual_aggregates_and_fragments_are_reassembled() {
     let encoder = Encoder::new(1).send_frames(0..1, payloads, is_last);
     Reception::run(MediaKind::Screen, [encoder]).assert_frames(1, |_| create_frame(true, 2, 1));
 }
+
+/// Returns the milliseconds by which the timestamps of frames 300 to 600 advance, with a frame every 16 ms.
+fn measure_timestamp_span(get_arrival_ms: fn(i64) -> i64, step_ticks: i64) -> u32 {
+    let mut encoder = Encoder::new(1);
+    for index in 0..=600 {
+        let nal_units = create_frame(index % 30 == 0, 1, 1);
+        for (unit_index, unit) in nal_units.iter().enumerate() {
+            let has_marker = is_last(unit_index, nal_units.len() - 1);
+            encoder.send_packet(
+                get_arrival_ms(16 * index),
+                step_ticks * index,
+                has_marker,
+                unit,
+            );
+        }
+    }
+    let frames = Reception::run(MediaKind::Video, [encoder]).frames;
+    frames[600]
+        .rtp_timestamp
+        .wrapping_sub(frames[300].rtp_timestamp)
+        / 90
+}
+
+#[test]
+fn timestamps_that_stand_still_or_have_a_wrong_rate_follow_the_arrival_times() {
+    for step_ticks in [0, 16, 3600] {
+        assert_eq!(
+            measure_timestamp_span(|time_ms| time_ms, step_ticks),
+            4800,
+            "{step_ticks}"
+        );
+    }
+}
+
+#[test]
+fn correct_timestamps_are_kept_through_a_stall_and_its_backlog() {
+    let get_arrival_ms = |time_ms| match time_ms {
+        4000..8000 => 6000 + (time_ms - 4000) / 2,
+        _ => time_ms,
+    };
+    assert_eq!(measure_timestamp_span(get_arrival_ms, 1440), 4800);
+}
