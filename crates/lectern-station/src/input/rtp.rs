@@ -117,12 +117,14 @@ impl RtpInput {
         let mut last_arrival = None;
         self.socket.read_arrivals(|arrival, datagram| {
             last_arrival = Some(arrival);
-            let arrival_time = clock.to_local_time(arrival.time);
+            // A frame that looked newer than it is would play late.
+            let earliest_time = arrival.earliest_time.filter(|_| !arrival.is_time_unknown());
+            let arrival_time = clock.to_local_time(earliest_time.unwrap_or(arrival.time));
             selector.handle_datagram(arrival_time, datagram);
             frames.extend(std::iter::from_fn(|| selector.poll_frame(arrival_time)));
         });
         frames.extend(std::iter::from_fn(|| selector.poll_frame(now)));
-        if let Some(arrival) = last_arrival {
+        if let Some(arrival) = last_arrival.filter(Arrival::is_time_unknown) {
             correct_arrival_times(self.kind, &mut frames, arrival, clock);
         }
         frames
@@ -237,7 +239,7 @@ impl RtpInput {
 }
 
 /// Keeps `frames` from looking newer than they are, and so playing late, if the wall clock stepped
-/// while they were queued. `last_arrival` is that of the newest datagram.
+/// during a pause. `last_arrival` is that of the newest datagram.
 fn correct_arrival_times(
     kind: MediaKind,
     frames: &mut Vec<SelectedFrame>,
@@ -249,7 +251,7 @@ fn correct_arrival_times(
         return;
     };
     let first_timestamp = first_frame.frame.rtp_timestamp;
-    if kind == MediaKind::Audio && last_arrival.is_time_unknown() {
+    if kind == MediaKind::Audio {
         return frames.clear();
     }
     // Pictures are kept, since a static screen may never be sent again. They are spaced by their

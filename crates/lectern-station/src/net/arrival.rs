@@ -27,7 +27,7 @@ pub(crate) struct Arrival {
     pub read_time: Micros,
     /// Exact, unless there is an `earliest_time`.
     pub time: Micros,
-    /// The start of the period in which the datagram arrived, if the wall clock stepped in it.
+    /// The earliest time at which the datagram can have arrived, if a step leaves that open.
     pub earliest_time: Option<Micros>,
     /// The datagrams that the socket had dropped before this one. The count wraps.
     pub socket_drop_count: u32,
@@ -70,6 +70,9 @@ impl ClockReading {
 /// The datagrams that were queued since a socket was last empty.
 pub(super) struct Backlog {
     start: ClockReading,
+    /// The offset that last converted a timestamp. A step that only this process sees, as under
+    /// libfaketime, does not reach the kernel's timestamps.
+    timestamp_offset: i64,
     /// The host time that the previous timestamp has if there was no step.
     previous_time: Micros,
     has_step: bool,
@@ -82,11 +85,20 @@ impl Backlog {
     pub fn starting_at(start: ClockReading) -> Self {
         Self {
             start,
+            timestamp_offset: start.wall_offset,
             previous_time: start.host_time,
             has_step: false,
             held_datagrams: Vec::new(),
             held_bytes: 0,
         }
+    }
+
+    /// Starts again from `now`, at which the socket is empty.
+    pub fn restart_at(&mut self, now: ClockReading) {
+        *self = Self {
+            timestamp_offset: self.timestamp_offset,
+            ..Self::starting_at(now)
+        };
     }
 
     /// Passes the next datagram to `handle_datagram`, or holds it back if it follows a pause.
@@ -112,44 +124,49 @@ impl Backlog {
     pub fn flush_datagrams(&mut self, handle_datagram: &mut impl FnMut(Arrival, &mut [u8])) {
         self.held_bytes = 0;
         for (mut arrival, mut datagram) in std::mem::take(&mut self.held_datagrams) {
-            arrival.earliest_time = self.get_earliest_time();
+            arrival.earliest_time = self.has_step.then_some(self.start.host_time);
             handle_datagram(arrival, &mut datagram);
         }
     }
 
-    fn get_earliest_time(&self) -> Option<Micros> {
-        self.has_step.then_some(self.start.host_time)
+    /// Between two close readings there is at most one step, so one of their two offsets applies.
+    /// If both are plausible, the later time is chosen: an arrival that looks late is mere jitter,
+    /// but an early one would corrupt clock tracking.
+    fn convert_next(&mut self, metadata: KernelMetadata, now: ClockReading) -> Arrival {
+        let (start, wall_time) = (self.start, metadata.wall_time);
+        let plausible_times = start.host_time - QUEUEING_TOLERANCE..=now.host_time;
+        let [start_result, now_result, previous_result] =
+            [start.wall_offset, now.wall_offset, self.timestamp_offset].map(|offset| {
+                Some(wall_time - offset).filter(|time| plausible_times.contains(time))
+            });
+        let results = [start_result, now_result].into_iter().flatten();
+        let (earliest_time, time) =
+            match (results.clone().min().zip(results.max()), previous_result) {
+                (None, Some(time)) => (time, time),
+                (times, _) => {
+                    self.detect_step(wall_time, now);
+                    if let Some((_, time)) = times {
+                        self.timestamp_offset = wall_time - time;
+                    }
+                    times.unwrap_or((start.host_time, now.host_time))
+                }
+            };
+        Arrival {
+            read_time: now.host_time,
+            time,
+            earliest_time: (time - earliest_time >= MIN_STEP).then_some(earliest_time),
+            socket_drop_count: metadata.drop_count,
+        }
     }
 
-    fn convert_next(&mut self, metadata: KernelMetadata, now: ClockReading) -> Arrival {
-        let wall_time = metadata.wall_time;
+    fn detect_step(&mut self, wall_time: i64, now: ClockReading) {
         let time = wall_time - self.start.wall_offset;
         // Steps that cancel out leave the offset unchanged, but one of them goes backwards.
         let ordered_times = self.previous_time - ORDER_TOLERANCE..=now.host_time + ORDER_TOLERANCE;
         self.has_step |= (now.wall_offset - self.start.wall_offset).abs() >= MIN_STEP
             || !ordered_times.contains(&time);
         self.previous_time = time;
-        Arrival {
-            read_time: now.host_time,
-            time: convert_timestamp(wall_time, self.start, now),
-            earliest_time: self.get_earliest_time(),
-            socket_drop_count: metadata.drop_count,
-        }
     }
-}
-
-/// Converts the wall-clock timestamp of a datagram that arrived between two readings to host time.
-///
-/// If the wall clock stepped in between, either offset may apply. The later plausible result is
-/// chosen: an arrival that looks late is mere jitter, but an early one would corrupt clock tracking.
-fn convert_timestamp(wall_time: i64, before: ClockReading, after: ClockReading) -> Micros {
-    let plausible_times = before.host_time - QUEUEING_TOLERANCE..=after.host_time;
-    let candidates = [before, after].map(|reading| wall_time - reading.wall_offset);
-    let latest_time = candidates
-        .into_iter()
-        .filter(|time| plausible_times.contains(time))
-        .max();
-    latest_time.unwrap_or(after.host_time)
 }
 
 #[cfg(test)]
@@ -191,6 +208,33 @@ mod tests {
             .collect()
     }
 
+    fn convert_in_backlog(backlog: &mut Backlog, wall_time: i64, now: ClockReading) -> Arrival {
+        let metadata = KernelMetadata {
+            wall_time,
+            drop_count: 0,
+        };
+        backlog.convert_next(metadata, now)
+    }
+
+    fn convert_timestamp(wall_time: i64, before: ClockReading, after: ClockReading) -> Micros {
+        convert_in_backlog(&mut Backlog::starting_at(before), wall_time, after).time
+    }
+
+    #[test]
+    fn step_that_does_not_reach_the_timestamps_keeps_exact_times() {
+        let read_clocks = |time_ms: i64| ClockReading {
+            host_time: time_ms * MILLISECOND,
+            wall_offset: time_ms / 200 * 10 * SECOND,
+        };
+        let mut backlog = Backlog::starting_at(read_clocks(0));
+        for time_ms in (40..1000).step_by(40) {
+            let true_time = (time_ms - 30) * MILLISECOND;
+            let arrival = convert_in_backlog(&mut backlog, true_time, read_clocks(time_ms));
+            assert_eq!((arrival.time, arrival.earliest_time), (true_time, None));
+            backlog.restart_at(read_clocks(time_ms));
+        }
+    }
+
     #[test]
     fn pause_without_a_step_keeps_exact_times() {
         for (true_time, arrival) in read_after_pause(3000, &[]) {
@@ -201,11 +245,15 @@ mod tests {
     #[test]
     fn changed_offset_makes_times_unknown_only_after_a_pause() {
         for step_ms in [-10_000, -130, -3, 3, 130, 10_000] {
-            for (pause_ms, is_unknown) in [(20, false), (1000, true)] {
-                for (_, arrival) in read_after_pause(pause_ms, &[(10, step_ms)]) {
-                    assert_eq!(arrival.earliest_time, Some(0));
-                    assert_eq!(arrival.is_time_unknown(), is_unknown);
-                }
+            for (true_time, arrival) in read_after_pause(90, &[(10, step_ms)]) {
+                let earliest_time = arrival.earliest_time.unwrap_or(arrival.time);
+                assert!((earliest_time..=arrival.time).contains(&true_time));
+                assert!(arrival.time - earliest_time <= 3 * MILLISECOND);
+                assert!(!arrival.is_time_unknown());
+            }
+            for (_, arrival) in read_after_pause(1000, &[(10, step_ms)]) {
+                assert_eq!(arrival.earliest_time, Some(0));
+                assert!(arrival.is_time_unknown());
             }
         }
     }

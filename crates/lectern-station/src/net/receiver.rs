@@ -101,7 +101,7 @@ impl DatagramReceiver {
         }
         self.backlog.flush_datagrams(&mut handle_datagram);
         if let Some(now) = drain_time {
-            self.backlog = Backlog::starting_at(now);
+            self.backlog.restart_at(now);
         }
     }
 
