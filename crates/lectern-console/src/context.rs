@@ -67,9 +67,15 @@ pub(crate) fn execute_command(station: &StationHandle, command: Command) -> Comm
     Ok(Json(json!({})))
 }
 
-pub(crate) fn execute_chair_command(
+/// Responds only once the effect of `command` survives a power loss, and the state shows it.
+pub(crate) async fn execute_durably(station: &StationHandle, command: Command) -> CommandResult {
+    station.execute_durably(command).await?;
+    Ok(Json(json!({})))
+}
+
+pub(crate) async fn execute_chair_command(
     station: &StationHandle,
     command: ChairCommand,
 ) -> CommandResult {
-    execute_command(station, Command::Chair(command))
+    execute_durably(station, Command::Chair(command)).await
 }

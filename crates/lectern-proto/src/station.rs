@@ -4,6 +4,7 @@ mod deck;
 mod files;
 mod playout;
 mod short_grants;
+mod storage;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -17,7 +18,7 @@ use lectern_types::{
     Command, CommandError, Event, FloorStatus, FloorView, FrameIndex, GrantId, InputFrame,
     LinkStats, LocalTime, MediaKind, MediaSet, Pointer, SceneId, Slot, Transmit,
 };
-use lectern_wire::control::{ShortGrantBody, is_outside_arbitration};
+use lectern_wire::control::{ShortGrantBody, is_outside_arbitration, is_user_release};
 use lectern_wire::state::StateBody;
 use lectern_wire::{Header, KeyRing, OpenError, Opener, PacketKind, ParseError};
 use rand::{Rng, SeedableRng};
@@ -61,6 +62,8 @@ pub struct Station {
     monitor: LinkMonitor,
     /// The sources for which the user requested the floor.
     requested_sources: Option<MediaSet>,
+    /// The own grant whose release no user asked for.
+    unattended_grant: Option<GrantId>,
     floor_view: FloorView,
     view_events: VecDeque<Event>,
     body_buffer: Vec<u8>,
@@ -94,6 +97,7 @@ impl Station {
             has_pending_media: false,
             monitor: LinkMonitor::default(),
             requested_sources: None,
+            unattended_grant: None,
             floor_view: FloorView::default(),
             view_events: VecDeque::new(),
             body_buffer: Vec::new(),
@@ -248,9 +252,10 @@ impl Station {
 
     /// Returns a packet to send now. Arbitration goes first, then short grants, then soft state, then media.
     pub fn poll_transmit(&mut self, now: LocalTime) -> Option<Transmit> {
-        let control_packet = self.floor.poll_transmit(now);
+        let mut control_packet = self.floor.poll_transmit(now);
         self.propagate_changes(now);
-        if let Some(packet) = &control_packet {
+        if let Some(packet) = &mut control_packet {
+            self.handle_own_control_packet(now, packet);
             self.state.record_arbitration_packet(now, packet.body.len());
         }
         let (grant, kind) = match control_packet.or_else(|| self.poll_short_grant_packet(now)) {
@@ -370,6 +375,9 @@ impl Station {
             }
         }
         self.propagate_changes(now);
+        if is_user_release(header.kind, body) {
+            self.state.handle_user_release(now, header.grant);
+        }
 
         let Some(followed) = self.get_followed(header.grant) else {
             self.monitor.skip_sequence(header);
@@ -468,6 +476,9 @@ impl Station {
             self.update_submission_bodies(now);
             self.view_events
                 .push_back(Event::StateChanged(Box::new(view)));
+        }
+        if self.state.poll_submission_change() {
+            self.update_submission_bodies(now);
         }
         if let Some(action) = self.state.poll_expired_action() {
             self.view_events.push_back(Event::CountdownExpired(action));

@@ -35,6 +35,7 @@ fn count_text_bytes(item: &Item) -> usize {
         | Item::Poll(_)
         | Item::Answers(_)
         | Item::PollSubmission(_)
+        | Item::PollOffer(_)
         | Item::Replies(_) => 0,
         Item::Labels(labels) => labels.iter().map(String::len).sum(),
         Item::Description(text) | Item::Title(text) => text.len(),

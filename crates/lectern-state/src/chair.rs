@@ -14,6 +14,8 @@ pub(crate) type Reports = [Option<(GrantId, SpeakerReport)>; SLOT_COUNT];
 #[derive(Debug, Default)]
 pub(crate) struct Chair {
     pub directives: Directives,
+    /// The number of seminars that this station has ended, wrapping.
+    pub end_count: u8,
     next_id: u32,
     /// The newest request to each slot's holder, with the status that the holder reported.
     countdowns: [Option<(GrantId, Countdown)>; SLOT_COUNT],

@@ -2,39 +2,42 @@
 
 use std::time::Duration;
 
-use lectern_types::{FloorView, LocalTime};
+use lectern_types::{GrantId, LocalTime};
+use lectern_wire::state::Vacancy;
 
-/// The time without a presenter after which the queue is discarded. It outlasts a restart of a host.
-const QUEUE_TIMEOUT: Duration = Duration::from_secs(15 * 60);
+/// The time without a presenter that ends a seminar. It outlasts a restart of a host.
+const PRESENTER_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 /// The time without any speaker that ends a seminar whose presenter left on purpose.
 const END_TIMEOUT: Duration = Duration::from_secs(45);
-/// A presenter that was silent for less than this when its role ended gave the role up.
-const MAX_RELEASE_SILENCE_MS: u32 = 2000;
 
-/// What to do with the question queue.
+/// Why a seminar has ended without its presenter's command having been heard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Expiry {
-    /// Dismiss its questions. The dismissals reach the stations that missed the end.
+    /// A user ended it. Its questions are dismissed, which reaches the stations that missed the end.
     SeminarEnded,
-    /// Discard it.
-    QueueTimedOut,
+    /// It has had no presenter for too long. Every station notices that by itself.
+    PresenterTimedOut,
 }
 
 /// The timers that run while there is no presenter.
-#[derive(Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct ExpiryTimers {
-    is_role_released: bool,
+    pub last_presenter: Option<GrantId>,
+    /// Whether the user of `last_presenter` is known to have given up the role.
+    pub is_role_released: bool,
     end_time: Option<LocalTime>,
     timeout_time: Option<LocalTime>,
 }
 
 impl ExpiryTimers {
-    pub(crate) fn handle_floor_view(&mut self, now: LocalTime, old: &FloorView, new: &FloorView) {
-        if new.presenter.is_some() {
-            *self = Self::default();
-        } else if let Some(presenter) = &old.presenter {
-            let silence_ms = old.silence_ms[presenter.grant.slot.index()];
-            self.is_role_released = silence_ms < MAX_RELEASE_SILENCE_MS;
-            self.timeout_time = Some(now + QUEUE_TIMEOUT);
+    pub(crate) fn set_presenter(&mut self, now: LocalTime, presenter: Option<GrantId>) {
+        if presenter.is_some() {
+            *self = Self {
+                last_presenter: presenter,
+                ..Self::default()
+            };
+        } else if self.last_presenter.is_some() {
+            self.timeout_time.get_or_insert(now + PRESENTER_TIMEOUT);
         }
     }
 
@@ -44,16 +47,43 @@ impl ExpiryTimers {
             (self.is_role_released && is_idle).then(|| self.end_time.unwrap_or(now + END_TIMEOUT));
     }
 
+    pub(crate) fn get_vacancy(&self, now: LocalTime) -> Option<Vacancy> {
+        Some(Vacancy {
+            duration: PRESENTER_TIMEOUT.saturating_sub(self.timeout_time? - now),
+            idle_duration: (self.end_time).map(|time| END_TIMEOUT.saturating_sub(time - now)),
+        })
+    }
+
+    /// Returns the timers of a station that stored `vacancy` at `store_time`. Without a vacancy, it
+    /// may have heard a presenter for another `refresh_interval`.
+    pub(crate) fn from_vacancy(
+        store_time: LocalTime,
+        vacancy: Option<Vacancy>,
+        refresh_interval: Duration,
+    ) -> Self {
+        let idle_duration = vacancy.and_then(|vacancy| vacancy.idle_duration);
+        let start_time = vacancy.map_or(store_time + refresh_interval, |vacancy| {
+            store_time - vacancy.duration
+        });
+        Self {
+            last_presenter: None,
+            is_role_released: idle_duration.is_some(),
+            end_time: idle_duration.map(|duration| store_time - duration + END_TIMEOUT),
+            timeout_time: Some(start_time + PRESENTER_TIMEOUT),
+        }
+    }
+
     pub(crate) fn poll_timeout(&self) -> Option<LocalTime> {
         self.end_time.into_iter().chain(self.timeout_time).min()
     }
 
     pub(crate) fn poll_expiry(&mut self, now: LocalTime) -> Option<Expiry> {
-        if self.end_time.take_if(|time| *time <= now).is_some() {
-            self.is_role_released = false;
-            return Some(Expiry::SeminarEnded);
+        if self.timeout_time.is_some_and(|time| time <= now) {
+            *self = Self::default();
+            return Some(Expiry::PresenterTimedOut);
         }
-        let timeout_time = self.timeout_time.take_if(|time| *time <= now);
-        timeout_time.map(|_| Expiry::QueueTimedOut)
+        self.end_time.take_if(|time| *time <= now)?;
+        self.is_role_released = false;
+        Some(Expiry::SeminarEnded)
     }
 }

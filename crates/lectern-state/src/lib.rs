@@ -12,10 +12,12 @@ mod encoder;
 mod expiry;
 mod polls;
 mod questions;
+mod relay;
 mod replies;
 mod seminar;
 mod soft_state;
 mod speaker;
+mod storage;
 mod submission;
 mod title;
 mod undo;
@@ -23,3 +25,4 @@ mod validation;
 
 pub use budget::get_announcement_rate_bps;
 pub use soft_state::SoftState;
+pub use storage::WriteProgress;

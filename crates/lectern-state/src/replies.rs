@@ -20,6 +20,12 @@ impl Replies {
         }
     }
 
+    /// Puts the replies from before a restart before those that have arrived since.
+    pub(crate) fn restore_replies(&mut self, stored_replies: Arc<[Reply]>) {
+        let live_replies = std::mem::replace(&mut self.replies, stored_replies);
+        self.append_replies(&live_replies);
+    }
+
     /// Appends `new_replies`, each in place of an earlier reply to the same question.
     pub(crate) fn append_replies(&mut self, new_replies: &[Reply]) {
         let is_replaced = |old: &Reply| {

@@ -8,16 +8,44 @@ use lectern_types::{
     ChairCommand, CommandError, FloorPolicy, GrantId, Question, QuestionId, Reply, SeminarStatus,
     Slot,
 };
-use lectern_wire::state::{Directives, Item, ItemKind, QuestionList};
+use lectern_wire::state::{Directives, Item, ItemKind, QuestionList, SeminarOrder};
 
 use crate::chair::{Chair, Reports};
 use crate::collector::Announcement;
 use crate::expiry::Expiry;
-use crate::polls::Polls;
+use crate::polls::{AnnouncedPoll, Polls};
 use crate::questions::Questions;
 use crate::replies::Replies;
 use crate::undo::UndoHistory;
 use crate::validation::{check_limit, check_rule};
+
+/// What this station announces as the presenter, other than the pointer and the focus areas.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Presentation {
+    pub directives: Directives,
+    pub queue: QuestionList,
+    pub poll: Option<AnnouncedPoll>,
+    pub replies: Arc<[Reply]>,
+}
+
+impl Presentation {
+    /// Returns whether a restart would lose nothing of it.
+    pub(crate) fn is_empty(&self) -> bool {
+        !self.directives.is_ended
+            && !self.directives.is_slot_reserved
+            && self.build_items().iter().all(Item::is_empty)
+    }
+
+    pub(crate) fn build_items(&self) -> [Item; 4] {
+        let poll = self.poll.as_ref();
+        [
+            Item::Queue(self.queue.clone()),
+            Item::Poll(poll.map(|announced| announced.poll.clone())),
+            Item::Answers(poll.and_then(|announced| announced.answers.clone())),
+            Item::Replies(self.replies.clone()),
+        ]
+    }
+}
 
 #[derive(Debug)]
 pub(crate) struct Seminar {
@@ -33,6 +61,8 @@ pub(crate) struct Seminar {
     pub status: SeminarStatus,
     /// The presenter whose queue `questions` holds.
     pub queue_author: Option<GrantId>,
+    /// The last presenter that was heard, and the number of seminars that it had ended.
+    heard_end_count: Option<(GrantId, u8)>,
 }
 
 impl Seminar {
@@ -47,12 +77,21 @@ impl Seminar {
             is_ended: false,
             status: SeminarStatus::default(),
             queue_author: None,
+            heard_end_count: None,
         }
     }
 
     /// Returns whether the presenter lacks a question, a withdrawal or an answer of this station's user.
     pub(crate) fn has_own_submissions(&self) -> bool {
         self.questions.has_own_submissions() || self.polls.has_pending_answer() && !self.is_ended
+    }
+
+    /// Returns the number of questions and answers that an earlier presenter had and this one lacks.
+    pub(crate) fn count_orphans(&self) -> usize {
+        match self.is_ended {
+            true => 0,
+            false => self.questions.iter_orphans().count() + self.polls.count_orphans(),
+        }
     }
 
     pub(crate) fn get_floor_policy(&self) -> FloorPolicy {
@@ -104,7 +143,9 @@ impl Seminar {
                 self.chair.directives.is_slot_reserved = is_reserved
             }
             ChairCommand::SetSeminarEnded(is_ended) => {
-                self.chair.directives.is_ended = is_ended;
+                let was_ended = std::mem::replace(&mut self.chair.directives.is_ended, is_ended);
+                let end_count = &mut self.chair.end_count;
+                *end_count = end_count.wrapping_add((is_ended && !was_ended).into());
                 self.chair.directives.is_slot_reserved &= !is_ended;
             }
             ChairCommand::OpenPoll {
@@ -129,7 +170,8 @@ impl Seminar {
                 self.undo_history
                     .record_dismissal(queue, |id| ids.contains(&id));
                 let queued_ids = queue.iter().map(|question| question.id);
-                self.remove_questions(queued_ids.filter(|id| ids.contains(id)).collect());
+                let ids = Vec::from_iter(queued_ids.filter(|id| ids.contains(id)));
+                self.questions.remove_questions(&ids);
             }
             ChairCommand::UndoDismissal => self.undo_history.undo_dismissal(&mut self.questions)?,
         }
@@ -137,38 +179,36 @@ impl Seminar {
     }
 
     pub(crate) fn handle_expiry(&mut self, expiry: Expiry) {
-        self.replies.replies = Arc::default();
+        self.replies = Replies::default();
         self.set_over(true);
-        match expiry {
-            Expiry::SeminarEnded => {
-                self.questions.dismiss_all_questions();
-                self.polls.remove_poll();
-            }
-            Expiry::QueueTimedOut => {
-                self.questions.expire_queue();
-                self.polls.discard_poll();
-                self.is_ended = false;
-            }
-        }
+        self.questions.expire_questions(expiry);
+        self.polls.expire_poll(expiry);
+        self.chair.directives.is_slot_reserved = false;
+        self.is_ended &= expiry == Expiry::SeminarEnded;
+    }
+
+    /// Prepares the own copies for being the presenter's.
+    pub(crate) fn start_presenting(&mut self) {
+        self.questions.start_presenting();
+        self.polls.start_presenting();
+        self.questions.apply_local_submissions();
     }
 
     /// Merges a station's submission. Only the presenter calls this.
     pub(crate) fn apply_submission(&mut self, item: &Item) {
         match item {
             Item::Submissions(list) => _ = self.questions.apply_submissions(list),
+            Item::PollOffer(Some(offer)) => self.polls.apply_offer(offer),
             Item::PollSubmission(Some(submission)) => self.polls.apply_submission(submission),
             _ => {}
         }
     }
 
-    /// Applies the speakers' `reports`, and returns the items that this station announces as presenter.
-    pub(crate) fn update_as_presenter(&mut self, reports: &Reports) -> [Item; 4] {
+    /// Applies the speakers' `reports`, and returns what this station announces as presenter.
+    pub(crate) fn update_as_presenter(&mut self, reports: &Reports) -> Presentation {
         if self.chair.directives.is_ended {
             self.close_questions();
             self.undo_history = UndoHistory::default();
-        }
-        // This station may have seen the end of the previous seminar and not the poll's removal.
-        if self.chair.directives.is_ended || self.is_ended {
             self.polls.remove_poll();
         }
         self.chair.update_requests(reports);
@@ -176,28 +216,34 @@ impl Seminar {
         self.directives = self.chair.directives;
         self.is_ended = self.directives.is_ended;
         self.set_over(self.is_ended);
-        let [poll, answers] = self.polls.announce_poll();
-        let queue = Item::Queue(self.questions.queue().clone());
-        [
-            queue,
+        let poll = self.polls.announce_poll();
+        self.directives.order = Some(SeminarOrder {
+            end_count: self.chair.end_count,
+            poll: poll.as_ref().map(|announced| announced.order),
+        });
+        Presentation {
+            directives: self.directives,
+            queue: self.questions.queue().clone(),
             poll,
-            answers,
-            Item::Replies(self.replies.replies.clone()),
-        ]
+            replies: self.replies.replies.clone(),
+        }
     }
 
     /// Adopts what another station announces as `presenter`, if there is one.
     pub(crate) fn follow_presenter(&mut self, presenter: Option<(GrantId, &Announcement)>) {
         self.chair.handle_role_loss();
+        self.polls.handle_role_loss();
         self.undo_history = UndoHistory::default();
         self.directives = Directives::default();
         let Some((grant, announcement)) = presenter else {
             return;
         };
         self.directives = announcement.summary.directives;
+        self.detect_missed_end(grant);
         // Only the change acts, since a later queue may arrive before the next summary.
         if self.directives.is_ended && !self.is_ended {
             self.close_questions();
+            self.polls.remove_poll();
         }
         self.is_ended = self.directives.is_ended;
         self.set_over(self.is_ended);
@@ -216,16 +262,27 @@ impl Seminar {
         self.queue_author = Some(grant);
     }
 
+    /// Handles an outage that hid both the end of a seminar and the start of the presenter's next one.
+    fn detect_missed_end(&mut self, grant: GrantId) {
+        let heard = self.directives.order.map(|order| (grant, order.end_count));
+        let previous = std::mem::replace(&mut self.heard_end_count, heard);
+        let has_ended = previous != heard && previous.is_some_and(|(other, _)| other == grant);
+        if has_ended && !self.is_ended && !self.directives.is_ended {
+            self.handle_expiry(Expiry::SeminarEnded);
+        }
+    }
+
     /// A call ends when its question leaves the queue or its station is on air, which lowers a hand.
     fn update_call(&mut self, reports: &Reports) {
         let Some(id) = self.chair.directives.called_id else {
             return;
         };
         let mut reports = reports.iter().flatten();
-        let is_accepted = reports.any(|(_, report)| report.accepted_call_id == Some(id));
+        let is_accepted = self.questions.is_own_open_question(id)
+            || reports.any(|(_, report)| report.accepted_call_id == Some(id));
         match self.find_question(id) {
             Ok(_) if !is_accepted => return,
-            Ok(question) if question.text.is_empty() => self.remove_questions([id].into()),
+            Ok(question) if question.text.is_empty() => self.questions.remove_questions(&[id]),
             _ => {}
         }
         self.chair.directives.called_id = None;
@@ -237,16 +294,8 @@ impl Seminar {
     }
 
     fn close_questions(&mut self) {
-        self.questions.mark_own_questions();
         self.questions.dismiss_all_questions();
         self.replies.replies = Arc::default();
-    }
-
-    fn remove_questions(&mut self, dismissed_ids: Arc<[QuestionId]>) {
-        self.questions.apply_submissions(&QuestionList {
-            dismissed_ids,
-            ..Default::default()
-        });
     }
 
     fn find_question(&self, id: QuestionId) -> Result<&Question, CommandError> {

@@ -1,53 +1,88 @@
 //! A station's submissions as self-contained bodies, which need no lasting grant.
 
+use std::iter::Peekable;
+
 use lectern_types::Question;
 use lectern_wire::ParseError;
 use lectern_wire::state::{AnswerList, Item, ItemKind, PollSubmission, QuestionList};
 
-/// The bytes of questions or of withdrawn IDs in one body.
-const MAX_LIST_BYTES: usize = 1000;
+/// The bytes of questions, of withdrawn IDs or of answers in one body.
+pub(crate) const MAX_LIST_BYTES: usize = 1000;
 
-/// Returns bodies of at most 1,100 bytes, each an item kind followed by an item.
-pub(crate) fn encode_submissions(list: QuestionList, poll: Option<PollSubmission>) -> Vec<Vec<u8>> {
-    let mut items = Vec::new();
-    let mut questions = &*list.questions;
-    while !questions.is_empty() {
-        let mut byte_count = 0;
-        let has_room = |question: &&Question| {
-            byte_count += 12 + question.asker.len() + question.text.len();
-            byte_count <= MAX_LIST_BYTES
-        };
-        let chunk;
-        (chunk, questions) = questions.split_at(questions.iter().take_while(has_room).count());
-        items.push(Item::Submissions(QuestionList {
-            questions: chunk.into(),
+/// Takes the next `entries` whose sizes add up to at most `max_bytes`.
+pub(crate) fn take_bytes<'a, T>(
+    entries: &mut Peekable<impl Iterator<Item = &'a T>>,
+    max_bytes: usize,
+    count_bytes: impl Fn(&T) -> usize,
+) -> Vec<&'a T> {
+    let mut byte_count = 0;
+    let take_entry = || {
+        entries.next_if(|entry| {
+            byte_count += count_bytes(entry);
+            byte_count <= max_bytes
+        })
+    };
+    std::iter::from_fn(take_entry).collect()
+}
+
+/// Splits `questions` into items that each fit one body.
+pub(crate) fn split_questions<'a>(
+    questions: impl Iterator<Item = &'a Question>,
+) -> impl Iterator<Item = Item> {
+    let mut questions = questions.peekable();
+    std::iter::from_fn(move || {
+        questions.peek()?;
+        let chunk = take_bytes(&mut questions, MAX_LIST_BYTES, |question| {
+            12 + question.asker.len() + question.text.len()
+        });
+        Some(Item::Submissions(QuestionList {
+            questions: chunk.into_iter().cloned().collect(),
             ..Default::default()
-        }));
-    }
-    for ids in list.dismissed_ids.chunks(MAX_LIST_BYTES / 8) {
-        items.push(Item::Submissions(QuestionList {
-            dismissed_ids: ids.into(),
-            ..Default::default()
-        }));
-    }
-    if let Some(mut submission) = poll {
-        if let Some(poll) = submission.poll.take() {
-            items.push(Item::PollSubmission(Some(PollSubmission {
+        }))
+    })
+}
+
+/// Splits `item` into items that each fit one body.
+pub(crate) fn split_submission(item: Item) -> Vec<Item> {
+    match item {
+        Item::Submissions(list) => {
+            let dismissals = list.dismissed_ids.chunks(MAX_LIST_BYTES / 8).map(|ids| {
+                Item::Submissions(QuestionList {
+                    dismissed_ids: ids.into(),
+                    ..Default::default()
+                })
+            });
+            split_questions(list.questions.iter())
+                .chain(dismissals)
+                .collect()
+        }
+        Item::PollSubmission(Some(mut submission)) => {
+            let poll = submission.poll.take().map(|poll| PollSubmission {
                 counted_answers: AnswerList::new(poll.id),
                 poll: Some(poll),
                 answer: None,
-            })));
+            });
+            let parts = poll.into_iter().chain([submission]);
+            parts.map(|part| Item::PollSubmission(Some(part))).collect()
         }
-        items.push(Item::PollSubmission(Some(submission)));
+        _ if item.is_empty() => Vec::new(),
+        _ => vec![item],
     }
-    let encode_item = |item: &Item| [vec![item.kind() as u8], item.to_bytes()].concat();
-    items.iter().map(encode_item).collect()
+}
+
+/// Returns the body of a split `item`, which is its kind and its encoding in at most 1,100 bytes.
+pub(crate) fn encode_submission(item: Item) -> Vec<u8> {
+    [vec![item.kind() as u8], item.to_bytes()].concat()
 }
 
 pub(crate) fn parse_submission(body: &[u8]) -> Result<Item, ParseError> {
     let (&kind_index, bytes) = body.split_first().ok_or(ParseError::Truncated)?;
-    let kind = [ItemKind::Submissions, ItemKind::PollSubmission]
-        .into_iter()
-        .find(|&kind| kind as u8 == kind_index);
+    let kind = [
+        ItemKind::Submissions,
+        ItemKind::PollSubmission,
+        ItemKind::PollOffer,
+    ]
+    .into_iter()
+    .find(|&kind| kind as u8 == kind_index);
     Item::parse(kind.ok_or(ParseError::Unsupported("item kind"))?, bytes)
 }

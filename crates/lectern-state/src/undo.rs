@@ -41,7 +41,7 @@ impl UndoHistory {
             question_count,
             MAX_QUESTION_COUNT,
         )?;
-        questions.restore_questions(self.0.pop_back().ok_or(CommandError::NothingToUndo)?);
+        questions.reinsert_questions(self.0.pop_back().ok_or(CommandError::NothingToUndo)?);
         Ok(())
     }
 }

@@ -125,6 +125,7 @@ impl Daemon {
     fn stop_driver(&self) {
         self.shared.access_driver(|driver| {
             driver.is_stopping = true;
+            driver.station.mark_release_unattended();
             driver
                 .execute_command(Command::ReleaseFloor)
                 .expect("a release is never refused");

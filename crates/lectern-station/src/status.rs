@@ -122,6 +122,8 @@ pub enum ProblemKind {
     Files,
     /// The state directory cannot be read or written, or its disk does not respond.
     StateDirectory,
+    /// A file of the state directory was damaged, and has been ignored.
+    DamagedState,
     /// The trace file cannot be written.
     TraceFile,
 }

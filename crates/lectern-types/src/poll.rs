@@ -74,6 +74,8 @@ pub enum AnswerStatus {
     Counted,
     /// The poll closed, or reached its limit of answers, before the presenter listed it.
     Missed,
+    /// It is from before a restart and the presenter lacks it. It is sent once the user uses the channel.
+    Stored,
 }
 
 /// This station's answer to the current poll.

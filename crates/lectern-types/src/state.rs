@@ -111,6 +111,8 @@ pub enum QuestionStatus {
     Queued,
     /// The presenter removed it from the queue.
     Dismissed,
+    /// It is from before a restart and the queue lacks it. It is sent once the user uses the channel.
+    Stored,
 }
 
 /// A question that this station asked.

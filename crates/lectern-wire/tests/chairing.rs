@@ -89,6 +89,14 @@ fn summary_with_every_field_survives_a_round_trip() {
     let (id, action) = (CountdownId(7), SpeakerAction::Release);
     let body = StateBody::Summary(Summary {
         directives: Directives {
+            order: Some(SeminarOrder {
+                end_count: 15,
+                poll: Some(PollOrder {
+                    id_bits: 7,
+                    rank: u32::MAX,
+                    is_opened_by_presenter: true,
+                }),
+            }),
             is_slot_reserved: true,
             is_ended: true,
             called_id: Some(QuestionId(1)),
@@ -104,6 +112,7 @@ fn summary_with_every_field_survives_a_round_trip() {
             ],
         },
         report: SpeakerReport {
+            is_role_released: true,
             is_idle: true,
             is_file_only: false,
             accepted_call_id: Some(QuestionId(3)),

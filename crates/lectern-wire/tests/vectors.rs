@@ -23,12 +23,14 @@ const SUMMARY: Summary = Summary {
         scene: SceneId(2),
     }),
     directives: Directives {
+        order: None,
         is_slot_reserved: false,
         is_ended: false,
         called_id: None,
         requests: [None; 4],
     },
     report: SpeakerReport {
+        is_role_released: false,
         is_idle: false,
         is_file_only: false,
         accepted_call_id: None,

@@ -213,7 +213,7 @@ impl QuestionInbox {
             });
             question.sent_id = own.map(|own| own.question.id).or(question.sent_id);
             question.status = match own.map(|own| own.status) {
-                Some(QuestionStatus::Sending) => Status::Sending,
+                Some(QuestionStatus::Sending | QuestionStatus::Stored) => Status::Sending,
                 Some(QuestionStatus::Queued) => Status::Queued,
                 Some(QuestionStatus::Dismissed) | None => Status::Dismissed,
             };

@@ -36,18 +36,18 @@ pub(super) fn list_routes() -> Routes {
 fn build_switch_routes(build_command: fn(bool) -> ChairCommand) -> MethodRouter<Context> {
     let build_handler = |is_on: bool| {
         move |station: Station, _: JsonBody<NoFields>| async move {
-            execute_chair_command(&station, build_command(is_on))
+            execute_chair_command(&station, build_command(is_on)).await
         }
     };
     put(build_handler(true)).delete(build_handler(false))
 }
 
 async fn call_on(station: Station, JsonBody(request): JsonBody<CallRequest>) -> CommandResult {
-    execute_chair_command(&station, ChairCommand::CallOn(Some(request.question.0)))
+    execute_chair_command(&station, ChairCommand::CallOn(Some(request.question.0))).await
 }
 
 async fn cancel_call(station: Station, _: JsonBody<NoFields>) -> CommandResult {
-    execute_chair_command(&station, ChairCommand::CallOn(None))
+    execute_chair_command(&station, ChairCommand::CallOn(None)).await
 }
 
 async fn ask_speaker(
@@ -56,7 +56,7 @@ async fn ask_speaker(
     JsonBody(request): JsonBody<SpeakerRequest>,
 ) -> CommandResult {
     let command = ChairCommand::AskSpeaker(parse_slot(&index)?, Some(request.action));
-    execute_chair_command(&station, command)
+    execute_chair_command(&station, command).await
 }
 
 async fn cancel_request(
@@ -68,6 +68,7 @@ async fn cancel_request(
         &station,
         ChairCommand::AskSpeaker(parse_slot(&index)?, None),
     )
+    .await
 }
 
 async fn confirm_countdown(

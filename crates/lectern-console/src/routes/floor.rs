@@ -84,7 +84,7 @@ async fn request_floor(
 
 fn add_lease_owner(station: StationHandle, lease: &FloorLease, client_id: Option<String>) {
     lease.add_owner(client_id, move || {
-        let result = station.execute_command(Command::ReleaseFloor);
+        let result = station.release_floor_unattended();
         tracing::info!(
             ?result,
             "releasing the floor: every browser tab that requested it is gone"

@@ -12,7 +12,7 @@ use lectern_types::{ChairCommand, Command, CommandError, PollId, PollKind, PollR
 
 use crate::api::{AnswerRequest, PhaseRequest, PollIdText, PollRecordResponse, PollRequest};
 use crate::body::JsonBody;
-use crate::context::{CommandResult, Routes, Station, execute_chair_command, execute_command};
+use crate::context::{CommandResult, Routes, Station, execute_chair_command, execute_durably};
 use crate::error::ApiError;
 
 /// Tells a spreadsheet that the file is UTF-8.
@@ -40,7 +40,7 @@ async fn open_poll(station: Station, JsonBody(request): JsonBody<PollRequest>) -
         question: request.question.trim().into(),
         options: options.collect(),
     };
-    execute_chair_command(&station, command)
+    execute_chair_command(&station, command).await
 }
 
 async fn set_phase(
@@ -49,7 +49,7 @@ async fn set_phase(
     JsonBody(request): JsonBody<PhaseRequest>,
 ) -> CommandResult {
     let command = ChairCommand::SetPollPhase(parse_poll_id(id)?, request.phase);
-    execute_chair_command(&station, command)
+    execute_chair_command(&station, command).await
 }
 
 async fn answer_poll(
@@ -67,7 +67,7 @@ async fn answer_poll(
             ));
         }
     };
-    execute_command(&station, Command::AnswerPoll { id, counts })
+    execute_durably(&station, Command::AnswerPoll { id, counts }).await
 }
 
 fn build_single_vote(

@@ -5,7 +5,7 @@ use lectern_types::Command;
 
 use crate::api::{Area, DescriptionRequest, FocusRequest, Position, ReleasePresenterRequest};
 use crate::body::{JsonBody, NoFields};
-use crate::context::{CommandResult, Routes, Station, execute_command};
+use crate::context::{CommandResult, Routes, Station, execute_command, execute_durably};
 use crate::error::ApiError;
 
 pub(super) fn list_routes() -> Routes {
@@ -77,5 +77,5 @@ async fn set_description(
     station: Station,
     JsonBody(request): JsonBody<DescriptionRequest>,
 ) -> CommandResult {
-    execute_command(&station, Command::SetDescription(request.text))
+    execute_durably(&station, Command::SetDescription(request.text)).await
 }

@@ -6,7 +6,7 @@ use lectern_types::{ChairCommand, Command};
 
 use crate::api::{ClearRequest, QuestionIdText, QuestionRequest, ReplyRequest};
 use crate::body::{JsonBody, NoFields};
-use crate::context::{CommandResult, Routes, Station, execute_chair_command, execute_command};
+use crate::context::{CommandResult, Routes, Station, execute_chair_command, execute_durably};
 use crate::error::ApiError;
 
 pub(super) fn list_routes() -> Routes {
@@ -22,7 +22,7 @@ async fn ask_question(
     station: Station,
     JsonBody(request): JsonBody<QuestionRequest>,
 ) -> CommandResult {
-    execute_command(&station, Command::AskQuestion(request.text))
+    execute_durably(&station, Command::AskQuestion(request.text)).await
 }
 
 async fn dismiss_question(
@@ -31,7 +31,7 @@ async fn dismiss_question(
     _: JsonBody<NoFields>,
 ) -> CommandResult {
     let QuestionIdText(id) = id.try_into().map_err(ApiError::bad_request)?;
-    execute_command(&station, Command::DismissQuestion(id))
+    execute_durably(&station, Command::DismissQuestion(id)).await
 }
 
 async fn reply_to_question(
@@ -40,7 +40,7 @@ async fn reply_to_question(
     JsonBody(request): JsonBody<ReplyRequest>,
 ) -> CommandResult {
     let QuestionIdText(id) = id.try_into().map_err(ApiError::bad_request)?;
-    execute_chair_command(&station, ChairCommand::ReplyToQuestion(id, request.text))
+    execute_chair_command(&station, ChairCommand::ReplyToQuestion(id, request.text)).await
 }
 
 async fn clear_questions(
@@ -48,9 +48,9 @@ async fn clear_questions(
     JsonBody(request): JsonBody<ClearRequest>,
 ) -> CommandResult {
     let ids = request.ids.map(|ids| ids.iter().map(|id| id.0).collect());
-    execute_chair_command(&station, ChairCommand::ClearQuestions(ids))
+    execute_chair_command(&station, ChairCommand::ClearQuestions(ids)).await
 }
 
 async fn undo_dismissal(station: Station, _: JsonBody<NoFields>) -> CommandResult {
-    execute_chair_command(&station, ChairCommand::UndoDismissal)
+    execute_chair_command(&station, ChairCommand::UndoDismissal).await
 }

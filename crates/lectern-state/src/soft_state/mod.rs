@@ -1,27 +1,31 @@
-//! Applies commands, packets and floor changes to the own and the received state.
+//! Applies packets and floor changes to the own and the received state. Each submodule adds one kind of state.
 
+mod chairing;
+mod description;
+mod focus;
+mod persistence;
+mod speaking;
+mod submissions;
 mod view;
 
 use std::sync::Arc;
 
-use lectern_types::limits::{MAX_DESCRIPTION_BYTES, SLOT_COUNT};
+use lectern_types::limits::SLOT_COUNT;
 use lectern_types::{
-    ChairCommand, CommandError, CountdownId, FloorPolicy, FloorStatus, FloorView, FocusArea,
-    GrantId, LocalTime, MediaKind, MediaSet, Pointer, PollId, PresenterStatus, QuestionId, SceneId,
-    Slot, SlotState, SpeakerAction, StateView,
+    CommandError, FloorStatus, FloorView, GrantId, LocalTime, PresenterStatus, Slot, SlotState,
+    StateView,
 };
-use lectern_wire::state::{Item, ItemKind, QuestionList, SpeakerReport, StateBody};
+use lectern_wire::state::StateBody;
 use lectern_wire::{Header, ParseError};
 
+use self::persistence::InterruptedRole;
 use crate::announcer::Announcer;
-use crate::chair::Reports;
 use crate::collector::{Announcement, Collector};
 use crate::expiry::ExpiryTimers;
+use crate::relay::RelayBackoff;
 use crate::seminar::Seminar;
-use crate::speaker::{Speaker, SpeakerContext};
-use crate::submission::{encode_submissions, parse_submission};
-use crate::title::{extract_title, find_title};
-use crate::validation::{check_focus_areas, check_limit, check_point};
+use crate::speaker::Speaker;
+use crate::storage::Storage;
 
 /// The soft state of one station, without I/O.
 ///
@@ -36,7 +40,17 @@ pub struct SoftState {
     /// Whether the own request or grant serves only files.
     is_file_only: bool,
     expiry_timers: ExpiryTimers,
-    /// The last title that a presenter announced, while any slot has a speaker.
+    /// Whether the user has used the channel since the start. Until then the station sends nothing.
+    has_used_channel: bool,
+    relay_backoff: RelayBackoff,
+    are_submissions_changed: bool,
+    is_storage_enabled: bool,
+    has_restored_state: bool,
+    storage: Storage,
+    interrupted_role: Option<InterruptedRole>,
+    /// The local time at which the wall clock read 0.
+    unix_epoch: LocalTime,
+    /// The last title that a presenter of this seminar announced.
     title: Arc<str>,
     view: StateView,
     is_view_changed: bool,
@@ -55,6 +69,14 @@ impl SoftState {
             speaker: Speaker::new(seed as u32),
             is_file_only: false,
             expiry_timers: ExpiryTimers::default(),
+            has_used_channel: false,
+            relay_backoff: RelayBackoff::new(seed),
+            are_submissions_changed: false,
+            is_storage_enabled: false,
+            has_restored_state: false,
+            storage: Storage::default(),
+            interrupted_role: None,
+            unix_epoch: now,
             title: Arc::default(),
             view: StateView::default(),
             is_view_changed: false,
@@ -63,8 +85,6 @@ impl SoftState {
 
     /// Applies the result of arbitration. Losing the presenter role clears the pointer and the focus.
     pub fn handle_floor_view(&mut self, now: LocalTime, floor: FloorView) {
-        self.expiry_timers
-            .handle_floor_view(now, &self.floor, &floor);
         if self.floor.presenter.is_some() {
             self.seminar.questions.mark_own_questions();
         }
@@ -74,24 +94,16 @@ impl SoftState {
             .budget
             .set_batched(now, is_rate_reduced);
         self.floor = floor;
+        self.expiry_timers
+            .set_presenter(now, self.get_presenter_grant());
         let is_presenter = self.is_presenter();
         self.announcer.update_summary(|summary| {
             summary.is_presenter = is_presenter;
             summary.is_presenter_requested =
                 self.floor.presenter_status == PresenterStatus::Waiting;
-            summary.pointer.take_if(|_| !is_presenter);
         });
         if !is_presenter {
-            self.announcer
-                .set_items(now, build_focus_items(Vec::new(), SceneId::default()));
-            for item in [
-                Item::Queue(QuestionList::default()),
-                Item::Poll(None),
-                Item::Answers(None),
-                Item::Replies(Arc::default()),
-            ] {
-                self.announcer.set_items(now, [item]);
-            }
+            self.clear_pointer_and_focus(now);
         }
         self.update_derived_state(now);
     }
@@ -143,24 +155,6 @@ impl SoftState {
         self.announcer.carousel.record_packet(now, body_bytes);
     }
 
-    /// Replaces the own source list. It is `None` unless the user has requested the floor.
-    pub fn set_sources(&mut self, now: LocalTime, sources: Option<MediaSet>) {
-        self.announcer
-            .update_summary(|summary| summary.sources = sources.unwrap_or_default());
-        self.update_derived_state(now);
-    }
-
-    /// Announces whether the own request or grant serves only files. Its holder is then no speaker.
-    pub fn set_file_only(&mut self, now: LocalTime, is_file_only: bool) {
-        self.is_file_only = is_file_only;
-        self.update_derived_state(now);
-    }
-
-    /// Returns whether the presenter keeps one slot free.
-    pub fn is_slot_reserved(&self) -> bool {
-        self.view.chair.floor_policy.is_slot_reserved
-    }
-
     /// Returns the holder of `slot`, unless it only sends files.
     pub fn find_speaker(&self, slot: Slot) -> Option<GrantId> {
         self.get_slot_grant(slot).filter(|&grant| {
@@ -169,185 +163,14 @@ impl SoftState {
         })
     }
 
-    /// Notes that an own source delivered a frame, so that this speaker is not idle.
-    pub fn record_frame(&mut self, now: LocalTime) {
-        let was_idle = self.speaker.is_idle();
-        self.speaker.record_frame(now);
-        if was_idle {
-            self.update_derived_state(now);
-        }
-    }
-
-    /// Announces whether the input of the own source of `kind` has stopped delivering frames.
-    pub fn set_source_stalled(&mut self, now: LocalTime, kind: MediaKind, is_stalled: bool) {
-        self.announcer.update_summary(|summary| {
-            let others = summary
-                .stalled_sources
-                .iter()
-                .filter(|&other| other != kind);
-            summary.stalled_sources = others.chain(is_stalled.then_some(kind)).collect();
-        });
-        self.update_derived_state(now);
-    }
-
-    /// Moves or hides the pointer.
-    pub fn set_pointer(
-        &mut self,
-        now: LocalTime,
-        pointer: Option<Pointer>,
-    ) -> Result<(), CommandError> {
-        pointer.map_or(Ok(()), |pointer| check_point(pointer.position))?;
-        self.check_presenter()?;
-        self.announcer
-            .update_summary(|summary| summary.pointer = pointer);
-        self.update_derived_state(now);
-        Ok(())
-    }
-
-    /// Replaces the focus areas.
-    pub fn set_focus(
-        &mut self,
-        now: LocalTime,
-        areas: Vec<FocusArea>,
-        scene: SceneId,
-    ) -> Result<(), CommandError> {
-        check_focus_areas(&areas)?;
-        self.check_presenter()?;
-        self.announcer
-            .set_items(now, build_focus_items(areas, scene));
-        self.update_derived_state(now);
-        Ok(())
-    }
-
-    /// Replaces the own session description.
-    pub fn set_description(&mut self, now: LocalTime, text: String) -> Result<(), CommandError> {
-        check_limit(
-            "the description length in bytes",
-            text.len(),
-            MAX_DESCRIPTION_BYTES,
-        )?;
-        if self.is_presenter() {
-            self.title = extract_title(&text);
-        }
-        self.announcer
-            .set_items(now, [Item::Description(text.into())]);
-        self.update_derived_state(now);
-        Ok(())
-    }
-
-    /// Submits a question to the presenter, now or as soon as there is one.
-    pub fn ask_question(&mut self, now: LocalTime, text: String) -> Result<(), CommandError> {
-        self.seminar.check_not_ended()?;
-        self.seminar.questions.ask_question(text)?;
-        self.update_derived_state(now);
-        Ok(())
-    }
-
-    /// Withdraws an own question or, as the presenter, dismisses any question.
-    pub fn dismiss_question(&mut self, now: LocalTime, id: QuestionId) -> Result<(), CommandError> {
-        self.seminar.dismiss_question(id, self.is_presenter())?;
-        self.update_derived_state(now);
-        Ok(())
-    }
-
-    /// Submits this station's votes for each option of the poll with `id`.
-    pub fn answer_poll(
-        &mut self,
-        now: LocalTime,
-        id: PollId,
-        counts: &[u32],
-    ) -> Result<(), CommandError> {
-        self.seminar.check_not_ended()?;
-        self.seminar.polls.answer_poll(id, counts)?;
-        self.update_derived_state(now);
-        Ok(())
-    }
-
-    /// Carries out an action of the presenter.
-    pub fn handle_chair_command(
-        &mut self,
-        now: LocalTime,
-        command: ChairCommand,
-    ) -> Result<(), CommandError> {
-        self.check_presenter()?;
-        let own_grant = self.floor.floor_status.grant();
-        let grants = Slot::ALL.map(|slot| self.find_speaker(slot));
-        let find_speaker =
-            |slot: Slot| grants[slot.index()].filter(|&grant| Some(grant) != own_grant);
-        self.seminar.handle_command(command, find_speaker)?;
-        self.update_derived_state(now);
-        Ok(())
-    }
-
-    /// Starts the own countdown, or keeps it running, because a console shows it.
-    pub fn confirm_countdown(
-        &mut self,
-        now: LocalTime,
-        id: CountdownId,
-    ) -> Result<(), CommandError> {
-        self.handle_timeout(now);
-        self.speaker.confirm_countdown(now, id)?;
-        self.update_derived_state(now);
-        Ok(())
-    }
-
-    /// Declines the own countdown.
-    pub fn decline_countdown(
-        &mut self,
-        now: LocalTime,
-        id: CountdownId,
-    ) -> Result<(), CommandError> {
-        self.speaker.decline_countdown(now, id)?;
-        self.update_derived_state(now);
-        Ok(())
-    }
-
-    /// Returns the action of a countdown that ran out, once.
-    pub fn poll_expired_action(&mut self) -> Option<SpeakerAction> {
-        self.speaker.poll_expired_action()
-    }
-
-    /// Returns the presenter's decisions that affect who gets a free slot.
-    pub fn get_floor_policy(&self) -> FloorPolicy {
-        self.view.chair.floor_policy
-    }
-
-    /// Returns whether there is a presenter that lacks a question, a withdrawal or an answer of the user.
-    pub fn has_submissions(&self) -> bool {
-        self.floor.presenter.is_some() && self.seminar.has_own_submissions()
-    }
-
-    /// Returns the pending submissions as bodies of at most 1,100 bytes, each of which may arrive
-    /// alone or repeatedly. There are none unless [`Self::has_submissions`].
-    pub fn get_submission_bodies(&self) -> Vec<Vec<u8>> {
-        if !self.has_submissions() {
-            return Vec::new();
-        }
-        encode_submissions(
-            self.get_question_submissions(),
-            self.seminar.polls.get_submission(),
-        )
-    }
-
-    /// Handles one of any station's [`Self::get_submission_bodies`]. Only the presenter uses it.
-    pub fn handle_submission_body(
-        &mut self,
-        now: LocalTime,
-        body: &[u8],
-    ) -> Result<(), ParseError> {
-        if self.is_presenter() {
-            self.seminar.apply_submission(&parse_submission(body)?);
-            self.update_derived_state(now);
-        }
-        Ok(())
-    }
-
     /// Returns the next deadline other than a transmission.
     pub fn poll_timeout(&self) -> Option<LocalTime> {
         self.expiry_timers
             .poll_timeout()
             .into_iter()
             .chain(self.speaker.poll_timeout())
+            .chain(self.relay_backoff.poll_timeout())
+            .chain(self.storage.poll_timeout())
             .min()
     }
 
@@ -376,6 +199,10 @@ impl SoftState {
             .ok_or(CommandError::NotPresenter)
     }
 
+    fn is_channel_idle(&self) -> bool {
+        Slot::ALL.map(|slot| self.find_speaker(slot)) == [None; SLOT_COUNT]
+    }
+
     fn get_slot_grant(&self, slot: Slot) -> Option<GrantId> {
         match &self.floor.slots[slot.index()] {
             SlotState::Held(holder) => Some(holder.grant),
@@ -391,8 +218,16 @@ impl SoftState {
         find_announcement(&self.collectors, grant)
     }
 
+    /// A presenter with a cut downlink stops naming itself, and goes on presenting.
+    fn get_presenter_grant(&self) -> Option<GrantId> {
+        match self.is_presenter() {
+            true => self.floor.floor_status.grant(),
+            false => Some(self.floor.presenter.as_ref()?.grant),
+        }
+    }
+
     fn get_presenter_announcement(&self) -> Option<(GrantId, &Announcement)> {
-        let grant = self.floor.presenter.as_ref()?.grant;
+        let grant = self.get_presenter_grant()?;
         let announcement = self.get_announcement(grant)?;
         announcement
             .summary
@@ -401,124 +236,21 @@ impl SoftState {
     }
 
     fn update_derived_state(&mut self, now: LocalTime) {
-        let is_idle = Slot::ALL.map(|slot| self.find_speaker(slot)) == [None; SLOT_COUNT];
-        self.expiry_timers.set_channel_idle(now, is_idle);
-        self.update_seminar(now);
+        self.seminar.polls.unix_time_s =
+            u32::try_from((now - self.unix_epoch).as_secs()).unwrap_or(u32::MAX);
+        self.update_expiry(now);
+        let old_status = self.seminar.status;
+        let presentation = self.update_seminar(now);
+        let status = self.seminar.status;
+        self.update_title(now, status != old_status && !status.is_over);
+        self.update_storage(presentation);
+        self.announce_presentation(now);
         self.update_speaker(now);
-        self.update_title(now, is_idle);
-
-        self.announcer
-            .set_items(now, [Item::Submissions(self.get_question_submissions())]);
-        self.announcer.set_items(
-            now,
-            [Item::PollSubmission(self.seminar.polls.get_submission())],
-        );
+        self.update_submissions(now);
 
         let view = self.build_view();
         self.is_view_changed |= view != self.view;
         self.view = view;
-    }
-
-    /// A presenter without a description of its own goes on announcing its predecessor's title.
-    fn update_title(&mut self, now: LocalTime, is_channel_idle: bool) {
-        let is_inheriting =
-            self.is_presenter() && get_description(self.announcer.announcement()).is_empty();
-        let inherited_title = is_inheriting.then(|| self.title.clone());
-        self.announcer
-            .set_items(now, [Item::Title(inherited_title.unwrap_or_default())]);
-        let presenter = self.get_presenter_announcement();
-        if let Some(title) = presenter.and_then(|(_, announcement)| find_title(announcement)) {
-            self.title = title;
-        } else if is_channel_idle {
-            self.title = Arc::default();
-        }
-    }
-
-    fn update_seminar(&mut self, now: LocalTime) {
-        while let Some(expiry) = self.expiry_timers.poll_expiry(now) {
-            self.seminar.handle_expiry(expiry);
-        }
-        let own_grant = self.floor.floor_status.grant();
-        if self.is_presenter() {
-            self.seminar.questions.apply_local_submissions();
-            let grants = Slot::ALL.map(|slot| self.get_slot_grant(slot));
-            for grant in grants
-                .into_iter()
-                .flatten()
-                .filter(|&grant| Some(grant) != own_grant)
-            {
-                let announcement = find_announcement(&self.collectors, grant);
-                for item in announcement
-                    .iter()
-                    .flat_map(|state| state.items.iter().flatten())
-                {
-                    self.seminar.apply_submission(item);
-                }
-            }
-            for item in self.seminar.update_as_presenter(&self.get_reports()) {
-                self.announcer.set_items(now, [item]);
-            }
-            self.seminar.queue_author = own_grant;
-        } else {
-            let grant = self.get_presenter_announcement().map(|(grant, _)| grant);
-            let announcement = grant.and_then(|grant| find_announcement(&self.collectors, grant));
-            self.seminar.follow_presenter(grant.zip(announcement));
-        }
-        let directives = self.is_presenter().then_some(self.seminar.directives);
-        self.announcer
-            .update_summary(|summary| summary.directives = directives.unwrap_or_default());
-    }
-
-    fn update_speaker(&mut self, now: LocalTime) {
-        let grant = self
-            .floor
-            .floor_status
-            .grant()
-            .filter(|_| !self.is_file_only);
-        let summary = self.announcer.announcement().summary;
-        let directives = self.seminar.directives;
-        let context = SpeakerContext {
-            grant,
-            has_audio: summary.sources.contains(MediaKind::Audio),
-            has_live_screen: summary.sources.contains(MediaKind::Screen)
-                && !summary.stalled_sources.contains(MediaKind::Screen),
-            are_all_slots_held: Slot::ALL
-                .iter()
-                .all(|&slot| self.get_slot_grant(slot).is_some()),
-            request: grant.and_then(|grant| {
-                directives.requests[grant.slot.index()]
-                    .filter(|request| request.nonce == grant.nonce)
-            }),
-        };
-        self.speaker.update_countdown(now, context);
-        let is_accepted = grant.is_some() && self.seminar.get_floor_policy().is_called;
-        let report = SpeakerReport {
-            is_idle: self.speaker.is_idle(),
-            is_file_only: self.is_file_only,
-            accepted_call_id: directives.called_id.filter(|_| is_accepted),
-            countdown: self.speaker.get_reported_countdown(),
-        };
-        self.announcer
-            .update_summary(|summary| summary.report = report);
-    }
-
-    fn get_reports(&self) -> Reports {
-        Slot::ALL.map(|slot| {
-            let grant = self.get_slot_grant(slot)?;
-            let report = self
-                .get_announcement(grant)
-                .map(|state| state.summary.report);
-            Some((grant, report.unwrap_or_default()))
-        })
-    }
-
-    fn get_question_submissions(&self) -> QuestionList {
-        let presenter = self.floor.presenter.as_ref();
-        if presenter.is_some_and(|holder| Some(holder.grant) != self.seminar.queue_author) {
-            self.seminar.questions.get_hand_over_submissions()
-        } else {
-            self.seminar.questions.get_submissions()
-        }
     }
 }
 
@@ -530,19 +262,4 @@ fn find_announcement(
         .as_ref()
         .filter(|collector| collector.grant == grant)?
         .announcement()
-}
-
-fn get_description(announcement: &Announcement) -> Arc<str> {
-    match announcement.get_item(ItemKind::Description) {
-        Some(Item::Description(text)) => text.clone(),
-        _ => Arc::default(),
-    }
-}
-
-fn build_focus_items(areas: Vec<FocusArea>, scene: SceneId) -> [Item; 2] {
-    let rectangles = areas.iter().map(|area| area.rectangle).collect();
-    [
-        Item::Rectangles(scene, rectangles),
-        Item::Labels(areas.into_iter().map(|area| area.label).collect()),
-    ]
 }

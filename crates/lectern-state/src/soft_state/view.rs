@@ -2,30 +2,53 @@
 
 use std::sync::Arc;
 
-use lectern_types::{ChairView, Focus, HolderState, Slot, StateView};
+use lectern_types::{
+    AnswerStatus, ChairView, Focus, HolderState, OwnAnswer, OwnQuestion, PollId, PollPhase,
+    QuestionStatus, Slot, StateView,
+};
 use lectern_wire::state::Item;
 
-use super::{SoftState, get_description};
+use super::SoftState;
+use super::description::get_description;
 use crate::collector::Announcement;
 
 impl SoftState {
     pub(super) fn build_view(&self) -> StateView {
         let (presenter, announcement) = self.get_presenter_announcement().unzip();
         let seminar = &self.seminar;
+        let confirmed = &self.storage.confirmed;
+        let (questions, replies, poll) = match &confirmed.presentation {
+            _ if seminar.is_ended => Default::default(),
+            Some(presentation) => (
+                presentation.queue.questions.clone(),
+                presentation.replies.clone(),
+                (presentation.poll.as_ref())
+                    .map(|announced| announced.poll.clone())
+                    .filter(|poll| poll.phase != PollPhase::Removed),
+            ),
+            None => (
+                seminar.questions.shown_questions().clone(),
+                seminar.replies.replies.clone(),
+                seminar.polls.get_shown_poll(),
+            ),
+        };
+        let own_answer = poll
+            .as_ref()
+            .and_then(|poll| self.build_own_answer(poll.id));
         StateView {
             holders: Slot::ALL.map(|slot| self.build_holder_state(slot)),
             presenter,
             seminar: seminar.status,
-            title: self.title.clone(),
+            title: match self.is_channel_idle() {
+                true => Arc::default(),
+                false => self.title.clone(),
+            },
             own_description: get_description(self.announcer.announcement()),
             pointer: announcement.and_then(|announcement| announcement.summary.pointer),
             focus: announcement.map(build_focus).unwrap_or_default(),
-            questions: match seminar.is_ended {
-                true => Arc::default(),
-                false => seminar.questions.queue().questions.clone(),
-            },
-            own_questions: seminar.questions.own_questions().into(),
-            replies: seminar.replies.replies.clone(),
+            questions,
+            own_questions: self.build_own_questions(),
+            replies,
             chair: ChairView {
                 called_id: seminar.directives.called_id,
                 floor_policy: seminar.get_floor_policy(),
@@ -35,10 +58,47 @@ impl SoftState {
                 own_countdown_end_time: self.speaker.get_end_time(),
                 undo_question_count: seminar.undo_history.get_question_count(),
             },
-            poll: seminar.polls.get_shown_poll().filter(|_| !seminar.is_ended),
-            own_answer: seminar.polls.get_own_answer().filter(|_| !seminar.is_ended),
-            poll_records: seminar.polls.records().to_vec(),
+            poll,
+            own_answer,
+            poll_records: confirmed.poll_records.clone(),
         }
+    }
+
+    /// A question is shown as queued only once it is stored.
+    fn build_own_questions(&self) -> Arc<[OwnQuestion]> {
+        let stored_ids = &self.storage.confirmed.own_question_ids;
+        let mut own_questions = self.seminar.questions.own_questions().to_vec();
+        for own in &mut own_questions {
+            let is_stored = stored_ids
+                .iter()
+                .any(|id| id.is_same_question(own.question.id));
+            own.status = match own.status {
+                QuestionStatus::Queued if !is_stored && self.has_used_channel => {
+                    QuestionStatus::Sending
+                }
+                QuestionStatus::Sending if !self.has_used_channel => QuestionStatus::Stored,
+                status => status,
+            };
+        }
+        own_questions.into()
+    }
+
+    /// An answer is shown as counted only once it is stored as counted.
+    fn build_own_answer(&self, poll_id: PollId) -> Option<OwnAnswer> {
+        let polls = &self.seminar.polls;
+        polls.get_shown_poll().filter(|poll| poll.id == poll_id)?;
+        let mut answer = polls.get_own_answer()?;
+        let stored_answer = self.storage.confirmed.own_answer.as_ref();
+        let stored_answer =
+            stored_answer.and_then(|(id, answer)| (*id == poll_id).then_some(answer));
+        answer.status = match answer.status {
+            AnswerStatus::Counted if stored_answer == Some(&answer) => AnswerStatus::Counted,
+            AnswerStatus::Counted if self.has_used_channel => AnswerStatus::Sending,
+            AnswerStatus::Counted => return stored_answer.cloned(),
+            AnswerStatus::Sending if !self.has_used_channel => AnswerStatus::Stored,
+            status => status,
+        };
+        Some(answer)
     }
 
     fn build_holder_state(&self, slot: Slot) -> Option<HolderState> {

@@ -230,7 +230,7 @@ fn title_survives_a_hand_over_but_not_the_end_of_the_seminar() {
     network.set_floor(&[1], Some(1));
     assert_title(&mut network, &title);
 
-    network.set_floor(&[], None);
+    network.release_floor(1);
     network.set_floor(&[2], Some(2));
     assert_title(&mut network, "");
 }

@@ -74,6 +74,14 @@ impl Network {
         self.poll_views();
     }
 
+    /// Has the user of the only holder, the station `index`, release the floor.
+    pub fn release_floor(&mut self, index: usize) {
+        self.set_floor(&[], None);
+        for station in &mut self.stations {
+            station.handle_user_release(self.now, build_holder(index).grant);
+        }
+    }
+
     pub fn advance_ms(&mut self, duration_ms: usize) {
         for _ in 0..duration_ms {
             self.now += Duration::from_millis(1);

@@ -152,7 +152,9 @@ fn holder_but_not_the_asker_relays_a_dismissal_to_a_stale_presenter() {
     network.stations[1] = stale_station;
     network.set_floor(&[1], Some(1));
     network.advance_ms(2000);
-    assert_queue(&network, &["Why?"], QuestionStatus::Dismissed);
+    for (index, view) in network.views.iter().enumerate() {
+        assert_eq!(view.questions.len(), usize::from(index == 1));
+    }
     assert!(!network.stations[ASKER].has_submissions());
     network.set_floor(&[1, 2], Some(1));
     network.advance_ms(2000);
@@ -276,7 +278,7 @@ fn station_that_missed_the_end_of_a_seminar_does_not_bring_its_questions_back() 
     // While it is replaced, the asker sees neither the end nor the time that passes.
     let stand_in = SoftState::new("station-3".into(), network.now, 1);
     let asker = std::mem::replace(&mut network.stations[ASKER], stand_in);
-    network.set_floor(&[], None);
+    network.release_floor(0);
     network.advance_ms(60_000);
     network.stations[ASKER] = asker;
     network.set_floor(&[1, ASKER], Some(1));

@@ -23,7 +23,6 @@ pub struct StateFile {
 
 impl StateDirectory {
     /// Reads this station's file `name`, and waits for that for at most [`READ_TIMEOUT`].
-    #[allow(dead_code)]
     pub fn open_file(&self, name: &'static str) -> StateFile {
         let (content_sender, content_receiver) = mpsc::channel();
         let (attempt_sender, attempt_receiver) = mpsc::channel();

@@ -7,6 +7,7 @@ mod ingest;
 mod inputs;
 mod pages;
 mod rtp;
+mod seminar_file;
 mod setup;
 mod transcoding;
 
@@ -49,6 +50,7 @@ pub(crate) struct Driver {
     pub shown_pages: ShownPages,
     pub diagnosis: Diagnosis,
     pub state_directory: StateDirectory,
+    seminar_file: seminar_file::SeminarFile,
     pub rtp_output: Option<RtpOutput>,
     pub transcoders: Transcoders,
     pub recorder: Option<Recorder>,
@@ -96,6 +98,11 @@ impl Driver {
 
     /// Delivers the due events and sends the due packets.
     pub fn flush_output(&mut self) {
+        self.seminar_file.exchange_state(
+            self.clock.read_time(),
+            &mut self.station,
+            &mut self.diagnosis,
+        );
         self.deliver_events();
         if self.link.send_packets(self.clock, &mut self.station) {
             self.deliver_events();

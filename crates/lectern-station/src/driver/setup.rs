@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use lectern_proto::{Station, StationConfig, get_media_rates};
 use lectern_record::Recorder;
 
+use super::seminar_file::SeminarFile;
 use super::{Driver, MediaArrivals};
 use crate::clock::{Clock, read_host_clock};
 use crate::config::{read_key_file, require_option};
@@ -58,10 +59,13 @@ pub(crate) fn build_driver(
         Recorder::start(directory).map_err(|error| options.locate_error(&["record"], error))
     });
     let state_directory = StateDirectory::new(options);
+    let mut station = Station::new(config, now, draw_random_bytes()?);
+    let seminar_file = SeminarFile::open(&state_directory, &mut station, now);
     let driver = Driver {
         capture_sink: None,
         clock,
-        station: Station::new(config, now, draw_random_bytes()?),
+        station,
+        seminar_file,
         inputs,
         views: Views::default(),
         shown_pages: Default::default(),

@@ -23,6 +23,8 @@ use crate::{Header, PacketKind, ParseError, Reader};
 const RELEASE_TYPE: u8 = 0;
 const ANNOUNCEMENT_TYPE: u8 = 1;
 const SCHEDULE_TYPE: u8 = 2;
+/// In the byte that may follow the type of a release.
+const UNATTENDED_FLAG: u8 = 1;
 
 /// The body of a [`PacketKind::Control`] packet.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -68,6 +70,18 @@ impl<'a> Control<'a> {
 /// Returns whether the packet is a [`Control::Release`].
 pub fn is_release(header: &Header, body: &[u8]) -> bool {
     header.kind == PacketKind::Control && body.first() == Some(&RELEASE_TYPE)
+}
+
+/// Returns whether a packet of `kind` is a [`Control::Release`] that its user asked for.
+pub fn is_user_release(kind: PacketKind, body: &[u8]) -> bool {
+    kind == PacketKind::Control
+        && body.first() == Some(&RELEASE_TYPE)
+        && body.get(1).is_none_or(|flags| flags & UNATTENDED_FLAG == 0)
+}
+
+/// Marks the `body` of a [`Control::Release`] as one that no user asked for, so that it ends no seminar.
+pub fn mark_unattended_release(body: &mut Vec<u8>) {
+    body.push(UNATTENDED_FLAG);
 }
 
 /// Reads a one-byte index into `variants`. `field_name` names the field in the error.

@@ -3,7 +3,7 @@
 use bytes::BufMut;
 use lectern_types::limits::SLOT_COUNT;
 use lectern_types::{
-    Countdown, CountdownCause, CountdownId, CountdownStatus, QuestionId, SpeakerAction,
+    Countdown, CountdownCause, CountdownId, CountdownStatus, PollId, QuestionId, SpeakerAction,
 };
 
 use crate::field::write_field;
@@ -14,10 +14,15 @@ const CALL_FIELD: u8 = 17;
 const ACCEPTED_CALL_FIELD: u8 = 18;
 const REQUEST_FIELD: u8 = 19;
 const COUNTDOWN_FIELD: u8 = 20;
+const ORDER_FIELD: u8 = 21;
 const RESERVED_SLOT_FLAG: u8 = 1;
 const ENDED_FLAG: u8 = 2;
 const IDLE_FLAG: u8 = 4;
 const FILE_ONLY_FLAG: u8 = 8;
+const ROLE_RELEASED_FLAG: u8 = 16;
+const HAS_POLL_FLAG: u8 = 0x80;
+const OPENED_BY_PRESENTER_FLAG: u8 = 0x40;
+const END_COUNT_MASK: u8 = 0x0f;
 
 /// The presenter's request to the holder of one slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,6 +35,33 @@ pub struct SpeakerRequest {
     pub action: SpeakerAction,
 }
 
+/// What tells the presenter's seminar and poll from earlier ones.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SeminarOrder {
+    /// The number of seminars that the presenter has ended. Its lowest four bits are sent.
+    pub end_count: u8,
+    /// `None` if the presenter announces no poll.
+    pub poll: Option<PollOrder>,
+}
+
+/// The position of the presenter's poll among all polls.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PollOrder {
+    /// [`Self::get_id_bits`] of the poll.
+    pub id_bits: u32,
+    /// Of two polls, the one with the higher rank was opened later.
+    pub rank: u32,
+    /// Whether the presenter opened it and has presented ever since, so that it is new at any rank.
+    pub is_opened_by_presenter: bool,
+}
+
+impl PollOrder {
+    /// Returns the part of `id` that a summary carries.
+    pub fn get_id_bits(id: PollId) -> u32 {
+        id.0 as u32
+    }
+}
+
 /// The presenter's decisions.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Directives {
@@ -39,6 +71,8 @@ pub struct Directives {
     pub is_ended: bool,
     /// The hand or question whose station is asked to go on air.
     pub called_id: Option<QuestionId>,
+    /// `None` from a presenter of release 0.3.0.
+    pub order: Option<SeminarOrder>,
     /// The open requests, by slot index.
     pub requests: [Option<SpeakerRequest>; SLOT_COUNT],
 }
@@ -50,6 +84,8 @@ pub struct SpeakerReport {
     pub is_idle: bool,
     /// Whether the holder has its slot only to send files.
     pub is_file_only: bool,
+    /// Whether the holder knows that the last presenter's user gave up the role.
+    pub is_role_released: bool,
     /// The call for which the holder is on air.
     pub accepted_call_id: Option<QuestionId>,
     /// The holder's countdown.
@@ -64,7 +100,8 @@ pub(super) fn write_chair_fields(
     let flags = (u8::from(directives.is_slot_reserved) * RESERVED_SLOT_FLAG)
         | (u8::from(directives.is_ended) * ENDED_FLAG)
         | (u8::from(report.is_idle) * IDLE_FLAG)
-        | (u8::from(report.is_file_only) * FILE_ONLY_FLAG);
+        | (u8::from(report.is_file_only) * FILE_ONLY_FLAG)
+        | (u8::from(report.is_role_released) * ROLE_RELEASED_FLAG);
     if flags != 0 {
         write_field(body, FLAGS_FIELD, |value| value.put_u8(flags));
     }
@@ -85,6 +122,9 @@ pub(super) fn write_chair_fields(
                 value.put_u8(request.action as u8);
             });
         }
+    }
+    if let Some(order) = directives.order {
+        write_field(body, ORDER_FIELD, |value| write_order(value, order));
     }
     if let Some(countdown) = report.countdown {
         write_field(body, COUNTDOWN_FIELD, |value| {
@@ -112,7 +152,9 @@ pub(super) fn read_chair_field(
             directives.is_ended = flags & ENDED_FLAG != 0;
             report.is_idle = flags & IDLE_FLAG != 0;
             report.is_file_only = flags & FILE_ONLY_FLAG != 0;
+            report.is_role_released = flags & ROLE_RELEASED_FLAG != 0;
         }
+        ORDER_FIELD => directives.order = Some(read_order(value)?),
         CALL_FIELD => directives.called_id = Some(QuestionId(value.read_u64()?)),
         ACCEPTED_CALL_FIELD => report.accepted_call_id = Some(QuestionId(value.read_u64()?)),
         REQUEST_FIELD => {
@@ -130,6 +172,32 @@ pub(super) fn read_chair_field(
         _ => {}
     }
     Ok(())
+}
+
+fn write_order(value: &mut Vec<u8>, order: SeminarOrder) {
+    let flags = order.poll.map_or(0, |poll| {
+        HAS_POLL_FLAG | (u8::from(poll.is_opened_by_presenter) * OPENED_BY_PRESENTER_FLAG)
+    });
+    value.put_u8(flags | order.end_count & END_COUNT_MASK);
+    if let Some(poll) = order.poll {
+        value.put_u32(poll.id_bits);
+        value.put_u32(poll.rank);
+    }
+}
+
+fn read_order(value: &mut Reader<'_>) -> Result<SeminarOrder, ParseError> {
+    let flags = value.read_u8()?;
+    let poll = (flags & HAS_POLL_FLAG != 0).then(|| {
+        Ok(PollOrder {
+            id_bits: value.read_u32()?,
+            rank: value.read_u32()?,
+            is_opened_by_presenter: flags & OPENED_BY_PRESENTER_FLAG != 0,
+        })
+    });
+    Ok(SeminarOrder {
+        end_count: flags & END_COUNT_MASK,
+        poll: poll.transpose()?,
+    })
 }
 
 fn find_action(index: u8) -> Option<SpeakerAction> {

@@ -11,8 +11,9 @@ use lectern_types::{Poll, Question, QuestionId, Rectangle, Reply, SceneId};
 
 use super::list::{read_list, read_string, write_list, write_string};
 use super::poll::{
-    AnswerList, MAX_ANSWER_LIST_BYTES, PollSubmission, read_answer_list, read_poll,
-    read_poll_submission, write_answer_list, write_poll, write_poll_submission,
+    AnswerList, MAX_ANSWER_LIST_BYTES, PollOffer, PollSubmission, read_answer_list, read_poll,
+    read_poll_offer, read_poll_submission, write_answer_list, write_poll, write_poll_offer,
+    write_poll_submission,
 };
 use super::{read_point, write_point};
 use crate::{ParseError, Reader};
@@ -45,11 +46,12 @@ pub enum ItemKind {
     Answers,
     PollSubmission,
     Replies,
+    PollOffer,
 }
 
 impl ItemKind {
     /// Every kind, in discriminant order.
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::Rectangles,
         Self::Labels,
         Self::Description,
@@ -60,6 +62,7 @@ impl ItemKind {
         Self::Answers,
         Self::PollSubmission,
         Self::Replies,
+        Self::PollOffer,
     ];
 }
 
@@ -128,6 +131,8 @@ pub enum Item {
     PollSubmission(Option<PollSubmission>),
     /// The presenter's newest replies, oldest first.
     Replies(Arc<[Reply]>),
+    /// The poll that the holder asks the presenter to adopt.
+    PollOffer(Option<PollOffer>),
 }
 
 impl Item {
@@ -144,6 +149,7 @@ impl Item {
             Self::Answers(_) => ItemKind::Answers,
             Self::PollSubmission(_) => ItemKind::PollSubmission,
             Self::Replies(_) => ItemKind::Replies,
+            Self::PollOffer(_) => ItemKind::PollOffer,
         }
     }
 
@@ -160,6 +166,7 @@ impl Item {
             Self::Answers(list) => list.is_none(),
             Self::PollSubmission(submission) => submission.is_none(),
             Self::Replies(replies) => replies.is_empty(),
+            Self::PollOffer(offer) => offer.is_none(),
         }
     }
 
@@ -196,6 +203,7 @@ impl Item {
             ItemKind::PollSubmission => {
                 Self::PollSubmission(Some(read_poll_submission(&mut reader)?))
             }
+            ItemKind::PollOffer => Self::PollOffer(Some(read_poll_offer(&mut reader)?)),
             ItemKind::Replies => {
                 Self::Replies(read_list(&mut reader, MAX_REPLY_COUNT, |reader| {
                     Ok(Reply {
@@ -242,7 +250,11 @@ impl Item {
             Self::Poll(Some(poll)) => write_poll(&mut bytes, poll),
             Self::Answers(Some(list)) => write_answer_list(&mut bytes, list),
             Self::PollSubmission(Some(submission)) => write_poll_submission(&mut bytes, submission),
-            Self::Poll(None) | Self::Answers(None) | Self::PollSubmission(None) => {}
+            Self::PollOffer(Some(offer)) => write_poll_offer(&mut bytes, offer),
+            Self::Poll(None)
+            | Self::PollOffer(None)
+            | Self::Answers(None)
+            | Self::PollSubmission(None) => {}
             Self::Replies(replies) => write_list(&mut bytes, replies, |bytes, reply| {
                 write_question(bytes, &reply.question);
                 write_string(bytes, &reply.text);
@@ -269,15 +281,19 @@ impl Item {
     }
 }
 
-fn write_question(bytes: &mut Vec<u8>, question: &Question) {
+pub(super) fn write_question(bytes: &mut Vec<u8>, question: &Question) {
     bytes.put_u64(question.id.0);
     write_string(bytes, &question.asker);
     write_string(bytes, &question.text);
 }
 
-fn write_question_list(bytes: &mut Vec<u8>, list: &QuestionList) {
+pub(super) fn write_question_list(bytes: &mut Vec<u8>, list: &QuestionList) {
     write_list(bytes, &list.questions, write_question);
-    write_list(bytes, &list.dismissed_ids, |bytes, id| bytes.put_u64(id.0));
+    write_ids(bytes, &list.dismissed_ids);
+}
+
+pub(super) fn write_ids(bytes: &mut Vec<u8>, ids: &[QuestionId]) {
+    write_list(bytes, ids, |bytes, id| bytes.put_u64(id.0));
 }
 
 /// Parses a value with `read_value`, and passes every update that follows it to `merge_update`.
@@ -311,7 +327,7 @@ fn parse_updated_list(bytes: &[u8]) -> Result<QuestionList, ParseError> {
     })
 }
 
-fn read_question(reader: &mut Reader<'_>) -> Result<Question, ParseError> {
+pub(super) fn read_question(reader: &mut Reader<'_>) -> Result<Question, ParseError> {
     Ok(Question {
         id: QuestionId(reader.read_u64()?),
         asker: read_string(reader, MAX_NAME_BYTES)?,
@@ -319,13 +335,18 @@ fn read_question(reader: &mut Reader<'_>) -> Result<Question, ParseError> {
     })
 }
 
-fn read_question_list(reader: &mut Reader<'_>) -> Result<QuestionList, ParseError> {
-    let questions = read_list(reader, MAX_QUESTION_COUNT, read_question)?;
-    let dismissed_ids = read_list(reader, MAX_DISMISSED_COUNT, |reader| {
+pub(super) fn read_ids<List: FromIterator<QuestionId>>(
+    reader: &mut Reader<'_>,
+    max_count: usize,
+) -> Result<List, ParseError> {
+    read_list(reader, max_count, |reader| {
         reader.read_u64().map(QuestionId)
-    })?;
+    })
+}
+
+pub(super) fn read_question_list(reader: &mut Reader<'_>) -> Result<QuestionList, ParseError> {
     Ok(QuestionList {
-        questions,
-        dismissed_ids,
+        questions: read_list(reader, MAX_QUESTION_COUNT, read_question)?,
+        dismissed_ids: read_ids(reader, MAX_DISMISSED_COUNT)?,
     })
 }

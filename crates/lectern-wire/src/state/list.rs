@@ -38,11 +38,15 @@ pub(super) fn read_variant<T: Copy, const N: usize>(
     variant.copied().ok_or(ParseError::Invalid(field_name))
 }
 
+pub(super) fn read_flag(reader: &mut Reader<'_>) -> Result<bool, ParseError> {
+    read_variant(reader, [false, true], "flag")
+}
+
 pub(super) fn read_option<T>(
     reader: &mut Reader<'_>,
     read_value: impl FnOnce(&mut Reader<'_>) -> Result<T, ParseError>,
 ) -> Result<Option<T>, ParseError> {
-    let is_present = read_variant(reader, [false, true], "presence flag")?;
+    let is_present = read_flag(reader)?;
     is_present.then(|| read_value(reader)).transpose()
 }
 

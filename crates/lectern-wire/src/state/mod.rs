@@ -4,15 +4,17 @@ mod chair;
 mod item;
 mod list;
 mod poll;
+mod stored;
 
 use bytes::BufMut;
 use lectern_types::{MAX_COORDINATE, MediaSet, Point, Pointer, SceneId};
 
-pub use chair::{Directives, SpeakerReport, SpeakerRequest};
+pub use chair::{Directives, PollOrder, SeminarOrder, SpeakerReport, SpeakerRequest};
 pub use item::{
     Item, ItemKind, MAX_DISMISSED_COUNT, MAX_ITEM_BYTES, MAX_REPLY_COUNT, QuestionList,
 };
-pub use poll::{Answer, AnswerList, PollSubmission};
+pub use poll::{Answer, AnswerList, PollOffer, PollSubmission};
+pub use stored::{StoredPoll, StoredPolls, StoredQuestions, StoredState, Vacancy};
 
 use crate::field::{write_field, write_varint};
 use crate::{ParseError, Reader};

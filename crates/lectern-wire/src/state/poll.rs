@@ -10,7 +10,8 @@ use lectern_types::limits::{
 use lectern_types::{Poll, PollId, PollKind, PollPhase, Tally};
 
 use super::list::{
-    read_list, read_option, read_string, read_variant, write_list, write_option, write_string,
+    read_flag, read_list, read_option, read_string, read_variant, write_list, write_option,
+    write_string,
 };
 use crate::{ParseError, Reader};
 
@@ -128,12 +129,37 @@ impl AnswerList {
 /// What a station asks the presenter to count or to restore.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PollSubmission {
-    /// The poll, if the presenter lacks it or its phase.
+    /// The poll, if a presenter that knows no [`PollOffer`] lacks it or its phase.
     pub poll: Option<Arc<Poll>>,
     /// The station's own answer, which only an open poll counts.
     pub answer: Option<Answer>,
     /// Answers that an earlier presenter counted. It also names the poll of `answer`.
     pub counted_answers: AnswerList,
+}
+
+/// A poll that is newer than the presenter's, or has a later phase or a higher rank.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PollOffer {
+    /// The poll.
+    pub poll: Arc<Poll>,
+    /// Of two polls, the one with the higher rank was opened later.
+    pub rank: u32,
+    /// The poll that the sender heard the presenter announce.
+    pub replaced_id: Option<PollId>,
+}
+
+pub(super) fn write_poll_offer(bytes: &mut Vec<u8>, offer: &PollOffer) {
+    write_poll(bytes, &offer.poll);
+    bytes.put_u32(offer.rank);
+    write_option(bytes, offer.replaced_id, |bytes, id| bytes.put_u64(id.0));
+}
+
+pub(super) fn read_poll_offer(reader: &mut Reader<'_>) -> Result<PollOffer, ParseError> {
+    Ok(PollOffer {
+        poll: read_poll(reader)?,
+        rank: reader.read_u32()?,
+        replaced_id: read_option(reader, |reader| reader.read_u64().map(PollId))?,
+    })
 }
 
 pub(super) fn write_poll(bytes: &mut Vec<u8>, poll: &Poll) {
@@ -175,7 +201,7 @@ pub(super) fn read_poll(reader: &mut Reader<'_>) -> Result<Arc<Poll>, ParseError
     Ok(Arc::new(poll))
 }
 
-fn write_answer(bytes: &mut Vec<u8>, answer: &Answer) {
+pub(super) fn write_answer(bytes: &mut Vec<u8>, answer: &Answer) {
     write_string(bytes, &answer.name);
     bytes.put_u8(answer.is_name_shared.into());
     bytes.put_u32(answer.process_id);
@@ -188,10 +214,10 @@ fn write_answer(bytes: &mut Vec<u8>, answer: &Answer) {
     }
 }
 
-fn read_answer(reader: &mut Reader<'_>) -> Result<Answer, ParseError> {
+pub(super) fn read_answer(reader: &mut Reader<'_>) -> Result<Answer, ParseError> {
     let mut answer = Answer {
         name: read_string(reader, MAX_NAME_BYTES)?.into(),
-        is_name_shared: read_variant(reader, [false, true], "shared name flag")?,
+        is_name_shared: read_flag(reader)?,
         process_id: reader.read_u32()?,
         revision: reader.read_u16()?,
         replaced_process_id: read_option(reader, |reader| reader.read_u32())?,

@@ -1,0 +1,67 @@
+//! The state that outlasts the process, and the release that ends no seminar.
+
+use std::time::Duration;
+
+use lectern_session::ControlPacket;
+use lectern_state::WriteProgress;
+use lectern_types::LocalTime;
+use lectern_wire::ParseError;
+use lectern_wire::control::{is_user_release, mark_unattended_release};
+
+use super::Station;
+
+impl Station {
+    /// Makes the station confirm an answer or a question only once the driver has stored it.
+    ///
+    /// The driver then calls [`Self::poll_write`] whenever it calls [`Self::poll_transmit`].
+    /// `unix_time_s` is the wall clock, which may be wrong.
+    pub fn enable_storage(&mut self, now: LocalTime, unix_time_s: u32) {
+        self.state.enable_storage();
+        self.state.set_wall_clock(now, unix_time_s);
+    }
+
+    /// Merges `content`, which [`Self::poll_write`] of an earlier process returned `age` ago.
+    pub fn restore_state(
+        &mut self,
+        now: LocalTime,
+        content: &[u8],
+        age: Duration,
+    ) -> Result<(), ParseError> {
+        self.state.restore_state(now, content, age)?;
+        self.propagate_changes(now);
+        Ok(())
+    }
+
+    /// Returns the content that must replace the stored one. No more follows until [`Self::finish_write`].
+    pub fn poll_write(&mut self, now: LocalTime) -> Option<Vec<u8>> {
+        self.state.poll_write(now)
+    }
+
+    /// Handles the end of that write: it is durable, or the disk has failed and memory has to do.
+    pub fn finish_write(&mut self, now: LocalTime) {
+        self.state.finish_write(now);
+        self.propagate_changes(now);
+    }
+
+    /// Returns how far the writes have come.
+    pub fn get_write_progress(&self) -> WriteProgress {
+        self.state.get_write_progress()
+    }
+
+    /// Marks the coming release of the current grant as no decision of a user, as in a shutdown.
+    pub fn mark_release_unattended(&mut self) {
+        self.unattended_grant = (self.floor_view.floor_status.grant()).or(self.unattended_grant);
+    }
+
+    /// Marks `packet` if it is such a release, and passes a user's release to the soft state.
+    pub(super) fn handle_own_control_packet(&mut self, now: LocalTime, packet: &mut ControlPacket) {
+        if !is_user_release(packet.kind, &packet.body) {
+            return;
+        }
+        if self.unattended_grant == Some(packet.grant) {
+            mark_unattended_release(&mut packet.body);
+        } else {
+            self.state.handle_user_release(now, packet.grant);
+        }
+    }
+}

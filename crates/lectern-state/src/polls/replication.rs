@@ -1,0 +1,223 @@
+//! Decides which of two polls is the newer one, and exchanges it and its answers with the presenter.
+
+use std::sync::Arc;
+
+use lectern_types::Poll;
+use lectern_wire::state::{
+    Answer, AnswerList, Item, ItemKind, PollOffer, PollOrder, PollSubmission,
+};
+
+use super::Polls;
+use super::current::{CurrentPoll, build_stored_poll};
+use crate::collector::Announcement;
+use crate::submission::{MAX_LIST_BYTES, take_bytes};
+
+/// The bytes of other stations' answers that accompany the own one.
+const MAX_ACCOMPANYING_BYTES: usize = 500;
+
+impl Polls {
+    /// Adopts the poll and the answers of another station that presents, as far as they have arrived.
+    pub(crate) fn follow_presenter(&mut self, announcement: &Announcement) {
+        let announced_poll = match announcement.get_item(ItemKind::Poll) {
+            Some(Item::Poll(poll)) => poll.as_ref(),
+            _ if announcement.is_item_pending(ItemKind::Poll) => return,
+            _ => None,
+        };
+        let seminar_order = announcement.summary.directives.order;
+        let order = seminar_order.and_then(|order| order.poll);
+        let announced_id = announced_poll.map(|poll| poll.id);
+        // A summary and the poll that it describes arrive in either order.
+        if seminar_order.is_some()
+            && order.map(|order| order.id_bits) != announced_id.map(PollOrder::get_id_bits)
+        {
+            return;
+        }
+        (self.is_presenter_ranking, self.announced_id) = (seminar_order.is_some(), announced_id);
+        let is_joined_late = !std::mem::replace(&mut self.has_heard_presenter, true);
+        self.apply_pending_removal();
+        if let Some(poll) = announced_poll {
+            self.follow_poll(poll, order, is_joined_late);
+        }
+        let Some(current) = &mut self.current else {
+            return;
+        };
+        let (id, phase) = (current.id(), current.get_announced_poll().phase);
+        current.is_announced = announced_poll
+            .is_some_and(|poll| (poll.id, poll.phase) == (id, phase))
+            && order.is_none_or(|order| order.rank == current.stored.rank);
+        match announcement.get_item(ItemKind::Answers) {
+            Some(Item::Answers(Some(list))) if list.poll_id == id => {
+                current.set_listed_answers(list.clone())
+            }
+            _ if announced_id == Some(id)
+                && announcement.summary.has_item[ItemKind::Answers as usize] => {}
+            _ => current.set_listed_answers(AnswerList::new(id)),
+        }
+    }
+
+    /// Adopts the presenter's `poll` unless the own one is newer. A presenter of 0.3.0 has no `order`.
+    fn follow_poll(&mut self, poll: &Arc<Poll>, order: Option<PollOrder>, is_joined_late: bool) {
+        let announced_rank = order.map(|order| order.rank);
+        let is_newer = match (&mut self.current, order) {
+            (None, _) => true,
+            (Some(current), _) if current.id() == poll.id => {
+                let rank = announced_rank.unwrap_or(0);
+                return current.merge_poll(build_stored_poll(poll.clone(), rank));
+            }
+            (Some(current), None) => current.stored.poll.previous_id != Some(poll.id),
+            (Some(current), Some(order)) => {
+                let is_replaced = current.stored.poll.previous_id == Some(poll.id)
+                    || (self.earlier_polls.iter()).any(|earlier| earlier.poll.id == poll.id);
+                current.is_older_than(poll.id, order.rank)
+                    || order.is_opened_by_presenter && !is_replaced
+            }
+        };
+        if is_newer {
+            let rank = announced_rank.unwrap_or(self.unix_time_s);
+            let rank = rank.max(self.get_successor_rank());
+            self.adopt_poll(poll.clone(), rank, is_joined_late);
+        }
+    }
+
+    /// Removes the poll of a seminar that a timer ended, unless the presenter announces it.
+    fn apply_pending_removal(&mut self) {
+        if let Some(id) = self.pending_removal_id.take()
+            && self.announced_id != Some(id)
+            && self.current.is_none()
+        {
+            self.current = (self.take_earlier_poll(id)).map(|poll| CurrentPoll::new(poll, true));
+            self.remove_poll();
+        }
+    }
+
+    pub(crate) fn handle_role_loss(&mut self) {
+        if let Some(current) = &mut self.current {
+            current.is_opened_here = false;
+        }
+    }
+
+    pub(crate) fn has_pending_answer(&self) -> bool {
+        (self.current.as_ref()).is_some_and(|current| current.get_pending_answer().is_some())
+    }
+
+    /// Returns the number of counted answers that the presenter lacks.
+    pub(crate) fn count_orphans(&self) -> usize {
+        (self.current.as_ref()).map_or(0, |current| current.orphaned_answers.answers().len())
+    }
+
+    fn get_unannounced_poll(&self) -> Option<Arc<Poll>> {
+        let current = self.current.as_ref()?;
+        (!current.is_announced).then(|| current.get_announced_poll())
+    }
+
+    /// Returns the current poll if the presenter lacks it, its phase or its rank.
+    pub(crate) fn get_offer(&self) -> Option<PollOffer> {
+        Some(PollOffer {
+            poll: (self.get_unannounced_poll()).filter(|_| self.is_presenter_ranking)?,
+            rank: self.current.as_ref()?.stored.rank,
+            replaced_id: self.announced_id,
+        })
+    }
+
+    /// Lists what the presenter lacks: first the own answer with some counted ones, then the others.
+    pub(crate) fn iter_submissions(&self) -> impl Iterator<Item = PollSubmission> {
+        self.current.iter().flat_map(|current| {
+            let mut orphans = current.iter_orphans(&self.station_name).peekable();
+            let mut poll = (self.get_unannounced_poll()).filter(|_| !self.is_presenter_ranking);
+            let mut answer = current.get_pending_answer().cloned();
+            let mut max_bytes = MAX_ACCOMPANYING_BYTES;
+            std::iter::from_fn(move || {
+                if poll.is_none() && answer.is_none() {
+                    orphans.peek()?;
+                }
+                let max_bytes = std::mem::replace(&mut max_bytes, MAX_LIST_BYTES);
+                let mut counted_answers = AnswerList::new(current.id());
+                counted_answers.merge_answers(take_bytes(
+                    &mut orphans,
+                    max_bytes,
+                    Answer::get_max_bytes,
+                ));
+                Some(PollSubmission {
+                    poll: poll.take(),
+                    answer: answer.take(),
+                    counted_answers,
+                })
+            })
+        })
+    }
+
+    /// Adopts an offered poll that is newer than the own one. Only the presenter calls this.
+    pub(crate) fn apply_offer(&mut self, offer: &PollOffer) {
+        let (poll, rank) = (offer.poll.clone(), offer.rank);
+        match &mut self.current {
+            Some(current) if current.id() == poll.id => {
+                current.merge_poll(build_stored_poll(poll, rank))
+            }
+            Some(current) if !current.is_older_than(poll.id, rank) => {}
+            // The sender had not heard of the poll that this station has opened.
+            Some(current) if current.is_opened_here && offer.replaced_id != Some(current.id()) => {}
+            _ => _ = self.adopt_poll(poll, rank, true),
+        }
+    }
+
+    /// Merges a station's submission. Only the presenter calls this.
+    pub(crate) fn apply_submission(&mut self, submission: &PollSubmission) {
+        // Only a station of 0.3.0 submits a poll without its rank.
+        if let Some(poll) = submission.poll.clone() {
+            let current_id = self.current.as_ref().map(CurrentPoll::id);
+            let is_successor = poll.previous_id == current_id;
+            if is_successor || current_id.is_none_or(|id| id == poll.id) {
+                self.apply_offer(&PollOffer {
+                    rank: u32::from(is_successor) * self.get_successor_rank(),
+                    replaced_id: poll.previous_id,
+                    poll,
+                });
+            }
+        }
+        if let Ok(current) = self.find_poll(submission.counted_answers.poll_id) {
+            let is_open = current.is_open();
+            let answer = submission.answer.iter().filter(|_| is_open);
+            let counted_answers = submission.counted_answers.answers().iter();
+            (current.stored.answers).merge_answers(counted_answers.chain(answer));
+        }
+    }
+
+    /// Settles the end of the previous seminar before any submission is applied.
+    pub(crate) fn start_presenting(&mut self) {
+        (self.has_heard_presenter, self.announced_id) = (true, None);
+        self.apply_pending_removal();
+    }
+
+    /// Counts the own answer, and returns what to announce. Only the presenter calls this.
+    pub(crate) fn announce_poll(&mut self) -> Option<AnnouncedPoll> {
+        let current = self.current.as_mut()?;
+        current.resolve_name_conflict();
+        let is_open = current.is_open();
+        let stored = &mut current.stored;
+        stored.has_presented |= !stored.is_removed;
+        if is_open {
+            stored.answers.merge_answers(&stored.own_answer);
+        }
+        let answers = stored.answers.clone();
+        current.is_announced = true;
+        current.set_listed_answers(answers.clone());
+        Some(AnnouncedPoll {
+            poll: current.get_announced_poll(),
+            answers: Some(answers)
+                .filter(|list| !list.answers().is_empty() && !current.stored.is_removed),
+            order: PollOrder {
+                id_bits: PollOrder::get_id_bits(current.id()),
+                rank: current.stored.rank,
+                is_opened_by_presenter: current.is_opened_here,
+            },
+        })
+    }
+}
+
+/// What a presenter announces of its poll.
+#[derive(Clone, Debug)]
+pub(crate) struct AnnouncedPoll {
+    pub poll: Arc<Poll>,
+    pub answers: Option<AnswerList>,
+    pub order: PollOrder,
+}

@@ -1,0 +1,53 @@
+//! The presenter's pointer and focus areas.
+
+use lectern_types::{CommandError, FocusArea, LocalTime, Pointer, SceneId};
+use lectern_wire::state::Item;
+
+use super::SoftState;
+use crate::validation::{check_focus_areas, check_point};
+
+impl SoftState {
+    /// Moves or hides the pointer.
+    pub fn set_pointer(
+        &mut self,
+        now: LocalTime,
+        pointer: Option<Pointer>,
+    ) -> Result<(), CommandError> {
+        pointer.map_or(Ok(()), |pointer| check_point(pointer.position))?;
+        self.check_presenter()?;
+        self.announcer
+            .update_summary(|summary| summary.pointer = pointer);
+        self.update_derived_state(now);
+        Ok(())
+    }
+
+    /// Replaces the focus areas.
+    pub fn set_focus(
+        &mut self,
+        now: LocalTime,
+        areas: Vec<FocusArea>,
+        scene: SceneId,
+    ) -> Result<(), CommandError> {
+        check_focus_areas(&areas)?;
+        self.check_presenter()?;
+        self.announcer
+            .set_items(now, build_focus_items(areas, scene));
+        self.update_derived_state(now);
+        Ok(())
+    }
+
+    pub(super) fn clear_pointer_and_focus(&mut self, now: LocalTime) {
+        self.announcer
+            .update_summary(|summary| summary.pointer = None);
+        self.announcer
+            .set_items(now, build_focus_items(Vec::new(), SceneId::default()));
+    }
+}
+
+fn build_focus_items(areas: Vec<FocusArea>, scene: SceneId) -> [Item; 2] {
+    let rectangles = areas.iter().map(|area| area.rectangle).collect();
+    [
+        Item::Rectangles(scene, rectangles),
+        Item::Labels(areas.into_iter().map(|area| area.label).collect()),
+    ]
+}

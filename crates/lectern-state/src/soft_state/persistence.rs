@@ -1,0 +1,187 @@
+//! Collects the state that outlasts the process, and merges it again after a restart.
+
+use std::time::Duration;
+
+use lectern_types::LocalTime;
+use lectern_wire::ParseError;
+use lectern_wire::state::{Item, ItemKind, StoredState};
+
+use super::SoftState;
+use crate::expiry::{Expiry, ExpiryTimers};
+use crate::seminar::Presentation;
+use crate::storage::{Confirmations, REFRESH_INTERVAL, Snapshot, WriteProgress};
+
+/// An older description is that of an earlier seminar, like a deck of this age.
+const MAX_DESCRIPTION_AGE: Duration = Duration::from_secs(24 * 3600);
+
+/// What this station announced as presenter before a restart. It holds again if that grant is resumed.
+#[derive(Debug)]
+pub(super) struct InterruptedRole {
+    nonce: u64,
+    end_count: u8,
+    is_ended: bool,
+    focus_items: Vec<Item>,
+}
+
+impl SoftState {
+    /// Makes confirmations wait for [`Self::poll_write`] and [`Self::finish_write`].
+    pub fn enable_storage(&mut self) {
+        self.is_storage_enabled = true;
+    }
+
+    /// Sets the wall clock, in seconds since the Unix epoch. It only orders polls that nothing else orders.
+    pub fn set_wall_clock(&mut self, now: LocalTime, unix_time_s: u32) {
+        self.unix_epoch = now - Duration::from_secs(unix_time_s.into());
+    }
+
+    /// Merges `content`, which [`Self::poll_write`] of an earlier process returned `age` ago.
+    pub fn restore_state(
+        &mut self,
+        now: LocalTime,
+        content: &[u8],
+        age: Duration,
+    ) -> Result<(), ParseError> {
+        let state = StoredState::parse(content)?;
+        let store_time = now - age.min(MAX_DESCRIPTION_AGE);
+        let mut timers = ExpiryTimers::from_vacancy(store_time, state.vacancy, REFRESH_INTERVAL);
+        let has_seen_end = self.seminar.status.end_count > 0;
+        let expiry = timers.poll_expiry(now);
+        let expiry = expiry.or(has_seen_end.then_some(Expiry::SeminarEnded));
+        let is_first = self.expiry_timers == ExpiryTimers::default() && !has_seen_end;
+        if is_first {
+            self.expiry_timers = timers;
+        }
+        let seminar = &mut self.seminar;
+        seminar.questions.restore_questions(state.questions, expiry);
+        seminar.polls.restore_polls(state.polls, expiry);
+        if expiry.is_none() {
+            seminar.chair.directives.is_slot_reserved |= state.is_slot_reserved;
+            seminar.is_ended |= is_first && state.is_ended;
+        }
+        seminar.status.is_over |=
+            is_first && (seminar.is_ended || expiry == Some(Expiry::SeminarEnded));
+        let mut focus_items = Vec::new();
+        for item in state.items {
+            match item {
+                Item::Description(text) if age < MAX_DESCRIPTION_AGE => {
+                    self.restore_description(now, text)
+                }
+                _ if expiry.is_some() => {}
+                Item::Title(title) if self.title.is_empty() => self.title = title,
+                Item::Replies(replies) => self.seminar.replies.restore_replies(replies),
+                Item::Rectangles(..) | Item::Labels(_) => focus_items.push(item),
+                _ => {}
+            }
+        }
+        self.interrupted_role = state.presenter.map(|(nonce, end_count)| InterruptedRole {
+            nonce,
+            end_count,
+            is_ended: state.is_ended,
+            focus_items,
+        });
+        if !self.storage.is_in_use() {
+            let presentation = self.storage.confirmed.presentation.take();
+            self.storage.confirmed = self.build_confirmations(presentation);
+        }
+        self.has_restored_state = true;
+        self.storage.request_write();
+        self.update_derived_state(now);
+        Ok(())
+    }
+
+    /// Returns the content that must replace the stored one. The driver calls this after any input.
+    pub fn poll_write(&mut self, now: LocalTime) -> Option<Vec<u8>> {
+        self.storage.poll_write(now)
+    }
+
+    /// Handles the end of that write: it is durable, or the disk has failed and memory has to do.
+    pub fn finish_write(&mut self, now: LocalTime) {
+        self.storage.finish_write();
+        self.update_derived_state(now);
+    }
+
+    /// Returns how far the writes have come.
+    pub fn get_write_progress(&self) -> WriteProgress {
+        self.storage.get_progress()
+    }
+
+    /// Restores the focus areas and the end once the station presents under the grant that it stored.
+    pub(super) fn resume_interrupted_role(&mut self, now: LocalTime) {
+        let own_nonce = self.floor.floor_status.grant().map(|grant| grant.nonce);
+        let role = self.interrupted_role.take();
+        if let Some(role) = role.filter(|role| Some(role.nonce) == own_nonce) {
+            self.seminar.chair.end_count = role.end_count;
+            self.seminar.chair.directives.is_ended = role.is_ended;
+            if let Ok(items) = <[Item; 2]>::try_from(role.focus_items) {
+                self.announcer.set_items(now, items);
+            }
+        }
+    }
+
+    /// Passes the current state to the storage. A station that only listens stores nothing.
+    pub(super) fn update_storage(&mut self, presentation: Option<Presentation>) {
+        let confirmations = self.build_confirmations(presentation);
+        let has_own_state = self.storage.is_in_use()
+            || self.has_restored_state
+            || !confirmations.own_question_ids.is_empty()
+            || confirmations.own_answer.is_some()
+            || (confirmations.presentation.as_ref())
+                .is_some_and(|presentation| !presentation.is_empty() || !self.title.is_empty())
+            || self.iter_own_items().next().is_some();
+        let snapshot = (self.is_storage_enabled && has_own_state).then(|| self.build_snapshot());
+        self.storage
+            .set_presenter_heard(self.get_presenter_grant().is_some());
+        self.storage.set_state(snapshot, confirmations);
+    }
+
+    fn build_confirmations(&mut self, presentation: Option<Presentation>) -> Confirmations {
+        let (questions, polls) = (&self.seminar.questions, &mut self.seminar.polls);
+        let poll_id = polls.get_shown_poll().map(|poll| poll.id);
+        Confirmations {
+            presentation,
+            own_question_ids: (questions.own_questions().iter())
+                .map(|own| own.question.id)
+                .collect(),
+            own_answer: poll_id.zip(polls.get_own_answer()),
+            poll_records: polls.update_records(),
+        }
+    }
+
+    fn iter_own_items(&self) -> impl Iterator<Item = &Item> {
+        [
+            ItemKind::Description,
+            ItemKind::Rectangles,
+            ItemKind::Labels,
+        ]
+        .into_iter()
+        .filter_map(|kind| self.announcer.announcement().get_item(kind))
+    }
+
+    fn build_snapshot(&self) -> Snapshot {
+        let seminar = &self.seminar;
+        let shared_items = [
+            Item::Title(self.title.clone()),
+            Item::Replies(seminar.replies.replies.clone()),
+        ];
+        let interrupted_role = self.interrupted_role.as_ref();
+        let items = (self.iter_own_items())
+            .chain(
+                interrupted_role
+                    .into_iter()
+                    .flat_map(|role| &role.focus_items),
+            )
+            .chain(shared_items.iter().filter(|item| !item.is_empty()));
+        let grant = (self.floor.floor_status.grant()).filter(|_| self.is_presenter());
+        let state = StoredState {
+            questions: seminar.questions.stored.clone(),
+            polls: seminar.polls.build_stored_polls(),
+            items: items.cloned().collect(),
+            is_slot_reserved: seminar.chair.directives.is_slot_reserved,
+            is_ended: seminar.is_ended,
+            vacancy: None,
+            presenter: (grant.map(|grant| (grant.nonce, seminar.chair.end_count)))
+                .or(interrupted_role.map(|role| (role.nonce, role.end_count))),
+        };
+        (state, self.expiry_timers)
+    }
+}

@@ -1,0 +1,86 @@
+//! What this station sends to the presenter, in its own slot or in short grants.
+
+use lectern_types::LocalTime;
+use lectern_wire::ParseError;
+use lectern_wire::state::{Item, QuestionList};
+
+use super::SoftState;
+use crate::submission::{encode_submission, parse_submission, split_questions, split_submission};
+
+/// The bodies of orphans of one kind that follow the own submissions.
+const MAX_RELAYED_BODY_COUNT: usize = 4;
+
+impl SoftState {
+    /// Returns whether the presenter lacks something that this station must send.
+    pub fn has_submissions(&self) -> bool {
+        self.may_submit() && self.seminar.has_own_submissions() || self.relay_backoff.is_relaying()
+    }
+
+    /// Returns the pending submissions as bodies of at most 1,100 bytes, each of which may arrive
+    /// alone or repeatedly. There are none unless [`Self::has_submissions`].
+    pub fn get_submission_bodies(&self) -> Vec<Vec<u8>> {
+        if !self.has_submissions() {
+            return Vec::new();
+        }
+        let submissions = self.build_submissions().into_iter();
+        let mut items = Vec::from_iter(submissions.flat_map(split_submission));
+        if self.relay_backoff.is_relaying() {
+            let listed_questions = self.get_question_submissions().questions;
+            let questions = self.seminar.questions.iter_orphans();
+            let questions = questions.filter(|question| !listed_questions.contains(question));
+            let answers = self.seminar.polls.iter_submissions().skip(1);
+            let answers = answers.map(|answers| Item::PollSubmission(Some(answers)));
+            items.extend(answers.take(MAX_RELAYED_BODY_COUNT));
+            items.extend(split_questions(questions).take(MAX_RELAYED_BODY_COUNT));
+        }
+        items.into_iter().map(encode_submission).collect()
+    }
+
+    /// Returns whether those bodies may have changed without a change of the view, once.
+    pub fn poll_submission_change(&mut self) -> bool {
+        std::mem::take(&mut self.are_submissions_changed)
+    }
+
+    /// Handles one of any station's [`Self::get_submission_bodies`]. Only the presenter uses it.
+    pub fn handle_submission_body(
+        &mut self,
+        now: LocalTime,
+        body: &[u8],
+    ) -> Result<(), ParseError> {
+        if self.is_presenter() {
+            self.seminar.apply_submission(&parse_submission(body)?);
+            self.update_derived_state(now);
+        }
+        Ok(())
+    }
+
+    pub(super) fn update_submissions(&mut self, now: LocalTime) {
+        let orphan_count = usize::from(self.may_submit()) * self.seminar.count_orphans();
+        self.are_submissions_changed |= self.relay_backoff.set_orphan_count(now, orphan_count);
+        for item in self.build_submissions() {
+            self.announcer.set_items(now, [item]);
+        }
+    }
+
+    fn may_submit(&self) -> bool {
+        self.has_used_channel && self.floor.presenter.is_some()
+    }
+
+    fn build_submissions(&self) -> [Item; 3] {
+        let polls = &self.seminar.polls;
+        [
+            Item::Submissions(self.get_question_submissions()),
+            Item::PollOffer(polls.get_offer()),
+            Item::PollSubmission(polls.iter_submissions().next()),
+        ]
+    }
+
+    fn get_question_submissions(&self) -> QuestionList {
+        let presenter = self.floor.presenter.as_ref();
+        if presenter.is_some_and(|holder| Some(holder.grant) != self.seminar.queue_author) {
+            self.seminar.questions.get_hand_over_submissions()
+        } else {
+            self.seminar.questions.get_submissions()
+        }
+    }
+}

@@ -1,0 +1,46 @@
+//! What a station's clients need to confirm only what a restart cannot lose.
+
+use std::time::Duration;
+
+use lectern_types::Command;
+
+use crate::{DatedFile, StationError, StationHandle};
+
+const WRITE_POLL_INTERVAL: Duration = Duration::from_millis(2);
+
+/// Waits until `has_ended`, which a write does within the disk's stall timeout.
+pub async fn wait_for_write(mut has_ended: impl FnMut() -> bool) {
+    while !has_ended() {
+        tokio::time::sleep(WRITE_POLL_INTERVAL).await;
+    }
+}
+
+impl StationHandle {
+    /// Executes `command`, and waits until its effect is stored and shown, or the disk has failed.
+    pub async fn execute_durably(&self, command: Command) -> Result<(), StationError> {
+        let get_progress = || self.0.lock_driver().station.get_write_progress();
+        self.execute_command(command)?;
+        let required_count = get_progress().required_count;
+        wait_for_write(|| get_progress().finished_count >= required_count).await;
+        Ok(())
+    }
+
+    /// Releases the floor without a user having asked for that, so that the seminar does not end.
+    pub fn release_floor_unattended(&self) -> Result<(), StationError> {
+        self.0.access_driver(|driver| {
+            driver.station.mark_release_unattended();
+            driver.execute_command(Command::ReleaseFloor)
+        })
+    }
+
+    /// Opens this station's file `name` in the state directory. A stalled disk delays this briefly.
+    pub fn open_state_file(&self, name: &'static str) -> DatedFile {
+        let directory = self.0.lock_driver().state_directory.clone();
+        DatedFile::new(directory.open_file(name))
+    }
+
+    /// Lists the problem that the content of that file was damaged.
+    pub fn report_damaged_file(&self, name: &str) {
+        (self.0.lock_driver().diagnosis).report_damaged_file(self.get_time(), name);
+    }
+}
