@@ -16,8 +16,8 @@ use crate::promises::questions::Delivery;
 use crate::promises::single_sender::FollowedTimes;
 use crate::promises::{
     agreement, audio_playout, control_budget, file_transfer, floor_progress, floor_stability,
-    frame_integrity, late_join, media_continuity, poll_tally, questions, screen_freshness,
-    silent_receivers, single_sender, state_sync,
+    frame_integrity, late_join, media_continuity, poll_tally, questions, retention,
+    screen_freshness, silent_receivers, single_sender, state_sync,
 };
 use crate::truth::{GrantIndex, Process, Truth};
 use crate::validity::observer_agreement::{self, Observations};
@@ -104,6 +104,7 @@ fn evaluate_process<'a>(
     questions::check_playback(truth, &playback, findings);
     questions::check_deliveries(deliveries, &playback, findings);
     poll_tally::check_playback(truth, &playback, findings);
+    retention::check_playback(truth, &playback, findings);
     reporting::check_playback(&playback, findings);
     host_overload::check_playback(&playback, findings);
     evaluation
@@ -165,6 +166,7 @@ impl Evaluation {
         single_sender::check_short_grants(truth, findings);
         silent_receivers::check_run(truth, findings);
         poll_tally::check_run(truth, findings);
+        retention::check_run(truth, findings);
         self.metrics
             .extend(file_transfer::check_run(truth, findings));
         reporting::check_run(truth, findings);

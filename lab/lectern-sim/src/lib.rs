@@ -6,6 +6,7 @@
 mod cache;
 mod clip;
 mod deck;
+mod disk;
 pub mod explore;
 mod files;
 mod log_output;

@@ -21,6 +21,7 @@ use lectern_types::{
 
 use crate::clip::{ClipKey, get_available_media, load_clip};
 use crate::deck::{DeckOutput, DeckPlayer};
+use crate::disk::{Disk, DiskImage};
 use crate::files::ProcessFiles;
 use crate::log_output::LogOutput;
 use crate::player::{ClipPlayer, ReplayedCapture};
@@ -43,6 +44,7 @@ pub(crate) struct Process {
     pub transmits: Vec<(Micros, Transmit)>,
     /// `Some` in a scenario with files.
     pub files: Option<ProcessFiles>,
+    pub disk: Disk,
     station: Station,
     presenter_status: PresenterStatus,
     state_view: StateView,
@@ -85,6 +87,7 @@ impl Process {
             grant: None,
             transmits: Vec::new(),
             files: None,
+            disk: Disk::new(setup.name.clone(), setup.media_seed),
             rates: get_media_rates(config.media.slot_rate_kbps),
             encoder_rates: get_media_rates(config.media.slot_rate_kbps),
             floor_status: FloorStatus::Idle,
@@ -107,6 +110,15 @@ impl Process {
             players: Default::default(),
             deck: None,
         }
+    }
+
+    /// Starts the station with the state directory `image`.
+    pub fn mount_disk(&mut self, image: DiskImage, setup: &StationSetup) -> Result<()> {
+        let now = self.get_local_time();
+        self.disk.image = image;
+        self.disk
+            .restore_station(self.time, now, setup.clock_offset_s, &mut self.station)?;
+        self.flush_output()
     }
 
     /// Runs until `end`, receiving `broadcasts`, which are in time order and not later than `end`.
@@ -357,6 +369,7 @@ impl Process {
     /// Sends the due packets, logs the due events and sets the next wake-up.
     fn flush_output(&mut self) -> Result<()> {
         let now = self.get_local_time();
+        self.disk.run_writes(self.time, now, &mut self.station);
         self.run_deck()?;
         while let Some(transmit) = self.station.poll_transmit(now) {
             self.transmits.push((self.time, transmit));
@@ -366,6 +379,7 @@ impl Process {
             self.apply_event(now, event)?;
         }
         self.run_deck()?;
+        self.disk.run_writes(self.time, now, &mut self.station);
         let deck_time = self.deck.as_ref().and_then(DeckPlayer::poll_timeout);
         let capture_times = self
             .players
@@ -378,8 +392,8 @@ impl Process {
             .min();
         // Adding 1 makes up for the truncation of both clock conversions.
         let wake_time = timeout.map(|timeout| self.clock.to_host_time(timeout) + 1);
-        self.wake_time =
-            wake_time.map_or(self.heartbeat_time, |time| time.min(self.heartbeat_time));
+        self.wake_time = (wake_time.into_iter().chain(self.disk.poll_timeout()))
+            .fold(self.heartbeat_time, Micros::min);
         self.expired_timeout_count = if self.wake_time <= self.time {
             self.expired_timeout_count + 1
         } else {

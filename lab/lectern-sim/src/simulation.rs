@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use lectern_bus::model::Channel;
 use lectern_proto::StationConfig;
-use lectern_trace::scenario::{Scenario, StationSetup, Step, TimedStep, Timeline};
+use lectern_trace::scenario::{Disk, Scenario, StationSetup, Step, TimedStep, Timeline};
 use lectern_trace::{
     BUS_LOG_FILE_NAME, BusLogWriter, CommandSummary, Evidence, FileObserver, KEY_FILE_NAME,
     LogSource, MILLISECOND, Micros, ProcessId, RUNNER_LOG_FILE_NAME, RunnerEvent, RunnerLogWriter,
@@ -23,6 +23,7 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
 use crate::clip::preload_clips;
+use crate::disk::DiskImage;
 use crate::files::ProcessFiles;
 use crate::log_output::LogOutput;
 use crate::process::Process;
@@ -93,6 +94,10 @@ struct Simulation<'a> {
     processes: Vec<Option<Box<Process>>>,
     /// One for each station, in a scenario with files.
     file_observers: Vec<FileObserver>,
+    /// What each station's last process left in its state directory.
+    disks: Vec<DiskImage>,
+    /// Each station's state directory at its last `save_disk`.
+    saved_disks: Vec<DiskImage>,
     start_counts: Vec<u32>,
     last_step_times: Vec<Option<Micros>>,
     /// The event and station indices of the listed refusals, so that a movement is listed once.
@@ -118,6 +123,8 @@ impl<'a> Simulation<'a> {
                 .filter(|_| scenario.has_files())
                 .map(FileObserver::create)
                 .collect::<Result<_, _>>()?,
+            disks: vec![DiskImage::new(); scenario.station_count],
+            saved_disks: vec![DiskImage::new(); scenario.station_count],
             start_counts: vec![0; scenario.station_count],
             last_step_times: vec![None; scenario.station_count],
             refusals: BTreeSet::new(),
@@ -224,7 +231,10 @@ impl<'a> Simulation<'a> {
                 self.log_event(RunnerEvent::Kill(station));
                 self.end_process(index)?;
             }
-            Step::SaveDisk => {}
+            Step::SaveDisk => {
+                self.log_event(RunnerEvent::SaveDisk(station));
+                self.saved_disks[index] = self.copy_disk(index);
+            }
             Step::Pause => {
                 self.log_event(RunnerEvent::Pause(station));
                 self.get_process(index)?.pause();
@@ -336,6 +346,14 @@ impl<'a> Simulation<'a> {
             name: setup.name.clone(),
         });
         let mut process = Process::new(id, config, setup, seed, log, self.time);
+        let image = match setup.disk {
+            Disk::Empty => DiskImage::new(),
+            Disk::Own => self.copy_disk(index),
+            Disk::Saved => self.saved_disks[index].clone(),
+            Disk::CopyOf(source_index) => self.copy_disk(source_index),
+        };
+        self.log_event(RunnerEvent::MountDisk(id.station, setup.disk));
+        process.mount_disk(image, setup)?;
         process.files = (self.file_observers.get(index))
             .map(|observer| ProcessFiles::open(&observer.get_path(), setup.media_seed))
             .transpose()?;
@@ -343,8 +361,16 @@ impl<'a> Simulation<'a> {
         Ok(())
     }
 
+    fn copy_disk(&self, index: usize) -> DiskImage {
+        let process = self.processes[index].as_ref();
+        process
+            .map_or(&self.disks[index], |process| &process.disk.image)
+            .clone()
+    }
+
     fn end_process(&mut self, index: usize) -> Result<()> {
         if let Some(process) = self.processes[index].take() {
+            self.disks[index] = process.disk.image.clone();
             self.station_logs.insert(process.id, process.finish_log()?);
         }
         Ok(())

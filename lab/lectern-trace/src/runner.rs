@@ -5,11 +5,12 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use lectern_types::{
-    ChairCommand, Command, CountdownId, MediaKind, MediaSet, Point, PollId, QuestionId, Slot,
+    ChairCommand, Command, CountdownId, MediaKind, MediaSet, Point, PollId, PollPhase, QuestionId,
+    Slot,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::scenario::{GeneratedFile, LinkFault, Scenario, ScreenSettings};
+use crate::scenario::{Disk, GeneratedFile, LinkFault, Scenario, ScreenSettings};
 use crate::{Digest, LogRecord, LogWriter, MILLISECOND, Micros, StationIndex, Votes, pad_votes};
 
 /// Writes a runner log.
@@ -176,6 +177,10 @@ pub enum RunnerEvent {
     SkippedCameraPicture(StationIndex),
     /// The station's RTP output is about to be configured to transcode AV1 to H.264.
     TranscodingOutput(StationIndex),
+    /// The state directory of a station is about to be copied for a later `restore_disk`.
+    SaveDisk(StationIndex),
+    /// The station's newest process has started with this state directory.
+    MountDisk(StationIndex, Disk),
 }
 
 impl RunnerEvent {
@@ -276,12 +281,16 @@ pub enum CommandSummary {
     ClearQuestions,
     /// See [`ChairCommand::UndoDismissal`].
     UndoDismissal,
-    /// A request to a speaker or a change of the poll, whose effect the station logs show.
+    /// A request to a speaker or another change of the poll's phase, whose effect the station logs show.
     OtherChairCommand,
     /// Sends a file, and repeats it for the given time or the default one.
     SendFile(GeneratedFile, Option<Duration>),
     /// See [`Command::SetPlayoutDelay`].
     SetPlayoutDelay(Duration),
+    /// See [`ChairCommand::OpenPoll`].
+    OpenPoll,
+    /// [`ChairCommand::SetPollPhase`] with the last phase.
+    RemovePoll(PollId),
 }
 
 impl From<&Command> for CommandSummary {
@@ -311,9 +320,11 @@ impl From<&Command> for CommandSummary {
                 ChairCommand::ReplyToQuestion(id, _) => Self::DismissQuestion(id),
                 ChairCommand::ClearQuestions(_) => Self::ClearQuestions,
                 ChairCommand::UndoDismissal => Self::UndoDismissal,
-                ChairCommand::AskSpeaker(..)
-                | ChairCommand::OpenPoll { .. }
-                | ChairCommand::SetPollPhase(..) => Self::OtherChairCommand,
+                ChairCommand::OpenPoll { .. } => Self::OpenPoll,
+                ChairCommand::SetPollPhase(id, PollPhase::Removed) => Self::RemovePoll(id),
+                ChairCommand::AskSpeaker(..) | ChairCommand::SetPollPhase(..) => {
+                    Self::OtherChairCommand
+                }
             },
         }
     }

@@ -12,6 +12,8 @@ pub mod late_join;
 pub mod media_continuity;
 pub mod poll_tally;
 pub mod questions;
+pub mod retention;
+mod returns;
 pub mod screen_freshness;
 pub mod silent_receivers;
 pub mod single_sender;

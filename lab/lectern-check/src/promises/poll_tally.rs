@@ -13,19 +13,19 @@ use crate::timeline::Timeline;
 use crate::truth::{ProcessIndex, Role, RoleGrant, Truth};
 
 /// The time for which an answer may wait although a slot is free and nothing else reaches the presenter.
-const PROGRESS_LIMIT: Micros = 25 * SECOND;
+pub const PROGRESS_LIMIT: Micros = 25 * SECOND;
 
 /// An answer that a user entered.
-struct EnteredAnswer {
-    process_index: ProcessIndex,
+pub struct EnteredAnswer {
+    pub process_index: ProcessIndex,
     time: Micros,
-    votes: Votes,
+    pub votes: Votes,
 }
 
 /// The entered answers in time order, by poll and by the hash of the station's name.
-type EnteredAnswers = BTreeMap<(PollId, u32), Vec<EnteredAnswer>>;
+pub type EnteredAnswers = BTreeMap<(PollId, u32), Vec<EnteredAnswer>>;
 
-fn list_entered_answers(truth: &Truth) -> EnteredAnswers {
+pub fn list_entered_answers(truth: &Truth) -> EnteredAnswers {
     let mut answers = EnteredAnswers::new();
     for (process_index, process) in truth.run.processes.iter().enumerate() {
         for entry in &process.commands {
@@ -61,11 +61,7 @@ pub fn check_run(truth: &Truth, findings: &mut Findings) {
             });
         }
     }
-    let free_times: TimeSet = Slot::ALL
-        .into_iter()
-        .map(|slot| truth.find_occupied_times(Role::Slot(slot)))
-        .map(|occupied| occupied.complement_within(&(0..truth.run.end)))
-        .collect();
+    let free_times = find_free_slot_times(truth);
     for (&(poll_id, _), entries) in &entered_answers {
         let end_times = entries.iter().skip(1).map(|next| next.time);
         for (entry, end) in entries.iter().zip(end_times.chain([FOREVER])) {
@@ -77,6 +73,25 @@ pub fn check_run(truth: &Truth, findings: &mut Findings) {
             }
         }
     }
+}
+
+/// Returns the instants at which any slot has no holder.
+pub fn find_free_slot_times(truth: &Truth) -> TimeSet {
+    Slot::ALL
+        .into_iter()
+        .map(|slot| truth.find_occupied_times(Role::Slot(slot)))
+        .map(|occupied| occupied.complement_within(&(0..truth.run.end)))
+        .collect()
+}
+
+/// Returns the instants at which the queue or the tally of `presenter` changes.
+pub fn find_change_times(truth: &Truth, presenter: &RoleGrant) -> TimeSet {
+    let chair = &truth.senders[truth.grants[presenter.grant].holder];
+    let queues = chair.questions.iter_segments(&presenter.period.span);
+    let times = queues
+        .map(|(span, _)| span.start)
+        .chain(chair.answers.iter().map(|&(time, _)| time));
+    times.map(|time| time..time + 1).collect()
 }
 
 /// Returns what is wrong with `summary`, which a station showed at `time` after `previous`.
@@ -160,12 +175,7 @@ fn check_progress(
     let waits = &(&(opportunities & &presenter.leases) & &open_times) & &pending_times;
     let exempt =
         &find_exempt_times(truth, process) | &find_exempt_times(truth, truth.get_holder(grant));
-    let changes = chair
-        .questions
-        .iter_segments(window)
-        .map(|(span, _)| span.start);
-    let changes = changes.chain(chair.answers.iter().map(|&(time, _)| time));
-    let changes: TimeSet = changes.map(|time| time..time + 1).collect();
+    let changes = find_change_times(truth, presenter);
     findings.add_excused(Check::PollTally, (&waits & &exempt).iter().count() as u64);
     for wait in (&(&waits - &exempt) - &changes).iter() {
         let deadline = wait.start + PROGRESS_LIMIT;

@@ -1,4 +1,5 @@
-//! A station transmits only while something of its user's is pending, and for 5 s after that.
+//! A station transmits only while something of its user's is pending or a presenter lacks a confirmed entry,
+//! and for 5 s after that.
 
 use lectern_trace::{CommandSummary, Micros, SECOND};
 use lectern_types::QuestionId;
@@ -6,6 +7,7 @@ use lectern_types::QuestionId;
 use super::file_transfer::find_file_only_times;
 use super::poll_tally::find_sending_times;
 use super::questions::{find_dismissal_deadline, list_asked_questions};
+use super::returns::{find_incomplete_tally_times, find_return_times};
 use crate::findings::{Check, Findings, format_time};
 use crate::time_set::{FOREVER, TimeSet};
 use crate::truth::{ProcessIndex, Truth};
@@ -14,6 +16,7 @@ const RELEASE_LIMIT: Micros = 5 * SECOND;
 
 pub fn check_run(truth: &Truth, findings: &mut Findings) {
     findings.add_checked(Check::SilentReceivers, truth.run.processes.len() as u64);
+    let incomplete_tallies = find_incomplete_tally_times(truth);
     for (&sender, traffic) in &truth.channel.traffic {
         findings.add_checked(Check::SilentReceivers, traffic.packet_count);
         let send_times = traffic.send_times.clip(&(-FOREVER..truth.run.end));
@@ -31,9 +34,14 @@ pub fn check_run(truth: &Truth, findings: &mut Findings) {
             find_answer_times(truth, index),
             find_file_only_times(truth, index),
         ]);
+        let unrequested_times = &send_times - &requests.offset_bounds(0, RELEASE_LIMIT);
+        if unrequested_times.iter().next().is_none() {
+            continue;
+        }
+        let return_times = find_return_times(truth, index, &incomplete_tallies);
         findings.add_violations(
             Check::SilentReceivers,
-            &(&send_times - &requests.offset_bounds(0, RELEASE_LIMIT)),
+            &(&unrequested_times - &return_times.offset_bounds(0, RELEASE_LIMIT)),
             |time| match requests.iter().rfind(|request| request.end <= time) {
                 Some(request) => format!(
                     "{} transmitted, over 5 s after its release at {}.",

@@ -9,13 +9,13 @@ use super::agreement::find_released_times;
 use crate::findings::{Check, Findings, describe_outages, format_time};
 use crate::playback::Playback;
 use crate::terms::{CONVERGENCE_LIMIT, find_freshness_exemptions, get_cold_extension};
-use crate::time_set::{ALL_TIME, Span, TimeSet, intersect_spans};
+use crate::time_set::{ALL_TIME, FOREVER, Span, TimeSet, intersect_spans};
 use crate::timeline::Timeline;
 use crate::truth::{ExpectedState, Grant, Role, RoleGrant, StateItem, Truth};
 
 /// The longest time between the floor record and the state record of one change of presenter.
 /// A real station reads its clock for each record, and a simulated one gives both the same time.
-const MAX_RECORD_SKEW: Micros = 20 * MILLISECOND;
+pub const MAX_RECORD_SKEW: Micros = 20 * MILLISECOND;
 
 pub fn check_playback(truth: &Truth, playback: &Playback, findings: &mut Findings) {
     let receiver = &playback.receiver;
@@ -71,6 +71,12 @@ impl StateChecker<'_> {
             .iter_segments(&self.span)
             .map(|(span, _)| span.start..span.start + CONVERGENCE_LIMIT);
         let mut exempt: TimeSet = changes.chain(self.exempt.iter()).collect();
+        if item == StateItem::Questions {
+            let queues = &self.truth.senders[self.grant.holder].questions;
+            for (id, listed) in find_listing_times(queues.iter_segments(&self.span)) {
+                exempt = &exempt | &listed.clip(&self.find_stale_span(QuestionId(id)));
+            }
+        }
         if item.is_cold() {
             exempt = self.extend_for_cold_state(&exempt);
         }
@@ -94,6 +100,26 @@ impl StateChecker<'_> {
         }
     }
 
+    /// Returns the time in which a receiver may omit the question `id`, because it knows of a removal
+    /// that this presenter missed.
+    fn find_stale_span(&self, id: QuestionId) -> Span {
+        let Some(history) = self.truth.entries.questions.get(&id) else {
+            return 0..0;
+        };
+        let rival_removals = history.removals.iter().filter(|&&(time, index)| {
+            index != self.grant.holder
+                && self.truth.senders[index]
+                    .presenting_grant
+                    .get_value(time)
+                    .is_some()
+        });
+        let earlier_end = Some(history.end_time).filter(|&time| time < self.span.start);
+        rival_removals
+            .map(|&(time, _)| time)
+            .chain(earlier_end)
+            .fold(FOREVER, Micros::min)..FOREVER
+    }
+
     /// Gives each question a timer of its own, which other changes of the queue do not restart.
     fn check_each_question(&self, findings: &mut Findings) {
         let queues = &self.truth.senders[self.grant.holder].questions;
@@ -108,7 +134,8 @@ impl StateChecker<'_> {
             let changes = listed.iter().flat_map(|span| [span.start, span.end]);
             let timers = changes.map(|time| time..time + CONVERGENCE_LIMIT);
             let exempt = self.extend_for_cold_state(&timers.chain(self.exempt.iter()).collect());
-            let mismatches = &(&listed - &shown) | &(&shown - &listed);
+            let omissions = &(&listed - &shown) - &self.find_stale_span(QuestionId(id)).into();
+            let mismatches = &omissions | &(&shown - &listed);
             findings.add_violations(Check::StateSync, &(&mismatches - &exempt), |time| {
                 format!(
                     "{} {} the question {id:016x}, unlike the queue of {}. {}",

@@ -1,10 +1,10 @@
 //! The commands that users gave indirectly: a countdown that ran out, and dismissals in bulk.
 
-use lectern_trace::{CommandSummary, MILLISECOND, Micros, SECOND};
+use lectern_trace::{CommandSummary, Digest, MILLISECOND, Micros, SECOND};
 use lectern_types::{MediaKind, SpeakerAction};
 
 use super::run::TimedCommand;
-use super::{Process, Sender};
+use super::{Process, ProcessIndex, Run, Sender};
 use crate::time_set::ALL_TIME;
 
 const COUNTDOWN_DURATION: Micros = 15 * SECOND;
@@ -51,7 +51,7 @@ pub fn add_implied_commands(process: &mut Process, sender: &Sender) {
             let mut commands = process.commands.iter();
             let is_dismissed = commands.any(|entry| match entry.command {
                 CommandSummary::ClearQuestions | CommandSummary::SetSeminarEnded(true) => {
-                    (entry.submit_time..=entry.response_time).contains(&span.start)
+                    (entry.submit_time..=process.find_store_deadline(entry)).contains(&span.start)
                 }
                 // A presenter lowers a hand when its station accepts the call. A former presenter
                 // that adopts a successor's queue lowers none.
@@ -68,6 +68,26 @@ pub fn add_implied_commands(process: &mut Process, sender: &Sender) {
             }
         }
         previous_queue = queue;
+    }
+}
+
+/// Adds the description that the process `index` found on its disk, as if its user entered it at the start.
+/// If a write was in progress at the kill, `sender` tells whether it succeeded.
+pub fn add_stored_description(run: &mut Run, index: ProcessIndex, sender: &Sender) {
+    let candidates = run.list_stored_descriptions(index);
+    let announced = sender
+        .first_description
+        .filter(|text| candidates.contains(text));
+    let (text, process) = (
+        announced.unwrap_or(candidates[0]),
+        &mut run.processes[index],
+    );
+    if text != Digest::default() {
+        insert_command(
+            process,
+            process.lifetime.start,
+            CommandSummary::SetDescription(text),
+        );
     }
 }
 

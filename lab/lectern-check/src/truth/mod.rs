@@ -1,7 +1,9 @@
 //! What really happened in a run. It is indexed once, and every station is then checked against it.
 
 mod channel;
+mod disks;
 mod election;
+mod entries;
 mod grant;
 mod implied;
 mod link;
@@ -22,6 +24,7 @@ use lectern_types::{FloorStatus, GrantId, MediaKind, Slot};
 use rayon::prelude::*;
 
 pub use self::channel::{Channel, ControlPacket, ShortGrantPacket};
+pub use self::entries::{Entries, EntryHistory};
 pub use self::grant::{Grant, GrantIndex};
 pub use self::implied::is_countdown_accepted;
 pub use self::link::Link;
@@ -54,6 +57,7 @@ pub struct Truth {
     pub expected_states: Vec<ExpectedState>,
     /// The instants at which any holder was transmitting.
     pub on_air_times: TimeSet,
+    pub entries: Entries,
     unimpaired_link: Link,
 }
 
@@ -61,10 +65,13 @@ impl Truth {
     pub fn read(evidence: &Evidence) -> Result<Self, CheckError> {
         let mut run = Run::read(&evidence.runner_log)?;
         let read_sender = |process: &Process| match evidence.station_logs.get(&process.id) {
-            Some(log) if process.is_sender() => {
+            Some(log) if process.is_sender() || process.disk.is_some() => {
                 let mut sender =
                     Sender::read(log, run.origin, run.build_studio_streams(process.id))
                         .map_err(CheckError::in_log(process.id))?;
+                if process.disk.is_some() {
+                    sender.separate_stored_questions(process.find_first_use_time());
+                }
                 sender.add_page_turns(&process.page_turns);
                 sender.add_uploads(&process.uploads);
                 Ok::<_, CheckError>(sender)
@@ -76,6 +83,9 @@ impl Truth {
             .par_iter()
             .map(read_sender)
             .collect::<Result<_, _>>()?;
+        for (index, sender) in senders.iter().enumerate() {
+            implied::add_stored_description(&mut run, index, sender);
+        }
         for (process, sender) in run.processes.iter_mut().zip(&senders) {
             implied::add_implied_commands(process, sender);
         }
@@ -109,6 +119,7 @@ impl Truth {
         truth.elect_holders();
         truth.add_collision_outages();
         truth.add_expected_states();
+        truth.entries = Entries::new(&truth);
         Ok(truth)
     }
 

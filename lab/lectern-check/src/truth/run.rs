@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lectern_trace::scenario::{GeneratedFile, ScreenContent, ScreenSettings};
+use lectern_trace::scenario::{Disk, GeneratedFile, ScreenContent, ScreenSettings};
 use lectern_trace::{
     CommandSummary, LinkFault, LogSource, Micros, ProcessId, RunInfo, RunnerEvent, RunnerRecord,
     SECOND, StationIndex,
@@ -46,6 +46,7 @@ pub struct Run {
     handover_times: BTreeMap<(StationIndex, MediaKind), Vec<Micros>>,
     frame_sources: BTreeMap<(ProcessId, MediaKind), FrameSources>,
     remote_stations: BTreeSet<StationIndex>,
+    saved_disks: BTreeMap<StationIndex, DiskCopy>,
     process_indices: BTreeMap<StationIndex, Vec<ProcessIndex>>,
 }
 
@@ -56,6 +57,8 @@ pub struct Process {
     pub name: String,
     /// From the spawn until the kill, the exit or the end of the run.
     pub lifetime: Span,
+    /// The state directory with which it started, unless that was empty.
+    pub disk: Option<DiskCopy>,
     pub pauses: TimeSet,
     pub commands: Vec<TimedCommand>,
     pub screen_settings: Timeline<ScreenSettings>,
@@ -65,6 +68,13 @@ pub struct Process {
     pub uploads: Uploads,
     pub usage: Vec<Usage>,
     pub unexpected_exit: Option<String>,
+}
+
+/// The state directory of a process at one instant.
+#[derive(Clone, Copy, Debug)]
+pub struct DiskCopy {
+    pub process_index: ProcessIndex,
+    pub time: Micros,
 }
 
 /// An accepted command, which took effect between its two times.
@@ -194,6 +204,37 @@ impl Run {
                     .push(self.processes.len());
                 self.processes
                     .push(Process::new(process, name, time..self.end));
+            }
+            RunnerEvent::SaveDisk(station) => {
+                let process_index = self.find_process(station, FOREVER)?;
+                self.saved_disks.insert(
+                    station,
+                    DiskCopy {
+                        process_index,
+                        time,
+                    },
+                );
+            }
+            RunnerEvent::MountDisk(station, disk) => {
+                let time = self.get_current_process(station)?.lifetime.start;
+                let process_index = match disk {
+                    Disk::Own => self.process_indices[&station].iter().copied().nth_back(1),
+                    Disk::CopyOf(source) => self.find_process(source as StationIndex, time - 1),
+                    Disk::Empty | Disk::Saved => None,
+                };
+                // A station reads only what was stored under its name.
+                let name = &self.processes[self.find_process(station, FOREVER)?].name;
+                let process_index =
+                    process_index.filter(|&index| self.processes[index].name == *name);
+                let saved_disk = self
+                    .saved_disks
+                    .get(&station)
+                    .filter(|_| disk == Disk::Saved);
+                let copy = process_index.map(|process_index| DiskCopy {
+                    process_index,
+                    time,
+                });
+                self.get_current_process(station)?.disk = copy.or(saved_disk.copied());
             }
             RunnerEvent::Kill(station) => self.get_current_process(station)?.end_lifetime(time),
             RunnerEvent::Pause(station) => self
@@ -349,6 +390,7 @@ impl Process {
             id,
             name,
             lifetime,
+            disk: None,
             pauses: TimeSet::default(),
             commands: Vec::new(),
             screen_settings: Timeline::default(),
@@ -365,15 +407,22 @@ impl Process {
 
     /// Returns whether its user ever asked it to transmit.
     pub fn is_sender(&self) -> bool {
-        self.commands.iter().any(|entry| {
+        self.find_first_use_time().is_some()
+    }
+
+    /// Returns when its user first used the channel.
+    pub fn find_first_use_time(&self) -> Option<Micros> {
+        let entry = self.commands.iter().find(|entry| {
             matches!(
                 entry.command,
                 CommandSummary::RequestFloor(_)
                     | CommandSummary::AskQuestion(_)
+                    | CommandSummary::DismissQuestion(_)
                     | CommandSummary::AnswerPoll(..)
                     | CommandSummary::SendFile(..)
             )
-        })
+        });
+        entry.map(|entry| entry.submit_time)
     }
 
     /// Returns whether its user has sent a file by `time`.

@@ -12,7 +12,7 @@ use lectern_types::{
 
 use super::uploads::Uploads;
 use super::{Frame, StudioStream};
-use crate::time_set::Span;
+use crate::time_set::{FOREVER, Span};
 use crate::timeline::Timeline;
 
 /// The number of newest frames of a grant among which a PSNR record finds its frame.
@@ -29,7 +29,11 @@ pub struct Sender {
     pub questions: Timeline<Vec<(QuestionId, Digest)>>,
     /// The ID and the text of each question that the process accepted from its user, in order.
     pub own_questions: Vec<(QuestionId, Digest)>,
-    /// Those that it does not show as dismissed.
+    /// The own questions that it found on its disk.
+    pub stored_questions: Vec<(QuestionId, Digest)>,
+    /// The description that it announced when it first held a slot.
+    pub first_description: Option<Digest>,
+    /// The own questions that it does not show as dismissed.
     pub open_own_questions: Timeline<Vec<(QuestionId, Digest)>>,
     /// The own questions that a presenter restored, each with the time at which it was first shown.
     pub restored_questions: Vec<(Micros, (QuestionId, Digest))>,
@@ -115,6 +119,18 @@ impl Sender {
         }
     }
 
+    /// Moves the own questions that it showed before `first_use_time` to `stored_questions`.
+    pub fn separate_stored_questions(&mut self, first_use_time: Option<Micros>) {
+        let window = -FOREVER..first_use_time.unwrap_or(FOREVER);
+        let lists = &self.open_own_questions;
+        let is_stored = |own: &mut _| {
+            lists
+                .iter_segments(&window)
+                .any(|(_, list)| list.contains(own))
+        };
+        self.stored_questions = self.own_questions.extract_if(.., is_stored).collect();
+    }
+
     fn apply_event(&mut self, time: Micros, event: StationEvent, origin: Micros) {
         match event {
             StationEvent::Input(input) => self.add_input(time, input.capture_time - origin, &input),
@@ -160,6 +176,15 @@ impl Sender {
                 self.floor.set_value(time, *view);
             }
             StationEvent::State(state) => {
+                let own_grant = self.floor_status.get_value(time).grant();
+                let own_holder = state
+                    .holders
+                    .iter()
+                    .flatten()
+                    .find(|holder| Some(holder.grant) == own_grant);
+                self.first_description = self
+                    .first_description
+                    .or(own_holder.map(|holder| holder.description));
                 self.questions.set_value(time, state.questions);
                 for &question in &state.own_questions {
                     self.add_own_question(time, question);

@@ -87,6 +87,9 @@ impl StationProcess {
             process: id,
             name: setup.name.clone(),
         });
+        context
+            .log
+            .record_event(RunnerEvent::MountDisk(id.station, setup.disk));
         let start_process = || context.process_group.spawn_process(&mut command);
         let child = context
             .sender_cores

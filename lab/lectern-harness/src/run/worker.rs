@@ -252,7 +252,12 @@ impl Worker<'_, '_> {
                 self.set_delivery(false);
                 Ok(())
             }
-            Step::SaveDisk => Ok(self.context.disks.save_state(station as usize)?),
+            Step::SaveDisk => {
+                self.context
+                    .log
+                    .record_event(RunnerEvent::SaveDisk(station));
+                Ok(self.context.disks.save_state(station as usize)?)
+            }
             Step::Pause => self.send_signal(Signal::SIGSTOP, RunnerEvent::Pause(station)),
             Step::Resume => self.send_signal(Signal::SIGCONT, RunnerEvent::Resume(station)),
             Step::SetScreen(settings) if let Some(studio) = &mut self.studio => {

@@ -1,0 +1,127 @@
+//! When each question and poll was first confirmed, and when a user or the end of a seminar removed it.
+
+use std::collections::BTreeMap;
+
+use lectern_trace::{CommandSummary, Micros, SECOND};
+use lectern_types::{PollId, QuestionId};
+
+use super::{ProcessIndex, Role, Truth};
+use crate::time_set::{ALL_TIME, FOREVER, TimeSet};
+
+/// The time without a speaker that ends a seminar after a user's release, less a channel delay.
+const END_TIMEOUT: Micros = 44 * SECOND;
+/// The time without a presenter that ends a seminar, less a presenter's lease.
+const PRESENTER_TIMEOUT: Micros = (15 * 60 - 10) * SECOND;
+
+/// The history of one question or poll.
+#[derive(Debug)]
+pub struct EntryHistory {
+    /// When a presenter first showed it.
+    pub start_time: Micros,
+    /// Each command that removed it, and whose it was.
+    pub removals: Vec<(Micros, ProcessIndex)>,
+    /// Its first removal or the end of its seminar, or [`FOREVER`].
+    pub end_time: Micros,
+}
+
+/// Every question that a queue listed, and every poll.
+#[derive(Debug, Default)]
+pub struct Entries {
+    pub questions: BTreeMap<QuestionId, EntryHistory>,
+    pub polls: BTreeMap<PollId, EntryHistory>,
+}
+
+impl Entries {
+    pub fn new(truth: &Truth) -> Self {
+        let mut entries = Self::default();
+        for sender in &truth.senders {
+            if sender
+                .presenting_grant
+                .select_times(&ALL_TIME, Option::is_some)
+                .get_duration()
+                == 0
+            {
+                continue;
+            }
+            for (span, queue) in sender.questions.iter_segments(&ALL_TIME) {
+                for &(id, _) in queue {
+                    record_showing(&mut entries.questions, id, span.start);
+                }
+            }
+            for (time, summary) in &sender.answers {
+                record_showing(&mut entries.polls, summary.poll_id, *time);
+            }
+        }
+        entries.add_removals(truth);
+        let end_times = find_end_times(truth);
+        for history in (entries.questions.values_mut()).chain(entries.polls.values_mut()) {
+            let end = end_times
+                .find_overlapping(&(history.start_time..FOREVER))
+                .next();
+            let removal_times = history.removals.iter().map(|&(time, _)| time);
+            history.end_time =
+                removal_times.fold(end.map_or(FOREVER, |span| span.start), Micros::min);
+        }
+        entries
+    }
+
+    fn add_removals(&mut self, truth: &Truth) {
+        for (index, process) in truth.run.processes.iter().enumerate() {
+            for entry in &process.commands {
+                let histories = match entry.command {
+                    CommandSummary::DismissQuestion(id) => {
+                        Vec::from_iter(self.questions.get_mut(&id))
+                    }
+                    CommandSummary::RemovePoll(id) => Vec::from_iter(self.polls.get_mut(&id)),
+                    // A poll replaces every earlier one.
+                    CommandSummary::OpenPoll => (self.polls.values_mut())
+                        .filter(|history| history.start_time < entry.submit_time)
+                        .collect(),
+                    _ => continue,
+                };
+                for history in histories {
+                    history.removals.push((entry.submit_time, index));
+                }
+            }
+        }
+    }
+}
+
+fn record_showing<Id: Ord>(histories: &mut BTreeMap<Id, EntryHistory>, id: Id, start_time: Micros) {
+    if histories
+        .get(&id)
+        .is_none_or(|history| start_time < history.start_time)
+    {
+        let history = EntryHistory {
+            start_time,
+            removals: Vec::new(),
+            end_time: FOREVER,
+        };
+        histories.insert(id, history);
+    }
+}
+
+/// Returns the instants at which a seminar has ended and the next one has not begun.
+fn find_end_times(truth: &Truth) -> TimeSet {
+    let vacancies =
+        (truth.find_occupied_times(Role::Presenter)).complement_within(&(0..truth.run.end));
+    let timeouts = vacancies.offset_bounds(PRESENTER_TIMEOUT, 0);
+    let speaking_times: TimeSet = (truth.role_grants.iter())
+        .map(|role_grant| {
+            let holder = truth.get_holder(&truth.grants[role_grant.grant]);
+            &role_grant.leases & &holder.find_floor_request_times()
+        })
+        .collect();
+    let ends = truth.iter_role_grants(Role::Presenter).map(|presenter| {
+        let seminar = &truth.senders[truth.grants[presenter.grant].holder].seminar;
+        let declared = seminar.select_times(&presenter.period.span, |seminar| seminar.is_ended);
+        let vacancy = (presenter.period.release_time).and_then(|time| {
+            vacancies
+                .find_span(time + END_TIMEOUT)
+                .filter(|span| span.start < time + SECOND)
+        });
+        let idle_times = speaking_times.complement_within(&vacancy.unwrap_or_default());
+        &declared | &idle_times.offset_bounds(END_TIMEOUT, 0)
+    });
+    ends.chain([timeouts]).collect()
+}
