@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use lectern_picture::h264::{renumber_keyframe};
+use lectern_picture::h264::renumber_keyframe;
 use lectern_rtp::{CaptureClock, SourceSelector, read_opus_duration};
 use lectern_types::{LocalTime, MediaKind};
 

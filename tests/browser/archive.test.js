@@ -6,12 +6,18 @@ import { cpSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, describe, it } from "node:test";
 
-import { clickButton, launchBrowser, openConsole, openSlides, waitForText, waitUntil } from "./support/browser.js";
+import {
+  clickButton,
+  EXPORT_TIMEOUT_MS,
+  launchBrowser,
+  openConsole,
+  openSlides,
+  waitForText,
+  waitUntil,
+} from "./support/browser.js";
 import { openStudentPage, startClassroomStation } from "./support/classroom.js";
 import { Network } from "./support/network.js";
 
-/** An export gets only the processor time that nothing else needs. */
-const EXPORT_TIMEOUT_MS = 600_000;
 const PAGE_NAME = "<img src=x onerror=alert(1)> 100% #1 ü.html";
 const PAGE_CONTENT = "<script>document.title = 'ran'</script>";
 const VIDEO_NAME = "2027-01-08T18-03-38Z.mp4";

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use lectern_picture::{AccessUnit, Picture, VideoDecoder};
-use lectern_types::{LocalTime, MediaKind, OutputFrame, PictureCodec};
+use lectern_types::{FrameIndex, LocalTime, MediaKind, OutputFrame, PictureCodec};
 
 use crate::{CodecError, EncoderConfig, H264Encoder};
 
@@ -23,6 +23,7 @@ const NOMINAL_FRAME_RATE: u32 = 30;
 pub struct Transcoder {
     decoder: VideoDecoder,
     encoder: Option<H264Encoder>,
+    last_encoded_index: FrameIndex,
     /// The capture time from which a keyframe is due, or `None` if it is due at once.
     next_keyframe_time: Option<LocalTime>,
     /// The time by which the output so far would have been sent at the stream's rate.
@@ -35,6 +36,7 @@ impl Transcoder {
         Ok(Self {
             decoder: VideoDecoder::new()?,
             encoder: None,
+            last_encoded_index: FrameIndex::default(),
             next_keyframe_time: None,
             buffer_empty_time: None,
         })
@@ -52,8 +54,16 @@ impl Transcoder {
     pub fn transcode_frame(&mut self, frame: &OutputFrame) -> Result<OutputFrame, CodecError> {
         let picture = self.decode_frame(frame)?;
         let unit = self.encode_picture(&picture, frame.kind, frame.capture_time)?;
+        let reference_index = std::mem::replace(&mut self.last_encoded_index, frame.index);
         Ok(OutputFrame {
-            reference_distance: (!unit.is_keyframe).into(),
+            reference_distance: match unit.is_keyframe {
+                true => 0,
+                false => frame
+                    .index
+                    .0
+                    .wrapping_sub(reference_index.0)
+                    .clamp(1, u16::MAX.into()) as u16,
+            },
             codec: PictureCodec::H264,
             data: unit.data.into(),
             ..frame.clone()

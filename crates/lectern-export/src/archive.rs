@@ -7,7 +7,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use crate::error::{ExportError, Result};
-use crate::worker::{Message, Worker};
+use crate::worker::{Message, Worker, get_report_path};
 use crate::{Catalog, ExportReport, Listing, Seminar};
 
 const VIDEO_DIRECTORY_NAME: &str = "videos";
@@ -85,10 +85,13 @@ impl Archive {
         }
     }
 
-    /// Starts to make the video of `seminar` in place of its outdated ones, unless it exists or is being made.
+    /// Starts to make the video of `seminar` in place of its outdated ones, unless it is being made,
+    /// or exists and lacks nothing.
     pub fn start_export(&mut self, seminar: &Seminar) -> Result<()> {
-        if let VideoState::Exporting(_) | VideoState::Ready { .. } = self.get_video_state(seminar) {
-            return Ok(());
+        match self.get_video_state(seminar) {
+            VideoState::Exporting(_) => return Ok(()),
+            VideoState::Ready { report, .. } if report.warnings.is_empty() => return Ok(()),
+            _ => {}
         }
         if seminar.is_growing() {
             return Err(ExportError::StillRecording);
@@ -136,8 +139,4 @@ impl Archive {
             })
             .map(|(_, _, path)| path)
     }
-}
-
-pub(crate) fn get_report_path(video_path: &Path) -> PathBuf {
-    video_path.with_extension("json")
 }

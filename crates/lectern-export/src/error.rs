@@ -24,6 +24,9 @@ pub enum ExportError {
     /// ffmpeg reported an error.
     #[error("ffmpeg failed: {0}")]
     Ffmpeg(String),
+    /// A signal ended ffmpeg, as when the system is out of memory.
+    #[error("ffmpeg was killed ({0}); check that the computer has enough free memory")]
+    FfmpegKilled(std::process::ExitStatus),
     /// A thread cannot be started, or has panicked.
     #[error("the export thread failed: {0}")]
     Thread(String),

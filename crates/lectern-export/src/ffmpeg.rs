@@ -13,6 +13,8 @@ use crate::error::{ExportError, Result};
 
 pub(crate) const WORKSPACE_PREFIX: &str = ".lectern-export-";
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// The exit code of ffmpeg after a signal that it handles, such as SIGTERM.
+const INTERRUPTED_EXIT_CODE: i32 = 255;
 const REPORTED_LINE_COUNT: usize = 3;
 
 /// The temporary files and the cancellation flag of one export.
@@ -95,6 +97,12 @@ impl<'a> Workspace<'a> {
                 None => std::thread::sleep(POLL_INTERVAL),
             }
         };
+        if status
+            .code()
+            .is_none_or(|code| code == INTERRUPTED_EXIT_CODE)
+        {
+            return Err(ExportError::FfmpegKilled(status));
+        }
         let mut log = Vec::new();
         _ = process
             .log

@@ -114,14 +114,22 @@ impl Renderer<'_> {
         let has_thumbnails =
             screen.is_some_and(|screen| !turns[screen.turn_index].has_scene_changes());
         let mut warning = None;
-        match render_segment(
-            &self.workspace,
-            files,
-            segment,
-            turns,
-            &pictures,
-            has_thumbnails,
-        ) {
+        let render_pictures = || {
+            render_segment(
+                &self.workspace,
+                files,
+                segment,
+                turns,
+                &pictures,
+                has_thumbnails,
+            )
+        };
+        // Only a failure that recurs can be the fault of the recording.
+        let result = render_pictures().or_else(|error| match error {
+            ExportError::Ffmpeg(_) | ExportError::FfmpegKilled(_) => render_pictures(),
+            _ => Err(error),
+        });
+        match result {
             // A fault of ffmpeg or of the disk recurs without the pictures.
             Err(error @ ExportError::Ffmpeg(_)) => {
                 render_segment(&self.workspace, files, segment, turns, &[], false)?;

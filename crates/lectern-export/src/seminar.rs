@@ -1,5 +1,6 @@
 //! Groups files into seminars, and finds what their outages cost.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
@@ -199,6 +200,33 @@ impl Seminar {
 /// Returns the seminars of `files`, oldest first.
 pub(crate) fn group_files(mut files: Vec<SeminarFile>) -> Vec<Seminar> {
     files.sort_by_key(|file| file.summary.start_time);
+    let end_times: BTreeSet<_> = (files.iter())
+        .flat_map(|file| {
+            [
+                file.summary.previous_seminar_end_time,
+                file.summary.seminar_end_time,
+            ]
+        })
+        .flatten()
+        .collect();
+    let mut files_by_previous_end = BTreeMap::<_, Vec<_>>::new();
+    for file in files {
+        // A file's first frames may have been captured before the end that it follows.
+        let previous_end_time = end_times
+            .range(..=file.summary.start_time)
+            .next_back()
+            .copied();
+        let key = previous_end_time.max(file.summary.previous_seminar_end_time);
+        files_by_previous_end.entry(key).or_default().push(file);
+    }
+    (files_by_previous_end.into_values())
+        .flat_map(split_at_breaks)
+        .map(Seminar::new)
+        .collect()
+}
+
+/// Finds the ends that no file records, as when the station was off, among sorted `files`.
+fn split_at_breaks(files: Vec<SeminarFile>) -> Vec<Vec<SeminarFile>> {
     // Each run of turns is followed by a break that may end its seminar.
     let mut runs: Vec<(Duration, Vec<SeminarFile>)> = Vec::new();
     let mut end_time = SystemTime::UNIX_EPOCH;
@@ -228,7 +256,7 @@ pub(crate) fn group_files(mut files: Vec<SeminarFile>) -> Vec<Seminar> {
             _ => groups.push(run),
         }
     }
-    groups.into_iter().map(Seminar::new).collect()
+    groups
 }
 
 fn select_title(files: &[SeminarFile]) -> &str {
@@ -286,6 +314,8 @@ mod tests {
                 duration_ms: 1000 * duration_s,
                 outages_ms: Vec::new(),
                 is_cut_off,
+                previous_seminar_end_time: None,
+                seminar_end_time: None,
             },
         }
     }

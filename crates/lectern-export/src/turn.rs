@@ -15,8 +15,8 @@ use crate::seminar::{Seminar, SeminarFile};
 const PICTURE_LOOKAHEAD_MS: u64 = 3000;
 /// A camera without a frame for this long is off.
 const CAMERA_TIMEOUT_MS: u64 = 2000;
-/// The longest overlap of two files of one turn.
-const MAX_FILE_OVERLAP_MS: u64 = 3000;
+/// The longest overlap of two files of one turn. It exceeds the longest playout delay.
+const MAX_FILE_OVERLAP_MS: u64 = 6000;
 /// The furthest that a B-frame precedes the frames on which it depends.
 const MAX_REORDER_MS: u64 = 500;
 
@@ -167,7 +167,10 @@ fn replay_events(mut events: Vec<RecordedEvent>, start_ms: u64) -> Vec<(u64, Tur
             Change::Scene(scene) => state.scene = Some(scene),
             Change::Pointer(pointer) => state.pointer = pointer,
             Change::Focus(focus) => state.focus = focus,
-            Change::Outage { .. } | Change::End { .. } => continue,
+            Change::Outage { .. }
+            | Change::End { .. }
+            | Change::PreviousSeminarEnd { .. }
+            | Change::SeminarEnd { .. } => continue,
         }
         states.push((start_ms + event.time_ms, state.clone()));
     }

@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 
 use lectern_picture::h264::H264Analyzer;
+use lectern_picture::identify_codec;
 use lectern_record::{Block, is_skip_frame, serialize_clip};
-use lectern_types::MediaKind;
+use lectern_types::{MediaKind, PictureCodec};
 
 use crate::error::Result;
 use crate::ffmpeg::Workspace;
@@ -149,7 +150,10 @@ fn write_clip(
         .collect();
     // A stream's first picture is shown ahead of its time.
     blocks[0].time_ms = 0;
-    if picture.kind == MediaKind::Video && segment.layout.screen.is_some() {
+    if picture.kind == MediaKind::Video
+        && segment.layout.screen.is_some()
+        && identify_codec(blocks[0].data) == PictureCodec::H264
+    {
         remove_surplus_frames(&mut blocks);
     }
 

@@ -13,7 +13,6 @@ use std::{fs, thread};
 
 use serde::{Deserialize, Serialize};
 
-use crate::archive::get_report_path;
 use crate::catalog::read_file;
 use crate::error::{ExportError, Result};
 use crate::ffmpeg::WORKSPACE_PREFIX;
@@ -83,6 +82,10 @@ pub fn run_worker(output: &Path, files: &[PathBuf]) -> io::Result<()> {
         Ok(()) => Message::Finished,
         Err(error) => Message::Error(format!("{:#}", anyhow::Error::from(error))),
     })
+}
+
+pub(crate) fn get_report_path(video_path: &Path) -> PathBuf {
+    video_path.with_extension("json")
 }
 
 fn print_message(message: &Message) -> io::Result<()> {

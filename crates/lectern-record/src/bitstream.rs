@@ -1,10 +1,12 @@
-//! Converts Opus and Annex B H.264 to and from the forms that Matroska stores.
+//! Converts Opus, H.264 and AV1 to and from the forms that Matroska stores.
 
 use bytes::BufMut;
 use h264_reader::nal::UnitType;
+use lectern_picture::av1::{Obu, TEMPORAL_DELIMITER, obu_type, read_sequence_header, split_obus};
 use lectern_picture::h264::{find_nal_units, read_sps, split_nal_units};
+use lectern_picture::identify_codec;
 use lectern_rtp::get_clock_rate;
-use lectern_types::MediaKind;
+use lectern_types::{MediaKind, PictureCodec};
 
 /// A stereo Opus decoder also decodes mono packets, so this suits every source.
 pub(crate) const OPUS_CHANNEL_COUNT: u8 = 2;
@@ -23,8 +25,9 @@ pub(crate) fn build_opus_header() -> Vec<u8> {
     header
 }
 
-/// The picture size and the `AVCDecoderConfigurationRecord` of a stream.
+/// The picture size and the decoder configuration record of a stream.
 pub(crate) struct PictureFormat {
+    pub codec_id: &'static str,
     pub width: u32,
     pub height: u32,
     /// The width in square pixels.
@@ -32,8 +35,33 @@ pub(crate) struct PictureFormat {
     pub decoder_configuration: Vec<u8>,
 }
 
-/// Returns the format that `keyframe` declares, or `None` if it has no valid SPS and PPS.
+/// Returns the format that `keyframe` declares, or `None` if its headers are missing or invalid.
 pub(crate) fn read_picture_format(keyframe: &[u8]) -> Option<PictureFormat> {
+    match identify_codec(keyframe) {
+        PictureCodec::H264 => read_h264_format(keyframe),
+        PictureCodec::Av1 => read_av1_format(keyframe),
+    }
+}
+
+fn read_av1_format(keyframe: &[u8]) -> Option<PictureFormat> {
+    let header = read_sequence_header(keyframe)?;
+    let mut record = vec![
+        0x81, // Marker and version
+        header.profile << 5 | header.level_index,
+        header.tier << 7 | 0b1100, // 8 bits and 4:2:0, as all AV1 on air has
+        0,                         // No initial presentation delay
+    ];
+    header.obu.write_with_size(&mut record);
+    Some(PictureFormat {
+        codec_id: "V_AV1",
+        width: header.max_size.width,
+        height: header.max_size.height,
+        display_width: header.max_size.width,
+        decoder_configuration: record,
+    })
+}
+
+fn read_h264_format(keyframe: &[u8]) -> Option<PictureFormat> {
     let sps = read_sps(keyframe)?;
     let (width, height) = sps.pixel_dimensions().ok()?;
     let (sample_width, sample_height) = sps
@@ -71,6 +99,7 @@ pub(crate) fn read_picture_format(keyframe: &[u8]) -> Option<PictureFormat> {
         record.put_u8(0); // No SPS extensions
     }
     (width > 0 && height > 0).then(|| PictureFormat {
+        codec_id: "V_MPEG4/ISO/AVC",
         width,
         height,
         display_width: (display_width.round() as u32).max(1),
@@ -78,18 +107,39 @@ pub(crate) fn read_picture_format(keyframe: &[u8]) -> Option<PictureFormat> {
     })
 }
 
-/// Replaces the start codes of an access unit with NAL unit lengths.
-pub(crate) fn convert_to_length_prefixed(access_unit: &[u8]) -> Vec<u8> {
-    let mut data = Vec::with_capacity(access_unit.len());
-    for unit in split_nal_units(access_unit) {
-        data.put_u32(unit.len() as u32);
-        data.put_slice(unit);
+/// Replaces the start codes of H.264 with NAL unit lengths, or removes AV1's temporal delimiter.
+pub(crate) fn convert_to_stored_form(picture: &[u8]) -> Vec<u8> {
+    let mut data = Vec::with_capacity(picture.len());
+    match identify_codec(picture) {
+        PictureCodec::H264 => split_nal_units(picture).for_each(|unit| {
+            data.put_u32(unit.len() as u32);
+            data.put_slice(unit);
+        }),
+        PictureCodec::Av1 => split_obus(picture)
+            .filter(|obu| obu.get_type() != obu_type::TEMPORAL_DELIMITER)
+            .for_each(|obu| obu.write_with_size(&mut data)),
     }
     data
 }
 
-/// Replaces NAL unit lengths with start codes. Returns `None` if a length is invalid.
-pub(crate) fn convert_to_annex_b(mut data: &mut [u8]) -> Option<()> {
+/// Reverses [`convert_to_stored_form`], and returns the codec, or `None` if a length is invalid.
+pub(crate) fn convert_from_stored_form(data: &mut Vec<u8>) -> Option<PictureCodec> {
+    // No NAL unit has 16 MiB, so its length begins with a zero byte, as a start code does.
+    let codec = identify_codec(data);
+    match codec {
+        PictureCodec::H264 => convert_to_annex_b(data)?,
+        PictureCodec::Av1 => {
+            let mut remainder = &data[..];
+            while !remainder.is_empty() {
+                Obu::read(&mut remainder)?;
+            }
+            data.splice(..0, TEMPORAL_DELIMITER);
+        }
+    }
+    Some(codec)
+}
+
+fn convert_to_annex_b(mut data: &mut [u8]) -> Option<()> {
     while !data.is_empty() {
         let (prefix, rest) = data.split_first_chunk_mut()?;
         let length = u32::from_be_bytes(std::mem::replace(prefix, [0, 0, 0, 1]));

@@ -1,6 +1,6 @@
 //! The reference chain of one stream, with which a new file begins.
 
-use lectern_types::{MediaKind, OutputFrame};
+use lectern_types::{MediaKind, OutputFrame, PictureCodec};
 
 use crate::bitstream::read_picture_format;
 
@@ -10,7 +10,7 @@ const MAX_CHAIN_BYTES: usize = 32 << 20;
 /// The reason why a stream cannot be recorded until its next keyframe.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
 pub(crate) enum ChainError {
-    #[error("its keyframes have no valid H.264 SPS and PPS")]
+    #[error("its keyframes have no valid H.264 SPS and PPS, or AV1 sequence header")]
     InvalidKeyframe,
     #[error("its keyframes are more than {} MiB apart", MAX_CHAIN_BYTES >> 20)]
     TooLong,
@@ -25,6 +25,10 @@ pub(crate) struct Chain {
 }
 
 impl Chain {
+    pub(crate) fn get_codec(&self) -> Option<PictureCodec> {
+        self.frames.first().map(|keyframe| keyframe.codec)
+    }
+
     /// Adds `frame`. Returns `false` if a frame that it needs never reached the recorder.
     pub(crate) fn append_frame(&mut self, frame: &OutputFrame) -> Result<bool, ChainError> {
         if frame.reference_distance == 0 {

@@ -10,7 +10,7 @@ use webm_iterable::matroska_spec::{Master, MatroskaSpec as Element, SimpleBlock}
 use webm_iterable::{WebmWriter, WriteOptions};
 
 use crate::bitstream::{
-    OPUS_CHANNEL_COUNT, build_opus_header, convert_to_length_prefixed, read_picture_format,
+    OPUS_CHANNEL_COUNT, build_opus_header, convert_to_stored_form, read_picture_format,
 };
 
 /// The IDs of the elements that are located by their bytes.
@@ -34,7 +34,7 @@ const OPUS_SEEK_PREROLL_NS: u64 = 80_000_000;
 const VIDEO_TRACK_TYPE: u64 = 1;
 const AUDIO_TRACK_TYPE: u64 = 2;
 
-/// One Opus packet or Annex B access unit on the timeline of a file.
+/// One Opus packet or encoded picture on the timeline of a file.
 #[derive(Clone, Copy)]
 pub struct Block<'a> {
     /// The track.
@@ -43,7 +43,7 @@ pub struct Block<'a> {
     pub time_ms: u64,
     /// Whether it depends on no other block.
     pub is_keyframe: bool,
-    /// The packet or the access unit.
+    /// The packet or the picture.
     pub data: &'a [u8],
 }
 
@@ -156,7 +156,7 @@ pub(crate) fn build_track_entry(block: &Block<'_>, is_default: bool) -> Option<E
         }
         children.extend([
             Element::TrackType(VIDEO_TRACK_TYPE),
-            Element::CodecID("V_MPEG4/ISO/AVC".into()),
+            Element::CodecID(format.codec_id.into()),
             Element::CodecPrivate(format.decoder_configuration),
             Element::Video(Master::Full(sizes)),
         ]);
@@ -168,7 +168,7 @@ pub(crate) fn build_simple_block(block: &Block<'_>, cluster_ms: u64) -> Element 
     let offset_ms = block.time_ms.wrapping_sub(cluster_ms) as i16;
     let data = match block.kind {
         MediaKind::Audio => Cow::from(block.data),
-        MediaKind::Video | MediaKind::Screen => convert_to_length_prefixed(block.data).into(),
+        MediaKind::Video | MediaKind::Screen => convert_to_stored_form(block.data).into(),
     };
     let track_number = get_track_number(block.kind);
     SimpleBlock::new_uncheked(

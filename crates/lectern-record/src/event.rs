@@ -19,7 +19,7 @@ pub struct RecordedEvent {
     pub change: Change,
 }
 
-/// A change in a turn. The first four set a state, which holds until the next of the same variant.
+/// A change in a turn. The first five set a state, which holds until the next of the same variant.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Change {
@@ -31,6 +31,16 @@ pub enum Change {
     Pointer(Option<Pointer>),
     /// The focus areas, which are empty if another speaker presents.
     Focus(Focus),
+    /// The file belongs to the seminar that follows this end.
+    PreviousSeminarEnd {
+        /// The time of that end.
+        unix_time_ms: u64,
+    },
+    /// The seminar ended, and with it the file.
+    SeminarEnd {
+        /// The time of the end, which is equal in all files that name it.
+        unix_time_ms: u64,
+    },
     /// Nothing arrived from the speaker from the time of the event on.
     Outage {
         /// The length of the outage.
@@ -59,10 +69,7 @@ pub struct Speaker {
 impl Change {
     /// Returns whether the change is repeated at the end of a finished file, for quick listing.
     pub(crate) fn is_in_summary(&self) -> bool {
-        matches!(
-            self,
-            Self::Speaker(_) | Self::Outage { .. } | Self::End { .. }
-        )
+        !matches!(self, Self::Scene(_) | Self::Pointer(_) | Self::Focus(_))
     }
 }
 
@@ -98,6 +105,8 @@ mod tests {
 {"time_ms":4,"focus":{"rectangles":[{"top_left":{"x":1,"y":2},"bottom_right":{"x":3,"y":4}}],"labels":["A"],"scene":7}}
 {"time_ms":5,"outage":{"duration_ms":2000}}
 {"time_ms":6,"end":{"is_cut_off":false}}
+{"time_ms":0,"previous_seminar_end":{"unix_time_ms":1000}}
+{"time_ms":6,"seminar_end":{"unix_time_ms":2000}}
 "#;
         let data = [known_lines, &br#"{"time_ms":7,"poll":{}}"#[..]].concat();
         let events: Vec<_> = parse_events(&data).collect();

@@ -23,7 +23,7 @@ pub(crate) struct EventLog {
     previous_state: Vec<Change>,
     pending_changes: Vec<TimedChange>,
     /// The time from the capture to the output of the newest audio frame.
-    playout_delay: Duration,
+    pub playout_delay: Duration,
     /// The time of the newest frame or screen confirmation.
     activity_time: Option<LocalTime>,
     /// Whether the speaker has switched every source off, so that silence is no outage.
@@ -36,14 +36,11 @@ impl EventLog {
     pub(crate) fn handle_frame(&mut self, output_time: LocalTime, frame: &OutputFrame) {
         if frame.kind == MediaKind::Audio {
             self.playout_delay = output_time - frame.capture_time;
-        }
-        if frame.kind == MediaKind::Screen {
+        } else if frame.kind == MediaKind::Screen {
             self.set_state(frame.capture_time, Change::Scene(frame.scene));
-            // The first slide after an outage was captured before its end.
-            self.handle_activity(output_time - self.playout_delay);
-        } else {
-            self.handle_activity(frame.capture_time);
         }
+        // The first pictures after an outage were captured before its end.
+        self.handle_activity(output_time - self.playout_delay);
     }
 
     /// Logs that the speaker's media was current at `time`, which ends an outage.
@@ -67,8 +64,9 @@ impl EventLog {
         };
         if std::mem::take(&mut self.has_ended) {
             // Repeating the state cancels the end.
-            self.state
-                .retain(|change| matches!(change, Change::Scene(_)));
+            self.state.retain(|change| {
+                matches!(change, Change::Scene(_) | Change::PreviousSeminarEnd { .. })
+            });
         }
         let announcement = state.holders[grant.slot.index()]
             .as_ref()
@@ -103,6 +101,16 @@ impl EventLog {
         }
     }
 
+    /// Ends the turn at `now` with its seminar, unless the turn has ended before.
+    pub(crate) fn log_seminar_end(&mut self, now: LocalTime, unix_time_ms: u64) {
+        let time = now - self.playout_delay;
+        if !self.has_ended {
+            self.pending_changes
+                .push((time, Change::SeminarEnd { unix_time_ms }));
+            self.log_end(time);
+        }
+    }
+
     /// Returns the state with which a new file starts, and the changes since the last call.
     pub(crate) fn take_changes(&mut self) -> (Vec<Change>, Vec<TimedChange>) {
         (
@@ -111,7 +119,7 @@ impl EventLog {
         )
     }
 
-    fn set_state(&mut self, time: LocalTime, change: Change) {
+    pub(crate) fn set_state(&mut self, time: LocalTime, change: Change) {
         if !self.state.contains(&change) {
             self.state
                 .retain(|other| discriminant(other) != discriminant(&change));

@@ -34,6 +34,8 @@ pub(crate) struct Muxer {
     tracks: MediaSet,
     /// The lowest unused decoding timestamp of each track.
     next_timestamps_ms: [u64; MediaKind::ALL.len()],
+    /// The timestamp of each track's last frame that had to be delayed at the start of the file.
+    lead_in_ends_ms: [u64; MediaKind::ALL.len()],
     cluster_ms: u64,
     duration_ms: u64,
     duration_offset: u64,
@@ -151,8 +153,9 @@ impl Muxer {
         let decode_ms = block.time_ms.max(*next_timestamp_ms);
         *next_timestamp_ms = decode_ms + 1;
         // A reference chain from before the start of the file is presented at 1 ms per frame.
-        if block.time_ms == 0 {
-            block.time_ms = decode_ms;
+        let lead_in_end_ms = &mut self.lead_in_ends_ms[block.kind as usize];
+        if block.time_ms <= *lead_in_end_ms {
+            (block.time_ms, *lead_in_end_ms) = (decode_ms, decode_ms);
         }
         let audio_ticks = (block.kind == MediaKind::Audio).then(|| read_opus_duration(block.data));
         let block_ms = audio_ticks.flatten().map_or(1, |ticks| {

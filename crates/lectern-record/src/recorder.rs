@@ -68,12 +68,21 @@ impl Recorder {
             speaker_name: speaker_name.clone(),
             frame: frame.clone(),
         };
+        self.enqueue_frame(now, payload);
+    }
+
+    /// Queues an audio frame that was repaired at `now`, too late to be played.
+    pub fn record_late_frame(&self, now: LocalTime, frame: &OutputFrame) {
+        self.enqueue_frame(now, Payload::LateFrame(frame.clone()));
+    }
+
+    fn enqueue_frame(&self, now: LocalTime, payload: Payload) {
         if !self.enqueue_message(now, payload) {
             self.status.record_failure(1, None);
         }
     }
 
-    /// Queues the speakers, the presenter, the pointer and the focus areas. Call it on every change.
+    /// Queues the seminar, the speakers, the pointer and the focus areas. Call it on every change.
     pub fn record_views(&self, now: LocalTime, floor: &FloorView, state: &StateView) {
         self.enqueue_message(
             now,

@@ -6,18 +6,23 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use lectern_rtp::Timeline;
-use lectern_types::{FloorView, GrantId, LocalTime, MediaKind, OutputFrame, StateView};
+use lectern_types::{
+    FloorView, GrantId, LocalTime, MediaKind, OutputFrame, PictureCodec, StateView,
+};
 
 use crate::chain::Chain;
 use crate::element::SegmentInfo;
 use crate::event::Change;
 use crate::event_log::EventLog;
 use crate::file::{ClosedFile, RecordingFile};
+use crate::reorder::ReorderQueue;
 use crate::repeater::ScreenRepeater;
 use crate::wall_clock::WallClock;
 
 /// A slide that a late joiner receives may be minutes old. It is recorded as no older than this.
 pub(crate) const MAX_FRAME_AGE: Duration = Duration::from_secs(2);
+/// The same for the reference chain of a camera or a moving screen, and for delayed audio.
+const MAX_CHAIN_AGE: Duration = Duration::from_secs(10);
 /// A static screen is repeated up to this long before the present. A new slide that takes longer
 /// to arrive is recorded late by the excess.
 pub(crate) const REPETITION_DELAY: Duration = Duration::from_secs(1);
@@ -27,7 +32,12 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The recording of one grant.
 pub(crate) struct Recording {
     pub grant: GrantId,
-    event_log: EventLog,
+    /// The output time of the first frame.
+    pub start_time: LocalTime,
+    /// Whether the frames only maintain the reference chains, because the presenter ended the seminar.
+    pub is_suspended: bool,
+    pub event_log: EventLog,
+    reorder_queue: ReorderQueue,
     speaker_name: Arc<str>,
     timelines: [Timeline; MediaKind::ALL.len()],
     /// The frames of each stream from its last keyframe up to `pending_frames`.
@@ -45,10 +55,13 @@ pub(crate) struct Recording {
 }
 
 impl Recording {
-    pub(crate) fn new(grant: GrantId, speaker_name: Arc<str>) -> Self {
+    pub(crate) fn new(grant: GrantId, speaker_name: Arc<str>, start_time: LocalTime) -> Self {
         Self {
             grant,
+            start_time,
+            is_suspended: false,
             event_log: EventLog::default(),
+            reorder_queue: ReorderQueue::default(),
             speaker_name,
             timelines: MediaKind::ALL.map(Timeline::new),
             chains: Default::default(),
@@ -66,17 +79,43 @@ impl Recording {
         &mut self,
         output_time: LocalTime,
         speaker_name: Arc<str>,
-        mut frame: OutputFrame,
+        frame: OutputFrame,
     ) {
-        let capture_time = frame.capture_time.max(output_time - MAX_FRAME_AGE);
+        self.reorder_queue.push_frame(output_time, frame);
+        // A joiner may output a grant's first frames before it has learned the holder's name.
+        self.speaker_name = speaker_name;
+    }
+
+    /// Queues an audio frame that was repaired after its playout deadline.
+    pub(crate) fn add_late_frame(&mut self, frame: OutputFrame) {
+        let output_time = frame.capture_time + self.event_log.playout_delay;
+        self.reorder_queue.insert_late_frame(output_time, frame);
+    }
+
+    /// Prepares for writing the frames that wait for no repair at `now`, or with `None` all frames.
+    pub(crate) fn release_frames(&mut self, now: Option<LocalTime>) {
+        while let Some((output_time, frame)) = self.reorder_queue.pop_frame(now) {
+            self.append_frame(output_time, frame);
+        }
+    }
+
+    fn append_frame(&mut self, output_time: LocalTime, mut frame: OutputFrame) {
+        let capture_time = frame.capture_time.max(output_time - MAX_CHAIN_AGE);
         let timeline = &mut self.timelines[frame.kind as usize];
         frame.capture_time = timeline
             .append_frame(frame.grant, frame.rtp_timestamp, capture_time)
             .time;
 
         if frame.kind == MediaKind::Screen {
-            self.screen_repeater
-                .append_frame(frame, &mut self.pending_frames);
+            let max_age = match frame.codec {
+                PictureCodec::H264 => MAX_FRAME_AGE,
+                PictureCodec::Av1 => MAX_CHAIN_AGE,
+            };
+            self.screen_repeater.append_frame(
+                frame,
+                output_time - max_age,
+                &mut self.pending_frames,
+            );
         } else {
             self.screen_repeater
                 .repeat_until(output_time - REPETITION_DELAY, &mut self.pending_frames);
@@ -86,12 +125,15 @@ impl Recording {
         if let Some(frame) = self.pending_frames.last() {
             self.event_log.handle_frame(output_time, frame);
         }
-        // A joiner may output a grant's first frames before it has learned the holder's name.
-        self.speaker_name = speaker_name;
     }
 
     /// Records what the station's views at `now` say about the speaker.
     pub(crate) fn handle_views(&mut self, now: LocalTime, (floor, state): &(FloorView, StateView)) {
+        if self.is_suspended && !state.seminar.is_over {
+            self.is_suspended = false;
+            self.move_decodable_frames(&mut Vec::new());
+            self.event_log.take_changes();
+        }
         self.event_log.handle_views(now, self.grant, floor, state);
     }
 
@@ -104,8 +146,14 @@ impl Recording {
     /// Queues the repetitions of a static screen up to its confirmation, but not beyond `max_time`.
     pub(crate) fn repeat_confirmed_screen(&mut self, max_time: LocalTime) {
         if let Some(time) = self.screen_confirmation_time {
-            self.screen_repeater
-                .repeat_until(time.min(max_time), &mut self.pending_frames);
+            let waiting_times = self
+                .reorder_queue
+                .iter_frames()
+                .map(|frame| frame.capture_time);
+            self.screen_repeater.repeat_until(
+                waiting_times.fold(time.min(max_time), LocalTime::min),
+                &mut self.pending_frames,
+            );
         }
     }
 
@@ -120,13 +168,49 @@ impl Recording {
 
     /// Writes the queued frames and events, and returns the number of bytes written.
     ///
-    /// Matroska declares its tracks in the header, so a new source starts a new file, as does a
-    /// write error. That file begins with each stream's reference chain and plays by itself.
+    /// Matroska declares its tracks in the header, so a new source or codec starts a new file, as
+    /// does a write error. That file begins with each stream's reference chain and plays by itself.
     pub(crate) fn write_pending_frames(
         &mut self,
         directory: &Path,
         wall_clock: &WallClock,
     ) -> io::Result<u64> {
+        if self.open_file.is_none() && self.is_new_source_waiting() {
+            self.release_frames(None);
+        }
+        let mut byte_count = 0;
+        while let Some(index) = self.find_codec_change() {
+            let later_frames = self.pending_frames.split_off(index);
+            let result = self.write_batch(directory, wall_clock);
+            self.chains[later_frames[0].kind as usize] = Chain::default();
+            self.pending_frames = later_frames;
+            self.end_file()?;
+            byte_count += result?;
+        }
+        Ok(byte_count + self.write_batch(directory, wall_clock)?)
+    }
+
+    /// Returns whether a header written now would lack the track of a frame that waits for a repair.
+    fn is_new_source_waiting(&self) -> bool {
+        self.reorder_queue.iter_frames().any(|waiting| {
+            self.chains[waiting.kind as usize].frames.is_empty()
+                && self
+                    .pending_frames
+                    .iter()
+                    .all(|frame| frame.kind != waiting.kind)
+        })
+    }
+
+    /// Returns the index of the first pending keyframe whose codec is not that of its stream so far.
+    fn find_codec_change(&self) -> Option<usize> {
+        let mut codecs = self.chains.each_ref().map(Chain::get_codec);
+        self.pending_frames.iter().position(|frame| {
+            frame.reference_distance == 0
+                && *codecs[frame.kind as usize].get_or_insert(frame.codec) != frame.codec
+        })
+    }
+
+    fn write_batch(&mut self, directory: &Path, wall_clock: &WallClock) -> io::Result<u64> {
         let picture_chains = &self.chains[MediaKind::Video as usize..];
         let mut frames: Vec<_> = picture_chains
             .iter()
@@ -136,7 +220,7 @@ impl Recording {
         self.move_decodable_frames(&mut frames);
         let new_frames = &frames[chain_frame_count..];
         let (initial_state, changes) = self.event_log.take_changes();
-        if new_frames.is_empty() && changes.is_empty() {
+        if self.is_suspended || (new_frames.is_empty() && changes.is_empty()) {
             if self
                 .open_file
                 .as_ref()
@@ -167,8 +251,15 @@ impl Recording {
                 let changes = changes.into_iter().filter(|(time, change)| {
                     *time >= start_time || !matches!(change, Change::Outage { .. })
                 });
-                RecordingFile::create(directory, &info, start_time, &frames)?
-                    .append_batch(&frames, initial_changes.chain(changes).collect())?
+                // The file has an audio track even if this batch is too short to have an audio frame.
+                let audio_frames = &self.chains[MediaKind::Audio as usize].frames[..];
+                RecordingFile::create(
+                    directory,
+                    &info,
+                    start_time,
+                    &[&frames, audio_frames].concat(),
+                )?
+                .append_batch(&frames, initial_changes.chain(changes).collect())?
             }
         };
         self.open_file = Some((file, Instant::now()));
@@ -181,6 +272,13 @@ impl Recording {
             self.closed_file = Some(file.close()?);
         }
         Ok(())
+    }
+
+    /// Finishes the file for good, so that a later frame starts a new one.
+    pub(crate) fn end_file(&mut self) -> io::Result<()> {
+        let result = self.close_file();
+        self.closed_file = None;
+        result
     }
 
     /// Moves to `frames` each queued frame whose reference chain was recorded.

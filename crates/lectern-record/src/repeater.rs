@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use lectern_picture::h264::renumber_keyframe;
-use lectern_types::{FrameIndex, LocalTime, OutputFrame};
+use lectern_types::{FrameIndex, LocalTime, OutputFrame, PictureCodec};
 
 use crate::skip_frame::SkipFrameBuilder;
 
@@ -49,9 +49,16 @@ impl ScreenRepeater {
         }
     }
 
-    /// Appends to `output` the repetitions that precede the received `frame`, and then `frame`.
-    pub(crate) fn append_frame(&mut self, mut frame: OutputFrame, output: &mut Vec<OutputFrame>) {
-        self.repeat_until(frame.capture_time, output);
+    /// Appends to `output` the repetitions that precede the received `frame`, and then `frame`,
+    /// at no earlier time than `min_time`.
+    pub(crate) fn append_frame(
+        &mut self,
+        mut frame: OutputFrame,
+        min_time: LocalTime,
+        output: &mut Vec<OutputFrame>,
+    ) {
+        self.repeat_until(frame.capture_time.max(min_time), output);
+        self.min_capture_time = self.min_capture_time.max(Some(min_time));
         if let Some(repetition) = self.repetition.take()
             && repetition.keyframe_distance > 0
             && frame.reference_distance > 0
@@ -67,7 +74,7 @@ impl ScreenRepeater {
         {
             frame.capture_time = std::mem::replace(min_time, *min_time + MIN_FRAME_INTERVAL);
         }
-        if frame.reference_distance == 0 {
+        if frame.reference_distance == 0 && frame.codec == PictureCodec::H264 {
             self.repetition = Repetition::new(&frame);
         }
         output.push(frame);

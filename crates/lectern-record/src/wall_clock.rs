@@ -24,8 +24,8 @@ impl Default for WallClock {
 }
 
 impl WallClock {
-    /// Handles a frame that was output at `output_time`, which was `age` ago.
-    pub(crate) fn handle_frame(&mut self, output_time: LocalTime, age: Duration) {
+    /// Handles a frame, or the end of a seminar, at `output_time`, which was `age` ago.
+    pub(crate) fn handle_activity(&mut self, output_time: LocalTime, age: Duration) {
         let previous_time = self.last_frame_time.replace(output_time);
         if previous_time.is_none_or(|time| output_time - time > SAMPLE_TIMEOUT) {
             self.sample = (output_time, SystemTime::now() - age);

@@ -93,10 +93,11 @@ impl OutputStream {
 
     /// Queues a frame that is due for output.
     pub fn handle_frame(&mut self, now: LocalTime, frame: &OutputFrame) {
+        let is_h264_screen = (frame.kind, frame.codec) == (MediaKind::Screen, PictureCodec::H264);
         // A slide may have been captured minutes before this station joined.
-        let max_age = match (frame.kind, frame.codec) {
-            (MediaKind::Screen, PictureCodec::H264) => STATIC_SCREEN_TIMEOUT,
-            _ => MAX_CHAIN_DURATION,
+        let max_age = match is_h264_screen {
+            true => STATIC_SCREEN_TIMEOUT,
+            false => MAX_CHAIN_DURATION,
         };
         let time = frame
             .capture_time
@@ -112,7 +113,7 @@ impl OutputStream {
         self.enqueue_frame(now, position, &frame.data);
 
         let static_time = self.last_frame_time.replace(now).unwrap_or(time) + STATIC_SCREEN_TIMEOUT;
-        self.repetition = (frame.kind == MediaKind::Screen && frame.reference_distance == 0)
+        self.repetition = (is_h264_screen && frame.reference_distance == 0)
             .then(|| (frame.data.clone(), static_time.max(now + REPEAT_INTERVAL)));
     }
 

@@ -24,6 +24,7 @@ mod metrics;
 mod net;
 mod persistence;
 mod priority;
+mod recorded_screens;
 mod rtp_output;
 mod shared;
 mod shown_pages;

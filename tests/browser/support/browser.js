@@ -12,6 +12,9 @@ import { chromium } from "playwright-core";
 /** The timeout of steps whose duration no promise bounds. */
 const STEP_TIMEOUT_MS = Number(process.env.STEP_TIMEOUT_MS ?? 30_000);
 
+/** An export gets only the processor time that nothing else needs. */
+export const EXPORT_TIMEOUT_MS = 600_000;
+
 /** Exceeds the console's intervals for a double click, for a moved button and for a shortcut to take effect. */
 export const SETTLE_DURATION_MS = 900;
 

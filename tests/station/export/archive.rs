@@ -18,6 +18,9 @@ const NEXT_SEMINAR_PATH: &str = "/api/recordings/2027-01-15T18-03-38Z";
 /// Runs ffmpeg, except that the last step of an export notes its scheduling policy and never ends.
 const STALLING_FFMPEG: &str = "#!/bin/sh\nPATH=${PATH#*:}\ncase \"$*\" in *concat*)\n\
     cut -d ' ' -f 41 /proc/$$/stat > ../policy; exec sleep 600;; esac\nexec ffmpeg \"$@\"\n";
+/// Runs ffmpeg, except that the encoder of the first part is killed once for each file `kill-*`.
+const KILLED_FFMPEG: &str = "#!/bin/sh\nPATH=${PATH#*:}\ncase \"$*\" in *' 0-0.mkv'*)\n\
+    for name in ../../kill-*; do rm $name && kill -KILL $$; done;; esac\nexec ffmpeg \"$@\"\n";
 
 /// Starts a station with two seminars of 0.2.0, whose programs are in `search_path`.
 fn start_archive(network: &mut TestNetwork, search_path: &str) -> TestStation {
@@ -30,6 +33,16 @@ fn start_archive(network: &mut TestNetwork, search_path: &str) -> TestStation {
     let (mut command, console) = network.create_station_command(0, &options);
     command.env("PATH", search_path);
     TestStation::start(command, console, &network.get_path("0.log"))
+}
+
+/// Like [`start_archive`], with the shell `script` in place of ffmpeg.
+fn start_archive_with_ffmpeg(network: &mut TestNetwork, script: &str) -> TestStation {
+    let script_path = network.get_path("ffmpeg");
+    fs::write(&script_path, script).unwrap();
+    fs::set_permissions(&script_path, fs::Permissions::from_mode(0o755)).unwrap();
+    let directory = network.get_path("").display().to_string();
+    let search_path = format!("{directory}:{}", std::env::var("PATH").unwrap());
+    start_archive(network, &search_path)
 }
 
 fn get_json(station: &TestStation, path: &str) -> Value {
@@ -111,12 +124,8 @@ fn video_of_0_2_0_is_served_until_its_seminar_grows() {
 #[test]
 fn export_has_idle_priority_and_leaves_nothing_after_a_cancellation_or_a_crash_of_the_station() {
     let mut network = TestNetwork::start(Profile::Clear, 2);
-    let script_path = network.get_path("ffmpeg");
-    fs::write(&script_path, STALLING_FFMPEG).unwrap();
-    fs::set_permissions(&script_path, fs::Permissions::from_mode(0o755)).unwrap();
+    let station = start_archive_with_ffmpeg(&mut network, STALLING_FFMPEG);
     let directory = network.get_path("").display().to_string();
-    let search_path = format!("{directory}:{}", std::env::var("PATH").unwrap());
-    let station = start_archive(&mut network, &search_path);
     let [path, next_path] = [SEMINAR_PATH, NEXT_SEMINAR_PATH].map(|path| format!("{path}/export"));
     let policy_path = network.get_path("recordings/videos/policy");
     let wait_for_last_step = || {
@@ -207,4 +216,26 @@ fn seminar_has_no_video_while_it_is_recorded_and_then_marks_its_outage() {
         marked_ms >= 2000 && seminar["lost_ms"].as_u64() >= Some(marked_ms),
         "{seminar}"
     );
+}
+
+#[test]
+fn killed_ffmpeg_is_started_again_once_and_never_leaves_a_hole() {
+    let mut network = TestNetwork::start(Profile::Clear, 2);
+    let station = start_archive_with_ffmpeg(&mut network, KILLED_FFMPEG);
+    for index in 0..3 {
+        fs::write(network.get_path(&format!("recordings/kill-{index}")), "").unwrap();
+    }
+    let video = export_seminar(&station, SEMINAR_PATH);
+    assert!(
+        video["error"]
+            .as_str()
+            .is_some_and(|error| error.contains("was killed")),
+        "{video}"
+    );
+    let video = export_seminar(&station, SEMINAR_PATH);
+    assert_eq!(
+        [&video["state"], &video["warnings"]],
+        [&json!("ready"), &json!([])]
+    );
+    assert!(!network.get_path("recordings/kill-2").exists());
 }

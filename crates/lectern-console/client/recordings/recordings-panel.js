@@ -26,7 +26,7 @@ function describeVideo({ recording, video }) {
     outdated: "More was recorded after its video was made.",
     exporting: `Making the video: ${Math.floor(100 * (video.progress ?? 0))}%`,
     failed: `No video was made: ${video.error}.`,
-    ready: `Video of ${formatSize(video.size_bytes ?? 0)}`,
+    ready: `Video of ${formatSize(video.size_bytes ?? 0)}${video.warnings?.length ? ", with parts missing" : ""}`,
   }[video.state];
 }
 
@@ -74,13 +74,14 @@ export class RecordingsPanel {
     setText(findPart(".video-status"), describeVideo(seminar));
     row.classList.toggle("failed", video.state === "failed");
     const [isExporting, isReady] = [video.state === "exporting", video.state === "ready"];
+    const isComplete = isReady && !video.warnings?.length;
     const runCommand = (/** @type {string} */ method) => async () => {
       await sendLongCommand(method, `recordings/${id}/export`);
       if (this.#nextPollTime !== Infinity) this.#nextPollTime = 0;
     };
     const properties = {
       progress: { hidden: !isExporting, value: video.progress ?? 0 },
-      ".export": { hidden: isExporting || isReady || recording, onclick: runCommand("POST") },
+      ".export": { hidden: isExporting || isComplete || recording, onclick: runCommand("POST") },
       ".cancel": { hidden: !isExporting, onclick: runCommand("DELETE") },
       ".play": { hidden: !isReady, onclick: () => this.#player.open(id, getTitle(seminar)) },
       ".download": { hidden: !isReady, href: video.url ?? "" },

@@ -102,7 +102,6 @@ async fn get_seminar(State(context): State<Context>, Path(id): Path<String>) -> 
         body["outages"] = describe_outages(seminar);
         if let VideoState::Ready { report, .. } = video {
             body["video"]["chapters"] = json!(report.chapters);
-            body["video"]["warnings"] = json!(report.warnings);
         }
         Ok(Json(body))
     })
@@ -133,6 +132,7 @@ fn describe_seminar(seminar: &Seminar, video: &VideoState) -> Value {
                 "url": format!("/api/recordings/{}/video?revision={}", seminar.get_id(), seminar.count_bytes()),
                 "size_bytes": byte_count,
                 "duration_ms": report.video_ms,
+                "warnings": report.warnings,
             }),
         },
     })

@@ -4,5 +4,6 @@
 mod encoding;
 
 mod directory;
+mod seminar_end;
 mod support;
 mod video;

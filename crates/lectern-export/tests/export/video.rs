@@ -3,6 +3,7 @@
 use lectern_export::Outage;
 use lectern_types::*;
 
+use crate::encoding::AV1_OPTIONS;
 use crate::support::{
     NAMES, Script, Video, assert_times, find_only_seminar, format_beeps, get_grant,
 };
@@ -10,6 +11,7 @@ use crate::support::{
 const STAGE_CENTER: (u32, u32) = (768, 540);
 /// Inside a 16:9 screen, and beside a 4:3 one.
 const STAGE_EDGE: (u32, u32) = (20, 540);
+const FIRST_TILE: (u32, u32) = (1728, 260);
 const SECOND_TILE: (u32, u32) = (1728, 480);
 const AUDIO_TOLERANCE_S: f64 = 0.03;
 const TITLE: &str = "Waves; #1 = {x}\\";
@@ -203,4 +205,38 @@ fn presenter_has_the_stage_and_a_withdrawn_screen_leaves_it() {
     let (video, _) = Video::export_directory(directory.path());
     let colors = [0.6, 1.5, 2.5].map(|time_s| video.read_color(time_s, STAGE_CENTER));
     assert_eq!(colors, ["blue", "lime", "blue"]);
+}
+
+#[test]
+fn pictures_and_sound_continue_across_changes_of_codec() {
+    let mut script = Script::default();
+    script.add_media(0, MediaKind::Audio, 0, &format_beeps(0, 6), "");
+    let flash = "color=red:s=320x180:r=30:d=6,drawbox=c=white:t=fill:enable='gte(t,5)'";
+    script.add_media(0, MediaKind::Video, 0, flash, AV1_OPTIONS);
+    script.add_slide(0, 0, "blue", "320x180");
+    script.add_media(
+        0,
+        MediaKind::Screen,
+        2000,
+        "color=lime:s=640x360:r=30:d=2",
+        AV1_OPTIONS,
+    );
+    script.add_slide(4000, 0, "white", "320x180");
+    script.start_turn(0, 0);
+    script.end_turn(6000, 0);
+    let directory = tempfile::tempdir().unwrap();
+    script.record_to(directory.path());
+
+    assert_eq!(find_only_seminar(directory.path()).outages, []);
+    let (video, report) = Video::export_directory(directory.path());
+    assert_eq!(report.warnings, [""; 0]);
+    assert_times(&video.find_onsets_s(0), &[1.0, 3.0, 5.0], AUDIO_TOLERANCE_S);
+    assert_eq!(
+        video.read_colors(0.0, 90, STAGE_CENTER),
+        [["blue"; 30], ["lime"; 30], ["white"; 30]].concat()
+    );
+    assert_eq!(
+        video.read_colors(0.0, 90, FIRST_TILE),
+        [&["red"; 75][..], &["white"; 15]].concat()
+    );
 }

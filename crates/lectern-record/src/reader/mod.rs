@@ -13,7 +13,7 @@ use std::time::{Duration, SystemTime};
 
 use lectern_types::MediaKind;
 
-use crate::bitstream::convert_to_annex_b;
+use crate::bitstream::convert_from_stored_form;
 use crate::event::{Change, RecordedEvent};
 use crate::event_log::MIN_OUTAGE;
 
@@ -39,6 +39,10 @@ pub struct FileSummary {
     pub outages_ms: Vec<Range<u64>>,
     /// Whether the file ends without the speaker's release, so that the turn may have continued.
     pub is_cut_off: bool,
+    /// The time at which the previous seminar ended, if the recording process saw that.
+    pub previous_seminar_end_time: Option<SystemTime>,
+    /// The time at which its own seminar ended, if that ended the file.
+    pub seminar_end_time: Option<SystemTime>,
 }
 
 /// The index of a file.
@@ -69,12 +73,12 @@ pub struct StoredFrame {
 }
 
 impl StoredFrame {
-    /// Reads the Opus packet or the Annex B access unit from the file that was indexed.
+    /// Reads the Opus packet or the encoded picture from the file that was indexed.
     pub fn read_data(&self, file: &File) -> io::Result<Vec<u8>> {
         let mut data = vec![0; self.length as usize];
         file.read_exact_at(&mut data, self.offset)?;
         if self.kind != MediaKind::Audio {
-            convert_to_annex_b(&mut data)
+            convert_from_stored_form(&mut data)
                 .ok_or_else(|| io::Error::other("the file has changed"))?;
         }
         Ok(data)
@@ -135,6 +139,8 @@ pub fn read_summary(path: &Path) -> io::Result<FileSummary> {
         duration_ms: media_ms,
         outages_ms: Vec::new(),
         is_cut_off: header.turn_id.is_some(),
+        previous_seminar_end_time: None,
+        seminar_end_time: None,
     };
     if header.turn_id.is_none() {
         summary.outages_ms = find_gaps(&contents);
@@ -164,9 +170,19 @@ impl FileSummary {
                 self.is_cut_off = is_cut_off;
                 self.duration_ms = self.duration_ms.max(time_ms);
             }
+            Change::PreviousSeminarEnd { unix_time_ms } => {
+                self.previous_seminar_end_time = convert_unix_time(unix_time_ms)
+            }
+            Change::SeminarEnd { unix_time_ms } => {
+                self.seminar_end_time = convert_unix_time(unix_time_ms)
+            }
             Change::Scene(_) | Change::Pointer(_) | Change::Focus(_) => {}
         }
     }
+}
+
+fn convert_unix_time(unix_time_ms: u64) -> Option<SystemTime> {
+    SystemTime::UNIX_EPOCH.checked_add(Duration::from_millis(unix_time_ms))
 }
 
 /// Returns the gaps in the audio and the camera. A static screen is repeated during an outage.

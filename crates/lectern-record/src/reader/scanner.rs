@@ -3,10 +3,10 @@
 use std::io::{self, BufReader, Read, Seek, SeekFrom};
 
 use lectern_rtp::read_opus_duration;
-use lectern_types::MediaKind;
+use lectern_types::{MediaKind, PictureCodec};
 
 use super::{FileContents, MAX_TIME_MS, StoredFrame};
-use crate::bitstream::{convert_to_annex_b, read_picture_format};
+use crate::bitstream::{convert_from_stored_form, read_picture_format};
 use crate::element::{element_id, get_track_number};
 use crate::event::parse_events;
 
@@ -26,6 +26,8 @@ struct Scanner<R> {
     cluster_ms: Option<u64>,
     /// Whether each track's next delta frame has its reference chain.
     has_chain: [bool; MediaKind::ALL.len()],
+    /// The codec of each track's first keyframe.
+    codecs: [Option<PictureCodec>; MediaKind::ALL.len()],
     contents: FileContents,
 }
 
@@ -39,6 +41,7 @@ pub(super) fn scan_elements(source: impl Read + Seek, offset: u64) -> io::Result
         cluster_count: 0,
         cluster_ms: None,
         has_chain: Default::default(),
+        codecs: Default::default(),
         contents: FileContents::default(),
     };
     scanner.source.seek(SeekFrom::Start(offset))?;
@@ -130,8 +133,9 @@ impl<R: Read + Seek> Scanner<R> {
     /// Returns `None` if the block in `self.data` is damaged.
     fn index_block(&mut self) -> Option<()> {
         // `SimpleBlock::try_from` panics on a short block. A recording's track number has one byte.
-        let (&mut [track, offset_high, offset_low, flags], data) =
-            self.data.split_first_chunk_mut()?;
+        let header @ [track, offset_high, offset_low, flags] = *self.data.first_chunk()?;
+        let data = &mut self.data;
+        data.drain(..header.len());
         let kind = MediaKind::ALL
             .into_iter()
             .find(|&kind| u64::from(track) == ONE_BYTE_MARKER | get_track_number(kind))?;
@@ -146,9 +150,14 @@ impl<R: Read + Seek> Scanner<R> {
                 return Some(());
             }
         } else {
-            convert_to_annex_b(data)?;
+            let codec = convert_from_stored_form(data)?;
+            let track_codec = &mut self.codecs[kind as usize];
+            if track_codec.is_some_and(|expected| expected != codec) {
+                return None;
+            }
             if is_keyframe {
                 let format = read_picture_format(data)?;
+                *track_codec = Some(codec);
                 picture_size = (
                     format.display_width.try_into().ok()?,
                     format.height.try_into().ok()?,

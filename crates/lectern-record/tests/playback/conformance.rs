@@ -214,7 +214,9 @@ fn track_that_cannot_be_recorded_is_reported_and_the_others_continue() {
     let status = recorder.get_status();
     assert_eq!(
         status.error.as_deref(),
-        Some("cannot record the video of \"Namur\": its keyframes have no valid H.264 SPS and PPS")
+        Some(
+            "cannot record the video of \"Namur\": its keyframes have no valid H.264 SPS and PPS, or AV1 sequence header"
+        )
     );
     assert_eq!(status.dropped_frame_count, 10);
     assert_eq!(

@@ -4,7 +4,9 @@
 mod encoding;
 
 mod closing;
+mod codecs;
 mod conformance;
+mod late_audio;
 mod repetition;
 mod vlc;
 
@@ -51,12 +53,13 @@ fn encode_until(
     end_s: u64,
     frames: &mut Vec<OutputFrame>,
 ) {
+    let mut indices = frames.iter().filter(|frame| frame.kind == kind).count() as u32..;
     while source.get_next_capture_time().unwrap() < convert_to_time(end_s) {
         if let Some(frame) = source.encode().unwrap().frame {
             frames.push(OutputFrame {
                 grant: GRANT,
                 kind,
-                index: FrameIndex(frames.len() as u32),
+                index: FrameIndex(indices.next().unwrap()),
                 capture_time: frame.capture_time,
                 rtp_timestamp: frame.rtp_timestamp,
                 reference_distance: frame.reference_distance,

@@ -10,7 +10,10 @@ use std::time::Instant;
 use lectern_generator::create_video_pipeline;
 use lectern_types::MediaKind;
 
-use crate::{RATES, convert_to_time, encode_slides, encode_until, list_files, record_to_directory};
+use crate::encoding::{AV1_OPTIONS, encode_with_ffmpeg};
+use crate::{
+    GRANT, RATES, convert_to_time, encode_slides, encode_until, list_files, record_to_directory,
+};
 
 const NOBODY_ID: u32 = 65534;
 /// The size of a 640x368 picture in 4:2:0 format.
@@ -99,4 +102,20 @@ fn vlc_selects_the_screen_and_shows_each_slide_at_its_time() {
     for (actual_s, expected_s) in actual_s.iter().zip(expected_s) {
         assert!((actual_s - expected_s).abs() < MAX_TIME_ERROR_S);
     }
+}
+
+#[test]
+fn vlc_plays_an_av1_screen() {
+    let frames = encode_with_ffmpeg(
+        GRANT,
+        MediaKind::Screen,
+        "testsrc2=s=640x368:r=30:d=3",
+        AV1_OPTIONS,
+    );
+    let times_s = measure_change_times(record_to_directory(&frames).path());
+    assert!(times_s.len() >= 60, "{times_s:?}");
+    assert!(
+        (times_s[times_s.len() - 1] - 3.0).abs() < MAX_TIME_ERROR_S,
+        "{times_s:?}"
+    );
 }

@@ -8,6 +8,8 @@ use lectern_types::{
     FrameIndex, GrantId, LocalTime, MediaKind, OutputFrame, PictureCodec, SceneId,
 };
 
+pub const AV1_OPTIONS: &str = "-c libaom-av1 -usage realtime -cpu-used 8 -lag-in-frames 0 -g 90";
+
 /// Runs ffmpeg or ffprobe, which must report no error, and returns its standard output.
 pub fn run_tool(command: &mut Command) -> Vec<u8> {
     let output = command
@@ -23,13 +25,19 @@ pub fn run_tool(command: &mut Command) -> Vec<u8> {
 }
 
 /// Encodes the filter graph `source`, and returns its frames in decoding order, timed from 0.
+///
+/// Pictures are H.264 unless `options` begin with [`AV1_OPTIONS`].
 pub fn encode_with_ffmpeg(
     grant: GrantId,
     kind: MediaKind,
     source: &str,
     options: &str,
 ) -> Vec<OutputFrame> {
-    let file = tempfile::NamedTempFile::with_suffix(".ts").unwrap();
+    let (picture_codec, suffix) = match options.starts_with(AV1_OPTIONS) {
+        true => (PictureCodec::Av1, ".ivf"),
+        false => (PictureCodec::H264, ".ts"),
+    };
+    let file = tempfile::NamedTempFile::with_suffix(suffix).unwrap();
     let codec = if kind == MediaKind::Audio {
         "libopus"
     } else {
@@ -45,11 +53,15 @@ pub fn encode_with_ffmpeg(
     };
     let mut stream = bytes::Bytes::from(copy_stream("data"));
     let packets = String::from_utf8(copy_stream("framecrc")).unwrap();
+    let time_base = packets
+        .lines()
+        .find_map(|line| line.strip_prefix("#tb 0: 1/"));
+    let clock_rate: u32 = time_base.unwrap().parse().unwrap();
     (0..)
         .zip(packets.lines().filter(|line| !line.starts_with('#')))
         .map(|(index, line)| {
             let fields: Vec<_> = line.split(',').map(str::trim).collect();
-            let time = Duration::from_secs(fields[2].parse().unwrap()) / 90_000;
+            let time = Duration::from_secs(fields[2].parse().unwrap()) / clock_rate;
             OutputFrame {
                 grant,
                 kind,
@@ -59,7 +71,7 @@ pub fn encode_with_ffmpeg(
                 reference_distance: line.contains("F=0x0").into(),
                 scene: SceneId(0),
                 data: stream.split_to(fields[4].parse().unwrap()),
-                codec: PictureCodec::H264,
+                codec: picture_codec,
             }
         })
         .collect()

@@ -29,6 +29,7 @@ use crate::diagnosis::Diagnosis;
 use crate::disk::StateDirectory;
 use crate::input::{CaptureSink, Inputs};
 use crate::link::Link;
+use crate::recorded_screens::RecordedScreens;
 use crate::rtp_output::RtpOutput;
 use crate::shown_pages::ShownPages;
 use crate::transcoding::Transcoders;
@@ -54,6 +55,7 @@ pub(crate) struct Driver {
     pub rtp_output: Option<RtpOutput>,
     pub transcoders: Transcoders,
     pub recorder: Option<Recorder>,
+    recorded_screens: RecordedScreens,
     pub event_sink: Option<Box<dyn EventSink>>,
     pub link: Link,
     media_arrivals: MediaArrivals,
@@ -158,7 +160,12 @@ impl Driver {
                     return;
                 }
             }
-            Event::LateFrame(_) | Event::StateChanged(_) => {}
+            Event::LateFrame(frame) => {
+                if let Some(recorder) = &self.recorder {
+                    recorder.record_late_frame(now, frame);
+                }
+            }
+            Event::StateChanged(_) => {}
         }
         let is_floor_change = matches!(event, Event::FloorChanged(_));
         let is_view_change = is_floor_change || matches!(event, Event::StateChanged(_));
@@ -191,6 +198,16 @@ impl Driver {
             self.media_arrivals
                 .record_video_output(frame.grant.slot, deadline);
         }
+        if self.recorder.is_some()
+            && self
+                .recorded_screens
+                .select_received_frame(frame, &self.transcoders.requests)
+        {
+            self.submit_to_recorder(now, frame);
+        }
+    }
+
+    fn submit_to_recorder(&self, now: LocalTime, frame: &OutputFrame) {
         if let Some(recorder) = &self.recorder
             && let Some(holder) = self.views.find_holder(frame.grant)
         {

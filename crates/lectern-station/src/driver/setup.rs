@@ -76,6 +76,7 @@ pub(crate) fn build_driver(
         )?,
         rtp_output: rtp_output.transpose()?,
         recorder: recorder.transpose()?,
+        recorded_screens: Default::default(),
         event_sink: extensions.event_sink,
         link,
         media_arrivals: MediaArrivals::default(),

@@ -1,4 +1,4 @@
-//! Passes received pictures to the transcoders, and their results to the RTP output and the browsers.
+//! Passes received pictures to the transcoders, and their results to the consumers of H.264.
 
 use lectern_types::{LocalTime, MediaKind, Slot};
 
@@ -21,6 +21,9 @@ impl Driver {
         for output in self.transcoders.update_stream(now, slot, kind, chain) {
             match output {
                 Ok(frame) => {
+                    if self.recorded_screens.is_transcoded(&frame) {
+                        self.submit_to_recorder(now, &frame);
+                    }
                     if let Some(rtp_output) = &mut self.rtp_output {
                         rtp_output.queue_transcoded_frame(now, &frame);
                     }

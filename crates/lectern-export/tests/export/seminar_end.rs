@@ -1,0 +1,80 @@
+//! The end of a seminar separates its recordings from whatever follows.
+
+use lectern_export::Catalog;
+use lectern_types::{MediaKind, SeminarStatus};
+
+use crate::support::{Script, format_beeps};
+
+fn add_speech(script: &mut Script, slot_index: usize, start_ms: u64, duration_s: u32) {
+    script.add_media(
+        slot_index,
+        MediaKind::Audio,
+        start_ms,
+        &format_beeps(0, duration_s),
+        "",
+    );
+    script.start_turn(start_ms, slot_index);
+}
+
+fn report_end(script: &mut Script, time_ms: u64, is_over: bool, is_commanded: bool) {
+    script.change_views(time_ms, |_, state| {
+        state.seminar = SeminarStatus {
+            end_count: 1,
+            is_over,
+        };
+        state.chair.is_ended = is_commanded;
+    });
+}
+
+/// Returns the duration in seconds and the file count of each recorded seminar.
+fn record_seminars(script: Script) -> Vec<(u64, usize)> {
+    let directory = tempfile::tempdir().unwrap();
+    script.record_to(directory.path());
+    let seminars = Catalog::new(directory.path())
+        .list_seminars()
+        .unwrap()
+        .seminars;
+    (seminars.iter())
+        .map(|seminar| ((seminar.duration_ms + 500) / 1000, seminar.files.len()))
+        .collect()
+}
+
+#[test]
+fn speakers_who_stay_on_air_are_not_recorded_until_another_seminar_starts() {
+    let mut script = Script::default();
+    add_speech(&mut script, 0, 0, 20);
+    add_speech(&mut script, 1, 1000, 19);
+    report_end(&mut script, 8000, true, true);
+    report_end(&mut script, 15_000, false, false);
+    assert_eq!(record_seminars(script), [(8, 2), (5, 2)]);
+}
+
+#[test]
+fn turn_after_an_end_is_another_seminar() {
+    for is_commanded in [false, true] {
+        let mut script = Script::default();
+        add_speech(&mut script, 0, 0, 4);
+        script.end_turn(4000, 0);
+        report_end(&mut script, 49_000, true, is_commanded);
+        add_speech(&mut script, 1, 50_000, 2);
+        assert_eq!(record_seminars(script), [(4, 1), (2, 1)]);
+    }
+}
+
+#[test]
+fn discussion_that_outlasts_its_presenter_is_recorded_whole() {
+    let mut script = Script::default();
+    add_speech(&mut script, 0, 0, 20);
+    report_end(&mut script, 8000, true, false);
+    assert_eq!(record_seminars(script), [(8, 1), (12, 1)]);
+}
+
+#[test]
+fn end_that_an_outage_hid_does_not_split_the_next_turn() {
+    let mut script = Script::default();
+    add_speech(&mut script, 0, 0, 4);
+    script.end_turn(4000, 0);
+    add_speech(&mut script, 1, 20_000, 6);
+    report_end(&mut script, 21_000, false, false);
+    assert_eq!(record_seminars(script), [(4, 1), (6, 1)]);
+}

@@ -1,0 +1,50 @@
+/** @file End seminar ends its recording, and what follows is another seminar. */
+
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { test } from "node:test";
+
+import { clickButton, EXPORT_TIMEOUT_MS, launchBrowser, waitForText, waitUntil } from "./support/browser.js";
+import { Campus } from "./support/campus.js";
+import { Network } from "./support/network.js";
+
+test("an ended seminar keeps its video while a campus speaks and another seminar starts", async (context) => {
+  const network = await Network.start("clear");
+  context.after(() => network.stop());
+  const record = join(network.directory, "recordings");
+  const station = await network.startStation("Namur", { record, "audio-input": "generated" });
+  const guest = await network.startStation("Mons", { "audio-input": "generated" });
+  const browser = await launchBrowser(network);
+  context.after(() => browser.close());
+  const lecturer = new Campus(station, browser);
+  const page = await lecturer.openConsole();
+  const waitForSeminars = (expected) =>
+    waitUntil(`the recordings are ${expected}`, async () => {
+      const { seminars } = await station.sendRequest("GET", "recordings");
+      const states = seminars.map(({ title, recording, video }) => `${title}:${recording ? "recording" : video.state}`);
+      return states.join() === expected;
+    });
+
+  await station.sendRequest("PUT", "description", { text: "Optics" });
+  await lecturer.takePresenterRole();
+  await waitForSeminars("Optics:recording");
+  await page.keyboard.press("i");
+  await clickButton(page, "End seminar");
+  await clickButton(page, "End for everyone");
+  await page.keyboard.press("Shift+A");
+  await clickButton(page, "Make video");
+  await page.getByRole("button", { name: "Play" }).waitFor({ timeout: EXPORT_TIMEOUT_MS });
+  assert.equal((await lecturer.getOwnStatus()).floor, "on_air");
+
+  await guest.sendRequest("POST", "floor");
+  await waitForSeminars(":recording,Optics:ready");
+  await guest.sendRequest("DELETE", "floor");
+  await clickButton(page, "Start another seminar");
+  await station.sendRequest("PUT", "description", { text: "Algebra" });
+  await waitForText(page, "#seminars", "Mons, Namur");
+  await station.sendRequest("DELETE", "floor");
+  await waitForSeminars("Algebra:missing,Optics:ready");
+  await clickButton(page, "Play");
+  await page.waitForFunction(() => document.querySelector("#player-video").currentTime > 0);
+  assert.deepEqual(page.errors, []);
+});
