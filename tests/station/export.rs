@@ -1,4 +1,4 @@
-//! `lectern export`, and the files of release 0.2.0.
+//! `lectern export`, and the files of releases 0.2.0 and 0.3.0.
 
 mod archive;
 
@@ -107,6 +107,18 @@ fn key_file_configuration_and_recordings_of_0_2_0_still_open() {
     assert_eq!(info["chapters"].as_array().unwrap().len(), 3, "{info}");
     let has_camera = [0.5, 3.0].map(|time_s| is_pixel_red(&path, time_s, 1728, 480));
     assert_eq!(has_camera, [false, true]);
+}
+
+#[test]
+fn recording_of_0_3_0_keeps_its_title_slides_and_pointer() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut command = create_export_command(directory.path(), "--output old.mp4");
+    run_to_success(command.arg(get_fixture_path("../0.3.0/recordings")));
+    let path = directory.path().join("old.mp4");
+    let info = probe_video(&path);
+    assert_eq!(info["format"]["tags"]["title"], "Optics");
+    assert_eq!(info["chapters"].as_array().unwrap().len(), 3, "{info}");
+    assert!(is_pixel_red(&path, 3.0, 768, 324));
 }
 
 #[test]
