@@ -13,6 +13,8 @@ mod lease;
 mod limits;
 mod listener;
 mod live;
+mod local_users;
+mod peer;
 mod pool;
 mod rate_limit;
 mod router;

@@ -16,6 +16,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
+use crate::peer::{Connection, Endpoints};
 use crate::pool::ConnectionPool;
 use crate::runtime::RuntimeThread;
 
@@ -112,7 +113,7 @@ async fn accept_connections(
             Ok((stream, client)) => match pool.acquire_permit(client.ip()) {
                 Some(permit) => {
                     let connection =
-                        serve_connection(stream, client.ip(), router.clone(), acceptor.clone());
+                        serve_connection(stream, client, router.clone(), acceptor.clone());
                     tokio::spawn(permit.run_connection(async {
                         if let Err(error) = connection.await {
                             tracing::debug!(%error, "an HTTP connection failed");
@@ -140,29 +141,34 @@ fn refuse_connection(stream: &TcpStream) {
 
 async fn serve_connection(
     stream: TcpStream,
-    address: IpAddr,
+    client: SocketAddr,
     router: Router,
     acceptor: Option<TlsAcceptor>,
 ) -> io::Result<()> {
+    let server = stream.local_addr()?;
+    let endpoints = Endpoints { server, client };
     if let Some(acceptor) = acceptor {
         let mut first_byte = [0];
         timeout(IDLE_TIMEOUT, stream.peek(&mut first_byte)).await??;
         if first_byte == [TLS_HANDSHAKE_RECORD] {
             let stream = timeout(IDLE_TIMEOUT, acceptor.accept(stream)).await??;
-            return serve_http(stream, address, router).await;
+            return serve_http(stream, endpoints, router).await;
         }
     }
-    serve_http(stream, address, router).await
+    serve_http(stream, endpoints, router).await
 }
 
 async fn serve_http(
     stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
-    address: IpAddr,
+    endpoints: Endpoints,
     router: Router,
 ) -> io::Result<()> {
     let router = TowerToHyperService::new(router);
+    let extension = Connection::new(endpoints);
     let service = service_fn(|mut request: hyper::Request<_>| {
-        request.extensions_mut().insert(ClientAddress(address));
+        let extensions = request.extensions_mut();
+        extensions.insert(ClientAddress(endpoints.client.ip()));
+        extensions.insert(extension.clone());
         router.call(request)
     });
     let connection = http1::Builder::new()

@@ -19,6 +19,7 @@ use crate::fanout::Fanout;
 use crate::lease::FloorLease;
 use crate::limits::ConnectionLimits;
 use crate::listener::Listener;
+use crate::local_users::LocalUsers;
 use crate::router::build_router;
 use crate::routes::list_routes;
 
@@ -79,6 +80,10 @@ pub fn start_console(
         "index.html",
         config.frame_ancestor.as_deref(),
     )?);
+    let router = match config.token {
+        Some(_) => router,
+        None => LocalUsers::for_this_process().protect(router),
+    };
     let router = AccessGuard::new(listener.local_address, config.token)?.protect(router);
     listener.serve_router(router, limits.http_count, None);
     Ok(Console(listener))
