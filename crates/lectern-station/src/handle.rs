@@ -12,8 +12,8 @@ use lectern_types::{
 use crate::metrics::render_metrics;
 use crate::shared::Shared;
 use crate::{
-    CaptureInput, H264Request, ShownDeckView, StationError, StationInfo, StationStatus,
-    Subscription,
+    AudioLoss, CaptureInput, H264Request, SentScreen, ShownDeckView, StationError, StationInfo,
+    StationStatus, Subscription,
 };
 
 /// A cloneable reference to a running station. Its methods wait only for a briefly held lock.
@@ -49,11 +49,38 @@ impl StationHandle {
 
     /// Returns the slots, the presenter and the state of this station's requests.
     pub fn get_floor_view(&self) -> FloorView {
+        self.0.lock_driver().get_floor_view(self.get_time())
+    }
+
+    /// Returns the name of the presenter that fell silent and has not been heard or replaced since.
+    pub fn get_lost_presenter(&self) -> Option<Arc<str>> {
         let driver = self.0.lock_driver();
-        FloorView {
-            silence_ms: driver.station.get_silence_ms(self.0.clock.read_time()),
-            ..driver.views.floor.clone()
-        }
+        driver.presenter_loss.get_name(&driver.views.floor)
+    }
+
+    /// Returns what this station's screen shows on air, which needs no echo.
+    pub fn get_sent_screen(&self) -> Option<SentScreen> {
+        let driver = self.0.lock_driver();
+        let (inputs, scene) = (&driver.inputs, driver.station.get_sent_scene()?);
+        let is_captured = inputs.by_kind[MediaKind::Screen as usize].is_captured;
+        let deck = inputs.deck.as_ref().filter(|_| !is_captured);
+        inputs
+            .lifecycle
+            .is_running(MediaKind::Screen)
+            .then(|| SentScreen {
+                scene,
+                page: deck.and_then(|deck| Some(deck.shown_index? + 1)),
+            })
+    }
+
+    /// Returns how much of the other speakers' audio this station has lost.
+    pub fn get_audio_loss(&self) -> AudioLoss {
+        self.0.lock_driver().audio_loss.counts
+    }
+
+    /// Returns whether the station is shutting down.
+    pub fn is_stopping(&self) -> bool {
+        self.0.lock_driver().is_stopping
     }
 
     /// Returns the soft state.

@@ -5,6 +5,7 @@
 //! so a frame or a command reaches the uplink with no thread switch. A receive-only station
 //! therefore has one busy thread.
 
+mod audio_loss;
 mod capture;
 mod clock;
 mod config;
@@ -23,6 +24,7 @@ mod link;
 mod metrics;
 mod net;
 mod persistence;
+mod presenter_loss;
 mod priority;
 mod recorded_screens;
 mod rtp_output;
@@ -32,6 +34,7 @@ mod status;
 mod transcoding;
 mod views;
 
+pub use audio_loss::AudioLoss;
 pub use capture::CaptureInput;
 pub use clock::{Clock, Micros};
 pub use config::{
@@ -51,7 +54,7 @@ pub use lectern_wire::file::check_file_name;
 pub use net::{DatagramReceiver, Interface};
 pub use persistence::wait_for_write;
 pub use shown_pages::ShownDeckView;
-pub use status::{Problem, ProblemKind, RecordingStats, StationInfo, StationStatus};
+pub use status::{Problem, ProblemKind, RecordingStats, SentScreen, StationInfo, StationStatus};
 pub use transcoding::H264Request;
 pub use views::{MediaUpdate, ReferenceChains, Subscription};
 

@@ -3,8 +3,17 @@
 use std::sync::Arc;
 
 use lectern_record::RecordingStatus;
-use lectern_types::{LinkStats, MediaKind, MediaRates, MediaSet};
+use lectern_types::{LinkStats, MediaKind, MediaRates, MediaSet, SceneId};
 use serde::{Deserialize, Serialize};
+
+/// The newest picture that a station has sent as its screen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SentScreen {
+    /// The scene to which a pointer or a focus area on that picture refers.
+    pub scene: SceneId,
+    /// Its page, counted from 1, if it is a deck's.
+    pub page: Option<usize>,
+}
 
 /// The settings of a station that its clients need.
 #[derive(Clone, Debug)]

@@ -1,8 +1,8 @@
 //! The body of `GET /api/state`.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
-use lectern_station::{DeckView, FilesView, ShownDeckView, StationHandle};
+use lectern_station::{AudioLoss, DeckView, FilesView, SentScreen, ShownDeckView, StationHandle};
 use lectern_types::limits::SLOT_COUNT;
 use lectern_types::{
     Countdown, FloorStatus, FloorView, LinkStats, MediaKind, MediaRates, MediaSet, OwnAnswer,
@@ -15,17 +15,28 @@ use super::{
     ReplyResponse,
 };
 
+/// Random, because the kernel's process ID can repeat after a reboot or in a container.
+static PROCESS_ID: LazyLock<u64> = LazyLock::new(rand::random);
+
 /// Everything that a station shows.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StateResponse {
     /// The display name of this station.
     pub name: Arc<str>,
+    /// Changes whenever the station restarts.
+    #[serde(default)]
+    pub process_id: String,
+    /// Whether the station is shutting down, which releases its floor.
+    #[serde(default)]
+    pub is_stopping: bool,
     /// The slots, by index.
     pub slots: [SlotResponse; SLOT_COUNT],
     /// The display name of the presenter.
     pub presenter: Option<Arc<str>>,
     /// The grant of the presenter.
     pub presenter_grant: Option<GrantText>,
+    /// The display name of a presenter that fell silent, until it is heard again or replaced.
+    pub lost_presenter: Option<Arc<str>>,
     /// The title of the seminar, which survives a change of presenter.
     pub title: Arc<str>,
     /// The presenter's pointer, unless it is hidden.
@@ -58,6 +69,9 @@ pub struct StateResponse {
     pub own: OwnStatus,
     /// Reception counters.
     pub link: LinkStats,
+    /// The other speakers' audio that missed the playout deadline.
+    #[serde(default)]
+    pub audio_loss: AudioLoss,
     /// Datagrams that this host's kernel dropped.
     pub local_drop_count: u64,
     /// What an operator should look into.
@@ -153,6 +167,8 @@ pub struct OwnStatus {
     pub requested_media: Option<MediaSet>,
     /// The grant that this station holds.
     pub grant: Option<GrantText>,
+    /// What this station's screen shows on air.
+    pub screen: Option<SentScreen>,
     /// The state of the presenter request.
     pub presenter: PresenterStatus,
     /// The description that this station announces whenever it holds a slot.
@@ -192,12 +208,14 @@ impl StateResponse {
         };
         Self {
             name: info.name.clone(),
+            process_id: format!("{:016x}", *PROCESS_ID),
             slots: Slot::ALL.map(|slot| SlotResponse::new(slot, &floor, &state)),
             presenter: floor.presenter.as_ref().map(|holder| holder.name.clone()),
             presenter_grant: floor
                 .presenter
                 .as_ref()
                 .map(|holder| GrantText(holder.grant)),
+            lost_presenter: station.get_lost_presenter(),
             title: state.title.clone(),
             pointer: state
                 .pointer
@@ -225,6 +243,7 @@ impl StateResponse {
                 wait_reason,
                 requested_media: station.get_requested_media(),
                 grant: floor.floor_status.grant().map(GrantText),
+                screen: station.get_sent_screen(),
                 presenter: floor.presenter_status,
                 description: state.own_description.clone(),
                 questions: state
@@ -242,6 +261,9 @@ impl StateResponse {
                 playout_delay_ms: station.get_playout_delay().as_millis() as u64,
             },
             link: status.link,
+            // It is read after `requested_media`, so that a shutdown's release is never seen without it.
+            is_stopping: station.is_stopping(),
+            audio_loss: station.get_audio_loss(),
             local_drop_count: status.local_drop_count,
             problems: status.problems,
         }

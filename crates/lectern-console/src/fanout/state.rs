@@ -78,6 +78,8 @@ fn read_views(station: &StationHandle) -> impl PartialEq + use<> {
         station.get_requested_media(),
         station.get_deck().map(|deck| (deck.id, deck.page)),
         station.get_shown_decks(),
+        station.get_sent_screen(),
+        station.get_playout_delay(),
     )
 }
 

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use axum::body::Bytes;
-use axum::extract::ws::{Message, WebSocket};
+use axum::extract::ws::{CloseCode, Message, WebSocket};
 use axum::extract::{Path, Query, State, WebSocketUpgrade};
 use axum::response::Response;
 use lectern_station::{CaptureInput, StationHandle};
@@ -20,6 +20,8 @@ use crate::error::ApiError;
 const MAX_MESSAGE_BYTES: usize = 8 << 20;
 const PING_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_UNANSWERED_PING_COUNT: u32 = 4;
+/// The client's user chose the station's deck or input, which continues the source without a gap.
+const KEEP_SOURCE_CLOSE_CODE: CloseCode = 4000;
 
 #[derive(serde::Deserialize)]
 pub(super) struct CaptureQuery {
@@ -43,8 +45,10 @@ pub(super) async fn upgrade_connection(
     Ok(upgrade
         .max_message_size(MAX_MESSAGE_BYTES)
         .on_upgrade(async move |mut socket| {
-            if let Err(error) = capture.receive_frames(&mut socket).await {
-                tracing::debug!(%error, "a capture connection failed");
+            match capture.receive_frames(&mut socket).await {
+                Ok(Some(KEEP_SOURCE_CLOSE_CODE)) => return drop(capture),
+                Ok(_) => {}
+                Err(error) => tracing::debug!(%error, "a capture connection failed"),
             }
             capture.withdraw_source();
         }))
@@ -59,7 +63,13 @@ struct Capture {
 
 impl Capture {
     /// Answers each frame with one reply, which the client uses for flow control.
-    async fn receive_frames(&mut self, socket: &mut WebSocket) -> Result<(), axum::Error> {
+    ///
+    /// Returns the client's close code.
+    async fn receive_frames(
+        &mut self,
+        socket: &mut WebSocket,
+    ) -> Result<Option<CloseCode>, axum::Error> {
+        let mut close_code = None;
         let mut unanswered_ping_count = 0;
         while unanswered_ping_count <= MAX_UNANSWERED_PING_COUNT {
             let Ok(message) = tokio::time::timeout(PING_INTERVAL, socket.recv()).await else {
@@ -71,6 +81,10 @@ impl Capture {
             let result = match message.transpose()? {
                 Some(Message::Binary(message)) if self.is_raw => self.push_raw(message).await,
                 Some(Message::Binary(message)) => self.push_encoded(&message),
+                Some(Message::Close(frame)) => {
+                    close_code = frame.map(|frame| frame.code);
+                    continue;
+                }
                 Some(_) => continue,
                 None => break,
             };
@@ -81,7 +95,7 @@ impl Capture {
             });
             socket.send(Message::text(reply.to_string())).await?;
         }
-        Ok(())
+        Ok(close_code)
     }
 
     /// Accepts a 32-bit media timestamp followed by one Opus packet or one H.264 access unit.

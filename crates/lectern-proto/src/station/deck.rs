@@ -2,7 +2,7 @@
 
 use lectern_media::{FrameError, MAX_PAGE_CACHE_BYTES};
 use lectern_types::{
-    EncodedPage, FrameIndex, GrantId, InputFrame, LocalTime, MediaKind, PagePosition, Slot,
+    EncodedPage, FrameIndex, GrantId, InputFrame, LocalTime, MediaKind, PagePosition, SceneId, Slot,
 };
 use rand::Rng;
 
@@ -13,6 +13,11 @@ use crate::slot_receiver::SlotReceiver;
 pub type PageFrame = (InputFrame, (GrantId, FrameIndex));
 
 impl Station {
+    /// Returns the scene of the newest page or screen frame sent, if this station is on air.
+    pub fn get_sent_scene(&self) -> Option<SceneId> {
+        self.sender.is_some().then(|| self.get_scene())
+    }
+
     /// Starts a new deck of `page_count` pages, at most 65,535, at its first page. A page of the
     /// previous deck stays on air until the next page or screen frame.
     pub fn set_deck(&mut self, page_count: usize) {

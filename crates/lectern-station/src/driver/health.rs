@@ -1,6 +1,6 @@
 //! The periodic health check: lists the problems, and restores sockets and encoders.
 
-use lectern_types::{LocalTime, MediaKind};
+use lectern_types::{FloorView, LocalTime, MediaKind};
 
 use super::Driver;
 use crate::clock::read_host_clock;
@@ -23,7 +23,18 @@ impl Driver {
         }
     }
 
+    /// Returns the floor with its current silences.
+    pub fn get_floor_view(&self, now: LocalTime) -> FloorView {
+        FloorView {
+            silence_ms: self.station.get_silence_ms(now),
+            ..self.views.floor.clone()
+        }
+    }
+
     pub fn check_health(&mut self, now: LocalTime) {
+        let floor = self.get_floor_view(now);
+        self.presenter_loss.record_floor(now, &floor);
+        self.shown_pages.record_floor(now, &floor);
         let sample = LinkSample {
             stats: self.station.get_stats(now),
             floor_status: self.views.floor.floor_status,

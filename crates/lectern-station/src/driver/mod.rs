@@ -24,11 +24,13 @@ use lectern_types::{Command, Event, FloorStatus, FloorView, LocalTime, MediaKind
 use batching::{BATCH_INTERVAL, DECK_BATCH_INTERVAL, MediaArrivals, UNPACED_BATCH_INTERVAL};
 pub(crate) use setup::build_driver;
 
+use crate::audio_loss::AudioLossCounter;
 use crate::clock::{Clock, read_host_clock};
 use crate::diagnosis::Diagnosis;
 use crate::disk::StateDirectory;
 use crate::input::{CaptureSink, Inputs};
 use crate::link::Link;
+use crate::presenter_loss::PresenterLoss;
 use crate::recorded_screens::RecordedScreens;
 use crate::rtp_output::RtpOutput;
 use crate::shown_pages::ShownPages;
@@ -49,6 +51,8 @@ pub(crate) struct Driver {
     pub inputs: Inputs,
     pub views: Views,
     pub shown_pages: ShownPages,
+    pub presenter_loss: PresenterLoss,
+    pub audio_loss: AudioLossCounter,
     pub diagnosis: Diagnosis,
     pub state_directory: StateDirectory,
     seminar_file: seminar_file::SeminarFile,
@@ -149,7 +153,7 @@ impl Driver {
             }
             Event::FloorChanged(floor) => {
                 log_floor_change(&self.views.floor, floor);
-                self.shown_pages.handle_floor_change(floor);
+                self.shown_pages.handle_floor_change(now, floor);
             }
             Event::Frame(frame) => {
                 self.record_frame(now, frame);
@@ -192,6 +196,11 @@ impl Driver {
         if frame.kind == MediaKind::Screen {
             let position = self.station.get_page_position(frame.grant.slot);
             self.shown_pages.record_frame(frame, position);
+        }
+        if frame.kind == MediaKind::Audio
+            && self.views.floor.floor_status.grant() != Some(frame.grant)
+        {
+            self.audio_loss.record_frame(frame.grant, frame.index);
         }
         if frame.kind == MediaKind::Video {
             let deadline = frame.capture_time + self.station.get_playout_delay() + LIP_SYNC_LIMIT;

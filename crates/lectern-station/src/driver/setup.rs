@@ -69,6 +69,8 @@ pub(crate) fn build_driver(
         inputs,
         views: Views::default(),
         shown_pages: Default::default(),
+        presenter_loss: Default::default(),
+        audio_loss: Default::default(),
         diagnosis,
         state_directory,
         transcoders: Transcoders::new(
