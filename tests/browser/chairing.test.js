@@ -14,6 +14,25 @@ const FORMULA_NAME = '=1+1, "<b>"';
 const findButton = (root, name) => root.getByRole("button", { name, exact: true });
 const findTile = (page, name) => page.locator(".speaker", { hasText: name });
 
+/** Returns the microphone's state at the end of the task in which the page receives the first state without audio. */
+function readMicrophoneAtMute(page) {
+  return page.evaluate(async () => {
+    const { parse } = JSON;
+    await new Promise((resolve) => {
+      JSON.parse = (text) => {
+        const value = parse(text);
+        if (value?.own?.requested_media?.length === 0) resolve();
+        return value;
+      };
+    });
+    JSON.parse = parse;
+    return {
+      pressed: document.querySelector("#microphone").ariaPressed,
+      isCapturing: window.openedTracks.some((track) => track.readyState !== "ended"),
+    };
+  });
+}
+
 describe("chairing a class", () => {
   let network, browser, lecturer, student, panelist, unattended, fourth;
 
@@ -131,9 +150,9 @@ describe("chairing a class", () => {
     await clickSettled(findButton(findTile(page, FORMULA_NAME), "Ask to mute"));
     await waitForText(student.page, "#countdown", /Namur asks you to mute.*1\d s/s);
     const startTime = Date.now();
-    await student.waitForMedia("");
+    const [microphone] = await Promise.all([readMicrophoneAtMute(student.page), student.waitForMedia("")]);
     assert.ok(Date.now() - startTime > 12_000);
-    await student.page.locator('#microphone[aria-pressed="false"]').waitFor();
+    assert.deepEqual(microphone, { pressed: "false", isCapturing: false });
     await waitUntil("the panelist is off air", async () => (await panelist.getOwnStatus()).floor === "idle");
     await page.locator("#questions-wait").waitFor({ state: "hidden" });
     assert.ok(await panelist.page.locator("#floor-lost").isHidden());

@@ -6,6 +6,7 @@ import { X509Certificate } from "node:crypto";
 import { once } from "node:events";
 import { readFileSync, statSync } from "node:fs";
 import { get } from "node:https";
+import { connect, createServer } from "node:net";
 import { join } from "node:path";
 import { after, before, describe, it } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -184,6 +185,31 @@ describe("a classroom", () => {
     await waitForText(bob, "#poll-result", "Yes1No1");
     assert.equal(await bob.locator("#poll-question").textContent(), "Is it <b>clear</b>?");
     await bob.close();
+  });
+
+  it("delivers all audio before its deadline behind a network that stalls for 70 ms at a time", async (context) => {
+    const { hostname, port, search } = new URL(hall.classroomUrl);
+    const proxy = createServer({ noDelay: true }, (client) => {
+      const station = connect({ host: hostname, port, noDelay: true });
+      const stallTimer = setInterval(() => setTimeout(() => client.uncork(), 70) && client.cork(), 400);
+      for (const socket of [client, station]) socket.on("error", () => {}).on("close", () => clearInterval(stallTimer));
+      client.pipe(station);
+      station.on("data", (data) => client.write(data));
+    });
+    await once(proxy.listen(0, hostname), "listening");
+    const page = await openStudentPage(browser, `https://${hostname}:${proxy.address().port}/logo.svg${search}`);
+    context.after(() => page.close().then(() => proxy.close()));
+    await page.waitForLoadState();
+    const leads = await page.evaluate(async () => {
+      const { openAudioSocket } = await import("/media/frame-socket.js");
+      const values = [];
+      openAudioSocket((_, { captureTime }) => values.push(captureTime + 400 - performance.now()));
+      await new Promise((resolve) => setTimeout(resolve, 3000));
+      return values;
+    });
+    context.diagnostic(`the smallest lead is ${Math.min(...leads).toFixed(1)} ms`);
+    assert.ok(leads.length > 400);
+    assert.equal(leads.filter((lead) => lead < 0).length, 0);
   });
 
   it("pages back through a deck on a phone, but not ahead of the lecturer", async () => {
