@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { after, afterEach, before, describe, it } from "node:test";
 
 import {
+  advanceWallClock,
   clickButton,
   launchBrowser,
   openConsole,
@@ -77,10 +78,13 @@ describe("an interrupted presenter", () => {
     assert.ok(await viewer.locator("#floor-lost").isHidden());
   });
 
-  it("keeps an off-air notice in full screen after a restart, and requests nothing", async () => {
+  it("keeps an off-air notice in full screen after an outage of over 60 s, and requests nothing", async () => {
     await presenter.keyboard.press("f");
     await presenter.waitForFunction(() => document.fullscreenElement);
-    await presenterStation.restart();
+    await presenterStation.stop();
+    await waitForText(presenter, "#floor-phase", "Disconnected");
+    await advanceWallClock(presenter, 60_000);
+    await presenterStation.start();
     await waitForText(presenter, "#floor-lost", "You are off air");
     await presenter.waitForFunction(() => window.getComputedStyle(document.querySelector("footer")).opacity === "0");
     assert.ok(

@@ -260,7 +260,7 @@ describe("a slip of a finger", () => {
     await page.keyboard.press("PageDown");
     await waitForInputToSettle();
     assert.deepEqual((await lecturer.getOwnStatus()).requested_media, ["screen"]);
-    await page.locator('#microphone[aria-pressed="false"]').waitFor();
+    assert.equal(await page.locator("#microphone").getAttribute("aria-pressed"), "false");
     assert.ok(await page.evaluate(() => window.openedTracks.every((track) => track.readyState === "ended")));
   });
 
@@ -368,7 +368,6 @@ describe("a slip of a finger", () => {
     await page.reload();
     await page.locator("footer:not([inert])").waitFor();
     await student.station.restart();
-    await clickButton(page, "Go on air again");
     await student.waitForState(({ own }) => own.floor !== "idle");
     await waitForInputToSettle();
     assert.deepEqual((await student.getOwnStatus()).requested_media, []);
@@ -379,7 +378,6 @@ describe("a slip of a finger", () => {
     await saveDescription(page, "Rain fades\nWeek 4");
     await waitForText(page, "h1", "Rain fades");
     await lecturer.station.restart();
-    await clickButton(page, "Go on air again");
     await lecturer.waitForState(({ own }) => own.presenter === "presenting");
     const { grant } = await lecturer.getOwnStatus();
     await guest.waitForState(({ slots }) =>

@@ -124,3 +124,8 @@ export function formatDuration(durationMs) {
 export function formatCount(count, singular, plural = `${singular}s`) {
   return `${count} ${count === 1 ? singular : plural}`;
 }
+
+/** @param {number} ratio */
+export function formatPercent(ratio) {
+  return Number.isNaN(ratio) ? "–" : `${(ratio * 100).toFixed(1)}%`;
+}

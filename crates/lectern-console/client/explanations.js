@@ -52,7 +52,13 @@ function explainOnAir({ state: { own, presenter }, speakers, presenterCandidates
 function findOnAirWarning(session) {
   const { own, problems } = session.state;
   const stillSent = own.requested_media?.includes("audio") ? "Campuses may still hear you" : "You are still on air";
-  if (own.blind) return `No echo. ${stillSent}. Screen and pointer are sent, but no camera.`;
+  // Pointing needs the picture, and of the station's screens only a deck is shown without its echo.
+  const screenSent = own.screen?.page
+    ? "Screen and pointer are sent, but no"
+    : own.screen
+      ? "Your screen is sent, but no"
+      : "";
+  if (own.blind) return `No echo. ${stillSent}. ${screenSent ? `${screenSent} camera` : "No camera is sent"}.`;
   if (isSignalLost(session)) return `No echo. ${stillSent}.`;
   const problem = problems.find(({ kind }) => own.requested_media?.some((medium) => kind === `${medium}_input`));
   return problem && `Check the ${problem.kind.replace("_", " ")}: ${problem.message}`;
@@ -90,6 +96,16 @@ export function explainFloor(session) {
     ? "No echo is heard. Check the uplink and the downlink."
     : WAIT_REASONS[own.wait_reason ?? "listening"];
   return { level: "warning", phase: "Waiting", detail };
+}
+
+/**
+ * Returns the warning that a lost presenter finds no slot, or an empty text.
+ * @param {Session} session
+ */
+export function explainBlockedPresenter({ state: { lost_presenter: name, slots, own }, isConnected }) {
+  if (!isConnected || !name || slots.some(({ state, sending_file }) => state !== "held" || sending_file)) return "";
+  const remedy = own.floor === "on_air" ? "Release the floor to make room." : "A speaker must release the floor.";
+  return `The presenter, ${name}, was lost, and no slot is free for its return. ${remedy}`;
 }
 
 /**

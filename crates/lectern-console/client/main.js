@@ -14,6 +14,7 @@ import { installActivationGuard, recordLayout } from "./input/activation.js";
 import { installFocusRule, restoreFocus } from "./input/focus.js";
 import { installShortcuts, renderShortcutList } from "./input/shortcuts.js";
 import { LinkPanel } from "./link/link-panel.js";
+import { PlayoutDelay } from "./link/playout-delay.js";
 import { findMissingDecoder } from "./media/support.js";
 import { ClassroomPanel } from "./moderation/classroom-panel.js";
 import { showUnhandledErrors } from "./notices.js";
@@ -73,12 +74,14 @@ function startViews(session) {
     new RecordingsPanel(app),
     new SessionPanel(session),
     new LinkPanel(app, tiles),
+    new PlayoutDelay(session),
     new Announcements(app),
   ];
   const renderViews = () => {
     app.audio.update(session);
     floor.update();
     sources.update();
+    app.stage.clipPlayer = sources.clipPlayer;
     for (const view of views) view.render();
     restoreFocus();
     recordLayout();

@@ -9,10 +9,19 @@ const DISPLAY_DURATION_MS = 8000;
  * @param {"error" | "info"} level
  */
 export function showNotice(message, level = "error") {
-  const list = findElement("#messages");
-  if ([...list.children].some((notice) => notice.textContent === message)) return;
-  const notice = list.appendChild(createElement("p", { className: level }, message));
+  if (findNotice(message)) return;
+  const notice = findElement("#messages").appendChild(createElement("p", { className: level }, message));
   setTimeout(() => notice.remove(), DISPLAY_DURATION_MS);
+}
+
+/** @param {string} message A notice that is no longer true. */
+export function withdrawNotice(message) {
+  findNotice(message)?.remove();
+}
+
+/** @param {string} message */
+function findNotice(message) {
+  return [...findElement("#messages").children].find((notice) => notice.textContent === message);
 }
 
 /** Shows every failure that no caller handles, so that event handlers need no error handling. */

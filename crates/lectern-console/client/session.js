@@ -12,6 +12,9 @@ const RENDER_INTERVAL_MS = 100;
 const SPEAKER_RETENTION_MS = 5000;
 /** A station that only sends a question is heard for less than this. */
 const QUESTION_GRANT_MS = 3000;
+/** A restart and a new claim take longer than this. */
+const MIN_RESTART_MS = 1000;
+const POLL_INTERVAL_MS = 20;
 
 /**
  * @typedef {object} Speaker
@@ -30,11 +33,23 @@ const QUESTION_GRANT_MS = 3000;
  * @property {number} heardTime When the holder was last heard.
  */
 
+/**
+ * Returns whether `speaker` is the station of `earlier`, which has restarted and won another slot.
+ * @param {Speaker} speaker
+ * @param {Speaker} earlier
+ */
+function isSuccessor(speaker, earlier) {
+  const isLater = speaker.joinTime > earlier.joinTime && speaker.joinTime - earlier.heardTime > MIN_RESTART_MS;
+  return isLater && speaker.name === earlier.name && speaker.hasTile;
+}
+
 export class Session {
   /** Complete from the first change notification on. */
   state = /** @type {StationState} */ ({});
   /** When `state` arrived, on the `performance.now()` clock. */
   updateTime = -Infinity;
+  /** The same on the wall clock, which also runs across a reload or a suspension. */
+  updateWallTime = 0;
   /** @type {Speaker[]} */
   speakers = [];
   /** The number of connections so far. The station may have restarted before each. */
@@ -47,6 +62,9 @@ export class Session {
    */
   refusal = null;
   #completeState;
+  /** The echo of a grant keeps arriving after its release, and after a restart of the station. */
+  #ownGrants = new Set();
+  #updates = new EventTarget();
 
   /** @param {(state: any) => StationState} completeState Adds the fields that the station does not send. */
   constructor(completeState = (state) => state) {
@@ -76,11 +94,32 @@ export class Session {
         this.#stateCount++;
         this.state = this.#completeState({ ...this.state, ...JSON.parse(changedFields) });
         this.updateTime = performance.now();
-        this.speakers = this.state.slots.flatMap((slot, index) => this.#deriveSpeaker(slot, index) ?? []);
+        this.updateWallTime = Date.now();
+        this.#ownGrants.add(this.state.own.grant);
+        const speakers = this.state.slots.flatMap((slot, index) => this.#deriveSpeaker(slot, index) ?? []);
+        this.speakers = speakers.filter((speaker) => !speakers.some((other) => isSuccessor(other, speaker)));
         renderViews ??= startViews(this);
         renderViews();
+        this.#updates.dispatchEvent(new Event("update"));
       },
     });
+  }
+
+  /**
+   * Resolves to whether `isMet` became true within `timeoutMs`.
+   * @param {() => boolean} isMet
+   * @param {number} timeoutMs
+   */
+  async waitUntil(isMet, timeoutMs) {
+    const deadline = performance.now() + timeoutMs;
+    while (!isMet() && performance.now() < deadline) {
+      // States keep arriving while the timers of a hidden tab are throttled.
+      await new Promise((resolve) => {
+        setTimeout(resolve, POLL_INTERVAL_MS);
+        this.#updates.addEventListener("update", resolve, { once: true });
+      });
+    }
+    return isMet();
   }
 
   get isConnected() {
@@ -148,8 +187,7 @@ export class Session {
       sources,
       sourceStartTimes: Object.fromEntries(startTimes),
       description: slot.description ?? known?.description ?? "",
-      // The echo of a released grant keeps arriving for one channel delay.
-      isOwn: slot.grant === this.state.own.grant || Boolean(known?.isOwn),
+      isOwn: this.#ownGrants.has(slot.grant),
       isPresenter: slot.grant === this.state.presenter_grant,
       isHeard: true,
       hasTile: known?.hasTile || sources.length > 0 || heardTime - joinTime > QUESTION_GRANT_MS,

@@ -4,6 +4,21 @@ const RETRY_DELAY_MS = 250;
 const REFUSAL_RETRY_DELAY_MS = 3000;
 const UNAUTHORIZED_STATUS = 401;
 
+/**
+ * Tells the other threads and tabs that the station is back. A hidden tab's timers fire only once a second, but not
+ * those of its workers.
+ */
+const returnChannel = new BroadcastChannel("station.returned");
+
+/** @param {number} delayMs Another thread that finds the station back ends the wait earlier. */
+function waitForRetry(delayMs) {
+  const controller = new AbortController();
+  return new Promise((resolve) => {
+    setTimeout(resolve, delayMs);
+    returnChannel.addEventListener("message", resolve, { signal: controller.signal });
+  }).finally(() => controller.abort());
+}
+
 export class ReconnectingSocket {
   #path;
   #handlers;
@@ -13,7 +28,8 @@ export class ReconnectingSocket {
 
   /**
    * @param {string} path The path after `/api/`.
-   * @param {{onMessage: (data: any) => void, onOpen?: () => void, onRefusal?: (reason: string | null) => void}} handlers
+   * @param {{onMessage: (data: any) => void, onOpen?: () => void, onDisconnect?: () => void,
+   *   onRefusal?: (reason: string | null) => void}} handlers
    *   A socket with `onRefusal` is the one that counts as a viewer, and waits while the station is full.
    */
   constructor(path, handlers) {
@@ -31,45 +47,59 @@ export class ReconnectingSocket {
     if (this.isOpen) this.#socket?.send(message);
   }
 
-  /** Discards the connection with all its queued messages, and opens a new one. */
-  reconnect() {
+  /**
+   * Discards the connection with all its queued messages, and opens a new one.
+   * @param {boolean} isLost Whether the station ended a working connection.
+   */
+  reconnect(isLost = false) {
     if (!this.#socket) return;
     this.#disconnect();
-    this.#retry();
+    this.#handlers.onDisconnect?.();
+    this.#retry(isLost);
   }
 
-  /** @returns {Promise<unknown>} Resolves once the station has closed its side. */
-  close() {
+  /**
+   * @param {number} [code]
+   * @returns {Promise<unknown>} Resolves once the station has closed its side.
+   */
+  close(code) {
     this.#isClosed = true;
-    return this.#disconnect();
+    return this.#disconnect(code);
   }
 
   #connect() {
     const socket = new WebSocket(`${location.origin.replace("http", "ws")}/api/${this.#path}`);
+    const startTime = performance.now();
     socket.binaryType = "arraybuffer";
     socket.onopen = () => this.#handlers.onOpen?.();
     socket.onmessage = (event) => this.#handlers.onMessage(event.data);
-    socket.onclose = () => this.reconnect();
+    socket.onclose = () => this.reconnect(performance.now() - startTime > RETRY_DELAY_MS);
     this.#socket = socket;
   }
 
-  async #disconnect() {
+  /** @param {number} [code] */
+  async #disconnect(code) {
     const socket = this.#socket;
     if (!socket) return;
     this.#socket = socket.onopen = socket.onmessage = null;
-    socket.close();
+    socket.close(code);
     await new Promise((resolve) => (socket.onclose = resolve));
   }
 
-  /** Probes with HTTP first, because Chromium delays WebSockets by up to 5 s after many failures. */
-  async #retry() {
+  /**
+   * Probes with HTTP first, because Chromium delays WebSockets by up to 5 s after many failures.
+   * @param {boolean} wasDown
+   */
+  async #retry(wasDown) {
     for (let delayMs = RETRY_DELAY_MS; ;) {
-      await new Promise((resolve) => setTimeout(resolve, delayMs));
+      await waitForRetry(delayMs);
       const response = await fetch("/api/viewers").catch(() => null);
       const refusal = this.#handlers.onRefusal && response ? await explainRefusal(response) : null;
       if (this.#isClosed) return;
       this.#handlers.onRefusal?.(refusal);
+      if (response?.ok && wasDown) returnChannel.postMessage(null);
       if (response?.ok && !refusal) return this.#connect();
+      wasDown = !response?.ok;
       delayMs = refusal || response?.status === UNAUTHORIZED_STATUS ? REFUSAL_RETRY_DELAY_MS : RETRY_DELAY_MS;
     }
   }
@@ -77,7 +107,10 @@ export class ReconnectingSocket {
 
 /** @param {Response} response The answer to `GET /api/viewers`. */
 async function explainRefusal(response) {
-  if (response.status === UNAUTHORIZED_STATUS) return "The station's token has changed. Open its new link.";
-  const { is_full, limit } = await response.json().catch(() => ({}));
+  const { is_full, limit, error } = await response.json().catch(() => ({}));
+  if (response.status === UNAUTHORIZED_STATUS) {
+    const isUserRefused = error?.startsWith("the user ");
+    return isUserRefused ? `The station refused: ${error}.` : "The station's token has changed. Open its new link.";
+  }
   return is_full ? `The station is full, with ${limit} viewers. This page joins by itself when one leaves.` : null;
 }

@@ -165,6 +165,7 @@ interface OwnStatus {
   wait_reason: "listening" | "claiming" | "all_slots_held" | "no_echo" | null;
   requested_media: MediaKind[] | null;
   grant: string | null;
+  screen: { scene: number; page: number | null } | null;
   presenter: "idle" | "waiting" | "presenting";
   questions: Question[];
   answer: { counts: number[]; status: "sending" | "counted" | "missed" } | null;
@@ -200,6 +201,7 @@ interface DeckState {
   page: number;
   page_count: number;
   is_uploaded: boolean;
+  is_advancing: boolean;
   is_replaced_by_capture: boolean;
   problems: string[];
 }
@@ -211,12 +213,21 @@ interface ShownDeck {
   shown_pages: number[];
 }
 
+interface AudioLoss {
+  played_frame_count: number;
+  lost_frame_count: number;
+  gap_count: number;
+}
+
 interface StationState {
+  process_id: string;
+  is_stopping: boolean;
   name: string;
   slots: SlotState[];
   title: string;
   presenter: string | null;
   presenter_grant: string | null;
+  lost_presenter: string | null;
   pointer: (ScreenPosition & { scene: number }) | null;
   focus: { grant: string | null; scene: number; areas: FocusArea[] };
   questions: Question[];
@@ -231,6 +242,7 @@ interface StationState {
   shown_decks: (ShownDeck | null)[];
   own: OwnStatus;
   link: LinkStats;
+  audio_loss: AudioLoss;
   local_drop_count: number;
   problems: { kind: string; message: string }[];
 }

@@ -181,3 +181,24 @@ export async function dragMouse(page, start, end) {
 export function getMedian(values) {
   return values.toSorted((first, second) => first - second)[values.length >> 1];
 }
+
+/** Moves the page's wall clock ahead, also after a reload. */
+export async function advanceWallClock(page, stepMs) {
+  const stepClock = (durationMs) => {
+    const { now } = Date;
+    Date.now = () => now() + durationMs;
+  };
+  await page.addInitScript(stepClock, stepMs);
+  await page.evaluate(stepClock, stepMs);
+}
+
+/** Records every text that the element at `selector` has from now on. Returns a function that lists them. */
+export async function recordTexts(page, selector) {
+  const texts = await page.evaluateHandle((query) => {
+    const values = new Set();
+    const observer = new MutationObserver(() => values.add(document.querySelector(query)?.textContent));
+    observer.observe(document.body, { subtree: true, childList: true, attributes: true });
+    return values;
+  }, selector);
+  return () => texts.evaluate((values) => [...values].filter(Boolean));
+}

@@ -113,7 +113,7 @@ export class Campus {
     const firstCode = 3 * this.#deckCount++ + 1;
     await openSlides(page, [firstCode, firstCode + 1, firstCode + 2]);
     await waitForScreenSample(page, 0, ({ code }) => code === firstCode);
-    await page.locator('#screen.editable:not(.awaiting-echo) img[alt="Slide 1"]').waitFor();
+    await page.locator('#screen.editable:not(.awaiting-page) img[alt="Slide 1"]').waitFor();
     const microphone = page.locator("#microphone");
     if ((await microphone.getAttribute("aria-pressed")) === "false") await clickSettled(microphone);
     await this.waitForMedia("audio,screen");

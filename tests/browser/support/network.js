@@ -58,9 +58,12 @@ export class Network {
           wrapper,
         );
       },
-      restart: async () => {
-        station.process.kill("SIGKILL");
+      stop: async (signal = "SIGKILL") => {
+        station.process.kill(signal);
         await once(station.process, "exit");
+      },
+      restart: async (signal) => {
+        await station.stop(signal);
         await station.start();
       },
       getState: () => station.sendRequest("GET", "state"),

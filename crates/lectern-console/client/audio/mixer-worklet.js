@@ -44,6 +44,8 @@ class MixerProcessor extends AudioWorkletProcessor {
       const weight = Math.min(1, (index - start + 1) / fadeLength);
       ring[index % RING_LENGTH] += weight * (samples[index - position] - ring[index % RING_LENGTH]);
     }
+    // After the playout delay has shrunk, older samples lie beyond these, and must not follow them.
+    for (let index = Math.max(start, end); index < this.#endPositions[slot]; index++) ring[index % RING_LENGTH] = 0;
     this.#endPositions[slot] = end;
   }
 

@@ -8,6 +8,8 @@ import { SAMPLE_RATE } from "./timeline.js";
  */
 const RENDER_OFFSET_MS = 2;
 const SPEAKING_PEAK_LEVEL = 0.04;
+/** Holds the names of the speakers that are muted in this tab. A name outlasts a restart, and a grant does not. */
+const MUTED_NAMES_KEY = "muted_speakers";
 
 /** @typedef {{peakLevel: number, bufferMs: number, played: number, concealed: number}} AudioReport */
 
@@ -24,6 +26,8 @@ export class AudioOutput {
   #volume = new GainNode(this.#context);
   #worker = new Worker(new URL("worker.js", import.meta.url), { type: "module" });
   #renderDelayMs = 0;
+  /** @type {Set<string>} */
+  #mutedNames = new Set(JSON.parse(sessionStorage.getItem(MUTED_NAMES_KEY) ?? "[]"));
 
   async start() {
     this.#worker.onmessage = (event) => (this.reports = event.data);
@@ -56,8 +60,19 @@ export class AudioOutput {
     this.isMuted = !this.isMuted && !this.isBlocked;
   }
 
+  /** @param {string} name */
+  isSpeakerMuted(name) {
+    return this.#mutedNames.has(name);
+  }
+
+  /** @param {string} name */
+  toggleSpeakerMute(name) {
+    if (!this.#mutedNames.delete(name)) this.#mutedNames.add(name);
+    sessionStorage.setItem(MUTED_NAMES_KEY, JSON.stringify([...this.#mutedNames]));
+  }
+
   /**
-   * Plays every speaker except this station, whose echo only drives its speaking indicator.
+   * Plays every speaker except this station and the muted ones, which only drive their speaking indicators.
    * @param {import("../session.js").Session} session
    */
   update(session) {
@@ -65,7 +80,8 @@ export class AudioOutput {
     this.#volume.gain.value = this.isMuted || this.isSuppressed || location.hash === "#muted" ? 0 : 1;
     this.#renderDelayMs = session.state.own.playout_delay_ms + RENDER_OFFSET_MS;
     const grants = session.speakers.map(({ grant }) => grant);
-    const ownGrants = session.speakers.filter(({ isOwn }) => isOwn).map(({ grant }) => grant);
-    this.#worker.postMessage({ grants, ownGrants, delayMs: this.#renderDelayMs });
+    const mutedSpeakers = session.speakers.filter(({ isOwn, name }) => isOwn || this.isSpeakerMuted(name));
+    const mutedGrants = mutedSpeakers.map(({ grant }) => grant);
+    this.#worker.postMessage({ grants, mutedGrants, delayMs: this.#renderDelayMs });
   }
 }

@@ -12,8 +12,8 @@ const RENDER_TIMEOUT_MS = 200;
 /** Concealment must reach the mixer before the sound system requests its next 10 ms. */
 const CONCEALMENT_LEAD = 12 * SAMPLES_PER_MS;
 const REPORT_INTERVAL_MS = 200;
-/** Audio is still due for this long after a speaker has left. */
-const CLOSE_DELAY_MS = 500;
+/** Audio is still due for the playout delay and this margin after a speaker has left. */
+const CLOSE_MARGIN_MS = 100;
 
 /** @type {Map<string, SourcePlayer>} */
 const players = new Map();
@@ -68,7 +68,7 @@ function closePlayerLater(player) {
   setTimeout(() => {
     player.close();
     if (openPlayers.get(player.grant) === player) openPlayers.delete(player.grant);
-  }, CLOSE_DELAY_MS);
+  }, delayMs + CLOSE_MARGIN_MS);
 }
 
 function sendReports() {
@@ -81,7 +81,7 @@ function sendReports() {
 }
 
 onmessage = (
-  /** @type {MessageEvent<MessagePort | {grants: string[], ownGrants: string[], delayMs: number}>} */ { data },
+  /** @type {MessageEvent<MessagePort | {grants: string[], mutedGrants: string[], delayMs: number}>} */ { data },
 ) => {
   if (data instanceof MessagePort) {
     mixerPort = data;
@@ -90,7 +90,7 @@ onmessage = (
   }
   delayMs = data.delayMs;
   reconcileMap(players, data.grants, openPlayer, closePlayerLater);
-  for (const [grant, player] of players) player.isAudible = !data.ownGrants.includes(grant);
+  for (const [grant, player] of players) player.isAudible = !data.mutedGrants.includes(grant);
 };
 
 openAudioSocket((grant, frame) => openPlayers.get(grant)?.playFrame(frame));

@@ -12,7 +12,9 @@ export class Capture {
   track = null;
   /** When a shared screen last showed motion. */
   motionTime = -Infinity;
-  /** Resolves when `isOpen` becomes true. */
+  /** When a shared screen last changed. */
+  changeTime = performance.now();
+  /** Resolves when `isOpen` first becomes true. */
   firstOpen;
   #videoKbps;
   #onError;
@@ -25,14 +27,17 @@ export class Capture {
    * @param {{onReconnect: () => void, onError: (message: string) => void}} handlers
    */
   constructor(kind, videoKbps, { onReconnect, onError }) {
+    let wasOpen = false;
     let resolveFirstOpen = () => {};
     this.firstOpen = new Promise((resolve) => (resolveFirstOpen = () => resolve(null)));
     this.#worker.onmessage = ({ data }) => {
       if (data.type === "error") onError(data.message);
       if (data.type === "motion") this.motionTime = performance.now();
+      if (data.type === "changed") this.changeTime = performance.now();
+      if (data.type === "disconnected") this.isOpen = false;
       if (data.type === "opened") {
-        if (this.isOpen) onReconnect();
-        this.isOpen = true;
+        if (wasOpen) onReconnect();
+        this.isOpen = wasOpen = true;
         resolveFirstOpen();
       }
     };
@@ -72,10 +77,13 @@ export class Capture {
       .catch(reportFailure);
   }
 
-  /** Stops the device at once, and resolves when the station has withdrawn the source. */
-  async close() {
+  /**
+   * Stops the device at once, and resolves when the station has closed the capture.
+   * @param {boolean} keepsSource Whether the source stays in the floor request.
+   */
+  async close(keepsSource) {
     this.#replaceTrack(null);
-    this.#sendRequest({ type: "close" });
+    this.#sendRequest({ type: "close", keepsSource });
     await new Promise((resolve) => {
       this.#worker.onmessage = ({ data }) => data.type === "closed" && resolve(null);
       setTimeout(resolve, CLOSE_TIMEOUT_MS);

@@ -1,7 +1,5 @@
 /** @file Plays a video file in the console, as the source of a shared screen. */
 
-import { findElement } from "../dom.js";
-
 /** The element's own capture samples 30 times a second, which misses a picture whenever its timer is late. */
 const POLL_INTERVAL_MS = 8;
 
@@ -30,7 +28,7 @@ function pollPictures(video, onPicture, signal) {
 }
 
 /**
- * Shows `file` paused on the stage, with the browser's controls.
+ * Opens `file` in a paused player with the browser's controls.
  * @param {File} file
  * @returns {Promise<import("./devices.js").Input>}
  */
@@ -54,9 +52,9 @@ export async function openClip(file) {
   // The track only reports the end of the clip.
   track.stop();
   video.onended = () => track.dispatchEvent(new Event("ended"));
-  findElement("#frozen-banner").before(video);
   return {
     track,
+    player: video,
     soundTrack: stream.getAudioTracks().at(0),
     readPictures: pollPictures.bind(null, video),
     onClose: closePlayer,

@@ -14,6 +14,7 @@ export const SOURCE_NAMES = { audio: "microphone", video: "camera", screen: "scr
  * @property {MediaStreamTrack} track
  * @property {MediaStreamTrack} [soundTrack]
  * @property {(onPicture: (picture: VideoFrame) => void, signal: AbortSignal) => void} [readPictures] Replaces the frames of `track`.
+ * @property {HTMLVideoElement} [player] The element that plays a clip.
  * @property {() => void} [onClose]
  */
 

@@ -2,23 +2,38 @@
 
 import { CLIENT_ID, sendCommand } from "../api.js";
 import { showNotice } from "../notices.js";
-import { getSelection, saveSelection } from "./selection.js";
+import { canRepeatAutomatically, describeRequest, loadRequest, recordRelease, storeRequest } from "./saved-request.js";
+import { getSelection, saveSelection, selectDeck } from "./selection.js";
 import { MEDIA_KINDS } from "./sources.js";
 
-/** Holds a `SavedRequest` while this tab has a floor request, so that a reload can resume it. */
-const STORAGE_KEY = "floor.request";
+/** @import { SavedRequest } from "./saved-request.js" */
 
-/** @typedef {{captured: MediaKind[], grant: string | null, isPresenter: boolean}} SavedRequest */
+/** A repeated request waits this long for its captures and its deck. Later ones add themselves. */
+const SOURCE_TIMEOUT_MS = 300;
+/** A restarted station with a slow disk has reopened its deck by then. */
+const DECK_TIMEOUT_MS = 10_000;
 
 export class FloorRequest {
   /** Whether the request ended although the user did not release it. */
   isLost = false;
   #session;
   #sources;
-  /** @type {MediaKind[] | null} */
-  #previousMedia = null;
-  /** Whether the last request included the presenter role. */
-  #wasPresenter = false;
+  /**
+   * The station's request as this tab last saw it.
+   * @type {SavedRequest | null}
+   */
+  #saved = null;
+  /**
+   * Identifies the unfinished repetition of `#saved`. A later one, or a release, cancels it.
+   * @type {symbol | null}
+   */
+  #repetition = null;
+  /**
+   * The focus areas of the repeated request, until their picture is on air again.
+   * @type {SavedRequest["focus"]}
+   */
+  #pendingFocus = null;
+  #wasRequested = false;
 
   /**
    * @param {import("../session.js").Session} session
@@ -31,21 +46,19 @@ export class FloorRequest {
 
   /** Follows the changes that other clients or a restart of the station make to the request. */
   update() {
-    const { requested_media: media, presenter } = this.#session.state.own;
-    const previousMedia = this.#previousMedia;
-    const sources = this.#sources;
-    this.#previousMedia = media;
-    if (media) {
+    const { state, isFloorRequested, isFirstState } = this.#session;
+    const [saved, wasRequested] = [this.#saved, this.#wasRequested];
+    this.#wasRequested = isFloorRequested;
+    if (saved && saved.processId !== state.process_id) {
+      this.#followRestart(saved, this.#sources.isFloorExpected);
+    } else if (isFloorRequested && !this.#repetition) {
       // A request that appears while this tab's is lost belongs to another client.
       if (this.isLost) this.#forgetRequest();
-      this.#wasPresenter = presenter !== "idle";
-      if (sources.isFloorExpected) this.#saveRequest();
-    } else if (previousMedia && (sources.isFloorExpected || this.#session.isFirstState)) {
-      this.isLost = true;
-      // Going on air again must not add a source that the lost request lacked.
-      for (const kind of MEDIA_KINDS) {
-        if (!previousMedia.includes(kind) && !sources.capturedKinds.includes(kind)) saveSelection(kind, "off");
-      }
+      this.#restoreFocus();
+      this.#saveRequest();
+    } else if (saved && wasRequested && !isFloorRequested) {
+      if (this.#sources.isFloorExpected || isFirstState) this.#followEnd(saved);
+      else this.#forgetRequest();
     }
   }
 
@@ -58,8 +71,10 @@ export class FloorRequest {
     if (!this.#session.isFloorRequested) {
       const media = sources.listReadyMedia();
       const needsMicrophone = getSelection("audio") !== "off" && !sources.isEnabled("audio");
+      this.#forgetRequest();
+      sources.isFloorExpected = true;
       // A start that is in progress can be cancelled, so a mute during the request takes effect.
-      const floorRequest = this.#sendRequest(media);
+      const floorRequest = sendCommand("POST", `floor?client_id=${CLIENT_ID}`, { media });
       if (needsMicrophone) this.#startMicrophone(isPresenter);
       await floorRequest;
     }
@@ -67,31 +82,154 @@ export class FloorRequest {
   }
 
   /** Repeats the lost request. */
-  requestAgain() {
-    return this.request(this.#wasPresenter);
+  async requestAgain() {
+    const saved = this.#saved;
+    if (!saved) return;
+    // The tab that captured the microphone may be gone.
+    const captured = [...saved.captured, ...saved.media.filter((kind) => kind === "audio")];
+    await this.#repeatRequest({ ...saved, captured, time: Date.now() });
   }
 
   /** Closes the captures last, so that other tabs do not take their withdrawal for a mute. */
   release() {
     this.#forgetRequest();
+    recordRelease();
     return sendCommand("DELETE", "floor").finally(() => this.#sources.closeCaptures());
   }
 
   /** After a reload, takes over the request of the previous page before its lease expires. */
   async resumeAfterReload() {
-    /** @type {SavedRequest | null} */
-    const saved = JSON.parse(sessionStorage.getItem(STORAGE_KEY) ?? "null");
+    const saved = loadRequest();
     if (!saved) return;
-    const { requested_media: media, grant } = this.#session.state.own;
-    this.#wasPresenter = saved.isPresenter;
-    if (media && saved.grant && saved.grant !== grant) return this.#forgetRequest();
-    if (saved.captured.includes("screen")) showNotice("The reload stopped your screen. Share it again.");
-    this.isLost = !media;
-    if (!media) return;
-    await Promise.all([
-      this.#sendRequest(media.filter((kind) => !saved.captured.includes(kind))),
-      ...saved.captured.filter((kind) => kind !== "screen").map((kind) => this.#sources.enable(kind)),
+    const { isFloorRequested, state } = this.#session;
+    const isRestarted = saved.processId !== state.process_id;
+    if (!isRestarted && isFloorRequested && saved.grant && saved.grant !== state.own.grant) {
+      return this.#forgetRequest();
+    }
+    if (saved.captured.includes("screen") && getSelection("screen") === "browser") {
+      const sharing = saved.isClip ? "clip" : "screen";
+      const remedy = saved.deck ? "Your slides return." : saved.isClip ? "Open it again." : "Share it again.";
+      showNotice(`The reload stopped your ${sharing}. ${remedy}`);
+    }
+    if (isRestarted) await this.#followRestart(saved, true);
+    else if (isFloorRequested) await this.#takeOverRequest(saved);
+    else this.#followEnd(saved);
+  }
+
+  /** @param {SavedRequest} saved The request of the previous page, which the station still has. */
+  #takeOverRequest({ captured, deck }) {
+    const sources = this.#sources;
+    sources.isFloorExpected = true;
+    const media = this.#session.state.own.requested_media?.filter((kind) => !captured.includes(kind));
+    const restartSource = (/** @type {MediaKind} */ kind) =>
+      kind === "screen" ? deck && this.#session.state.deck && sources.showDeck() : sources.enable(kind);
+    return Promise.all([
+      sendCommand("POST", `floor?client_id=${CLIENT_ID}`, { media }),
+      ...captured.filter((kind) => getSelection(kind) !== "off").map(restartSource),
     ]);
+  }
+
+  /**
+   * @param {SavedRequest} saved The request of an earlier process of the station.
+   * @param {boolean} isOwner Whether this tab made it.
+   */
+  async #followRestart(saved, isOwner) {
+    if (isOwner && canRepeatAutomatically(saved)) {
+      showNotice("The station restarted. You are going on air again.", "info");
+      await this.#repeatRequest(saved);
+    } else if (this.#session.isFloorRequested) {
+      this.#forgetRequest();
+    } else {
+      this.#markLost(saved);
+    }
+  }
+
+  /** @param {SavedRequest} saved The station has ended it. Only the user repeats it, unless that was a shutdown. */
+  #followEnd(saved) {
+    this.#markLost(this.#session.state.is_stopping ? saved : { ...saved, time: 0 });
+  }
+
+  /** @param {SavedRequest} saved */
+  #markLost(saved) {
+    [this.isLost, this.#repetition] = [true, null];
+    this.#saved = { ...saved, processId: this.#session.state.process_id };
+    if (loadRequest()) storeRequest(this.#saved);
+    this.#deselectAbsentSources(saved);
+  }
+
+  /** @param {SavedRequest} saved Going on air again must not add a source that it lacked. */
+  #deselectAbsentSources({ media, captured }) {
+    const kinds = [...media, ...captured, ...this.#sources.capturedKinds];
+    for (const kind of MEDIA_KINDS) if (!kinds.includes(kind)) saveSelection(kind, "off");
+  }
+
+  /** @param {SavedRequest} saved Its sources return unless the user has switched them off since. */
+  async #repeatRequest(saved) {
+    const [session, sources, repetition] = [this.#session, this.#sources, Symbol()];
+    const isCancelled = () => this.#repetition !== repetition;
+    [this.isLost, this.#repetition, this.#pendingFocus] = [false, repetition, saved.focus];
+    this.#saved = { ...saved, processId: session.state.process_id };
+    sources.isFloorExpected = true;
+    this.#deselectAbsentSources(saved);
+    for (const kind of saved.captured) {
+      const isRunning = [...sources.capturedKinds, ...sources.listReadyMedia()].includes(kind);
+      if (kind !== "screen" && !isRunning && getSelection(kind) !== "off") sources.enable(kind);
+    }
+    if (saved.deck && !sources.isSharing && getSelection("screen") !== "off") selectDeck(saved.deck);
+    const isDeckReady = () => !saved.deck || session.state.deck?.name === saved.deck.name;
+    try {
+      await session.waitUntil(() => isDeckReady() && sources.areCapturesOpen, SOURCE_TIMEOUT_MS);
+      const isDeckLate = !isDeckReady();
+      if (!isDeckLate) await this.#restorePage(saved);
+      // Each tab that owned the request adds its own sources.
+      await navigator.locks.request("floor.request", async () => {
+        // Without its deck, the station would send its screen input.
+        const isReady = (/** @type {MediaKind} */ kind) => kind !== "screen" || !isDeckLate || sources.isSharing;
+        const listMedia = () => sources.listReadyMedia().filter(isReady);
+        if (isCancelled() || (await sources.sendChange({ add: listMedia() })) || isCancelled()) return;
+        await sendCommand("POST", `floor?client_id=${CLIENT_ID}`, { media: listMedia() });
+      });
+      if (saved.isPresenter && !isCancelled()) await sendCommand("POST", "presenter");
+      if (isDeckLate && (await session.waitUntil(isDeckReady, DECK_TIMEOUT_MS))) {
+        await this.#restorePage(saved);
+        if (!isCancelled() && sources.listReadyMedia().includes("screen"))
+          await sources.sendChange({ add: ["screen"] });
+      } else if (isDeckLate) {
+        showNotice("The station no longer has your slides. Open them again.");
+      }
+      const isListed = () => session.isFloorRequested && (!saved.isPresenter || session.state.own.presenter !== "idle");
+      await session.waitUntil(isListed, SOURCE_TIMEOUT_MS);
+    } catch (error) {
+      if (!isCancelled()) this.#markLost(saved);
+      throw error;
+    } finally {
+      if (!isCancelled()) this.#repetition = null;
+    }
+  }
+
+  /** @param {SavedRequest} saved The station may have crashed before it stored the last turn. */
+  async #restorePage({ deck }) {
+    const { page, page_count: pageCount = 0 } = this.#session.state.deck ?? {};
+    if (deck && !deck.is_advancing && deck.page !== page && deck.page <= pageCount) {
+      await sendCommand("PUT", "deck/page", { page: deck.page });
+    }
+  }
+
+  /** Sends the pending focus areas once their picture is on air, and drops them if it changes first. */
+  #restoreFocus() {
+    const [{ own, deck }, focus] = [this.#session.state, this.#pendingFocus];
+    if (!focus || focus.picture !== this.#sources.identifyPicture(deck?.page) || own.presenter === "idle") {
+      this.#pendingFocus = null;
+    } else if (own.presenter === "presenting" && own.screen?.page === (this.#sources.isDeckShown ? deck?.page : null)) {
+      this.#pendingFocus = null;
+      sendCommand("PUT", "focus", { areas: focus.areas, scene: own.screen?.scene });
+    }
+  }
+
+  #saveRequest() {
+    const request = describeRequest(this.#session, this.#sources);
+    this.#saved = { ...request, focus: this.#pendingFocus ?? request.focus };
+    if (this.#sources.isFloorExpected) storeRequest(this.#saved);
   }
 
   /**
@@ -110,26 +248,9 @@ export class FloorRequest {
     }
   }
 
-  /** @param {MediaKind[]} media */
-  async #sendRequest(media) {
-    this.isLost = false;
-    this.#sources.isFloorExpected = true;
-    await sendCommand("POST", `floor?client_id=${CLIENT_ID}`, { media });
-    if (this.#sources.isFloorExpected) this.#saveRequest();
-  }
-
-  #saveRequest() {
-    /** @type {SavedRequest} */
-    const request = {
-      captured: this.#sources.capturedKinds,
-      grant: this.#session.state.own.grant,
-      isPresenter: this.#wasPresenter,
-    };
-    sessionStorage.setItem(STORAGE_KEY, JSON.stringify(request));
-  }
-
   #forgetRequest() {
     this.isLost = this.#sources.isFloorExpected = false;
-    sessionStorage.removeItem(STORAGE_KEY);
+    this.#saved = this.#repetition = this.#pendingFocus = null;
+    storeRequest(null);
   }
 }

@@ -42,6 +42,7 @@ export class PictureUploader {
   #socket;
   #isScreen;
   #onOverload;
+  #onScreenChange;
   /** Rises by 2 for each skipped picture, and falls by 1 for each other. */
   #overloadScore = 0;
   #context = /** @type {OffscreenCanvasRenderingContext2D} */ (
@@ -53,13 +54,17 @@ export class PictureUploader {
   #isReading = false;
   /** @type {Uint8Array | null} */
   #sentMessage = null;
+  /** Whether `#sentMessage` went to an earlier connection. */
+  #needsRepeat = false;
 
   /**
    * @param {import("./upload-socket.js").UploadSocket} socket
    * @param {MediaKind} kind
    * @param {() => void} onOverload Called while more than a third of the pictures are skipped.
+   * @param {() => void} onScreenChange Called for each picture of a screen that differs from the previous one.
    */
-  constructor(socket, kind, onOverload) {
+  constructor(socket, kind, onOverload, onScreenChange) {
+    this.#onScreenChange = onScreenChange;
     this.#onOverload = onOverload;
     this.#socket = socket;
     this.#isScreen = kind === "screen";
@@ -87,15 +92,17 @@ export class PictureUploader {
 
   async #sendNewestPicture() {
     if (this.#isReading) return;
-    if (this.#socket.isNewConnection) [this.#isNewestSent, this.#sentMessage] = [false, null];
+    if (this.#socket.isNewConnection) [this.#isNewestSent, this.#needsRepeat] = [false, true];
     this.#socket.isNewConnection = false;
     if (!this.#newest || this.#isNewestSent || !this.#socket.hasCapacity(MAX_PENDING_COUNT)) return;
     this.#isNewestSent = this.#isReading = true;
     const picture = this.#newest.clone();
     try {
       const message = await this.#readPicture(picture);
-      if (this.#newest && !(this.#isScreen && isEqual(message, this.#sentMessage))) {
-        this.#sentMessage = message;
+      const isUnchanged = this.#isScreen && isEqual(message, this.#sentMessage);
+      if (this.#isScreen && !isUnchanged) this.#onScreenChange();
+      if (this.#newest && (!isUnchanged || this.#needsRepeat)) {
+        [this.#sentMessage, this.#needsRepeat] = [message, false];
         this.#socket.sendMessage(message);
       }
     } finally {

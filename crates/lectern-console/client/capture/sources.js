@@ -10,7 +10,7 @@ import { showNotice } from "../notices.js";
 import { Capture } from "./capture.js";
 import { openClip } from "./clip.js";
 import { closeInput, getSelectedDevice, openInput, SOURCE_NAMES, STATION_INPUT } from "./devices.js";
-import { getSelection, saveSelection } from "./selection.js";
+import { getSelection, saveSelection, selectDeck } from "./selection.js";
 
 /** @type {MediaKind[]} */
 export const MEDIA_KINDS = ["audio", "video", "screen"];
@@ -34,8 +34,11 @@ export class Sources {
   #previousMedia;
   /** Whether the shared screen interrupted the deck, which then returns when the sharing ends. */
   #isDeckInterrupted = false;
-  /** Whether the captured screen is a video file. */
-  #isClip = false;
+  /**
+   * The player of the captured screen, if that is a video file.
+   * @type {HTMLVideoElement | undefined}
+   */
+  #clipPlayer;
 
   /** @param {import("../session.js").Session} session */
   constructor(session) {
@@ -62,7 +65,7 @@ export class Sources {
   /** @returns {"station" | "slides" | "display" | "clip" | null} */
   get screenMode() {
     if (!this.isEnabled("screen")) return null;
-    if (this.#captures.has("screen")) return this.#isClip ? "clip" : "display";
+    if (this.#captures.has("screen")) return this.#clipPlayer ? "clip" : "display";
     if (this.#session.state.deck?.is_uploaded) return this.isDeckShown ? "slides" : null;
     return this.isStarting("screen") ? null : "station";
   }
@@ -72,6 +75,36 @@ export class Sources {
     const { deck, own } = this.#session.state;
     const isScreen = (own.requested_media ?? this.listReadyMedia()).includes("screen");
     return isScreen && deck !== null && !deck.is_replaced_by_capture;
+  }
+
+  /** Whether this tab captures a screen or a clip. */
+  get isSharing() {
+    return this.#captures.has("screen");
+  }
+
+  /** Whether the deck returns when the sharing ends. */
+  get isDeckInterrupted() {
+    return this.isSharing && this.#isDeckInterrupted;
+  }
+
+  get clipPlayer() {
+    return this.isSharing ? this.#clipPlayer : undefined;
+  }
+
+  /** Whether the station is connected to every source that this tab supplies. */
+  get areCapturesOpen() {
+    return this.capturedKinds.every((kind) => this.#captures.get(kind)?.isOpen);
+  }
+
+  /**
+   * Returns a value that changes with the picture on this station's screen, but not with its grant.
+   * @param {number | null | undefined} page The deck's page.
+   */
+  identifyPicture(page) {
+    const capture = this.#captures.get("screen");
+    if (capture) return `capture ${capture.changeTime}`;
+    // Only the station knows whether its screen input has changed.
+    return page ? `page ${page}` : `input ${this.#session.state.process_id}`;
   }
 
   get isScreenMoving() {
@@ -124,8 +157,9 @@ export class Sources {
     return this.#startSource(kind, async (isCancelled) => {
       if (deviceId === STATION_INPUT) {
         saveSelection(kind, "station");
-        this.#closeCapture(kind);
+        // The deck closes first, or it would be on air after the capture.
         if (kind === "screen") await sendCommand("DELETE", "deck");
+        if (!isCancelled()) this.#closeCapture(kind, true);
         await this.#withdrawals;
         return true;
       }
@@ -136,7 +170,7 @@ export class Sources {
   /** @param {File} file A video that becomes the screen, with its sound. */
   playClip(file) {
     return this.#startSource("screen", async (isCancelled) =>
-      this.#sendInput("screen", await openClip(file), isCancelled(), true),
+      this.#sendInput("screen", await openClip(file), isCancelled()),
     );
   }
 
@@ -146,13 +180,13 @@ export class Sources {
    * @param {import("./devices.js").Input | null} input
    * @param {boolean} isCancelled
    */
-  #sendInput(kind, input, isCancelled, isClip = false) {
+  #sendInput(kind, input, isCancelled) {
     if (!input || isCancelled) {
       if (input) closeInput(input);
       return false;
     }
     if (kind === "screen") {
-      this.#isClip = isClip;
+      this.#clipPlayer = input.player;
       if (!this.#captures.has(kind)) this.#isDeckInterrupted = this.isDeckShown && this.#session.isFloorRequested;
     }
     input.track.onended = () => (kind === "screen" ? this.stopSharing() : this.disable(kind));
@@ -165,7 +199,7 @@ export class Sources {
     saveSelection(kind, "off");
     this.#starts.delete(kind);
     this.#closeCapture(kind);
-    return this.#sendChange({ remove: [kind] });
+    return this.sendChange({ remove: [kind] });
   }
 
   /** @param {MediaKind} kind */
@@ -182,7 +216,7 @@ export class Sources {
 
   /** Ends the sharing of a screen, and returns to the slides that it interrupted. */
   stopSharing() {
-    return this.#isDeckInterrupted && this.#session.state.deck ? this.showDeck() : this.disable("screen");
+    return this.isDeckInterrupted && this.#session.state.deck ? this.showDeck() : this.disable("screen");
   }
 
   /**
@@ -195,8 +229,8 @@ export class Sources {
       // The floor request that follows needs the deck, which the pushed state may not have yet.
       if (deck && deck.id !== this.#session.state.deck?.id) this.#session.state.deck = deck;
       if (isCancelled()) return false;
-      saveSelection("screen", this.#session.state.deck?.is_uploaded ? "deck" : "station");
-      this.#closeCapture("screen");
+      selectDeck(this.#session.state.deck);
+      this.#closeCapture("screen", true);
       await this.#withdrawals;
       return true;
     });
@@ -214,7 +248,7 @@ export class Sources {
     try {
       if (!(await startInput(isCancelled))) return false;
       await this.#captures.get(kind)?.firstOpen;
-      if (!isCancelled()) await this.#sendChange({ add: [kind] });
+      if (!isCancelled()) await this.sendChange({ add: [kind] });
       return !isCancelled();
     } finally {
       if (!isCancelled()) this.#starts.delete(kind);
@@ -236,18 +270,20 @@ export class Sources {
   }
 
   /**
-   * Changes the sources of the floor request. The station answers 409 if there is none. A tab that
+   * Changes the sources of the floor request, and returns whether there is one. A tab that
    * adds a source becomes an owner of the request, so that closing another tab does not end it.
    * @param {{add?: MediaKind[], remove?: MediaKind[]}} change
    */
-  async #sendChange(change) {
-    if (!this.isFloorExpected && !this.#session.isFloorRequested) return;
+  async sendChange(change) {
+    if (!this.isFloorExpected && !this.#session.isFloorRequested) return false;
     const wasFloorExpected = this.isFloorExpected;
     try {
       await sendCommand("PATCH", change.add ? `floor?client_id=${CLIENT_ID}` : "floor", change);
       if (change.add && !wasFloorExpected) this.isFloorExpected = true;
+      return true;
     } catch (error) {
       if (!(error instanceof RefusalError && error.status === HTTP_CONFLICT)) throw error;
+      return false;
     }
   }
 
@@ -257,7 +293,7 @@ export class Sources {
     const capture =
       this.#captures.get(kind) ??
       new Capture(kind, this.#session.state.own.media_rates.video_kbps, {
-        onReconnect: () => getSelection(kind) !== "off" && this.#sendChange({ add: [kind] }),
+        onReconnect: () => getSelection(kind) !== "off" && this.sendChange({ add: [kind] }),
         // An uploaded deck takes the screen over from this capture just before the capture is closed.
         onError: (message) =>
           (kind === "screen" && this.isStarting(kind) && capture.isOpen) ||
@@ -268,9 +304,12 @@ export class Sources {
     return capture;
   }
 
-  /** @param {MediaKind} kind */
-  #closeCapture(kind) {
-    const withdrawal = this.#captures.get(kind)?.close();
+  /**
+   * @param {MediaKind} kind
+   * @param {boolean} keepsSource Whether the station's deck or input continues the source without a gap.
+   */
+  #closeCapture(kind, keepsSource = false) {
+    const withdrawal = this.#captures.get(kind)?.close(keepsSource);
     if (!withdrawal) return;
     this.#captures.delete(kind);
     this.#withdrawals = this.#withdrawals.then(() => withdrawal);

@@ -5,6 +5,7 @@ import { ReconnectingSocket } from "../socket.js";
 export const RAW_HEADER_BYTES = 8;
 /** The formats that the header of a raw message can name. */
 export const RAW_FORMATS = { RGBA: 0, I420: 1, NV12: 2, sound: 3 };
+const KEEP_SOURCE_CLOSE_CODE = 4000;
 
 /** @typedef {"frame" | "sound"} MessageType */
 
@@ -24,9 +25,10 @@ export class UploadSocket {
 
   /**
    * @param {string} path The part of the URL after `capture/`.
-   * @param {{onOpen: () => void, onError: (message: string) => void, onMotion: () => void}} handlers
+   * @param {{onOpen: () => void, onDisconnect: () => void, onError: (message: string) => void,
+   *   onMotion: () => void}} handlers
    */
-  constructor(path, { onOpen, onError, onMotion }) {
+  constructor(path, { onOpen, onDisconnect, onError, onMotion }) {
     this.#socket = new ReconnectingSocket(`capture/${path}`, {
       onOpen: () => {
         this.#pendingTypes = [];
@@ -34,6 +36,7 @@ export class UploadSocket {
         onOpen();
         this.onReady();
       },
+      onDisconnect,
       onMessage: (message) => {
         const reply = JSON.parse(message);
         this.#pendingTypes.shift();
@@ -73,8 +76,9 @@ export class UploadSocket {
     this.sendMessage(message);
   }
 
-  close() {
-    return this.#socket.close();
+  /** @param {boolean} keepsSource Whether the station's deck or input continues the source. */
+  close(keepsSource = false) {
+    return this.#socket.close(keepsSource ? KEEP_SOURCE_CLOSE_CODE : undefined);
   }
 }
 

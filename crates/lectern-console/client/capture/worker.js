@@ -19,7 +19,7 @@ import { UploadSocket } from "./upload-socket.js";
  *   | {type: "stream", stream: ReadableStream<AudioData | VideoFrame>}
  *   | {type: "picture", picture: VideoFrame}
  *   | {type: "sound", port: MessagePort}
- *   | {type: "close"}} CaptureRequest
+ *   | {type: "close", keepsSource: boolean}} CaptureRequest
  */
 
 /** @type {UploadSocket} */
@@ -46,6 +46,7 @@ function getEncoder() {
  */
 function openSocket(kind, isRaw) {
   const previousSocket = socket;
+  /** @type {UploadSocket} */
   const newSocket = new UploadSocket(`${kind}?is_raw=${isRaw}`, {
     onOpen: () => {
       // Closing it earlier would withdraw the source.
@@ -53,13 +54,15 @@ function openSocket(kind, isRaw) {
       postMessage({ type: "opened" });
     },
     onError: (message) => socket === newSocket && postMessage({ type: "error", message }),
+    onDisconnect: () => socket === newSocket && postMessage({ type: "disconnected" }),
     onMotion: () => postMessage({ type: "motion" }),
   });
   socket = newSocket;
   encoder?.close();
   encoder = undefined;
   createEncoder = () => {
-    if (isRaw) return new PictureUploader(socket, kind, () => kind === "video" && openSocket(kind, false));
+    const onOverload = () => kind === "video" && openSocket(kind, false);
+    if (isRaw) return new PictureUploader(socket, kind, onOverload, () => postMessage({ type: "changed" }));
     return kind === "audio" ? new MicrophoneEncoder(socket) : new CameraEncoder(socket, videoKbps);
   };
 }
@@ -96,7 +99,7 @@ onmessage = async (/** @type {MessageEvent<CaptureRequest>} */ { data: request }
       uploadSound(request.port, socket);
       break;
     case "close":
-      await socket.close();
+      await socket.close(request.keepsSource);
       postMessage({ type: "closed" });
   }
 };

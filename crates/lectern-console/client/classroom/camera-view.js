@@ -3,6 +3,7 @@
 import { createElement, findElement, insertChildAt, setText } from "../dom.js";
 import { reconcileMap } from "../reconcile.js";
 import { CameraPicture } from "../speakers/camera-picture.js";
+import { createMuteButton, renderMuteButton } from "../speakers/mute-button.js";
 
 /** @import { AudioOutput } from "../audio/output.js" */
 /** @import { Session } from "../session.js" */
@@ -13,8 +14,8 @@ export class CameraView {
   #audio;
   #stage;
   #picture;
-  /** @type {Map<string, HTMLButtonElement>} */
-  #buttons = new Map();
+  /** @type {Map<string, HTMLElement>} */
+  #rows = new Map();
   /**
    * The speaker that the student chose in place of the presenter.
    * @type {string | null}
@@ -42,14 +43,23 @@ export class CameraView {
     this.#picture.render(shown);
     const grants = speakers.map(({ grant }) => grant);
     reconcileMap(
-      this.#buttons,
+      this.#rows,
       grants,
-      (grant) => createElement("button", { dir: "auto", onclick: () => this.#pinSpeaker(grant) }),
-      (button) => button.remove(),
+      (grant) =>
+        createElement(
+          "span",
+          {},
+          createElement("button", { dir: "auto", onclick: () => this.#pinSpeaker(grant) }),
+          createMuteButton(),
+        ),
+      (row) => row.remove(),
     );
     for (const [index, speaker] of speakers.entries()) {
-      const button = /** @type {HTMLButtonElement} */ (this.#buttons.get(speaker.grant));
-      insertChildAt(findElement("#speaker-buttons"), button, index);
+      const row = /** @type {HTMLElement} */ (this.#rows.get(speaker.grant));
+      const [button, muteButton] = row.querySelectorAll("button");
+      insertChildAt(findElement("#speaker-buttons"), row, index);
+      renderMuteButton(muteButton, speaker, this.#audio);
+      muteButton.hidden ||= this.#audio.isMuted;
       setText(button, speaker.name);
       button.ariaPressed = String(speaker === shown);
       button.classList.toggle("speaking", this.#audio.isSpeaking(speaker.grant));
@@ -58,6 +68,6 @@ export class CameraView {
 
   /** @param {string} grant */
   #pinSpeaker(grant) {
-    this.#pinnedGrant = this.#stage.pinnedGrant = grant;
+    this.#pinnedGrant = this.#stage.selection.pinnedGrant = grant;
   }
 }

@@ -1,6 +1,7 @@
 /** @file What the presenter asks of this station: to go on air, or to mute or release after a countdown. */
 
 import { sendCommand } from "../api.js";
+import { getSelection, saveSelection } from "../capture/selection.js";
 import { findElement, setText } from "../dom.js";
 import { isCountdownOpen } from "../explanations.js";
 import { showNotice } from "../notices.js";
@@ -25,7 +26,11 @@ export class Prompts {
     this.#session = session;
     this.#sources = sources;
     this.#floor = floor;
-    findElement("#accept-call").onclick = () => floor.request(false);
+    findElement("#accept-call").onclick = () => {
+      // A call is an invitation to speak, and the prompt says that it ends a mute.
+      if (getSelection("audio") === "off") saveSelection("audio", "station");
+      return floor.request(false);
+    };
     findElement("#decline-call").onclick = () => sendCommand("DELETE", `questions/${session.state.called_question}`);
     findElement("#comply").onclick = () => this.#comply();
     findElement("#decline-countdown").onclick = () =>
@@ -48,7 +53,11 @@ export class Prompts {
     setText("#call h2", `${state.presenter} calls on you`);
     const isHand = state.questions.find(({ id }) => id === state.called_question)?.text === "";
     setText("#decline-call", isHand ? "Lower hand" : "Withdraw question");
-    if (isCalled && !this.#wasCalled && isFloorRequested) showNotice(`${state.presenter} calls on you.`, "info");
+    findElement("#call-unmutes").hidden = getSelection("audio") !== "off";
+    if (isCalled && !this.#wasCalled && isFloorRequested) {
+      const warning = this.#sources.isEnabled("audio") ? "" : " Your microphone is off: press Mic to speak.";
+      showNotice(`${state.presenter} calls on you.${warning}`, "info");
+    }
     this.#wasCalled = isCalled;
   }
 

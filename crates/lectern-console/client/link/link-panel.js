@@ -1,17 +1,15 @@
 /** @file Loss, fades, audio delay and the age of each source. */
 
-import { createElement, findElement, formatDuration, renderList, setText } from "../dom.js";
+import { createElement, findElement, formatDuration, formatPercent, renderList, setText } from "../dom.js";
 import { getCurrentAge, getLinkSilence, getSourceSilence, hasSignal, isSignalLost } from "../freshness.js";
 import { LossHistory } from "./loss-history.js";
+import { DEFAULT_DELAY_MS } from "./playout-delay.js";
 
 const LOSS_WINDOW_S = 10;
 /** Repair hides a lower loss ratio. */
 const POOR_LOSS_RATIO = 0.1;
 /** Numbers that change faster than this cannot be read. */
 const REFRESH_INTERVAL_MS = 500;
-
-/** @param {number} ratio */
-const formatPercent = (ratio) => (Number.isNaN(ratio) ? "–" : `${(ratio * 100).toFixed(1)}%`);
 
 export class LinkPanel {
   #app;
@@ -59,7 +57,9 @@ export class LinkPanel {
       return [session.speakers.length > 0 || isSignalLost(session) ? "bad" : "idle", "Link: no signal"];
     const lossRatio = this.#history.getLossRatio(LOSS_WINDOW_S) || 0;
     const isPoor = lossRatio > POOR_LOSS_RATIO || session.state.problems.length > 0;
-    return [isPoor ? "warning" : "good", `Link: ${Math.round(lossRatio * 100)}% loss`];
+    const { playout_delay_ms: delayMs } = session.state.own;
+    const delay = delayMs > DEFAULT_DELAY_MS ? `, ${formatDuration(delayMs)} delay` : "";
+    return [isPoor ? "warning" : "good", `Link: ${Math.round(lossRatio * 100)}% loss${delay}`];
   }
 
   #renderAudio() {

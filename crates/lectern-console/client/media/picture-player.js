@@ -205,6 +205,7 @@ export class PicturePlayer {
     this.#captureTimes = [this.#captureTimes[1], frame.captureTime];
     const delay = this.#getDelay(interval);
     const dueTime = delay > 0 ? frame.captureTime + delay : performance.now();
+    if (delay > 0) this.#queue.limitDelay(delay);
     this.#queue.addPicture(picture, frame, dueTime);
   }
 }

@@ -40,6 +40,11 @@ export class PictureQueue {
     if (this.#animationRequest === 0) this.#animationRequest = requestAnimationFrame(this.#drawDuePicture);
   }
 
+  /** @param {number} delayMs The pictures that wait for a longer delay are brought forward to it. */
+  limitDelay(delayMs) {
+    for (const entry of this.#entries) entry.dueTime = Math.min(entry.dueTime, entry.frame.captureTime + delayMs);
+  }
+
   clear() {
     for (const { picture } of this.#entries.splice(0)) picture.close();
   }

@@ -1,15 +1,23 @@
 /** @file Tells the user of changes that they did not make and could otherwise miss. */
 
+import { findElement, setText } from "../dom.js";
+import { explainBlockedPresenter } from "../explanations.js";
 import { getOutageDuration } from "../freshness.js";
-import { showNotice } from "../notices.js";
+import { showNotice, withdrawNotice } from "../notices.js";
 
 /** @import { Speaker } from "../session.js" */
+
+/** Just before a silent speaker's grant ends and its tile disappears. A restarted station can be back earlier. */
+const LOST_SILENCE_MS = 4500;
+
+/** @param {string} name */
+const describeLoss = (name) => `The signal from ${name} was lost.`;
 
 export class Announcements {
   #session;
   #stage;
   /** @type {Speaker[]} */
-  #silentSpeakers = [];
+  #lostSpeakers = [];
   /** @type {Speaker[]} */
   #presenterCandidates = [];
   /** @type {Speaker | undefined} */
@@ -22,26 +30,37 @@ export class Announcements {
   }
 
   render() {
-    const session = this.#session;
-    const { speakers, presenterCandidates } = session;
-    for (const { name } of excludeSpeakers(this.#silentSpeakers, speakers)) {
-      showNotice(`The signal from ${name} was lost.`);
-    }
+    const { presenterCandidates } = this.#session;
+    this.#announceLosses();
     for (const { name } of excludeSpeakers(presenterCandidates, this.#presenterCandidates)) {
       showNotice(`${name} asks to present. To hand over, press Make presenter on their tile.`, "info");
     }
-    const { speaker, pinnedGrant } = this.#stage;
-    const isReplaced = speaker && this.#stageSpeaker && speaker.grant !== this.#stageSpeaker.grant;
+    const { speaker, awaitedSpeaker, pinnedGrant } = this.#stage.selection;
+    const isReplaced = speaker && this.#stageSpeaker && speaker.name !== this.#stageSpeaker.name;
     if (isReplaced && !speaker.isOwn && speaker.grant !== pinnedGrant)
       showNotice(`Now showing the screen of ${speaker.name}.`, "info");
 
-    this.#silentSpeakers = speakers.filter(
-      (other) => other.hasTile && !other.isOwn && getOutageDuration(session, other) !== null,
-    );
-    // An outage of this page's connection says nothing about how a speaker left.
-    if (!session.isConnected) this.#silentSpeakers = [];
     this.#presenterCandidates = presenterCandidates;
-    this.#stageSpeaker = speaker;
+    this.#stageSpeaker = speaker ?? awaitedSpeaker;
+  }
+
+  #announceLosses() {
+    const session = this.#session;
+    const { speakers, isConnected } = session;
+    // An outage of this page's connection says nothing about a speaker.
+    const lostSpeakers = speakers.filter(
+      (speaker) => isConnected && (getOutageDuration(session, speaker) ?? 0) >= LOST_SILENCE_MS,
+    );
+    for (const { name, hasTile, isOwn } of excludeSpeakers(lostSpeakers, this.#lostSpeakers)) {
+      if (hasTile && !isOwn && name !== session.state.name) showNotice(describeLoss(name));
+    }
+    this.#lostSpeakers = lostSpeakers;
+    for (const speaker of speakers) {
+      if (getOutageDuration(session, speaker) === null) withdrawNotice(describeLoss(speaker.name));
+    }
+    const warning = explainBlockedPresenter(session);
+    setText("#presenter-lost", warning);
+    findElement("#presenter-lost").hidden = warning === "";
   }
 }
 

@@ -43,7 +43,8 @@ export class ViewTools {
     setText("title", `${isFloorRequested && state.own.floor === "on_air" ? "On air · " : ""}${title} · ${state.name}`);
     // A presenter that receives nothing keeps its role, although it no longer hears itself named.
     const presenter = this.#session.isPresenting ? state.name : state.presenter;
-    const absence = isSignalLost(this.#session) ? "No signal" : "No presenter";
+    const loss = state.lost_presenter ? `The presenter, ${state.lost_presenter}, was lost` : "No presenter";
+    const absence = isSignalLost(this.#session) ? "No signal" : loss;
     setText("#subtitle", presenter === null ? absence : `Presented by ${presenter}`);
     setText("#station-name", state.name);
     setPressed("#sound", !this.#audio.isMuted && !this.#audio.isBlocked);

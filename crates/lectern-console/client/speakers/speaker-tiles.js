@@ -5,6 +5,7 @@ import { findElement, insertChildAt, setText } from "../dom.js";
 import { explainCountdown, isCountdownOpen } from "../explanations.js";
 import { reconcileMap } from "../reconcile.js";
 import { CameraPicture } from "./camera-picture.js";
+import { createMuteButton, renderMuteButton } from "./mute-button.js";
 
 /** @import { Speaker } from "../session.js" */
 /** @import { App } from "../main.js" */
@@ -16,6 +17,7 @@ class SpeakerTile {
   );
   #app;
   picture;
+  #muteButton = this.#findPart(".caption").appendChild(createMuteButton());
   #preview = findElement("video", HTMLVideoElement, this.element);
   /** @type {MediaStreamTrack | null} */
   #previewTrack = null;
@@ -40,7 +42,7 @@ class SpeakerTile {
       onclick: () => {
         // Tab then reaches the button that switches back, and not one that hands the role over.
         this.element.parentElement?.querySelector(/** @type {"li"} */ (".on-stage"))?.focus();
-        stage.pinnedGrant = speaker.grant;
+        stage.selection.pinnedGrant = speaker.grant;
       },
     });
     this.#findPart(".hand-over").classList.toggle("primary", session.presenterCandidates.includes(speaker));
@@ -48,6 +50,7 @@ class SpeakerTile {
       hidden: !session.isPresenting || speaker.isOwn || !speaker.isHeard,
       onclick: () => sendCommand("DELETE", "presenter", { to_slot: speaker.slot }),
     });
+    renderMuteButton(this.#muteButton, speaker, audio);
     this.#renderRequests(speaker);
   }
 

@@ -29,6 +29,8 @@ export class Pointing {
   #sentPointerJson = "null";
   /** @type {(ScreenPosition & {scene: number | undefined}) | null} */
   #dragStart = null;
+  /** Whether the last press ended as a drag, until the events that follow it are over. */
+  #hasDragged = false;
 
   /** @param {import("../main.js").App} app */
   constructor({ session, stage, sources }) {
@@ -40,14 +42,22 @@ export class Pointing {
     screen.onpointermove = (event) => this.#followEvent(event);
     screen.onpointerdown = (event) => {
       if (event.button !== 0) return;
-      screen.setPointerCapture(event.pointerId);
+      // A captured pointer would not reach the controls of a clip.
+      if (event.target !== stage.clipPlayer) screen.setPointerCapture(event.pointerId);
       this.#followEvent(event);
       this.#startArea();
     };
     screen.onpointerup = () => this.#finishArea();
+    // The click that ends a drag must not start the clip.
+    screen.addEventListener("click", (event) => this.#hasDragged && event.preventDefault(), true);
     // After a tap, the browser's mouse events would take the focus from the label field.
-    screen.ontouchend = (event) => this.#getEditableScene() && event.preventDefault();
+    screen.ontouchend = (event) => {
+      const isTapOnClip = event.target === stage.clipPlayer && !this.#hasDragged;
+      if (this.#getEditableScene() && !isTapOnClip) event.preventDefault();
+    };
     for (const type of ["pointerleave", "pointercancel"]) screen.addEventListener(type, () => this.#stopPointing());
+    // Dragging a clip's timeline marks no area.
+    screen.addEventListener("seeking", () => (this.#dragStart = null), true);
     screen.onblur = () => !screen.matches(":hover") && this.#stopPointing();
     addEventListener("keydown", (event) => this.#handleKey(event));
   }
@@ -55,10 +65,10 @@ export class Pointing {
   render() {
     const scene = this.#getEditableScene();
     this.#areas.render(scene);
-    // The own page is shown before its echo, whose arrival changes the scene but not the picture.
+    // The own page is shown before it is sent, which changes the scene but not the picture.
     if (!scene || (this.#dragStart?.scene !== scene.scene && !this.#stage.hasOwnPage)) this.#dragStart = null;
     this.#screen.classList.toggle("editable", scene !== null);
-    this.#screen.classList.toggle("awaiting-echo", this.#stage.isCoverDifferent());
+    this.#screen.classList.toggle("awaiting-page", this.#stage.isCoverDifferent());
     const outlinedArea = this.#dragStart ? this.#getDraggedArea(this.#dragStart) : this.#areas.editedArea;
     this.#draft.hidden = !scene || !outlinedArea;
     if (outlinedArea) positionElement(this.#draft, outlinedArea);
@@ -119,7 +129,8 @@ export class Pointing {
   /** Keeps one request in flight, and then sends the newest position. */
   async #sendPointer() {
     const drawn = this.#getEditableScene();
-    const pointer = drawn && this.#isPointing ? { ...this.#position, scene: drawn.scene } : null;
+    const isShown = drawn && this.#isPointing && !this.#stage.isCoverDifferent();
+    const pointer = isShown ? { ...this.#position, scene: drawn.scene } : null;
     if (this.#isSending || JSON.stringify(pointer) === this.#sentPointerJson) return;
     this.#isSending = true;
     this.#sentPointerJson = JSON.stringify(pointer);
@@ -151,9 +162,9 @@ export class Pointing {
     this.#dragStart = null;
     if (!area) return;
     if (Math.min(area.width, area.height) < MIN_AREA_SIDE) return this.#areas.selectAreaAt(this.#position);
-    if (this.#stage.isCoverDifferent()) {
-      return showNotice("This slide has not come back from the satellite yet. Mark the area again.", "info");
-    }
+    this.#hasDragged = true;
+    setTimeout(() => (this.#hasDragged = false));
+    if (this.#stage.isCoverDifferent()) return showNotice("This slide is not on air yet. Mark the area again.", "info");
     // The picture on which motion ends has the same scene, so the area would stay over it.
     if (this.#sources.isScreenMoving) showNotice("A focus area needs a still picture. Pause the shared content first.");
     else this.#areas.addArea(area);

@@ -5,6 +5,7 @@ import { findElement, formatDuration, setText, showPlaceholder } from "../dom.js
 import { explainEmptyStage, explainFreeze } from "../explanations.js";
 import { PicturePlayer } from "../media/picture-player.js";
 import { renderOverlay } from "./overlay.js";
+import { ScreenSelection } from "./screen-selection.js";
 
 /**
  * The banner must appear before a picture is two seconds old. The known age can be too low by the
@@ -23,13 +24,12 @@ const FILM_MARGIN_MS = 60;
 /** @typedef {{image: HTMLImageElement, page: number}} OwnPage */
 
 export class Stage {
+  selection = new ScreenSelection();
   /**
-   * The speaker whose screen the user selected in place of the presenter's.
-   * @type {string | null}
+   * The player of this tab's clip, which covers every other picture.
+   * @type {HTMLVideoElement | undefined}
    */
-  pinnedGrant = null;
-  /** @type {import("../session.js").Speaker | undefined} */
-  speaker;
+  clipPlayer;
   #session;
   #audio;
   #screen = findElement("#screen");
@@ -38,14 +38,12 @@ export class Stage {
   /** @type {OwnPage | null} */
   #ownPage = null;
   /**
-   * The own page or the earlier page that is shown in place of the canvas.
-   * @type {HTMLImageElement | HTMLCanvasElement | null}
+   * The own clip, the own page or the earlier page that is shown in place of the canvas.
+   * @type {HTMLImageElement | HTMLVideoElement | HTMLCanvasElement | null}
    */
   #cover = null;
   /** @type {PicturePlayer | undefined} */
   #player;
-  /** @type {string | null} */
-  #presenterGrant = null;
   /** The last time at which the drawn picture was known to be on the sender's screen. */
   #confirmedTime = -Infinity;
   /** When a frame was last found frozen, and the capture time of that frame. */
@@ -58,10 +56,24 @@ export class Stage {
   constructor(session, audio) {
     this.#audio = audio;
     this.#session = session;
+    // Pointing moves the focus from the clip's player to the screen around it.
+    this.#screen.addEventListener("keydown", ({ key, target, repeat }) => {
+      if (key === " " && target === this.#screen && !repeat)
+        this.clipPlayer?.[this.clipPlayer.paused ? "play" : "pause"]();
+    });
   }
 
-  /** @returns {import("./overlay.js").DrawnScene | null} */
+  get speaker() {
+    return this.selection.speaker;
+  }
+
+  /**
+   * The scene of the live picture. That of an own page or clip is the one being sent, which needs no echo.
+   * @returns {import("./overlay.js").DrawnScene | null}
+   */
   get drawnScene() {
+    const { grant, screen } = this.#session.state.own;
+    if (this.hasOwnPage || this.clipPlayer) return grant && screen ? { grant, scene: screen.scene } : null;
     const frame = this.#player?.drawnFrame;
     return frame && this.speaker ? { grant: this.speaker.grant, scene: frame.scene } : null;
   }
@@ -85,7 +97,7 @@ export class Stage {
   }
 
   get #visibleOwnPage() {
-    return !this.speaker || this.speaker.isOwn ? this.#ownPage : null;
+    return !this.clipPlayer && (!this.speaker || this.speaker.isOwn) ? this.#ownPage : null;
   }
 
   render() {
@@ -98,30 +110,27 @@ export class Stage {
     } else if (typeof reportedAge === "number" && speaker?.isHeard && this.#player) {
       this.#confirmedTime = Math.min(session.updateTime, performance.now() - this.#player.getLag()) - reportedAge;
     }
-    this.#history.render(session.state, speaker);
-    const hasScreen = speaker || this.#visibleOwnPage;
+    // The caption and the earlier slides of a covered screen would pass for those of the clip.
+    const shownSpeaker = this.clipPlayer && !speaker?.isOwn ? undefined : speaker;
+    const { awaitedSpeaker } = this.selection;
+    this.#history.render(session.state, shownSpeaker);
+    const hasScreen = speaker || awaitedSpeaker || this.clipPlayer || this.#visibleOwnPage;
     findElement("#main").dataset.layout = hasScreen ? "screen" : session.speakers.length > 0 ? "speakers" : "empty";
-    const [title, text] = explainEmptyStage(session, speaker);
+    const [title, text] = awaitedSpeaker
+      ? [`The screen of ${awaitedSpeaker.name} has stopped`, ""]
+      : explainEmptyStage(session, speaker);
     showPlaceholder(title, text);
-    findElement("#stage-caption").hidden = !speaker;
+    findElement("#stage-caption").hidden = !shownSpeaker;
     setText("#stage-speaker", speaker?.name ?? "");
     setText("#stage-role", speaker?.isOwn ? "(you)" : speaker?.isPresenter ? "" : "(not the presenter)");
     this.#renderPicture();
   }
 
   #selectSpeaker() {
-    const { state, speakers } = this.#session;
-    if (state.presenter_grant && state.presenter_grant !== this.#presenterGrant) {
-      this.#presenterGrant = state.presenter_grant;
-      this.pinnedGrant = null;
-    }
-    const candidates = speakers.filter(({ sources }) => sources.includes("screen"));
-    const speaker =
-      candidates.find(({ grant }) => grant === this.pinnedGrant) ??
-      candidates.find(({ isPresenter }) => isPresenter) ??
-      candidates.find(({ grant }) => grant === this.speaker?.grant) ??
-      candidates.at(0);
-    if (speaker?.grant !== this.speaker?.grant) {
+    const previousGrant = this.speaker?.grant;
+    this.selection.update(this.#session);
+    const { speaker } = this;
+    if (speaker?.grant !== previousGrant) {
       this.#player?.close();
       this.#player =
         speaker &&
@@ -131,7 +140,6 @@ export class Stage {
         });
       this.#confirmedTime = -Infinity;
     }
-    this.speaker = speaker;
   }
 
   /** Returns the milliseconds since the speaker's last media packet that this page knows of. */
@@ -154,11 +162,7 @@ export class Stage {
       performance.now() - this.#lastFreeze.time < BANNER_HOLD_MS;
     this.#screen.hidden = age === null && !cover;
     this.#screen.classList.toggle("frozen", isFrozen);
-    const { width, height } =
-      cover instanceof HTMLImageElement
-        ? { width: cover.naturalWidth, height: cover.naturalHeight }
-        : (cover ?? this.#canvas);
-    this.#screen.style.setProperty("--aspect-ratio", String(width / height));
+    this.#screen.style.setProperty("--aspect-ratio", String(getAspectRatio(cover ?? this.#canvas)));
     findElement("#placeholder").hidden = !this.#screen.hidden;
     findElement("#frozen-banner").hidden = !isFrozen;
     if (isFrozen && this.speaker) {
@@ -171,7 +175,7 @@ export class Stage {
   }
 
   #renderCover() {
-    const cover = this.#visibleOwnPage?.image ?? this.#history.canvas;
+    const cover = this.clipPlayer ?? this.#visibleOwnPage?.image ?? this.#history.canvas;
     if (cover !== this.#cover) {
       if (this.#cover?.parentNode === this.#screen) this.#cover.remove();
       if (cover) this.#canvas.after(cover);
@@ -180,11 +184,17 @@ export class Stage {
     return cover;
   }
 
-  /** Returns whether the cover shows another page than the canvas, to which the pointer and the focus refer. */
+  /** Returns whether the cover shows another page than `drawnScene`, to which the pointer and the focus refer. */
   isCoverDifferent() {
     const ownPage = this.#visibleOwnPage;
-    if (!ownPage) return this.#cover !== null;
-    const echo = this.speaker && this.#session.state.shown_decks[this.speaker.slot];
-    return echo ? echo.page !== ownPage.page : false;
+    if (ownPage) return ownPage.page !== this.#session.state.own.screen?.page;
+    return this.#cover instanceof HTMLCanvasElement;
   }
+}
+
+/** @param {HTMLImageElement | HTMLVideoElement | HTMLCanvasElement} picture */
+function getAspectRatio(picture) {
+  if (picture instanceof HTMLImageElement) return picture.naturalWidth / picture.naturalHeight;
+  if (picture instanceof HTMLVideoElement) return picture.videoWidth / picture.videoHeight;
+  return picture.width / picture.height;
 }

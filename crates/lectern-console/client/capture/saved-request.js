@@ -1,0 +1,67 @@
+/** @file What a tab remembers of its floor request, so that it can repeat it after a reload or a restart. */
+
+/** Holds a `SavedRequest` while this tab has a floor request. */
+const REQUEST_KEY = "floor.request";
+/** Holds the time of the user's last release in any tab. */
+const RELEASE_TIME_KEY = "floor.release_time";
+/** After a longer outage, the user may no longer expect to be heard. */
+const AUTOMATIC_REPEAT_LIMIT_MS = 60_000;
+
+/**
+ * @typedef {object} SavedRequest
+ * @property {string} processId The station's process that had the request.
+ * @property {number} time When the station last reported it, on the wall clock. It is 0 once the station has ended it.
+ * @property {string | null} grant
+ * @property {MediaKind[]} media
+ * @property {MediaKind[]} captured The sources that this tab supplied.
+ * @property {boolean} isClip
+ * @property {boolean} isPresenter
+ * @property {DeckState | null} deck The slides that were shown, or that a shared screen had interrupted.
+ * @property {{picture: string, areas: FocusArea[]} | null} focus
+ */
+
+/**
+ * @param {import("../session.js").Session} session
+ * @param {import("./sources.js").Sources} sources
+ * @returns {SavedRequest}
+ */
+export function describeRequest({ state, updateWallTime }, sources) {
+  const { own, focus } = state;
+  const hasFocus = focus.areas.length > 0 && focus.grant === own.grant && focus.scene === own.screen?.scene;
+  return {
+    processId: state.process_id,
+    time: updateWallTime,
+    grant: own.grant,
+    media: own.requested_media ?? [],
+    captured: sources.capturedKinds.filter((kind) => kind !== "screen" || sources.isSharing),
+    isClip: sources.screenMode === "clip",
+    isPresenter: own.presenter !== "idle",
+    deck: sources.isDeckShown || sources.isDeckInterrupted ? state.deck : null,
+    focus: hasFocus ? { picture: sources.identifyPicture(own.screen?.page), areas: focus.areas } : null,
+  };
+}
+
+/** @returns {SavedRequest | null} */
+export function loadRequest() {
+  const request = JSON.parse(sessionStorage.getItem(REQUEST_KEY) ?? "null");
+  // A page of an earlier version stored fewer fields.
+  return request && { media: [], time: 0, ...request };
+}
+
+/** @param {SavedRequest | null} request */
+export function storeRequest(request) {
+  sessionStorage.setItem(REQUEST_KEY, JSON.stringify(request));
+}
+
+/** Tells the other tabs of a release, which the station misses while it is down. */
+export function recordRelease() {
+  localStorage.setItem(RELEASE_TIME_KEY, String(Date.now()));
+}
+
+/** @param {SavedRequest} request */
+export function canRepeatAutomatically({ time }) {
+  const ageMs = Date.now() - time;
+  const releaseTime = Number(localStorage.getItem(RELEASE_TIME_KEY));
+  const isReleased = time <= releaseTime && releaseTime <= Date.now();
+  return ageMs >= 0 && ageMs <= AUTOMATIC_REPEAT_LIMIT_MS && !isReleased;
+}
