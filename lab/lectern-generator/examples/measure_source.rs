@@ -1,19 +1,36 @@
-//! Prints the rate, frame sizes, quality and processing times of one source.
+//! Prints the rate, frame sizes, quality and encoding times of one camera or screen.
 
-use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::fmt::Write as _;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use clap::Parser;
-use lectern_codec::{PictureSize, Pipeline, ScreenSettings, VideoDecoder, compute_psnr};
-use lectern_generator::{create_screen_pipeline, create_video_pipeline};
-use lectern_types::{LocalTime, MediaRates};
+use lectern_codec::{
+    Capture, ChromaLayout, CodecError, ColorMatrix, LivePicture, LiveScreenSource, MediaSource,
+    Picture, PictureSize, ScreenSettings, Source, SourceFactory, SourceRequest, VideoDecoder,
+    create_pipeline,
+};
+use lectern_generator::GeneratedSources;
+use lectern_picture::convert_error_to_psnr;
+use lectern_types::{InputFrame, LocalTime, MediaKind, MediaRates};
 
 #[derive(Parser)]
 struct Arguments {
-    /// `video`, or a screen content such as `slides`, `motion` or a directory.
+    /// `video`, a screen content such as `slides`, `motion` or a directory, or a video file.
     content: String,
+    /// Plays the video file as a camera, and not as a screen.
+    #[arg(long)]
+    camera: bool,
+    #[arg(long, default_value_t = 1500)]
+    video_kbps: u32,
+    #[arg(long, default_value_t = 2000)]
+    screen_kbps: u32,
+    /// Lets each encoding take its measured time, so that a slow one delays or skips pictures.
+    #[arg(long)]
+    timed: bool,
     #[arg(long, default_value_t = 20)]
     duration_s: u64,
     #[arg(long, default_value_t = 1)]
@@ -23,128 +40,365 @@ struct Arguments {
     /// Saves the last decoded picture that was not a refresh to this PNG file.
     #[arg(long)]
     png_file: Option<PathBuf>,
-    /// Saves the encoded frames to this Annex B file.
+    /// Saves each frame's time, size and reference for the `evaluate` example.
     #[arg(long)]
-    h264_file: Option<PathBuf>,
+    csv_file: Option<PathBuf>,
     /// Also prints each frame.
     #[arg(long)]
     verbose: bool,
 }
 
-fn create_source(arguments: &Arguments) -> Result<Box<dyn Pipeline>> {
-    let (start, rates) = (
-        LocalTime::default(),
-        MediaRates {
-            video_kbps: 1500,
-            screen_kbps: 2000,
-        },
-    );
-    if arguments.content == "video" {
-        return Ok(Box::new(create_video_pipeline(
-            start,
-            arguments.seed,
-            rates,
-        )));
+impl Arguments {
+    fn get_kind(&self) -> MediaKind {
+        if self.camera || self.content == "video" {
+            MediaKind::Video
+        } else {
+            MediaKind::Screen
+        }
     }
-    let settings = ScreenSettings {
-        screen: arguments.content.parse()?,
-        size: arguments.size,
-        ..ScreenSettings::default()
-    };
-    Ok(Box::new(create_screen_pipeline(
-        start,
-        arguments.seed,
-        rates,
-        settings,
-    )?))
 }
 
-fn print_summary(name: &str, mut values: Vec<f64>) {
+type VirtualClock = Arc<Mutex<LocalTime>>;
+
+/// A video file that plays in a loop, as a camera or as a live screen.
+struct ClipSource {
+    pictures: Vec<Arc<Picture>>,
+    frame_interval: Duration,
+    clock: VirtualClock,
+    next_index: u32,
+    skipped_time: Option<LocalTime>,
+}
+
+impl ClipSource {
+    fn load_file(path: &Path, clock: VirtualClock) -> Result<Self> {
+        let output = Command::new("ffmpeg")
+            .args(["-v", "error", "-i"])
+            .arg(path)
+            .args(["-pix_fmt", "yuv420p", "-f", "yuv4mpegpipe", "-"])
+            .output()?;
+        ensure!(output.status.success(), "ffmpeg cannot decode {path:?}");
+        let header_length = output.stdout.iter().position(|&byte| byte == b'\n');
+        let (header, frames) = output
+            .stdout
+            .split_at(header_length.context("no header")? + 1);
+        let numbers: Vec<u32> = str::from_utf8(header)?
+            .split([' ', ':', 'W', 'H', 'F'])
+            .filter_map(|field| field.parse().ok())
+            .collect();
+        let size = PictureSize::new(numbers[0], numbers[1]);
+        let pictures = frames
+            .chunks(6 + size.get_pixel_count() * 3 / 2)
+            .map(|frame| {
+                Picture::try_from_yuv(size, &frame[6..], ChromaLayout::Planar, ColorMatrix::Bt709)
+                    .map(Arc::new)
+            });
+        Ok(Self {
+            pictures: pictures.collect::<Result<_, _>>()?,
+            frame_interval: Duration::from_secs(numbers[3].into()) / numbers[2],
+            clock,
+            next_index: 0,
+            skipped_time: None,
+        })
+    }
+
+    fn get_time(&self, index: u32) -> LocalTime {
+        LocalTime::default() + self.frame_interval * index
+    }
+
+    fn get_picture(&self) -> Arc<Picture> {
+        self.pictures[self.next_index as usize % self.pictures.len()].clone()
+    }
+}
+
+impl Source<Arc<Picture>> for ClipSource {
+    fn get_next_capture_time(&self) -> Option<LocalTime> {
+        Some(self.get_time(self.next_index))
+    }
+
+    fn read_media(&mut self) -> Result<Arc<Picture>, CodecError> {
+        Ok(self.get_picture())
+    }
+
+    fn advance(&mut self) {
+        self.next_index += 1;
+    }
+}
+
+impl LiveScreenSource for ClipSource {
+    fn poll_picture(&mut self) -> Option<LivePicture> {
+        let now = *self.clock.lock().unwrap();
+        let mut newest: Option<LivePicture> = None;
+        while self.get_time(self.next_index) <= now {
+            self.skipped_time = newest.map(|picture| picture.capture_time);
+            newest = Some(LivePicture {
+                capture_time: self.get_time(self.next_index),
+                picture: self.get_picture(),
+                is_scene_change: false,
+                content_id: None,
+            });
+            self.next_index += 1;
+        }
+        newest
+    }
+
+    fn take_skipped_time(&mut self) -> Option<LocalTime> {
+        self.skipped_time.take()
+    }
+}
+
+/// One encoded frame.
+struct Measurement {
+    frame: InputFrame,
+    encode_duration: Duration,
+    /// From the capture to the end of the encoding.
+    encode_delay: Duration,
+    /// Of the Y', Cb and Cr planes.
+    psnr_db: [f64; 3],
+}
+
+#[derive(Default)]
+struct Recording {
+    measurements: Vec<Measurement>,
+    /// The capture time of each camera picture, and of each screen picture that differs from the last.
+    change_times: Vec<LocalTime>,
+    cpu_time: Duration,
+    last_picture: Option<Picture>,
+}
+
+impl Recording {
+    /// Returns each change's time and the first frame that shows it or a newer picture.
+    fn iter_changes(&self) -> impl Iterator<Item = (LocalTime, &Measurement)> {
+        self.change_times.iter().filter_map(|&time| {
+            let index = self
+                .measurements
+                .partition_point(|entry| entry.frame.capture_time < time);
+            Some((time, self.measurements.get(index)?))
+        })
+    }
+
+    /// Returns the times of the changes that a newer one replaced before any frame showed them.
+    fn find_skipped_times(&self) -> Vec<LocalTime> {
+        std::iter::zip(self.iter_changes(), self.change_times.iter().skip(1))
+            .filter(|&((_, entry), &next_time)| entry.frame.capture_time >= next_time)
+            .map(|((time, _), _)| time)
+            .collect()
+    }
+}
+
+fn read_cpu_time() -> Duration {
+    let mut time = libc::timespec {
+        tv_sec: 0,
+        tv_nsec: 0,
+    };
+    // SAFETY: `time` is a valid location for the result.
+    unsafe { libc::clock_gettime(libc::CLOCK_PROCESS_CPUTIME_ID, &mut time) };
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
+fn compute_plane_psnr(source: &Picture, decoded: &Picture) -> [f64; 3] {
+    if decoded.get_size() != source.get_size() {
+        return compute_plane_psnr(source, &decoded.resize(source.get_size()));
+    }
+    std::array::from_fn(|index| {
+        let (expected, actual) = (source.get_planes()[index], decoded.get_planes()[index]);
+        let errors = std::iter::zip(expected, actual)
+            .map(|(expected, &actual)| u64::from(u16::from(expected.abs_diff(actual)).pow(2)));
+        convert_error_to_psnr(errors.sum(), expected.len())
+    })
+}
+
+fn record_source(arguments: &Arguments) -> Result<Recording> {
+    let start = LocalTime::default();
+    let end = start + Duration::from_secs(arguments.duration_s);
+    let (kind, path) = (arguments.get_kind(), Path::new(&arguments.content));
+    let clock = VirtualClock::default();
+    let mut recording = Recording::default();
+    let source = if !path.is_file() {
+        GeneratedSources::new(arguments.seed).open_source(&SourceRequest {
+            kind,
+            start,
+            screen: ScreenSettings {
+                screen: arguments.content.parse()?,
+                size: arguments.size,
+                ..ScreenSettings::default()
+            },
+            revision: 0,
+            waker: std::task::Waker::noop().clone(),
+        })?
+    } else if kind == MediaKind::Video {
+        MediaSource::Video(Box::new(ClipSource::load_file(path, clock.clone())?))
+    } else {
+        let clip = ClipSource::load_file(path, clock.clone())?;
+        let mut previous = None;
+        recording.change_times = std::iter::zip(0.., clip.pictures.iter().cycle())
+            .take_while(|&(index, _)| clip.get_time(index) < end)
+            .filter(|&(_, picture)| previous.replace(picture) != Some(picture))
+            .map(|(index, _)| clip.get_time(index))
+            .collect();
+        MediaSource::LiveScreen(Box::new(clip))
+    };
+    let push_times = recording.change_times.clone();
+    let rates = MediaRates {
+        video_kbps: arguments.video_kbps,
+        screen_kbps: arguments.screen_kbps,
+    };
+    let mut pipeline = create_pipeline(source, start, rates)?;
+    let mut decoder = VideoDecoder::new()?;
+    let mut now = start;
+    while now < end {
+        *clock.lock().unwrap() = now;
+        let mut timers = (Instant::now(), read_cpu_time());
+        pipeline.render()?;
+        let due_time = pipeline.get_next_capture_time().unwrap_or(end);
+        if due_time > now {
+            let push_time = push_times.iter().find(|&&time| time > now);
+            now = due_time.min(*push_time.unwrap_or(&end));
+            continue;
+        }
+        if !path.is_file() {
+            timers = (Instant::now(), read_cpu_time());
+        }
+        let Capture {
+            time,
+            frame,
+            change,
+            picture,
+        } = pipeline.encode()?;
+        let encode_duration = timers.0.elapsed();
+        recording.cpu_time += read_cpu_time() - timers.1;
+        let encode_delay = now + encode_duration - time;
+        if arguments.timed {
+            now += encode_duration;
+        }
+        if change.is_some() || kind == MediaKind::Video {
+            recording.change_times.push(time);
+        }
+        let Some((frame, picture)) = frame.zip(picture) else {
+            continue;
+        };
+        let decoded = decoder.decode(&frame.data)?;
+        let psnr_db = compute_plane_psnr(&picture, &decoded);
+        if arguments.verbose {
+            println!(
+                "{:6} ms  distance {}  {:6.1} kB  {psnr_db:.1?} dB  {encode_duration:.0?} to encode  {}",
+                time.as_micros() / 1000,
+                frame.reference_distance,
+                frame.data.len() as f64 / 1000.0,
+                decoded.get_size()
+            );
+        }
+        if recording.change_times.binary_search(&time).is_ok() {
+            recording.last_picture = Some(decoded);
+        }
+        recording.measurements.push(Measurement {
+            frame,
+            encode_duration,
+            encode_delay,
+            psnr_db,
+        });
+    }
+    Ok(recording)
+}
+
+fn print_distribution(name: &str, values: impl Iterator<Item = f64>) {
+    let mut values: Vec<f64> = values.collect();
     values.sort_by(f64::total_cmp);
-    if let (Some(minimum), Some(maximum)) = (values.first(), values.last()) {
-        let (count, median) = (values.len(), values[values.len() / 2]);
-        let mean = values.iter().sum::<f64>() / count as f64;
+    if let Some(last_index) = values.len().checked_sub(1) {
+        let mean = values.iter().sum::<f64>() / values.len() as f64;
+        let [min, p5, p50, p99, max] =
+            [0, 5, 50, 99, 100].map(|percent| values[last_index * percent / 100]);
         println!(
-            "{name:20} mean {mean:7.2}  min {minimum:7.2}  median {median:7.2}  max {maximum:7.2}  count {count}"
+            "{name:20} mean {mean:6.2}  min {min:6.2}  p5 {p5:6.2}  p50 {p50:6.2}  p99 {p99:6.2}  max {max:6.2}  count {}",
+            values.len()
         );
     }
 }
 
+fn print_summary(recording: &Recording, duration_s: f64) {
+    /// What a slot of 5,000 kbit/s carries beside audio and a camera.
+    const CHANNEL_BYTES_PER_S: f64 = 430_000.0;
+    let measurements = || recording.measurements.iter();
+    let get_kilobytes = |entry: &Measurement| entry.frame.data.len() as f64 / 1000.0;
+    let get_encode_ms = |entry: &Measurement| entry.encode_duration.as_secs_f64() * 1000.0;
+    let keyframes = || measurements().filter(|entry| entry.frame.reference_distance == 0);
+    let delta_frames = measurements().filter(|entry| entry.frame.reference_distance > 0);
+    println!(
+        "rate_kbps {:.0}  skip_percent {:.1}  cores {:.2}",
+        8.0 * measurements().map(get_kilobytes).sum::<f64>() / duration_s,
+        100.0 * recording.find_skipped_times().len() as f64 / recording.change_times.len() as f64,
+        recording.cpu_time.as_secs_f64() / duration_s
+    );
+    for (index, name) in ["luma_psnr_db", "cb_psnr_db", "cr_psnr_db"]
+        .into_iter()
+        .enumerate()
+    {
+        print_distribution(
+            name,
+            recording
+                .iter_changes()
+                .map(|(_, entry)| entry.psnr_db[index]),
+        );
+    }
+    print_distribution("keyframe_kb", keyframes().map(get_kilobytes));
+    print_distribution("delta_kb", delta_frames.map(get_kilobytes));
+    print_distribution("encode_ms", measurements().map(get_encode_ms));
+    print_distribution("keyframe_encode_ms", keyframes().map(get_encode_ms));
+    let mut send_time = LocalTime::default();
+    let mut change_times = recording.change_times.iter().peekable();
+    let mut delays_ms = Vec::new();
+    for entry in measurements() {
+        send_time = send_time.max(entry.frame.capture_time + entry.encode_delay)
+            + Duration::from_secs_f64(entry.frame.data.len() as f64 / CHANNEL_BYTES_PER_S);
+        while let Some(&time) = change_times.next_if(|&&time| time <= entry.frame.capture_time) {
+            delays_ms.push((send_time - time).as_secs_f64() * 1000.0);
+        }
+    }
+    print_distribution("send_delay_ms", delays_ms.into_iter());
+}
+
+fn format_csv(recording: &Recording, kind: MediaKind) -> Result<String> {
+    let mut rows = std::collections::BTreeMap::new();
+    for &time in &recording.change_times {
+        rows.insert(time, "0,0,0,false,false".to_owned());
+    }
+    for Measurement {
+        frame,
+        encode_delay,
+        ..
+    } in &recording.measurements
+    {
+        let fields = format!(
+            "{},{},{},{},{}",
+            encode_delay.as_micros(),
+            frame.data.len(),
+            frame.reference_distance,
+            frame.is_discardable,
+            frame.is_scene_change
+        );
+        rows.insert(frame.capture_time, fields);
+    }
+    let mut text = "kind,capture_time,encode_delay,byte_count,reference_distance,is_discardable,is_scene_change,is_change\n".to_owned();
+    for (time, fields) in rows {
+        let is_change =
+            kind == MediaKind::Screen && recording.change_times.binary_search(&time).is_ok();
+        writeln!(
+            text,
+            "{},{},{fields},{is_change}",
+            kind.as_str(),
+            time.as_micros()
+        )?;
+    }
+    Ok(text)
+}
+
 fn main() -> Result<()> {
     let arguments = Arguments::parse();
-    let mut source = create_source(&arguments)?;
-    let mut decoder = VideoDecoder::new()?;
-    let mut series: BTreeMap<String, Vec<f64>> = BTreeMap::new();
-    let mut stream = Vec::new();
-    let mut last_picture = None;
-    let end = LocalTime::default() + Duration::from_secs(arguments.duration_s);
-    while source
-        .get_next_capture_time()
-        .is_some_and(|time| time < end)
-    {
-        let render_start = Instant::now();
-        source.render()?;
-        let encode_start = Instant::now();
-        let capture = source.encode()?;
-        let Some((frame, picture)) = capture.frame.zip(capture.picture) else {
-            continue;
-        };
-        let encode_ms = encode_start.elapsed().as_secs_f64() * 1000.0;
-        let decoded = decoder.decode(&frame.data)?;
-        let size_kb = frame.data.len() as f64 / 1000.0;
-        let psnr_db = compute_psnr(&picture, &decoded);
-        if arguments.verbose {
-            println!(
-                "{:6} ms  distance {}  {size_kb:6.1} kB  {psnr_db:.1} dB  {encode_ms:.0} ms to encode  {}",
-                capture.time.as_micros() / 1000,
-                frame.reference_distance,
-                decoded.get_size()
-            );
-        }
-        // A refresh repeats a picture that stations already show, so it ends no delay.
-        let prefix = if arguments.content != "video" && capture.change.is_none() {
-            "refresh_"
-        } else {
-            ""
-        };
-        for (name, value) in [
-            ("encode_ms", encode_ms),
-            (
-                "render_ms",
-                (encode_start - render_start).as_secs_f64() * 1000.0,
-            ),
-            (
-                if frame.reference_distance == 0 {
-                    "keyframe_kb"
-                } else {
-                    "delta_kb"
-                },
-                size_kb,
-            ),
-            ("psnr_db", psnr_db),
-        ] {
-            series
-                .entry(format!("{prefix}{name}"))
-                .or_default()
-                .push(value);
-        }
-        stream.extend_from_slice(&frame.data);
-        if prefix.is_empty() {
-            last_picture = Some(decoded);
-        }
+    let recording = record_source(&arguments)?;
+    print_summary(&recording, arguments.duration_s as f64);
+    if let Some(path) = &arguments.csv_file {
+        std::fs::write(path, format_csv(&recording, arguments.get_kind())?)?;
     }
-    println!(
-        "{}: {:.0} kbit/s",
-        arguments.content,
-        stream.len() as f64 / 125.0 / arguments.duration_s as f64
-    );
-    for (name, values) in series {
-        print_summary(&name, values);
-    }
-    if let Some(path) = arguments.h264_file {
-        std::fs::write(path, stream)?;
-    }
-    if let Some((picture, path)) = last_picture.zip(arguments.png_file) {
+    if let Some((picture, path)) = recording.last_picture.zip(arguments.png_file) {
         let PictureSize { width, height } = picture.get_size();
         image::save_buffer(
             path,
