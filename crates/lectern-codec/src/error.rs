@@ -30,10 +30,10 @@ pub enum CodecError {
         /// What is wrong with it.
         cause: Box<dyn std::error::Error + Send + Sync>,
     },
-    /// The H.264 or Opus encoder failed.
+    /// The AV1, H.264 or Opus encoder failed.
     #[error("encoding failed: {0}")]
     Encode(String),
-    /// An H.264 access unit did not decode to a picture.
+    /// A frame did not decode to a picture.
     #[error(transparent)]
     Decode(#[from] DecodeError),
 }

@@ -1,6 +1,7 @@
 //! Plain data types shared by every Lectern crate.
 
 mod chair;
+mod codec_choice;
 mod command;
 mod encoded_page;
 mod event;
@@ -17,6 +18,7 @@ mod stats;
 mod time;
 
 pub use chair::*;
+pub use codec_choice::CodecChoice;
 pub use command::*;
 pub use encoded_page::EncodedPage;
 pub use event::*;

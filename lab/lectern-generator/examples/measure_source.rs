@@ -2,20 +2,18 @@
 
 use std::fmt::Write as _;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use clap::Parser;
 use lectern_codec::{
-    Capture, ChromaLayout, CodecError, ColorMatrix, LivePicture, LiveScreenSource, MediaSource,
-    Picture, PictureSize, ScreenSettings, Source, SourceFactory, SourceRequest, VideoDecoder,
-    create_pipeline,
+    Capture, CodecError, LivePicture, LiveScreenSource, MediaSource, Picture, PictureSize,
+    ScreenSettings, Source, SourceFactory, SourceRequest, VideoDecoder, create_pipeline,
 };
-use lectern_generator::GeneratedSources;
+use lectern_generator::{GeneratedSources, VideoFile};
 use lectern_picture::convert_error_to_psnr;
-use lectern_types::{InputFrame, LocalTime, MediaKind, MediaRates};
+use lectern_types::{CodecChoice, ContentClass, InputFrame, LocalTime, MediaKind, MediaRates};
 
 #[derive(Parser)]
 struct Arguments {
@@ -24,6 +22,8 @@ struct Arguments {
     /// Plays the video file as a camera, and not as a screen.
     #[arg(long)]
     camera: bool,
+    #[arg(long, default_value_t)]
+    codec: CodecChoice,
     #[arg(long, default_value_t = 1500)]
     video_kbps: u32,
     #[arg(long, default_value_t = 2000)]
@@ -62,51 +62,28 @@ type VirtualClock = Arc<Mutex<LocalTime>>;
 
 /// A video file that plays in a loop, as a camera or as a live screen.
 struct ClipSource {
-    pictures: Vec<Arc<Picture>>,
-    frame_interval: Duration,
+    file: VideoFile,
     clock: VirtualClock,
-    next_index: u32,
+    next_index: usize,
     skipped_time: Option<LocalTime>,
 }
 
 impl ClipSource {
-    fn load_file(path: &Path, clock: VirtualClock) -> Result<Self> {
-        let output = Command::new("ffmpeg")
-            .args(["-v", "error", "-i"])
-            .arg(path)
-            .args(["-pix_fmt", "yuv420p", "-f", "yuv4mpegpipe", "-"])
-            .output()?;
-        ensure!(output.status.success(), "ffmpeg cannot decode {path:?}");
-        let header_length = output.stdout.iter().position(|&byte| byte == b'\n');
-        let (header, frames) = output
-            .stdout
-            .split_at(header_length.context("no header")? + 1);
-        let numbers: Vec<u32> = str::from_utf8(header)?
-            .split([' ', ':', 'W', 'H', 'F'])
-            .filter_map(|field| field.parse().ok())
-            .collect();
-        let size = PictureSize::new(numbers[0], numbers[1]);
-        let pictures = frames
-            .chunks(6 + size.get_pixel_count() * 3 / 2)
-            .map(|frame| {
-                Picture::try_from_yuv(size, &frame[6..], ChromaLayout::Planar, ColorMatrix::Bt709)
-                    .map(Arc::new)
-            });
+    fn load_file(path: &Path, kind: MediaKind, clock: VirtualClock) -> Result<Self> {
         Ok(Self {
-            pictures: pictures.collect::<Result<_, _>>()?,
-            frame_interval: Duration::from_secs(numbers[3].into()) / numbers[2],
+            file: VideoFile::decode(path, kind)?,
             clock,
             next_index: 0,
             skipped_time: None,
         })
     }
 
-    fn get_time(&self, index: u32) -> LocalTime {
-        LocalTime::default() + self.frame_interval * index
+    fn get_time(&self, index: usize) -> LocalTime {
+        LocalTime::default() + self.file.get_offset(index)
     }
 
     fn get_picture(&self) -> Arc<Picture> {
-        self.pictures[self.next_index as usize % self.pictures.len()].clone()
+        self.file.get_picture(self.next_index).clone()
     }
 }
 
@@ -226,14 +203,13 @@ fn record_source(arguments: &Arguments) -> Result<Recording> {
             waker: std::task::Waker::noop().clone(),
         })?
     } else if kind == MediaKind::Video {
-        MediaSource::Video(Box::new(ClipSource::load_file(path, clock.clone())?))
+        MediaSource::Video(Box::new(ClipSource::load_file(path, kind, clock.clone())?))
     } else {
-        let clip = ClipSource::load_file(path, clock.clone())?;
-        let mut previous = None;
-        recording.change_times = std::iter::zip(0.., clip.pictures.iter().cycle())
-            .take_while(|&(index, _)| clip.get_time(index) < end)
-            .filter(|&(_, picture)| previous.replace(picture) != Some(picture))
-            .map(|(index, _)| clip.get_time(index))
+        let clip = ClipSource::load_file(path, kind, clock.clone())?;
+        recording.change_times = (0..)
+            .take_while(|&index| clip.get_time(index) < end)
+            .filter(|&index| clip.file.is_change(index))
+            .map(|index| clip.get_time(index))
             .collect();
         MediaSource::LiveScreen(Box::new(clip))
     };
@@ -243,6 +219,7 @@ fn record_source(arguments: &Arguments) -> Result<Recording> {
         screen_kbps: arguments.screen_kbps,
     };
     let mut pipeline = create_pipeline(source, start, rates)?;
+    pipeline.set_codec(arguments.codec.get_preferred_codec());
     let mut decoder = VideoDecoder::new()?;
     let mut now = start;
     while now < end {
@@ -359,7 +336,7 @@ fn print_summary(recording: &Recording, duration_s: f64) {
 fn format_csv(recording: &Recording, kind: MediaKind) -> Result<String> {
     let mut rows = std::collections::BTreeMap::new();
     for &time in &recording.change_times {
-        rows.insert(time, "0,0,0,false,false".to_owned());
+        rows.insert(time, "0,0,0,false,false,".to_owned());
     }
     for Measurement {
         frame,
@@ -368,16 +345,21 @@ fn format_csv(recording: &Recording, kind: MediaKind) -> Result<String> {
     } in &recording.measurements
     {
         let fields = format!(
-            "{},{},{},{},{}",
+            "{},{},{},{},{},{}",
             encode_delay.as_micros(),
             frame.data.len(),
             frame.reference_distance,
             frame.is_discardable,
-            frame.is_scene_change
+            frame.is_scene_change,
+            match frame.content_class {
+                Some(ContentClass::Still) => "still",
+                Some(ContentClass::Moving) => "moving",
+                None => "",
+            }
         );
         rows.insert(frame.capture_time, fields);
     }
-    let mut text = "kind,capture_time,encode_delay,byte_count,reference_distance,is_discardable,is_scene_change,is_change\n".to_owned();
+    let mut text = "kind,capture_time,encode_delay,byte_count,reference_distance,is_discardable,is_scene_change,content_class,is_change\n".to_owned();
     for (time, fields) in rows {
         let is_change =
             kind == MediaKind::Screen && recording.change_times.binary_search(&time).is_ok();

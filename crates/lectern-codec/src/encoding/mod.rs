@@ -1,8 +1,10 @@
 //! Encoding policy: modes, quantizers, keyframes, reference structure and size limits.
 
+mod chain;
 mod difference;
 mod limited;
 mod mode;
+mod profile;
 mod rate_control;
 mod screen;
 mod sharp;

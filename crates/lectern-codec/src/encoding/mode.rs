@@ -54,6 +54,8 @@ pub(super) struct ModeSelector {
     run_start: LocalTime,
     /// The number of large changes in the run that followed each other directly.
     large_change_count: u32,
+    /// The time of the last picture that was motion.
+    motion_time: LocalTime,
     /// When motion ends unless more follows, or `None` for a still screen.
     motion_end: Option<LocalTime>,
     photographic_fraction: f64,
@@ -72,6 +74,11 @@ impl ModeSelector {
     /// Returns the end of the latest motion.
     pub fn get_motion_end(&self) -> Option<LocalTime> {
         self.motion_end
+    }
+
+    /// Makes the latest motion last until `duration` after its last picture.
+    pub fn extend_motion(&mut self, duration: Duration) {
+        self.motion_end = Some(self.motion_time + duration);
     }
 
     /// Records a picture that was replaced before it could be read. The run continues through it,
@@ -111,7 +118,8 @@ impl ModeSelector {
             || self.large_change_count >= MOTION_CHANGE_COUNT
             || time - self.run_start >= MOTION_RUN_DURATION
         {
-            self.motion_end = Some(time + MOTION_TIMEOUT);
+            self.motion_time = time;
+            self.extend_motion(MOTION_TIMEOUT);
             self.classify_motion(picture, was_moving);
         }
         if change != Change::Small {

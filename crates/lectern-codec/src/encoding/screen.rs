@@ -3,21 +3,21 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lectern_types::{InputFrame, LocalTime};
+use lectern_types::{InputFrame, LocalTime, PictureCodec};
 
-use super::limited::{FrameRequest, LimitedEncoder, MAX_FRAME_RATE};
+use super::chain::MAX_FRAME_RATE;
+use super::limited::{FrameRequest, LimitedEncoder};
 use super::mode::{Change, MAX_RUN_GAP, ModeSelector, ScreenMode};
-use super::rate_control::convert_to_frame_limit;
+use super::profile::RatePolicy;
+use super::rate_control::{MAX_CHAIN_S, convert_to_frame_limit};
 use super::still::PendingFrame;
-use crate::{AccessUnit, CodecError, Picture};
+use crate::{CodecError, Picture};
 
 /// The size limit of a still picture, in seconds at the screen rate. With the channel delay, a
 /// fade and repair, such a frame still arrives within 2 s.
 const MAX_STILL_FRAME_S: f64 = 0.8;
 /// The size limit of a frame that other frames follow closely and must wait for.
 const MAX_MOVING_FRAME_S: f64 = 0.45;
-/// The size limit of a keyframe and all its delta frames, which a late joiner must collect.
-const MAX_CHAIN_S: f64 = 1.25;
 /// Pictures are skipped while more than this much earlier output is waiting for the channel.
 const MAX_MOVING_BACKLOG: Duration = Duration::from_millis(450);
 const MAX_STILL_BACKLOG: Duration = Duration::from_millis(100);
@@ -91,7 +91,12 @@ impl ScreenEncoder {
             self.postpone_sharpening(self.frame_time);
         }
         self.screen_kbps = screen_kbps;
-        self.encoder.reconfigure(self.get_mode(), screen_kbps);
+        self.encoder.set_rate(screen_kbps);
+    }
+
+    /// Selects the codec of moving content.
+    pub fn set_codec(&mut self, codec: PictureCodec) {
+        self.encoder.set_codec(codec);
     }
 
     pub fn get_mode(&self) -> ScreenMode {
@@ -121,14 +126,17 @@ impl ScreenEncoder {
         self.pending_frame.is_change = true;
         self.pending_frame.is_scene_change |= is_scene_change || change == Change::Scene;
         if is_scene_change || change != Change::Small || self.get_mode() != ScreenMode::Still {
-            let chain_duration = ScreenMode::Still.get_chain_duration();
             let previous_time = self.change_time.replace(time);
             let delay = match previous_time {
-                Some(previous) if time - previous >= SHARPENING_DELAY => chain_duration,
+                Some(previous) if time - previous >= SHARPENING_DELAY => {
+                    RatePolicy::STILL.chain_duration
+                }
                 _ => SHARPENING_DELAY,
             };
             self.sharpening_time = Some(time + delay);
-            self.keyframe_time = self.keyframe_time.min(time + chain_duration);
+            self.keyframe_time = self
+                .keyframe_time
+                .min(time + self.encoder.get_chain_duration());
         }
         change == Change::Large && !is_scene_change
     }
@@ -154,7 +162,7 @@ impl ScreenEncoder {
         };
         // While motion goes on, its next picture becomes the keyframe.
         let chain_end = self.keyframe_time.max(self.frame_time + MAX_RUN_GAP);
-        let chain_end = (self.chain_length > 1).then_some(chain_end);
+        let chain_end = (self.chain_length > 1 && !self.encoder.can_pause()).then_some(chain_end);
         let rest_time = rest_time.into_iter().chain(chain_end).min();
         let mut earliest_time = self.drain_time - max_backlog;
         if let Some(time) = self.scheduled_time {
@@ -191,24 +199,24 @@ impl ScreenEncoder {
             .sharpening_time
             .map_or(is_chain_over, |time| now >= time);
         let is_urgent = self.pending_frame.is_keyframe || self.pending_frame.is_scene_change;
-        let unit = if is_sharpening_due && !is_urgent {
+        let mut frame = if is_sharpening_due && !is_urgent {
             self.sharpening_time = None;
             self.encoder.sharpen_picture(&picture)
         } else {
             self.pending_frame.is_keyframe |= is_chain_over;
-            let unit = self.encoder.encode(&picture, self.create_request(now))?;
-            if unit.is_keyframe && self.sharpening_time.is_none_or(|time| time <= now) {
+            let frame = self.encoder.encode(&picture, self.create_request(now))?;
+            if frame.reference_distance == 0 && self.sharpening_time.is_none_or(|time| time <= now)
+            {
                 self.postpone_sharpening(now);
             }
-            unit
+            frame
         };
-        self.record_frame(now, &unit);
-        let frame = InputFrame {
-            is_scene_change: std::mem::take(&mut self.pending_frame).is_scene_change,
-            reference_distance: u16::from(!unit.is_keyframe),
-            data: unit.data.into(),
-            ..InputFrame::default()
-        };
+        self.record_frame(now, &frame);
+        if self.encoder.can_pause() {
+            // Each change of mode costs a keyframe, and people scroll in bursts.
+            self.selector.extend_motion(SHARPENING_DELAY);
+        }
+        frame.is_scene_change = std::mem::take(&mut self.pending_frame).is_scene_change;
         Ok(Some((frame, picture)))
     }
 
@@ -218,7 +226,7 @@ impl ScreenEncoder {
 
     fn set_mode(&mut self, mode: ScreenMode) {
         if mode != self.get_mode() {
-            self.encoder.reconfigure(mode, self.screen_kbps);
+            self.encoder.set_mode(mode);
             self.pending_frame.is_change = true;
         }
     }
@@ -241,7 +249,6 @@ impl ScreenEncoder {
             pending: self.pending_frame,
             max_bytes: convert_to_frame_limit(limit_s, self.screen_kbps),
             max_delta_bytes: MAX_CHAIN_S * self.get_byte_rate() - self.chain_bytes,
-            chain_length: self.chain_length,
             frame_interval: self.frame_interval,
         }
     }
@@ -250,22 +257,23 @@ impl ScreenEncoder {
         125.0 * f64::from(self.screen_kbps.max(1))
     }
 
-    fn record_frame(&mut self, now: LocalTime, unit: &AccessUnit) {
+    fn record_frame(&mut self, now: LocalTime, frame: &InputFrame) {
+        let is_keyframe = frame.reference_distance == 0;
         // After a rest on a keyframe, the chain's duration counts from its first delta frame.
         let has_rested = self.chain_length == 1 && now - self.frame_time > MAX_RUN_GAP;
-        if unit.is_keyframe || has_rested {
+        if is_keyframe || has_rested {
             self.keyframe_time = now
                 + match self.sharpening_time {
-                    Some(_) => self.get_mode().get_chain_duration(),
+                    Some(_) => self.encoder.get_chain_duration(),
                     None => SHARP_CHAIN_DURATION,
                 };
         }
-        if unit.is_keyframe {
+        if is_keyframe {
             (self.chain_bytes, self.chain_length) = (0.0, 0);
         }
         // A sharp keyframe can be larger, but a slot sends it half as fast again as the screen rate.
         let max_bytes = convert_to_frame_limit(MAX_STILL_FRAME_S, self.screen_kbps);
-        let byte_count = (unit.data.len() as f64).min(max_bytes);
+        let byte_count = (frame.data.len() as f64).min(max_bytes);
         self.chain_bytes += byte_count;
         self.chain_length += 1;
         self.drain_time =

@@ -1,94 +1,71 @@
-//! Encodes camera video with temporal layers at a constant rate.
+//! Decides the keyframes and the quantizers of camera video.
 
-use lectern_types::InputFrame;
+use std::time::Duration;
 
-use super::rate_control::RateController;
-use crate::{CodecError, EncoderConfig, H264Encoder, Picture, PictureSize};
+use lectern_types::{InputFrame, LocalTime, PictureCodec};
+
+use super::chain::ChainEncoder;
+use super::profile::EncodingProfile;
+use super::rate_control::{MAX_CHAIN_S, RateController, convert_to_frame_limit};
+use crate::{CodecError, Picture};
 
 /// Camera frames per second.
 pub const VIDEO_FRAME_RATE: u32 = 30;
-/// Frames from one keyframe to the next, in whole layer cycles. Longer groups lose less video in
-/// fades, but a station that joins must get two keyframes within 3 s, because it may lose one.
-const GROUP_LENGTH: u16 = 40;
-/// OpenH264 quantizes the base layer 4 steps finer than the top layer. These offsets undo part of
-/// that, which shrinks the frames that a receiver must recover after a fade.
-const KEYFRAME_QUANTIZER_OFFSET: u8 = 6;
-const BASE_LAYER_QUANTIZER_OFFSET: u8 = 3;
-const TEMPORAL_LAYER_COUNT: u8 = 3;
-const BASE_LAYER_DISTANCE: u16 = 1 << (TEMPORAL_LAYER_COUNT - 1);
-/// The target as a fraction of the nominal rate. The accepted range is 0.95 to 1.
-const RATE_FRACTION: f64 = 0.958;
-const INITIAL_QUANTIZER: u8 = 30;
+const MAX_QUANTIZER: f64 = 51.0;
 
 /// The encoder of one camera stream.
 pub(crate) struct VideoEncoder {
-    encoder: H264Encoder,
+    encoder: ChainEncoder,
     rate_controller: RateController,
-    /// The next frame's index in its group, where 0 is the keyframe.
-    group_position: u16,
-}
-
-fn get_frame_bytes(nominal_kbps: u32) -> f64 {
-    f64::from(nominal_kbps) * 125.0 * RATE_FRACTION / f64::from(VIDEO_FRAME_RATE)
+    video_kbps: u32,
+    /// When a keyframe replaces the chain, or `None` if the next frame does.
+    keyframe_time: Option<LocalTime>,
+    chain_bytes: usize,
 }
 
 impl VideoEncoder {
-    pub fn new(size: PictureSize, nominal_kbps: u32) -> Result<Self, CodecError> {
-        let config = EncoderConfig {
-            temporal_layer_count: TEMPORAL_LAYER_COUNT,
-            has_cabac: true,
-            ..EncoderConfig::new(size, VIDEO_FRAME_RATE)
-        };
-        Ok(Self {
-            encoder: H264Encoder::new(config)?,
-            rate_controller: RateController::new(
-                get_frame_bytes(nominal_kbps),
-                GROUP_LENGTH.into(),
-                INITIAL_QUANTIZER,
-            ),
-            group_position: 0,
-        })
+    pub fn new(codec: PictureCodec, video_kbps: u32) -> Self {
+        let profile = EncodingProfile::for_camera(codec);
+        let mut rate_controller = RateController::new(profile.policy.clone(), video_kbps);
+        rate_controller.set_frame_interval(Duration::from_secs(1) / VIDEO_FRAME_RATE);
+        Self {
+            encoder: ChainEncoder::new(profile),
+            rate_controller,
+            video_kbps,
+            keyframe_time: None,
+            chain_bytes: 0,
+        }
     }
 
-    pub fn get_size(&self) -> PictureSize {
-        self.encoder.get_config().size
+    pub fn set_rate(&mut self, video_kbps: u32) {
+        self.video_kbps = video_kbps;
+        self.rate_controller.set_ceiling(video_kbps);
     }
 
-    pub fn set_rate(&mut self, nominal_kbps: u32) {
-        self.rate_controller
-            .set_frame_bytes(get_frame_bytes(nominal_kbps));
+    pub fn set_codec(&mut self, codec: PictureCodec) {
+        if codec != self.encoder.get_profile().get_codec() {
+            *self = Self::new(codec, self.video_kbps);
+        }
     }
 
     pub fn request_keyframe(&mut self) {
-        self.group_position = 0;
+        self.keyframe_time = None;
     }
 
-    /// Encodes the next picture. The caller sets the frame's timestamps.
-    pub fn encode(&mut self, picture: &Picture) -> Result<InputFrame, CodecError> {
-        let position = self.group_position;
-        let layer_distance = 1 << (position | BASE_LAYER_DISTANCE).trailing_zeros();
-        let reference_distance = position.min(layer_distance);
-        let quantizer = self
-            .rate_controller
-            .get_quantizer()
-            .round()
-            .clamp(16.0, 45.0) as u8;
-        let offset = match (position, layer_distance) {
-            (0, _) => KEYFRAME_QUANTIZER_OFFSET,
-            (_, BASE_LAYER_DISTANCE) => BASE_LAYER_QUANTIZER_OFFSET,
-            _ => 0,
-        };
-        let unit = self
-            .encoder
-            .encode(picture, quantizer + offset, position == 0)?;
-        self.rate_controller
-            .record_frame(unit.data.len(), quantizer, unit.is_keyframe);
-        self.group_position = (position + 1) % GROUP_LENGTH;
-        Ok(InputFrame {
-            reference_distance,
-            is_discardable: layer_distance == 1,
-            data: unit.data.into(),
-            ..InputFrame::default()
-        })
+    /// Encodes the `picture` that was captured at `time`. The caller sets the frame's timestamps.
+    pub fn encode(&mut self, time: LocalTime, picture: &Picture) -> Result<InputFrame, CodecError> {
+        let is_keyframe = self
+            .keyframe_time
+            .is_none_or(|keyframe_time| time >= keyframe_time)
+            || self.chain_bytes as f64 >= convert_to_frame_limit(MAX_CHAIN_S, self.video_kbps);
+        let quantizer = self.rate_controller.get_quantizer().min(MAX_QUANTIZER);
+        let frame = self.encoder.encode(picture, quantizer, is_keyframe)?;
+        self.rate_controller.record_frame(&frame, quantizer);
+        if frame.reference_distance == 0 {
+            self.keyframe_time = Some(time + self.rate_controller.get_policy().chain_duration);
+            self.chain_bytes = 0;
+        }
+        self.chain_bytes += frame.data.len();
+        Ok(frame)
     }
 }

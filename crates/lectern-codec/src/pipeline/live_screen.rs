@@ -1,8 +1,8 @@
-//! A live screen, encoded as H.264.
+//! A live screen and its encoder.
 
 use std::time::Duration;
 
-use lectern_types::{LocalTime, MediaRates};
+use lectern_types::{LocalTime, MediaRates, PictureCodec};
 
 use crate::encoding::ScreenEncoder;
 use crate::{Capture, CodecError, LiveScreenSource, Pipeline, ScreenMode};
@@ -17,8 +17,6 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 pub struct LiveScreenPipeline {
     source: Box<dyn LiveScreenSource>,
     encoder: ScreenEncoder,
-    /// The origin of RTP timestamps.
-    start: LocalTime,
     /// The content ID of the newest picture, until a capture has reported it.
     unreported_id: Option<String>,
     earliest_frame_time: LocalTime,
@@ -30,7 +28,6 @@ impl LiveScreenPipeline {
         Self {
             source,
             encoder: ScreenEncoder::new(start, rates.screen_kbps),
-            start,
             unreported_id: None,
             earliest_frame_time: start,
         }
@@ -84,7 +81,7 @@ impl Pipeline for LiveScreenPipeline {
         Ok(match self.encoder.encode(capture.time)? {
             Some((frame, picture)) => Capture {
                 change: capture.change,
-                ..Capture::from_picture(self.start, capture.time - self.start, frame, picture)
+                ..Capture::from_picture(capture.time, frame, picture)
             },
             None => capture,
         })
@@ -103,6 +100,10 @@ impl Pipeline for LiveScreenPipeline {
 
     fn set_rates(&mut self, rates: MediaRates) {
         self.encoder.set_rate(rates.screen_kbps);
+    }
+
+    fn set_codec(&mut self, codec: PictureCodec) {
+        self.encoder.set_codec(codec);
     }
 
     fn request_keyframe(&mut self, now: LocalTime) {

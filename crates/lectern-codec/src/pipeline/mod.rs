@@ -6,9 +6,8 @@ mod screen;
 mod video;
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use lectern_types::{InputFrame, LocalTime, MediaRates};
+use lectern_types::{InputFrame, LocalTime, MediaRates, PictureCodec};
 
 pub use audio::AudioPipeline;
 pub use live_screen::LiveScreenPipeline;
@@ -17,7 +16,7 @@ pub use video::VideoPipeline;
 
 use crate::{CodecError, MediaSource, Picture};
 
-/// Joins `source` to the encoder of its medium. `start` is the origin of RTP timestamps.
+/// Joins `source` to the encoder of its medium. No capture is before `start`.
 pub fn create_pipeline(
     source: MediaSource,
     start: LocalTime,
@@ -56,6 +55,10 @@ pub trait Pipeline: Send {
     /// Encodes the following captures within `rates`. Audio has a fixed rate.
     fn set_rates(&mut self, _rates: MediaRates) {}
 
+    /// Encodes the following moving pictures as `codec`, from a keyframe if that is a change.
+    /// A pipeline starts with H.264, and a still screen always uses it.
+    fn set_codec(&mut self, _codec: PictureCodec) {}
+
     /// Continues the stream with `source` from `now`, or returns it if it needs another pipeline.
     fn replace_source(&mut self, _now: LocalTime, source: MediaSource) -> Option<MediaSource> {
         Some(source)
@@ -89,15 +92,10 @@ impl Capture {
         }
     }
 
-    /// Timestamps `frame`, the encoding of a `picture` captured `offset` after `start`.
-    fn from_picture(
-        start: LocalTime,
-        offset: Duration,
-        frame: InputFrame,
-        picture: Arc<Picture>,
-    ) -> Self {
-        let time = start + offset;
-        let rtp_timestamp = (offset.as_secs_f64() * 90_000.0).round() as u64 as u32;
+    /// Timestamps `frame`, the encoding of a `picture` captured at `time`. RTP timestamps follow the
+    /// station's clock, so that they continue when an encoder is restarted.
+    fn from_picture(time: LocalTime, frame: InputFrame, picture: Arc<Picture>) -> Self {
+        let rtp_timestamp = (time.as_micros() as f64 * 0.09).round() as i64 as u32;
         Self {
             time,
             frame: Some(InputFrame {

@@ -1,9 +1,9 @@
-//! A sampled screen, encoded as H.264.
+//! A sampled screen and its encoder.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use lectern_types::{LocalTime, MediaRates};
+use lectern_types::{LocalTime, MediaRates, PictureCodec};
 
 use crate::encoding::ScreenEncoder;
 use crate::{Capture, CodecError, MediaSource, Picture, Pipeline, ScreenSource};
@@ -14,8 +14,6 @@ use crate::{Capture, CodecError, MediaSource, Picture, Pipeline, ScreenSource};
 pub struct ScreenPipeline {
     source: Box<dyn ScreenSource>,
     encoder: ScreenEncoder,
-    /// The origin of RTP timestamps.
-    start: LocalTime,
     /// The time of the first capture of `source`.
     source_start: LocalTime,
     capture_index: u64,
@@ -35,7 +33,6 @@ impl ScreenPipeline {
         Self {
             encoder: ScreenEncoder::new(start, rates.screen_kbps),
             source,
-            start,
             source_start: start,
             capture_index: 0,
             last_capture_time: None,
@@ -93,7 +90,7 @@ impl Pipeline for ScreenPipeline {
         };
         Ok(Capture {
             change: capture.change,
-            ..Capture::from_picture(self.start, capture.time - self.start, frame, picture)
+            ..Capture::from_picture(capture.time, frame, picture)
         })
     }
 
@@ -122,6 +119,10 @@ impl Pipeline for ScreenPipeline {
         self.encoder.set_rate(rates.screen_kbps);
     }
 
+    fn set_codec(&mut self, codec: PictureCodec) {
+        self.encoder.set_codec(codec);
+    }
+
     fn request_keyframe(&mut self, _now: LocalTime) {
         self.encoder.request_keyframe();
     }
@@ -133,7 +134,7 @@ impl Pipeline for ScreenPipeline {
         // Two frames must not share an RTP timestamp.
         let earliest_time = self
             .last_capture_time
-            .map_or(self.start, |time| time + Duration::from_millis(1));
+            .map_or(self.source_start, |time| time + Duration::from_millis(1));
         self.encoder.reset_content();
         self.source = source;
         self.source_start = now.max(earliest_time);

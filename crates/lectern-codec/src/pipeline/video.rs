@@ -1,9 +1,9 @@
-//! A camera, encoded as H.264.
+//! A camera and its encoder.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use lectern_types::{LocalTime, MediaRates};
+use lectern_types::{LocalTime, MediaRates, PictureCodec};
 
 use crate::encoding::VideoEncoder;
 use crate::{Capture, CodecError, Picture, Pipeline, Source};
@@ -11,16 +11,11 @@ use crate::{Capture, CodecError, Picture, Pipeline, Source};
 /// Pictures are skipped while the output is this far ahead of the video rate, as with heavy noise.
 const MAX_BACKLOG: Duration = Duration::from_millis(700);
 
-/// Just over a group at 30 frames a second, so that a slower camera can be joined as soon.
-const MAX_KEYFRAME_INTERVAL: Duration = Duration::from_millis(1380);
-
-/// Camera video with temporal layers at the video rate.
+/// Camera video within the video rate.
 pub struct VideoPipeline {
     source: Box<dyn Source<Arc<Picture>>>,
-    /// The encoder for the size of the last picture.
-    encoder: Option<VideoEncoder>,
+    encoder: VideoEncoder,
     start: LocalTime,
-    keyframe_time: LocalTime,
     rates: MediaRates,
     /// When a channel at the video rate has sent all frames so far.
     drain_time: LocalTime,
@@ -28,13 +23,12 @@ pub struct VideoPipeline {
 }
 
 impl VideoPipeline {
-    /// Creates a pipeline whose RTP timestamps count from `start`.
+    /// Creates a pipeline with no capture before `start`.
     pub fn new(source: Box<dyn Source<Arc<Picture>>>, start: LocalTime, rates: MediaRates) -> Self {
         Self {
             source,
-            encoder: None,
+            encoder: VideoEncoder::new(PictureCodec::default(), rates.video_kbps),
             start,
-            keyframe_time: start,
             rates,
             drain_time: start,
             rendered_picture: None,
@@ -62,26 +56,10 @@ impl Pipeline for VideoPipeline {
         let Some(picture) = picture.transpose()?.filter(|_| is_within_rate) else {
             return Ok(capture);
         };
-        let size = picture.get_size();
-        let encoder = match &mut self.encoder {
-            Some(encoder) if encoder.get_size() == size => encoder,
-            encoder => encoder.insert(VideoEncoder::new(size, self.rates.video_kbps)?),
-        };
-        if capture.time - self.keyframe_time > MAX_KEYFRAME_INTERVAL {
-            encoder.request_keyframe();
-        }
-        let frame = encoder.encode(&picture)?;
-        if frame.reference_distance == 0 {
-            self.keyframe_time = capture.time;
-        }
+        let frame = self.encoder.encode(capture.time, &picture)?;
         self.drain_time = self.drain_time.max(capture.time)
             + Duration::from_millis(8 * frame.data.len() as u64) / self.rates.video_kbps.max(1);
-        Ok(Capture::from_picture(
-            self.start,
-            capture.time - self.start,
-            frame,
-            picture,
-        ))
+        Ok(Capture::from_picture(capture.time, frame, picture))
     }
 
     fn skip(&mut self) -> Capture {
@@ -93,14 +71,14 @@ impl Pipeline for VideoPipeline {
 
     fn set_rates(&mut self, rates: MediaRates) {
         self.rates = rates;
-        if let Some(encoder) = &mut self.encoder {
-            encoder.set_rate(rates.video_kbps);
-        }
+        self.encoder.set_rate(rates.video_kbps);
+    }
+
+    fn set_codec(&mut self, codec: PictureCodec) {
+        self.encoder.set_codec(codec);
     }
 
     fn request_keyframe(&mut self, _now: LocalTime) {
-        if let Some(encoder) = &mut self.encoder {
-            encoder.request_keyframe();
-        }
+        self.encoder.request_keyframe();
     }
 }

@@ -97,7 +97,7 @@ fn a_requested_keyframe_is_the_next_frame_and_declares_color_and_no_reordering()
     );
     source.request_keyframe(START);
     let frame = source.encode().unwrap().frame.unwrap();
-    assert_eq!((frame.reference_distance, frame.rtp_timestamp), (0, 9000));
+    assert_eq!((frame.reference_distance, frame.rtp_timestamp), (0, 99_000));
     let entries =
         "-of csv=p=0 -show_entries stream=width,height,has_b_frames,color_range,color_space";
     assert_eq!(

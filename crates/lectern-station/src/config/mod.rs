@@ -10,7 +10,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use clap::value_parser;
-use lectern_types::PictureSize;
+use lectern_types::{CodecChoice, PictureSize};
 
 pub use file::{OptionSources, read_config_file};
 pub use keys::generate_key_file;
@@ -99,6 +99,9 @@ pub struct StationOptions {
     /// The same, a PDF file or a directory of images; a media file plays once, with its sound
     #[arg(long, value_name = "INPUT", value_parser = parse_screen_input, help_heading = "Media")]
     pub screen_input: Option<InputSpec>,
+    /// `av1`, `h264` or `auto`, which encodes the camera and a moving screen as AV1 if this computer is fast enough [default: auto]
+    #[arg(long, value_name = "CODEC", help_heading = "Media")]
+    pub codec: Option<CodecChoice>,
     /// Slot s is output as RTP to PORT + 6s (audio), + 2 (video) and + 4 (screen)
     #[arg(long, value_name = "IP:PORT", value_parser = parse_output_address, help_heading = "Media")]
     pub rtp_output: Option<SocketAddr>,

@@ -67,6 +67,7 @@ impl Driver {
             producer: self.inputs.get_producer(kind),
             clock: self.clock,
             rates: self.inputs.encoder_rates,
+            codec: self.inputs.codec,
         };
         match EncoderThread::spawn(context, source) {
             Ok(encoder) => self.inputs.by_kind[kind as usize].encoder = Some(encoder),

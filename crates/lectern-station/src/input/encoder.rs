@@ -11,9 +11,10 @@ use std::time::Duration;
 
 use anyhow::Result;
 use lectern_codec::{
-    Capture, CodecError, MediaSource, Pipeline, SourceFactory, SourceRequest, create_pipeline,
+    Capture, CodecError, CodecSelector, MediaSource, Pipeline, SourceFactory, SourceRequest,
+    create_pipeline,
 };
-use lectern_types::{LocalTime, MediaKind, MediaRates, ScreenSettings};
+use lectern_types::{CodecChoice, InputFrame, LocalTime, MediaKind, MediaRates, ScreenSettings};
 use rayon::ThreadPool;
 
 use super::thread_pool::get_thread_pool;
@@ -48,6 +49,7 @@ pub(crate) struct EncoderContext {
     pub producer: ProducerId,
     pub clock: Clock,
     pub rates: MediaRates,
+    pub codec: CodecChoice,
 }
 
 pub(crate) enum EncoderControl {
@@ -120,6 +122,7 @@ struct Encoder<'a> {
     /// `None` for a medium that is encoded on this thread alone.
     thread_pool: Option<Arc<ThreadPool>>,
     rates: MediaRates,
+    codec_selector: CodecSelector,
     source_count: u64,
     /// Time that a source which is not live took to start. Its clock runs this far behind.
     start_delay: Duration,
@@ -133,6 +136,10 @@ impl<'a> Encoder<'a> {
             waker,
             thread_pool: is_screen.then(get_thread_pool).transpose()?,
             rates: context.rates,
+            codec_selector: CodecSelector::new(
+                context.codec,
+                thread::available_parallelism().map_or(1, usize::from),
+            ),
             source_count: 0,
             start_delay: Duration::ZERO,
         })
@@ -202,6 +209,7 @@ impl<'a> Encoder<'a> {
     ) -> Result<Box<dyn Pipeline>, CodecError> {
         let is_live = source.is_live();
         let mut pipeline = create_pipeline(source, start, self.rates)?;
+        pipeline.set_codec(self.codec_selector.get_codec());
         self.start_delay = Duration::ZERO;
         if is_live {
             return Ok(pipeline);
@@ -226,7 +234,8 @@ impl<'a> Encoder<'a> {
         self.run_stage(|| pipeline.render());
     }
 
-    fn capture_frame(&self, pipeline: &mut dyn Pipeline, is_behind: bool) {
+    fn capture_frame(&mut self, pipeline: &mut dyn Pipeline, is_behind: bool) {
+        let start = self.read_source_time();
         let capture = if is_behind {
             Some(pipeline.skip())
         } else {
@@ -236,6 +245,9 @@ impl<'a> Encoder<'a> {
             capture.time += self.start_delay;
             if let Some(frame) = &mut capture.frame {
                 frame.capture_time += self.start_delay;
+                if self.context.producer.kind != MediaKind::Audio {
+                    self.adapt_codec(pipeline, frame, self.read_source_time() - start);
+                }
             }
             self.context
                 .sink
@@ -243,6 +255,22 @@ impl<'a> Encoder<'a> {
         }
         if let Some(message) = pipeline.get_problem() {
             self.report_problem(message);
+        }
+    }
+
+    fn adapt_codec(
+        &mut self,
+        pipeline: &mut dyn Pipeline,
+        frame: &InputFrame,
+        encode_duration: Duration,
+    ) {
+        let previous_codec = self.codec_selector.get_codec();
+        self.codec_selector.record_frame(frame, encode_duration);
+        let codec = self.codec_selector.get_codec();
+        if codec != previous_codec {
+            let kind = self.context.producer.kind.as_str();
+            tracing::info!(kind, ?codec, "the encoder's speed selected another codec");
+            pipeline.set_codec(codec);
         }
     }
 

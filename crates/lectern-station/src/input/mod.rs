@@ -17,7 +17,9 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use lectern_codec::SourceFactory;
 use lectern_ingest::Ingest;
-use lectern_types::{LocalTime, MediaKind, MediaRates, MediaSet, ScreenContent, ScreenSettings};
+use lectern_types::{
+    CodecChoice, LocalTime, MediaKind, MediaRates, MediaSet, ScreenContent, ScreenSettings,
+};
 
 use encoder::SourceConfig;
 pub(crate) use encoder::{CaptureSink, EncoderContext, EncoderControl, EncoderThread, ProducerId};
@@ -80,6 +82,7 @@ pub(crate) struct Inputs {
     pub rates: MediaRates,
     /// What the encoders were last given. It is below `rates` while the holder has no echo.
     pub encoder_rates: MediaRates,
+    pub codec: CodecChoice,
     generator: Generator,
 }
 
@@ -99,6 +102,7 @@ impl Inputs {
             screen_settings: ScreenSettings::default(),
             rates,
             encoder_rates: rates,
+            codec: options.codec.unwrap_or_default(),
             generator,
         };
         let specs = [

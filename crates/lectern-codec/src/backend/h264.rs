@@ -10,6 +10,7 @@ use lectern_picture::{AccessUnit, Picture, PictureSize};
 use openh264_sys2 as sys;
 use sys::source::APILoader;
 
+use super::PictureEncoder;
 use crate::CodecError;
 
 /// The H.264 code point of BT.709 primaries, transfer characteristics and matrix coefficients.
@@ -150,6 +151,17 @@ impl H264Encoder {
             copy_access_unit(&output)
         };
         Ok(unit)
+    }
+}
+
+impl PictureEncoder for H264Encoder {
+    fn encode_picture(
+        &mut self,
+        picture: &Picture,
+        quantizer: f64,
+        chain_index: u16,
+    ) -> Result<AccessUnit, CodecError> {
+        self.encode(picture, quantizer.round().min(51.0) as u8, chain_index == 0)
     }
 }
 

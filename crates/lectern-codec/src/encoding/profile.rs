@@ -1,0 +1,196 @@
+//! The library, reference structure and quality of each kind of content in each codec.
+//!
+//! `journal/av1-encoding.md` has the measurements behind the values.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use lectern_types::PictureCodec;
+
+use super::ScreenMode;
+use crate::backend::Av1Config;
+
+/// A library and its settings.
+#[derive(Clone, Copy)]
+pub(super) enum Backend {
+    OpenH264 {
+        is_screen_mode: bool,
+        temporal_layer_count: u8,
+        max_slice_count: u32,
+    },
+    Libaom(Av1Config),
+}
+
+/// Estimates the rate that H.264 with short chains needs for the quality of a profile's frames.
+///
+/// A stream gets the quality at which this *equivalent rate* is its ceiling. A fixed PSNR would
+/// drive hard content to the ceiling, and a fixed rate would waste what long chains save.
+#[derive(Clone, Copy)]
+pub(super) struct EquivalentRate {
+    /// The equivalent bytes per second for each byte of one keyframe.
+    pub keyframe_weight: f64,
+    /// The equivalent bytes for each byte of the delta frames.
+    pub delta_weight: f64,
+}
+
+/// The bounds of a stream's quantizers and chains.
+#[derive(Clone)]
+pub(super) struct RatePolicy {
+    /// The longest time from the start of a chain to the keyframe that replaces it.
+    pub chain_duration: Duration,
+    pub initial_quantizer: f64,
+    /// No quantizer is finer, and only the ceiling makes one coarser.
+    pub quantizers: RangeInclusive<f64>,
+    /// `None` uses the finest quantizer that the ceiling allows.
+    pub equivalent_rate: Option<EquivalentRate>,
+}
+
+impl RatePolicy {
+    /// For the slide encoder. Text has about 42 dB at the finest quantizer.
+    pub const STILL: Self = Self::create_full_rate(1000, 31.0, 31.0);
+
+    const fn create_full_rate(chain_ms: u64, initial_quantizer: f64, min_quantizer: f64) -> Self {
+        Self {
+            chain_duration: Duration::from_millis(chain_ms),
+            initial_quantizer,
+            quantizers: min_quantizer..=min_quantizer,
+            equivalent_rate: None,
+        }
+    }
+}
+
+/// How one kind of moving content is encoded.
+#[derive(Clone)]
+pub(super) struct EncodingProfile {
+    pub backend: Backend,
+    pub policy: RatePolicy,
+    /// Returns what is added to the stream's quantizer at a frame's index in its chain.
+    pub get_quantizer_offset: fn(u16) -> f64,
+}
+
+/// In AV1, a camera's every eighth frame is finer and has a full mode decision. The faster one
+/// leaves out most chroma residuals, which costs a moving face 2 dB of chroma.
+const ANCHOR_PERIOD: u16 = 8;
+
+impl EncodingProfile {
+    pub fn for_camera(codec: PictureCodec) -> Self {
+        match codec {
+            PictureCodec::H264 => Self {
+                backend: Backend::OpenH264 {
+                    is_screen_mode: false,
+                    temporal_layer_count: 3,
+                    max_slice_count: 1,
+                },
+                // 40 frames. A station that joins gets two keyframes within 3 s, and may lose one.
+                policy: RatePolicy::create_full_rate(1320, 30.0, 16.0),
+                // OpenH264 quantizes the base layer 4 steps finer than the top layer. These offsets
+                // undo part of that, which shrinks the frames that a receiver must recover.
+                get_quantizer_offset: |index| match index {
+                    0 => 6.0,
+                    _ if index % 4 == 0 => 3.0,
+                    _ => 0.0,
+                },
+            },
+            PictureCodec::Av1 => Self {
+                backend: Backend::Libaom(Av1Config {
+                    is_screen_mode: false,
+                    thread_count: 4,
+                    get_speed: |index| match index {
+                        0 => 10,
+                        _ if index % ANCHOR_PERIOD == 0 => 6,
+                        _ => 8,
+                    },
+                }),
+                policy: RatePolicy {
+                    chain_duration: Duration::from_millis(2390),
+                    initial_quantizer: 34.0,
+                    quantizers: 18.0..=50.0,
+                    equivalent_rate: Some(EquivalentRate {
+                        keyframe_weight: 0.9,
+                        delta_weight: 2.0,
+                    }),
+                },
+                get_quantizer_offset: |index| match index {
+                    0 => -8.0,
+                    _ if index % ANCHOR_PERIOD == 0 => -7.0,
+                    _ if index % (ANCHOR_PERIOD / 2) == 0 => -3.5,
+                    _ => 0.0,
+                },
+            },
+        }
+    }
+
+    /// Returns the profile of a screen in `mode`, unless that is still.
+    pub fn for_screen(mode: ScreenMode, codec: PictureCodec) -> Option<Self> {
+        Some(match (mode, codec) {
+            (ScreenMode::Still, _) => return None,
+            (ScreenMode::Scrolling, PictureCodec::H264) => Self {
+                backend: Backend::OpenH264 {
+                    is_screen_mode: true,
+                    temporal_layer_count: 1,
+                    max_slice_count: 4,
+                },
+                // Gives a receiver two keyframes between a fade and the 2 s freshness limit.
+                policy: RatePolicy::create_full_rate(700, 30.0, 30.0),
+                get_quantizer_offset: |_| 0.0,
+            },
+            (ScreenMode::Film, PictureCodec::H264) => Self {
+                backend: Backend::OpenH264 {
+                    is_screen_mode: false,
+                    temporal_layer_count: 1,
+                    max_slice_count: 4,
+                },
+                policy: RatePolicy::create_full_rate(420, 30.0, 18.0),
+                // Evens out the frame sizes.
+                get_quantizer_offset: |index| {
+                    *[4.0, 2.0, 1.0].get(usize::from(index)).unwrap_or(&0.0)
+                },
+            },
+            (ScreenMode::Scrolling, PictureCodec::Av1) => Self {
+                backend: Backend::Libaom(Av1Config {
+                    is_screen_mode: true,
+                    thread_count: 4,
+                    get_speed: |index| if index == 0 { 10 } else { 8 },
+                }),
+                policy: RatePolicy {
+                    chain_duration: Duration::from_millis(2490),
+                    initial_quantizer: 34.0,
+                    quantizers: 31.0..=38.0,
+                    equivalent_rate: Some(EquivalentRate {
+                        keyframe_weight: 1.5,
+                        delta_weight: 1.5,
+                    }),
+                },
+                get_quantizer_offset: |index| if index == 0 { -2.0 } else { 0.0 },
+            },
+            (ScreenMode::Film, PictureCodec::Av1) => Self {
+                backend: Backend::Libaom(Av1Config {
+                    is_screen_mode: false,
+                    thread_count: 4,
+                    get_speed: |index| if index == 0 { 11 } else { 10 },
+                }),
+                policy: RatePolicy {
+                    chain_duration: Duration::from_millis(2490),
+                    initial_quantizer: 35.0,
+                    quantizers: 19.0..=46.0,
+                    equivalent_rate: Some(EquivalentRate {
+                        keyframe_weight: 2.4,
+                        delta_weight: 2.0,
+                    }),
+                },
+                get_quantizer_offset: |index| match index {
+                    0 => -4.0,
+                    _ if index % 4 == 0 => 0.0,
+                    _ => 0.0,
+                },
+            },
+        })
+    }
+
+    pub fn get_codec(&self) -> PictureCodec {
+        match self.backend {
+            Backend::OpenH264 { .. } => PictureCodec::H264,
+            Backend::Libaom(_) => PictureCodec::Av1,
+        }
+    }
+}
