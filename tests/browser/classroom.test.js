@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { X509Certificate } from "node:crypto";
 import { once } from "node:events";
-import { readFileSync, statSync } from "node:fs";
+import { readdirSync, readFileSync, rmSync, statSync } from "node:fs";
 import { get } from "node:https";
 import { connect, createServer } from "node:net";
 import { join } from "node:path";
@@ -243,13 +243,16 @@ describe("a classroom", () => {
     await ada.locator('canvas[aria-label="Slide 1"]').waitFor({ state: "detached" });
   });
 
-  it("keeps its certificate across a restart, and the page returns and reports a lost question", async () => {
+  it("keeps its certificate across a restart, and the page returns and reports a question that was lost with the disk", async () => {
     const path = join(network.directory, "classroom-certificate.pem");
     assert.equal(statSync(path).mode & 0o777, 0o600);
     const certificate = new X509Certificate(readFileSync(path)).toString();
     await ada.locator("#question-text").fill("Is this kept?");
     await ada.locator("#question-text").press("Enter");
     await waitForText(ada, "#own-questions", "Is this kept?");
+    for (const name of readdirSync(network.directory).filter((name) => name.startsWith("station-"))) {
+      rmSync(join(network.directory, name, "classroom"), { force: true });
+    }
     await hall.restart();
     assert.equal(await getStatusCode(hall.classroomUrl, certificate), 200);
     await waitForText(ada, "#messages", "The station restarted");

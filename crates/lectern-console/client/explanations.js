@@ -196,6 +196,7 @@ function findDeliveryObstacle(session) {
  */
 export function explainQuestion(session, { status }) {
   if (status === "queued") return "✓ Arrived";
+  if (status === "stored") return "The presenter lacks it";
   const obstacle = findDeliveryObstacle(session);
   if (status === "dismissed") return obstacle ? `Withdrawing: waiting for ${obstacle}` : "Withdrawing…";
   if (session.state.questions.length >= MAX_QUEUE_LENGTH) return "Waiting for room in the queue";
@@ -205,15 +206,18 @@ export function explainQuestion(session, { status }) {
 /**
  * Returns the status of this station's answer to the current poll.
  * @param {Session} session
+ * @param {boolean} hasUnsentVotes Whether students have votes that the answer does not include.
  */
-export function explainAnswer(session) {
+export function explainAnswer(session, hasUnsentVotes) {
   const { own, poll } = session.state;
   const isOpen = poll?.phase === "open";
   if (!own.answer) return isOpen && !own.can_transmit ? "This station has no uplink, so it cannot answer." : "";
   const voteCount = countVotes(own.answer);
   if (own.answer.status === "counted" && voteCount > 1) return `✓ The ${voteCount} votes of your class are counted.`;
+  if (own.answer.status === "counted" && hasUnsentVotes) return "Only one vote of your campus is counted.";
   if (own.answer.status === "counted")
     return `✓ Your answer is counted.${isOpen && poll.kind === "poll" ? " You can still change it." : ""}`;
+  if (own.answer.status === "stored") return "This station has kept your answer, but the presenter lacks it.";
   if (own.answer.status === "missed") return "Your last answer did not arrive in time.";
   const obstacle = findDeliveryObstacle(session);
   return obstacle ? `Your answer is waiting for ${obstacle}.` : "Sending your answer…";

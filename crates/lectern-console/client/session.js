@@ -150,10 +150,13 @@ export class Session {
     return this.speakers.filter(({ slot, isOwn }) => !isOwn && this.state.slots[slot].presenter_requested);
   }
 
-  /** The presenter's session description, or else the title that it inherited, or else another speaker's. */
+  /** The presenter's session description or inherited title. Only without a presenter does another speaker's count. */
   get description() {
-    const speaker = this.rankedSpeakers.find(({ description }) => description);
-    return (!speaker?.isPresenter && this.state.title) || (speaker?.description ?? "");
+    const { title, presenter, own } = this.state;
+    if (this.isPresenting) return own.description || title;
+    const speaker = this.rankedSpeakers.find(({ description, isPresenter }) => description || isPresenter);
+    if (speaker?.isPresenter) return speaker.description || title;
+    return title || (presenter === null ? (speaker?.description ?? "") : "");
   }
 
   get title() {

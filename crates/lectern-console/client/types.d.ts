@@ -42,7 +42,7 @@ interface Question {
   id: string;
   asker: string;
   text: string;
-  status: "sending" | "queued" | "dismissed";
+  status: "sending" | "queued" | "dismissed" | "stored";
 }
 
 interface Reply {
@@ -65,11 +65,15 @@ interface PollRecord extends Poll {
   tally: NonNullable<Poll["result"]>;
 }
 
+type AnswerStatus = "sending" | "counted" | "missed" | "stored";
+
 interface StudentQuestion {
   id: number;
   name: string;
   text: string;
-  status: "waiting" | "declined" | "sending" | "queued" | "dismissed";
+  status: "waiting" | "declined" | Question["status"];
+  called: boolean;
+  reply: string | null;
 }
 
 // GET /api/classroom.
@@ -79,7 +83,8 @@ interface ClassroomStatus {
   student_count: number;
   student_limit: number;
   questions: StudentQuestion[];
-  answers: { poll_id: string; counts: number[]; address_count: number } | null;
+  called_student: string | null;
+  answers: { poll_id: string; counts: number[]; address_count: number; unsent_count: number } | null;
 }
 
 interface FileTransfer {
@@ -168,7 +173,7 @@ interface OwnStatus {
   screen: { scene: number; page: number | null } | null;
   presenter: "idle" | "waiting" | "presenting";
   questions: Question[];
-  answer: { counts: number[]; status: "sending" | "counted" | "missed" } | null;
+  answer: { counts: number[]; status: AnswerStatus } | null;
   called: boolean;
   countdown: OwnCountdown | null;
   undo_question_count: number;

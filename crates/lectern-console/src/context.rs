@@ -69,8 +69,9 @@ pub(crate) fn execute_command(station: &StationHandle, command: Command) -> Comm
 
 /// Responds only once the effect of `command` survives a power loss, and the state shows it.
 pub(crate) async fn execute_durably(station: &StationHandle, command: Command) -> CommandResult {
-    station.execute_durably(command).await?;
-    Ok(Json(json!({})))
+    let response = execute_command(station, command)?;
+    station.wait_until_stored().await;
+    Ok(response)
 }
 
 pub(crate) async fn execute_chair_command(

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use lectern_types::Command;
+use lectern_types::{Command, LocalTime};
 
-use crate::{DatedFile, StationError, StationHandle};
+use crate::{DatedFile, ProblemKind, StationError, StationHandle};
 
 const WRITE_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
@@ -16,13 +16,11 @@ pub async fn wait_for_write(mut has_ended: impl FnMut() -> bool) {
 }
 
 impl StationHandle {
-    /// Executes `command`, and waits until its effect is stored and shown, or the disk has failed.
-    pub async fn execute_durably(&self, command: Command) -> Result<(), StationError> {
+    /// Waits until the effect of every command so far is stored and shown, or the disk has failed.
+    pub async fn wait_until_stored(&self) {
         let get_progress = || self.0.lock_driver().station.get_write_progress();
-        self.execute_command(command)?;
         let required_count = get_progress().required_count;
         wait_for_write(|| get_progress().finished_count >= required_count).await;
-        Ok(())
     }
 
     /// Releases the floor without a user having asked for that, so that the seminar does not end.
@@ -39,7 +37,18 @@ impl StationHandle {
         DatedFile::new(directory.open_file(name))
     }
 
-    /// Lists the problem that the content of that file was damaged.
+    /// Lists a client's problem of `kind` with `message`, or ends it with `None`.
+    pub fn set_problem(&self, kind: ProblemKind, message: Option<String>) {
+        let diagnosis = &mut self.0.lock_driver().diagnosis;
+        match message {
+            Some(message) => {
+                diagnosis.report_problem(LocalTime::from_micros(i64::MAX), kind, message)
+            }
+            None => diagnosis.clear_problem(kind),
+        }
+    }
+
+    /// Lists the problem that this station's file `name` was damaged.
     pub fn report_damaged_file(&self, name: &str) {
         (self.0.lock_driver().diagnosis).report_damaged_file(self.get_time(), name);
     }

@@ -133,6 +133,8 @@ pub enum ProblemKind {
     StateDirectory,
     /// A file of the state directory was damaged, and has been ignored.
     DamagedState,
+    /// The classroom's generated certificate cannot be read or stored.
+    Classroom,
     /// The trace file cannot be written.
     TraceFile,
 }

@@ -4,11 +4,35 @@ import { sendCommand } from "../api.js";
 import { createElement, findElement, renderList, setText } from "../dom.js";
 import { renderResult } from "../polls/poll-result.js";
 
+const REFRESH_INTERVAL_MS = 2000;
+const STATUS_TEXTS = {
+  sending: "Your campus is sending your answer…",
+  counted: "✓ Your answer is counted.",
+  missed: "Your answer did not arrive in time.",
+  stored: "Your campus has your answer, and must send it again.",
+};
+
+/** @typedef {{option: number | null, status: AnswerStatus | null}} Vote */
+
+/**
+ * @param {Poll} poll
+ * @param {Vote} vote
+ */
+function describeVote({ phase, result }, { option, status }) {
+  const isOpen = phase === "open";
+  const prefix = isOpen ? "" : result ? "The answers of all campuses. " : "The poll is closed. ";
+  if (option === null) return prefix.trim() || "Your campus sends only the totals.";
+  if (status) return prefix + STATUS_TEXTS[status];
+  return isOpen ? "Your campus has your answer, and has not sent it yet." : `${prefix}Your answer was not sent.`;
+}
+
 export class PollView {
   #session;
-  /** @type {{pollId: string, option: number | null} | null} */
-  #answer = null;
+  #pollId = "";
+  /** @type {Vote} */
+  #vote = { option: null, status: null };
   #connectionCount = 0;
+  #refreshTime = -Infinity;
 
   /** @param {import("../session.js").Session} session */
   constructor(session) {
@@ -19,14 +43,11 @@ export class PollView {
     const { poll } = this.#session.state;
     findElement("#poll").hidden = !poll;
     if (!poll) return;
-    // A restarted station has lost the answer.
-    if (this.#answer?.pollId !== poll.id || this.#connectionCount !== this.#session.connectionCount)
-      this.#loadAnswer(poll.id);
-    const chosenOption = this.#answer?.option ?? null;
+    this.#refreshVote(poll.id).catch(console.debug);
+    const chosenOption = this.#vote.option;
     const isOpen = poll.phase === "open";
     setText("#poll-question", poll.question || (poll.kind === "roll_call" ? "Roll call" : "Poll"));
-    const hint = chosenOption === null ? "Your campus sends only the totals." : "Your campus has your answer.";
-    setText("#poll-status", isOpen ? hint : poll.result ? "The answers of all campuses." : "The poll is closed.");
+    setText("#poll-status", describeVote(poll, this.#vote));
     renderList("#poll-options", poll.result ? [] : [...poll.options.entries()], ([option, text]) =>
       createElement("button", { dir: "auto", onclick: () => this.#sendAnswer(option) }, text),
     );
@@ -36,19 +57,25 @@ export class PollView {
     renderResult("#poll-result", poll.options, poll.result?.counts ?? []);
   }
 
-  /** @param {string} pollId */
-  async #loadAnswer(pollId) {
-    const answer = (this.#answer = { pollId, option: /** @type {number | null} */ (null) });
-    this.#connectionCount = this.#session.connectionCount;
-    const response = await sendCommand("GET", `polls/${pollId}/answer`).catch(() => ({ option: null }));
-    answer.option = /** @type {{option: number | null}} */ (response).option;
+  /**
+   * Loads the vote for a new poll or connection, and then follows its delivery.
+   * @param {string} pollId
+   */
+  async #refreshVote(pollId) {
+    const { connectionCount, isConnected } = this.#session;
+    const isDue = isConnected && this.#vote.option !== null && performance.now() >= this.#refreshTime;
+    if (pollId !== this.#pollId) this.#vote = { option: null, status: null };
+    else if (!isDue && connectionCount === this.#connectionCount) return;
+    [this.#pollId, this.#connectionCount, this.#refreshTime] = [pollId, connectionCount, Infinity];
+    const response = sendCommand("GET", `polls/${pollId}/answer`);
+    const vote = await response.finally(() => (this.#refreshTime = performance.now() + REFRESH_INTERVAL_MS));
+    if (pollId === this.#pollId) this.#vote = /** @type {Vote} */ (vote);
   }
 
   /** @param {number} option */
   async #sendAnswer(option) {
-    const answer = this.#answer;
-    if (!answer) return;
-    await sendCommand("PUT", `polls/${answer.pollId}/answer`, { option });
-    answer.option = option;
+    const pollId = this.#pollId;
+    await sendCommand("PUT", `polls/${pollId}/answer`, { option });
+    if (pollId === this.#pollId && option !== this.#vote.option) this.#vote = { option, status: null };
   }
 }

@@ -15,10 +15,23 @@ const STATUS_TEXTS = {
   sending: "Your campus is sending it…",
   queued: "✓ The presenter has it",
   dismissed: "Closed",
+  stored: "Waiting for your campus to send it again",
 };
 
 /** @param {StudentQuestion} question */
 const isOpen = ({ status }) => status !== "declined" && status !== "dismissed";
+
+/**
+ * The presenter can undo a dismissal, so only a declined question never changes again.
+ * @param {StudentQuestion} question
+ */
+const canChange = ({ status }) => status !== "declined";
+
+/** @param {StudentQuestion} question */
+function describeStatus({ status, called, reply }) {
+  if (called) return "The presenter calls on you";
+  return reply && status === "dismissed" ? "Answered" : STATUS_TEXTS[status];
+}
 
 export class QuestionsView {
   #session;
@@ -40,7 +53,7 @@ export class QuestionsView {
     findElement("#hand").onclick = () => this.#runExclusively(() => this.#toggleHand());
     // A failed poll needs no notice, because the stage reports a station that does not respond.
     const pollQuestions = () => this.#loadQuestions().catch(console.debug);
-    setInterval(() => session.isConnected && this.#questions.some(isOpen) && pollQuestions(), POLL_INTERVAL_MS);
+    setInterval(() => session.isConnected && this.#questions.some(canChange) && pollQuestions(), POLL_INTERVAL_MS);
     pollQuestions();
   }
 
@@ -50,12 +63,15 @@ export class QuestionsView {
         "li",
         {},
         createElement("p", { dir: "auto" }, question.text || "You raised a hand"),
-        createElement("small", {}, STATUS_TEXTS[question.status]),
+        createElement("small", {}, describeStatus(question)),
+        ...(question.reply ? [createElement("p", { dir: "auto", className: "reply" }, question.reply)] : []),
         createElement("button", { onclick: () => this.#withdraw(question) }, isOpen(question) ? "Withdraw" : "Remove"),
       ),
     );
     setPressed("#hand", this.#findHand() !== undefined);
-    const { questions, replies } = this.#session.state;
+    const { questions, replies, seminar_ended: isEnded } = this.#session.state;
+    findElement("#seminar-end").hidden = !isEnded;
+    findElement("#question-form").hidden = isEnded;
     findElement("#answered").hidden = replies.length === 0;
     renderList("#replies", replies.toReversed(), ({ question, text }) =>
       createElement(
@@ -90,7 +106,7 @@ export class QuestionsView {
     return this.#questions.find((question) => question.text === "" && isOpen(question));
   }
 
-  /** Says so if a restart of the station has lost a question that the presenter lacks, and offers its text again. */
+  /** Says so if the station has lost an undelivered question with its disk, and offers its text again. */
   async #loadQuestions() {
     const { questions } = /** @type {{questions: StudentQuestion[]}} */ (await sendCommand("GET", "questions"));
     const unsent = this.#questions.filter((known) => isOpen(known) && known.status !== "queued");

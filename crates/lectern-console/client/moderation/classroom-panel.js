@@ -50,6 +50,8 @@ export class ClassroomPanel {
       insertChildAt(findElement("#student-questions"), item, index);
     }
     this.#renderLink(status);
+    findElement("#called-student").hidden = status.called_student === null;
+    setText("#called-student bdi", status.called_student ?? "");
   }
 
   /** @param {ClassroomStatus} status */

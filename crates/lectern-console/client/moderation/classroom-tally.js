@@ -1,32 +1,51 @@
 /** @file The students' answers to the open poll, which the operator sends as one tally. */
 
 import { sendCommand } from "../api.js";
-import { findElement, setText } from "../dom.js";
+import { findElement, formatCount, setText } from "../dom.js";
 import { countVotes } from "../explanations.js";
 import { renderResult } from "../polls/poll-result.js";
 
-const DELIVERY_TEXTS = { sending: "Sending…", counted: "✓ Counted.", missed: "The poll closed before they arrived." };
+const DELIVERY_TEXTS = {
+  sending: "Sending…",
+  counted: "✓ Counted.",
+  missed: "The poll closed before they arrived.",
+  stored: "The presenter lacks them.",
+};
+
+const sendVotes = () => sendCommand("POST", "classroom/answers");
 
 /**
- * Renders the tally, and returns whether it differs from the answer that this station sent.
+ * Renders the tally, and its unsent votes in the Poll panel too. Returns whether the operator should send it.
  * @param {StationState} state
  * @param {ClassroomStatus["answers"]} answers
  */
 export function renderTally({ poll, own }, answers) {
   const isShown = poll !== null && poll.id === answers?.poll_id;
+  const unsentCount = isShown ? answers.unsent_count : 0;
+  const isOpen = poll?.phase === "open";
+  const canSend = isOpen && unsentCount > 0 && own.can_transmit;
   findElement("#student-answers").hidden = !isShown;
+  findElement("#unsent-votes").hidden = unsentCount === 0;
+  Object.assign(findElement("#send-unsent-votes"), { hidden: !canSend, onclick: sendVotes });
   if (!isShown) return false;
-  const { counts, address_count } = answers;
   const voteCount = countVotes(answers);
-  const isSent = String(own.answer?.counts) === String(counts);
-  const isUnsent = poll.phase === "open" && voteCount > 0 && !isSent && own.can_transmit;
-  renderResult("#student-tally", poll.options, counts);
-  const delivery = isSent && own.answer ? DELIVERY_TEXTS[own.answer.status] : voteCount > 0 ? "Not sent." : "";
-  setText("#student-tally-status", `Answers: ${voteCount}. Network addresses: ${address_count}. ${delivery}`);
+  const sentCount = countVotes(own.answer);
+  // The station has lost its disk, and with it the students' votes that the presenter has counted.
+  const warning =
+    canSend && sentCount > voteCount
+      ? ` Sending replaces the ${sentCount} votes that your campus sent before, so ask everyone to vote again first.`
+      : "";
+  const votes = formatCount(unsentCount, "student's vote", "students' votes");
+  setText("#unsent-votes", isOpen ? `Not sent yet: ${votes}.${warning}` : `The poll closed without ${votes}.`);
+  renderResult("#student-tally", poll.options, answers.counts);
+  const delivery = unsentCount > 0 ? "Not sent." : voteCount > 0 && own.answer ? DELIVERY_TEXTS[own.answer.status] : "";
+  const summary = `Answers: ${voteCount}. Network addresses: ${answers.address_count}.`;
+  setText("#student-tally-status", `${summary} ${delivery}${warning}`);
+  const isDue = canSend || (own.answer?.status === "stored" && voteCount > 0 && unsentCount === 0);
   Object.assign(findElement("#send-tally"), {
-    hidden: poll.phase !== "open" || !own.can_transmit,
-    disabled: !isUnsent,
-    onclick: () => sendCommand("PUT", `polls/${poll.id}/answer`, { counts }),
+    hidden: !(isOpen || isDue) || !own.can_transmit,
+    disabled: !isDue,
+    onclick: sendVotes,
   });
-  return isUnsent;
+  return isDue;
 }

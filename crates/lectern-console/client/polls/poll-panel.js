@@ -44,6 +44,8 @@ export class PollPanel {
     };
     findElement("#cancel-poll").onclick = () => this.#dialog.close();
     findElement("#roll-call").onclick = () => sendCommand("POST", "polls", { kind: "roll_call" });
+    findElement("#resend-answer").onclick = () =>
+      sendCommand("PUT", `polls/${session.state.poll?.id}/answer`, { counts: session.state.own.answer?.counts });
     for (const [action, phase] of Object.entries({ close: "closed", publish: "published", remove: "removed" })) {
       findElement(`#${action}-poll`).onclick = () =>
         sendCommand("PUT", `polls/${session.state.poll?.id}/phase`, { phase });
@@ -109,7 +111,8 @@ export class PollPanel {
     const phase = { open: "Open.", closed: "Closed.", published: "Every campus sees the result." }[poll.phase];
     const count = tally ? ` ${formatCount(tally.station_count, "campus", "campuses")} answered.` : "";
     setText("#poll-status", phase + count);
-    setText("#answer-status", isPresenting ? "" : explainAnswer(this.#session));
+    setText("#answer-status", isPresenting ? "" : explainAnswer(this.#session, !findElement("#unsent-votes").hidden));
+    findElement("#resend-answer").hidden = state.own.answer?.status !== "stored" || !state.own.can_transmit;
     findElement("#close-poll").hidden = !isPresenting || poll.phase !== "open";
     findElement("#publish-poll").hidden = !isPresenting || poll.phase === "published";
     findElement("#remove-poll").hidden = !isPresenting || poll.phase === "open";

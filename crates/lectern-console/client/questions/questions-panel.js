@@ -86,7 +86,7 @@ export class QuestionsPanel {
     const queue = indexById(questions);
     return indexById([
       ...questions,
-      ...own.questions.filter(({ id, status }) => status === "sending" || queue.has(id)),
+      ...own.questions.filter(({ id, status }) => status === "sending" || status === "stored" || queue.has(id)),
     ]);
   }
 

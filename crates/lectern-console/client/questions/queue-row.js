@@ -36,6 +36,7 @@ export class QueueRow {
   #status = createElement("span", {});
   #closeButton;
   #responseButton;
+  #resendButton;
   /** @type {HTMLFormElement | null} */
   #replyForm = null;
 
@@ -51,7 +52,9 @@ export class QueueRow {
     this.#responseButton = createElement("button", {
       onclick: () => (question.text ? this.#toggleReplyForm() : this.#toggleCall()),
     });
-    this.element = createItem(question, this.#status, this.#closeButton, this.#responseButton);
+    const resendQuestion = () => sendCommand("POST", "questions", { text: question.text });
+    this.#resendButton = createElement("button", { onclick: resendQuestion }, "Send again");
+    this.element = createItem(question, this.#status, this.#closeButton, this.#responseButton, this.#resendButton);
   }
 
   /** @param {Question} question */
@@ -64,6 +67,7 @@ export class QueueRow {
     setText(this.#status, isCalled && !isPresenting ? "Called" : ownStatus);
     this.#closeButton.hidden = question.status === "dismissed" || !(isPresenting || isOwn);
     setText(this.#closeButton, isPresenting ? "Done" : "Withdraw");
+    this.#resendButton.hidden = question.status !== "stored" || !isOwn;
     this.#responseButton.hidden = !isPresenting;
     setText(this.#responseButton, question.text ? "Reply" : isCalled ? "Cancel" : "Call");
     if (this.#replyForm) this.#replyForm.hidden = !isPresenting;

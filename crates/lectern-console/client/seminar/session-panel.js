@@ -6,7 +6,7 @@ import { getOutageDuration } from "../freshness.js";
 import { limitText } from "../input/text-limit.js";
 
 const MAX_DESCRIPTION_BYTES = 65_536;
-/** Holds the description that this station announces or has saved, which a restart makes it forget. */
+/** Holds the description that this station announces or has saved, for a station that restarts without its disk. */
 const STORAGE_KEY = "description";
 
 /** @param {string} text */

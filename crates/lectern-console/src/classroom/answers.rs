@@ -1,12 +1,12 @@
 //! Students' answers to the current poll. Only their sum leaves this module.
 
-use std::collections::{HashMap, HashSet};
-use std::net::IpAddr;
+use std::collections::HashSet;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use axum::http::StatusCode;
-use lectern_types::{Poll, PollId, PollPhase};
-use serde::Serialize;
+use lectern_station::StationError;
+use lectern_types::{AnswerStatus, OwnAnswer, Poll, PollId, PollPhase, StateView};
+use serde::{Deserialize, Serialize};
 
 use super::student::{Student, StudentId};
 use crate::api::PollIdText;
@@ -24,31 +24,75 @@ pub(crate) struct CampusTally {
     counts: Vec<u32>,
     /// Far fewer addresses than votes mean a router, or a student who votes many times.
     address_count: usize,
+    /// The votes that the station's answer does not include.
+    unsent_count: usize,
+}
+
+/// A student's own vote.
+#[derive(Debug, Default, PartialEq, Serialize)]
+pub(crate) struct VoteResponse {
+    option: Option<usize>,
+    /// `None` until the operator has sent it.
+    status: Option<AnswerStatus>,
 }
 
 #[derive(Default)]
 pub(crate) struct BallotBox(Mutex<Ballots>);
 
-#[derive(Default)]
-struct Ballots {
-    /// The newest poll that was shown. Its votes outlast a fade in which none is.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Vote {
+    student: Student,
+    option: usize,
+    /// `None` unless the station's answer includes it.
+    status: Option<AnswerStatus>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Ballots {
+    /// The poll that the station shows.
+    #[serde(skip)]
     poll: Option<Arc<Poll>>,
-    is_shown: bool,
-    votes: HashMap<StudentId, (IpAddr, usize)>,
+    /// The newest poll that got a vote. Its votes outlast any time in which it is not shown.
+    poll_id: Option<PollId>,
+    votes: Vec<Vote>,
+    /// The sum that was last sent as the station's answer.
+    sent_counts: Vec<u32>,
 }
 
 impl BallotBox {
-    /// Records the poll that the station shows. Another poll starts with no votes.
-    pub(super) fn update_poll(&self, poll: Option<Arc<Poll>>) {
+    /// Records the poll that the station shows and the delivery of its answer. Returns whether the end
+    /// of the seminar has deleted votes.
+    pub(super) fn follow_view(&self, view: &StateView) -> bool {
         let mut ballots = self.lock();
-        ballots.is_shown = poll.is_some();
-        if let Some(poll) = poll
-            && ballots
-                .poll
-                .replace(poll.clone())
-                .is_none_or(|previous| previous.id != poll.id)
-        {
-            ballots.votes.clear();
+        if view.chair.is_ended {
+            return !std::mem::take(&mut *ballots).votes.is_empty();
+        }
+        ballots.poll = view.poll.clone();
+        if let Some(answer) = &view.own_answer {
+            ballots.follow_answer(answer);
+        }
+        false
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.lock().votes.is_empty()
+    }
+
+    pub(super) fn clone_ballots(&self) -> Ballots {
+        self.lock().clone()
+    }
+
+    /// Adds the votes from before a restart, except those that have been replaced since.
+    pub(super) fn restore_ballots(&self, mut stored: Ballots) {
+        let mut ballots = self.lock();
+        ballots.poll_id = ballots.poll_id.or(stored.poll_id);
+        if ballots.poll_id == stored.poll_id {
+            let ids = HashSet::<_>::from_iter(ballots.votes.iter().map(|vote| vote.student.id));
+            stored.votes.retain(|vote| !ids.contains(&vote.student.id));
+            ballots.votes.extend(stored.votes);
+            if ballots.sent_counts.is_empty() {
+                ballots.sent_counts = stored.sent_counts;
+            }
         }
     }
 
@@ -72,20 +116,36 @@ impl BallotBox {
             );
             return Err(ApiError::bad_request(message));
         }
-        let address_count = ballots
-            .votes
-            .values()
-            .filter(|(address, _)| *address == student.address)
+        if ballots.poll_id.replace(id) != Some(id) {
+            (ballots.votes, ballots.sent_counts) = Default::default();
+        }
+        let votes = &mut ballots.votes;
+        if let Some(vote) = votes.iter_mut().find(|vote| vote.student.id == student.id) {
+            let status = vote.status.filter(|_| vote.option == option);
+            *vote = Vote {
+                student,
+                option,
+                status,
+            };
+            return Ok(());
+        }
+        let address_count = votes
+            .iter()
+            .filter(|vote| vote.student.address == student.address)
             .count();
-        let is_full = address_count >= page_count.max(MIN_VOTE_LIMIT_PER_ADDRESS)
-            || ballots.votes.len() >= MAX_VOTE_COUNT;
-        if is_full && !ballots.votes.contains_key(&student.id) {
+        if address_count >= page_count.max(MIN_VOTE_LIMIT_PER_ADDRESS)
+            || votes.len() >= MAX_VOTE_COUNT
+        {
             return Err(ApiError::new(
                 StatusCode::TOO_MANY_REQUESTS,
                 "too many answers have come from your network address",
             ));
         }
-        ballots.votes.insert(student.id, (student.address, option));
+        votes.push(Vote {
+            student,
+            option,
+            status: None,
+        });
         Ok(())
     }
 
@@ -93,31 +153,47 @@ impl BallotBox {
         &self,
         student: StudentId,
         id: PollId,
-    ) -> Result<Option<usize>, ApiError> {
+    ) -> Result<VoteResponse, ApiError> {
         let ballots = self.lock();
         ballots.find_poll(id)?;
-        Ok(ballots.votes.get(&student).map(|&(_, option)| option))
+        let vote = ballots
+            .get_votes()
+            .iter()
+            .find(|vote| vote.student.id == student);
+        Ok(VoteResponse {
+            option: vote.map(|vote| vote.option),
+            status: vote.and_then(|vote| vote.status),
+        })
     }
 
     pub fn get_tally(&self) -> Option<CampusTally> {
         let ballots = self.lock();
-        let poll = ballots.poll.as_ref()?;
-        let mut counts = vec![0; poll.options.len()];
-        for &(_, option) in ballots.votes.values() {
-            if let Some(count) = counts.get_mut(option) {
-                *count += 1;
-            }
-        }
-        let addresses: HashSet<_> = ballots
-            .votes
-            .values()
-            .map(|&(address, _)| address)
-            .collect();
+        let (poll, votes) = (ballots.poll.as_ref()?, ballots.get_votes());
+        let addresses: HashSet<_> = votes.iter().map(|vote| vote.student.address).collect();
         Some(CampusTally {
             poll_id: PollIdText(poll.id),
-            counts,
+            counts: ballots.sum_votes(),
             address_count: addresses.len(),
+            unsent_count: votes.iter().filter(|vote| vote.status.is_none()).count(),
         })
+    }
+
+    /// Passes the sum of the votes to `answer_poll`, and records which votes it includes.
+    pub(super) fn send_votes(
+        &self,
+        answer_poll: impl FnOnce(PollId, Vec<u32>) -> Result<(), StationError>,
+    ) -> Result<(), ApiError> {
+        let mut ballots = self.lock();
+        let id = ballots.poll_id.filter(|_| !ballots.get_votes().is_empty());
+        let id = id.ok_or_else(|| {
+            ApiError::new(
+                StatusCode::CONFLICT,
+                "no student has answered the current poll",
+            )
+        })?;
+        answer_poll(id, ballots.sum_votes())?;
+        ballots.mark_votes_sent();
+        Ok(())
     }
 
     fn lock(&self) -> MutexGuard<'_, Ballots> {
@@ -126,11 +202,54 @@ impl BallotBox {
 }
 
 impl Ballots {
+    /// Returns the votes in the poll that is shown.
+    fn get_votes(&self) -> &[Vote] {
+        match self.poll.as_ref().map(|poll| poll.id) == self.poll_id {
+            true => &self.votes,
+            false => &[],
+        }
+    }
+
+    fn sum_votes(&self) -> Vec<u32> {
+        let option_count = self.poll.as_ref().map_or(0, |poll| poll.options.len());
+        let count_votes = |option| {
+            self.get_votes()
+                .iter()
+                .filter(|vote| vote.option == option)
+                .count() as u32
+        };
+        (0..option_count).map(count_votes).collect()
+    }
+
+    fn mark_votes_sent(&mut self) {
+        self.sent_counts = self.sum_votes();
+        for vote in &mut self.votes {
+            vote.status.get_or_insert(AnswerStatus::Sending);
+        }
+    }
+
+    fn follow_answer(&mut self, answer: &OwnAnswer) {
+        if self.get_votes().is_empty() {
+            return;
+        }
+        // A script may send the sum like any other answer.
+        if answer.counts == self.sum_votes() {
+            self.mark_votes_sent();
+        }
+        for vote in &mut self.votes {
+            vote.status = match (vote.status, answer.status) {
+                _ if answer.counts != self.sent_counts => None,
+                // The presenter has an earlier sum that includes this vote.
+                (Some(AnswerStatus::Counted), AnswerStatus::Sending | AnswerStatus::Missed) => {
+                    vote.status
+                }
+                (old_status, status) => old_status.and(Some(status)),
+            };
+        }
+    }
+
     fn find_poll(&self, id: PollId) -> Result<&Poll, ApiError> {
-        let poll = self
-            .poll
-            .as_deref()
-            .filter(|poll| self.is_shown && poll.id == id);
+        let poll = self.poll.as_deref().filter(|poll| poll.id == id);
         poll.ok_or_else(|| ApiError::new(StatusCode::NOT_FOUND, "no poll with this ID is on air"))
     }
 }
@@ -139,8 +258,8 @@ impl Ballots {
 mod tests {
     use super::*;
 
-    fn create_poll(id: u64, phase: PollPhase) -> Option<Arc<Poll>> {
-        Some(Arc::new(Poll {
+    fn create_view(id: u64, phase: PollPhase) -> StateView {
+        let poll = Some(Arc::new(Poll {
             id: PollId(id),
             previous_id: None,
             kind: Default::default(),
@@ -148,7 +267,11 @@ mod tests {
             options: vec!["Yes".into(), "No".into()],
             phase,
             result: None,
-        }))
+        }));
+        StateView {
+            poll,
+            ..Default::default()
+        }
     }
 
     fn cast_vote(ballot_box: &BallotBox, cookie: u128, option: usize, page_count: usize) -> bool {
@@ -166,25 +289,65 @@ mod tests {
         let ballot_box = BallotBox::default();
         let get_counts = || ballot_box.get_tally().unwrap().counts;
         assert!(!cast_vote(&ballot_box, 1, 0, 1));
-        ballot_box.update_poll(create_poll(1, PollPhase::Open));
+        ballot_box.follow_view(&create_view(1, PollPhase::Open));
         let results = [(1, 0), (1, 1), (2, 1), (3, 0), (4, 2)]
             .map(|(cookie, option)| cast_vote(&ballot_box, cookie, option, 1));
         assert_eq!(results, [true, true, true, true, false]);
-        for poll in [None, create_poll(1, PollPhase::Closed)] {
-            ballot_box.update_poll(poll);
+        for view in [StateView::default(), create_view(1, PollPhase::Closed)] {
+            ballot_box.follow_view(&view);
             assert!(!cast_vote(&ballot_box, 5, 0, 1));
-            assert_eq!(get_counts(), [1, 2]);
         }
-        ballot_box.update_poll(create_poll(2, PollPhase::Open));
+        assert_eq!(get_counts(), [1, 2]);
+        ballot_box.follow_view(&create_view(2, PollPhase::Open));
         assert!(!cast_vote(&ballot_box, 1, 0, 1));
         assert_eq!(get_counts(), [0, 0]);
+    }
+
+    #[test]
+    fn vote_is_counted_only_while_the_station_s_answer_includes_it() {
+        let (ballot_box, mut view) = (BallotBox::default(), create_view(1, PollPhase::Open));
+        ballot_box.follow_view(&view);
+        for cookie in 1..=3 {
+            cast_vote(&ballot_box, cookie, 0, 1);
+            if cookie == 2 {
+                assert!(ballot_box.send_votes(|_, _| Ok(())).is_ok());
+            }
+        }
+        let status = AnswerStatus::Counted;
+        for (counts, expected) in [([2, 0], [Some(status), None]), ([0, 1], [None, None])] {
+            view.own_answer = Some(OwnAnswer {
+                counts: counts.into(),
+                status,
+            });
+            ballot_box.follow_view(&view);
+            let get_status = |cookie| {
+                ballot_box
+                    .get_vote(StudentId::Cookie(cookie), PollId(1))
+                    .ok()?
+                    .status
+            };
+            assert_eq!([1, 3].map(get_status), expected);
+        }
+    }
+
+    #[test]
+    fn votes_from_a_late_disk_do_not_replace_newer_ones() {
+        let ballot_boxes = [BallotBox::default(), BallotBox::default()];
+        for (option, ballot_box) in ballot_boxes.iter().enumerate() {
+            ballot_box.follow_view(&create_view(1, PollPhase::Open));
+            cast_vote(ballot_box, u128::MAX, option, 1);
+            cast_vote(ballot_box, option as u128, option, 1);
+        }
+        let stored = serde_json::to_vec(&ballot_boxes[0].clone_ballots()).unwrap();
+        ballot_boxes[1].restore_ballots(serde_json::from_slice(&stored).unwrap());
+        assert_eq!(ballot_boxes[1].get_tally().unwrap().counts, [1, 2]);
     }
 
     #[test]
     fn address_casts_no_more_votes_than_it_has_pages_beyond_the_minimum() {
         for (page_count, expected_count) in [(1, MIN_VOTE_LIMIT_PER_ADDRESS), (500, 500)] {
             let ballot_box = BallotBox::default();
-            ballot_box.update_poll(create_poll(1, PollPhase::Open));
+            ballot_box.follow_view(&create_view(1, PollPhase::Open));
             let count = (0..1000)
                 .filter(|&cookie| cast_vote(&ballot_box, cookie, 0, page_count))
                 .count();

@@ -1,17 +1,17 @@
 //! The classroom's TLS certificate. Browsers decode media only on an HTTPS page.
 
-use std::fs::OpenOptions;
-use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use rcgen::{CertificateParams, DnType, ExtendedKeyUsagePurpose, KeyPair};
+use lectern_station::StationHandle;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+
+use super::self_signed::load_or_generate_certificate;
 
 /// Where the classroom's certificate comes from.
 #[derive(Clone, Debug)]
@@ -29,43 +29,42 @@ pub enum CertificateSource {
 
 impl CertificateSource {
     /// Loads the certificate, or generates one for `host_names`.
-    pub(super) fn create_acceptor(&self, host_names: Vec<String>) -> Result<TlsAcceptor> {
+    pub(super) fn create_acceptor(
+        &self,
+        station: &StationHandle,
+        host_names: Vec<String>,
+    ) -> Result<TlsAcceptor> {
         match self {
             Self::Campus {
                 chain_file,
                 key_file,
-            } => load_certificate(chain_file, key_file),
+            } => {
+                let chain_text =
+                    fs::read(chain_file).with_context(|| describe_chain_error(chain_file))?;
+                let key_text = fs::read(key_file).with_context(|| describe_key_error(key_file))?;
+                build_acceptor((chain_file, &chain_text), (key_file, &key_text))
+            }
             Self::Generated(path) => {
-                if !path.exists() {
-                    write_self_signed_certificate(path, host_names).with_context(|| {
-                        format!(
-                            "cannot store a generated certificate in {}; put the token file in a directory \
-                             that the station may write to, or set --classroom-certificate-file",
-                            path.display()
-                        )
-                    })?;
-                }
-                load_certificate(path, path)
+                let text = load_or_generate_certificate(station, path, host_names)?;
+                build_acceptor((path, &text), (path, &text))
             }
         }
     }
 }
 
-fn load_certificate(chain_file: &Path, key_file: &Path) -> Result<TlsAcceptor> {
-    let chain: Vec<_> = CertificateDer::pem_file_iter(chain_file)
-        .and_then(Iterator::collect)
-        .with_context(|| format!("cannot read the certificate {}", chain_file.display()))?;
+fn build_acceptor(
+    (chain_file, chain_text): (&Path, &[u8]),
+    (key_file, key_text): (&Path, &[u8]),
+) -> Result<TlsAcceptor> {
+    let chain: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(chain_text).collect();
+    let chain = chain.with_context(|| describe_chain_error(chain_file))?;
     ensure!(
         !chain.is_empty(),
         "{} holds no certificate in PEM format",
         chain_file.display()
     );
-    let key = PrivateKeyDer::from_pem_file(key_file).with_context(|| {
-        format!(
-            "cannot read an unencrypted private key in PEM format from {} (--classroom-private-key-file)",
-            key_file.display()
-        )
-    })?;
+    let key =
+        PrivateKeyDer::from_pem_slice(key_text).with_context(|| describe_key_error(key_file))?;
     #[allow(
         deprecated,
         reason = "it lacks post-quantum key exchange, but ring is the project's only cryptography library"
@@ -85,24 +84,13 @@ fn load_certificate(chain_file: &Path, key_file: &Path) -> Result<TlsAcceptor> {
     Ok(Arc::new(config).into())
 }
 
-fn write_self_signed_certificate(path: &Path, host_names: Vec<String>) -> Result<()> {
-    // A handshake with the default curve, P-384, costs several times as much.
-    let key = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
-    let mut parameters = CertificateParams::new(host_names)?;
-    parameters
-        .distinguished_name
-        .push(DnType::CommonName, "Lectern classroom");
-    parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
-    let text = parameters.self_signed(&key)?.pem() + &key.serialize_pem();
-    // A crash must not leave a partial file, which would stop every later start.
-    let temporary_path = path.with_added_extension(std::process::id().to_string());
-    let mut file = OpenOptions::new()
-        .write(true)
-        .create(true)
-        .truncate(true)
-        .mode(0o600)
-        .open(&temporary_path)?;
-    file.write_all(text.as_bytes())?;
-    file.sync_all()?;
-    Ok(std::fs::rename(temporary_path, path)?)
+fn describe_chain_error(path: &Path) -> String {
+    format!("cannot read the certificate {}", path.display())
+}
+
+fn describe_key_error(path: &Path) -> String {
+    format!(
+        "cannot read an unencrypted private key in PEM format from {} (--classroom-private-key-file)",
+        path.display()
+    )
 }

@@ -4,7 +4,9 @@ mod answers;
 mod certificate;
 mod links;
 mod questions;
+mod records;
 mod routes;
+mod self_signed;
 mod state;
 mod student;
 
@@ -14,11 +16,10 @@ use std::sync::Arc;
 use axum::middleware;
 use lectern_station::StationHandle;
 
-use self::answers::BallotBox;
 pub use self::certificate::CertificateSource;
 use self::links::Links;
-use self::questions::QuestionInbox;
 pub(crate) use self::questions::parse_question_id;
+use self::records::ClassroomRecords;
 use self::routes::{MAX_BODY_BYTES, StudentContext};
 use crate::access::AccessGuard;
 use crate::api::StateResponse;
@@ -87,22 +88,21 @@ pub fn start_classroom(
         host_name: config.host_name,
         token: config.token,
     };
-    let acceptor = config.certificate.create_acceptor(links.list_hosts());
+    let acceptor = config
+        .certificate
+        .create_acceptor(&station, links.list_hosts());
     let acceptor = acceptor.map_err(|error| ClassroomError::Certificate(format!("{error:#}")))?;
 
-    let questions = Arc::new(QuestionInbox::default());
-    let answers = Arc::new(BallotBox::default());
-    let (inbox, ballot_box) = (questions.clone(), answers.clone());
+    let records = Arc::new(ClassroomRecords::open(station.clone()));
+    let reader_records = records.clone();
     let read_state = Box::new(move |station: &StationHandle| {
-        let view = station.get_state_view();
-        inbox.update_statuses(&view.own_questions);
-        ballot_box.update_poll(view.poll);
+        reader_records.follow_station();
         state::select_public_state(&StateResponse::read(station))
     });
     let limits = ConnectionLimits::for_classroom();
     let fanout =
         Fanout::start("class", &station, limits, read_state, false).map_err(to_listen_error)?;
-    let context = StudentContext::new(station, fanout, questions, answers, limits.download_count);
+    let context = StudentContext::new(station, fanout, records, limits.download_count);
     let assets =
         build_asset_router("classroom.html", None).expect("only a frame ancestor can be invalid");
     let router = build_router(routes::list_routes(), context.clone(), MAX_BODY_BYTES)

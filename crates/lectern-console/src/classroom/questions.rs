@@ -3,9 +3,9 @@
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use axum::http::StatusCode;
-use lectern_station::StationHandle;
+use lectern_station::{StationError, StationHandle};
 use lectern_types::limits::{MAX_NAME_BYTES, MAX_QUESTION_BYTES};
-use lectern_types::{Command, OwnQuestion, QuestionId, QuestionStatus};
+use lectern_types::{Command, CommandError, QuestionId, QuestionStatus, StateView};
 use rand::rngs::OsRng;
 use rand::{Rng, TryRngCore};
 use serde::{Deserialize, Serialize};
@@ -33,7 +33,7 @@ pub(super) struct StudentQuestionRequest {
     text: String,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum Status {
     /// The operator has not decided yet.
@@ -42,37 +42,103 @@ enum Status {
     Sending,
     Queued,
     Dismissed,
+    Stored,
 }
 
-#[derive(Clone, Serialize)]
+/// A question as its student and the operator see it.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct StudentQuestion {
     id: u32,
     name: String,
     text: String,
     status: Status,
-    #[serde(skip)]
+    /// Whether the presenter calls on it.
+    called: bool,
+    reply: Option<String>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct InboxEntry {
+    question: StudentQuestion,
     student: Student,
     /// The station's own question that carries this one on air.
-    #[serde(skip)]
     sent_id: Option<QuestionId>,
 }
 
-impl StudentQuestion {
+impl InboxEntry {
     fn is_open(&self) -> bool {
-        !matches!(self.status, Status::Declined | Status::Dismissed)
+        !matches!(self.question.status, Status::Declined | Status::Dismissed)
     }
 
+    fn is_waiting(&self) -> bool {
+        self.question.status == Status::Waiting
+    }
+
+    /// A hand stays a hand, which has no text, so that the presenter can call on it.
     fn format_for_air(&self) -> String {
-        match self.text.as_str() {
-            "" => format!("{} raises a hand.", self.name),
-            text => format!("{}: {text}", self.name),
+        match self.question.text.as_str() {
+            "" => String::new(),
+            text => format!("{}: {text}", self.question.name),
         }
+    }
+
+    /// Follows the delivery of a question that was sent, and returns whether anything changed.
+    fn follow_view(&mut self, view: &StateView) -> bool {
+        let Some(sent_id) = &mut self.sent_id else {
+            return false;
+        };
+        // A question whose dismissal was undone has a new ID, and the station may have forgotten it.
+        let own_statuses = view
+            .own_questions
+            .iter()
+            .map(|own| (own.question.id, own.status));
+        let queued_statuses = view
+            .questions
+            .iter()
+            .map(|question| (question.id, QuestionStatus::Queued));
+        let found = own_statuses
+            .chain(queued_statuses)
+            .find(|(id, _)| id.is_same_question(*sent_id));
+        let status;
+        (*sent_id, status) = found.unwrap_or((*sent_id, QuestionStatus::Dismissed));
+        let (old_question, question) = (self.question.clone(), &mut self.question);
+        question.status = match status {
+            QuestionStatus::Sending => Status::Sending,
+            QuestionStatus::Queued => Status::Queued,
+            QuestionStatus::Dismissed => Status::Dismissed,
+            QuestionStatus::Stored => Status::Stored,
+        };
+        question.called = view.chair.called_id == Some(*sent_id);
+        let mut replies = view.replies.iter();
+        if let Some(reply) = replies.find(|reply| reply.question.id.is_same_question(*sent_id)) {
+            question.reply = Some(reply.text.clone());
+        }
+        *question != old_question
     }
 }
 
-/// The questions, oldest first. The station is never called while they are locked.
+/// The station is never called while the inbox is locked.
 #[derive(Default)]
-pub(crate) struct QuestionInbox(Mutex<Vec<StudentQuestion>>);
+pub(crate) struct QuestionInbox(Mutex<Inbox>);
+
+#[derive(Default)]
+struct Inbox {
+    /// Oldest first.
+    entries: Vec<InboxEntry>,
+    is_seminar_ended: bool,
+    seminar_end_count: u32,
+}
+
+impl Inbox {
+    /// Gives every waiting question `status`, and returns whether there was any.
+    fn close_waiting_questions(&mut self, status: Status) -> bool {
+        let has_waiting_question = self.entries.iter().any(InboxEntry::is_waiting);
+        for entry in self.entries.iter_mut().filter(|entry| entry.is_waiting()) {
+            entry.question.status = status;
+        }
+        has_waiting_question
+    }
+}
 
 impl QuestionInbox {
     /// Stores a question, or returns the student's open question that has the same text.
@@ -83,14 +149,18 @@ impl QuestionInbox {
     ) -> Result<StudentQuestion, ApiError> {
         let name = normalize_text("name", &request.name, MAX_NAME_BYTES)?;
         let text = normalize_text("question", &request.text, MAX_TEXT_BYTES)?;
-        let mut questions = self.lock();
-        let list_open = || questions.iter().filter(|question| question.is_open());
-        let list_own = || list_open().filter(|question| question.student.id == student.id);
-        if let Some(question) = list_own().find(|question| question.text == text) {
-            return Ok(question.clone());
+        let mut inbox = self.lock();
+        if inbox.is_seminar_ended {
+            return Err(StationError::from(CommandError::SeminarEnded).into());
+        }
+        let entries = &mut inbox.entries;
+        let list_open = || entries.iter().filter(|entry| entry.is_open());
+        let list_own = || list_open().filter(|entry| entry.student.id == student.id);
+        if let Some(entry) = list_own().find(|entry| entry.question.text == text) {
+            return Ok(entry.question.clone());
         }
         let address_count = list_open()
-            .filter(|question| question.student.address == student.address)
+            .filter(|entry| entry.student.address == student.address)
             .count();
         for (count, limit, scope) in [
             (list_own().count(), MAX_OPEN_COUNT_PER_STUDENT, "you have"),
@@ -106,36 +176,45 @@ impl QuestionInbox {
                 return Err(ApiError::new(StatusCode::TOO_MANY_REQUESTS, message));
             }
         }
-        if questions.len() >= MAX_STORED_COUNT {
-            questions
-                .extract_if(.., |question| !question.is_open())
-                .next();
+        if entries.len() >= MAX_STORED_COUNT {
+            entries.extract_if(.., |entry| !entry.is_open()).next();
         }
-        let name = if name.is_empty() {
-            DEFAULT_NAME.into()
-        } else {
-            name
-        };
-        // A page that outlives a restart of the station must not refer to another question.
-        let id = OsRng.unwrap_err().random();
         let question = StudentQuestion {
-            id,
-            name,
+            // A page that outlives the station's disk must not refer to another question.
+            id: OsRng.unwrap_err().random(),
+            name: if name.is_empty() {
+                DEFAULT_NAME.into()
+            } else {
+                name
+            },
             text,
             status: Status::Waiting,
+            called: false,
+            reply: None,
+        };
+        entries.push(InboxEntry {
+            question: question.clone(),
             student,
             sent_id: None,
-        };
-        questions.push(question.clone());
+        });
         Ok(question)
     }
 
     pub(super) fn list_own_questions(&self, student: StudentId) -> Vec<StudentQuestion> {
-        self.lock()
-            .iter()
-            .filter(|question| question.student.id == student)
-            .cloned()
-            .collect()
+        self.list_questions(|entry| entry.student.id == student)
+    }
+
+    pub fn list_waiting_questions(&self) -> Vec<StudentQuestion> {
+        self.list_questions(InboxEntry::is_waiting)
+    }
+
+    /// Returns the name of the student on whom the presenter calls.
+    pub fn find_called_student(&self) -> Option<String> {
+        Some(
+            self.list_questions(|entry| entry.question.called)
+                .pop()?
+                .name,
+        )
     }
 
     /// Removes a question of `student`, from the presenter's queue too if it was sent.
@@ -146,36 +225,28 @@ impl QuestionInbox {
         id: u32,
     ) -> Result<(), ApiError> {
         let is_selected =
-            |question: &mut StudentQuestion| question.id == id && question.student.id == student;
-        let question = self.lock().extract_if(.., is_selected).next();
-        let question = question.ok_or_else(|| {
+            |entry: &mut InboxEntry| entry.question.id == id && entry.student.id == student;
+        let entry = self.lock().entries.extract_if(.., is_selected).next();
+        let entry = entry.ok_or_else(|| {
             ApiError::new(StatusCode::NOT_FOUND, "you have no question with this ID")
         })?;
-        if let Some(sent_id) = question.sent_id.filter(|_| question.is_open()) {
+        if let Some(sent_id) = entry.sent_id.filter(|_| entry.is_open()) {
             discard_sent_question(station, sent_id);
         }
         Ok(())
     }
 
-    pub fn list_waiting_questions(&self) -> Vec<StudentQuestion> {
-        self.lock()
-            .iter()
-            .filter(|question| question.status == Status::Waiting)
-            .cloned()
-            .collect()
-    }
-
     /// Asks a waiting question on air, under the student's name.
-    pub fn send_question(&self, station: &StationHandle, id: u32) -> Result<(), ApiError> {
-        let text = self.update_waiting_question(id, |question| question.format_for_air())?;
+    pub(super) fn send_question(&self, station: &StationHandle, id: u32) -> Result<(), ApiError> {
+        let text = self.update_waiting_question(id, |entry| entry.format_for_air())?;
         station.execute_command(Command::AskQuestion(text.clone()))?;
         let own_questions = station.get_state_view().own_questions;
         let sent_id = own_questions
             .iter()
             .rfind(|own| own.question.text == text)
             .map(|own| own.question.id);
-        let result = self.update_waiting_question(id, |question| {
-            (question.status, question.sent_id) = (Status::Sending, sent_id)
+        let result = self.update_waiting_question(id, |entry| {
+            (entry.question.status, entry.sent_id) = (Status::Sending, sent_id)
         });
         // The student withdrew it in the meantime.
         if let (Err(_), Some(sent_id)) = (&result, sent_id) {
@@ -185,56 +256,61 @@ impl QuestionInbox {
     }
 
     pub fn decline_question(&self, id: u32) -> Result<(), ApiError> {
-        self.update_waiting_question(id, |question| question.status = Status::Declined)
+        self.update_waiting_question(id, |entry| entry.question.status = Status::Declined)
     }
 
     pub fn decline_all_questions(&self) {
-        for question in self
-            .lock()
-            .iter_mut()
-            .filter(|question| question.status == Status::Waiting)
-        {
-            question.status = Status::Declined;
-        }
+        self.lock().close_waiting_questions(Status::Declined);
     }
 
-    /// Follows the delivery of the questions that were sent.
-    pub(super) fn update_statuses(&self, own_questions: &[OwnQuestion]) {
-        for question in self
-            .lock()
-            .iter_mut()
-            .filter(|question| question.sent_id.is_some())
-        {
-            // A question whose dismissal was undone has a new ID.
-            let own = own_questions.iter().find(|own| {
-                question
-                    .sent_id
-                    .is_some_and(|id| own.question.id.is_same_question(id))
-            });
-            question.sent_id = own.map(|own| own.question.id).or(question.sent_id);
-            question.status = match own.map(|own| own.status) {
-                Some(QuestionStatus::Sending | QuestionStatus::Stored) => Status::Sending,
-                Some(QuestionStatus::Queued) => Status::Queued,
-                Some(QuestionStatus::Dismissed) | None => Status::Dismissed,
-            };
+    /// Follows the sent questions and the end of the seminar, and returns whether any question changed.
+    pub(super) fn follow_view(&self, view: &StateView) -> bool {
+        let (mut inbox, end_count) = (self.lock(), view.seminar.end_count);
+        inbox.is_seminar_ended = view.chair.is_ended;
+        let has_ended = std::mem::replace(&mut inbox.seminar_end_count, end_count) != end_count;
+        let mut is_changed =
+            (has_ended || view.chair.is_ended) && inbox.close_waiting_questions(Status::Dismissed);
+        for entry in &mut inbox.entries {
+            is_changed |= entry.follow_view(view);
         }
+        is_changed
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.lock().entries.is_empty()
+    }
+
+    pub(super) fn clone_entries(&self) -> Vec<InboxEntry> {
+        self.lock().entries.clone()
+    }
+
+    /// Puts the questions from before a restart before those that have been asked since.
+    pub(super) fn restore_entries(&self, entries: Vec<InboxEntry>) {
+        self.lock().entries.splice(..0, entries);
+    }
+
+    fn list_questions(&self, is_selected: impl Fn(&InboxEntry) -> bool) -> Vec<StudentQuestion> {
+        let inbox = self.lock();
+        let entries = inbox.entries.iter().filter(|entry| is_selected(entry));
+        entries.map(|entry| entry.question.clone()).collect()
     }
 
     fn update_waiting_question<T>(
         &self,
         id: u32,
-        update: impl FnOnce(&mut StudentQuestion) -> T,
+        update: impl FnOnce(&mut InboxEntry) -> T,
     ) -> Result<T, ApiError> {
-        let mut questions = self.lock();
-        let question = questions
+        let mut inbox = self.lock();
+        let entry = inbox
+            .entries
             .iter_mut()
-            .find(|question| question.id == id && question.status == Status::Waiting);
-        question
+            .find(|entry| entry.question.id == id && entry.is_waiting());
+        entry
             .map(update)
             .ok_or_else(|| ApiError::new(StatusCode::NOT_FOUND, "no waiting question has this ID"))
     }
 
-    fn lock(&self) -> MutexGuard<'_, Vec<StudentQuestion>> {
+    fn lock(&self) -> MutexGuard<'_, Inbox> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

@@ -14,8 +14,9 @@ use lectern_types::PollId;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::answers::BallotBox;
-use super::questions::{QuestionInbox, StudentQuestion, StudentQuestionRequest, parse_question_id};
+use super::answers::VoteResponse;
+use super::questions::{StudentQuestion, StudentQuestionRequest, parse_question_id};
+use super::records::ClassroomRecords;
 use super::student::{Student, StudentId};
 use crate::api::PollIdText;
 use crate::body::JsonBody;
@@ -32,8 +33,7 @@ pub(super) const MAX_BODY_BYTES: usize = 4096;
 pub(crate) struct StudentContext {
     pub station: StationHandle,
     pub fanout: Arc<Fanout>,
-    pub questions: Arc<QuestionInbox>,
-    pub answers: Arc<BallotBox>,
+    pub records: Arc<ClassroomRecords>,
     downloads: Arc<Downloads>,
     limiters: Arc<(RateLimiter<IpAddr>, RateLimiter<StudentId>)>,
 }
@@ -60,8 +60,7 @@ impl StudentContext {
     pub(super) fn new(
         station: StationHandle,
         fanout: Arc<Fanout>,
-        questions: Arc<QuestionInbox>,
-        answers: Arc<BallotBox>,
+        records: Arc<ClassroomRecords>,
         max_download_count: usize,
     ) -> Self {
         // An address may be a whole hall that answers a poll at once.
@@ -71,8 +70,7 @@ impl StudentContext {
             downloads: Downloads::new(max_download_count, Some(fanout.clone())),
             station,
             fanout,
-            questions,
-            answers,
+            records,
             limiters: Arc::new((by_address, by_student)),
         }
     }
@@ -127,7 +125,7 @@ async fn list_questions(context: Context, student: Student) -> Result<Json<Value
     // Reading the state also updates the statuses.
     context.fanout.read_state().await?;
     Ok(Json(
-        json!({"questions": context.questions.list_own_questions(student.id)}),
+        json!({"questions": context.records.questions.list_own_questions(student.id)}),
     ))
 }
 
@@ -137,7 +135,10 @@ async fn ask_question(
     JsonBody(request): JsonBody<StudentQuestionRequest>,
 ) -> Result<Json<StudentQuestion>, ApiError> {
     context.check_command_rate(student)?;
-    Ok(Json(context.questions.add_question(student, request)?))
+    context.fanout.read_state().await?;
+    let question = context.records.questions.add_question(student, request)?;
+    context.records.store_changes().await;
+    Ok(Json(question))
 }
 
 async fn withdraw_question(
@@ -146,11 +147,12 @@ async fn withdraw_question(
     Path(id): Path<String>,
 ) -> Result<Json<Value>, ApiError> {
     context.check_command_rate(student)?;
-    let (questions, id) = (context.questions.clone(), parse_question_id(&id)?);
+    let (records, id) = (context.records.clone(), parse_question_id(&id)?);
     context
         .fanout
-        .access_station(move |station| questions.withdraw_question(station, student.id, id))
+        .access_station(move |_| records.withdraw_question(student.id, id))
         .await??;
+    context.records.store_changes().await;
     Ok(Json(json!({})))
 }
 
@@ -164,11 +166,9 @@ async fn get_answer(
     context: Context,
     student: Student,
     Path(id): Path<String>,
-) -> Result<Json<Value>, ApiError> {
+) -> Result<Json<VoteResponse>, ApiError> {
     let id = context.prepare_poll(id).await?;
-    Ok(Json(
-        json!({"option": context.answers.get_vote(student.id, id)?}),
-    ))
+    Ok(Json(context.records.answers.get_vote(student.id, id)?))
 }
 
 async fn answer_poll(
@@ -180,6 +180,10 @@ async fn answer_poll(
     context.check_command_rate(student)?;
     let id = context.prepare_poll(id).await?;
     let page_count = context.fanout.viewers.count_connections(student.address);
-    context.answers.cast_vote(student, id, option, page_count)?;
+    context
+        .records
+        .answers
+        .cast_vote(student, id, option, page_count)?;
+    context.records.store_changes().await;
     Ok(Json(json!({})))
 }

@@ -10,6 +10,7 @@ use axum::middleware::Next;
 use axum::response::Response;
 use rand::rngs::OsRng;
 use rand::{Rng, TryRngCore};
+use serde::{Deserialize, Serialize};
 
 use crate::access::list_cookie_values;
 use crate::listener::ClientAddress;
@@ -18,14 +19,15 @@ const COOKIE_NAME: &str = "lectern_student";
 const COOKIE_LIFETIME_S: u32 = 24 * 3600;
 
 /// A browser, or an address whose requests have no cookie.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub(crate) enum StudentId {
     Cookie(u128),
     Address(IpAddr),
 }
 
 /// The sender of a request. A client can make up any number of IDs, so limits apply to its address too.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Student {
     pub id: StudentId,
     pub address: IpAddr,

@@ -21,6 +21,7 @@ use crate::error::ApiError;
 pub(super) fn list_routes() -> Routes {
     vec![
         ("/api/classroom", get(get_classroom)),
+        ("/api/classroom/answers", post(send_answers)),
         ("/api/classroom/qr", get(get_qr_code)),
         ("/api/classroom/questions", delete(decline_all_questions)),
         (
@@ -51,14 +52,17 @@ async fn get_classroom(State(context): State<Context>) -> Json<Value> {
     let Some(classroom) = context.classroom else {
         return Json(Value::Null);
     };
+    let records = &classroom.context.records;
+    records.follow_station();
     let viewers = &classroom.context.fanout.viewers;
     Json(json!({
         "links": classroom.links.list_urls(),
         "is_self_signed": classroom.is_self_signed,
         "student_count": viewers.get_count(),
         "student_limit": viewers.capacity,
-        "questions": classroom.context.questions.list_waiting_questions(),
-        "answers": classroom.context.answers.get_tally(),
+        "questions": records.questions.list_waiting_questions(),
+        "called_student": records.questions.find_called_student(),
+        "answers": records.answers.get_tally(),
     }))
 }
 
@@ -97,10 +101,11 @@ async fn send_question(
     Path(id): Path<String>,
     _: JsonBody<NoFields>,
 ) -> CommandResult {
-    let context = &classroom.context;
-    context
-        .questions
-        .send_question(&context.station, parse_question_id(&id)?)?;
+    classroom
+        .context
+        .records
+        .send_question(parse_question_id(&id)?)
+        .await?;
     Ok(Json(json!({})))
 }
 
@@ -109,10 +114,11 @@ async fn decline_question(
     Path(id): Path<String>,
     _: JsonBody<NoFields>,
 ) -> CommandResult {
-    classroom
-        .context
+    let records = &classroom.context.records;
+    records
         .questions
         .decline_question(parse_question_id(&id)?)?;
+    records.store_changes().await;
     Ok(Json(json!({})))
 }
 
@@ -120,6 +126,16 @@ async fn decline_all_questions(
     OpenClassroom(classroom): OpenClassroom,
     _: JsonBody<NoFields>,
 ) -> Json<Value> {
-    classroom.context.questions.decline_all_questions();
+    let records = &classroom.context.records;
+    records.questions.decline_all_questions();
+    records.store_changes().await;
     Json(json!({}))
+}
+
+async fn send_answers(
+    OpenClassroom(classroom): OpenClassroom,
+    _: JsonBody<NoFields>,
+) -> CommandResult {
+    classroom.context.records.send_answers().await?;
+    Ok(Json(json!({})))
 }

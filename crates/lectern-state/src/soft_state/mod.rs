@@ -200,7 +200,8 @@ impl SoftState {
     }
 
     fn is_channel_idle(&self) -> bool {
-        Slot::ALL.map(|slot| self.find_speaker(slot)) == [None; SLOT_COUNT]
+        let is_speaking = self.floor.floor_status.grant().is_some() && !self.is_file_only;
+        !is_speaking && Slot::ALL.map(|slot| self.find_speaker(slot)) == [None; SLOT_COUNT]
     }
 
     fn get_slot_grant(&self, slot: Slot) -> Option<GrantId> {
