@@ -38,6 +38,8 @@ pub(crate) struct Source {
     pub packet_interval: Duration,
     /// Whether packets were lost after the first frame. The reader resets it.
     pub has_loss: bool,
+    /// Whether pauses are normal, as they are for a screen that sends only changes.
+    is_sparse: bool,
     has_frame: bool,
     has_slice_or_sps: bool,
     depacketizer: Depacketizer,
@@ -57,6 +59,7 @@ impl Source {
             last_arrival_time: packet.arrival_time,
             packet_interval: Duration::ZERO,
             has_loss: false,
+            is_sparse: kind == MediaKind::Screen,
             has_frame: false,
             has_slice_or_sps: false,
             depacketizer: Depacketizer::for_input(kind),
@@ -82,10 +85,11 @@ impl Source {
     pub fn insert_packet(&mut self, packet: Packet) {
         let interval = packet.arrival_time - self.last_arrival_time;
         self.last_arrival_time = packet.arrival_time;
+        let is_regular = self.is_sparse || interval <= MAX_PACKET_INTERVAL;
         self.packet_interval = self
             .packet_interval
             .saturating_sub(interval / INTERVAL_DECAY_DIVISOR)
-            .max(interval.min(MAX_PACKET_INTERVAL));
+            .max(interval.min(MAX_PACKET_INTERVAL) * u32::from(is_regular));
         if packet.payload_type <= LAST_STATIC_PAYLOAD_TYPE {
             self.format.add_result(Err(match packet.payload_type {
                 TRANSPORT_STREAM_PAYLOAD_TYPE => InputFault::TransportStream,
