@@ -20,17 +20,23 @@ pub struct AudioPipeline {
 }
 
 impl AudioPipeline {
-    /// Creates a pipeline whose RTP timestamps count the samples of `source`.
+    /// Creates a pipeline whose RTP timestamps count the samples of `source`. They start from its
+    /// capture time, so that they continue those of the pipeline that it replaces.
     pub fn new(source: Box<dyn Source<AudioSamples>>) -> Result<Self, CodecError> {
         let mut encoder = Box::new(
             OpusEncoder::new(SAMPLE_RATE as i32, 1, Application::Audio).map_err(convert_error)?,
         );
         encoder.bitrate_bps = BITRATE_BPS;
         encoder.use_cbr = true;
+        let start_micros = source
+            .get_next_capture_time()
+            .unwrap_or_default()
+            .as_micros();
+        let frame_index = start_micros.div_euclid(AUDIO_FRAME_DURATION.as_micros() as i64);
         Ok(Self {
             source,
             encoder,
-            rtp_timestamp: 0,
+            rtp_timestamp: (frame_index * FRAME_SAMPLE_COUNT as i64) as u32,
         })
     }
 }
