@@ -367,3 +367,109 @@ fn a_clip_without_sound_plays_once() {
     assert_eq!(count_changes(), 3);
     assert_eq!(ingest.get_problem(MediaKind::Screen), None);
 }
+
+#[test]
+fn files_that_refer_to_other_files_or_addresses_are_refused_and_never_played() {
+    let directory = TempDir::new().unwrap();
+    let private_path = directory.path().join("private.mp4");
+    encode_file(&private_path, &format!("{FLASH} -t 1"));
+    let (target, address) = (private_path.display(), allocate_address());
+    for (index, content) in [
+        format!("#EXTM3U\n#EXT-X-TARGETDURATION:1\n#EXTINF:1,\n{target}\n#EXT-X-ENDLIST\n"),
+        "ffconcat version 1.0\nfile private.mp4\n".into(),
+        format!(
+            "<MPD profiles='urn:mpeg:dash:profile:isoff-on-demand:2011' type='static'><Period>\
+             <AdaptationSet contentType='video'><Representation><BaseURL>{target}</BaseURL>\
+             </Representation></AdaptationSet></Period></MPD>"
+        ),
+        format!(
+            "v=0\nc=IN IP4 {}\nm=video {} RTP/AVP 32\n",
+            address.ip(),
+            address.port()
+        ),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let path = directory.path().join(format!("film-{index}.mp4"));
+        std::fs::write(&path, content).unwrap();
+        let location = Location::File(path);
+        let message = check_location(&location, MediaKind::Screen)
+            .unwrap_err()
+            .to_string();
+        assert!(message.contains("may refer to other files"), "{message}");
+        // A file can be replaced after it was checked.
+        let (ingest, recorder) = start_ingest(location, &[MediaKind::Screen]);
+        wait_for_problem(&ingest, MediaKind::Screen, "cannot decode the picture");
+        assert!(recorder.pictures.lock().unwrap().is_empty());
+    }
+}
+
+/// Starts the encoder again, whenever it has ended, until a problem has `text` or a picture arrives.
+fn connect_until_outcome(url: &str, arguments: &str, text: &str) -> Arc<Recorder> {
+    let (ingest, recorder) = start_ingest(Location::parse(url).unwrap().unwrap(), CAMERA);
+    let mut encoder = Encoder::start(arguments);
+    wait_until(text, || {
+        if encoder.0.try_wait().unwrap().is_some() {
+            encoder = Encoder::start(arguments);
+        }
+        let is_named = ingest
+            .get_problem(MediaKind::Video)
+            .is_some_and(|problem| problem.contains(text));
+        (is_named || !recorder.pictures.lock().unwrap().is_empty()).then_some(())
+    });
+    recorder
+}
+
+#[test]
+fn an_srt_passphrase_is_named() {
+    let url = format!("srt://{}", allocate_address());
+    let encrypted_url = format!("{url}?passphrase=0123456789");
+    let error = Location::parse(&encrypted_url).unwrap_err();
+    assert!(error.to_string().contains("no passphrase"));
+    let recorder = connect_until_outcome(
+        &url,
+        &format!("-re {FLASH} -f mpegts {encrypted_url}"),
+        "it has a passphrase",
+    );
+    assert!(recorder.pictures.lock().unwrap().is_empty());
+}
+
+/// ffmpeg 5.1 cannot write Enhanced RTMP, so the tags are built here. No version can decode them.
+#[test]
+fn h265_over_rtmp_that_cannot_be_decoded_is_named() {
+    let directory = TempDir::new().unwrap();
+    let mut stream = b"FLV\x01\x01\0\0\0\x09\0\0\0\0".to_vec();
+    for time_ms in 0..100 {
+        stream.extend([9, 0, 0, 16, 0, 0, time_ms, 0, 0, 0, 0]);
+        stream.extend(b"\x93hvc1\0\0\0\x07\x26\x01\0\0\0\0\0\0\0\0\x1b");
+    }
+    let path = directory.path().join("a.flv");
+    std::fs::write(&path, stream).unwrap();
+    let url = format!("rtmp://{}/live/key", allocate_address());
+    let arguments = format!("-f data -i {} -map 0 -c copy -f data {url}", path.display());
+    let recorder = connect_until_outcome(&url, &arguments, "the encoder sends H.265");
+    assert!(recorder.pictures.lock().unwrap().is_empty());
+}
+
+#[test]
+fn every_codec_of_a_transport_stream_is_decoded() {
+    let directory = TempDir::new().unwrap();
+    for options in [
+        "-c:v mpeg1video -c:a libmp3lame",
+        "-c:v mpeg2video -bf 2 -flags +ildct -c:a ac3",
+        "-c:v mpeg4 -c:a eac3 -mpegts_flags system_b",
+        "-c:v libx264 -omit_video_pes_length 0 -c:a libopus",
+        "-c:v libx264 -muxrate 1M -c:a aac -mpegts_flags latm",
+        "-c:v libx265 -x265-params log-level=0 -c:a s302m -strict -2 -ac 2",
+        "-c:v libx264 -c:a ac3 -mpegts_m2ts_mode 1",
+    ] {
+        let location = encode_file(
+            &directory.path().join("a.ts"),
+            &format!("{FLASH} {BEEP} -t 1 {options}"),
+        );
+        let (_ingest, recorder) = start_ingest(location, CAMERA);
+        recorder.wait_for_picture(PictureSize::new(320, 240));
+        wait_until(options, || (recorder.get_peak_level() > 0.3).then_some(()));
+    }
+}

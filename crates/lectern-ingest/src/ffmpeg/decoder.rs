@@ -169,6 +169,10 @@ impl Decoder {
         )
     }
 
+    pub fn has_frames(&self) -> bool {
+        self.checked_frame_count > 0
+    }
+
     /// Returns for how long the process has had input without decoding its first frame.
     pub fn get_start_delay(&self) -> Duration {
         match self.checked_frame_count {
@@ -180,9 +184,11 @@ impl Decoder {
     /// Ends the input, and waits until the process has failed or all of its frames are delivered.
     pub fn wait_for_outcome(&mut self, shared: &Shared) -> Outcome {
         (self.process.0.stdin, self.held_packet_count) = (None, None);
+        let start_time = Instant::now();
         loop {
             match self.check_health(shared) {
-                Ok(()) => std::thread::sleep(POLL_INTERVAL),
+                // A live track's successor is waiting, so the first checks are frequent.
+                Ok(()) => std::thread::sleep((start_time.elapsed() / 4).min(POLL_INTERVAL)),
                 Err(outcome) => return outcome,
             }
         }

@@ -66,7 +66,7 @@ impl Pass {
         }
     }
 
-    /// The pass starts with the earliest frame of any track.
+    /// The pass starts with the earliest frame of any track, which is not played late.
     fn wait_for_shift(&self, output: &Output, timestamp: i64) -> i64 {
         let shared = &output.shared;
         let deadline = shared.sink.read_time() + START_TIMEOUT;
@@ -76,17 +76,18 @@ impl Pass {
             let is_ready = |kind: MediaKind| {
                 state.first_timestamps[kind as usize].is_some() || shared.lacks_track(kind.into())
             };
-            if state.shift_micros.is_some()
-                || shared.media.iter().all(is_ready)
-                || shared.sink.read_time() > deadline
-            {
+            if let Some(shift) = state.shift_micros {
+                return shift;
+            }
+            if shared.media.iter().all(is_ready) || shared.sink.read_time() > deadline {
                 let origin = state
                     .first_timestamps
                     .into_iter()
                     .flatten()
                     .fold(timestamp, i64::min);
                 let shift = state.end_micros - origin;
-                return *state.shift_micros.get_or_insert(shift);
+                delay_for_frame(shared, Track::Sound, state.end_micros);
+                return *state.shift_micros.insert(shift);
             }
             drop(state);
             std::thread::sleep(START_POLL_INTERVAL);

@@ -125,7 +125,7 @@ fn decode_packets(output: Output, container: Container, packets: Receiver<Packet
         output.deliver_frame(frame);
     });
     while shared.is_running() {
-        decoder.supervise_process();
+        decoder.supervise_processes();
         match packets.recv_timeout(POLL_INTERVAL) {
             Ok(packet) => decoder.decode_packet(&packet),
             Err(RecvTimeoutError::Timeout) => {}

@@ -69,6 +69,8 @@ pub(super) struct TrackDecoder<'a, Handler> {
     /// Each process gets a clone.
     handle_frame: Handler,
     session: Option<Session>,
+    /// An idle process for the next format, since ffmpeg takes 0.1 s to load.
+    spare: Option<Session>,
     /// After a failure, packets are dropped until this time.
     restart_time: Option<LocalTime>,
 }
@@ -86,40 +88,40 @@ impl<'a, Handler: FnMut(Frame) + Clone + Send + 'static> TrackDecoder<'a, Handle
             container,
             handle_frame,
             session: None,
+            spare: None,
             restart_time: None,
         }
     }
 
-    /// Replaces a failed process. One is started before any packet, since ffmpeg takes 0.1 s to load.
-    pub fn supervise_process(&mut self) {
-        let Some(session) = &mut self.session else {
-            self.session = self.start_session(self.kind != MediaKind::Audio);
-            return;
-        };
-        if let Err(outcome) = session.decoder.check_health(self.shared) {
-            self.handle_failure(outcome);
-        } else if session.decoder.get_start_delay() > HINT_DELAY
-            && let Some(hint) = session.get_failure_hint()
+    /// Replaces failed processes, and keeps a spare one.
+    pub fn supervise_processes(&mut self) {
+        let (session, spare) = (self.session.take(), self.spare.take());
+        self.session = session.and_then(|session| self.check_session(session));
+        self.spare = spare.and_then(|spare| self.check_session(spare));
+        if self.spare.is_none()
+            && self
+                .session
+                .as_ref()
+                .is_none_or(|session| session.decoder.has_frames())
         {
-            self.shared.report_failure(&[self.kind.into()], hint);
+            self.spare = self.start_session(self.kind != MediaKind::Audio);
         }
     }
 
     /// Blocks while the process is behind.
     pub fn decode_packet(&mut self, packet: &Packet) {
-        if !self
-            .session
-            .as_ref()
-            .is_some_and(|session| session.can_decode(packet))
-        {
-            let successor = self.start_session(packet.format.is_framed);
+        let session = self.session.take_if(|session| session.can_decode(packet));
+        let session = session.or_else(|| {
+            let spare = self.spare.take_if(|spare| spare.can_decode(packet));
+            let successor = spare.or_else(|| self.start_session(packet.format.is_framed));
             self.drain_frames();
-            self.session = successor;
-        }
-        if let Some(session) = &mut self.session
-            && let Err(outcome) = session.write_packet(self.shared, packet)
-        {
-            self.handle_failure(outcome);
+            successor
+        });
+        if let Some(mut session) = session {
+            match session.write_packet(self.shared, packet) {
+                Ok(()) => self.session = Some(session),
+                Err(outcome) => self.handle_failure(session, outcome),
+            }
         }
     }
 
@@ -131,13 +133,27 @@ impl<'a, Handler: FnMut(Frame) + Clone + Send + 'static> TrackDecoder<'a, Handle
         }
     }
 
-    fn handle_failure(&mut self, outcome: Outcome) {
-        if let Some(session) = self.session.take() {
-            let hint = session.get_failure_hint();
-            let message = outcome.describe_failure(hint.or(session.decoder.finish().last_error));
-            self.shared.report_failure(&[self.kind.into()], message);
-            self.restart_time = Some(session.start_time + RESTART_INTERVAL);
+    /// Returns `session` unless it has failed.
+    fn check_session(&mut self, mut session: Session) -> Option<Session> {
+        if let Err(outcome) = session.decoder.check_health(self.shared) {
+            self.handle_failure(session, outcome);
+            return None;
         }
+        if session.decoder.get_start_delay() > HINT_DELAY
+            && let Some(hint) = session.get_failure_hint()
+        {
+            self.shared.report_failure(&[self.kind.into()], hint);
+        }
+        Some(session)
+    }
+
+    fn handle_failure(&mut self, session: Session, outcome: Outcome) {
+        let hint = session.get_failure_hint();
+        let message = outcome.describe_failure(hint.or(session.decoder.finish().last_error));
+        self.shared.report_failure(&[self.kind.into()], message);
+        self.restart_time = self
+            .restart_time
+            .max(Some(session.start_time + RESTART_INTERVAL));
     }
 
     fn start_session(&mut self, is_framed: bool) -> Option<Session> {
