@@ -20,4 +20,5 @@ mod players;
 mod recording;
 mod rtp_streams;
 mod studio;
+mod tracks;
 mod viewers;

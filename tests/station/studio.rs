@@ -15,6 +15,17 @@ use crate::media::{RtpProbe, read_time};
 use crate::network::{TIMEOUT, TestNetwork, TestStation, run_to_success};
 use crate::support::{Signal, spawn_process, wait_until};
 
+pub fn measure_amplitude(samples: &[f32; 480], frequency: f32) -> f32 {
+    let step = frequency * std::f32::consts::TAU / 48_000.0;
+    let [sine, cosine] = [f32::sin, f32::cos].map(|wave| {
+        let products = samples.iter().zip(0_u16..);
+        products
+            .map(|(sample, index)| sample * wave(step * f32::from(index)))
+            .sum::<f32>()
+    });
+    sine.hypot(cosine) / 240.0
+}
+
 /// Returns the amplitude of each frequency in the newest 20 frames of `probe`, by its strongest frame.
 fn measure_tones<const COUNT: usize>(probe: &RtpProbe, frequencies: [f32; COUNT]) -> [f32; COUNT] {
     let mut decoder = opus_rs::OpusDecoder::new(48_000, 1).unwrap();
@@ -23,14 +34,7 @@ fn measure_tones<const COUNT: usize>(probe: &RtpProbe, frequencies: [f32; COUNT]
         let mut samples = [0.0; 480];
         decoder.decode(&frame.data, 480, &mut samples).unwrap();
         for (amplitude, frequency) in amplitudes.iter_mut().zip(frequencies) {
-            let [sine, cosine] = [f32::sin, f32::cos].map(|wave| {
-                let step = frequency * std::f32::consts::TAU / 48_000.0;
-                let products = samples.iter().zip(0_u16..);
-                products
-                    .map(|(sample, index)| sample * wave(step * f32::from(index)))
-                    .sum::<f32>()
-            });
-            *amplitude = (sine.hypot(cosine) / 240.0).max(*amplitude);
+            *amplitude = measure_amplitude(&samples, frequency).max(*amplitude);
         }
     }
     amplitudes
@@ -64,7 +68,7 @@ fn list_children(station: &TestStation) -> Vec<Pid> {
 }
 
 #[test]
-fn one_stream_feeds_two_inputs_and_its_decoder_is_restarted_and_never_orphaned() {
+fn one_stream_feeds_two_inputs_and_its_decoders_are_restarted_and_never_orphaned() {
     let mut network = TestNetwork::start(Profile::Clear, 2);
     let url = format!("udp://{}", network.allocate_address());
     let mut sender = network.start_station(0, &format!("--audio-input {url} --video-input {url}"));
@@ -95,13 +99,17 @@ fn one_stream_feeds_two_inputs_and_its_decoder_is_restarted_and_never_orphaned()
                 .wrapping_sub(frames[0].rtp_timestamp)
                 > 160_000
         );
-        let [child] = list_children(&sender)[..] else {
-            panic!("expected one child process");
-        };
-        kill(child, signal).unwrap();
+        let children = list_children(&sender);
+        assert_eq!(children.len(), 4, "each track has a decoder and a spare");
+        children
+            .iter()
+            .for_each(|&child| kill(child, signal).unwrap());
         sender.wait_for_log(expected);
-        wait_until("the decoder is replaced", TIMEOUT, || {
-            list_children(&sender).into_iter().find(|&id| id != child)
+        wait_until("both decoders are replaced", TIMEOUT, || {
+            list_children(&sender)
+                .into_iter()
+                .filter(|id| !children.contains(id))
+                .nth(1)
         });
     }
     wait_until("the problem ends", TIMEOUT, || {
@@ -153,6 +161,38 @@ fn a_speaker_talks_over_a_clip() {
     assert_eq!(list_children(&sender), []);
     sender.send_command("PUT", "/api/screen", json!({"screen": "./clip.mp4"}));
     wait_for_tones(&audio, [(1000.0, true), (3000.0, true)]);
+}
+
+#[test]
+fn a_clip_is_heard_without_the_microphone_and_restarts_with_rising_timestamps() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    run_to_success(&mut network.create_command(
+        "ffmpeg -f lavfi -i testsrc2=s=160x96 -f lavfi -i sine=1000 -t 20 -preset ultrafast clip.mp4",
+    ));
+    let url = format!("udp://{}", network.allocate_address());
+    let sender = network.start_station(0, &format!("--screen-input clip.mp4 --audio-input {url}"));
+    let _microphone = spawn_process(&mut network.create_command(&format!(
+        "ffmpeg -v error -re -f lavfi -i sine=3000 -f mpegts {url}"
+    )));
+    let _receiver = network.start_receiver(1);
+    let slot = sender.acquire_floor().slot;
+    let probes = [MediaKind::Audio, MediaKind::Screen].map(|kind| network.start_probe(slot, kind));
+    wait_for_tones(&probes[0], [(1000.0, true), (3000.0, true)]);
+
+    let start_time = read_time();
+    sender.send_command("POST", "/api/floor", json!({"media": ["screen"]}));
+    for _ in 0..4 {
+        sender.send_command("PUT", "/api/screen", json!({"screen": "./clip.mp4"}));
+        std::thread::sleep(Duration::from_millis(600));
+    }
+    wait_for_tones(&probes[0], [(1000.0, true), (3000.0, false)]);
+    for probe in probes {
+        probe.wait_for_frames(read_time(), 10);
+        for pair in probe.get_frames_since(start_time).windows(2) {
+            let step_ticks = pair[1].rtp_timestamp.wrapping_sub(pair[0].rtp_timestamp) as i32;
+            assert!(step_ticks > 0, "{step_ticks}");
+        }
+    }
 }
 
 #[test]
