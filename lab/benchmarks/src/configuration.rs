@@ -14,6 +14,7 @@ const X264_ELEMENT: &str = "x264enc speed-preset=veryfast tune=zerolatency threa
 const SCREEN_RATE_CONTROL: &str = "pass=quant quantizer=34";
 /// Gives about the rate of Lectern's video, because the short buffer makes x264 undershoot.
 const VIDEO_RATE_CONTROL: &str = "bitrate=1660 vbv-buf-capacity=100";
+const MOVING_SCREEN_RATE_CONTROL: &str = "bitrate=1900 vbv-buf-capacity=300";
 
 /// A forward error correction scheme.
 #[derive(Clone, Copy)]
@@ -34,6 +35,8 @@ enum Repair {
 #[derive(Clone, Copy)]
 pub struct StreamSettings {
     pub kind: MediaKind,
+    /// Whether the stream is a screen whose every change is a new slide.
+    pub has_slides: bool,
     keyframe_interval: u32,
     slice_count: u32,
     repair: Repair,
@@ -47,10 +50,13 @@ pub struct StreamSettings {
 pub struct Configuration {
     pub name: &'static str,
     pub streams: [StreamSettings; 3],
+    /// Replaces the settings of the screen for a video file.
+    pub moving_screen: StreamSettings,
 }
 
 const AUDIO: StreamSettings = StreamSettings {
     kind: MediaKind::Audio,
+    has_slides: false,
     keyframe_interval: 1,
     slice_count: 1,
     repair: Repair::Redundancy { distance: 11 },
@@ -59,6 +65,7 @@ const AUDIO: StreamSettings = StreamSettings {
 };
 const VIDEO: StreamSettings = StreamSettings {
     kind: MediaKind::Video,
+    has_slides: false,
     keyframe_interval: 10,
     slice_count: 1,
     repair: Repair::RaptorQ {
@@ -71,6 +78,7 @@ const VIDEO: StreamSettings = StreamSettings {
 };
 const SCREEN: StreamSettings = StreamSettings {
     kind: MediaKind::Screen,
+    has_slides: true,
     keyframe_interval: 20,
     slice_count: 1,
     repair: Repair::RaptorQ {
@@ -81,15 +89,30 @@ const SCREEN: StreamSettings = StreamSettings {
     latency_ms: 800,
     priorities: [2, 3],
 };
+/// Beside the camera and its repair, the slot has room for a quarter more than a moving screen.
+const MOVING_SCREEN: StreamSettings = StreamSettings {
+    kind: MediaKind::Screen,
+    priorities: [2, 2],
+    ..VIDEO
+};
 
 /// The best set-ups from a search over GStreamer's FEC elements and their settings on this channel.
 pub const CONFIGURATIONS: [Configuration; 3] = [
     Configuration {
         name: "GStreamer RaptorQ balanced",
+        moving_screen: MOVING_SCREEN,
         streams: [AUDIO, VIDEO, SCREEN],
     },
     Configuration {
         name: "GStreamer RaptorQ screen first",
+        moving_screen: StreamSettings {
+            repair: Repair::RaptorQ {
+                source_count: 16,
+                repair_count: 6,
+                window_ms: 0,
+            },
+            ..MOVING_SCREEN
+        },
         streams: [
             AUDIO,
             StreamSettings {
@@ -116,6 +139,13 @@ pub const CONFIGURATIONS: [Configuration; 3] = [
     },
     Configuration {
         name: "GStreamer SMPTE 2022-1",
+        moving_screen: StreamSettings {
+            repair: Repair::Parity {
+                column_count: 8,
+                row_count: 8,
+            },
+            ..MOVING_SCREEN
+        },
         streams: [
             AUDIO,
             StreamSettings {
@@ -172,8 +202,8 @@ impl StreamSettings {
     fn get_frame_rate(&self) -> u32 {
         match self.kind {
             MediaKind::Audio => 100,
-            MediaKind::Video => 30,
-            MediaKind::Screen => 10,
+            _ if self.has_slides => 10,
+            _ => 30,
         }
     }
 
@@ -193,7 +223,10 @@ impl StreamSettings {
                     .to_owned()
             }
             MediaKind::Video => self.describe_h264_encoding(VIDEO_RATE_CONTROL),
-            MediaKind::Screen => self.describe_h264_encoding(SCREEN_RATE_CONTROL),
+            MediaKind::Screen if self.has_slides => {
+                self.describe_h264_encoding(SCREEN_RATE_CONTROL)
+            }
+            MediaKind::Screen => self.describe_h264_encoding(MOVING_SCREEN_RATE_CONTROL),
         };
         let repair = match self.repair {
             Repair::Redundancy { distance } => format!("rtpredenc distance={distance}"),

@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use lectern_bus::model::Channel;
-use lectern_harness::studio::{Studio, StudioConfig};
+use lectern_generator::VideoFile;
+use lectern_harness::studio::{ScreenProgram, Studio, StudioConfig};
 use lectern_harness::{PortAllocator, ProcessGroup};
 use lectern_trace::scenario::{OutsideInput, Scenario};
 use lectern_trace::{Micros, StationIndex, read_observer_clock};
@@ -77,11 +78,38 @@ pub fn run_seminar(configuration: &Configuration, scenario: &Scenario) -> Result
         .iter()
         .map(|_| StudioConfig::allocate(OutsideInput::Mpegts, media, &mut allocator))
         .collect::<Result<Vec<_>>>()?;
+    let video_files = scenario
+        .iter_video_files()
+        .map(|(kind, path, stations)| {
+            Ok((kind, Arc::new(VideoFile::decode(path, kind)?), stations))
+        })
+        .collect::<Result<Vec<_>>>()?;
+    for (kind, file, _) in &video_files {
+        let (size, expected) = (
+            file.get_picture(0).get_size(),
+            configuration.streams[*kind as usize].get_size(),
+        );
+        ensure!(
+            size == expected,
+            "a {} file has pictures of {size}, expected {expected}",
+            kind.as_str()
+        );
+    }
     thread::scope(|scope| {
         let mut studios = Vec::new();
         let mut recordings = run_stations(configuration, scenario, &configs, &seeds, || {
             let start_studio = |(&config, &seed)| Studio::start(scope, &group, config, seed);
             studios.extend(configs.iter().zip(&seeds).map(start_studio));
+            for (kind, file, stations) in &video_files {
+                for &index in stations.iter() {
+                    match kind {
+                        MediaKind::Screen => {
+                            studios[index].set_screen(ScreenProgram::Video(file.clone()))
+                        }
+                        _ => studios[index].set_camera(file.clone()),
+                    }
+                }
+            }
         })?;
         let handovers = studios
             .into_iter()
@@ -104,8 +132,15 @@ fn run_stations(
 ) -> Result<Vec<Recording>> {
     let (packet_sender, packets) = mpsc::channel();
     let (mut senders, mut receivers) = (Vec::new(), Vec::new());
+    let mut streams = configuration.streams;
+    if scenario
+        .iter_video_files()
+        .any(|(kind, ..)| kind == MediaKind::Screen)
+    {
+        streams[MediaKind::Screen as usize] = configuration.moving_screen;
+    }
     for &media_seed in media_seeds {
-        for settings in configuration.streams {
+        for settings in streams {
             senders.push(StreamSender::new(
                 settings,
                 media_seed,

@@ -17,8 +17,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
+use clap::builder::ArgPredicate;
 use lectern_check::{JSON_REPORT_FILE_NAME, Report};
-use lectern_trace::scenario::Scenario;
+use lectern_trace::scenario::{Action, Scenario, ScreenContent, find_video_file};
 
 use crate::configuration::{CONFIGURATIONS, Configuration};
 use crate::output::Outcome;
@@ -49,8 +50,15 @@ struct Arguments {
     /// How many GStreamer set-ups run at once. Each needs about 3 otherwise idle cores per sender.
     #[arg(long, default_value = "1")]
     jobs: NonZeroUsize,
-    /// Where to write the plot.
+    /// Video files of 1920x1080 that replace the senders' slides in turn, separated by commas.
+    #[arg(long, value_delimiter = ',')]
+    screens: Vec<PathBuf>,
+    /// Video files of 1280x720 that replace the senders' cameras in turn, separated by commas.
+    #[arg(long, value_delimiter = ',')]
+    cameras: Vec<PathBuf>,
+    /// Where to write the plot. With --screens, the default is target/moving-screen-delay.svg.
     #[arg(long, default_value = "docs/images/screen-delay.svg")]
+    #[arg(default_value_if("screens", ArgPredicate::IsPresent, "target/moving-screen-delay.svg"))]
     plot_file: PathBuf,
 }
 
@@ -65,6 +73,7 @@ fn main() -> Result<()> {
     for event in &mut scenario.events {
         event.stations = (0..usize::from(arguments.sender_count)).collect();
     }
+    assign_video_files(&mut scenario, &arguments)?;
     let systems = std::iter::once(None).chain(CONFIGURATIONS.iter().map(Some));
     let systems = systems.filter(|&system| get_name(system).contains(&arguments.filter));
     let seeds = arguments.seeds.iter();
@@ -112,6 +121,36 @@ fn main() -> Result<()> {
     );
     output::print_table(&outcomes);
     output::draw_plot(&outcomes, &arguments.plot_file)
+}
+
+/// Splits each floor request by station, and gives each station its video files.
+fn assign_video_files(scenario: &mut Scenario, arguments: &Arguments) -> Result<()> {
+    let select_path = |paths: &[PathBuf], index: usize| {
+        let path = paths.iter().cycle().nth(index);
+        path.map(|path| {
+            path.canonicalize()
+                .with_context(|| format!("cannot read {path:?}"))
+        })
+        .transpose()
+    };
+    for event in std::mem::take(&mut scenario.events) {
+        for &index in event.stations.iter() {
+            let mut event = event.clone();
+            event.stations = [index].into_iter().collect();
+            if let Action::RequestFloor { camera, screen, .. } = &mut event.action {
+                *camera = select_path(&arguments.cameras, index)?;
+                if let Some(path) = select_path(&arguments.screens, index)? {
+                    let content = screen.insert(ScreenContent::Directory(path));
+                    ensure!(
+                        find_video_file(content).is_some(),
+                        "--screens: {content} has no video extension"
+                    );
+                }
+            }
+            scenario.events.push(event);
+        }
+    }
+    Ok(())
 }
 
 /// `None` stands for Lectern.

@@ -67,13 +67,13 @@ pub fn print_table(outcomes: &[Outcome]) {
     }
 }
 
-/// Plots the share of slide changes that took longer than each delay, one line for each outcome.
+/// Plots the share of screen changes that took longer than each delay, one line for each outcome.
 pub fn draw_plot(outcomes: &[Outcome], path: &Path) -> Result<()> {
     std::fs::create_dir_all(path.parent().unwrap_or(Path::new(".")))?;
     let area = SVGBackend::new(path, (900, 520)).into_drawing_area();
     area.fill(&WHITE)?;
     let mut chart = ChartBuilder::on(&area)
-        .caption("Slide delay in rain", ("sans-serif", 26))
+        .caption("Screen delay in rain", ("sans-serif", 26))
         .margin(24)
         .x_label_area_size(48)
         .y_label_area_size(70)
@@ -86,7 +86,7 @@ pub fn draw_plot(outcomes: &[Outcome], path: &Path) -> Result<()> {
         .max_light_lines(0)
         .label_style(("sans-serif", 17))
         .x_desc("Delay from capture to output (ms), including 270 ms of satellite delay")
-        .y_desc("Slide changes that took longer")
+        .y_desc("Screen changes that took longer")
         .x_label_formatter(&|delay_ms| format!("{delay_ms:.0}"))
         .y_label_formatter(&|percent| format!("{}%", *percent as f32))
         .draw()?;

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use gst_app::AppSrc;
-use lectern_picture::h264::{split_nal_units};
+use lectern_picture::h264::split_nal_units;
 use lectern_trace::Digest;
 use lectern_types::MediaKind;
 

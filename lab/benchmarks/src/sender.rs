@@ -141,7 +141,7 @@ impl StreamSender {
         let decoder = Pipeline::launch_description(&describe_decoder(address))?;
         let (picture_sender, pictures) = mpsc::channel();
         decoder.consume_buffers("output", move |data| _ = picture_sender.send(data))?;
-        let is_screen = self.settings.kind == MediaKind::Screen;
+
         let mut captures = Captures::new();
         while let Ok(data) = pictures.recv_timeout(start + duration - Instant::now()) {
             let Some(offset) = Instant::now().checked_duration_since(start) else {
@@ -154,7 +154,7 @@ impl StreamSender {
             if !is_change && previous_offset.is_some_and(|time| offset < time + SCREEN_INTERVAL) {
                 continue;
             }
-            if is_change && is_screen {
+            if is_change && self.settings.has_slides {
                 let request = gst::Structure::builder("GstForceKeyUnit")
                     .field("all-headers", true)
                     .build();
