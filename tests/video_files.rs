@@ -7,7 +7,7 @@ use std::process::Command;
 use lectern_check::Report;
 use lectern_sim::explore::simulate_and_check;
 use lectern_trace::RunnerEvent;
-use lectern_trace::scenario::Scenario;
+use lectern_trace::scenario::{CodecChoice, Scenario};
 use support::run::ScenarioRun;
 use tempfile::TempDir;
 
@@ -104,4 +104,30 @@ fn file_that_is_no_video_is_refused_by_name() {
         message.contains("cannot decode") && message.contains("camera.mkv"),
         "{message}"
     );
+}
+
+#[test]
+fn simulator_uses_the_selected_codec() {
+    let (mut scenario, _directory) = create_scenario("");
+    let _cores = support::reserve_cores(2);
+    for (codec, expected_percent) in [(CodecChoice::Av1, 100.0), (CodecChoice::H264, 0.0)] {
+        scenario.stations.codec = codec;
+        let report = simulate_and_check(&scenario).unwrap();
+        assert_files_are_measured(&report);
+        assert_eq!(
+            report.get_metric("video_av1_percent"),
+            Some(expected_percent)
+        );
+    }
+}
+
+#[test]
+fn av1_is_observed_as_received_and_as_transcoded() {
+    let (mut scenario, _directory) = create_scenario("");
+    scenario.stations.codec = CodecChoice::Av1;
+    scenario.stations.transcoding_station = Some(1);
+    let run = ScenarioRun::assert_passes(&scenario);
+    assert_eq!(run.read_metric("video_av1_percent"), 100.0);
+    assert!(run.read_metric("transcoding_video_psnr_db") > 35.0);
+    assert!(run.read_metric("transcoding_skip_percent") < 20.0);
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use lectern_codec::Pipeline;
 use lectern_generator::{
     ClipEntry, create_audio_pipeline, create_screen_pipeline, create_video_pipeline, record_clip,
 };
@@ -13,7 +14,7 @@ use lectern_trace::scenario::{
     GeneratedContent, Scenario, ScreenContent, ScreenSettings, Step, TimedStep, Timeline,
     find_video_file,
 };
-use lectern_types::{LocalTime, MediaKind, MediaRates, MediaSet};
+use lectern_types::{LocalTime, MediaKind, MediaRates, MediaSet, PictureCodec};
 use rayon::prelude::*;
 
 use crate::cache::EncodingCache;
@@ -96,17 +97,19 @@ pub(crate) fn is_keyframe(entry: &ClipEntry) -> bool {
 }
 
 /// Returns the clip of `key`, recording it if this process has not done so yet.
-pub(crate) fn load_clip(key: &ClipKey) -> Result<Arc<Clip>> {
-    static CACHE: EncodingCache<ClipKey, Clip> = EncodingCache::new();
-    CACHE.get_or_encode(key, || encode_clip(key))
+pub(crate) fn load_clip(key: &ClipKey, codec: PictureCodec) -> Result<Arc<Clip>> {
+    static CACHE: EncodingCache<(ClipKey, PictureCodec), Clip> = EncodingCache::new();
+    CACHE.get_or_encode(&(key.clone(), codec), || encode_clip(key, codec))
 }
 
 fn record_generated_screen(
     rates: MediaRates,
     screen: &ScreenSettings,
     seed: u64,
+    codec: PictureCodec,
 ) -> Result<Vec<ClipEntry>> {
     let mut pipeline = create_screen_pipeline(LocalTime::default(), seed, rates, screen.clone())?;
+    pipeline.set_codec(codec);
     let content = GeneratedContent::try_from(&screen.screen)?;
     if content.is_moving() && content != GeneratedContent::Scroll {
         record_clip(&mut pipeline, MOTION_START_DURATION)?;
@@ -118,16 +121,20 @@ fn record_generated_screen(
     Ok(record_clip(&mut pipeline, duration)?)
 }
 
-fn encode_clip(key: &ClipKey) -> Result<Clip> {
+fn encode_clip(key: &ClipKey, codec: PictureCodec) -> Result<Clip> {
     let (start, mut file_period) = (LocalTime::default(), None);
     let mut entries = match key {
         ClipKey::Audio => record_clip(&mut create_audio_pipeline(start, 0)?, CLIP_DURATION)?,
         ClipKey::Video(rates) => {
-            record_clip(&mut create_video_pipeline(start, 0, *rates), CLIP_DURATION)?
+            let mut pipeline = create_video_pipeline(start, 0, *rates);
+            pipeline.set_codec(codec);
+            record_clip(&mut pipeline, CLIP_DURATION)?
         }
-        ClipKey::Screen(rates, screen, seed) => record_generated_screen(*rates, screen, *seed)?,
+        ClipKey::Screen(rates, screen, seed) => {
+            record_generated_screen(*rates, screen, *seed, codec)?
+        }
         ClipKey::File(rates, kind, path) => {
-            let mut encoder = FileEncoder::open(path, *kind, *rates)?;
+            let mut encoder = FileEncoder::open(path, *kind, *rates, codec)?;
             encoder.record_entries(MOTION_START_DURATION)?;
             // Whole passes give every picture the same weight, whatever the keyframe interval.
             let period = file_period.insert(encoder.round_up_to_passes(CLIP_DURATION));
@@ -194,5 +201,7 @@ pub(crate) fn preload_clips(scenario: &Scenario) -> Result<()> {
             }
         }
     }
-    keys.par_iter().try_for_each(|key| load_clip(key).map(drop))
+    let codec = scenario.stations.codec.get_preferred_codec();
+    keys.par_iter()
+        .try_for_each(|key| load_clip(key, codec).map(drop))
 }

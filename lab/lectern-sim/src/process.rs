@@ -16,7 +16,7 @@ use lectern_trace::{HEARTBEAT_INTERVAL, LogSource, Micros, ProcessId, StationLog
 use lectern_types::limits::DEFAULT_RECEIVE_BUFFER_BYTES;
 use lectern_types::{
     Command, CommandError, Event, FloorStatus, GrantId, LocalTime, MediaKind, MediaRates,
-    PresenterStatus, StateView, Transmit,
+    PictureCodec, PresenterStatus, StateView, Transmit,
 };
 
 use crate::clip::{ClipKey, get_available_media, load_clip};
@@ -62,6 +62,7 @@ pub(crate) struct Process {
     screen: ScreenSettings,
     /// The video file that replaces the generated camera.
     camera: Option<PathBuf>,
+    codec: PictureCodec,
     rates: MediaRates,
     /// The rates of the clips that are playing.
     encoder_rates: MediaRates,
@@ -77,6 +78,7 @@ impl Process {
         id: ProcessId,
         config: StationConfig,
         setup: &StationSetup,
+        codec: PictureCodec,
         seed: [u8; 32],
         log: LogOutput,
         time: Micros,
@@ -106,6 +108,7 @@ impl Process {
             lifecycle: SourceLifecycle::default(),
             screen: ScreenSettings::default(),
             camera: None,
+            codec,
             media_seed: setup.media_seed,
             players: Default::default(),
             deck: None,
@@ -456,7 +459,7 @@ impl Process {
         for kind in [MediaKind::Video, MediaKind::Screen] {
             let key = self.get_clip_key(kind);
             if let Some(player) = &mut self.players[kind as usize] {
-                player.replace_clip(load_clip(&key)?);
+                player.replace_clip(load_clip(&key, self.codec)?);
             }
         }
         Ok(())
@@ -479,7 +482,7 @@ impl Process {
             let deck = self.deck.as_mut();
             match (action, deck) {
                 (SourceAction::Start(MediaKind::Screen), Some(deck)) => {
-                    deck.start_source(now, self.encoder_rates)?
+                    deck.start_source(now, self.encoder_rates, self.codec)?
                 }
                 (SourceAction::Stop(MediaKind::Screen), Some(deck)) => deck.stop_source(),
                 (SourceAction::Announce(media), _) => self
@@ -489,7 +492,7 @@ impl Process {
                     let key = self.get_clip_key(kind);
                     self.players[kind as usize] = Some(ClipPlayer::new(
                         kind,
-                        load_clip(&key)?,
+                        load_clip(&key, self.codec)?,
                         now,
                         self.media_seed,
                     ));

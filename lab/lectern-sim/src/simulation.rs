@@ -345,7 +345,9 @@ impl<'a> Simulation<'a> {
             process: id,
             name: setup.name.clone(),
         });
-        let mut process = Process::new(id, config, setup, seed, log, self.time);
+        // A simulated sender is never too slow for its preferred codec.
+        let codec = self.scenario.stations.codec.get_preferred_codec();
+        let mut process = Process::new(id, config, setup, codec, seed, log, self.time);
         let image = match setup.disk {
             Disk::Empty => DiskImage::new(),
             Disk::Own => self.copy_disk(index),

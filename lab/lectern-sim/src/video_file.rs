@@ -10,7 +10,7 @@ use lectern_codec::{
     create_pipeline,
 };
 use lectern_generator::{ClipEntry, PsnrMeter, VideoFile};
-use lectern_types::{LocalTime, MediaKind, MediaRates};
+use lectern_types::{LocalTime, MediaKind, MediaRates, PictureCodec};
 
 /// A video file joined to its encoder.
 pub(crate) struct FileEncoder {
@@ -23,17 +23,24 @@ pub(crate) struct FileEncoder {
 }
 
 impl FileEncoder {
-    pub fn open(path: &Path, kind: MediaKind, rates: MediaRates) -> Result<Self> {
+    pub fn open(
+        path: &Path,
+        kind: MediaKind,
+        rates: MediaRates,
+        codec: PictureCodec,
+    ) -> Result<Self> {
         let (source, time) = (PendingPicture::default(), LocalTime::default());
         let media_source = match kind {
             MediaKind::Screen => MediaSource::LiveScreen(Box::new(source.clone())),
             _ => MediaSource::Video(Box::new(source.clone())),
         };
+        let mut pipeline = create_pipeline(media_source, time, rates)?;
+        pipeline.set_codec(codec);
         Ok(Self {
             file: VideoFile::decode(path, kind)?,
             kind,
             source,
-            pipeline: create_pipeline(media_source, time, rates)?,
+            pipeline,
             time,
         })
     }

@@ -59,6 +59,7 @@ impl StationProcess {
             .args([
                 format!("--slot-rate-kbps={}", scenario.channel.slot_rate_kbps),
                 format!("--playout-delay-ms={}", scenario.stations.playout_delay_ms),
+                format!("--codec={}", scenario.stations.codec),
                 format!("--source-id-bits={}", scenario.stations.source_id_bits),
                 format!("--source-id-seed={}", setup.source_id_seed),
                 format!("--clock-drift-ppm={}", setup.clock_drift_ppm),

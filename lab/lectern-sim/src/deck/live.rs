@@ -5,7 +5,7 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use anyhow::Result;
 use lectern_codec::{LivePicture, LiveScreenPipeline, LiveScreenSource, Pipeline};
 use lectern_generator::PsnrMeter;
-use lectern_types::{LocalTime, MediaKind, MediaRates};
+use lectern_types::{LocalTime, MediaKind, MediaRates, PictureCodec};
 
 use super::encoding::PreparedPage;
 use crate::player::{ReplayedCapture, get_encoding_delay};
@@ -25,10 +25,12 @@ pub(super) struct LiveEncoder {
 }
 
 impl LiveEncoder {
-    pub fn new(now: LocalTime, rates: MediaRates) -> Result<Self> {
+    pub fn new(now: LocalTime, rates: MediaRates, codec: PictureCodec) -> Result<Self> {
         let (pictures, receiver) = mpsc::channel();
+        let mut pipeline = LiveScreenPipeline::new(Box::new(PictureQueue(receiver)), now, rates);
+        pipeline.set_codec(codec);
         Ok(Self {
-            pipeline: LiveScreenPipeline::new(Box::new(PictureQueue(receiver)), now, rates),
+            pipeline,
             pictures,
             meter: PsnrMeter::new()?,
         })

@@ -12,7 +12,7 @@ use lectern_codec::Pipeline;
 use lectern_proto::{PageFrame, Station};
 use lectern_trace::Psnr;
 use lectern_trace::scenario::{DeckCursor, ScreenSettings};
-use lectern_types::{LocalTime, MediaRates};
+use lectern_types::{LocalTime, MediaRates, PictureCodec};
 
 use self::encoding::{PreparedPage, load_pages};
 use self::live::LiveEncoder;
@@ -76,10 +76,15 @@ impl DeckPlayer {
         })
     }
 
-    pub fn start_source(&mut self, now: LocalTime, rates: MediaRates) -> Result<()> {
+    pub fn start_source(
+        &mut self,
+        now: LocalTime,
+        rates: MediaRates,
+        codec: PictureCodec,
+    ) -> Result<()> {
         (self.is_on_air, self.job_turn_time) = (true, None);
         if self.settings.is_live {
-            self.live_encoder = Some(LiveEncoder::new(now, rates)?);
+            self.live_encoder = Some(LiveEncoder::new(now, rates, codec)?);
         }
         self.show_page(now, self.page_index)
     }

@@ -34,7 +34,7 @@ pub use fields::ScenarioError;
 pub use file::GeneratedFile;
 pub use generated::GeneratedContent;
 pub use input::OutsideInput;
-pub use lectern_types::{PictureSize, ScreenContent, ScreenSettings};
+pub use lectern_types::{CodecChoice, PictureSize, ScreenContent, ScreenSettings};
 pub use seminar::{SeminarAction, SeminarView};
 pub use step::{Refusal, Step, TimedStep, build_removal_command};
 pub use timeline::Timeline;
@@ -73,6 +73,8 @@ pub struct StationSettings {
     pub source_id_bits: u8,
     /// Audio deadline, counted from capture.
     pub playout_delay_ms: u32,
+    /// What the stations encode cameras and moving screens as.
+    pub codec: CodecChoice,
     /// Index of a station that is observed through an RTP output that transcodes to H.264.
     pub transcoding_station: Option<usize>,
 }
@@ -84,6 +86,7 @@ impl Default for StationSettings {
             clock_offset_s: 3600.0,
             source_id_bits: 32,
             playout_delay_ms: DEFAULT_PLAYOUT_DELAY.as_millis() as u32,
+            codec: CodecChoice::Auto,
             transcoding_station: None,
         }
     }

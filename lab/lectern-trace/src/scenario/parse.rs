@@ -46,6 +46,7 @@ const STATION_KEYS: &[&str] = &[
     "clock_offset_s",
     "source_id_bits",
     "playout_delay_ms",
+    "codec",
     "transcoding_station",
 ];
 const EVENT_KEYS: &[&str] = &["at_s", "stations", "spread_s", "action"];
@@ -173,6 +174,7 @@ fn parse_station_settings(field: &Field, station_count: usize) -> Result<Station
         &mut settings.playout_delay_ms,
         parse_playout_delay,
     )?;
+    table.read_into("codec", &mut settings.codec, Field::deserialize)?;
     settings.transcoding_station = table.read_optional("transcoding_station", |field| {
         field.to_integer(0..=station_count - 1)
     })?;
