@@ -6,6 +6,7 @@
 mod code;
 mod directory;
 mod disk;
+mod marker;
 mod partial;
 mod spool;
 mod store;

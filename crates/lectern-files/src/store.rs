@@ -32,6 +32,8 @@ const MAX_PARTIAL_COUNT: usize = 64;
 const MAX_EARLY_SYMBOL_COUNT: usize = 256;
 /// The transfers of one stored file that are remembered, because several may be on air at once.
 const MAX_NONCE_COUNT: usize = 64;
+const MISSED_ERROR: &str =
+    "it could not be stored while it was on air; ask its sender to send it again";
 
 /// The phase of an [`IncomingFile`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,6 +88,8 @@ struct Entry {
     stored_nonces: VecDeque<u32>,
     /// The error that stops the file, and when to try again.
     failure: Option<(String, LocalTime)>,
+    /// Whether the cause of `failure` ended only after the file had left the air.
+    is_missed: bool,
 }
 
 impl Entry {
@@ -96,6 +100,7 @@ impl Entry {
             partial: None,
             stored_nonces: VecDeque::new(),
             failure: None,
+            is_missed: false,
         }
     }
 
@@ -106,6 +111,7 @@ impl Entry {
     fn record_result(&mut self, now: LocalTime, result: Result<()>) {
         if let Err(error) = result {
             self.failure = Some((format!("{error:#}"), now + MAINTENANCE_INTERVAL));
+            self.is_missed = false;
         }
     }
 
@@ -134,7 +140,7 @@ impl Entry {
             Decoding::Verified(file) => {
                 // A crash may have come between naming the file and removing its symbols.
                 if !directory.adopt_copy(&self.descriptor)? {
-                    let name = directory.add_file(file, &self.descriptor.name)?;
+                    let name = directory.add_file(file, &self.descriptor)?;
                     tracing::info!("received the file {name:?}");
                 }
                 self.mark_stored();
@@ -233,7 +239,8 @@ impl FileStore {
     /// Returns the files and the current problem.
     pub fn get_view(&self, now: LocalTime) -> StoreView {
         let path = &self.directory.path;
-        let failures = self.entries.values().filter_map(|entry| {
+        let faulty_entries = self.entries.values().filter(|entry| !entry.is_missed);
+        let failures = faulty_entries.filter_map(|entry| {
             let (name, (message, _)) = (&entry.descriptor.name, entry.failure.as_ref()?);
             let problem = format!("cannot store the file {name:?} in {path:?}: {message}");
             Some((entry.packet_time, problem))
@@ -306,7 +313,9 @@ impl FileStore {
     /// Starts to store the symbols of `entry`, unless the directory already has its file.
     fn admit_file(&mut self, now: LocalTime, entry: &mut Entry) -> Result<()> {
         self.directory.scan_files()?;
-        if self.directory.adopt_copy(&entry.descriptor)? {
+        if self.directory.has_transfer(&entry.descriptor)?
+            || self.directory.adopt_copy(&entry.descriptor)?
+        {
             entry.mark_stored();
             return Ok(());
         }
@@ -381,8 +390,27 @@ impl FileStore {
             let result = entry.partial.as_mut().map(PartialFile::sync_symbols);
             entry.record_result(now, result.unwrap_or(Ok(())).map_err(Into::into));
         }
-        self.directory.create_partial_directory()?;
-        Ok(self.directory.scan_files()?)
+        let partial_directory = self.directory.create_partial_directory()?;
+        self.directory.scan_files()?;
+        self.resolve_failures(now, &partial_directory);
+        Ok(())
+    }
+
+    /// Ends the problem of each refused file that has left the air and that could be stored now.
+    fn resolve_failures(&mut self, now: LocalTime, partial_directory: &Path) {
+        for id in Vec::from_iter(self.entries.keys().copied()) {
+            // The capacity for a file is checked without its own entry.
+            let mut entry = self.entries.remove(&id).expect("the ID is a key");
+            if entry.failure.is_some()
+                && !entry.is_missed
+                && now - entry.packet_time >= INTERRUPTION_TIMEOUT
+                && (self.check_capacity(now, entry.descriptor.size_bytes)).is_ok()
+                && tempfile::tempfile_in(partial_directory).is_ok()
+            {
+                (entry.failure, entry.is_missed) = (Some((MISSED_ERROR.into(), now)), true);
+            }
+            self.entries.insert(id, entry);
+        }
     }
 
     /// Removes what cannot be resumed: unfinished output, and files of another format version.

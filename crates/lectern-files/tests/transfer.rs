@@ -317,3 +317,91 @@ fn second_station_cannot_open_the_directory() {
     let error = FileStore::open(receiver.directory.path(), QUOTA_BYTES).err();
     assert_eq!(error.unwrap().to_string(), "another station uses it");
 }
+
+#[test]
+fn file_is_served_only_while_it_has_the_received_content() {
+    type Change = fn(&Path, &Path) -> std::io::Result<()>;
+    let changes: [(Change, bool); 5] = [
+        (|path, other| fs::rename(other, path), false),
+        (|path, other| fs::copy(other, path).map(drop), false),
+        (
+            |path, other| fs::remove_file(path).and(std::os::unix::fs::symlink(other, path)),
+            false,
+        ),
+        (
+            |path, other| fs::copy(path, other).and(fs::rename(other, path)),
+            true,
+        ),
+        (
+            |path, _| File::open(path)?.set_modified(std::time::UNIX_EPOCH),
+            true,
+        ),
+    ];
+    for (index, (apply_change, is_kept)) in changes.into_iter().enumerate() {
+        let mut receiver = Receiver::new(QUOTA_BYTES);
+        let file = receiver.receive_file("quiz", b"blank", 1).received[0].clone();
+        assert!(file.open(receiver.directory.path()).is_ok());
+        // File times advance once in each timer tick of the kernel.
+        std::thread::sleep(Duration::from_millis(20));
+        fs::write(receiver.get_path("other"), "marks").unwrap();
+        apply_change(&receiver.get_path("quiz"), &receiver.get_path("other")).unwrap();
+        assert!(file.open(receiver.directory.path()).is_err(), "{index}");
+        if index % 2 == 1 {
+            receiver = receiver.restart();
+        }
+        receiver.now += Duration::from_secs(5);
+        let files = receiver.deliver_packets(Vec::new()).received;
+        assert_eq!(files.len(), usize::from(is_kept), "{index}");
+        assert!(
+            files
+                .iter()
+                .all(|file| file.open(receiver.directory.path()).is_ok())
+        );
+    }
+}
+
+#[test]
+fn removed_file_returns_only_with_a_new_transfer_even_after_a_restart() {
+    let mut receiver = Receiver::new(QUOTA_BYTES);
+    let mut spool = create_spool("answers", b"42", 1);
+    assert_eq!(receiver.receive_packets(&mut spool, 20).received.len(), 1);
+    fs::remove_file(receiver.get_path("answers")).unwrap();
+    let mut receiver = receiver.restart();
+    for symbol_bytes in [SYMBOL_BYTES, SMALL_SYMBOL_BYTES] {
+        receiver.deliver_packets(spool.read_packets(300, symbol_bytes).unwrap());
+        assert_eq!(receiver.list_visible_names(), [""; 0]);
+    }
+    receiver.receive_file("answers", b"42", 2);
+    receiver.assert_content("answers", b"42");
+}
+
+#[test]
+fn removed_directory_is_created_and_locked_again() {
+    let mut receiver = Receiver::new(QUOTA_BYTES);
+    fs::remove_dir_all(&receiver.directory).unwrap();
+    assert_eq!(receiver.deliver_packets(Vec::new()).problem, None);
+    let error = FileStore::open(receiver.directory.path(), QUOTA_BYTES).err();
+    assert_eq!(error.unwrap().to_string(), "another station uses it");
+}
+
+#[test]
+fn problem_of_a_refused_file_ends_with_its_cause() {
+    let mut receiver = Receiver::new(15);
+    receiver.receive_file("a", &[1; 10], 1);
+    receiver.receive_file("b", &[2; 10], 2);
+    receiver.now += Duration::from_secs(5);
+    assert!(receiver.deliver_packets(Vec::new()).problem.is_some());
+    fs::remove_file(receiver.get_path("a")).unwrap();
+    receiver.now += Duration::from_secs(5);
+    let view = receiver.deliver_packets(Vec::new());
+    assert_eq!(view.problem, None);
+    assert!(
+        view.incoming[0]
+            .error
+            .as_ref()
+            .unwrap()
+            .contains("send it again")
+    );
+    receiver.receive_file("b", &[2; 10], 3);
+    receiver.assert_content("b", &[2; 10]);
+}
