@@ -32,7 +32,7 @@ fn simulate_metrics<const N: usize>(scenario: &Scenario, names: [&str; N]) -> [f
 }
 
 #[test]
-fn every_kind_of_turn_is_within_15_ms_of_the_limit() {
+fn every_kind_of_turn_is_within_10_ms_of_the_limit() {
     let mut scenario = load_scenario("decks/navigation");
     for seed in 1..=3 {
         scenario.seed = seed;
@@ -44,8 +44,7 @@ fn every_kind_of_turn_is_within_15_ms_of_the_limit() {
         ];
         let [p50_ms, p99_ms, floor_ms, psnr_db] = simulate_metrics(&scenario, names);
         assert!(p50_ms < 275.0, "seed {seed}: {p50_ms}");
-        // Jitter, the packet in the slot and two lost copies of the turn take up to 13 ms.
-        assert!(p99_ms < floor_ms + 15.0, "seed {seed}: {p99_ms} {floor_ms}");
+        assert!(p99_ms < floor_ms + 10.0, "seed {seed}: {p99_ms} {floor_ms}");
         assert!(psnr_db >= 46.0, "seed {seed}: {psnr_db}");
     }
 }

@@ -1,9 +1,12 @@
 //! Decks on real stations: uploads, restarts, changed files, and files that exceed the limits.
 
+mod disks;
 mod handout;
+mod placeholder;
 
 use std::fs;
 use std::net::SocketAddr;
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use lectern_codec::{PictureSize, VideoDecoder, compute_psnr};
@@ -11,6 +14,7 @@ use lectern_deck::Document;
 use lectern_generator::{DeckKind, create_deck, write_pdf};
 use lectern_station::{DeckView, ProblemKind};
 use lectern_trace::scenario::Profile;
+use lectern_types::MediaKind;
 use serde_json::json;
 
 use crate::network::{TIMEOUT, TestNetwork, TestStation};
@@ -24,6 +28,10 @@ const EXPANDING_PAGE: (&str, &str, &str) = (
     "/Filter[/AHx/RL/RL/RL/RL/RL/RL]",
     "8181 0806040200808080808080>",
 );
+
+fn create_blank_deck(page_count: usize) -> Vec<u8> {
+    write_pdf(&vec![(PAGE_BOX, "", ""); page_count], &[])
+}
 
 struct DeckStation {
     station: TestStation,
@@ -42,6 +50,15 @@ impl DeckStation {
     fn start(network: &mut TestNetwork, index: usize, options: &str) -> Self {
         let (command, console) =
             network.create_station_command(index, &format!("{OPTIONS} {options}"));
+        Self::from_command(network, index, command, console)
+    }
+
+    fn from_command(
+        network: &TestNetwork,
+        index: usize,
+        command: Command,
+        console: SocketAddr,
+    ) -> Self {
         let log_path = network.get_path(&format!("station-{index}.log"));
         let station = TestStation::start(command, console, &log_path);
         Self { station, console }
@@ -151,6 +168,37 @@ fn uploaded_deck_is_the_screen_and_keeps_its_page_through_a_restart() {
     wait_until("the deck's files are removed", TIMEOUT, || {
         (fs::read_dir(network.get_path("state")).unwrap().count() == 0).then_some(())
     });
+}
+
+#[test]
+fn closing_a_deck_returns_to_the_screen_input_only_if_that_was_on_air() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    fs::write(network.get_path("exam.pdf"), create_blank_deck(1)).unwrap();
+    let lecturer = DeckStation::start(&mut network, 0, "--screen-input exam.pdf");
+    let request_floor =
+        |media| lecturer.send_command("POST", "/api/floor", json!({"media": [media]}));
+    for (media, is_released, expected) in [
+        ("audio", false, false),
+        ("screen", false, true),
+        ("screen", true, false),
+    ] {
+        request_floor(media);
+        for page_count in [2, 3] {
+            assert_eq!(lecturer.upload_deck(&create_blank_deck(page_count)).0, 200);
+        }
+        if is_released {
+            lecturer.send_command("DELETE", "/api/floor", json!({}));
+            request_floor("screen");
+        }
+        lecturer.send_command("DELETE", "/api/deck", json!({}));
+        let requested_media = lecturer.get_state().own.requested_media.unwrap();
+        assert_eq!(
+            requested_media.contains(MediaKind::Screen),
+            expected,
+            "{media} {is_released}"
+        );
+        assert_eq!(lecturer.get_deck().name, "exam.pdf");
+    }
 }
 
 #[test]

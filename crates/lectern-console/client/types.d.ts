@@ -205,6 +205,7 @@ interface DeckState {
   name: string;
   page: number;
   page_count: number;
+  placeholder_page: number | null;
   is_uploaded: boolean;
   is_advancing: boolean;
   is_replaced_by_capture: boolean;

@@ -137,7 +137,10 @@ impl DownloadRequest {
             }
         };
         headers.typed_insert(ContentLength(range.end - range.start));
-        let chunks = futures_util::stream::try_unfold((self, Arc::new(file), range), read_chunk);
+        let chunks = futures_util::stream::try_unfold(
+            (self, Arc::new((file, write_time)), range),
+            read_chunk,
+        );
         Ok((status, headers, Body::from_stream(chunks)).into_response())
     }
 
@@ -158,7 +161,12 @@ impl DownloadRequest {
     }
 }
 
-type BodyState = (DownloadRequest, Arc<File>, Range<u64>);
+/// The file comes with its modification time at the start of the download.
+type BodyState = (
+    DownloadRequest,
+    Arc<(File, std::time::SystemTime)>,
+    Range<u64>,
+);
 
 async fn read_chunk(state: BodyState) -> io::Result<Option<(Bytes, BodyState)>> {
     let (mut request, file, range) = state;
@@ -173,7 +181,16 @@ async fn read_chunk(state: BodyState) -> io::Result<Option<(Bytes, BodyState)>> 
     let (offset, byte_count) = (range.start, CHUNK_BYTES.min(range.end - range.start));
     request.downloads.wait_for_capacity(byte_count).await;
     let (reader, mut data) = (file.clone(), vec![0; byte_count as usize]);
-    let read_data = move || reader.read_exact_at(&mut data, offset).map(|()| data);
+    let read_data = move || {
+        let (file, write_time) = &*reader;
+        file.read_exact_at(&mut data, offset)?;
+        match file.metadata()?.modified()? == *write_time {
+            true => Ok(data),
+            false => Err(io::Error::other(
+                "the file was overwritten during its download",
+            )),
+        }
+    };
     let data = request.downloads.access_disk(read_data).await??;
     let rest = offset + byte_count..range.end;
     Ok(Some((data.into(), (request, file, rest))))

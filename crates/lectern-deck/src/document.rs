@@ -1,12 +1,12 @@
-//! The pages of a PDF file or of a directory of images, rendered in the calling process.
+//! The pages of a PDF file or of a directory of images, parsed in the calling process.
 
 use std::path::{Path, PathBuf};
 
 use lectern_codec::{Picture, PictureSize, SlideFiles, load_image};
 use serde::{Deserialize, Serialize};
 
-use crate::DeckError;
 use crate::pdf::PdfFile;
+use crate::{DeckError, DeckSource};
 
 /// The size limit of a PDF file, and of a set of uploaded images.
 pub const MAX_DECK_BYTES: u64 = 256 << 20;
@@ -43,10 +43,15 @@ pub struct RenderedPage {
 impl Document {
     /// Opens a PDF file or a directory of images.
     pub fn open(path: &Path) -> Result<Self, DeckError> {
-        let document = Self(if path.metadata()?.is_dir() {
-            Content::Images(SlideFiles::list(path)?)
+        Self::from_source(&DeckSource::read(path)?)
+    }
+
+    /// Opens the deck of `source`.
+    pub fn from_source(source: &DeckSource) -> Result<Self, DeckError> {
+        let document = Self(if source.is_directory() {
+            Content::Images(SlideFiles::list(&source.path)?)
         } else {
-            Content::Pdf(std::path::absolute(path)?, PdfFile::open(path)?)
+            Content::Pdf(source.path.clone(), PdfFile::open(source)?)
         });
         match document.get_page_count() {
             page_count if page_count > MAX_PAGE_COUNT => Err(DeckError::TooManyPages(page_count)),

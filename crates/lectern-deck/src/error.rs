@@ -44,6 +44,12 @@ pub enum DeckError {
     /// The renderer could not start or was ended from outside, so another attempt may succeed.
     #[error("the renderer did not run: {0}")]
     Interrupted(String),
+    /// [`crate::Canceller::cancel_request`] ended the request.
+    #[error("the request was cancelled")]
+    Cancelled,
+    /// poppler is not installed.
+    #[error("the program pdftoppm is missing; install poppler-utils on the station")]
+    MissingRenderer,
     /// A failure of the operating system, an image decoder or the encoder.
     #[error("{0}")]
     Other(String),

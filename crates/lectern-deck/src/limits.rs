@@ -2,7 +2,7 @@
 
 use std::io;
 use std::os::unix::process::ExitStatusExt;
-use std::process::ExitStatus;
+use std::process::{Child, ExitStatus};
 use std::time::Duration;
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
@@ -14,6 +14,25 @@ pub(crate) const MAX_MEMORY_BYTES: u64 = 1 << 30;
 pub(crate) const MAX_CPU_TIME: Duration = Duration::from_secs(10);
 /// Ends a worker that is blocked, as by a lost network drive.
 pub(crate) const MAX_WALL_TIME: Duration = Duration::from_secs(60);
+/// Holds the largest picture, and ends a child that logs without end.
+const MAX_CHILD_OUTPUT_BYTES: u64 = 64 << 20;
+
+/// Limits the CPU time and the output of `child`, which inherits any limit on memory.
+pub(crate) fn limit_child(child: &Child) {
+    for (resource, limit) in [
+        (libc::RLIMIT_CPU, MAX_CPU_TIME.as_secs()),
+        (libc::RLIMIT_FSIZE, MAX_CHILD_OUTPUT_BYTES),
+    ] {
+        // Only a soft limit below the hard one causes a signal that names the resource.
+        let limits = libc::rlimit {
+            rlim_cur: limit,
+            rlim_max: limit + 1,
+        };
+        // SAFETY: `limits` is a valid `rlimit`, and the old value may be null. The call fails only
+        // if a lower limit is already in force.
+        unsafe { libc::prlimit(child.id() as _, resource, &limits, std::ptr::null_mut()) };
+    }
+}
 
 /// Limits this process's memory and lowers its priority. Call it before starting a thread.
 pub(crate) fn limit_process(nice_increment: u8) -> io::Result<()> {
@@ -78,9 +97,9 @@ fn set_timer(timer: libc::c_int, timeout: Duration) {
 /// Returns the error for a worker that ended with `status` during a request.
 pub(crate) fn explain_exit(status: ExitStatus) -> DeckError {
     match status.signal() {
-        Some(libc::SIGPROF) => DeckError::CpuTimeLimit,
+        Some(libc::SIGPROF | libc::SIGXCPU) => DeckError::CpuTimeLimit,
         Some(libc::SIGALRM) => DeckError::Timeout,
-        // Rust aborts when an allocation fails or the stack overflows.
+        // Rust and poppler abort when an allocation fails or the stack overflows.
         Some(libc::SIGABRT) => DeckError::MemoryLimit,
         Some(libc::SIGKILL | libc::SIGTERM) => DeckError::Interrupted(status.to_string()),
         _ => DeckError::Other(format!(

@@ -1,17 +1,23 @@
 //! Starts, replaces and ends the worker of a deck.
 
 use std::io;
+use std::net::Shutdown;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use lectern_types::{EncodedPage, PictureSize};
+use nix::sys::signal::{Signal, killpg};
+use nix::unistd::Pid;
 
 use crate::limits::explain_exit;
 use crate::worker::{Format, Request, Response, answer_request, read_message, write_message};
-use crate::{DeckError, DeckSummary, RenderedPage, WORKER_SUBCOMMAND};
+use crate::{DeckError, DeckSource, DeckSummary, RenderedPage, WORKER_SUBCOMMAND};
 
 /// A worker caches every content stream that it has read, so it is replaced after this many pages.
 const MAX_REQUEST_COUNT: usize = 50;
@@ -38,21 +44,45 @@ pub enum Priority {
 
 /// Renders the pages of one deck, one at a time. Each call blocks until its result is ready.
 pub struct Renderer {
-    path: PathBuf,
+    source: DeckSource,
     isolation: Isolation,
     priority: Priority,
     process: Option<WorkerProcess>,
+    canceller: Canceller,
+}
+
+/// Lets another thread end the current request of a [`Renderer`].
+#[derive(Clone, Default)]
+pub struct Canceller(Arc<Mutex<Option<Arc<UnixStream>>>>);
+
+impl Canceller {
+    /// Makes the request that a worker is answering, if any, fail with [`DeckError::Cancelled`].
+    pub fn cancel_request(&self) {
+        if let Some(socket) = self.lock_socket().take() {
+            _ = socket.shutdown(Shutdown::Both);
+        }
+    }
+
+    fn lock_socket(&self) -> MutexGuard<'_, Option<Arc<UnixStream>>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
 }
 
 impl Renderer {
-    /// Creates a renderer of the PDF file or the directory at `path`, without reading it.
-    pub fn new(path: &Path, isolation: &Isolation, priority: Priority) -> Self {
+    /// Creates a renderer of `source`, without starting a worker.
+    pub fn new(source: &DeckSource, isolation: &Isolation, priority: Priority) -> Self {
         Self {
-            path: path.to_owned(),
+            source: source.clone(),
             isolation: isolation.clone(),
             priority,
             process: None,
+            canceller: Canceller::default(),
         }
+    }
+
+    /// Returns the handle that cancels this renderer's requests.
+    pub fn get_canceller(&self) -> Canceller {
+        self.canceller.clone()
     }
 
     /// Ends a worker that has been idle for a while, which frees its memory. A request starts another.
@@ -108,18 +138,25 @@ impl Renderer {
 
     fn execute_request(&mut self, request: Request) -> Result<Response, DeckError> {
         let Isolation::Process(program) = &self.isolation else {
-            return answer_request(&self.path, &mut None, request, || ());
+            return answer_request(&self.source, &mut None, request, || ());
         };
         let mut process = match self.process.take() {
             Some(process) => process,
-            None => WorkerProcess::spawn(program, self.priority, &self.path)?,
+            None => WorkerProcess::spawn(program, self.priority, &self.source)
+                .map_err(|error| DeckError::Interrupted(error.to_string()))?,
         };
-        if let Ok(response) = process.exchange_messages(request) {
+        *self.canceller.lock_socket() = Some(process.socket.clone());
+        let result = process.exchange_messages(request);
+        if self.canceller.lock_socket().take().is_none() {
+            process.kill_group()?;
+            return Err(DeckError::Cancelled);
+        }
+        if let Ok(response) = result {
             self.process =
                 Some(process).filter(|process| process.request_count < MAX_REQUEST_COUNT);
             return response;
         }
-        match explain_exit(process.child.wait()?) {
+        match explain_exit(process.kill_group()?) {
             // Earlier pages may have used up the memory, or the process was ended while idle.
             error if process.request_count > 1 && error != DeckError::CpuTimeLimit => {
                 self.execute_request(request)
@@ -131,25 +168,30 @@ impl Renderer {
 
 struct WorkerProcess {
     child: Child,
+    socket: Arc<UnixStream>,
     request_count: usize,
     response_time: Instant,
 }
 
 impl WorkerProcess {
-    fn spawn(program: &Path, priority: Priority, deck_path: &Path) -> Result<Self, DeckError> {
+    fn spawn(program: &Path, priority: Priority, source: &DeckSource) -> io::Result<Self> {
+        let (socket, worker_socket) = UnixStream::pair()?;
         let child = Command::new(program)
             .arg0("lectern")
             .args([WORKER_SUBCOMMAND, "--", &(priority as u8).to_string()])
-            .arg(deck_path)
-            .stdin(Stdio::piped())
-            .stdout(Stdio::piped())
+            .arg(&source.path)
+            .stdin(match source.is_directory() {
+                true => Stdio::null(),
+                false => source.open_snapshot()?.into(),
+            })
+            .stdout(OwnedFd::from(worker_socket))
             .stderr(Stdio::null())
-            // A terminal's signals are for the station. The worker ends when its input closes.
+            // A terminal's signals are for the station. The worker ends when its socket closes.
             .process_group(0)
-            .spawn()
-            .map_err(|error| DeckError::Interrupted(error.to_string()))?;
+            .spawn()?;
         Ok(Self {
             child,
+            socket: socket.into(),
             request_count: 0,
             response_time: Instant::now(),
         })
@@ -157,16 +199,23 @@ impl WorkerProcess {
 
     fn exchange_messages(&mut self, request: Request) -> io::Result<Result<Response, DeckError>> {
         self.request_count += 1;
-        write_message(self.child.stdin.as_mut().expect("stdin is piped"), &request)?;
-        let response = read_message(self.child.stdout.as_mut().expect("stdout is piped"));
+        write_message(&mut &*self.socket, &request)?;
+        let response = read_message(&mut &*self.socket);
         self.response_time = Instant::now();
         response
+    }
+
+    /// Ends a busy worker, or the children of one that has ended, and returns the worker's status.
+    fn kill_group(&mut self) -> io::Result<ExitStatus> {
+        _ = killpg(Pid::from_raw(self.child.id() as _), Signal::SIGKILL);
+        self.child.wait()
     }
 }
 
 impl Drop for WorkerProcess {
+    /// An idle worker ends and reaps its own children before it exits.
     fn drop(&mut self) {
-        _ = self.child.kill();
+        _ = self.socket.shutdown(Shutdown::Both);
         _ = self.child.wait();
     }
 }

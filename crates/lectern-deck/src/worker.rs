@@ -1,6 +1,10 @@
-//! The worker process, which answers requests about one deck on its standard input and output.
+//! The worker process, which answers requests about one deck.
+//!
+//! Its standard output is a socket for both directions. Its standard input is the snapshot of a PDF file.
 
+use std::fs::File;
 use std::io::{self, Read, Write};
+use std::os::fd::AsFd;
 use std::path::Path;
 
 use bytes::Bytes;
@@ -11,7 +15,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{TimeLimits, limit_process};
-use crate::{DeckError, DeckSummary, Document, RenderedPage, encode_page};
+use crate::{DeckError, DeckSource, DeckSummary, Document, RenderedPage, encode_page};
 
 /// The subcommand with which a program must call [`run_worker`] on the two arguments after it.
 pub const WORKER_SUBCOMMAND: &str = "render-deck";
@@ -78,18 +82,18 @@ impl From<PageMessage> for RenderedPage {
     }
 }
 
-/// Answers `request` about the deck at `path`, which is opened unless `document` holds it.
+/// Answers `request` about the deck of `source`, which is opened unless `document` holds it.
 ///
 /// Calls `end_time_limits` after the work whose cost the file controls.
 pub(crate) fn answer_request(
-    path: &Path,
+    source: &DeckSource,
     document: &mut Option<Document>,
     request: Request,
     end_time_limits: impl FnOnce(),
 ) -> Result<Response, DeckError> {
     let document = match document {
         Some(document) => document,
-        None => document.insert(Document::open(path)?),
+        None => document.insert(Document::from_source(source)?),
     };
     let Request::Page(index, bounds, format) = request else {
         return Ok(Response::Summary(document.get_summary()));
@@ -119,7 +123,7 @@ fn encode_jpeg(picture: &Picture) -> Vec<u8> {
     data
 }
 
-/// Limits this process, and serves the deck at `path` until standard input is closed.
+/// Limits this process, and serves the deck at `path` until its socket is closed.
 pub fn run_worker(nice_increment: u8, path: &Path) -> io::Result<()> {
     limit_process(nice_increment)?;
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
@@ -127,11 +131,17 @@ pub fn run_worker(nice_increment: u8, path: &Path) -> io::Result<()> {
         .num_threads(core_count.min(MAX_THREAD_COUNT))
         .build_global()
         .map_err(io::Error::other)?;
+    let input = File::from(io::stdin().as_fd().try_clone_to_owned()?);
+    let source = DeckSource {
+        path: path.into(),
+        snapshot: input.metadata()?.is_file().then(|| input.into()),
+    };
+    let mut socket = File::from(io::stdout().as_fd().try_clone_to_owned()?);
     let mut document = None;
-    while let Ok(request) = read_message(&mut io::stdin()) {
+    while let Ok(request) = read_message(&mut socket) {
         let limits = TimeLimits::start();
-        let response = answer_request(path, &mut document, request, || drop(limits));
-        write_message(&mut io::stdout(), &response)?;
+        let response = answer_request(&source, &mut document, request, || drop(limits));
+        write_message(&mut socket, &response)?;
     }
     Ok(())
 }

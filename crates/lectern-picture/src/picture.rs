@@ -131,6 +131,15 @@ impl Picture {
         if size != size.to_encodable() {
             return Self::from_rgba(size.to_encodable(), &pad_to_encodable(rgba, size));
         }
+        Self::convert_pixels(size, rgba, 4)
+    }
+
+    /// Converts sRGB pixels of three bytes each. `size` must be encodable.
+    pub fn from_rgb(size: PictureSize, rgb: &[u8]) -> Self {
+        Self::convert_pixels(size, rgb, 3)
+    }
+
+    fn convert_pixels(size: PictureSize, pixels: &[u8], channel_count: u32) -> Self {
         let mut picture = Self::new(size);
         let [luma, blue, red] = &mut picture.planes;
         let mut target = YuvPlanarImageMut {
@@ -143,10 +152,14 @@ impl Picture {
             width: size.width,
             height: size.height,
         };
-        yuv::rgba_to_yuv420(
+        let convert = match channel_count {
+            3 => yuv::rgb_to_yuv420,
+            _ => yuv::rgba_to_yuv420,
+        };
+        convert(
             &mut target,
-            rgba,
-            size.width * 4,
+            pixels,
+            size.width * channel_count,
             YuvRange::Limited,
             YuvStandardMatrix::Bt709,
             YuvConversionMode::Balanced,

@@ -12,6 +12,7 @@ use signal_hook::iterator::Signals;
 
 use crate::config::read_key_file;
 use crate::deck::DeckService;
+use crate::disk::run_with_timeout;
 use crate::driver::build_driver;
 use crate::files::{FileService, start_receiving};
 use crate::priority::request_real_time_priority;
@@ -22,6 +23,8 @@ use crate::{Extensions, ProblemKind, StationHandle, StationOptions};
 const RELEASE_IDLE_TIME: Duration = Duration::from_millis(300);
 /// Time for which a release is repeated before the station exits. It outlasts a storm's longest fade.
 const RELEASE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// The longest time for which a key file on a stalled disk delays the next signal.
+const KEY_READ_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A running station. Dropping it releases the floor and stops it.
 pub struct Daemon {
@@ -33,7 +36,7 @@ pub struct Daemon {
 impl Daemon {
     /// Binds the sockets and starts the protocol thread. The options of the console and of `extensions` are left to the caller.
     pub fn start(options: &StationOptions, extensions: Extensions) -> Result<Self> {
-        let decks = DeckService::new(options, extensions.deck_isolation.clone());
+        let decks = DeckService::new(extensions.deck_isolation.clone());
         let (info, driver) = build_driver(options, extensions)?;
         let shared = Shared::new(info, driver, decks, FileService::new(options));
         let thread_shared = shared.clone();
@@ -100,7 +103,10 @@ impl Daemon {
     }
 
     fn reload_keys(&self) {
-        let result = read_key_file(&self.key_file);
+        let path = self.key_file.clone();
+        let result = run_with_timeout(KEY_READ_TIMEOUT, move || read_key_file(&path))
+            .with_context(|| format!("cannot read the key file {}", self.key_file.display()))
+            .flatten();
         self.shared.access_driver(|driver| match result {
             Ok(keys) => {
                 tracing::info!(

@@ -8,6 +8,7 @@ use lectern_types::limits::DEFAULT_SLOT_RATE_KBPS;
 use lectern_types::{FloorStatus, LinkStats, LocalTime, WaitReason};
 use lectern_wire::FORMAT_VERSION;
 
+use crate::disk::DiskMonitor;
 use crate::{Problem, ProblemKind};
 
 /// Time for which a single occurrence stays listed.
@@ -50,6 +51,7 @@ pub(crate) struct Diagnosis {
     downlink_description: String,
     receive_buffer_bytes: usize,
     pub configured_slot_rate_kbps: u32,
+    pub disk_monitors: Vec<DiskMonitor>,
     previous_sample: LinkSample,
     no_echo_check_count: u32,
     max_delays: [Duration; DELAY_CHECK_COUNT],
@@ -65,6 +67,7 @@ impl Diagnosis {
             downlink_description,
             receive_buffer_bytes,
             configured_slot_rate_kbps: DEFAULT_SLOT_RATE_KBPS,
+            disk_monitors: Vec::new(),
             previous_sample: LinkSample::default(),
             no_echo_check_count: 0,
             max_delays: Default::default(),
@@ -113,6 +116,19 @@ impl Diagnosis {
             .extract_if(.., |_, (_, expiry_time)| *expiry_time < now)
         {
             log_resolution(kind);
+        }
+    }
+
+    /// Lists each disk fault, unless another problem of its kind is current.
+    pub fn check_disks(&mut self, now: LocalTime) {
+        let faults = self
+            .disk_monitors
+            .iter()
+            .filter_map(DiskMonitor::check_operations);
+        for (kind, message) in Vec::from_iter(faults) {
+            if (self.problems.get(&kind)).is_none_or(|&(_, expiry_time)| expiry_time < now) {
+                self.report_problem(now, kind, message);
+            }
         }
     }
 

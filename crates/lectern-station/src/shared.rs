@@ -11,6 +11,7 @@ use nix::sys::eventfd::EventFd;
 use crate::StationInfo;
 use crate::clock::Clock;
 use crate::deck::DeckService;
+use crate::disk::StateDirectory;
 use crate::driver::Driver;
 use crate::files::FileService;
 use crate::input::{CaptureSink, ProducerId};
@@ -19,6 +20,7 @@ use crate::transcoding::H264Requests;
 pub(crate) struct Shared {
     pub info: StationInfo,
     pub clock: Clock,
+    pub state_directory: StateDirectory,
     pub decks: DeckService,
     pub files: FileService,
     pub h264_requests: Arc<H264Requests>,
@@ -48,10 +50,17 @@ impl Shared {
         files: FileService,
     ) -> Arc<Self> {
         let waker = driver.transcoders.requests.waker.clone();
+        let state_directory = driver.state_directory.clone();
+        let monitors = [
+            state_directory.get_monitor(),
+            &decks.monitor,
+            &files.monitor,
+        ];
+        driver.diagnosis.disk_monitors = monitors.map(Clone::clone).into();
         Arc::new_cyclic(|shared: &Weak<Self>| {
             driver.capture_sink = Some(shared.clone());
             let shared = shared.clone();
-            driver.state_directory.set_completion_handler(move || {
+            state_directory.set_completion_handler(move || {
                 if let Some(shared) = shared.upgrade() {
                     shared.access_driver(|_| ());
                 }
@@ -59,6 +68,7 @@ impl Shared {
             Self {
                 info,
                 clock: driver.clock,
+                state_directory,
                 decks,
                 files,
                 h264_requests: driver.transcoders.requests.clone(),

@@ -95,3 +95,36 @@ fn deck_is_handed_out_and_students_download_it_in_ranges_at_a_shared_rate() {
         "{download_count} downloads took {duration:?}"
     );
 }
+
+#[test]
+fn files_that_were_damaged_after_opening_are_not_handed_out() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let content = super::create_blank_deck(3);
+    fs::write(network.get_path("talk.pdf"), &content).unwrap();
+    let options = "--state-directory state --files-directory files --screen-input talk.pdf";
+    let station = network.start_station(0, options);
+    fs::write(network.get_path("talk.pdf"), &content[..99]).unwrap();
+    station.send_command("POST", "/api/deck/send", json!({"repeat_s": 2}));
+    wait_until("the deck is received", TIMEOUT, || {
+        station.get_state().files.received.pop()
+    });
+    assert!(fs::read(network.get_path("files/talk.pdf")).unwrap() == content);
+
+    fs::create_dir(network.get_path("images")).unwrap();
+    run_to_success(
+        &mut network
+            .create_command("ffmpeg -v error -f lavfi -i testsrc2 -frames:v 2 images/%d.png"),
+    );
+    station.send_command("PUT", "/api/screen", json!({"screen": "./images"}));
+    station.send_command("POST", "/api/deck/send", json!({"repeat_s": 2}));
+    let image = fs::read(network.get_path("images/2.png")).unwrap();
+    fs::write(network.get_path("images/2.png"), &image[..image.len() / 2]).unwrap();
+    let response = station
+        .client
+        .send_request("POST", "/api/deck/send", None)
+        .unwrap();
+    assert!(
+        response.status == 400 && format!("{response:?}").contains("2.png"),
+        "{response:?}"
+    );
+}

@@ -4,6 +4,7 @@ import { findElement, setPressed, setText } from "../dom.js";
 import { showNotice } from "../notices.js";
 import { DeckPosition } from "./deck.js";
 import { PageImages } from "./page-images.js";
+import { drawPlaceholder } from "./placeholder.js";
 import { Thumbnails } from "./thumbnails.js";
 
 /** An unfinished page number is dropped after this long, so that the keys turn pages again. */
@@ -19,6 +20,8 @@ export class DeckTools {
   #images = new PageImages({ capacity: CACHED_PAGE_COUNT, onLoad: () => this.render() });
   #numberField = findElement("#page-number", HTMLInputElement);
   #numberTimer = 0;
+  /** @type {import("../stage/stage.js").OwnPage | null} */
+  #placeholder = null;
   /** Full screen is often on a projector, where the audience must not see the coming pages. */
   #hasThumbnails = { window: true, fullscreen: false };
   /** @type {Set<string>} */
@@ -75,8 +78,13 @@ export class DeckTools {
   #renderOwnPage(deck, page) {
     const isOnAir = deck !== null && this.#session.state.own.floor === "on_air";
     const image = isOnAir ? this.#images.getImage(page) : null;
+    const placeholderPage = (isOnAir && deck.placeholder_page) || undefined;
+    if (placeholderPage !== this.#placeholder?.page) {
+      this.#placeholder = placeholderPage ? { image: drawPlaceholder(placeholderPage), page: placeholderPage } : null;
+      this.#stage.setOwnPage(this.#placeholder);
+    }
     // The previous page stays until the image has loaded.
-    if (image !== undefined) this.#stage.setOwnPage(image && { image, page });
+    if (image !== undefined && !this.#placeholder) this.#stage.setOwnPage(image && { image, page });
   }
 
   /**

@@ -21,7 +21,7 @@ const MAX_FILM_INTERVAL_MS = 70;
 /** A film trails its sound by this, within the limit of lip sync, so that the frames behind a keyframe are in time. */
 const FILM_MARGIN_MS = 60;
 
-/** @typedef {{image: HTMLImageElement, page: number}} OwnPage */
+/** @typedef {{image: HTMLImageElement | HTMLCanvasElement, page: number}} OwnPage */
 
 export class Stage {
   selection = new ScreenSelection();

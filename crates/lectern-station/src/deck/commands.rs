@@ -1,45 +1,19 @@
-//! Opens, restores and closes decks. These calls wait for the disk and for a renderer.
+//! The commands that open, turn and close decks.
 
-use std::path::Path;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::Arc;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::Result;
 use bytes::Bytes;
-use lectern_deck::{Isolation, Priority, Renderer};
-use lectern_types::{MediaKind, ScreenContent, ScreenSettings};
+use lectern_types::MediaKind;
 
-use super::open_deck::{DeckOrigin, DeckSpec, OpenDeck};
-use super::store::{DeckDirectory, DeckStore, SavedPosition};
-use super::threads::{read_fingerprint, spawn_threads};
-use super::{DeckUpload, DeckView};
-use crate::input::find_clip;
+use super::open_deck::{DeckOrigin, DeckView};
+use super::store::{DeckDirectory, list_recent_directories};
+use super::upload::DeckUpload;
 use crate::shared::Shared;
-use crate::{ScreenUpdate, StationError, StationHandle, StationOptions, draw_random_bytes};
+use crate::{ScreenUpdate, StationError, StationHandle, lock_mutex};
 
 /// A preview up to this width is a thumbnail.
 const MAX_THUMBNAIL_WIDTH: u32 = 480;
-
-/// What a station needs to open decks.
-pub(crate) struct DeckService {
-    pub(super) isolation: Isolation,
-    store: DeckStore,
-    /// Held while a deck is opened, closed or saved, so that these happen one at a time.
-    operation_lock: Mutex<()>,
-}
-
-impl DeckService {
-    pub fn new(options: &StationOptions, isolation: Isolation) -> Self {
-        Self {
-            isolation,
-            store: DeckStore::new(options),
-            operation_lock: Mutex::default(),
-        }
-    }
-
-    pub(super) fn lock_operations(&self) -> MutexGuard<'_, ()> {
-        lock_ignoring_poison(&self.operation_lock)
-    }
-}
 
 impl StationHandle {
     /// Returns the station's own deck, if one is open.
@@ -61,45 +35,40 @@ impl StationHandle {
         if !self.0.info.can_transmit {
             return Err(StationError::ReceiveOnly);
         }
-        let directory = self.0.decks.store.create_directory();
-        Ok(DeckUpload::new(
-            directory.map_err(StationError::from_cause)?,
-        ))
+        let state = self.0.state_directory.clone();
+        self.0.state_directory.start_upload(move || {
+            list_recent_directories(&state);
+            let directory = DeckDirectory::new(&state)?;
+            directory.create()?;
+            Ok(DeckUpload::new(directory, state.get_monitor().clone()))
+        })
     }
 
     /// Makes `upload` the screen, at page 1, and adds the screen to a floor request. It blocks.
     pub fn open_upload(&self, upload: DeckUpload) -> Result<DeckView, StationError> {
-        let _guard = self.0.decks.lock_operations();
-        let (directory, path, name) = upload.finish().map_err(StationError::from_cause)?;
-        let spec = self.0.create_upload_spec(directory, &path, name);
-        let deck = self
-            .0
-            .load_deck(spec, 0)
-            .map_err(StationError::from_cause)?;
-        let view = deck.get_view(false);
-        self.0.replace_deck(Some(deck));
-        self.0.access_driver(|driver| driver.put_deck_on_air());
-        self.0.save_position();
-        Ok(view)
+        self.0.open_upload(upload).map_err(StationError::from_cause)
     }
 
-    /// Closes an uploaded deck, so that the screen is again what it was before. It blocks.
+    /// Closes an uploaded deck. The screen stays on air only if the deck interrupted it. It blocks.
     pub fn close_upload(&self) -> Result<(), StationError> {
-        let _guard = self.0.decks.lock_operations();
-        if !self.get_deck().is_some_and(|deck| deck.is_uploaded) {
-            return Ok(());
-        }
-        let deck = self.0.load_settings_deck(None).unwrap_or_else(|error| {
-            tracing::warn!("{error:#}");
-            None
+        let (selection, upload) = self.0.access_driver(|driver| {
+            let selection = self.0.decks.start_selection();
+            let upload = driver.close_upload();
+            if upload.is_some() {
+                _ = self.0.decks.apply_selection(selection);
+            }
+            (selection, upload)
         });
-        self.0.replace_deck(deck);
+        if upload.map(drop).is_some() {
+            self.0
+                .report_screen_result(self.0.start_settings_deck(selection));
+            self.0.state_directory.get_monitor().wait_for_operations();
+        }
         Ok(())
     }
 
     /// Changes the screen's content. A deck is checked before anything changes. It blocks.
     pub fn set_screen(&self, update: ScreenUpdate) -> Result<(), StationError> {
-        let _guard = self.0.decks.lock_operations();
         self.0
             .update_screen(update)
             .map_err(StationError::from_cause)
@@ -127,218 +96,73 @@ impl StationHandle {
         };
         let factor = width.map_or(1.0, |width| width as f32 / bounds.width as f32);
         let bounds = bounds.scale_by(factor.min(1.0)).to_encodable();
-        lock_ignoring_poison(&renderers[usize::from(bounds.width > MAX_THUMBNAIL_WIDTH)])
+        lock_mutex(&renderers[usize::from(bounds.width > MAX_THUMBNAIL_WIDTH)])
             .render_jpeg(index, bounds)
             .map_err(StationError::from_cause)
     }
 }
 
 impl Shared {
-    /// Opens the configured deck, and then what was open before a restart.
-    pub fn restore_deck(self: &Arc<Self>) -> Result<()> {
-        let _guard = self.decks.lock_operations();
-        let saved = self
-            .info
-            .can_transmit
-            .then(|| self.decks.store.find_saved_deck())
-            .flatten();
-        let (saved_upload, saved_position) = match saved {
-            Some(saved) if saved.1.is_uploaded => (Some(saved), None),
-            saved => (None, saved),
-        };
-        if let Some(deck) = self.load_settings_deck(saved_position)? {
-            self.replace_deck(Some(deck));
-        }
-        if let Some((directory, position)) = saved_upload {
-            let spec = self.create_upload_spec(directory, &position.path, position.name);
-            match self.load_deck(spec, position.page_index) {
-                Ok(deck) => self.replace_deck(Some(deck)),
-                Err(error) => tracing::warn!("the deck from before the restart is lost: {error:#}"),
-            }
-        }
-        Ok(())
-    }
-
-    fn create_upload_spec(&self, directory: DeckDirectory, path: &Path, name: String) -> DeckSpec {
-        DeckSpec {
-            path: path.to_owned(),
-            name,
-            bounds: self.lock_driver().inputs.screen_settings.size,
-            slide_interval: None,
-            is_live: false,
-            origin: DeckOrigin::Upload,
-            directory: Some(Arc::new(directory)),
-        }
-    }
-
-    /// Loads the deck that the screen settings name, if any, at the `saved` position if that is its own.
-    fn load_settings_deck(
-        self: &Arc<Self>,
-        saved: Option<(DeckDirectory, SavedPosition)>,
-    ) -> Result<Option<OpenDeck>> {
-        let settings = self.lock_driver().inputs.screen_settings.clone();
-        let Some(mut spec) = create_settings_spec(&settings, DeckOrigin::Configuration)? else {
-            return Ok(None);
-        };
-        let mut page_index = 0;
-        if let Some((directory, position)) =
-            saved.filter(|(_, position)| position.path == spec.path)
-        {
-            (spec.directory, spec.slide_interval) = (Some(Arc::new(directory)), None);
-            page_index = position.page_index;
-        }
-        self.load_deck(spec, page_index).map(Some)
+    fn open_upload(self: &Arc<Self>, upload: DeckUpload) -> Result<DeckView> {
+        let selection = self.decks.start_selection();
+        let (directory, path, name) = upload.finish()?;
+        let deck = self.load_deck(self.create_upload_spec(directory.into(), path, name), 0)?;
+        let (view, mut deck) = (deck.get_view(false), Some(deck));
+        self.access_driver(|driver| {
+            (self.decks.apply_selection(selection)).map(|()| deck = driver.open_upload(deck.take()))
+        })?;
+        self.state_directory.get_monitor().wait_for_operations();
+        Ok(view)
     }
 
     fn update_screen(self: &Arc<Self>, update: ScreenUpdate) -> Result<()> {
-        let (settings, current_deck) = {
-            let driver = self.lock_driver();
-            let deck = driver
-                .inputs
-                .deck
-                .as_ref()
-                .filter(|_| update.screen.is_none());
-            (
-                driver.inputs.screen_settings.clone(),
-                deck.map(|deck| (deck.spec.clone(), deck.page_index)),
-            )
-        };
-        let has_interval = update.slide_s.is_some();
-        let settings = update.apply_to(settings)?;
-        let spec = match current_deck {
-            Some(current_deck) => Some(current_deck),
-            None => create_settings_spec(&settings, DeckOrigin::Settings)?.map(|spec| (spec, 0)),
-        };
-        let deck = spec.map(|(mut spec, page_index)| {
-            (spec.bounds, spec.is_live) = (settings.size, settings.is_live);
-            if has_interval {
-                spec.slide_interval = Some(settings.validate()?);
-            }
-            self.load_deck(spec, page_index)
-        });
-        let deck = deck.transpose()?;
-        let old_deck = self.access_driver(|driver| driver.set_screen_settings(settings, deck))?;
-        self.discard_deck(old_deck);
+        if update.screen.is_some() {
+            let selection = self.decks.start_selection();
+            let settings = self.lock_driver().inputs.screen_settings.clone();
+            return self.select_content(
+                selection,
+                update.apply_to(settings)?,
+                DeckOrigin::Settings,
+            );
+        }
+        while !self.reconfigure_content(&update)? {}
         Ok(())
     }
 
-    /// Checks the deck and starts its threads, which wait until it has replaced the open one.
-    pub(super) fn load_deck(
-        self: &Arc<Self>,
-        spec: DeckSpec,
-        page_index: usize,
-    ) -> Result<OpenDeck> {
-        let fingerprint = read_fingerprint(&spec.path);
-        let create_renderer = |priority| Renderer::new(&spec.path, &self.decks.isolation, priority);
-        let mut renderer = create_renderer(Priority::Urgent);
-        let summary = renderer.read_summary().and_then(|summary| {
-            // A damaged image among others leaves the rest of the deck usable.
-            if !spec.path.is_dir() || summary.page_count == 1 {
-                renderer.render_page(0, spec.bounds)?;
+    /// Applies `update` to the current content. Returns `false` if that was replaced in the meantime.
+    fn reconfigure_content(self: &Arc<Self>, update: &ScreenUpdate) -> Result<bool> {
+        let (old_settings, old_deck) = {
+            let inputs = &self.lock_driver().inputs;
+            let deck = inputs
+                .deck
+                .as_ref()
+                .map(|deck| (deck.id, deck.spec.clone()));
+            (inputs.screen_settings.clone(), deck)
+        };
+        let (old_id, spec) = old_deck.unzip();
+        let settings = update.apply_to(old_settings.clone())?;
+        let mut deck = None;
+        if let Some(mut spec) = spec {
+            (spec.bounds, spec.is_live) = (settings.size, settings.is_live);
+            deck = Some(self.load_deck(spec, 0)?);
+        }
+        let slide_interval = update.slide_s.map(|_| settings.validate()).transpose()?;
+        self.access_driver(|driver| {
+            let inputs = &driver.inputs;
+            if inputs.deck.as_ref().map(|deck| deck.id) != old_id
+                || inputs.screen_settings != old_settings
+            {
+                return Ok(false);
             }
-            Ok(summary)
-        });
-        let summary = summary.map_err(|error| anyhow!(spec.hide_upload_path(&error.to_string())));
-        let summary = summary.with_context(|| match spec.origin {
-            DeckOrigin::Upload => format!("cannot open {:?}", spec.name),
-            _ => format!("cannot open the deck {:?}", spec.path),
-        })?;
-        let id = u64::from_le_bytes(draw_random_bytes()?);
-        Ok(OpenDeck {
-            id,
-            pages: vec![None; summary.page_count],
-            page_index: page_index.min(summary.page_count - 1),
-            first_index: page_index,
-            pending_turn_time: None,
-            preparing_turn: None,
-            shown_index: None,
-            next_turn_time: None,
-            screen_kbps: 0,
-            max_page_bytes: 0,
-            warning: summary.warning,
-            live_screen: Default::default(),
-            live_page: None,
-            preview_renderers: Arc::new(
-                [Priority::Background, Priority::Urgent]
-                    .map(create_renderer)
-                    .map(Mutex::new),
-            ),
-            wakers: spawn_threads(self, id, &spec, renderer, fingerprint)
-                .context("cannot start the deck's threads")?,
-            spec,
+            if let Some((deck, old_deck)) = deck.as_mut().zip(inputs.deck.as_ref()) {
+                deck.copy_position(old_deck);
+                deck.spec.slide_interval = slide_interval.or(deck.spec.slide_interval);
+            }
+            let clip = (inputs.ingests.iter())
+                .find(|input| input.media.contains(MediaKind::Screen))
+                .map(|input| input.location.clone());
+            driver.set_screen_settings(settings, clip, &mut deck)?;
+            Ok(true)
         })
     }
-
-    fn replace_deck(&self, deck: Option<OpenDeck>) {
-        let old_deck = self.access_driver(|driver| driver.replace_deck(deck));
-        self.discard_deck(old_deck);
-    }
-
-    /// Removes the files of a deck that has been replaced, unless its successor uses them.
-    fn discard_deck(&self, old_deck: Option<OpenDeck>) {
-        let get_directory = |deck: Option<&OpenDeck>| deck?.spec.directory.clone();
-        let new_directory = get_directory(self.lock_driver().inputs.deck.as_ref());
-        if let Some(directory) = get_directory(old_deck.as_ref())
-            && new_directory.is_none_or(|new_directory| !Arc::ptr_eq(&directory, &new_directory))
-        {
-            directory.discard();
-        }
-    }
-
-    /// Saves the position if a restart restores this deck. The caller holds the operation lock.
-    pub(super) fn save_position(&self) {
-        let read_position = |deck: &OpenDeck| (deck.spec.clone(), deck.page_index);
-        let Some((spec, page_index)) = self.lock_driver().inputs.deck.as_ref().map(read_position)
-        else {
-            return;
-        };
-        if spec.origin == DeckOrigin::Settings || spec.slide_interval.is_some() {
-            return;
-        }
-        let position = SavedPosition {
-            station: self.decks.store.station.clone(),
-            path: spec.path,
-            name: spec.name,
-            page_index,
-            is_uploaded: spec.origin == DeckOrigin::Upload,
-        };
-        let directory = spec
-            .directory
-            .map_or_else(|| self.decks.store.create_directory().map(Arc::new), Ok);
-        let result =
-            directory.and_then(|directory| directory.save_position(&position).map(|()| directory));
-        let mut driver = self.lock_driver();
-        match (result, &mut driver.inputs.deck) {
-            (Ok(directory), Some(deck)) => deck.spec.directory = Some(directory),
-            (Err(error), Some(deck)) => {
-                deck.warning = Some(format!("a restart would lose the current page: {error:#}"))
-            }
-            (_, None) => {}
-        }
-    }
-}
-
-/// Describes the deck that `settings` name, if they do. Only a directory advances by itself.
-fn create_settings_spec(settings: &ScreenSettings, origin: DeckOrigin) -> Result<Option<DeckSpec>> {
-    let path = match &settings.screen {
-        ScreenContent::Directory(path) if find_clip(path).is_none() => std::path::absolute(path)?,
-        _ => return Ok(None),
-    };
-    Ok(Some(DeckSpec {
-        name: path
-            .file_name()
-            .unwrap_or(path.as_os_str())
-            .to_string_lossy()
-            .into(),
-        bounds: settings.size,
-        slide_interval: path.is_dir().then(|| settings.validate()).transpose()?,
-        is_live: settings.is_live,
-        origin,
-        directory: None,
-        path,
-    }))
-}
-
-fn lock_ignoring_poison<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

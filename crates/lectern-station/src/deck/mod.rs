@@ -4,13 +4,16 @@
 //! renders, encodes or touches a disk runs without the driver's lock.
 
 mod commands;
+mod fingerprint;
 mod handout;
+mod loading;
 mod open_deck;
+mod service;
 mod store;
 mod threads;
 mod upload;
 
-pub(crate) use commands::DeckService;
 pub use open_deck::DeckView;
-pub(crate) use open_deck::{OpenDeck, PageRecord, PreparedPage};
+pub(crate) use open_deck::{DeckOrigin, OpenDeck, PageRecord, Placeholder, PreparedPage};
+pub(crate) use service::DeckService;
 pub use upload::DeckUpload;

@@ -5,12 +5,15 @@ use std::sync::mpsc::SyncSender;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use lectern_deck::{RenderedPage, Renderer};
+use bytes::Bytes;
+use lectern_deck::{Canceller, DeckSource, RenderedPage, Renderer};
 use lectern_types::{EncodedPage, LocalTime, PictureSize};
 use serde::{Deserialize, Serialize};
 
-use super::store::DeckDirectory;
+use super::fingerprint::Fingerprint;
+use super::store::{DeckDirectory, SavedPosition};
 use crate::StationError;
+use crate::disk::StateDirectory;
 use crate::input::PushedScreen;
 
 /// The most problems of one deck that are listed.
@@ -55,19 +58,33 @@ pub(crate) type PreparedPage = (RenderedPage, Option<EncodedPage>);
 /// The time of a page turn, and the index of its page.
 pub(crate) type Turn = (LocalTime, usize);
 
+/// The picture that is on the screen in place of a page that is being rendered.
+pub(crate) struct Placeholder {
+    pub page_index: usize,
+    /// `None` if the deck is live.
+    pub keyframe: Option<Bytes>,
+}
+
 pub(crate) struct OpenDeck {
     pub id: u64,
     pub spec: DeckSpec,
+    pub source: DeckSource,
+    /// That of the files from which the deck was opened.
+    pub fingerprint: Fingerprint,
     pub pages: Vec<Option<PageRecord>>,
     pub page_index: usize,
-    /// The page at which the deck was opened.
-    pub first_index: usize,
     /// The time of the turn to `page_index`, until that page is shown.
     pub pending_turn_time: Option<LocalTime>,
     /// The turn whose page is being prepared, until a page is shown. It is shown even if a later turn
     /// is pending, so that the screen follows turns that are faster than the renderer.
     pub preparing_turn: Option<Turn>,
-    /// The page that was shown last. It stays while the current one is pending or has failed.
+    /// The page on which the renderer of turns works, and the means to stop it.
+    pub rendering_index: Option<usize>,
+    pub canceller: Canceller,
+    /// The time of the first turn since the screen last changed.
+    pub stale_time: Option<LocalTime>,
+    pub placeholder: Option<Placeholder>,
+    /// The page that was shown last. It stays, or returns, if the current one fails.
     pub shown_index: Option<usize>,
     /// When the next page is due, if the deck is on air and advances by itself.
     pub next_turn_time: Option<LocalTime>,
@@ -76,6 +93,8 @@ pub(crate) struct OpenDeck {
     pub max_page_bytes: usize,
     /// Describes files that are left out, or a file that has changed and no longer opens.
     pub warning: Option<String>,
+    /// Whether this upload replaced the screen's origin on air, and the screen has been requested since.
+    pub is_interrupting: bool,
     /// Of a live deck: the encoder's source, and a page that is ready for it.
     pub live_screen: PushedScreen,
     pub live_page: Option<(usize, RenderedPage)>,
@@ -89,6 +108,38 @@ impl OpenDeck {
     pub fn wake_threads(&self) {
         for waker in &self.wakers {
             _ = waker.try_send(());
+        }
+    }
+
+    /// Continues where `old_deck`, an earlier version of this deck, is now.
+    pub fn copy_position(&mut self, old_deck: &Self) {
+        self.page_index = old_deck.page_index.min(self.pages.len() - 1);
+        self.spec.slide_interval = old_deck.spec.slide_interval;
+        self.spec.directory = old_deck.spec.directory.clone();
+        self.is_interrupting = old_deck.is_interrupting;
+    }
+
+    /// Starts to save the position, if a restart restores this deck. It does not wait for the disk.
+    pub fn save_position(&mut self, state: &StateDirectory) {
+        let spec = &mut self.spec;
+        if spec.origin == DeckOrigin::Settings {
+            return;
+        }
+        let directory = spec.directory.clone();
+        match directory.map_or_else(|| DeckDirectory::new(state).map(Arc::new), Ok) {
+            Ok(directory) => spec
+                .directory
+                .insert(directory)
+                .save_position(SavedPosition {
+                    station: state.get_station_id().into(),
+                    path: spec.path.clone(),
+                    name: spec.name.clone(),
+                    page_index: self.page_index,
+                    is_uploaded: spec.origin == DeckOrigin::Upload,
+                }),
+            Err(error) => {
+                self.warning = Some(format!("a restart would lose the current page: {error:#}"))
+            }
         }
     }
 
@@ -116,6 +167,7 @@ impl OpenDeck {
     /// Has the current page shown again as of `time`, and no page of an earlier turn.
     pub fn restart_turn(&mut self, time: LocalTime) {
         (self.pending_turn_time, self.preparing_turn) = (Some(time), None);
+        (self.stale_time, self.placeholder) = (Some(time), None);
         self.wake_threads();
     }
 
@@ -155,6 +207,8 @@ impl OpenDeck {
             page: self.page_index + 1,
             page_count: self.pages.len(),
             prepared_page_count: self.pages.iter().flatten().count(),
+            placeholder_page: (self.placeholder.as_ref())
+                .map(|placeholder| placeholder.page_index + 1),
             is_uploaded: self.spec.origin == DeckOrigin::Upload,
             is_advancing: self.spec.slide_interval.is_some(),
             problems: self.list_problems(),
@@ -190,6 +244,8 @@ pub struct DeckView {
     pub page_count: usize,
     /// The number of pages that have been rendered.
     pub prepared_page_count: usize,
+    /// The page, counted from 1, for which a placeholder is on air because it is still being rendered.
+    pub placeholder_page: Option<usize>,
     /// Whether a client uploaded the deck, as opposed to naming a path.
     pub is_uploaded: bool,
     /// Whether the pages turn by themselves.

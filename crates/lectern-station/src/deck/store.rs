@@ -1,28 +1,34 @@
 //! Keeps an uploaded deck, and the position in a deck, through a restart.
 //!
 //! Each deck has a private subdirectory of the state directory, which its station keeps locked.
-//! Stations of one host can therefore share the state directory, even under one name.
 
 use std::fs::{self, File};
-use std::os::unix::fs::PermissionsExt;
-use std::path::{Path, PathBuf};
+use std::io;
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::StationOptions;
+use crate::disk::{
+    DiskWriter, StateDirectory, create_private_directory, default_if_missing, lock_directory,
+    remove_durably, write_atomically,
+};
+use crate::{draw_random_bytes, lock_mutex};
 
 /// A deck that has not been turned for this long belongs to an earlier seminar.
 const MAX_AGE: Duration = Duration::from_secs(24 * 3600);
 const DIRECTORY_PREFIX: &str = "deck-";
 const POSITION_FILE_NAME: &str = "position.json";
+const UPLOAD_DIRECTORY_NAME: &str = "files";
+/// Marks a directory as Lectern's, so that no other is ever removed.
+const MARKER_FILE_NAME: &str = "lectern.lock";
 
 /// The content of [`POSITION_FILE_NAME`].
 #[derive(Serialize, Deserialize)]
 pub(super) struct SavedPosition {
-    /// Identifies the station among those that share the state directory.
+    /// See [`StateDirectory::get_station_id`].
     pub station: String,
     pub path: PathBuf,
     pub name: String,
@@ -30,128 +36,150 @@ pub(super) struct SavedPosition {
     pub is_uploaded: bool,
 }
 
-pub(super) struct DeckStore {
-    /// `None` if the user has no home directory.
-    state_directory: Option<PathBuf>,
-    pub station: String,
+/// Returns this station's newest saved deck that no running station uses. It waits for the disk.
+pub(super) fn find_saved_deck(state: &StateDirectory) -> Option<(DeckDirectory, SavedPosition)> {
+    list_recent_directories(state).into_iter().find_map(|path| {
+        let text = fs::read(path.join(POSITION_FILE_NAME)).ok()?;
+        let position = serde_json::from_slice::<SavedPosition>(&text).ok();
+        let position = position.filter(|position| position.station == state.get_station_id())?;
+        let lock = lock_directory(&path).ok()??;
+        Some((DeckDirectory::from_path(state, path, Some(lock)), position))
+    })
 }
 
-impl DeckStore {
-    pub fn new(options: &StationOptions) -> Self {
-        let key_file = options
-            .key_file
-            .as_deref()
-            .and_then(|path| path.canonicalize().ok());
-        Self {
-            state_directory: options.find_state_directory(),
-            station: format!(
-                "{:?} with {:?}",
-                options.name.as_deref().unwrap_or_default(),
-                key_file.unwrap_or_default()
-            ),
-        }
-    }
-
-    pub fn create_directory(&self) -> Result<DeckDirectory> {
-        let parent = (self.state_directory.as_deref())
-            .context("this user has no home directory; set --state-directory")?;
-        self.list_recent_directories();
-        fs::create_dir_all(parent)
-            .and_then(|()| {
-                tempfile::Builder::new()
-                    .prefix(DIRECTORY_PREFIX)
-                    .permissions(fs::Permissions::from_mode(0o700))
-                    .tempdir_in(parent)
-            })
-            .and_then(|directory| DeckDirectory::lock(directory.keep(), false))
-            .with_context(|| format!("cannot store the deck in {parent:?} (--state-directory)"))
-    }
-
-    /// Returns this station's newest saved deck that no running station uses.
-    pub fn find_saved_deck(&self) -> Option<(DeckDirectory, SavedPosition)> {
-        self.list_recent_directories().into_iter().find_map(|path| {
-            let text = fs::read(path.join(POSITION_FILE_NAME)).ok()?;
-            let position = serde_json::from_slice(&text).ok();
-            let position =
-                position.filter(|position: &SavedPosition| position.station == self.station)?;
-            Some((DeckDirectory::lock(path, true).ok()?, position))
+/// Lists the deck directories, newest first, and removes the unused ones above [`MAX_AGE`].
+pub(super) fn list_recent_directories(state: &StateDirectory) -> Vec<PathBuf> {
+    let entries = state.get_path().and_then(fs::read_dir);
+    let mut directories: Vec<(Duration, PathBuf)> = (entries.into_iter().flatten().flatten())
+        .filter(|entry| (entry.file_name().to_string_lossy()).starts_with(DIRECTORY_PREFIX))
+        .filter(|entry| entry.path().join(MARKER_FILE_NAME).is_file())
+        .filter_map(|entry| {
+            let age = entry.metadata().ok()?.modified().ok()?.elapsed();
+            Some((age.unwrap_or_default(), entry.path()))
         })
-    }
-
-    /// Lists the deck directories, newest first, and removes the unused ones above [`MAX_AGE`].
-    fn list_recent_directories(&self) -> Vec<PathBuf> {
-        let entries = self
-            .state_directory
-            .iter()
-            .flat_map(fs::read_dir)
-            .flatten()
-            .flatten();
-        let mut directories: Vec<(Duration, PathBuf)> = entries
-            .filter(|entry| {
-                entry
-                    .file_name()
-                    .to_string_lossy()
-                    .starts_with(DIRECTORY_PREFIX)
-            })
-            .filter(|entry| entry.path().join(LOCK_FILE_NAME).is_file())
-            .filter_map(|entry| {
-                let age = entry.metadata().ok()?.modified().ok()?.elapsed();
-                Some((age.unwrap_or_default(), entry.path()))
-            })
-            .collect();
-        for (_, path) in directories.extract_if(.., |(age, _)| *age > MAX_AGE) {
-            drop(DeckDirectory::lock(path, false));
+        .collect();
+    for (_, path) in directories.extract_if(.., |(age, _)| *age > MAX_AGE) {
+        if let Ok(Some(_lock)) = lock_directory(&path) {
+            _ = fs::remove_dir_all(path);
         }
-        directories.sort();
-        directories.into_iter().map(|(_, path)| path).collect()
     }
+    directories.sort();
+    directories.into_iter().map(|(_, path)| path).collect()
 }
 
-/// Also marks a directory as Lectern's, so that no other is ever removed.
-const LOCK_FILE_NAME: &str = "lectern.lock";
-
-/// A locked directory, which is removed when it is dropped unless it is to be kept.
+/// The directory of one deck. It is removed when this is dropped, unless it holds a saved position.
+///
+/// Only [`Self::create`] waits for the disk.
 pub(crate) struct DeckDirectory {
-    path: PathBuf,
+    storage: Arc<Storage>,
+    writer: DiskWriter,
     is_kept: AtomicBool,
-    _lock: File,
+}
+
+struct Storage {
+    path: PathBuf,
+    /// `None` until the directory exists.
+    lock: Mutex<Option<File>>,
 }
 
 impl DeckDirectory {
-    fn lock(path: PathBuf, is_kept: bool) -> std::io::Result<Self> {
-        let lock = File::create(path.join(LOCK_FILE_NAME))?;
-        lock.try_lock()?;
-        Ok(Self {
-            path,
-            is_kept: is_kept.into(),
-            _lock: lock,
-        })
+    /// Chooses a new directory, which the first write creates.
+    pub(super) fn new(state: &StateDirectory) -> anyhow::Result<Self> {
+        let id = u64::from_le_bytes(draw_random_bytes()?);
+        let path = state
+            .get_path()?
+            .join(format!("{DIRECTORY_PREFIX}{id:016x}"));
+        Ok(Self::from_path(state, path, None))
     }
 
-    pub fn get_path(&self) -> &Path {
-        &self.path
+    fn from_path(state: &StateDirectory, path: PathBuf, lock: Option<File>) -> Self {
+        Self {
+            is_kept: lock.is_some().into(),
+            storage: Arc::new(Storage {
+                path,
+                lock: lock.into(),
+            }),
+            writer: DiskWriter::new(state.clone()),
+        }
     }
 
-    /// Replaces the saved position atomically, and keeps the directory from now on.
-    pub(super) fn save_position(&self, position: &SavedPosition) -> Result<()> {
-        let file = tempfile::NamedTempFile::new_in(&self.path)?;
-        fs::write(&file, serde_json::to_vec(position)?)?;
-        file.persist(self.path.join(POSITION_FILE_NAME))?;
+    /// Creates the directory, and [`Self::get_upload_path`] in it.
+    pub(super) fn create(&self) -> io::Result<()> {
+        self.storage.create_directory()?;
+        fs::create_dir(self.get_upload_path())
+    }
+
+    /// Returns the directory of the uploaded files.
+    pub(super) fn get_upload_path(&self) -> PathBuf {
+        self.storage.path.join(UPLOAD_DIRECTORY_NAME)
+    }
+
+    /// Replaces the saved position, and keeps the directory from now on.
+    pub(super) fn save_position(&self, position: SavedPosition) {
         self.is_kept.store(true, Ordering::Relaxed);
-        Ok(())
+        let storage = self.storage.clone();
+        (self.writer).submit_write(move || storage.write_position(&position));
     }
 
     /// Makes a restart ignore the directory, and has it removed when its last user drops it.
-    pub(super) fn discard(&self) {
+    pub fn discard(&self) {
         self.is_kept.store(false, Ordering::Relaxed);
-        _ = fs::remove_file(self.path.join(POSITION_FILE_NAME));
+        let storage = self.storage.clone();
+        self.writer.submit_write(move || storage.remove_position());
     }
 }
 
 impl Drop for DeckDirectory {
     fn drop(&mut self) {
         if !*self.is_kept.get_mut() {
-            _ = fs::remove_dir_all(&self.path);
+            let storage = self.storage.clone();
+            self.writer.submit_write(move || storage.remove_directory());
+        }
+    }
+}
+
+impl Storage {
+    fn is_created(&self) -> bool {
+        lock_mutex(&self.lock).is_some()
+    }
+
+    fn create_directory(&self) -> io::Result<()> {
+        let (mut lock, marker_path) = (lock_mutex(&self.lock), self.path.join(MARKER_FILE_NAME));
+        if !marker_path.try_exists()? {
+            create_private_directory(&self.path)?;
+            drop(lock.take());
+            *lock = lock_directory(&self.path)?;
+            File::create(marker_path)?;
+        }
+        Ok(())
+    }
+
+    /// Uploaded files are synchronized before the first position, which makes a restart use them.
+    fn write_position(&self, position: &SavedPosition) -> io::Result<()> {
+        self.create_directory()?;
+        let path = self.path.join(POSITION_FILE_NAME);
+        let upload_path = self.path.join(UPLOAD_DIRECTORY_NAME);
+        if !path.try_exists()? && upload_path.try_exists()? {
+            for entry in upload_path.read_dir()? {
+                File::open(entry?.path())?.sync_data()?;
+            }
+            File::open(upload_path)?.sync_all()?;
+        }
+        write_atomically(&path, &serde_json::to_vec(position)?)
+    }
+
+    fn remove_position(&self) -> io::Result<()> {
+        match self.is_created() {
+            true => remove_durably(&self.path.join(POSITION_FILE_NAME)),
+            false => Ok(()),
+        }
+    }
+
+    fn remove_directory(&self) -> io::Result<()> {
+        self.remove_position()?;
+        match self.is_created() {
+            true => default_if_missing(fs::remove_dir_all(&self.path)),
+            false => Ok(()),
         }
     }
 }

@@ -1,15 +1,15 @@
-//! The threads of an open deck: two that prepare pages, and one that keeps its files in step.
+//! The threads of an open deck: two prepare pages, one prepares placeholders, and one watches its files.
 
-use std::ffi::OsString;
 use std::io;
-use std::path::Path;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
-use lectern_deck::{DeckError, Priority, Renderer};
+use lectern_deck::{DeckError, DeckSource, PLACEHOLDER_SIZE, Priority, Renderer};
+use lectern_types::{MediaKind, PictureSize};
 
-use super::open_deck::{DeckOrigin, DeckSpec, OpenDeck};
+use super::fingerprint::read_fingerprint;
+use super::open_deck::{DeckOrigin, OpenDeck, PreparedPage};
 use crate::driver::Driver;
 use crate::priority::drop_real_time_priority;
 use crate::shared::Shared;
@@ -19,34 +19,12 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
-/// The name, size and modification time of a file, or of each file in a directory.
-pub(super) type Fingerprint = Vec<(OsString, u64, Option<SystemTime>)>;
-
-pub(super) fn read_fingerprint(path: &Path) -> Fingerprint {
-    let paths = match path.read_dir() {
-        Ok(entries) => entries
-            .flatten()
-            .map(|entry| entry.path())
-            .filter(|path| lectern_codec::SlideFiles::has_image_extension(path))
-            .collect(),
-        Err(_) => vec![path.to_owned()],
-    };
-    let describe_file = |path: std::path::PathBuf| {
-        let metadata = path.metadata().ok()?;
-        Some((path.into(), metadata.len(), metadata.modified().ok()))
-    };
-    let mut fingerprint: Fingerprint = paths.into_iter().filter_map(describe_file).collect();
-    fingerprint.sort();
-    fingerprint
-}
-
 /// Starts the threads of the deck `deck_id`. They begin at their first wake-up.
 pub(super) fn spawn_threads(
     shared: &Arc<Shared>,
     deck_id: u64,
-    spec: &DeckSpec,
+    source: &DeckSource,
     renderer: Renderer,
-    fingerprint: Fingerprint,
 ) -> io::Result<Vec<SyncSender<()>>> {
     let spawn_thread = |name: &str, run: Box<dyn FnOnce(DeckThread) -> Option<()> + Send>| {
         let (waker, wakeups) = sync_channel(1);
@@ -62,7 +40,7 @@ pub(super) fn spawn_threads(
         })?;
         Ok(waker)
     };
-    let ahead_renderer = Renderer::new(&spec.path, &shared.decks.isolation, Priority::Background);
+    let ahead_renderer = Renderer::new(source, &shared.decks.isolation, Priority::Background);
     // The page that the audience waits for has its own renderer, so that no other page delays it.
     [
         spawn_thread(
@@ -74,9 +52,10 @@ pub(super) fn spawn_threads(
             Box::new(|thread| thread.prepare_pages(ahead_renderer, Driver::find_page_ahead)),
         ),
         spawn_thread(
-            "deck-files",
-            Box::new(|thread| thread.maintain_files(fingerprint)),
+            "deck-placeholder",
+            Box::new(|thread| thread.prepare_placeholders()),
         ),
+        spawn_thread("deck-files", Box::new(|thread| thread.watch_files())),
     ]
     .into_iter()
     .collect()
@@ -132,42 +111,59 @@ impl DeckThread {
                 )?;
                 continue;
             };
-            let result = if is_live {
-                renderer.render_page(index, bounds).map(|page| (page, None))
-            } else {
-                let result = renderer.encode_page(index, bounds, screen_kbps);
-                result.map(|(page, encoded)| (page, Some(encoded)))
-            };
-            if let Err(error @ (DeckError::Timeout | DeckError::Interrupted(_))) = result {
-                let message = format!("page {} is not ready: {error}", index + 1);
-                self.access_driver(|driver| {
-                    driver.report_input_incident(lectern_types::MediaKind::Screen, message)
-                })?;
-                std::thread::sleep(RETRY_DELAY);
-            } else {
-                self.access_driver(|driver| {
+            match prepare_page(&mut renderer, index, bounds, is_live, screen_kbps) {
+                Err(DeckError::Cancelled) => {}
+                Err(error @ (DeckError::Timeout | DeckError::Interrupted(_))) => {
+                    self.report_delay(index, error)?
+                }
+                result => self.access_driver(|driver| {
                     driver.handle_prepared_page(index, screen_kbps, result)
-                })?;
+                })?,
             }
         }
     }
 
-    /// Saves each new position, and opens the deck again when its files have changed.
-    fn maintain_files(&self, mut fingerprint: Fingerprint) -> Option<()> {
-        let get_position = |deck: &mut OpenDeck| (deck.page_index, deck.spec.slide_interval);
-        let mut saved_position =
-            self.access_deck(|deck| (deck.first_index, deck.spec.slide_interval))?;
+    /// Reports why page `index` is late, and waits before the next attempt.
+    fn report_delay(&self, index: usize, error: DeckError) -> Option<()> {
+        let message = format!("page {} is not ready: {error}", index + 1);
+        self.access_driver(|driver| driver.report_input_incident(MediaKind::Screen, message))?;
+        std::thread::sleep(RETRY_DELAY);
+        Some(())
+    }
+
+    /// Renders a placeholder for each turn that has waited too long.
+    fn prepare_placeholders(&self) -> Option<()> {
+        let isolation = self.shared.upgrade()?.decks.isolation.clone();
+        loop {
+            let request = self.access_driver(Driver::poll_placeholder)?;
+            let Some((index, Duration::ZERO)) = request else {
+                self.wait_for_wakeup(request.map_or(IDLE_TIMEOUT, |(_, delay)| delay))?;
+                continue;
+            };
+            let (bounds, is_live, screen_kbps) =
+                self.access_deck(|deck| (deck.spec.bounds, deck.spec.is_live, deck.screen_kbps))?;
+            let bounds = PictureSize::new(
+                bounds.width.min(PLACEHOLDER_SIZE.width),
+                bounds.height.min(PLACEHOLDER_SIZE.height),
+            );
+            match DeckSource::create_placeholder(index).and_then(|source| {
+                let mut renderer = Renderer::new(&source, &isolation, Priority::Urgent);
+                prepare_page(&mut renderer, 0, bounds, is_live, screen_kbps)
+            }) {
+                Ok(page) => self.access_driver(|driver| driver.show_placeholder(index, page))?,
+                Err(error) => self.report_delay(index, error)?,
+            }
+        }
+    }
+
+    /// Opens the deck again when its files have changed, and stops the idle renderers of previews.
+    fn watch_files(&self) -> Option<()> {
         let (path, origin) = self.access_deck(|deck| (deck.spec.path.clone(), deck.spec.origin))?;
         let renderers = self.access_deck(|deck| deck.preview_renderers.clone())?;
+        let mut fingerprint = self.access_deck(|deck| deck.fingerprint.clone())?;
+        let monitor = self.shared.upgrade()?.decks.monitor.clone();
         let (mut last_fingerprint, mut check_time) = (fingerprint.clone(), Instant::now());
         loop {
-            let position = self.access_deck(get_position)?;
-            if std::mem::replace(&mut saved_position, position) != position {
-                let shared = self.shared.upgrade()?;
-                let _guard = shared.decks.lock_operations();
-                self.access_deck(|_| ())?;
-                shared.save_position();
-            }
             self.wait_for_wakeup(FILE_CHECK_INTERVAL)?;
             for mut renderer in renderers.iter().flat_map(|renderer| renderer.try_lock()) {
                 renderer.stop_idle_worker();
@@ -177,8 +173,10 @@ impl DeckThread {
             }
             check_time = Instant::now();
             // Files that are still being written differ from one check to the next.
-            let previous_fingerprint =
-                std::mem::replace(&mut last_fingerprint, read_fingerprint(&path));
+            let previous_fingerprint = std::mem::replace(
+                &mut last_fingerprint,
+                monitor.run_operation(|| read_fingerprint(&path)),
+            );
             if last_fingerprint != fingerprint && last_fingerprint == previous_fingerprint {
                 fingerprint = previous_fingerprint;
                 self.reload_deck()?;
@@ -189,17 +187,28 @@ impl DeckThread {
     /// Replaces the deck by its changed files, at the same page. If they do not open, it stays.
     fn reload_deck(&self) -> Option<()> {
         let shared = self.shared.upgrade()?;
-        let _guard = shared.decks.lock_operations();
         match shared.load_deck(self.access_deck(|deck| deck.spec.clone())?, 0) {
             Ok(mut new_deck) => self
                 .access_driver(|driver| {
-                    let old_deck = driver.inputs.deck.as_ref()?;
-                    new_deck.page_index = old_deck.page_index.min(new_deck.pages.len() - 1);
-                    new_deck.spec = old_deck.spec.clone();
+                    new_deck.copy_position(driver.inputs.deck.as_ref()?);
                     driver.replace_deck(Some(new_deck))
                 })
                 .map(drop),
             Err(error) => self.access_deck(|deck| deck.warning = Some(format!("{error:#}"))),
         }
     }
+}
+
+fn prepare_page(
+    renderer: &mut Renderer,
+    index: usize,
+    bounds: PictureSize,
+    is_live: bool,
+    screen_kbps: u32,
+) -> Result<PreparedPage, DeckError> {
+    if is_live {
+        return Ok((renderer.render_page(index, bounds)?, None));
+    }
+    let (page, encoded) = renderer.encode_page(index, bounds, screen_kbps)?;
+    Ok((page, Some(encoded)))
 }

@@ -1,44 +1,46 @@
 //! Receives the files of a deck into the state directory.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use lectern_codec::SlideFiles;
 use lectern_deck::{DeckError, MAX_DECK_BYTES, MAX_PAGE_COUNT};
 
 use super::store::DeckDirectory;
 use crate::StationError;
+use crate::disk::DiskMonitor;
 
 const MAX_NAME_BYTES: usize = 255;
 
 /// One PDF file or a set of images that a client is sending. Dropping it removes the files.
 ///
-/// Its methods wait for the disk.
+/// Its methods wait for the disk. It keeps no file open, so that dropping it does not.
 pub struct DeckUpload {
     directory: DeckDirectory,
     names: Vec<String>,
-    file: Option<File>,
+    monitor: DiskMonitor,
     byte_count: u64,
 }
 
 impl DeckUpload {
-    pub(super) fn new(directory: DeckDirectory) -> Self {
+    pub(super) fn new(directory: DeckDirectory, monitor: DiskMonitor) -> Self {
         Self {
             directory,
             names: Vec::new(),
-            file: None,
+            monitor,
             byte_count: 0,
         }
     }
 
     /// Starts the next file. Its `name` orders an image among the others.
     pub fn start_file(&mut self, name: &str) -> Result<(), StationError> {
-        self.create_file(name).map_err(StationError::from_cause)
+        self.add_name(name).map_err(StationError::from_cause)?;
+        self.write_data(&[])
     }
 
-    fn create_file(&mut self, name: &str) -> Result<()> {
+    fn add_name(&mut self, name: &str) -> Result<()> {
         let base_name = name.rsplit(['/', '\\']).next().unwrap_or_default();
         ensure!(
             !matches!(base_name, "" | "." | "..")
@@ -54,10 +56,6 @@ impl DeckUpload {
             !self.names.iter().any(|known| known == base_name),
             "two files are named {base_name:?}"
         );
-        let directory = self.get_file_directory();
-        let file = fs::create_dir_all(&directory)
-            .and_then(|()| File::create_new(directory.join(base_name)));
-        self.file = Some(file.with_context(|| self.describe_storage())?);
         self.names.push(base_name.to_owned());
         Ok(())
     }
@@ -66,10 +64,17 @@ impl DeckUpload {
     pub fn write_data(&mut self, data: &[u8]) -> Result<(), StationError> {
         self.byte_count += data.len() as u64;
         Self::check_size(self.byte_count)?;
-        let file = self.file.as_mut().expect("a file has been started");
-        file.write_all(data)
-            .with_context(|| self.describe_storage())
-            .map_err(StationError::from_cause)
+        let name = self.names.last().expect("a file has been started");
+        let path = self.directory.get_upload_path().join(name);
+        let append_data = || {
+            File::options()
+                .create(true)
+                .append(true)
+                .open(path)?
+                .write_all(data)
+        };
+        (self.monitor.run_operation(append_data))
+            .map_err(|error| StationError::Unavailable(self.monitor.describe_fault(error)))
     }
 
     /// Refuses a deck of `byte_count` bytes if that is above the limit.
@@ -85,7 +90,7 @@ impl DeckUpload {
 
     /// Returns the storage, the path of the deck in it, and the deck's name.
     pub(super) fn finish(self) -> Result<(DeckDirectory, PathBuf, String)> {
-        let directory = self.get_file_directory();
+        let directory = self.directory.get_upload_path();
         let is_image = |name: &&String| SlideFiles::has_image_extension(Path::new(name));
         let other_name = self
             .names
@@ -100,17 +105,6 @@ impl DeckUpload {
             _ => (directory, format!("{image_count} images")),
         };
         Ok((self.directory, path, name))
-    }
-
-    fn get_file_directory(&self) -> PathBuf {
-        self.directory.get_path().join("files")
-    }
-
-    fn describe_storage(&self) -> String {
-        format!(
-            "cannot store the deck in {:?} (--state-directory)",
-            self.directory.get_path()
-        )
     }
 }
 

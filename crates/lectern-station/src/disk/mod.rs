@@ -7,7 +7,13 @@ mod state_file;
 mod writer;
 
 pub use dated_file::{DatedContent, DatedFile};
-pub(crate) use monitor::DiskMonitor;
-pub(crate) use state_directory::StateDirectory;
+pub(crate) use monitor::{
+    DiskMonitor, STALL_TIMEOUT, run_until_stalled, run_with_timeout, spawn_disk_thread,
+};
+pub(crate) use state_directory::{
+    StateDirectory, create_private_directory, default_if_missing, lock_directory, remove_durably,
+    write_atomically,
+};
 pub use state_file::StateFile;
+pub(crate) use writer::DiskWriter;
 pub use writer::{WriteId, WriteStatus};

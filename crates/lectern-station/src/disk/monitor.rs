@@ -5,17 +5,26 @@ use std::io;
 use std::sync::{Arc, Condvar, Mutex, mpsc};
 use std::time::Duration;
 
-use crate::lock_mutex;
 use crate::priority::drop_real_time_priority;
+use crate::{ProblemKind, lock_mutex};
 
 /// An operation that takes longer has stalled.
 pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The health checks that span [`STALL_TIMEOUT`]. Unlike a clock, they stop while the process is paused.
 const STALL_CHECK_COUNT: u32 = 5;
-const STALL_MESSAGE: &str = "the disk does not respond";
+const STALL_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const STALL_MESSAGE: &str = "the disk is too slow or does not respond";
 
-#[derive(Clone, Default)]
-pub(crate) struct DiskMonitor(Arc<(Mutex<Operations>, Condvar)>);
+#[derive(Clone)]
+pub(crate) struct DiskMonitor(Arc<Inner>);
+
+struct Inner {
+    problem_kind: ProblemKind,
+    /// What a message says before the cause.
+    context: String,
+    operations: Mutex<Operations>,
+    changes: Condvar,
+}
 
 #[derive(Default)]
 struct Operations {
@@ -30,6 +39,16 @@ struct OperationRecord {
     error: Option<String>,
 }
 
+impl OperationRecord {
+    fn is_stalled(&self) -> bool {
+        self.check_count >= STALL_CHECK_COUNT
+    }
+
+    fn find_fault(&self) -> Option<&str> {
+        (self.error.as_deref()).or(self.is_stalled().then_some(STALL_MESSAGE))
+    }
+}
+
 /// An operation, which ends when this is dropped.
 pub(crate) struct Operation {
     monitor: DiskMonitor,
@@ -37,34 +56,74 @@ pub(crate) struct Operation {
 }
 
 impl DiskMonitor {
+    pub fn new(problem_kind: ProblemKind, context: String) -> Self {
+        Self(Arc::new(Inner {
+            problem_kind,
+            context,
+            operations: Mutex::default(),
+            changes: Condvar::new(),
+        }))
+    }
+
+    pub fn describe_fault(&self, cause: impl std::fmt::Display) -> String {
+        format!("{}: {cause:#}", self.0.context)
+    }
+
     #[must_use]
     pub fn start_operation(&self) -> Operation {
-        let mut operations = lock_mutex(&self.0.0);
-        operations.next_id += 1;
-        let (monitor, id) = (self.clone(), operations.next_id);
-        operations.by_id.insert(id, OperationRecord::default());
-        Operation { monitor, id }
+        self.update_operations(|operations| {
+            operations.next_id += 1;
+            let (monitor, id) = (self.clone(), operations.next_id);
+            operations.by_id.insert(id, OperationRecord::default());
+            Operation { monitor, id }
+        })
     }
 
-    /// Returns the cause of the current fault, if any. Call it once in each health check.
-    pub fn check_operations(&self) -> Option<String> {
-        let mut operations = lock_mutex(&self.0.0);
-        let causes = operations.by_id.values_mut().map(|record| {
-            record.check_count = record.check_count.saturating_add(1);
-            let is_stalled = record.check_count >= STALL_CHECK_COUNT;
-            (record.error.clone()).or(is_stalled.then(|| STALL_MESSAGE.into()))
-        });
-        causes.fold(None, Option::or)
+    /// Runs `task` as one operation, on the calling thread.
+    pub fn run_operation<T>(&self, task: impl FnOnce() -> T) -> T {
+        let _operation = self.start_operation();
+        task()
     }
 
-    /// Waits until every operation has ended or failed, for at most [`STALL_TIMEOUT`].
+    /// Runs `task` as one operation, like [`run_with_timeout`].
+    pub fn run_with_timeout<T: Send + 'static>(
+        &self,
+        timeout: Duration,
+        task: impl FnOnce() -> T + Send + 'static,
+    ) -> io::Result<T> {
+        let monitor = self.clone();
+        run_with_timeout(timeout, move || monitor.run_operation(task))
+    }
+
+    /// Returns the current problem, if any. Call it once in each health check.
+    pub fn check_operations(&self) -> Option<(ProblemKind, String)> {
+        self.update_operations(|operations| {
+            for record in operations.by_id.values_mut() {
+                record.check_count = record.check_count.saturating_add(1);
+            }
+            let cause = (operations.by_id.values()).find_map(OperationRecord::find_fault)?;
+            Some((self.0.problem_kind, self.describe_fault(cause)))
+        })
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        (lock_mutex(&self.0.operations).by_id.values()).any(OperationRecord::is_stalled)
+    }
+
+    /// Waits until every operation has ended or one has a fault, for at most [`STALL_TIMEOUT`].
     pub fn wait_for_operations(&self) {
-        let (operations, changes) = &*self.0;
-        drop(
-            changes.wait_timeout_while(lock_mutex(operations), STALL_TIMEOUT, |operations| {
-                (operations.by_id.values()).any(|record| record.error.is_none())
-            }),
-        );
+        let is_busy = |operations: &mut Operations| {
+            let mut records = operations.by_id.values();
+            records.len() > 0 && records.all(|record| record.find_fault().is_none())
+        };
+        let operations = lock_mutex(&self.0.operations);
+        drop((self.0.changes).wait_timeout_while(operations, STALL_TIMEOUT, is_busy));
+    }
+
+    fn update_operations<T>(&self, update: impl FnOnce(&mut Operations) -> T) -> T {
+        let result = update(&mut lock_mutex(&self.0.operations));
+        self.0.changes.notify_all();
+        result
     }
 }
 
@@ -75,22 +134,17 @@ impl Operation {
             check_count: 0,
             error: error.map(io::Error::to_string),
         };
-        let (operations, changes) = &*self.monitor.0;
-        lock_mutex(operations).by_id.insert(self.id, record);
-        changes.notify_all();
+        (self.monitor).update_operations(|operations| operations.by_id.insert(self.id, record));
     }
 }
 
 impl Drop for Operation {
     fn drop(&mut self) {
-        let (operations, changes) = &*self.monitor.0;
-        lock_mutex(operations).by_id.remove(&self.id);
-        changes.notify_all();
+        (self.monitor).update_operations(|operations| operations.by_id.remove(&self.id));
     }
 }
 
 /// Runs `task` on a new thread, and waits for its result. After `timeout`, the task goes on alone.
-#[allow(dead_code)]
 pub(crate) fn run_with_timeout<T: Send + 'static>(
     timeout: Duration,
     task: impl FnOnce() -> T + Send + 'static,
@@ -101,7 +155,29 @@ pub(crate) fn run_with_timeout<T: Send + 'static>(
         .map_err(|_| io::Error::new(io::ErrorKind::TimedOut, STALL_MESSAGE))
 }
 
-pub(super) fn spawn_disk_thread(task: impl FnOnce() + Send + 'static) -> io::Result<()> {
+/// Runs `task` on a new thread, and waits for its result until `monitor` has stalled.
+///
+/// A result that comes later is passed to `handle_late_result`.
+pub(crate) fn run_until_stalled<T: Send + 'static>(
+    monitor: &DiskMonitor,
+    task: impl FnOnce() -> T + Send + 'static,
+    handle_late_result: impl FnOnce(T) + Send + 'static,
+) -> io::Result<Option<T>> {
+    let (sender, receiver) = mpsc::sync_channel(0);
+    spawn_disk_thread(move || {
+        if let Err(mpsc::SendError(result)) = sender.send(task()) {
+            handle_late_result(result);
+        }
+    })?;
+    loop {
+        match receiver.recv_timeout(STALL_POLL_INTERVAL) {
+            Err(mpsc::RecvTimeoutError::Timeout) if !monitor.is_stalled() => {}
+            result => return Ok(result.ok()),
+        }
+    }
+}
+
+pub(crate) fn spawn_disk_thread(task: impl FnOnce() + Send + 'static) -> io::Result<()> {
     let builder = std::thread::Builder::new().name("disk".into());
     let thread = builder.spawn(|| {
         drop_real_time_priority();

@@ -7,9 +7,13 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, OnceLock};
+use std::time::Duration;
 
 use super::DiskMonitor;
-use crate::{StationOptions, lock_mutex};
+use crate::{ProblemKind, StationError, StationOptions, lock_mutex};
+
+/// An upload is refused if the disk takes longer to start it.
+const UPLOAD_TIMEOUT: Duration = Duration::from_secs(4);
 
 #[derive(Clone)]
 pub(crate) struct StateDirectory(Arc<Inner>);
@@ -28,14 +32,20 @@ impl StateDirectory {
     /// Does not touch the directory.
     pub fn new(options: &StationOptions) -> Self {
         let key_file = (options.key_file.as_deref()).and_then(|path| path.canonicalize().ok());
+        let path = options.find_state_directory();
+        let location = (path.as_ref()).map(|path| format!(" {path:?} (--state-directory)"));
+        let context = format!(
+            "cannot use the state directory{}",
+            location.unwrap_or_default()
+        );
         Self(Arc::new(Inner {
-            path: options.find_state_directory(),
+            path,
             station_id: format!(
                 "{:?} with {:?}",
                 options.name.as_deref().unwrap_or_default(),
                 key_file.unwrap_or_default()
             ),
-            monitor: DiskMonitor::default(),
+            monitor: DiskMonitor::new(ProblemKind::StateDirectory, context),
             station_directory: Mutex::default(),
             completion_handler: OnceLock::new(),
         }))
@@ -55,12 +65,14 @@ impl StateDirectory {
         &self.0.monitor
     }
 
-    /// Returns the message for a fault of this directory.
-    pub fn describe_fault(&self, cause: impl std::fmt::Display) -> String {
-        match &self.0.path {
-            Some(path) => format!("cannot use {path:?} (--state-directory): {cause:#}"),
-            None => format!("{cause:#}"),
-        }
+    /// Runs the first disk operation of an upload, so that a stalled disk refuses it in time.
+    pub fn start_upload<T: Send + 'static>(
+        &self,
+        task: impl FnOnce() -> anyhow::Result<T> + Send + 'static,
+    ) -> Result<T, StationError> {
+        let result = self.0.monitor.run_with_timeout(UPLOAD_TIMEOUT, task);
+        (result.unwrap_or_else(|error| Err(error.into())))
+            .map_err(|error| StationError::Unavailable(self.0.monitor.describe_fault(error)))
     }
 
     /// Has `handler` called after each attempt of a read or a write, with no lock held.

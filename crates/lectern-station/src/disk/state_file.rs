@@ -147,7 +147,7 @@ mod tests {
         let id = file.write_content(b"1".into());
         wait_until(|| file.get_write_status(id) == WriteStatus::Failed);
         let monitor = file.directory.get_monitor();
-        assert!(monitor.check_operations().unwrap().contains("os error"));
+        assert!(monitor.check_operations().unwrap().1.contains("os error"));
         fs::remove_file(&path).unwrap();
         wait_until(|| file.get_write_status(id) == WriteStatus::Stored);
         assert_eq!(monitor.check_operations(), None);

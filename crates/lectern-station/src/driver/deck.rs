@@ -9,8 +9,9 @@ use lectern_deck::DeckError;
 use lectern_types::{Command, EncodedPage, LocalTime, MediaKind};
 
 use super::Driver;
-use crate::StationError;
-use crate::deck::{OpenDeck, PageRecord, PreparedPage};
+use crate::deck::{DeckOrigin, OpenDeck, PageRecord, PreparedPage};
+use crate::input::Origin;
+use crate::{ProblemKind, StationError};
 
 const SCREEN: MediaKind = MediaKind::Screen;
 const MIN_SLIDE_INTERVAL: Duration = Duration::from_millis(100);
@@ -27,26 +28,89 @@ impl Driver {
     #[must_use]
     pub fn replace_deck(&mut self, deck: Option<OpenDeck>) -> Option<OpenDeck> {
         let old_deck = std::mem::replace(&mut self.inputs.deck, deck);
+        let [old_directory, new_directory] =
+            [&old_deck, &self.inputs.deck].map(|deck| deck.as_ref()?.spec.directory.as_ref());
+        if let Some(directory) = old_directory
+            && new_directory.is_none_or(|new_directory| !Arc::ptr_eq(directory, new_directory))
+        {
+            directory.discard();
+        }
         if old_deck.is_some() || self.inputs.deck.is_some() {
             self.reset_pages();
             if !self.inputs.by_kind[SCREEN as usize].is_captured {
                 self.restart_screen();
             }
         }
+        // Decks that replace each other faster than a page renders still get a placeholder in time.
+        if let Some(stale_time) = self
+            .inputs
+            .deck
+            .as_mut()
+            .and_then(|deck| deck.stale_time.as_mut())
+        {
+            *stale_time = old_deck
+                .as_ref()
+                .and_then(|deck| deck.stale_time)
+                .unwrap_or(*stale_time);
+        }
         old_deck
     }
 
-    /// Ends a client's screen capture, and adds the screen to the floor request if there is one.
-    pub fn put_deck_on_air(&mut self) {
-        if self.inputs.by_kind[SCREEN as usize].is_captured {
+    /// Like [`Self::replace_deck`], but ends a client's capture and adds the screen to a floor request.
+    #[must_use]
+    pub fn open_upload(&mut self, mut upload: Option<OpenDeck>) -> Option<OpenDeck> {
+        let is_captured = self.inputs.by_kind[SCREEN as usize].is_captured;
+        if let Some(upload) = &mut upload {
+            upload.is_interrupting = match self.find_upload() {
+                Some(old_upload) => old_upload.is_interrupting,
+                None => self.is_screen_requested() && !is_captured,
+            };
+        }
+        let old_deck = self.replace_deck(upload);
+        if is_captured {
             self.restart_screen();
         }
+        self.set_screen_requested(true);
+        self.save_position();
+        old_deck
+    }
+
+    /// Closes and returns an uploaded deck. The screen's origin goes on air only if the deck interrupted it.
+    #[must_use]
+    pub fn close_upload(&mut self) -> Option<OpenDeck> {
+        let input = &self.inputs.by_kind[SCREEN as usize];
+        let uncovers_origin = !input.is_captured && !matches!(input.origin, Origin::None);
+        if !self.find_upload()?.is_interrupting && uncovers_origin {
+            self.set_screen_requested(false);
+        }
+        self.replace_deck(None)
+    }
+
+    fn find_upload(&self) -> Option<&OpenDeck> {
+        (self.inputs.deck.as_ref()).filter(|deck| deck.spec.origin == DeckOrigin::Upload)
+    }
+
+    pub fn is_screen_requested(&self) -> bool {
+        (self.inputs.lifecycle.get_requested_media()).is_some_and(|media| media.contains(SCREEN))
+    }
+
+    /// Adds the screen to the floor request, or removes it, if there is a request.
+    fn set_screen_requested(&mut self, is_requested: bool) {
         if let Some(media) = self.inputs.lifecycle.get_requested_media() {
-            let media = media.iter().chain([SCREEN]).collect();
+            let other_kinds = media.iter().filter(|&kind| kind != SCREEN);
+            let media = other_kinds.chain(is_requested.then_some(SCREEN)).collect();
             self.inputs
                 .lifecycle
                 .handle_command(Command::RequestFloor(media));
             self.reconcile_inputs();
+        }
+    }
+
+    /// Forgets what an upload interrupted once the screen has left the floor request.
+    pub fn reconcile_deck(&mut self) {
+        let is_requested = self.is_screen_requested();
+        if let Some(deck) = &mut self.inputs.deck {
+            deck.is_interrupting &= is_requested;
         }
     }
 
@@ -103,10 +167,19 @@ impl Driver {
         let index = deck.find_page_index(page)?;
         (deck.spec.slide_interval, deck.next_turn_time) = (None, None);
         self.select_page(command_time, index);
+        // The turn is sent before a thread is started for the write.
+        self.flush_output();
+        self.save_position();
         Ok(())
     }
 
-    fn select_page(&mut self, time: LocalTime, index: usize) {
+    fn save_position(&mut self) {
+        if let Some(deck) = &mut self.inputs.deck {
+            deck.save_position(&self.state_directory);
+        }
+    }
+
+    pub fn select_page(&mut self, time: LocalTime, index: usize) {
         let Some(deck) = &mut self.inputs.deck else {
             return;
         };
@@ -115,6 +188,7 @@ impl Driver {
             // A page that cannot be shown leaves the previous one on air.
             let is_unchanged = deck.has_failed(index) && deck.pending_turn_time.is_none();
             deck.pending_turn_time = (!is_unchanged).then_some(time);
+            deck.stale_time = deck.stale_time.or(deck.pending_turn_time);
             self.show_pending_page();
         }
     }
@@ -135,6 +209,10 @@ impl Driver {
         deck.pending_turn_time
             .take_if(|_| pending_turn == Some((time, index)));
         (deck.preparing_turn, deck.shown_index) = (None, Some(index));
+        deck.stale_time = deck.pending_turn_time.map(|_| time);
+        // A page replaces its placeholder when it is ready, and not as of its turn.
+        let time = (deck.placeholder.take()).map_or(time, |_| self.clock.read_time());
+        deck.pending_turn_time = deck.pending_turn_time.map(|turn_time| turn_time.max(time));
         let content_id = deck.pages[index]
             .as_ref()
             .and_then(|record| record.content_id.clone());
@@ -162,6 +240,9 @@ impl Driver {
             .deck
             .as_ref()
             .filter(|deck| !is_captured && !deck.spec.is_live);
+        if deck.is_some_and(|deck| deck.placeholder.is_some()) {
+            return self.send_placeholder(None);
+        }
         // A waiting turn's page follows this frame, so its capture time must not precede it.
         let turn_time = deck.and_then(|deck| {
             (deck.preparing_turn.map(|(time, _)| time)).or(deck.pending_turn_time)
@@ -189,7 +270,8 @@ impl Driver {
         let deck = self.inputs.deck.as_mut()?;
         deck.preparing_turn = (deck.find_pending_turn())
             .filter(|&(_, index)| !self.station.has_page(index) && !deck.has_live_page(index));
-        deck.preparing_turn.map(|(_, index)| index)
+        deck.rendering_index = deck.preparing_turn.map(|(_, index)| index);
+        deck.rendering_index
     }
 
     /// Returns the page to prepare in the background.
@@ -245,7 +327,7 @@ impl Driver {
                 Ok(())
             }
             Err(_) if deck.spec.is_live => Ok(()),
-            // The placeholder is never shown. It keeps the protocol from asking for the page again.
+            // This page is never shown. It keeps the protocol from asking for the page again.
             Err(_) => {
                 let data = Bytes::from_static(&[0]);
                 self.station.add_page(
@@ -268,7 +350,9 @@ impl Driver {
     pub fn check_deck(&mut self) {
         let problems = self.inputs.deck.as_ref().map(OpenDeck::list_problems);
         if let Some(message) = problems.unwrap_or_default().into_iter().next() {
-            self.report_input_incident(SCREEN, message);
+            let now = self.clock.read_time();
+            self.diagnosis
+                .report_problem(now, ProblemKind::ScreenInput, message);
         }
     }
 }

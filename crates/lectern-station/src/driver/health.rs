@@ -79,13 +79,9 @@ impl Driver {
             recorder.confirm_screens(now, &self.views.floor, &sample.stats);
             self.diagnosis.check_recording(now, recorder.get_status());
         }
-        if let Some(cause) = self.state_directory.get_monitor().check_operations() {
-            let fault = self.state_directory.describe_fault(cause);
-            let message = format!("{fault}; until it recovers, a restart loses the latest changes");
-            (self.diagnosis).report_problem(now, ProblemKind::StateDirectory, message);
-        }
         self.check_inputs(now);
         self.check_deck();
+        self.diagnosis.check_disks(now);
         for kind in MediaKind::ALL {
             self.start_encoder(kind);
         }

@@ -3,6 +3,7 @@
 use std::sync::Weak;
 
 use lectern_codec::Capture;
+use lectern_ingest::Location;
 use lectern_proto::FrameError;
 use lectern_types::{Command, InputFrame, MediaKind, MediaRates, ScreenSettings};
 
@@ -17,6 +18,7 @@ use crate::input::{
 impl Driver {
     /// Announces the requested media that are available, and runs exactly the encoders that are on air.
     pub fn reconcile_inputs(&mut self) {
+        self.reconcile_deck();
         let available_media = self.inputs.get_available_media();
         self.inputs.lifecycle.has_screen_sound = self.inputs.has_screen_sound();
         let grant = self.views.floor.floor_status.grant();
@@ -81,17 +83,18 @@ impl Driver {
         }
     }
 
-    /// Applies `settings`, with the `deck` that they describe if any. Returns the previous deck.
+    /// Applies `settings`, with the `clip` or `deck` that they describe. `deck` becomes the previous one.
     pub fn set_screen_settings(
         &mut self,
         settings: ScreenSettings,
-        deck: Option<OpenDeck>,
-    ) -> anyhow::Result<Option<OpenDeck>> {
+        clip: Option<Location>,
+        deck: &mut Option<OpenDeck>,
+    ) -> anyhow::Result<()> {
         self.inputs
-            .set_screen_settings(self.clock.read_time(), settings)?;
-        let old_deck = self.replace_deck(deck);
+            .set_screen_settings(self.clock.read_time(), settings, clip)?;
+        *deck = self.replace_deck(deck.take());
         self.reconcile_inputs();
-        Ok(old_deck)
+        Ok(())
     }
 
     pub fn submit_capture(&mut self, producer: ProducerId, capture: &Capture) {

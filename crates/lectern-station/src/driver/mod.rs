@@ -6,6 +6,7 @@ mod health;
 mod ingest;
 mod inputs;
 mod pages;
+mod placeholder;
 mod rtp;
 mod seminar_file;
 mod setup;

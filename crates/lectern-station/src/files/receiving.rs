@@ -9,9 +9,8 @@ use anyhow::{Context, Result};
 use lectern_files::FileStore;
 use lectern_record::{is_invalid_path, probe_directory};
 
-use super::lock_mutex;
-use crate::ProblemKind;
 use crate::shared::Shared;
+use crate::{ProblemKind, lock_mutex};
 
 /// The interval at which packets are collected while a file is on air.
 const ACTIVE_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -32,7 +31,8 @@ pub(crate) fn start_receiving(shared: &Arc<Shared>) -> Result<()> {
     thread::Builder::new()
         .name("file-store".into())
         .spawn(move || {
-            _ = probe_sender.send(probe_directory(&thread_directory));
+            let monitor = &thread_shared.files.monitor;
+            _ = probe_sender.send(monitor.run_operation(|| probe_directory(&thread_directory)));
             if let Some(store) = open_store(&thread_shared, &thread_directory) {
                 store_files(&thread_shared, store);
             }
@@ -48,11 +48,12 @@ pub(crate) fn start_receiving(shared: &Arc<Shared>) -> Result<()> {
 /// Returns `None` if the station stops first.
 fn open_store(shared: &Shared, directory: &Path) -> Option<FileStore> {
     loop {
-        let error = match FileStore::open(directory, shared.files.quota_bytes) {
+        let open_store = || FileStore::open(directory, shared.files.quota_bytes);
+        let error = match shared.files.monitor.run_operation(open_store) {
             Ok(store) => return Some(store),
             Err(error) => error,
         };
-        let problem = format!("cannot use the files directory {directory:?}: {error:#}");
+        let problem = shared.files.monitor.describe_fault(error);
         take_packets(shared, Some(problem))?;
         thread::sleep(OPEN_RETRY_INTERVAL);
     }
@@ -65,7 +66,8 @@ fn store_files(shared: &Shared, mut store: FileStore) {
             true => IDLE_POLL_INTERVAL,
             false => ACTIVE_POLL_INTERVAL,
         };
-        let has_more_work = store.run_step(shared.clock.read_time(), bodies);
+        let run_step = || store.run_step(shared.clock.read_time(), bodies);
+        let has_more_work = shared.files.monitor.run_operation(run_step);
         let view = store.get_view(shared.clock.read_time());
         problem = view.problem.clone();
         *lock_mutex(&shared.files.store_view) = view;
@@ -81,6 +83,7 @@ fn take_packets(shared: &Shared, problem: Option<String>) -> Option<Vec<Vec<u8>>
     let now = shared.clock.read_time();
     match problem {
         Some(message) => (driver.diagnosis).report_incident(now, ProblemKind::Files, message),
+        None if shared.files.monitor.is_stalled() => {}
         None => driver.diagnosis.clear_problem(ProblemKind::Files),
     }
     (!driver.is_stopped).then(|| driver.station.take_file_packets())

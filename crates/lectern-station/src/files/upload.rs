@@ -2,21 +2,22 @@
 
 use std::fs;
 use std::io::{self, Read};
-use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use lectern_files::SpoolWriter;
 use lectern_wire::file::{MAX_FILE_BYTES, check_file_name};
 
-use super::{OutgoingFile, lock_mutex};
-use crate::{StationError, StationHandle, draw_random_bytes};
+use super::outgoing::OutgoingFile;
+use crate::disk::{DiskMonitor, spawn_disk_thread};
+use crate::{StationError, StationHandle, draw_random_bytes, lock_mutex};
 
 const COPY_BUFFER_BYTES: usize = 1 << 18;
 
 /// A file that a client is sending. Dropping it frees its storage. Its methods wait for the disk.
 pub struct FileUpload {
-    writer: SpoolWriter,
-    directory: PathBuf,
+    /// `None` once the upload has ended.
+    writer: Option<SpoolWriter>,
+    monitor: DiskMonitor,
 }
 
 impl FileUpload {
@@ -33,21 +34,33 @@ impl FileUpload {
 
     /// Refuses a file whose remaining `byte_count` bytes do not fit the disk.
     pub fn check_space(&self, byte_count: u64) -> Result<(), StationError> {
-        (self.writer.check_space(byte_count))
-            .map_err(|error| describe_error(&self.directory, error))
+        let writer = self.writer.as_ref().expect("the upload has not ended");
+        access_disk(&self.monitor, || writer.check_space(byte_count))
     }
 
     /// Appends `data` to the file.
     pub fn write_data(&mut self, data: &[u8]) -> Result<(), StationError> {
-        Self::check_size(self.writer.get_size() + data.len() as u64)?;
-        (self.writer.write_data(data)).map_err(|error| describe_error(&self.directory, error))
+        let writer = self.writer.as_mut().expect("the upload has not ended");
+        Self::check_size(writer.get_size() + data.len() as u64)?;
+        access_disk(&self.monitor, || writer.write_data(data))
     }
 }
 
-fn describe_error(directory: &Path, error: anyhow::Error) -> StationError {
-    StationError::Unavailable(format!(
-        "cannot copy the file to {directory:?} (--state-directory): {error:#}"
-    ))
+impl Drop for FileUpload {
+    /// Closing the copy waits for the disk, and a server's thread drops an interrupted upload.
+    fn drop(&mut self) {
+        if let Some(writer) = self.writer.take() {
+            _ = spawn_disk_thread(|| drop(writer));
+        }
+    }
+}
+
+fn access_disk<T>(
+    monitor: &DiskMonitor,
+    operation: impl FnOnce() -> anyhow::Result<T>,
+) -> Result<T, StationError> {
+    (monitor.run_operation(operation))
+        .map_err(|error| StationError::Unavailable(monitor.describe_fault(error)))
 }
 
 impl StationHandle {
@@ -60,32 +73,28 @@ impl StationHandle {
             return Err(StationError::ReceiveOnly);
         }
         lock_mutex(&self.0.files.outgoing).check_capacity()?;
-        let directory = self.0.files.spool_directory.clone().ok_or_else(|| {
-            StationError::Unavailable(
-                "this user has no home directory; set --state-directory".into(),
-            )
+        let (directory, name) = (self.0.state_directory.clone(), name.to_owned());
+        let writer = self.0.state_directory.start_upload(move || {
+            fs::create_dir_all(directory.get_path()?)?;
+            SpoolWriter::create(directory.get_path()?, &name)
         })?;
-        let writer = fs::create_dir_all(&directory)
-            .map_err(Into::into)
-            .and_then(|()| SpoolWriter::create(&directory, name))
-            .map_err(|error| describe_error(&directory, error))?;
-        Ok(FileUpload { writer, directory })
+        Ok(FileUpload {
+            writer: Some(writer),
+            monitor: self.0.state_directory.get_monitor().clone(),
+        })
     }
 
     /// Sends `upload` once and then for `repeat`, or for the default time. It waits for the disk.
     pub fn send_file_upload(
         &self,
-        upload: FileUpload,
+        mut upload: FileUpload,
         repeat: Option<Duration>,
     ) -> Result<OutgoingFile, StationError> {
         let symbol_bytes = self.0.lock_driver().station.get_file_symbol_bytes();
-        let spool = draw_random_bytes()
-            .and_then(|nonce| {
-                upload
-                    .writer
-                    .finish(symbol_bytes, u32::from_be_bytes(nonce))
-            })
-            .map_err(|error| describe_error(&upload.directory, error))?;
+        let writer = upload.writer.take().expect("the upload has not ended");
+        let spool = access_disk(&upload.monitor, || {
+            writer.finish(symbol_bytes, u32::from_be_bytes(draw_random_bytes()?))
+        })?;
         self.add_spool(spool, repeat)
     }
 

@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use lectern_codec::SourceFactory;
-use lectern_ingest::Ingest;
+use lectern_ingest::{Ingest, Location};
 use lectern_types::{
     CodecChoice, LocalTime, MediaKind, MediaRates, MediaSet, ScreenContent, ScreenSettings,
 };
@@ -24,13 +24,13 @@ use lectern_types::{
 use encoder::SourceConfig;
 pub(crate) use encoder::{CaptureSink, EncoderContext, EncoderControl, EncoderThread, ProducerId};
 use ingest::IngestInput;
-pub(crate) use ingest::find_clip;
 pub use lifecycle::{SourceAction, SourceLifecycle};
 pub(crate) use live_camera::PushedCamera;
 pub(crate) use live_screen::PushedScreen;
 pub(crate) use mixer::Mixer;
 use rtp::RtpInput;
 pub use screen::ScreenUpdate;
+pub(crate) use screen::check_clip;
 pub(crate) use sound_track::SoundTrack;
 
 use crate::clock::Clock;
@@ -139,7 +139,9 @@ impl Inputs {
                 IngestInput::add_location(&mut self.ingests, location.clone(), kind)?;
                 Origin::Ingest
             }
-            Some(InputSpec::Directory(path)) if let Some(clip) = find_clip(path) => {
+            Some(InputSpec::Directory(path))
+                if let Some(clip) = screen::find_initial_clip(path) =>
+            {
                 self.screen_settings.screen = ScreenContent::Directory(path.clone());
                 IngestInput::add_location(&mut self.ingests, clip, kind)?;
                 Origin::Ingest
@@ -152,7 +154,12 @@ impl Inputs {
     }
 
     /// Makes the content of `settings` the origin of the screen, from `now` if it is on air.
-    pub fn set_screen_settings(&mut self, now: LocalTime, settings: ScreenSettings) -> Result<()> {
+    pub fn set_screen_settings(
+        &mut self,
+        now: LocalTime,
+        settings: ScreenSettings,
+        clip: Option<Location>,
+    ) -> Result<()> {
         let input = &mut self.by_kind[MediaKind::Screen as usize];
         ensure!(
             !matches!(input.origin, Origin::Rtp(_)),
@@ -166,14 +173,11 @@ impl Inputs {
                 ingest.location
             );
         }
-        let mut clip = None;
+        let clip = clip.map(|location| IngestInput::new(location, MediaKind::Screen));
         let had_clip = matches!(input.origin, Origin::Ingest);
         input.origin = match &settings.screen {
             ScreenContent::Off => Origin::None,
-            ScreenContent::Directory(path) if let Some(location) = find_clip(path) => {
-                clip = Some(IngestInput::new(location, MediaKind::Screen));
-                Origin::Ingest
-            }
+            ScreenContent::Directory(_) if clip.is_some() => Origin::Ingest,
             ScreenContent::Directory(_) => Origin::Deck,
             ScreenContent::Generated(_) => {
                 let factory = self.generator.get_factory()?;

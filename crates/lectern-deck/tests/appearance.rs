@@ -1,0 +1,213 @@
+//! A page looks as it does in a PDF viewer, or has a warning.
+
+use lectern_codec::PictureSize;
+use lectern_deck::{DeckSource, Document, PLACEHOLDER_SIZE, RenderedPage};
+use lectern_generator::write_pdf;
+
+const PAGE_FILL: &str = "0 0 480 270 re f";
+const FORM: &str = "/Subtype/Form/BBox[0 0 480 270]";
+/// Object 90 is a layer that is switched off, and object 91 is visible only with it.
+const LAYERS: &str = "90 0 obj\n<</Type/OCG/Name(Solution)>>\nendobj\n\
+    91 0 obj\n<</Type/OCMD/VE[/And 90 0 R]>>\nendobj\n";
+
+/// Renders one page. `streams` have the object numbers from 3, and `annotation` has 92.
+fn render_page(
+    resources: &str,
+    content: &str,
+    annotation: &str,
+    streams: &[(&str, &str)],
+) -> RenderedPage {
+    let annotations = if annotation.is_empty() { "" } else { "92 0 R" };
+    let entries = format!("/MediaBox[0 0 480 270]/Resources<<{resources}>>/Annots[{annotations}]");
+    let streams = Vec::from_iter(
+        streams
+            .iter()
+            .map(|&(entries, data)| (entries.into(), data.into())),
+    );
+    let text = String::from_utf8(write_pdf(&[(&entries, "", content)], &streams))
+        .unwrap()
+        .replace(
+            "/Catalog",
+            "/Catalog/OCProperties<</OCGs[90 0 R]/D<</OFF[90 0 R]>>>>",
+        )
+        .replace(
+            "trailer",
+            &format!("{LAYERS}92 0 obj\n<</Type/Annot{annotation}>>\nendobj\ntrailer"),
+        );
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, text).unwrap();
+    let document = Document::open(file.path()).unwrap();
+    document.render_page(0, PictureSize::new(480, 270)).unwrap()
+}
+
+#[track_caller]
+fn count_dark_pixels(page: &RenderedPage) -> usize {
+    assert_eq!(page.warning, None);
+    let samples = page.picture.planes[0].samples.iter();
+    samples.filter(|&&luma| luma < 128).count()
+}
+
+/// Renders `character` in a composite font `name` that is not embedded, as office programs write it.
+fn render_character(name: &str, character: char) -> RenderedPage {
+    let resources = format!(
+        "/Font<</F<</Type/Font/Subtype/Type0/BaseFont/{name}/Encoding/Identity-H/ToUnicode 3 0 R\
+         /DescendantFonts[<</Type/Font/Subtype/CIDFontType2/BaseFont/{name}\
+         /CIDSystemInfo<</Registry(Adobe)/Ordering(Identity)/Supplement 0>>\
+         /FontDescriptor<</Type/FontDescriptor/FontName/{name}/Flags 32>>>>]>>>>"
+    );
+    let map = format!(
+        "begincmap 1 begincodespacerange <0000> <FFFF> endcodespacerange \
+         1 beginbfchar <0123> <{:04X}> endbfchar endcmap",
+        u32::from(character)
+    );
+    render_page(
+        &resources,
+        "BT/F 150 Tf 99 99 Td<0123>Tj ET",
+        "",
+        &[("", &map)],
+    )
+}
+
+fn render_text(font_entries: &str, text: &str) -> RenderedPage {
+    let form = format!("{FORM}/Resources<</Font<</F<</Type/Font/Subtype/Type1{font_entries}>>>>>>");
+    let content = format!("BT/F 50 Tf 20 99 Td({text})Tj ET");
+    render_page("/XObject<</X 3 0 R>>", "/X Do", "", &[(&form, &content)])
+}
+
+#[test]
+fn content_under_a_highlight_stays_visible() {
+    let group =
+        format!("{FORM}/Group<</S/Transparency>>/Resources<</ExtGState<</G<</BM/Multiply>>>>>>");
+    let marker = format!("/G gs 1 1 0 rg {PAGE_FILL}");
+    let page = render_page(
+        "/XObject<</X 3 0 R>>",
+        "10 10 50 50 re f/X Do",
+        "",
+        &[(&group, &marker)],
+    );
+    let unmarked = render_page("", "10 10 50 50 re f", "", &[]);
+    assert_eq!(count_dark_pixels(&page), count_dark_pixels(&unmarked));
+    assert_ne!(page.picture, unmarked.picture);
+}
+
+#[test]
+fn russian_greek_and_polish_letters_are_drawn_without_an_embedded_font() {
+    let count_pixels = |character| count_dark_pixels(&render_character("ArialMT", character));
+    // Each letter has the strokes of the Latin one, and more.
+    for (letter, latin_letter) in [('Ж', 'K'), ('Θ', 'O'), ('Ł', 'L'), ('ę', 'e')] {
+        assert!(
+            count_pixels(letter) > count_pixels(latin_letter),
+            "{letter}"
+        );
+    }
+    assert_eq!(count_pixels('Н'), count_pixels('H'));
+}
+
+#[test]
+fn annotations_without_an_appearance_stream_are_drawn() {
+    for annotation in [
+        "/Ink/BS<</W 5>>/C[0]/InkList[[30 30 200 200 400 30]]",
+        "/Circle/BS<</W 5>>/C[0]",
+        "/Line/BS<</W 5>>/C[0]/L[30 30 400 200]",
+        "/FreeText/BS<</W 0>>/DA(/Helv 50 Tf 0 g)/Contents(Check the sign)",
+    ] {
+        let page = render_page(
+            "",
+            "",
+            &format!("/Rect[20 20 460 250]/Subtype{annotation}"),
+            &[],
+        );
+        assert!(count_dark_pixels(&page) > 1000, "{annotation}");
+    }
+}
+
+#[test]
+fn hidden_and_covered_content_is_not_drawn() {
+    let resources = "/Properties<</Layer 90 0 R/Expression 91 0 R>>";
+    let count_pixels = |content: &str, annotation| {
+        count_dark_pixels(&render_page(
+            resources,
+            content,
+            annotation,
+            &[(FORM, PAGE_FILL)],
+        ))
+    };
+    for name in ["Layer", "Expression"] {
+        assert_eq!(
+            count_pixels(&format!("/OC/{name} BDC {PAGE_FILL} EMC"), ""),
+            0
+        );
+    }
+    let solution = "20 20 99 99 re f";
+    assert!(count_pixels(solution, "") > 0);
+    assert_eq!(
+        count_pixels(solution, "/Subtype/Square/Rect[0 0 480 270]/IC[1]/C[1]"),
+        0
+    );
+    assert!(count_pixels("", "/Subtype/Stamp/Rect[0 0 480 270]/AP<</N 3 0 R>>") > 0);
+    assert_eq!(
+        count_pixels(
+            "",
+            "/Subtype/Stamp/Rect[0 0 480 270]/AP<</N 3 0 R>>/OC 90 0 R"
+        ),
+        0
+    );
+}
+
+#[test]
+fn missing_glyph_font_or_image_has_a_warning() {
+    let image =
+        "/Subtype/Image/Width 9/Height 9/BitsPerComponent 8/ColorSpace/DeviceRGB/Filter/DCTDecode";
+    for (page, expected) in [
+        (
+            render_character("ArialMT", 'ꦲ'),
+            "such as \"ꦲ\" are missing",
+        ),
+        (
+            render_text(
+                "/BaseFont/Helvetica/Encoding<</Differences[65/uniA9B2]>>",
+                "A",
+            ),
+            "such as \"ꦲ\" are missing",
+        ),
+        (
+            render_character("Frutiger-Bold", 'a'),
+            "font \"Frutiger-Bold\" is missing",
+        ),
+        (
+            render_text("/BaseFont/Frutiger", "a"),
+            "font \"Frutiger\" is missing",
+        ),
+        (
+            render_page("", "BT/F 9 Tf(a)Tj ET", "", &[]),
+            "Unknown font",
+        ),
+        (
+            render_page("/XObject<</X 3 0 R>>", "/X Do", "", &[(image, "damaged")]),
+            "parts may be missing",
+        ),
+    ] {
+        let warning = page.warning.expect(expected);
+        assert!(warning.contains(expected), "{warning}");
+    }
+    for name in [
+        "Arial-BoldMT",
+        "TimesNewRomanPS-ItalicMT",
+        "Courier",
+        "Symbol",
+        "ZapfDingbats",
+        "DejaVuSans",
+    ] {
+        assert!(count_dark_pixels(&render_text(&format!("/BaseFont/{name}"), "a b")) > 0);
+    }
+}
+
+#[test]
+fn placeholder_names_its_page() {
+    let [first, second] = [6, 7].map(|index| {
+        let document = Document::from_source(&DeckSource::create_placeholder(index).unwrap());
+        document.unwrap().render_page(0, PLACEHOLDER_SIZE).unwrap()
+    });
+    assert_eq!(first.warning, None);
+    assert_ne!(first.picture, second.picture);
+}

@@ -1,0 +1,34 @@
+//! The state that the file threads share with clients.
+
+use std::path::PathBuf;
+use std::sync::Mutex;
+
+use lectern_files::{DEFAULT_QUOTA_BYTES, StoreView};
+
+use super::outgoing::Outgoing;
+use crate::disk::DiskMonitor;
+use crate::{ProblemKind, StationOptions};
+
+pub(crate) struct FileService {
+    pub(super) directory: Option<PathBuf>,
+    pub(super) quota_bytes: u64,
+    /// Watches `directory`.
+    pub monitor: DiskMonitor,
+    pub(super) store_view: Mutex<StoreView>,
+    pub(super) outgoing: Mutex<Outgoing>,
+}
+
+impl FileService {
+    pub fn new(options: &StationOptions) -> Self {
+        let directory = options.files_directory.clone();
+        let path = directory.clone().unwrap_or_default();
+        let context = format!("cannot use the files directory {path:?}");
+        Self {
+            directory,
+            quota_bytes: (options.files_quota_mib).map_or(DEFAULT_QUOTA_BYTES, |mib| mib << 20),
+            monitor: DiskMonitor::new(ProblemKind::Files, context),
+            store_view: Mutex::default(),
+            outgoing: Mutex::default(),
+        }
+    }
+}

@@ -1,0 +1,164 @@
+//! Stalled and failed directories, and those that release 0.3.0 wrote.
+
+use std::fs;
+use std::time::{Duration, Instant};
+
+use lectern_station::ProblemKind::{Files, KeyFile, Recording, ScreenInput, StateDirectory};
+use lectern_trace::scenario::Profile;
+use lectern_types::MediaKind;
+use serde_json::json;
+
+use super::{DeckStation, create_blank_deck};
+use crate::media::read_time;
+use crate::network::{TIMEOUT, TestNetwork, run_to_success};
+use crate::support::{Signal, wait_until};
+
+const OPTIONS: &str = "--audio-input generated --screen-input disk/talk.pdf --record disk/recordings \
+    --state-directory disk/state --files-directory disk/files";
+
+/// Starts station 0 with all of its directories on a disk that stalls while the file `stalled` exists.
+fn start_on_disk(network: &mut TestNetwork, options: &str) -> DeckStation {
+    fs::create_dir(network.get_path("disk")).unwrap();
+    fs::write(network.get_path("disk/talk.pdf"), create_blank_deck(2)).unwrap();
+    fs::copy(
+        network.get_path("network.key"),
+        network.get_path("disk/key"),
+    )
+    .unwrap();
+    let (mut command, console) = network.create_station_command(0, &format!("{OPTIONS} {options}"));
+    let shim = network.build_shim(include_str!("../stalled_directory_shim.c"));
+    command.env("LD_PRELOAD", shim);
+    DeckStation::from_command(network, 0, command, console)
+}
+
+#[track_caller]
+fn wait_for_recovery(station: &DeckStation) {
+    wait_until("the disk's problems end", TIMEOUT, || {
+        let mut kinds = [Files, ScreenInput, StateDirectory].into_iter();
+        (kinds.all(|kind| station.find_problem(kind).is_none())).then_some(())
+    });
+}
+
+/// The stall lasts until every command has been answered, so one disk call under the driver's lock fails this.
+#[test]
+fn stalled_directories_are_reported_and_stop_neither_sound_nor_commands() {
+    let mut network = TestNetwork::start(Profile::Clear, 2);
+    let mut lecturer = start_on_disk(&mut network, "--key-file disk/key");
+    let viewer_options = format!("--rtp-output {}", network.rtp_output);
+    let viewer = DeckStation::start(&mut network, 1, &viewer_options);
+    let grant = lecturer.acquire_floor();
+    let probe = network.start_probe(grant.slot, MediaKind::Audio);
+    assert_eq!(lecturer.upload_deck(&create_blank_deck(1500)).0, 200);
+    probe.wait_for_frames(read_time(), 10);
+
+    fs::write(network.get_path("stalled"), "").unwrap();
+    lecturer.station.process.send_signal(Signal::SIGHUP);
+    std::thread::scope(|scope| {
+        let selection = scope.spawn(|| {
+            let request = ureq::put(format!("http://{}/api/screen", lecturer.console)).config();
+            (request.proxy(None).timeout_global(Some(TIMEOUT)).build())
+                .send(r#"{"screen": "disk/talk.pdf"}"#)
+        });
+        let deck_upload = scope.spawn(|| lecturer.upload_deck(&create_blank_deck(1)).0);
+        let file_upload = scope.spawn(|| lecturer.client.post_bytes("/api/files?name=a", b"text"));
+        for kind in [Files, KeyFile, Recording, ScreenInput, StateDirectory] {
+            assert!(lecturer.wait_for_problem(kind).contains("too slow"));
+        }
+        assert_eq!(deck_upload.join().unwrap(), 409);
+        assert_eq!(file_upload.join().unwrap().unwrap().status, 409);
+
+        // This page is too far from the first to have been prepared.
+        lecturer.turn_page(1400);
+        viewer.wait_for_page(1400);
+        lecturer.send_command("DELETE", "/api/deck", json!({}));
+        assert_eq!(lecturer.get_state().deck, None);
+        lecturer.send_command("PUT", "/api/screen", json!({"screen": "off"}));
+        probe.wait_for_frames(read_time(), 50);
+        assert_eq!(viewer.find_grant("station-0"), Some(grant));
+
+        fs::remove_file(network.get_path("stalled")).unwrap();
+        let result = selection.join().unwrap();
+        assert!(
+            matches!(result, Err(ureq::Error::StatusCode(400))),
+            "a later request supersedes it"
+        );
+    });
+    wait_for_recovery(&lecturer);
+    assert_eq!(lecturer.get_state().deck, None);
+}
+
+#[test]
+fn station_starts_and_speaks_with_stalled_directories_and_uses_them_later() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    fs::write(network.get_path("stalled"), "").unwrap();
+    let start_time = Instant::now();
+    let lecturer = start_on_disk(&mut network, "");
+    assert!(start_time.elapsed() < Duration::from_secs(15));
+    lecturer.acquire_floor();
+    for kind in [Files, ScreenInput, StateDirectory] {
+        lecturer.wait_for_problem(kind);
+    }
+    fs::remove_file(network.get_path("stalled")).unwrap();
+    lecturer.wait_for_page(1);
+    wait_for_recovery(&lecturer);
+}
+
+#[test]
+fn position_is_saved_without_another_turn_once_the_state_directory_recovers() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    fs::write(network.get_path("talk.pdf"), create_blank_deck(3)).unwrap();
+    let lecturer = DeckStation::start(&mut network, 0, "--screen-input talk.pdf");
+    _ = fs::remove_dir_all(network.get_path("state"));
+    fs::write(network.get_path("state"), "not a directory").unwrap();
+    lecturer.turn_page(2);
+    assert!(
+        lecturer
+            .wait_for_problem(StateDirectory)
+            .contains("--state-directory")
+    );
+    fs::remove_file(network.get_path("state")).unwrap();
+    wait_for_recovery(&lecturer);
+    lecturer.kill_at_page(&network, 2);
+}
+
+#[test]
+fn state_and_files_directories_of_release_0_3_0_open() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let fixture = |name| format!("{}/tests/fixtures/0.3.0/{name}", env!("CARGO_MANIFEST_DIR"));
+    run_to_success(
+        network
+            .create_command("cp -r -t .")
+            .args(["state", "files"].map(fixture)),
+    );
+    // The position has the absolute paths of the directory in which the fixture was written.
+    let mut entries = network.get_path("state").read_dir().unwrap();
+    let path = entries
+        .next()
+        .unwrap()
+        .unwrap()
+        .path()
+        .join("position.json");
+    let directory = network.get_path("").canonicalize().unwrap();
+    let text = fs::read_to_string(&path).unwrap();
+    fs::write(
+        path,
+        text.replace("/tmp/lectern", directory.to_str().unwrap()),
+    )
+    .unwrap();
+
+    for page in [2, 3] {
+        let station = DeckStation::start(&mut network, 0, "--files-directory files");
+        let deck = station.get_deck();
+        assert_eq!(
+            (&*deck.name, deck.page, deck.page_count),
+            ("talk.pdf", page, 3)
+        );
+        wait_until("the file is listed", TIMEOUT, || {
+            station.get_state().files.received.pop()
+        });
+        let text = station.client.get_text("/api/files/received/notes.txt");
+        assert_eq!(text.unwrap(), "Read chapter 3.");
+        station.turn_page(3);
+        station.kill_at_page(&network, 3);
+    }
+}
