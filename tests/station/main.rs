@@ -21,4 +21,5 @@ mod recording;
 mod rtp_streams;
 mod studio;
 mod tracks;
+mod transcoding;
 mod viewers;

@@ -145,7 +145,7 @@ impl TestNetwork {
 }
 
 /// Players bind the wildcard address, so a private IP address does not make their ports private.
-fn allocate_output_ports(address: SocketAddr) -> SocketAddr {
+pub fn allocate_output_ports(address: SocketAddr) -> SocketAddr {
     static NEXT_RANGE_INDEX: AtomicU32 = AtomicU32::new(0);
     let range_index =
         (std::process::id() * 37 + NEXT_RANGE_INDEX.fetch_add(1, Ordering::Relaxed)) % 300;

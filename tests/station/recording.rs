@@ -57,7 +57,7 @@ fn assert_continuous_audio(probe: &RtpProbe, frame_count: usize) {
 }
 
 /// Returns the presentation times in seconds of the decoded frames of the only recording.
-fn decode_recording(network: &TestNetwork, stream: &str) -> Vec<f64> {
+pub fn decode_recording(network: &TestNetwork, stream: &str) -> Vec<f64> {
     let paths = list_recordings(network);
     assert_eq!(paths.len(), 1, "{paths:?}");
     let mut command = network.create_command(&format!(

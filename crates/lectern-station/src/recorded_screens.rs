@@ -57,3 +57,49 @@ impl RecordedScreens {
             && matches!(self.0[frame.grant.slot.index()], Some((grant, Mode::Transcoded { .. })) if grant == frame.grant)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use lectern_types::Slot;
+
+    use super::*;
+    use crate::transcoding::Transcoders;
+
+    #[test]
+    fn only_the_start_of_motion_after_a_slide_is_transcoded() {
+        use PictureCodec::{Av1, H264};
+        let (mut screens, transcoders) =
+            (RecordedScreens::default(), Transcoders::new(false).unwrap());
+        for (nonce, time_s, codec, reference_distance, is_selected) in [
+            (1, 0, Av1, 0, true),
+            (1, 1, H264, 0, true),
+            (1, 2, Av1, 0, false),
+            (1, 16, Av1, 0, false),
+            (1, 18, Av1, 1, false),
+            (1, 19, Av1, 0, true),
+            (1, 20, Av1, 1, true),
+            (1, 21, H264, 0, true),
+            (2, 22, Av1, 0, true),
+        ] {
+            let frame = OutputFrame {
+                grant: GrantId {
+                    slot: Slot::ALL[0],
+                    nonce,
+                },
+                kind: MediaKind::Screen,
+                capture_time: LocalTime::default() + Duration::from_secs(time_s),
+                codec,
+                reference_distance,
+                index: Default::default(),
+                rtp_timestamp: 0,
+                scene: Default::default(),
+                data: Default::default(),
+            };
+            assert_eq!(
+                screens.select_received_frame(&frame, &transcoders.requests),
+                is_selected,
+                "at {time_s} s"
+            );
+        }
+    }
+}

@@ -4,6 +4,8 @@ import { AV1_CONFIG, canDecode } from "./support.js";
 
 /** After this many AV1 chains in a row have failed or fallen behind, the page uses H.264 until it is reloaded. */
 const MAX_FAILURE_COUNT = 3;
+/** Only a loopback address is a secure context without TLS. Transcoding would slow that computer further. */
+const IS_STATION_LOCAL = location.protocol === "http:";
 
 const isAv1Supported = canDecode(AV1_CONFIG);
 let hasAv1Failed = false;
@@ -17,8 +19,14 @@ export async function chooseCodec() {
 export class Av1Monitor {
   #failureCount = 0;
 
-  recordSuccess() {
+  /**
+   * Returns whether the stream must be opened again, as H.264.
+   * @param {boolean} isBehind Whether the decoder lags at the end of a chain.
+   */
+  recordChainEnd(isBehind) {
+    if (isBehind && !IS_STATION_LOCAL) return this.recordFailure();
     this.#failureCount = 0;
+    return false;
   }
 
   /** Returns whether the stream must be opened again, as H.264. */

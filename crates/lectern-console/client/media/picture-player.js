@@ -124,8 +124,9 @@ export class PicturePlayer {
     const isAv1 = keyframe.codec === "av1";
     const isBehind = this.getLag() > MAX_DECODE_LAG_MS;
     if (this.#decoder && this.#isDecodingAv1) {
-      if (performance.now() - this.#upToDateTime <= MAX_DECODE_LAG_MS) this.#av1Monitor.recordSuccess();
-      else if (this.#av1Monitor.recordFailure()) return void this.#restart();
+      // The lag also includes the drawing, which a covered page does not do.
+      const isDecodingBehind = performance.now() - this.#upToDateTime > MAX_DECODE_LAG_MS;
+      if (this.#av1Monitor.recordChainEnd(isDecodingBehind)) return void this.#restart();
     }
     if (this.#decoder && !isBehind && isAv1 === this.#isDecodingAv1) return;
     this.#closeDecoder();
