@@ -236,6 +236,7 @@ interface StationState {
   lost_presenter: string | null;
   pointer: (ScreenPosition & { scene: number }) | null;
   focus: { grant: string | null; scene: number; areas: FocusArea[] };
+  unechoed_overlay?: Pick<StationState, "pointer" | "focus"> | null;
   questions: Question[];
   replies: Reply[];
   poll: Poll | null;

@@ -166,6 +166,8 @@ pub struct StateView {
     pub pointer: Option<Pointer>,
     /// The presenter's focus areas.
     pub focus: Focus,
+    /// The own pointer and focus areas, while this station presents and an outage keeps it from naming itself.
+    pub unechoed_overlay: Option<(Option<Pointer>, Focus)>,
     /// The question queue, oldest first.
     pub questions: Arc<[Question]>,
     /// The questions that this station asked, oldest first.

@@ -33,7 +33,8 @@ export function positionElement(element, { x, y, width, height }) {
  * @param {StationState} state
  * @param {DrawnScene | null} drawn
  */
-export function getVisibleAreas({ focus }, drawn) {
+export function getVisibleAreas(state, drawn) {
+  const { focus } = state.unechoed_overlay ?? state;
   return focus.grant === drawn?.grant && focus.scene === drawn.scene ? focus.areas : [];
 }
 
@@ -43,7 +44,7 @@ export function getVisibleAreas({ focus }, drawn) {
  * @param {DrawnScene | null} drawn
  */
 export function renderOverlay(state, drawn) {
-  const { pointer, focus } = state;
+  const { pointer, focus } = state.unechoed_overlay ?? state;
   const pointerElement = findElement("#pointer");
   pointerElement.hidden = !(focus.grant === drawn?.grant && pointer?.scene === drawn.scene);
   if (pointer) positionElement(pointerElement, pointer);

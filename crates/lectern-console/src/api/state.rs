@@ -5,8 +5,9 @@ use std::sync::{Arc, LazyLock};
 use lectern_station::{AudioLoss, DeckView, FilesView, SentScreen, ShownDeckView, StationHandle};
 use lectern_types::limits::SLOT_COUNT;
 use lectern_types::{
-    Countdown, FloorStatus, FloorView, LinkStats, MediaKind, MediaRates, MediaSet, OwnAnswer,
-    PresenterStatus, Question, QuestionStatus, SceneId, Slot, SlotState, StateView, WaitReason,
+    Countdown, FloorStatus, FloorView, Focus, GrantId, LinkStats, MediaKind, MediaRates, MediaSet,
+    OwnAnswer, Pointer, PresenterStatus, Question, QuestionStatus, SceneId, Slot, SlotState,
+    StateView, WaitReason,
 };
 use serde::{Deserialize, Serialize};
 
@@ -43,6 +44,9 @@ pub struct StateResponse {
     pub pointer: Option<Position>,
     /// The presenter's focus areas.
     pub focus: FocusResponse,
+    /// What this station sends in place of `pointer` and `focus`, while it presents and names no presenter.
+    #[serde(default)]
+    pub unechoed_overlay: Option<OverlayResponse>,
     /// The question queue, oldest first.
     pub questions: Vec<QuestionResponse>,
     /// The presenter's newest replies, oldest first.
@@ -127,6 +131,15 @@ pub struct FocusResponse {
     pub scene: SceneId,
     /// The areas.
     pub areas: Vec<Area>,
+}
+
+/// A presenter's pointer and focus areas.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct OverlayResponse {
+    /// The pointer, unless it is hidden.
+    pub pointer: Option<Position>,
+    /// The focus areas.
+    pub focus: FocusResponse,
 }
 
 /// A typed question or a raised hand.
@@ -217,10 +230,14 @@ impl StateResponse {
                 .map(|holder| GrantText(holder.grant)),
             lost_presenter: station.get_lost_presenter(),
             title: state.title.clone(),
-            pointer: state
-                .pointer
-                .map(|pointer| Position::new(pointer.position, Some(pointer.scene))),
-            focus: FocusResponse::new(&state),
+            pointer: state.pointer.map(to_position),
+            focus: FocusResponse::new(state.presenter, &state.focus),
+            unechoed_overlay: state.unechoed_overlay.as_ref().map(|(pointer, focus)| {
+                OverlayResponse {
+                    pointer: pointer.map(to_position),
+                    focus: FocusResponse::new(floor.floor_status.grant(), focus),
+                }
+            }),
             questions: state
                 .questions
                 .iter()
@@ -302,17 +319,20 @@ impl SlotResponse {
 }
 
 impl FocusResponse {
-    fn new(state: &StateView) -> Self {
-        let focus = &state.focus;
+    fn new(grant: Option<GrantId>, focus: &Focus) -> Self {
         let areas = focus.rectangles.iter().enumerate();
         Self {
-            grant: state.presenter.map(GrantText),
+            grant: grant.map(GrantText),
             scene: focus.scene,
             areas: areas
                 .map(|(index, &rectangle)| Area::new(rectangle, focus.labels.get(index).cloned()))
                 .collect(),
         }
     }
+}
+
+fn to_position(pointer: Pointer) -> Position {
+    Position::new(pointer.position, Some(pointer.scene))
 }
 
 impl QuestionResponse {

@@ -15,6 +15,18 @@ use crate::collector::Announcement;
 impl SoftState {
     pub(super) fn build_view(&self) -> StateView {
         let (presenter, announcement) = self.get_presenter_announcement().unzip();
+        let overlay = announcement
+            .map(|announcement| (announcement.summary.pointer, build_focus(announcement)));
+        let presenter = presenter.filter(|&grant| {
+            self.floor
+                .presenter
+                .as_ref()
+                .is_some_and(|holder| holder.grant == grant)
+        });
+        let ((pointer, focus), unechoed_overlay) = match presenter {
+            Some(_) => (overlay.unwrap_or_default(), None),
+            None => (Default::default(), overlay),
+        };
         let seminar = &self.seminar;
         let confirmed = &self.storage.confirmed;
         let (questions, replies, poll) = match &confirmed.presentation {
@@ -44,8 +56,9 @@ impl SoftState {
                 false => self.title.clone(),
             },
             own_description: get_description(self.announcer.announcement()),
-            pointer: announcement.and_then(|announcement| announcement.summary.pointer),
-            focus: announcement.map(build_focus).unwrap_or_default(),
+            pointer,
+            focus,
+            unechoed_overlay,
             questions,
             own_questions: self.build_own_questions(),
             replies,

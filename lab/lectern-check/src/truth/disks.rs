@@ -20,6 +20,9 @@ impl Run {
         let copies = std::iter::successors(self.processes[index].disk, |copy| {
             self.processes[copy.process_index].disk
         });
+        // A station reads only what was stored under its name.
+        let name = &self.processes[index].name;
+        let copies = copies.filter(move |copy| self.processes[copy.process_index].name == *name);
         copies.map(|copy| {
             let lifetime = &self.processes[copy.process_index].lifetime;
             (

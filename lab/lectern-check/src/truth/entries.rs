@@ -69,6 +69,19 @@ impl Entries {
         for (index, process) in truth.run.processes.iter().enumerate() {
             for entry in &process.commands {
                 let histories = match entry.command {
+                    // A withdrawal also holds after an undo.
+                    CommandSummary::DismissQuestion(id)
+                        if truth.senders[index]
+                            .presenting_grant
+                            .get_value(entry.submit_time)
+                            .is_none() =>
+                    {
+                        (self.questions.iter_mut())
+                            .filter_map(|(other_id, history)| {
+                                other_id.is_same_question(id).then_some(history)
+                            })
+                            .collect()
+                    }
                     CommandSummary::DismissQuestion(id) => {
                         Vec::from_iter(self.questions.get_mut(&id))
                     }

@@ -222,10 +222,6 @@ impl Run {
                     Disk::CopyOf(source) => self.find_process(source as StationIndex, time - 1),
                     Disk::Empty | Disk::Saved => None,
                 };
-                // A station reads only what was stored under its name.
-                let name = &self.processes[self.find_process(station, FOREVER)?].name;
-                let process_index =
-                    process_index.filter(|&index| self.processes[index].name == *name);
                 let saved_disk = self
                     .saved_disks
                     .get(&station)
