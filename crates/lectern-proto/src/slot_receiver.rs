@@ -49,6 +49,8 @@ impl SlotReceiver {
             receiver.clear_cache();
             std::mem::swap(&mut self.current, &mut self.previous);
             self.current.take_if(|(grant, _)| *grant != holder_grant);
+            // A restored receiver may have frames from a hold-down, so it waits for its next packet.
+            self.is_held_down = true;
         }
     }
 

@@ -302,7 +302,7 @@ impl Floor {
             SlotRole::Holding(holder) => Some(holder.grant),
         };
         if let Some(grant) = grant {
-            self.channel.handle_release(now, grant);
+            self.channel.handle_release(now, grant, true);
             self.releases.add_grant(now, grant);
             self.presenter.yield_role();
         }

@@ -79,7 +79,9 @@ impl Floor {
                 self.handle_claim_echo(now, arrival, header, claim.stage);
             }
             Body::Claim(claim) => self.handle_rival_claim(arrival, grant, claim),
-            Body::Control(Control::Release) => self.channel.handle_release(arrival.time, grant),
+            Body::Control(Control::Release) => {
+                self.channel.handle_release(arrival.time, grant, false)
+            }
             Body::Control(Control::Announcement(announcement)) => {
                 self.channel
                     .handle_announcement(arrival, header, &announcement);

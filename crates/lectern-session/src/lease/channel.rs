@@ -129,7 +129,7 @@ impl Channel {
         for entry in &announcement.table {
             let slot = entry.slot;
             if let Some(nonce) = entry.released_nonce {
-                self.handle_release(arrival.time, GrantId { slot, nonce });
+                self.handle_release(arrival.time, GrantId { slot, nonce }, false);
             }
             self.get_slot_mut(slot).merge_table_entry(
                 arrival,
@@ -140,10 +140,10 @@ impl Channel {
         }
     }
 
-    pub fn handle_release(&mut self, arrival_time: LocalTime, grant: GrantId) {
-        let is_new = self
-            .get_slot_mut(grant.slot)
-            .handle_release(arrival_time, grant.nonce);
+    pub fn handle_release(&mut self, arrival_time: LocalTime, grant: GrantId, is_own: bool) {
+        let is_new =
+            self.get_slot_mut(grant.slot)
+                .handle_release(arrival_time, grant.nonce, is_own);
         if is_new && self.pending_releases.len() < MAX_PENDING_RELEASE_COUNT {
             self.pending_releases.push(grant);
         }

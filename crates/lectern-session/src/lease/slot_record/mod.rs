@@ -29,7 +29,7 @@ pub struct SlotRecord {
     last_rival_time: Option<LocalTime>,
     /// The nonce of that grant. `None` if `last_rival_time` is a `contested_release_time`.
     last_rival_nonce: Option<u64>,
-    /// When the recorded grant was released while it had a rival. Its last packets may be in flight.
+    /// When the recorded grant was released while both it and a rival were sending. Its last packets may be in flight.
     contested_release_time: Option<LocalTime>,
     /// The nonce and the arrival of the last reservation. That grant announced nothing earlier.
     pub last_reservation: Option<(u64, LocalTime)>,
@@ -205,7 +205,8 @@ impl SlotRecord {
     }
 
     /// Ends the grant with `nonce`. Returns whether the release was new to this station.
-    pub fn handle_release(&mut self, arrival_time: LocalTime, nonce: u64) -> bool {
+    /// `is_own` tells that this station releases the grant now, ahead of its last echoes.
+    pub fn handle_release(&mut self, arrival_time: LocalTime, nonce: u64, is_own: bool) -> bool {
         if self.is_released(nonce) {
             return false;
         }
@@ -213,10 +214,13 @@ impl SlotRecord {
         self.released_nonces.push_front(nonce);
         self.last_release_time = Some(arrival_time);
         self.uncertainty.handle_release(nonce);
-        if self.grant.take_if(|grant| grant.has_nonce(nonce)).is_some() {
+        if let Some(grant) = self.grant.take_if(|grant| grant.has_nonce(nonce)) {
             self.last_holder_packet_time = None;
-            let has_rival = self.has_rival(&Timer::new(arrival_time));
-            self.contested_release_time = has_rival.then_some(arrival_time);
+            let arrival = &Timer::new(arrival_time);
+            // No station outputs a grant that had fallen silent, so its successor need not wait.
+            let was_sending = is_own || arrival.is_within(RIVAL_TIMEOUT, grant.silence_start_time);
+            self.contested_release_time =
+                (was_sending && self.has_rival(arrival)).then_some(arrival_time);
             // The rival that this grant outranked is the holder again.
             if let Some(rival_time) = self.last_rival_time
                 && arrival_time - rival_time < LONG_WAIT
