@@ -5,8 +5,11 @@ use std::ops::Range;
 use lectern_trace::*;
 use lectern_types::*;
 use lectern_wire::PacketKind;
+use lectern_wire::control::HolderPhase;
 
-use crate::ideal_run::{GRANT, add_holder, build_ideal_run, build_view, name_holder};
+use crate::ideal_run::{
+    GRANT, add_announcement, add_holder, build_ideal_run, build_view, name_holder,
+};
 use crate::limits::{assert_limit, delay_naming, drop_holder, set_outcome};
 use crate::records::{Records, to_micros};
 
@@ -287,9 +290,13 @@ fn predecessor_is_the_holder_again_only_if_it_resumes_while_hearing_its_echo() {
     for cases in [[(true, false), (true, true)], [(false, true), (true, true)]] {
         assert_limit("agreement", cases, |records, (is_on_air, hears_echo)| {
             supersede_holder(records);
-            if is_on_air {
-                records.add_view(0, 19.0, build_view(false, FloorStatus::OnAir(GRANT)));
-            }
+            // The station's own log says the opposite of its packets.
+            let (phase, status) = match is_on_air {
+                true => (HolderPhase::OnAir, FloorStatus::NoEcho(GRANT)),
+                false => (HolderPhase::Confirming, FloorStatus::OnAir(GRANT)),
+            };
+            records.add_view(0, 19.0, build_view(false, status));
+            add_announcement(records, 19.0, phase);
             if hears_echo {
                 records
                     .iter_packets()

@@ -5,7 +5,8 @@
 
 use lectern_trace::*;
 use lectern_types::*;
-use lectern_wire::{Header, PacketKind, WireTime};
+use lectern_wire::control::{Announcement, Control, GrantDescription, HolderPhase, PresenterState};
+use lectern_wire::{Header, PacketKind, Sealer, WireTime};
 
 use crate::records::{Records, to_micros};
 
@@ -301,4 +302,27 @@ pub fn name_holder(
         let name = format!("station-{holder}").into();
         view.slots[grant.slot.index()] = SlotState::Held(Holder { grant, name });
     });
+}
+
+/// Turns the holder's packet at `time_s` into an announcement of `phase`.
+pub fn add_announcement(records: &mut Records, time_s: f64, phase: HolderPhase) {
+    let description = GrantDescription {
+        verified_age: Default::default(),
+        channel_delay: Default::default(),
+        presenter_version: 0,
+        presenter_state: PresenterState::Idle,
+        name: "station-0",
+    };
+    let body = Control::Announcement(Announcement {
+        phase,
+        description,
+        table: Vec::new(),
+    })
+    .to_bytes();
+    let mut sealer = Sealer::new(records.network_key.parse().unwrap());
+    let packet = records
+        .iter_packets()
+        .find(|packet| packet.send_time == to_micros(time_s));
+    packet.unwrap().bytes =
+        sealer.seal_packet(PacketKind::Control, GRANT, SourceId(0), WireTime(0), &body);
 }

@@ -15,6 +15,7 @@ mod questions;
 mod records;
 mod report;
 mod sources;
+mod send_times;
 #[path = "../support/mod.rs"]
 mod support;
 mod transcoding;

@@ -76,7 +76,7 @@ mod tests {
     }
 
     #[test]
-    fn single_short_outage_exemptions_nothing() {
+    fn single_short_outage_exempts_nothing() {
         let outages = build_set(&[(0, 200), (4200, 4400)]);
         assert_eq!(find_agreement_exemptions(&outages), TimeSet::default());
         assert_eq!(find_freshness_exemptions(&outages), TimeSet::default());

@@ -13,6 +13,8 @@ use crate::truth::{GrantIndex, Role, Truth};
 
 /// The shortest time for which a frame counts as being sent: one audio frame.
 const FRAME_DURATION: Micros = 10 * MILLISECOND;
+/// The longest time from reading the last packet of a screen frame until its output.
+const MAX_OUTPUT_DELAY: Micros = SECOND;
 
 /// The send times of the media that was output, by grant and by the process that output it.
 #[derive(Debug, Default)]
@@ -30,7 +32,7 @@ pub fn check_playback(
         check_named_sender(truth, receiver, stream, findings);
         let mut send_times = TimeSet::default();
         for output in &stream.outputs {
-            let time = estimate_send_time(truth, receiver, stream.source.kind, output);
+            let time = find_send_time(truth, receiver, stream, output);
             send_times.push_span(time..time + FRAME_DURATION, ANNOUNCEMENT_INTERVAL);
         }
         let times = followed.entry(stream.grant_index).or_default();
@@ -112,24 +114,37 @@ fn check_named_sender(
     }
 }
 
-/// A screen frame is repeated for as long as it is current, so it was sent one channel delay before
-/// its output, unless a pause held it up. Audio and video are sent when they are encoded.
-fn estimate_send_time(
-    truth: &Truth,
-    receiver: &Receiver,
-    kind: MediaKind,
-    output: &Output,
-) -> Micros {
-    if kind == MediaKind::Screen
-        && !receiver
-            .process
-            .pauses
-            .overlaps(&(output.time - SECOND..output.time))
-    {
-        output.time - truth.run.info.channel_delay
-    } else {
-        output.frame.input_time
+/// Audio and video are sent when they are encoded. A screen frame is repeated for as long as it is
+/// current, so its time is that of its sender's last picture packet that had arrived by its output.
+fn find_send_time(truth: &Truth, receiver: &Receiver, stream: &Stream, output: &Output) -> Micros {
+    let input_time = output.frame.input_time;
+    if stream.source.kind != MediaKind::Screen {
+        return input_time;
     }
+    let (packet_times, delay) = (
+        &stream.grant.traffic.picture_times,
+        truth.run.info.channel_delay,
+    );
+    let output_window = output.time - MAX_OUTPUT_DELAY..output.time;
+    let pause = receiver
+        .process
+        .pauses
+        .find_overlapping(&output_window)
+        .next();
+    let read_time = pause.as_ref().map_or(output.time, |pause| pause.start);
+    let first_time = input_time.max(read_time - MAX_OUTPUT_DELAY - delay);
+    let mut candidates = packet_times.clip(&(first_time..output.time - delay + 1));
+    if pause.is_some() {
+        // Any packet that waited in the socket may have completed the frame. Only those of a superseded sender are suspect.
+        let mut wins = truth.iter_role_grants(Role::Slot(stream.grant.id.slot));
+        let win = wins.find(|win| win.grant == stream.grant_index);
+        let held = win.map(|win| &candidates & &win.leases);
+        candidates = held
+            .filter(|times| times.get_duration() > 0)
+            .unwrap_or(candidates);
+    }
+    let last_span = candidates.iter().next_back();
+    last_span.map_or(output.time - delay, |span| span.end - 1)
 }
 
 impl FollowedTimes {

@@ -8,7 +8,7 @@ use lectern_trace::{
 };
 use lectern_types::limits::IP_UDP_HEADER_BYTES;
 use lectern_types::{GrantId, Slot};
-use lectern_wire::control::{Control, PresenterState, is_outside_arbitration};
+use lectern_wire::control::{Control, HolderPhase, PresenterState, is_outside_arbitration};
 use lectern_wire::{Header, NetworkKey, Opener, PacketKind};
 
 use super::link::LinkRecords;
@@ -153,21 +153,28 @@ impl Channel {
         let traffic = self.grant_traffic.entry(header.grant).or_default();
         traffic.add_packet(&packet, header.kind);
         let mut bytes = std::mem::take(&mut packet.bytes);
-        if packet.outcome == DeliveryOutcome::Broadcast
-            && header.kind == PacketKind::Control
+        if header.kind == PacketKind::Control
             && let Ok((_, body)) = opener.decrypt_packet(&mut bytes)
-            && let Some(role) = parse_announced_role(body)
+            && let Ok(control) = Control::parse(body)
         {
-            traffic.add_announcement(&packet, role);
+            if let Control::Announcement(announcement) = &control {
+                let is_on_air = announcement.phase == HolderPhase::OnAir;
+                traffic.announced_phases.push((packet.send_time, is_on_air));
+            }
+            if packet.outcome == DeliveryOutcome::Broadcast
+                && let Some(role) = get_announced_role(&control)
+            {
+                traffic.add_announcement(&packet, role);
+            }
         }
     }
 }
 
-/// Returns what the control packet `body` says about the roles of its sender, if anything.
-fn parse_announced_role(body: &[u8]) -> Option<AnnouncedRole> {
-    match Control::parse(body) {
-        Ok(Control::Release) => Some(AnnouncedRole::None),
-        Ok(Control::Announcement(announcement)) => {
+/// Returns what `control` says about the roles of its sender, if anything.
+fn get_announced_role(control: &Control<'_>) -> Option<AnnouncedRole> {
+    match control {
+        Control::Release => Some(AnnouncedRole::None),
+        Control::Announcement(announcement) => {
             Some(match announcement.description.presenter_state {
                 PresenterState::Presenting { .. } => AnnouncedRole::Presenter,
                 _ => AnnouncedRole::Slot,

@@ -27,7 +27,7 @@ pub struct Grant {
     pub holder: ProcessIndex,
     /// From the win until the release, or until the holder gave it up. A kill does not end it.
     pub held: Span,
-    /// The instants at which its sender reported that it may send all media.
+    /// The instants at which its last announcement in the bus's log said that it sends all media.
     pub on_air: TimeSet,
     pub traffic: GrantTraffic,
     /// The streams by `MediaKind`.
@@ -47,7 +47,7 @@ impl Grant {
     pub fn new(
         (id, holder): (GrantId, ProcessIndex),
         held: Span,
-        traffic: GrantTraffic,
+        mut traffic: GrantTraffic,
         mut sources: [Source; MediaKind::ALL.len()],
         (process, link): (&Process, &Link),
         channel_rate_kbps: u32,
@@ -70,11 +70,13 @@ impl Grant {
             source.outages = &outages | &capacity_falls;
         }
         sources[MediaKind::Video as usize].add_outages(&find_no_echo_times(&traffic, &held, link));
+        traffic.announced_phases.sort_by_key(|&(time, _)| time);
+        let phases = Timeline::from_iter(std::mem::take(&mut traffic.announced_phases));
         Self {
             id,
             holder,
+            on_air: phases.select_times(&held, |&is_on_air| is_on_air),
             held,
-            on_air: TimeSet::default(),
             traffic,
             sources,
             unclear_times: find_agreement_exemptions(&outages),

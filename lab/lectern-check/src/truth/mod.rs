@@ -20,7 +20,7 @@ mod uploads;
 use std::collections::BTreeMap;
 
 use lectern_trace::{Evidence, MILLISECOND, Micros, StationIndex};
-use lectern_types::{FloorStatus, GrantId, MediaKind, Slot};
+use lectern_types::{GrantId, MediaKind, Slot};
 use rayon::prelude::*;
 
 pub use self::channel::{Channel, ControlPacket, ShortGrantPacket};
@@ -200,9 +200,6 @@ impl Truth {
             self.run.info.slot_rate_kbps,
         );
         grant.sources[MediaKind::Video as usize].saturated = grant.find_saturated_times();
-        grant.on_air = self.senders[holder]
-            .floor_status
-            .select_times(&grant.held, |&status| status == FloorStatus::OnAir(id));
         let presenting = self.senders[holder]
             .presenting_grant
             .select_times(&grant.held, |&grant| grant == Some(id));

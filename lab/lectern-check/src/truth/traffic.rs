@@ -11,6 +11,8 @@ use crate::time_set::{FOREVER, Span, TimeSet, get_length};
 
 /// The longest interval between two packets of one uninterrupted transmission.
 const MAX_PACKET_GAP: Micros = ANNOUNCEMENT_INTERVAL + 50 * MILLISECOND;
+/// The longest gap inside one span of [`GrantTraffic::picture_times`].
+const PICTURE_TIME_RESOLUTION: Micros = 10 * MILLISECOND;
 
 /// The packets of one grant, reduced to what the promises need.
 /// Times are those at which a packet began to occupy the slot, unless stated otherwise.
@@ -18,6 +20,10 @@ const MAX_PACKET_GAP: Micros = ANNOUNCEMENT_INTERVAL + 50 * MILLISECOND;
 pub struct GrantTraffic {
     /// The instants at which the bus was repeating the grant's media or soft state.
     pub transmitting: TimeSet,
+    /// The same for the packets that can carry a screen frame or a deck's page.
+    pub picture_times: TimeSet,
+    /// The send time of each announcement, broadcast or not, and whether it said "on air", in any order.
+    pub announced_phases: Vec<(Micros, bool)>,
     /// The instants at which its packets collided.
     pub collisions: TimeSet,
     /// The delivery times at which its holder was receiving its own packets.
@@ -90,6 +96,10 @@ impl GrantTraffic {
             DeliveryOutcome::Broadcast => {
                 if !matches!(kind, PacketKind::Claim | PacketKind::Control) {
                     self.transmitting.push_span(instant.clone(), MAX_PACKET_GAP);
+                }
+                if matches!(kind, PacketKind::Screen | PacketKind::Video) {
+                    self.picture_times
+                        .push_span(instant.clone(), PICTURE_TIME_RESOLUTION);
                 }
                 if packet
                     .sender
