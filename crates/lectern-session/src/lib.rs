@@ -26,7 +26,7 @@ use lectern_wire::PacketKind;
 
 pub use floor::Floor;
 pub use random::Random;
-pub use timing::{DECISION_TIMERS, DELIVERY_JITTER, DELIVERY_SKEW};
+pub use timing::{DECISION_TIMERS, DELIVERY_JITTER, DELIVERY_SKEW, LONG_WAIT};
 
 /// A packet of arbitration to send now.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

@@ -40,6 +40,7 @@ pub const LONG_GAP: Duration = add_millis(SHORT_GAP, 620);
 pub const LONG_RUN: Duration = LONG_GAP.saturating_add(DELIVERY_JITTER);
 /// The margin covers the packets that are lost at either end of a silence.
 pub const LONG_LEASE: Duration = add_millis(SILENCE_LIMIT, 200);
+/// The silence after which a requester takes a holder's slot.
 pub const LONG_WAIT: Duration = derive_wait(LONG_LEASE);
 
 // Holders
@@ -113,6 +114,11 @@ pub const CLAIM_TIMEOUT: Duration = Duration::from_millis(900);
 pub const DEFERRAL_DELAY: Duration = CLAIM_TIMEOUT;
 /// How long an uplink fade may hide the win of a rival whose reservations overlapped this station's.
 pub const OVERLAP_WAIT: Duration = LONG_GAP;
+/// Reservations that were heard for less cannot have won, even if one was lost at either end.
+pub const MIN_WINNING_RESERVATION: Duration = add_millis(SHORT_RUN, -30);
+/// How long after the start of contention a claimant stops waiting for a reserver that may have won.
+/// It leaves time for a fade and another round within the 10 s of `floor_progress`.
+pub const CONTENTION_LIMIT: Duration = Duration::from_millis(8500);
 /// A holder's silence after which requesters contend, so that one is ready after [`LONG_WAIT`].
 pub const CLAIMABLE_SILENCE: Duration = add_millis(SILENCE_LIMIT, -1000);
 /// The same if all holders are silent, which only the echoes of reservations can verify.

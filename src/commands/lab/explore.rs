@@ -13,6 +13,7 @@ use lectern_sim::explore::{
     remove_media,
 };
 use lectern_trace::scenario::Scenario;
+use tracing::subscriber::NoSubscriber;
 
 const PROGRESS_LINE_COUNT: u64 = 20;
 
@@ -84,7 +85,11 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             if real {
                 play_on_processes(scenario, output)
             } else {
-                Ok(play_in_simulator(scenario))
+                // Simulated stations log each file that they store.
+                Ok(tracing::subscriber::with_default(
+                    NoSubscriber::default(),
+                    || play_in_simulator(scenario),
+                ))
             }
         },
         report_outcome: &|seed, outcome| {

@@ -1,4 +1,4 @@
-//! Random fault scenarios.
+//! Draws the channel, the users' actions and the faults of a random scenario.
 //!
 //! Each scenario enables a random subset of the actions, because rare combinations appear more
 //! often that way than when every scenario mixes all of them.
@@ -12,15 +12,12 @@ use lectern_trace::scenario::{
     Scenario, ScenarioEvent, ScreenContent, StationSet, StationSettings,
 };
 use lectern_types::limits::{
-    MAX_DESCRIPTION_BYTES, MAX_FOCUS_AREA_COUNT, MAX_LABEL_BYTES, MAX_QUESTION_BYTES, SLOT_COUNT,
+    MAX_DESCRIPTION_BYTES, MAX_FOCUS_AREA_COUNT, MAX_LABEL_BYTES, MAX_QUESTION_BYTES,
 };
 use lectern_types::{MediaKind, MediaSet};
 use rand::seq::IndexedRandom;
-use rand::{Rng, SeedableRng};
+use rand::Rng;
 use rand_chacha::ChaCha8Rng;
-
-use super::seminar::add_seminar_events;
-use super::storage::{add_file_transfers, assign_disks};
 
 /// The first grants on a silent channel begin at about this time.
 const FIRST_GRANT_S: f64 = 5.0;
@@ -30,8 +27,6 @@ const SETTLING_S: f64 = 6.0;
 /// Just over the 3 s in which a new process must output every source.
 const RESTART_INTERVAL: Duration = Duration::from_millis(3200);
 const RESTARTING_RECEIVER_COUNT: u32 = 2;
-/// A storm can excuse every sample of a few short grants, so one more speaker follows for this long.
-const STORM_EXTENSION: Duration = Duration::from_secs(20);
 
 /// The share of the scenarios that have decks.
 const DECK_PROBABILITY: f64 = 0.3;
@@ -113,63 +108,6 @@ const ACTIONS: [(DrawAction, u32); 14] = [
     ),
 ];
 
-/// Returns the random fault scenario of `seed`.
-pub fn generate_scenario(seed: u64) -> Scenario {
-    let mut rng = ChaCha8Rng::seed_from_u64(seed);
-    let station_count = if rng.random_bool(0.02) {
-        rng.random_range(11..=30)
-    } else {
-        rng.random_range(2..=10)
-    };
-    let duration = Duration::from_secs(rng.random_range(20..=50));
-    let mut generator = Generator {
-        scenario: Scenario::new(seed, duration, station_count),
-        speaker_count: rng
-            .random_range(1..=station_count)
-            .max(rng.random_range(1..=station_count)),
-        rng,
-    };
-    generator.scenario.channel = generator.draw_channel();
-    generator.scenario.stations = generator.draw_station_settings();
-    generator.add_initial_events();
-    generator.add_random_events();
-    let needs_extension = generator.scenario.channel.fade_gap_s
-        == ChannelSettings::from(Profile::Storm).fade_gap_s
-        && generator.speaker_count <= SLOT_COUNT;
-    if needs_extension {
-        generator.scenario.duration += STORM_EXTENSION;
-    }
-    generator.add_restarting_receivers();
-    if needs_extension {
-        generator.add_speaker(duration);
-    }
-    generator.add_questions();
-    generator.add_decks();
-    add_seminar_events(&mut generator);
-    add_file_transfers(&mut generator);
-    assign_disks(&mut generator);
-    generator.scenario.events.sort_by_key(|event| event.time);
-    generator.scenario
-}
-
-/// Removes all media and the pointer from `scenario`, and keeps its requests and faults.
-pub fn remove_media(scenario: &mut Scenario) {
-    scenario.events.retain_mut(|event| match &mut event.action {
-        Action::RequestFloor {
-            media,
-            screen,
-            is_live,
-            input,
-            ..
-        } => {
-            (*media, *screen, *is_live, *input) = (MediaSet::default(), None, None, None);
-            true
-        }
-        Action::SetScreen { .. } | Action::ShowPage { .. } | Action::MovePointer { .. } => false,
-        _ => true,
-    });
-}
-
 pub(super) fn build_floor_request(media: MediaSet, screen: Option<ScreenContent>) -> Action {
     Action::RequestFloor {
         media,
@@ -189,7 +127,7 @@ pub(super) struct Generator {
 }
 
 impl Generator {
-    fn draw_channel(&mut self) -> ChannelSettings {
+    pub fn draw_channel(&mut self) -> ChannelSettings {
         let profile = self.choose_weighted(&[
             (Profile::Clear, 1),
             (Profile::Lossy, 1),
@@ -213,7 +151,7 @@ impl Generator {
         channel
     }
 
-    fn draw_station_settings(&mut self) -> StationSettings {
+    pub fn draw_station_settings(&mut self) -> StationSettings {
         StationSettings {
             clock_drift_ppm: self.choose_weighted(&[(100.0, 4), (0.0, 1), (200.0, 1)]),
             clock_offset_s: self.choose_uniform(&[3600.0, 30.0, 1e6]),
@@ -223,7 +161,7 @@ impl Generator {
         }
     }
 
-    fn add_initial_events(&mut self) {
+    pub fn add_initial_events(&mut self) {
         let spread_s = self.choose_uniform(&[0.001, 0.001, 3.0, 15.0]);
         let is_full_load = self.rng.random_bool(0.3);
         for station in 0..self.speaker_count {
@@ -257,7 +195,7 @@ impl Generator {
         }
     }
 
-    fn add_random_events(&mut self) {
+    pub fn add_random_events(&mut self) {
         let mut actions = ACTIONS.to_vec();
         actions.retain(|_| self.rng.random_bool(0.6));
         actions.push(self.choose_uniform(&ACTIONS));
@@ -296,7 +234,7 @@ impl Generator {
         }
     }
 
-    fn add_questions(&mut self) {
+    pub fn add_questions(&mut self) {
         let mut askers = Vec::new();
         for _ in 0..self.choose_weighted(&[(0, 7), (1, 1), (4, 2)]) {
             let (time, stations) = (self.draw_event_time(), self.draw_stations());
@@ -318,7 +256,7 @@ impl Generator {
     }
 
     /// Adds receivers that restart in turn, so that `late_join` is checked throughout the scenario.
-    fn add_restarting_receivers(&mut self) {
+    pub fn add_restarting_receivers(&mut self) {
         let first_station = self.scenario.station_count;
         self.scenario.station_count += RESTARTING_RECEIVER_COUNT as usize;
         let duration = self.scenario.duration;
@@ -340,7 +278,7 @@ impl Generator {
     }
 
     /// Adds a station that starts at `time` and requests the floor for audio.
-    fn add_speaker(&mut self, time: Duration) {
+    pub fn add_speaker(&mut self, time: Duration) {
         let station = self.scenario.station_count;
         self.scenario.station_count += 1;
         let media = MediaSet::from_iter([MediaKind::Audio]);
@@ -377,7 +315,7 @@ impl Generator {
     }
 
     /// Replaces the generated slides of some scenarios by decks, and adds jumps and quick presses.
-    fn add_decks(&mut self) {
+    pub fn add_decks(&mut self) {
         if !self.rng.random_bool(DECK_PROBABILITY) {
             return;
         }

@@ -1,6 +1,7 @@
 //! Plays many scenarios, counts the failures of each check, and shrinks examples of them.
 
 mod generator;
+mod random;
 mod seminar;
 mod shrink;
 mod storage;
@@ -18,7 +19,7 @@ use lectern_check::Report;
 use lectern_trace::scenario::Scenario;
 
 use crate::{SimulationConfig, simulate_scenario};
-pub use generator::{generate_scenario, remove_media};
+pub use random::{generate_scenario, remove_media};
 pub use shrink::shrink_scenario;
 pub use summary::{CheckTotals, Summary};
 pub use sweep::generate_sweep_scenario;

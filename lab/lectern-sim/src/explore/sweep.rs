@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use lectern_session::DECISION_TIMERS;
+use lectern_session::{DECISION_TIMERS, LONG_WAIT};
 use lectern_trace::scenario::{Action, Disk, GeneratedContent, Link, Profile, Scenario};
 use lectern_types::limits::SLOT_COUNT;
 use lectern_types::{MediaKind, MediaSet};
@@ -29,6 +29,8 @@ const RIVAL: usize = SLOT_COUNT;
 
 /// The largest distance of a fault's start or end from a timer's expiry.
 const EDGE_MARGIN_MS: u64 = 200;
+/// How much denser the faults are around the takeover of a slot, where two stations race.
+const TAKEOVER_WEIGHT: usize = 12;
 /// The first grants and the presenter role are established by this time.
 const STEADY_TIME: Duration = Duration::from_secs(10);
 /// Time after the last fault in which its consequences are checked.
@@ -60,7 +62,7 @@ enum Trigger {
 
 struct Sweep {
     generator: Generator,
-    /// Every whole millisecond near a timer, or near a timer plus the channel delay, in order.
+    /// Every whole millisecond near a timer's expiry, in order, and repeated by its weight.
     edge_offsets: Vec<Duration>,
     /// The floor request of the presenter and of its rivals.
     request: Action,
@@ -86,7 +88,7 @@ impl Sweep {
             scenario: Scenario::new(seed, STEADY_TIME, RIVAL + 2 + LISTENER_COUNT),
             speaker_count: RIVAL + 2,
         };
-        let profiles = [(Profile::Lossy, 1), (Profile::Rain, 1)];
+        let profiles = [(Profile::Lossy, 2), (Profile::Rain, 1)];
         generator.scenario.channel = generator.choose_weighted(&profiles).into();
         let request = generator.choose_weighted(&[
             (build_audio_request(), 1),
@@ -240,7 +242,17 @@ fn list_edge_offsets(delay_ms: u64) -> Vec<Duration> {
             edge_ms.saturating_sub(EDGE_MARGIN_MS).max(1)..=edge_ms + EDGE_MARGIN_MS
         })
         .collect();
-    offsets_ms.into_iter().map(Duration::from_millis).collect()
+    let wait_ms = LONG_WAIT.as_millis() as u64;
+    let takeover_ms = wait_ms - EDGE_MARGIN_MS..=wait_ms + delay_ms + EDGE_MARGIN_MS;
+    let repeat_offset = |offset_ms| {
+        let count = if takeover_ms.contains(&offset_ms) {
+            TAKEOVER_WEIGHT
+        } else {
+            1
+        };
+        std::iter::repeat_n(Duration::from_millis(offset_ms), count)
+    };
+    offsets_ms.into_iter().flat_map(repeat_offset).collect()
 }
 
 #[cfg(test)]
@@ -262,11 +274,16 @@ mod tests {
             }
         }
         for timer_ms in DECISION_TIMERS.iter().map(Duration::as_millis) {
+            let limit_ms = if timer_ms == LONG_WAIT.as_millis() {
+                5
+            } else {
+                50
+            };
             for expected_ms in timer_ms.saturating_sub(200)..=timer_ms + 200 {
                 for durations_ms in &durations_ms {
                     let distances_ms = durations_ms.iter().map(|ms| ms.abs_diff(expected_ms));
                     assert!(
-                        distances_ms.min().unwrap() <= 25,
+                        distances_ms.min().unwrap() <= limit_ms,
                         "no pause near {expected_ms} ms"
                     );
                 }
