@@ -31,7 +31,7 @@ fn flood_of_questions_is_shown_within_10_s_and_its_speaker_heard_within_3_s() {
         ("question_delay_max_ms", 10_000.0),
         ("floor_access_p99_ms", 3000.0),
     ];
-    assert_targets("flood", 2, &limits);
+    assert_targets("flood", 3, &limits);
 }
 
 #[test]
@@ -41,7 +41,12 @@ fn lone_question_is_shown_within_1200_ms() {
 
 #[test]
 fn answers_of_150_stations_are_counted_within_10_s() {
-    assert_targets("poll-150", 1, &[("answer_delay_max_ms", 10_000.0)]);
+    assert_targets("poll-150", 2, &[("answer_delay_max_ms", 10_000.0)]);
+}
+
+#[test]
+fn answers_of_1000_stations_are_counted_within_45_s() {
+    assert_targets("poll-1000", 1, &[("answer_delay_max_ms", 45_000.0)]);
 }
 
 #[test]
@@ -58,9 +63,9 @@ fn real_stations_use_their_turns() {
 #[test]
 fn question_after_a_release_waits_until_a_hidden_predecessor_would_be_heard() {
     let report = simulate_and_check(&load_scenario("short-grants/hidden-predecessor")).unwrap();
-    let mut checks = Vec::from_iter(report.violations.iter().map(|violation| &violation.check));
-    checks.dedup();
     // The predecessor's first audio is lost in any protocol: see `limits/release-in-flight`.
-    assert_eq!(checks, ["media_continuity"]);
+    for violation in &report.violations {
+        assert_eq!(violation.check, "media_continuity", "{violation:#?}");
+    }
     assert!(report.get_metric("join_max_ms") < Some(1000.0));
 }

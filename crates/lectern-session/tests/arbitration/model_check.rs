@@ -315,17 +315,10 @@ fn short_grants_share_the_last_slot_with_a_speaker() {
         (4, SeminarAction::RequestFloor),
         (4, SeminarAction::AcceptCall),
     ];
-    // Periodic decision points during the long faults would take minutes, so only the random mixes have those.
-    let faults = Vec::from_iter(
-        FAULTS
-            .iter()
-            .copied()
-            .filter(|&(_, duration_ms)| duration_ms < 1000),
-    );
     // No view changes during a short grant, so there is a decision point in each of its three hops.
     Arbitration {
         max_step_ms: 280,
-        ..Arbitration::new(network, [0, 3], &faults).with_actions(&actions)
+        ..Arbitration::new(network, [0, 3], FAULTS).with_actions(&actions)
     }
     .assert_properties();
 }

@@ -257,13 +257,8 @@ impl Network {
         let (now, slot) = (self.now, packet.header.grant.slot);
         if is_outside_arbitration(&packet.header, &packet.body) {
             // A turn takes 2 ms, and 20 ms more are for the difference between stations' minimum delays.
-            // Random jitter can make their measurements differ by more, and the presenter then repeats the turns.
-            let turn_spacing = MILLISECOND
-                * match (self.burst_ms, self.jitter_ms) {
-                    (0, 0) => 22,
-                    (_, 0) => 2,
-                    _ => 0,
-                };
+            let is_steady = self.burst_ms + self.jitter_ms == 0;
+            let turn_spacing = MILLISECOND * if is_steady { 22 } else { 2 };
             self.monitor.handle_short_grant_packet(
                 now,
                 sender_index,
