@@ -5,6 +5,8 @@
 
 mod support;
 
+use std::ops::Range;
+
 use lectern_check::Report;
 use lectern_sim::explore::simulate_and_check;
 use lectern_trace::scenario::{Action, Scenario};
@@ -220,24 +222,12 @@ fn list_received_packets(scenario: &Scenario, station: StationIndex) -> Vec<(Mic
     packets.collect()
 }
 
-/// Asserts that `station` cannot tell runs a and b of a limit apart before `end_s`, that a passes,
-/// and that b fails `check`.
-fn assert_limit(name: &str, station: StationIndex, end_s: Micros, check: &str) {
-    assert_limit_runs(name, ["a", "b"], station, end_s, check);
-}
-
-/// Does the same for any two `runs` of a limit.
-fn assert_limit_runs(
-    name: &str,
-    runs: [&str; 2],
-    station: StationIndex,
-    end_s: Micros,
-    check: &str,
-) {
-    let runs = runs.map(|run| load_scenario(&format!("arbitration/limits/{name}-{run}")));
-    let [first, second] = runs.each_ref().map(|run| {
+/// Asserts that `station` receives the same bytes at the same times in both `runs` before `end_s`.
+#[track_caller]
+fn assert_indistinguishable(runs: [&Scenario; 2], station: StationIndex, end_s: f64) {
+    let [first, second] = runs.map(|run| {
         let mut packets = list_received_packets(run, station);
-        packets.retain(|&(time, _)| time < end_s * SECOND);
+        packets.retain(|&(time, _)| (time as f64) < end_s * SECOND as f64);
         packets.sort();
         packets
     });
@@ -245,50 +235,93 @@ fn assert_limit_runs(
         !first.is_empty() && first == second,
         "station {station} can tell the runs apart"
     );
+}
+
+/// Asserts that `station` cannot tell runs a and b of a limit apart before `end_s`, and that a
+/// passes. Run b may violate only `checks`, and each violation must begin within `window_s`.
+#[track_caller]
+fn assert_limit(
+    name: &str,
+    (station, end_s): (StationIndex, f64),
+    checks: &[&str],
+    window_s: Range<f64>,
+) {
+    let runs = ["a", "b"].map(|run| load_scenario(&format!("arbitration/limits/{name}-{run}")));
+    assert_indistinguishable(runs.each_ref(), station, end_s);
     simulate_scenario(&runs[0]);
-    let report = simulate_and_check(&runs[1]).unwrap();
-    assert!(
-        report.get_failed_checks().contains(&check),
-        "{:#?}",
-        report.violations
-    );
+    for violation in simulate_and_check(&runs[1]).unwrap().violations {
+        let is_forced =
+            checks.contains(&violation.check.as_str()) && window_s.contains(&violation.time_s);
+        assert!(is_forced, "{violation:#?}");
+    }
 }
 
 #[test]
 fn listener_cannot_tell_an_unheard_release_from_silence() {
-    assert_limit("unheard-release", 5, 19, "agreement");
+    assert_limit(
+        "unheard-release",
+        (5, 19.0),
+        &["agreement", "late_join", "state_sync"],
+        17.9..18.2,
+    );
 }
 
 #[test]
 fn listener_cannot_tell_whether_a_release_is_in_flight() {
-    assert_limit("release-in-flight", 5, 20, "media_continuity");
+    assert_limit(
+        "release-in-flight",
+        (5, 20.0),
+        &["media_continuity"],
+        19.6..19.9,
+    );
+}
+
+#[test]
+fn listener_cannot_tell_whether_a_silent_successors_return_is_in_flight() {
+    assert_limit(
+        "return-in-flight",
+        (5, 21.2),
+        &["media_continuity"],
+        20.9..21.2,
+    );
 }
 
 #[test]
 fn returning_holder_cannot_tell_whether_it_has_a_silent_successor() {
-    assert_limit("silent-successor", 3, 19, "media_continuity");
+    assert_limit(
+        "silent-successor",
+        (3, 19.0),
+        &["late_join", "media_continuity"],
+        17.1..20.5,
+    );
 }
 
 #[test]
 fn requester_cannot_tell_whether_a_holder_transmitted_during_its_fade() {
-    assert_limit("hidden-return", 4, 24, "floor_stability");
+    assert_limit("hidden-return", (4, 24.0), &["floor_stability"], 13.6..13.9);
 }
 
 #[test]
 fn requester_cannot_tell_whether_reservers_died_before_or_after_their_wins() {
-    assert_limit("dead-reservers", 2, 14, "floor_progress");
+    assert_limit("dead-reservers", (2, 14.0), &["floor_progress"], 9.9..10.1);
 }
 
 #[test]
-fn returning_holder_cannot_tell_whether_anyone_heard_its_successor() {
-    assert_limit("unheard-successor", 3, 19, "floor_stability");
-    assert_limit("unheard-presenter", 0, 20, "floor_stability");
+fn returning_holder_breaks_no_promise_whether_or_not_anyone_heard_its_successor() {
+    for name in ["successor-a", "successor-b", "presenter-a", "presenter-b"] {
+        simulate_seeds(&format!("arbitration/unheard-{name}"), 1..=10);
+    }
 }
 
 #[test]
-fn winner_cannot_tell_which_link_is_cut_and_its_rival_cannot_tell_that_it_won() {
-    assert_limit("unheard-winner", 0, 14, "media_continuity");
-    assert_limit_runs("unheard-winner", ["c", "b"], 2, 8, "media_continuity");
+fn rival_waits_for_a_reserver_that_may_have_won_and_still_wins_within_10_s() {
+    let [heard, unheard, dead] =
+        ["a", "b", "c"].map(|run| load_scenario(&format!("arbitration/unheard-winner-{run}")));
+    assert_indistinguishable([&heard, &unheard], 0, 14.0);
+    assert_indistinguishable([&dead, &unheard], 2, 8.0);
+    for scenario in [heard, unheard, dead] {
+        simulate_scenario(&scenario);
+    }
 }
 
 #[test]

@@ -127,7 +127,14 @@ impl Station {
             Err(OpenError::Replayed) if self.is_echo_of_released_grant(arrival_time, packet) => {
                 self.monitor.record_echo()
             }
-            Err(error) => self.monitor.record_rejection(error, packet),
+            Err(error) => {
+                if let (OpenError::Unauthenticated, Ok(header)) = (&error, Header::parse(packet)) {
+                    self.floor
+                        .handle_unauthenticated_packet(now, arrival_time, &header);
+                    self.propagate_changes(now);
+                }
+                self.monitor.record_rejection(error, packet)
+            }
         }
     }
 
@@ -332,6 +339,7 @@ impl Station {
         let is_reduced =
             self.sender.is_some() && self.usable_rate_kbps < self.media_config.slot_rate_kbps;
         stats.reduced_slot_rate_kbps = is_reduced.then_some(self.usable_rate_kbps);
+        stats.has_foreign_sender = Slot::ALL.map(|slot| self.floor.has_foreign_sender(now, slot));
         stats.has_small_mtu = self.uplink.controller.has_small_mtu();
         for (slot_stats, receiver) in stats.slots.iter_mut().zip(&self.receivers) {
             slot_stats.screen_age_ms = receiver
@@ -468,6 +476,12 @@ impl Station {
         if self.file_sender.is_some() {
             self.update_file_request(now);
         }
+        let has_video = self
+            .requested_sources
+            .unwrap_or_default()
+            .contains(MediaKind::Video);
+        self.floor
+            .set_needs_full_rate(has_video || self.file_sender.is_some());
         while let Some(grant) = self.floor.poll_released_grant() {
             self.opener.release_grant(grant);
         }

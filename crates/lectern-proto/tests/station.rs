@@ -2,6 +2,8 @@
 
 #[path = "station/deck.rs"]
 mod deck;
+#[path = "station/foreign_key.rs"]
+mod foreign_key;
 
 use std::collections::VecDeque;
 use std::time::Duration;

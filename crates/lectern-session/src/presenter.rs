@@ -148,10 +148,18 @@ impl Presenter {
             return;
         };
         let rival = channel.find_presenter(now, Some(holder.grant));
-        if rival.is_some_and(|rival| {
-            rival.is_protected(now)
-                && (rival.presenter_verified_time > self.verified_time || holder.is_unheard(now))
-        }) {
+        // That holder requests because it heard this one fall silent, and it may win unheard.
+        let has_successor = list_other_holders(now, own_slot, channel).any(|other| {
+            matches!(other.presenter_state, PresenterState::Requesting { priority } if priority != ACCEPTANCE_PRIORITY)
+                && holder.was_silent_at(other.verified_time)
+        });
+        if has_successor
+            || rival.is_some_and(|rival| {
+                rival.is_protected(now)
+                    && (rival.presenter_verified_time > self.verified_time
+                        || holder.is_unheard(now))
+            })
+        {
             self.yield_role();
         } else if let Some(offer) = offer {
             let acceptance = PresenterState::Requesting {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lectern_record::RecordingStatus;
-use lectern_types::limits::DEFAULT_SLOT_RATE_KBPS;
+use lectern_types::limits::{DEFAULT_SLOT_RATE_KBPS, SLOT_COUNT};
 use lectern_types::{FloorStatus, LinkStats, LocalTime, WaitReason};
 use lectern_wire::FORMAT_VERSION;
 
@@ -246,8 +246,19 @@ impl Diagnosis {
                 .sum()
         });
         let is_frequent = |get_count| get_increase(get_count) * REJECTION_DIVISOR > accepted_count;
-        if is_frequent(|stats| stats.rejected.unauthenticated) {
-            let message = "packets fail authentication with every key in --key-file";
+        let message = "packets fail authentication with every key in --key-file";
+        let foreign_slot_count = new
+            .has_foreign_sender
+            .into_iter()
+            .filter(|&is_foreign| is_foreign)
+            .count();
+        if foreign_slot_count > 0 {
+            let message = format!(
+                "{message}: senders with another key hold {foreign_slot_count} of the {SLOT_COUNT} slots, \
+                 and this station does not claim their slots"
+            );
+            self.report_incident(now, ProblemKind::WrongKey, message);
+        } else if is_frequent(|stats| stats.rejected.unauthenticated) {
             self.report_incident(now, ProblemKind::WrongKey, message.into());
         }
         if let Some(version) = new.unreadable_version

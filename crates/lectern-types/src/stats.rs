@@ -74,6 +74,9 @@ pub struct LinkStats {
     /// Whether the path dropped this station's large packets, so that it sends small ones.
     #[serde(default)]
     pub has_small_mtu: bool,
+    /// Whether a sender with another network key holds the slot, by slot index.
+    #[serde(default)]
+    pub has_foreign_sender: [bool; SLOT_COUNT],
     /// Channel delay that the newest echo measured.
     pub echo_delay_ms: Option<f64>,
 }

@@ -70,6 +70,7 @@ enum Phase {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Request {
     phase: Phase,
+    start_time: LocalTime,
     backoff: Backoff,
     /// The last grant seen in each slot, to count the grants that begin during the request.
     known_grants: [Option<GrantId>; SLOT_COUNT],
@@ -79,6 +80,7 @@ impl Request {
     pub fn new(now: &Timer, channel: &Channel, random: &mut Random) -> Self {
         Self {
             phase: Phase::Blocked,
+            start_time: now.time,
             backoff: Backoff::new(random),
             known_grants: list_grants(now, channel),
         }
@@ -102,9 +104,13 @@ impl Request {
     }
 
     pub fn get_wait_reason(&self, now: &Timer, channel: &Channel) -> WaitReason {
+        let is_held = |slot| {
+            let record = channel.get_slot(slot);
+            record.get_current_grant(now).is_some() || record.foreign_sender.is_present(now)
+        };
         match &self.phase {
             Phase::Probing(prober) if prober.is_echo_overdue(now) => WaitReason::NoEcho,
-            _ if list_grants(now, channel).iter().all(Option::is_some) => WaitReason::AllSlotsHeld,
+            _ if Slot::ALL.into_iter().all(is_held) => WaitReason::AllSlotsHeld,
             Phase::Claiming(attempt) if attempt.run.has_lasted(SHORT_RUN) => WaitReason::Listening,
             _ if self.backoff.is_link_failing() => WaitReason::NoEcho,
             Phase::Blocked | Phase::Probing(_) => WaitReason::Listening,
@@ -141,9 +147,10 @@ impl Request {
         }
         attempt.is_confirmed = true;
         attempt.deadline = arrival.time + CLAIM_TIMEOUT;
-        let available_time = channel.get_slot(attempt.grant.slot).get_available_time();
-        (!arrival.is_before(available_time) && !attempt.may_have_lost(arrival))
-            .then_some(attempt.run)
+        let win_time = channel
+            .get_slot(attempt.grant.slot)
+            .get_win_time(self.start_time);
+        (!arrival.is_before(win_time) && !attempt.may_have_lost(arrival)).then_some(attempt.run)
     }
 
     /// Handles another station's claim.
@@ -187,7 +194,9 @@ impl Request {
             self.backoff.handle_failure();
         }
         self.phase = match (&self.phase, channel.is_receiving(now, LONG_GAP)) {
-            _ if select_slot(now, channel, &self.backoff).is_none() => Phase::Blocked,
+            _ if select_slot(now, channel, &self.backoff, self.start_time).is_none() => {
+                Phase::Blocked
+            }
             (Phase::Backoff { .. }, true) | (Phase::Probing(_), false) => return,
             (_, false) => Phase::Probing(Prober::new(now.time, channel, random)),
             (_, true) => {
@@ -267,7 +276,7 @@ impl Request {
         channel: &Channel,
         random: &mut Random,
     ) -> Option<ClaimRank> {
-        let slot = select_slot(now, channel, &self.backoff)?;
+        let slot = select_slot(now, channel, &self.backoff, self.start_time)?;
         // This station must wait out a long gap that a rival may not have had.
         let certain_time = channel.get_slot(slot).uncertainty.get_end_time();
         let is_early = certain_time > Some(now.time + MEDIUM_WAIT);
@@ -304,7 +313,12 @@ fn list_grants(now: &Timer, channel: &Channel) -> [Option<GrantId>; SLOT_COUNT] 
 }
 
 /// Returns the silent, uncontested and unreserved slot that is available first.
-fn select_slot(now: &Timer, channel: &Channel, backoff: &Backoff) -> Option<Slot> {
+fn select_slot(
+    now: &Timer,
+    channel: &Channel,
+    backoff: &Backoff,
+    request_time: LocalTime,
+) -> Option<Slot> {
     let is_heard =
         |slot, silence| now.is_within(silence, channel.get_slot(slot).last_holder_packet_time);
     // If every holder is silent, only a reservation's echoes can verify that, so it starts early.
@@ -327,7 +341,9 @@ fn select_slot(now: &Timer, channel: &Channel, backoff: &Backoff) -> Option<Slot
         let observation = fade_start.as_ref().unwrap_or(now);
         observation.is_within(timeout, claim_time)
     };
-    let slots = Slot::ALL.into_iter();
+    let slots = Slot::ALL
+        .into_iter()
+        .filter(|&slot| !channel.get_slot(slot).foreign_sender.is_present(now));
     let silent_slots = slots.filter(|&slot| is_cold || !is_heard(slot, CLAIMABLE_SILENCE));
     // All requesters leave out the same slot, so two of them cannot take the last two.
     let reserved_slot = silent_slots
@@ -338,7 +354,7 @@ fn select_slot(now: &Timer, channel: &Channel, backoff: &Backoff) -> Option<Slot
         .filter(|&slot| Some(slot) != reserved_slot && !is_claimed(slot))
         .min_by_key(|&slot| {
             let record = channel.get_slot(slot);
-            let available_time = record.get_available_time().max(Some(now.time));
-            (available_time, record.grant.is_some())
+            let win_time = record.get_win_time(request_time).max(Some(now.time));
+            (win_time, record.grant.is_some())
         })
 }

@@ -34,6 +34,12 @@ impl Prober {
         if let Some(cut) = channel.last_arrival_time.map(Timer::new) {
             slots.sort_by_key(|&slot| channel.get_slot(slot).get_current_grant(&cut).is_some());
         }
+        slots.sort_by_key(|&slot| {
+            channel
+                .get_slot(slot)
+                .foreign_sender
+                .is_present(&Timer::new(now))
+        });
         let clock_origin = channel.clock_reference.map(|(arrival_time, send_time)| {
             LocalTime::from_micros(arrival_time.as_micros() - send_time.micros_since(WireTime(0)))
         });

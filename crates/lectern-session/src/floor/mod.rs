@@ -34,6 +34,7 @@ enum SlotRole {
 pub struct Floor {
     name: Arc<str>,
     max_announcement_rate_bps: u32,
+    needs_full_rate: bool,
     random: Random,
     channel: Channel,
     delay_filter: DelayFilter,
@@ -63,6 +64,7 @@ impl Floor {
         Self {
             name,
             max_announcement_rate_bps: u32::MAX,
+            needs_full_rate: true,
             random: Random::new(seed),
             channel: Channel::default(),
             delay_filter: DelayFilter::default(),
@@ -80,6 +82,14 @@ impl Floor {
     /// Limits the rate of announcements without their tables, for a small slot.
     pub fn set_max_announcement_rate(&mut self, rate_bps: u32) {
         self.max_announcement_rate_bps = rate_bps;
+    }
+
+    /// Tells whether the station sends video or a file, which the reduced-rate stream lacks.
+    pub fn set_needs_full_rate(&mut self, needs_full_rate: bool) {
+        self.needs_full_rate = needs_full_rate;
+        if let SlotRole::Holding(holder) = &mut self.slot_role {
+            holder.needs_full_rate = needs_full_rate;
+        }
     }
 
     /// Asks for a slot, unless the station already holds or requests one.
@@ -238,6 +248,14 @@ impl Floor {
     /// Returns whether a packet that is sent in `slot` at `now` precedes every packet of its next holder.
     pub fn is_slot_idle(&self, now: LocalTime, slot: Slot) -> bool {
         self.channel.is_idle(&Timer::new(now), slot)
+    }
+
+    /// Returns whether a sender with another network key holds `slot`, which is then not claimed.
+    pub fn has_foreign_sender(&self, now: LocalTime, slot: Slot) -> bool {
+        self.channel
+            .get_slot(slot)
+            .foreign_sender
+            .is_present(&Timer::new(now))
     }
 
     /// Returns the time after which a packet without an echo counts as lost.

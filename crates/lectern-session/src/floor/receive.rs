@@ -30,6 +30,10 @@ impl Floor {
         header: &Header,
         body: &[u8],
     ) -> Result<(), ParseError> {
+        let record = self.channel.get_slot_mut(header.grant.slot);
+        record
+            .foreign_sender
+            .handle_authenticated_packet(header.grant.nonce);
         if is_outside_arbitration(header, body) {
             return Ok(());
         }
@@ -45,6 +49,22 @@ impl Floor {
         };
         self.handle_body(now, arrival_time, header, body);
         result
+    }
+
+    /// Handles a packet that failed authentication. Its sender may hold the slot under another key.
+    pub fn handle_unauthenticated_packet(
+        &mut self,
+        now: LocalTime,
+        arrival_time: LocalTime,
+        header: &Header,
+    ) {
+        let foreign_sender = &mut self.channel.get_slot_mut(header.grant.slot).foreign_sender;
+        if foreign_sender.handle_unauthenticated_packet(&Timer::new(arrival_time), header) {
+            if let SlotRole::Requesting(request) = &mut self.slot_role {
+                request.handle_holder_packet(header.grant.slot);
+            }
+            self.handle_timeout(now);
+        }
     }
 
     fn handle_body(
@@ -76,6 +96,7 @@ impl Floor {
         match body {
             _ if self.channel.get_slot(grant.slot).is_released(grant.nonce) => {}
             Body::Claim(claim) if self.last_claim_grant == Some(grant) => {
+                self.channel.record_claimant(arrival, grant, claim, true);
                 self.handle_claim_echo(now, arrival, header, claim.stage);
             }
             Body::Claim(claim) => self.handle_rival_claim(arrival, grant, claim),
@@ -115,7 +136,7 @@ impl Floor {
                 let run =
                     request.handle_echo(arrival, echo, stage, &self.channel, &mut self.random);
                 if let Some(run) = run.filter(|_| echo.is_fresh(now)) {
-                    let holder = HolderState::new(grant, run, echo);
+                    let holder = HolderState::new(grant, run, echo, self.needs_full_rate);
                     let description = self.describe_grant(now, &holder);
                     let record = GrantRecord::new(grant, &description, now, arrival.time);
                     self.channel.get_slot_mut(grant.slot).replace_grant(record);

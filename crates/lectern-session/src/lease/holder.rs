@@ -26,6 +26,8 @@ pub struct HolderState {
     /// The last renewal of the lease, at which the grant had no successor.
     pub verified_time: LocalTime,
     pub next_send_time: LocalTime,
+    /// Whether the holder has video or a file to resume. Otherwise it waits for a lease after a silence.
+    pub needs_full_rate: bool,
     win_time: LocalTime,
     /// Whether another holder transmitted in the slot at about the time of the win.
     has_predecessor: bool,
@@ -50,12 +52,13 @@ pub struct HolderState {
 
 impl HolderState {
     /// Starts to hold the slot that the reservations of `run` won with `echo`.
-    pub fn new(grant: GrantId, run: EchoRun, echo: Echo) -> Self {
+    pub fn new(grant: GrantId, run: EchoRun, echo: Echo, needs_full_rate: bool) -> Self {
         let win_time = echo.nominal_time;
         Self {
             grant,
             verified_time: win_time,
             next_send_time: win_time,
+            needs_full_rate,
             win_time,
             has_predecessor: false,
             short_run: run,
@@ -159,6 +162,11 @@ impl HolderState {
             && !now.is_within(LONG_WAIT, self.last_echo_time)
     }
 
+    /// Returns whether no echo has arrived since [`SILENCE_LIMIT`] before `time`.
+    pub fn was_silent_at(&self, time: LocalTime) -> bool {
+        time >= self.last_echo_time + SILENCE_LIMIT
+    }
+
     /// Returns whether the slot has a valid other holder, or this station knows that its own
     /// silence allowed one.
     pub fn has_lost_grant(&self, now: &Timer, channel: &Channel) -> bool {
@@ -220,8 +228,10 @@ impl HolderState {
         if echo.nominal_time - self.last_echo_time >= LONG_LEASE {
             self.full_rate_start_time = None;
         }
-        self.full_rate_start_time
-            .get_or_insert(echo.nominal_time + RECOVERY_WAIT);
+        if self.needs_full_rate {
+            self.full_rate_start_time
+                .get_or_insert(echo.nominal_time + RECOVERY_WAIT);
+        }
         self.last_echo_time = self.last_echo_time.max(echo.nominal_time);
         self.other_packet_count = 0;
     }

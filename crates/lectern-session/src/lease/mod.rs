@@ -6,9 +6,11 @@
 
 mod channel;
 mod echo;
+mod foreign;
 mod grant_record;
 mod holder;
 mod release;
+mod reservers;
 mod slot_record;
 mod uncertainty;
 

@@ -10,6 +10,8 @@ use lectern_wire::Header;
 use lectern_wire::control::{Announcement, GrantDescription, HolderPhase};
 
 use super::GrantRecord;
+use super::foreign::ForeignSender;
+use super::reservers::Reservers;
 use super::uncertainty::Uncertainty;
 use crate::timer::Timer;
 use crate::timing::*;
@@ -23,6 +25,8 @@ pub struct SlotRecord {
     /// The valid grant, until its release. It stays after it has timed out.
     pub grant: Option<GrantRecord>,
     pub uncertainty: Uncertainty,
+    pub reservers: Reservers,
+    pub foreign_sender: ForeignSender,
     /// The last packet of any unreleased grant.
     pub last_holder_packet_time: Option<LocalTime>,
     /// The last packet of an unreleased grant other than `grant`.
@@ -59,12 +63,27 @@ impl SlotRecord {
         self.get_current_grant(now).is_none()
             && !now.is_before(self.get_available_time())
             && !self.has_possible_winner(now)
+            && !self.foreign_sender.is_present(now)
     }
 
-    /// Returns the earliest time at which a claimant may win the slot, if anything delays that.
+    /// Returns when every lease on the slot has expired, if it may have had one.
     pub fn get_available_time(&self) -> Option<LocalTime> {
         let takeover_time = self.grant.as_ref().map(GrantRecord::get_takeover_time);
         takeover_time.max(self.uncertainty.get_end_time())
+    }
+
+    /// Returns the earliest time at which a station that has asked since `request_time` may win.
+    pub fn get_win_time(&self, request_time: LocalTime) -> Option<LocalTime> {
+        let takeover_time = self
+            .grant
+            .as_ref()
+            .map(|grant| grant.last_packet_time + SILENCE_LIMIT);
+        let free_time = takeover_time.max(self.last_release_time);
+        let request_time = request_time.max(free_time.unwrap_or(request_time));
+        let wait_end_time = self
+            .reservers
+            .get_wait_end_time(takeover_time, request_time);
+        self.get_available_time().max(wait_end_time)
     }
 
     /// Returns whether other stations may be following another grant than the recorded one.
@@ -125,6 +144,7 @@ impl SlotRecord {
     /// Records any packet of an unreleased grant other than a claim.
     pub fn handle_holder_packet(&mut self, arrival: &Timer, nonce: u64) {
         self.last_holder_packet_time = Some(arrival.time);
+        self.reservers = Reservers::default();
         let has_rival = self.has_rival(arrival);
         let Some(grant) = self.grant.as_mut().filter(|grant| grant.has_nonce(nonce)) else {
             self.last_rival_time = Some(arrival.time);
@@ -214,6 +234,7 @@ impl SlotRecord {
         self.released_nonces.push_front(nonce);
         self.last_release_time = Some(arrival_time);
         self.uncertainty.handle_release(nonce);
+        self.reservers.handle_withdrawal(nonce);
         if let Some(grant) = self.grant.take_if(|grant| grant.has_nonce(nonce)) {
             self.last_holder_packet_time = None;
             let arrival = &Timer::new(arrival_time);

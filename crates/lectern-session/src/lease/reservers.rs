@@ -1,0 +1,113 @@
+//! The reservers of one slot that may have won it while their uplinks failed.
+//!
+//! Such a winner cannot tell that nobody hears it, and sends all media for [`LONG_LEASE`]. If its
+//! uplink returned in that time, it would destroy every packet of a second winner.
+
+use std::time::Duration;
+
+use lectern_types::LocalTime;
+use lectern_wire::control::{Claim, ClaimRank, ClaimStage};
+
+use crate::timer::Timer;
+use crate::timing::*;
+
+/// The most entries of each list.
+const MAX_CLAIMANT_COUNT: usize = 16;
+
+/// The arrivals of one attempt's claims.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Claimant {
+    nonce: u64,
+    rank: ClaimRank,
+    first_time: LocalTime,
+    last_time: LocalTime,
+}
+
+/// The claims in a slot since its last holder packet.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Reservers {
+    /// The first and the last claim, with no [`LONG_WAIT`] between two claims.
+    contention_times: Option<(LocalTime, LocalTime)>,
+    /// The recent claimants, this station included, that outranked all before them.
+    leaders: Vec<Claimant>,
+    /// The other stations that sent reservations, and are not known to have withdrawn.
+    reservers: Vec<Claimant>,
+}
+
+impl Reservers {
+    /// Records any station's bid or reservation in this slot. `delay` is the channel delay.
+    pub fn handle_claim(
+        &mut self,
+        arrival: &Timer,
+        nonce: u64,
+        claim: Claim,
+        is_own: bool,
+        delay: Duration,
+    ) {
+        self.contention_times
+            .take_if(|(_, time)| !arrival.is_within(LONG_WAIT, *time));
+        self.contention_times
+            .get_or_insert((arrival.time, arrival.time))
+            .1 = arrival.time;
+        self.leaders
+            .retain(|leader| arrival.is_within(delay + DELIVERY_JITTER, leader.last_time));
+        let claimant = Claimant {
+            nonce,
+            rank: claim.rank,
+            first_time: arrival.time,
+            last_time: arrival.time,
+        };
+        match self.leaders.iter().find(|leader| leader.rank > claim.rank) {
+            None => add_claimant(&mut self.leaders, claimant),
+            // The sender had not won when the higher claim was about to reach it, so it withdraws.
+            Some(leader) if arrival.time - leader.first_time + SHORT_GAP >= delay => {
+                return self.handle_withdrawal(nonce);
+            }
+            Some(_) => {}
+        }
+        if claim.stage == ClaimStage::Reservation && !is_own {
+            add_claimant(&mut self.reservers, claimant);
+        }
+    }
+
+    /// Records a claim in any slot. A winner sends none, so its sender's earlier attempts failed.
+    pub fn handle_attempt(&mut self, nonce: u64, rank: ClaimRank) {
+        self.reservers
+            .retain(|other| other.nonce == nonce || other.rank.tie_breaker != rank.tie_breaker);
+    }
+
+    pub fn handle_withdrawal(&mut self, nonce: u64) {
+        self.reservers.retain(|reserver| reserver.nonce != nonce);
+    }
+
+    /// Returns until when a claimant waits for a reserver that may have won from `takeover_time` on.
+    /// The wait ends in time for every request that has been open since `request_time` or the first claim.
+    pub fn get_wait_end_time(
+        &self,
+        takeover_time: Option<LocalTime>,
+        request_time: LocalTime,
+    ) -> Option<LocalTime> {
+        let reservers = self.reservers.iter();
+        let last_time = reservers
+            .filter(|reserver| reserver.last_time - reserver.first_time >= MIN_WINNING_RESERVATION)
+            .map(|reserver| reserver.last_time)
+            .filter(|&time| Some(time) >= takeover_time)
+            .max()?;
+        let (first_claim_time, _) = self.contention_times?;
+        Some((last_time + LONG_WAIT).min(first_claim_time.min(request_time) + CONTENTION_LIMIT))
+    }
+}
+
+fn add_claimant(claimants: &mut Vec<Claimant>, claimant: Claimant) {
+    if let Some(known) = claimants
+        .iter_mut()
+        .find(|known| known.nonce == claimant.nonce)
+    {
+        known.last_time = claimant.last_time;
+        return;
+    }
+    if claimants.len() == MAX_CLAIMANT_COUNT {
+        claimants.remove(0);
+    }
+    claimants.push(claimant);
+}
