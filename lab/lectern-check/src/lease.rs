@@ -118,7 +118,11 @@ impl Lease<'_> {
     pub fn find_expiries(&self, process: &Process, channel_delay: Micros) -> TimeSet {
         self.grant
             .traffic
-            .find_expiries(process.id.station, process.lifetime.start - channel_delay)
+            .find_expiries(
+                process.id.station,
+                process.lifetime.start - channel_delay,
+                channel_delay,
+            )
             .offset_bounds(0, channel_delay)
     }
 

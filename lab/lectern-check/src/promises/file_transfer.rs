@@ -89,7 +89,12 @@ fn find_pending_times(truth: &Truth, index: ProcessIndex) -> TimeSet {
                 end = time + 1;
             }
         }
-        times.push_span(transfer.time..end, 0);
+        // A process that is paused before its next packet learns only afterwards that the time is over.
+        let pauses = &truth.run.processes[index].pauses;
+        let pause = pauses
+            .find_overlapping(&(end..end + EARLY_TOLERANCE))
+            .next();
+        times.push_span(transfer.time..pause.map_or(end, |pause| pause.end), 0);
         repeat_time = repeat_time.max(0);
     }
     times

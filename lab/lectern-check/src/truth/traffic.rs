@@ -63,20 +63,29 @@ struct Burst {
     span: Span,
     /// The stations that received none of the packets, or `None` if all packets collided.
     missed_by: Option<Vec<StationIndex>>,
-    /// The time of the first packet that a station received, if it lost an earlier one.
+    /// The delivery time of the first packet that a station received, if it lost an earlier one.
     late_receipts: BTreeMap<StationIndex, Micros>,
 }
 
 impl Burst {
     /// Returns the time of the first packet that `station` received. Its process can receive only
     /// those from `first_send_time` on, and learns of earlier ones if no possible relay missed them.
-    fn find_receipt_time(&self, station: StationIndex, first_send_time: Micros) -> Option<Micros> {
+    fn find_receipt_time(
+        &self,
+        station: StationIndex,
+        first_send_time: Micros,
+        channel_delay: Micros,
+    ) -> Option<Micros> {
         let missed_by = self.missed_by.as_ref()?;
         let is_missed = match self.span.end < first_send_time {
             true => !missed_by.is_empty(),
             false => missed_by.contains(&station),
         };
-        (!is_missed).then(|| *self.late_receipts.get(&station).unwrap_or(&self.span.start))
+        (!is_missed).then(|| {
+            self.late_receipts
+                .get(&station)
+                .map_or(self.span.start, |time| time - channel_delay)
+        })
     }
 }
 
@@ -115,9 +124,9 @@ impl GrantTraffic {
                     .get_or_insert_with(|| packet.lost_by.clone());
                 let receivers =
                     missed_by.extract_if(.., |station| !packet.lost_by.contains(station));
-                burst
-                    .late_receipts
-                    .extend(receivers.map(|station| (station, time)));
+                burst.late_receipts.extend(
+                    receivers.map(|station| (station, packet.send_time + packet.delivery_delay)),
+                );
             }
             DeliveryOutcome::Collided => {
                 self.collisions.push_span(instant.clone(), MAX_PACKET_GAP);
@@ -168,10 +177,15 @@ impl GrantTraffic {
 
     /// Returns the instants at which `station` may regard the lease as expired: from 5 s of silence
     /// until the next packet that it received. Silences add up if it received nothing between them.
-    pub fn find_expiries(&self, station: StationIndex, first_send_time: Micros) -> TimeSet {
+    pub fn find_expiries(
+        &self,
+        station: StationIndex,
+        first_send_time: Micros,
+        channel_delay: Micros,
+    ) -> TimeSet {
         let (mut expiries, mut earlier_silence) = (Vec::new(), 0);
         for (burst, silence) in self.iter_silences() {
-            let receipt_time = burst.find_receipt_time(station, first_send_time);
+            let receipt_time = burst.find_receipt_time(station, first_send_time, channel_delay);
             if earlier_silence >= LEASE_DURATION {
                 expiries.push(burst.span.start..receipt_time.unwrap_or(silence.start));
             }
