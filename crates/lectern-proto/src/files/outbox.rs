@@ -14,6 +14,8 @@ const PASS_OVERHEAD_BYTES: u64 = 16 << 10;
 const MIN_REPEAT_DURATION: Duration = Duration::from_secs(2);
 /// The default repeat time is that of the first pass, and at least this.
 const MIN_DEFAULT_REPEAT_DURATION: Duration = Duration::from_secs(30);
+/// The least repeat time for which a file that gave up its slot claims another.
+const MIN_RESUMED_DURATION: Duration = Duration::from_millis(200);
 /// A longer time between two file packets is a pause, and does not count as time on air.
 const MAX_PACKET_INTERVAL: Duration = Duration::from_secs(1);
 /// The time on air by which all files of an outbox may exceed their repeat times, to replace symbols
@@ -130,6 +132,20 @@ impl Outbox {
     pub fn remove_transfer(&mut self, id: TransferId) {
         self.transfers.retain(|transfer| transfer.id != id);
         self.unconfirmed_ids.retain(|&other| other != id);
+    }
+
+    /// Ends the transfers that have too little repeat time left to claim a slot for it again.
+    pub fn end_spent_transfers(&mut self) {
+        self.transfers.retain(|transfer| {
+            let is_spent = transfer.is_repeating()
+                && transfer
+                    .remaining_repeat
+                    .is_some_and(|duration| duration < MIN_RESUMED_DURATION);
+            if is_spent && !transfer.is_confirmed() {
+                self.unconfirmed_ids.push(transfer.id);
+            }
+            !is_spent
+        });
     }
 
     pub fn is_unconfirmed(&self, id: TransferId) -> bool {

@@ -157,6 +157,7 @@ impl Station {
             self.floor.request_floor(now);
         } else {
             self.floor.release_floor(now);
+            sender.outbox.end_spent_transfers();
         }
         self.state.set_file_only(now, sender.request.is_active);
         self.apply_floor_view(now);
