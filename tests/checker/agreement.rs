@@ -171,6 +171,7 @@ fn clause_3_binds_only_while_a_relay_has_been_on_air_for_8_s() {
         silence_holder(records, 10.0..14.0);
         replace_views(records, 1, 13.0..14.0, FloorView::default());
         add_holder(records, 2, relay, win_time_s, PacketKind::Audio);
+        add_announcement(records, relay, win_time_s, HolderPhase::OnAir);
         (0..3).for_each(|station| name_holder(records, station, (2, relay), win_time_s));
     });
 }
@@ -296,7 +297,7 @@ fn predecessor_is_the_holder_again_only_if_it_resumes_while_hearing_its_echo() {
                 false => (HolderPhase::Confirming, FloorStatus::OnAir(GRANT)),
             };
             records.add_view(0, 19.0, build_view(false, status));
-            add_announcement(records, 19.0, phase);
+            add_announcement(records, GRANT, 19.0, phase);
             if hears_echo {
                 records
                     .iter_packets()

@@ -304,8 +304,8 @@ pub fn name_holder(
     });
 }
 
-/// Turns the holder's packet at `time_s` into an announcement of `phase`.
-pub fn add_announcement(records: &mut Records, time_s: f64, phase: HolderPhase) {
+/// Turns the packet of `grant` at `time_s` into an announcement of `phase`.
+pub fn add_announcement(records: &mut Records, grant: GrantId, time_s: f64, phase: HolderPhase) {
     let description = GrantDescription {
         verified_age: Default::default(),
         channel_delay: Default::default(),
@@ -322,7 +322,7 @@ pub fn add_announcement(records: &mut Records, time_s: f64, phase: HolderPhase) 
     let mut sealer = Sealer::new(records.network_key.parse().unwrap());
     let packet = records
         .iter_packets()
-        .find(|packet| packet.send_time == to_micros(time_s));
+        .find(|packet| packet.slot == grant.slot && packet.send_time == to_micros(time_s));
     packet.unwrap().bytes =
-        sealer.seal_packet(PacketKind::Control, GRANT, SourceId(0), WireTime(0), &body);
+        sealer.seal_packet(PacketKind::Control, grant, SourceId(0), WireTime(0), &body);
 }

@@ -14,8 +14,8 @@ mod pool;
 mod questions;
 mod records;
 mod report;
-mod sources;
 mod send_times;
+mod sources;
 #[path = "../support/mod.rs"]
 mod support;
 mod transcoding;

@@ -476,12 +476,15 @@ impl Station {
         if self.file_sender.is_some() {
             self.update_file_request(now);
         }
+        let has_file = self
+            .file_sender
+            .as_ref()
+            .is_some_and(|sender| !sender.outbox.is_empty());
         let has_video = self
             .requested_sources
             .unwrap_or_default()
             .contains(MediaKind::Video);
-        self.floor
-            .set_needs_full_rate(has_video || self.file_sender.is_some());
+        self.floor.set_needs_full_rate(has_video || has_file);
         while let Some(grant) = self.floor.poll_released_grant() {
             self.opener.release_grant(grant);
         }

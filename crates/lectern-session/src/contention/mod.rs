@@ -70,7 +70,6 @@ enum Phase {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Request {
     phase: Phase,
-    start_time: LocalTime,
     backoff: Backoff,
     /// The last grant seen in each slot, to count the grants that begin during the request.
     known_grants: [Option<GrantId>; SLOT_COUNT],
@@ -80,7 +79,6 @@ impl Request {
     pub fn new(now: &Timer, channel: &Channel, random: &mut Random) -> Self {
         Self {
             phase: Phase::Blocked,
-            start_time: now.time,
             backoff: Backoff::new(random),
             known_grants: list_grants(now, channel),
         }
@@ -147,9 +145,7 @@ impl Request {
         }
         attempt.is_confirmed = true;
         attempt.deadline = arrival.time + CLAIM_TIMEOUT;
-        let win_time = channel
-            .get_slot(attempt.grant.slot)
-            .get_win_time(self.start_time);
+        let win_time = channel.get_slot(attempt.grant.slot).get_win_time();
         (!arrival.is_before(win_time) && !attempt.may_have_lost(arrival)).then_some(attempt.run)
     }
 
@@ -194,9 +190,7 @@ impl Request {
             self.backoff.handle_failure();
         }
         self.phase = match (&self.phase, channel.is_receiving(now, LONG_GAP)) {
-            _ if select_slot(now, channel, &self.backoff, self.start_time).is_none() => {
-                Phase::Blocked
-            }
+            _ if select_slot(now, channel, &self.backoff).is_none() => Phase::Blocked,
             (Phase::Backoff { .. }, true) | (Phase::Probing(_), false) => return,
             (_, false) => Phase::Probing(Prober::new(now.time, channel, random)),
             (_, true) => {
@@ -276,7 +270,7 @@ impl Request {
         channel: &Channel,
         random: &mut Random,
     ) -> Option<ClaimRank> {
-        let slot = select_slot(now, channel, &self.backoff, self.start_time)?;
+        let slot = select_slot(now, channel, &self.backoff)?;
         // This station must wait out a long gap that a rival may not have had.
         let certain_time = channel.get_slot(slot).uncertainty.get_end_time();
         let is_early = certain_time > Some(now.time + MEDIUM_WAIT);
@@ -313,12 +307,7 @@ fn list_grants(now: &Timer, channel: &Channel) -> [Option<GrantId>; SLOT_COUNT] 
 }
 
 /// Returns the silent, uncontested and unreserved slot that is available first.
-fn select_slot(
-    now: &Timer,
-    channel: &Channel,
-    backoff: &Backoff,
-    request_time: LocalTime,
-) -> Option<Slot> {
+fn select_slot(now: &Timer, channel: &Channel, backoff: &Backoff) -> Option<Slot> {
     let is_heard =
         |slot, silence| now.is_within(silence, channel.get_slot(slot).last_holder_packet_time);
     // If every holder is silent, only a reservation's echoes can verify that, so it starts early.
@@ -354,7 +343,7 @@ fn select_slot(
         .filter(|&slot| Some(slot) != reserved_slot && !is_claimed(slot))
         .min_by_key(|&slot| {
             let record = channel.get_slot(slot);
-            let win_time = record.get_win_time(request_time).max(Some(now.time));
+            let win_time = record.get_win_time().max(Some(now.time));
             (win_time, record.grant.is_some())
         })
 }

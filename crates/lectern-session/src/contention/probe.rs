@@ -43,9 +43,17 @@ impl Prober {
         let clock_origin = channel.clock_reference.map(|(arrival_time, send_time)| {
             LocalTime::from_micros(arrival_time.as_micros() - send_time.micros_since(WireTime(0)))
         });
-        let first_window_time = clock_origin.map_or(now, |origin| {
-            find_next_window(origin, ALIGNED_PROBE_INTERVAL, now)
-        });
+        // A slot that had no holder a moment ago needs no window for the first probe.
+        let is_gap_new = channel.is_receiving(&Timer::new(now), COLD_CHANNEL_SILENCE);
+        let is_slot_unheld = channel
+            .get_slot(slots[0])
+            .get_current_grant(&Timer::new(now))
+            .is_none();
+        let first_window_time = clock_origin
+            .filter(|_| !(is_gap_new && is_slot_unheld))
+            .map_or(now, |origin| {
+                find_next_window(origin, ALIGNED_PROBE_INTERVAL, now)
+            });
         Self {
             grant: GrantId {
                 slot: slots[0],

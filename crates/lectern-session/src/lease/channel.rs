@@ -106,13 +106,17 @@ impl Channel {
         for (slot, record) in Slot::ALL.into_iter().zip(&mut self.slots) {
             let is_in_slot = slot == grant.slot;
             record.uncertainty.handle_claim(arrival, claim, is_in_slot);
-            record.reservers.handle_attempt(grant.nonce, claim.rank);
         }
         self.record_claimant(arrival, grant, claim, false);
     }
 
     /// Records the rank of any station's claim, and another station's reservation.
     pub fn record_claimant(&mut self, arrival: &Timer, grant: GrantId, claim: Claim, is_own: bool) {
+        for record in &mut self.slots {
+            record
+                .reservers
+                .handle_attempt(arrival, grant.nonce, claim.rank);
+        }
         if claim.stage != ClaimStage::Probe {
             let delay = self.get_echo_timeout() - DELIVERY_JITTER;
             let reservers = &mut self.get_slot_mut(grant.slot).reservers;

@@ -26,7 +26,7 @@ struct Claimant {
 /// The claims in a slot since its last holder packet.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Reservers {
-    /// The first and the last claim, with no [`LONG_WAIT`] between two claims.
+    /// The first and the last claim in any slot, with no [`LONG_WAIT`] between two claims.
     contention_times: Option<(LocalTime, LocalTime)>,
     /// The recent claimants, this station included, that outranked all before them.
     leaders: Vec<Claimant>,
@@ -44,11 +44,6 @@ impl Reservers {
         is_own: bool,
         delay: Duration,
     ) {
-        self.contention_times
-            .take_if(|(_, time)| !arrival.is_within(LONG_WAIT, *time));
-        self.contention_times
-            .get_or_insert((arrival.time, arrival.time))
-            .1 = arrival.time;
         self.leaders
             .retain(|leader| arrival.is_within(delay + DELIVERY_JITTER, leader.last_time));
         let claimant = Claimant {
@@ -70,8 +65,13 @@ impl Reservers {
         }
     }
 
-    /// Records a claim in any slot. A winner sends none, so its sender's earlier attempts failed.
-    pub fn handle_attempt(&mut self, nonce: u64, rank: ClaimRank) {
+    /// Records any station's claim in any slot. A winner sends none, so its sender's earlier attempts failed.
+    pub fn handle_attempt(&mut self, arrival: &Timer, nonce: u64, rank: ClaimRank) {
+        self.contention_times
+            .take_if(|(_, time)| !arrival.is_within(LONG_WAIT, *time));
+        self.contention_times
+            .get_or_insert((arrival.time, arrival.time))
+            .1 = arrival.time;
         self.reservers
             .retain(|other| other.nonce == nonce || other.rank.tie_breaker != rank.tie_breaker);
     }
@@ -81,12 +81,8 @@ impl Reservers {
     }
 
     /// Returns until when a claimant waits for a reserver that may have won from `takeover_time` on.
-    /// The wait ends in time for every request that has been open since `request_time` or the first claim.
-    pub fn get_wait_end_time(
-        &self,
-        takeover_time: Option<LocalTime>,
-        request_time: LocalTime,
-    ) -> Option<LocalTime> {
+    /// The wait ends in time for the first claimant, whose request may still be open.
+    pub fn get_wait_end_time(&self, takeover_time: Option<LocalTime>) -> Option<LocalTime> {
         let reservers = self.reservers.iter();
         let last_time = reservers
             .filter(|reserver| reserver.last_time - reserver.first_time >= MIN_WINNING_RESERVATION)
@@ -94,7 +90,7 @@ impl Reservers {
             .filter(|&time| Some(time) >= takeover_time)
             .max()?;
         let (first_claim_time, _) = self.contention_times?;
-        Some((last_time + LONG_WAIT).min(first_claim_time.min(request_time) + CONTENTION_LIMIT))
+        Some((last_time + LONG_WAIT).min(first_claim_time + CONTENTION_LIMIT))
     }
 }
 

@@ -15,8 +15,8 @@ use lectern_types::limits::{
     MAX_DESCRIPTION_BYTES, MAX_FOCUS_AREA_COUNT, MAX_LABEL_BYTES, MAX_QUESTION_BYTES,
 };
 use lectern_types::{MediaKind, MediaSet};
-use rand::seq::IndexedRandom;
 use rand::Rng;
+use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
 /// The first grants on a silent channel begin at about this time.

@@ -71,4 +71,3 @@ pub fn remove_media(scenario: &mut Scenario) {
         _ => true,
     });
 }
-

@@ -72,17 +72,13 @@ impl SlotRecord {
         takeover_time.max(self.uncertainty.get_end_time())
     }
 
-    /// Returns the earliest time at which a station that has asked since `request_time` may win.
-    pub fn get_win_time(&self, request_time: LocalTime) -> Option<LocalTime> {
+    /// Returns the earliest time at which a claimant may win the slot, if anything delays that.
+    pub fn get_win_time(&self) -> Option<LocalTime> {
         let takeover_time = self
             .grant
             .as_ref()
             .map(|grant| grant.last_packet_time + SILENCE_LIMIT);
-        let free_time = takeover_time.max(self.last_release_time);
-        let request_time = request_time.max(free_time.unwrap_or(request_time));
-        let wait_end_time = self
-            .reservers
-            .get_wait_end_time(takeover_time, request_time);
+        let wait_end_time = self.reservers.get_wait_end_time(takeover_time);
         self.get_available_time().max(wait_end_time)
     }
 
