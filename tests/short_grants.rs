@@ -55,7 +55,7 @@ fn called_station_is_heard_within_1_s() {
 }
 
 #[test]
-fn real_stations_use_their_turns() {
+fn real_stations_use_their_time_slots() {
     let run = ScenarioRun::assert_passes(&load_scenario("short-grants/small-flood"));
     assert!(run.read_metric("question_delay_max_ms") < 5000.0);
 }

@@ -1,31 +1,31 @@
-//! A sender's side: it bids for a turn for each pending body, and sends the body in that turn.
+//! A sender's side: it bids for a time slot for each pending body, and sends the body in that time slot.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use lectern_session::{ControlPacket, DELIVERY_SKEW, Floor, Random};
 use lectern_types::{GrantId, LocalTime, Slot};
-use lectern_wire::control::{Schedule, ShortBid, Submission, TurnId};
+use lectern_wire::control::{Schedule, ShortBid, Submission, TimeSlotId};
 use lectern_wire::{PACKET_OVERHEAD_BYTES, PacketKind};
 
 use crate::select_idle_slot;
-use crate::timing::{ACKNOWLEDGEMENT_TIMEOUT, IDLE_SLOT_POLL_INTERVAL, MAX_TURN_LATENESS};
+use crate::timing::{ACKNOWLEDGEMENT_TIMEOUT, IDLE_SLOT_POLL_INTERVAL, MAX_TIME_SLOT_LATENESS};
 
-/// The most bodies in progress. Two turns for each stay within a station's share of control traffic.
+/// The most bodies in progress. Two time slots for each stay within a station's share of control traffic.
 const MAX_ENTRY_COUNT: usize = 6;
-/// The bytes that one turn carries, with all headers.
-const MAX_TURN_BYTES: usize = 1250;
+/// The bytes that one time slot carries, with all headers.
+const MAX_TIME_SLOT_BYTES: usize = 1250;
 /// The number of times that unanswered bids double the backoff window.
 const MAX_DOUBLING_COUNT: u8 = 4;
 
 /// One body that the presenter's state does not show yet.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Entry {
-    id: TurnId,
+    id: TimeSlotId,
     body: Vec<u8>,
-    /// When it needs a bid, unless it has a turn.
+    /// When it needs a bid, unless it has a time slot.
     bid_time: LocalTime,
-    turn: Option<(LocalTime, Slot)>,
+    time_slot: Option<(LocalTime, Slot)>,
     send_time: Option<LocalTime>,
 }
 
@@ -36,15 +36,15 @@ pub struct Bidder {
     /// The nonce in the headers. It is drawn anew when a body follows a time without any.
     nonce: u64,
     entries: Vec<Entry>,
-    /// When no bid is sent, because turns are in progress or no slot is idle. A new backoff follows.
+    /// When no bid is sent, because time slots are in progress or no slot is idle. A new backoff follows.
     blocked_times: Range<LocalTime>,
     backoff_end_time: Option<LocalTime>,
     /// The bids since the last one that both echoed and was followed by a schedule.
     unanswered_bid_count: u8,
     has_bid_echo: bool,
-    /// Whether no schedule has followed the last bid. The first turn of the next one may start at once.
+    /// Whether no schedule has followed the last bid. The first time slot of the next one may start at once.
     awaits_schedule: bool,
-    /// The start of the current turn, and the second copy of its submission.
+    /// The start of the current time slot, and the second copy of its submission.
     copy: Option<(LocalTime, ControlPacket)>,
 }
 
@@ -63,7 +63,7 @@ impl Bidder {
         }
     }
 
-    /// Replaces the pending bodies. A body that has changed keeps its bid and its turn.
+    /// Replaces the pending bodies. A body that has changed keeps its bid and its time slot.
     pub fn set_bodies(&mut self, now: LocalTime, mut bodies: Vec<Vec<u8>>) {
         bodies.truncate(MAX_ENTRY_COUNT);
         if self.entries.is_empty() && !bodies.is_empty() {
@@ -78,10 +78,10 @@ impl Bidder {
             let entry = match obsolete_entries.pop() {
                 Some(entry) if entry.send_time.is_none() => Entry { body, ..entry },
                 _ => Entry {
-                    id: TurnId(self.random.draw_nonce() as u32),
+                    id: TimeSlotId(self.random.draw_nonce() as u32),
                     body,
                     bid_time: now,
-                    turn: None,
+                    time_slot: None,
                     send_time: None,
                 },
             };
@@ -89,7 +89,7 @@ impl Bidder {
         }
     }
 
-    /// Forgets the previous presenter's turns, and what was sent to it.
+    /// Forgets the previous presenter's time slots, and what was sent to it.
     pub fn handle_presenter_change(&mut self, now: LocalTime) {
         let bodies = self.entries.drain(..).map(|entry| entry.body).collect();
         self.set_bodies(now, bodies);
@@ -103,7 +103,10 @@ impl Bidder {
 
     /// Handles the presenter's `schedule`, whose offsets count from `nominal_time`.
     pub fn handle_schedule(&mut self, nominal_time: LocalTime, schedule: &Schedule) {
-        let first_offset = schedule.turns.first().map(|turn| turn.offset);
+        let first_offset = schedule
+            .time_slots
+            .first()
+            .map(|time_slot| time_slot.offset);
         let mut start_time = nominal_time + first_offset.unwrap_or_default() - DELIVERY_SKEW;
         if nominal_time < self.blocked_times.end {
             start_time = start_time.min(self.blocked_times.start);
@@ -114,26 +117,32 @@ impl Bidder {
             self.unanswered_bid_count = 0;
         }
         for entry in &mut self.entries {
-            let turn = schedule.turns.iter().find(|turn| turn.id == entry.id);
-            // A later schedule may list the turn that has just been used.
-            if let Some(start_time) = turn.map(|turn| nominal_time + turn.offset)
+            let time_slot = schedule
+                .time_slots
+                .iter()
+                .find(|time_slot| time_slot.id == entry.id);
+            // A later schedule may list the time slot that has just been used.
+            if let Some(start_time) = time_slot.map(|time_slot| nominal_time + time_slot.offset)
                 && entry.send_time < Some(start_time - DELIVERY_SKEW)
             {
-                entry.turn = Some((start_time, schedule.slot));
+                entry.time_slot = Some((start_time, schedule.slot));
             }
         }
     }
 
-    /// Returns whether a late timer or a packet that is read late could cost a turn.
+    /// Returns whether a late timer or a packet that is read late could cost a time slot.
     pub fn is_urgent(&self) -> bool {
         let mut entries = self.entries.iter();
-        entries.any(|entry| entry.turn.is_some() || self.awaits_schedule)
+        entries.any(|entry| entry.time_slot.is_some() || self.awaits_schedule)
     }
 
     pub fn poll_timeout(&self) -> Option<LocalTime> {
-        let turn_times = self.entries.iter().filter_map(|entry| Some(entry.turn?.0));
+        let time_slot_times = self
+            .entries
+            .iter()
+            .filter_map(|entry| Some(entry.time_slot?.0));
         let copy_time = self.copy.as_ref().map(|(time, _)| *time);
-        turn_times
+        time_slot_times
             .chain(copy_time)
             .chain(self.get_next_bid_time())
             .min()
@@ -147,14 +156,17 @@ impl Bidder {
         bid_window: Duration,
     ) -> Option<ControlPacket> {
         let copy = self.copy.take();
-        copy.filter(|(time, _)| now - *time <= MAX_TURN_LATENESS)
+        copy.filter(|(time, _)| now - *time <= MAX_TIME_SLOT_LATENESS)
             .map(|(_, packet)| packet)
             .or_else(|| self.poll_submission(now, floor))
             .or_else(|| self.poll_bid(now, floor, bid_window))
     }
 
     fn get_next_bid_time(&self) -> Option<LocalTime> {
-        let entries = self.entries.iter().filter(|entry| entry.turn.is_none());
+        let entries = self
+            .entries
+            .iter()
+            .filter(|entry| entry.time_slot.is_none());
         let bid_time = entries.map(|entry| entry.bid_time).min()?;
         let time = self.backoff_end_time.unwrap_or(bid_time).max(bid_time);
         let is_blocked = self.blocked_times.contains(&time);
@@ -167,8 +179,8 @@ impl Bidder {
 
     fn poll_submission(&mut self, now: LocalTime, floor: &Floor) -> Option<ControlPacket> {
         let (entry, start_time, slot) = self.entries.iter_mut().find_map(|entry| {
-            let (start_time, slot) = entry.turn.take_if(|(time, _)| *time <= now)?;
-            (now - start_time <= MAX_TURN_LATENESS && floor.is_slot_idle(now, slot))
+            let (start_time, slot) = entry.time_slot.take_if(|(time, _)| *time <= now)?;
+            (now - start_time <= MAX_TIME_SLOT_LATENESS && floor.is_slot_idle(now, slot))
                 .then_some((entry, start_time, slot))
         })?;
         entry.send_time = Some(now);
@@ -185,7 +197,7 @@ impl Bidder {
             kind: PacketKind::Submission,
             body: submission.to_bytes(),
         };
-        let has_room = 2 * (PACKET_OVERHEAD_BYTES + packet.body.len()) <= MAX_TURN_BYTES;
+        let has_room = 2 * (PACKET_OVERHEAD_BYTES + packet.body.len()) <= MAX_TIME_SLOT_BYTES;
         self.copy = has_room.then(|| (start_time, packet.clone()));
         Some(packet)
     }
@@ -217,7 +229,7 @@ impl Bidder {
         self.awaits_schedule = true;
         let entries = self.entries.iter_mut();
         let ids = entries
-            .filter(|entry| entry.turn.is_none() && entry.bid_time <= now)
+            .filter(|entry| entry.time_slot.is_none() && entry.bid_time <= now)
             .map(|entry| {
                 entry.bid_time = now + 2 * floor.get_echo_timeout();
                 entry.id

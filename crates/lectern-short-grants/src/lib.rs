@@ -1,6 +1,6 @@
 //! Reservation TDMA in a free slot, for questions, withdrawals and poll answers.
 //!
-//! A station bids, the presenter announces a schedule, and each bidder sends one body in its turn.
+//! A station bids, the presenter announces a schedule, and each bidder sends one body in its time slot.
 //! [`ShortGrants`] has no I/O, clock or hidden randomness. It reads [`Floor`], which never reads it,
 //! so it cannot delay or end a speaker's grant. `docs/protocol-short-grants.md` specifies it.
 
@@ -15,7 +15,7 @@ use lectern_wire::{Header, PacketKind};
 
 use self::bidder::Bidder;
 use self::scheduler::Scheduler;
-use self::timing::{BID_WINDOW, SCHEDULE_INTERVAL, TURN_DURATION, stretch_to_rate};
+use self::timing::{BID_WINDOW, SCHEDULE_INTERVAL, TIME_SLOT_DURATION, stretch_to_rate};
 
 /// One station's part in short grants, as a bidder and as the presenter.
 ///
@@ -113,8 +113,8 @@ impl ShortGrants {
             return self.bidder.poll_transmit(now, floor, bid_window);
         };
         let interval = stretch_to_rate(SCHEDULE_INTERVAL, self.usable_rate_kbps);
-        let turn_duration = stretch_to_rate(TURN_DURATION, self.slot_rate_kbps);
-        let schedule = scheduler.poll_schedule(now, floor, interval, turn_duration)?;
+        let time_slot_duration = stretch_to_rate(TIME_SLOT_DURATION, self.slot_rate_kbps);
+        let schedule = scheduler.poll_schedule(now, floor, interval, time_slot_duration)?;
         Some(ControlPacket {
             grant: floor.get_send_permit(now)?.grant,
             kind: PacketKind::Control,

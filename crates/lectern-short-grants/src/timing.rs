@@ -8,18 +8,18 @@ use lectern_types::limits::DEFAULT_SLOT_RATE_KBPS;
 /// The factor for a slot of 1,000 kbit/s. Smaller slots stretch no duration further.
 const MAX_STRETCH_FACTOR: u32 = 5;
 
-/// How long after its start a turn may still be used.
-pub const MAX_TURN_LATENESS: Duration = Duration::from_millis(5);
-/// The time for which the 1,250 bytes of a turn occupy a slot of the default rate.
-const TURN_AIR_TIME: Duration = Duration::from_millis(2);
-/// Stations' turns reach the satellite up to [`DELIVERY_SKEW`] apart, and still don't overlap.
-pub const TURN_DURATION: Duration = DELIVERY_SKEW
-    .saturating_add(MAX_TURN_LATENESS)
-    .saturating_add(TURN_AIR_TIME);
-/// The least time from a schedule to a first turn. A bid that was sent before it has passed by then.
-pub const FIRST_TURN_LEAD: Duration = DELIVERY_SKEW;
-/// The same for a repeated turn, whose schedule may have been delivered too late.
-pub const REPEATED_TURN_LEAD: Duration = FIRST_TURN_LEAD.saturating_add(DELIVERY_JITTER);
+/// How long after its start a time slot may still be used.
+pub const MAX_TIME_SLOT_LATENESS: Duration = Duration::from_millis(5);
+/// The time for which the 1,250 bytes of a time slot occupy a slot of the default rate.
+const TIME_SLOT_AIR_TIME: Duration = Duration::from_millis(2);
+/// Stations' time slots reach the satellite up to [`DELIVERY_SKEW`] apart, and still don't overlap.
+pub const TIME_SLOT_DURATION: Duration = DELIVERY_SKEW
+    .saturating_add(MAX_TIME_SLOT_LATENESS)
+    .saturating_add(TIME_SLOT_AIR_TIME);
+/// The least time from a schedule to a first time slot. A bid that was sent before it has passed by then.
+pub const FIRST_TIME_SLOT_LEAD: Duration = DELIVERY_SKEW;
+/// The same for a repeated time slot, whose schedule may have been delivered too late.
+pub const REPEATED_TIME_SLOT_LEAD: Duration = FIRST_TIME_SLOT_LEAD.saturating_add(DELIVERY_JITTER);
 /// The least time between two schedules.
 pub const SCHEDULE_INTERVAL: Duration = Duration::from_millis(100);
 /// The first window of a bid's backoff. About 44% of 1,000 bids survive in it.

@@ -26,7 +26,7 @@ fn count_questions(network: &Network) -> usize {
 }
 
 #[test]
-fn turns_stay_apart_on_modems_that_deliver_in_bursts_or_with_jitter() {
+fn time_slots_stay_apart_on_modems_that_deliver_in_bursts_or_with_jitter() {
     for (burst_ms, jitter_ms) in [(0, 0), (100, 0), (125, 0), (0, 100)] {
         let mut network = Network::new(24, 1);
         (network.burst_ms, network.jitter_ms) = (burst_ms, jitter_ms);

@@ -1,13 +1,13 @@
 //! Tests of the real `Floor` on a scripted channel in virtual time.
 
 mod behavior;
-mod blind_holder;
 mod chairing;
 mod counterexamples;
 mod jitter;
 mod model_check;
 mod monitor;
 mod network;
+mod no_echo;
 mod random_faults;
 mod recovery;
 mod silent_requests;

@@ -31,8 +31,8 @@ pub enum Violation {
     FullRateWithoutEcho,
     /// A short bid or a submission was sent in a slot on which a speaker had a lease.
     ShortGrantInHeldSlot,
-    /// Two stations used turns in one slot too close together.
-    TwoTurns,
+    /// Two stations used time slots in one slot too close together.
+    TwoTimeSlots,
     /// Two stations presented at once, and neither had been silent for 5 s.
     TwoPresenters,
     /// A holder lost an established grant or role without a release or 5 s of silence.
@@ -64,7 +64,7 @@ pub struct Monitor {
     /// The last two grants whose media any station output, each with its last send time, by slot index.
     last_outputs: [[Option<(GrantId, Micros)>; 2]; 4],
     /// The sender's index and the time of the last submission, by slot index.
-    last_turns: [Option<(usize, Micros)>; 4],
+    last_time_slots: [Option<(usize, Micros)>; 4],
     outages: Vec<Vec<Range<Micros>>>,
 }
 
@@ -75,7 +75,7 @@ impl Monitor {
             full_rate_overlap: None,
             held_grants: Vec::new(),
             last_outputs: [[None; 2]; 4],
-            last_turns: [None; 4],
+            last_time_slots: [None; 4],
             outages: vec![Vec::new(); station_count],
         }
     }
@@ -114,13 +114,13 @@ impl Monitor {
         }
     }
 
-    /// `turn_spacing` is the least time between two stations' submissions.
+    /// `time_slot_spacing` is the least time between two stations' submissions.
     pub fn handle_short_grant_packet(
         &mut self,
         now: Micros,
         sender_index: usize,
         header: &Header,
-        turn_spacing: Micros,
+        time_slot_spacing: Micros,
         stations: &[Station],
     ) {
         let slot = header.grant.slot;
@@ -132,11 +132,12 @@ impl Monitor {
                 .get_or_insert((Violation::ShortGrantInHeldSlot, now));
         }
         if header.kind == PacketKind::Submission
-            && let Some((index, time)) = self.last_turns[slot.index()].replace((sender_index, now))
+            && let Some((index, time)) =
+                self.last_time_slots[slot.index()].replace((sender_index, now))
             && index != sender_index
-            && now - time < turn_spacing
+            && now - time < time_slot_spacing
         {
-            self.violation.get_or_insert((Violation::TwoTurns, now));
+            self.violation.get_or_insert((Violation::TwoTimeSlots, now));
         }
     }
 

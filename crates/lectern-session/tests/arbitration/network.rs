@@ -256,14 +256,14 @@ impl Network {
     fn send_packet(&mut self, sender_index: usize, packet: Packet) {
         let (now, slot) = (self.now, packet.header.grant.slot);
         if is_outside_arbitration(&packet.header, &packet.body) {
-            // A turn takes 2 ms, and 20 ms more are for the difference between stations' minimum delays.
+            // A time slot takes 2 ms, and 20 ms more are for the difference between stations' minimum delays.
             let is_steady = self.burst_ms + self.jitter_ms == 0;
-            let turn_spacing = MILLISECOND * if is_steady { 22 } else { 2 };
+            let time_slot_spacing = MILLISECOND * if is_steady { 22 } else { 2 };
             self.monitor.handle_short_grant_packet(
                 now,
                 sender_index,
                 &packet.header,
-                turn_spacing,
+                time_slot_spacing,
                 &self.stations,
             );
         }

@@ -14,7 +14,7 @@ use bytes::BufMut;
 pub use announcement::{Announcement, GrantDescription, HolderPhase, PresenterState};
 pub use claim::{Claim, ClaimRank, ClaimStage};
 pub use short_grant::{
-    Schedule, ShortBid, ShortGrantBody, Submission, Turn, TurnId, is_outside_arbitration,
+    Schedule, ShortBid, ShortGrantBody, Submission, TimeSlot, TimeSlotId, is_outside_arbitration,
 };
 pub use table::{RelayedGrant, TableEntry};
 
@@ -33,7 +33,7 @@ pub enum Control<'a> {
     Release,
     /// The grant in the header is held.
     Announcement(Announcement<'a>),
-    /// The grant in the header presents, and gives out turns in a free slot.
+    /// The grant in the header presents, and gives out time slots in a free slot.
     Schedule(Schedule),
 }
 

@@ -12,42 +12,42 @@ use crate::{Header, PacketKind, ParseError, Reader};
 /// The first byte of a claim that is a [`ShortBid`].
 const SHORT_BID_STAGE: u8 = 3;
 
-/// The random number by which a bid, its turn and its submission refer to each other.
+/// The random number by which a bid, its time slot and its submission refer to each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct TurnId(pub u32);
+pub struct TimeSlotId(pub u32);
 
-/// A request for turns, sent as a [`PacketKind::Claim`].
+/// A request for time slots, sent as a [`PacketKind::Claim`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ShortBid {
     /// One ID for each body that the sender has.
-    pub ids: Vec<TurnId>,
+    pub ids: Vec<TimeSlotId>,
 }
 
 /// One entry of a [`Schedule`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Turn {
+pub struct TimeSlot {
     /// The ID from the bid.
-    pub id: TurnId,
-    /// The time from the schedule's nominal arrival until the turn starts.
+    pub id: TimeSlotId,
+    /// The time from the schedule's nominal arrival until the time slot starts.
     pub offset: Duration,
 }
 
-/// The next turns, which the presenter sends in its own slot.
+/// The next time slots, which the presenter sends in its own slot.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Schedule {
-    /// The free slot of the turns.
+    /// The free slot of the time slots.
     pub slot: Slot,
     /// The time from the schedule's nominal arrival for which no station may bid.
     pub busy_duration: Duration,
-    /// The turns that have not started.
-    pub turns: Vec<Turn>,
+    /// The time slots that have not started.
+    pub time_slots: Vec<TimeSlot>,
 }
 
 /// The body of a [`PacketKind::Submission`] packet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Submission<'a> {
-    /// The ID of the turn.
-    pub id: TurnId,
+    /// The ID of the time slot.
+    pub id: TimeSlotId,
     /// Soft state for the presenter.
     pub body: &'a [u8],
 }
@@ -55,11 +55,11 @@ pub struct Submission<'a> {
 /// The body of any packet of short grants.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ShortGrantBody<'a> {
-    /// A station asks for turns.
+    /// A station asks for time slots.
     Bid(ShortBid),
-    /// The presenter grants turns.
+    /// The presenter grants time slots.
     Schedule(Schedule),
-    /// A station uses its turn.
+    /// A station uses its time slot.
     Submission(Submission<'a>),
 }
 
@@ -93,7 +93,7 @@ pub fn is_outside_arbitration(header: &Header, body: &[u8]) -> bool {
 
 impl ShortBid {
     fn read(reader: &mut Reader<'_>) -> Result<Self, ParseError> {
-        let ids = read_list(reader, |reader| reader.read_u32().map(TurnId))?;
+        let ids = read_list(reader, |reader| reader.read_u32().map(TimeSlotId))?;
         Ok(Self { ids })
     }
 
@@ -113,9 +113,9 @@ impl Schedule {
         Ok(Self {
             slot: *slot.ok_or(ParseError::Unsupported("slot"))?,
             busy_duration: read_millis(reader)?,
-            turns: read_list(reader, |reader| {
-                Ok(Turn {
-                    id: TurnId(reader.read_u32()?),
+            time_slots: read_list(reader, |reader| {
+                Ok(TimeSlot {
+                    id: TimeSlotId(reader.read_u32()?),
                     offset: read_millis(reader)?,
                 })
             })?,
@@ -126,9 +126,9 @@ impl Schedule {
         body.put_u8(self.slot.into());
         write_millis(body, self.busy_duration);
         write_block(body, |block| {
-            for turn in &self.turns {
-                block.put_u32(turn.id.0);
-                write_millis(block, turn.offset);
+            for time_slot in &self.time_slots {
+                block.put_u32(time_slot.id.0);
+                write_millis(block, time_slot.offset);
             }
         });
     }
@@ -137,7 +137,7 @@ impl Schedule {
 impl<'a> Submission<'a> {
     fn read(reader: &mut Reader<'a>) -> Result<Self, ParseError> {
         Ok(Self {
-            id: TurnId(reader.read_u32()?),
+            id: TimeSlotId(reader.read_u32()?),
             body: reader.read_block()?.read_remaining(),
         })
     }

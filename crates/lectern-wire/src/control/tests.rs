@@ -41,14 +41,14 @@ fn build_full_announcement(name: &str) -> Control<'_> {
 
 #[test]
 fn short_grant_bodies_match_their_test_vectors_and_reject_truncation() {
-    let id = TurnId(0xbeef);
+    let id = TimeSlotId(0xbeef);
     let bid = ShortBid {
-        ids: vec![id, TurnId(7)],
+        ids: vec![id, TimeSlotId(7)],
     };
     let schedule = Schedule {
         slot: Slot::ALL[3],
         busy_duration: Duration::from_millis(47),
-        turns: vec![Turn {
+        time_slots: vec![TimeSlot {
             id,
             offset: Duration::from_millis(20),
         }],

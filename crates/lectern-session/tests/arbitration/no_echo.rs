@@ -15,7 +15,7 @@ fn count_outputs(network: &mut Network, index: usize) -> usize {
 }
 
 #[test]
-fn holder_with_a_cut_downlink_sends_all_media_for_5_s_and_then_the_blind_stream() {
+fn holder_with_a_cut_downlink_sends_all_media_for_5_s_and_then_the_reduced_rate_stream() {
     // The first delay puts the cut directly after the win.
     for cut_delay_ms in [1, 500, 3000] {
         for mut network in build_networks(2, 0) {
@@ -49,7 +49,7 @@ fn holder_at_90_percent_loss_goes_on_sending_all_media() {
 }
 
 #[test]
-fn new_station_follows_a_blind_holder_within_1_s() {
+fn new_station_follows_a_holder_without_echo_within_1_s() {
     for mut network in build_networks(2, 1) {
         network.start_fault(0, CutDownlink, 20_000);
         network.run_for(8000);
@@ -60,7 +60,7 @@ fn new_station_follows_a_blind_holder_within_1_s() {
 
 /// The monitor checks throughout that no two stations output different senders of the slot.
 #[test]
-fn successor_keeps_grant_and_role_over_a_blind_predecessor_through_its_own_silences() {
+fn successor_keeps_grant_and_role_over_a_predecessor_without_echo_through_its_own_silences() {
     for (index, mut network) in build_networks(7, 4).enumerate() {
         network.has_collisions = index % 2 == 0;
         network.run_command(0, Floor::request_presenter);
@@ -88,7 +88,7 @@ fn successor_keeps_grant_and_role_over_a_blind_predecessor_through_its_own_silen
 }
 
 #[test]
-fn blind_predecessor_is_followed_again_after_its_successor_releases() {
+fn predecessor_without_echo_is_followed_again_after_its_successor_releases() {
     for mut network in build_networks(3, 1) {
         let grant = network.stations[0].get_grant().unwrap();
         network.start_fault(0, CutBoth, 17_000);
