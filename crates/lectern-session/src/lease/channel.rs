@@ -113,9 +113,7 @@ impl Channel {
     /// Records the rank of any station's claim, and another station's reservation.
     pub fn record_claimant(&mut self, arrival: &Timer, grant: GrantId, claim: Claim, is_own: bool) {
         for record in &mut self.slots {
-            record
-                .reservers
-                .handle_attempt(arrival, grant.nonce, claim.rank);
+            record.reservers.handle_attempt(arrival, grant.nonce, claim);
         }
         if claim.stage != ClaimStage::Probe {
             let delay = self.get_echo_timeout() - DELIVERY_JITTER;
@@ -130,6 +128,9 @@ impl Channel {
         header: &Header,
         announcement: &Announcement<'_>,
     ) {
+        for record in &mut self.slots {
+            record.reservers.handle_win(header.grant.nonce);
+        }
         let slot = header.grant.slot;
         let record = self.get_slot_mut(slot);
         let Some(send_time) = record.handle_announcement(arrival, header, announcement) else {

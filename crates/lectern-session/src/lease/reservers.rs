@@ -8,6 +8,7 @@ use std::time::Duration;
 use lectern_types::LocalTime;
 use lectern_wire::control::{Claim, ClaimRank, ClaimStage};
 
+use super::EARLY_PRIORITY;
 use crate::timer::Timer;
 use crate::timing::*;
 
@@ -23,11 +24,23 @@ struct Claimant {
     last_time: LocalTime,
 }
 
+impl Claimant {
+    fn new(time: LocalTime, nonce: u64, rank: ClaimRank) -> Self {
+        Self {
+            nonce,
+            rank,
+            first_time: time,
+            last_time: time,
+        }
+    }
+}
+
 /// The claims in a slot since its last holder packet.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Reservers {
-    /// The first and the last claim in any slot, with no [`LONG_WAIT`] between two claims.
-    contention_times: Option<(LocalTime, LocalTime)>,
+    /// The first stations that claimed any slot and have won none, each with its latest attempt.
+    requesters: Vec<Claimant>,
+    last_claim_time: Option<LocalTime>,
     /// The recent claimants, this station included, that outranked all before them.
     leaders: Vec<Claimant>,
     /// The other stations that sent reservations, and are not known to have withdrawn.
@@ -46,12 +59,7 @@ impl Reservers {
     ) {
         self.leaders
             .retain(|leader| arrival.is_within(delay + DELIVERY_JITTER, leader.last_time));
-        let claimant = Claimant {
-            nonce,
-            rank: claim.rank,
-            first_time: arrival.time,
-            last_time: arrival.time,
-        };
+        let claimant = Claimant::new(arrival.time, nonce, claim.rank);
         match self.leaders.iter().find(|leader| leader.rank > claim.rank) {
             None => add_claimant(&mut self.leaders, claimant),
             // The sender had not won when the higher claim was about to reach it, so it withdraws.
@@ -66,14 +74,28 @@ impl Reservers {
     }
 
     /// Records any station's claim in any slot. A winner sends none, so its sender's earlier attempts failed.
-    pub fn handle_attempt(&mut self, arrival: &Timer, nonce: u64, rank: ClaimRank) {
-        self.contention_times
-            .take_if(|(_, time)| !arrival.is_within(LONG_WAIT, *time));
-        self.contention_times
-            .get_or_insert((arrival.time, arrival.time))
-            .1 = arrival.time;
+    pub fn handle_attempt(&mut self, arrival: &Timer, nonce: u64, Claim { stage, rank }: Claim) {
+        if !arrival.is_within(LONG_WAIT, self.last_claim_time.replace(arrival.time)) {
+            self.requesters.clear();
+        }
+        let mut requesters = self.requesters.iter_mut();
+        if let Some(requester) = requesters.find(|other| other.rank.tie_breaker == rank.tie_breaker)
+        {
+            requester.nonce = nonce;
+        } else if self.requesters.len() < MAX_CLAIMANT_COUNT {
+            // A station that missed the start of a cold channel's reservations cannot tell their age.
+            let is_age_unknown =
+                stage == ClaimStage::Reservation && rank.priority == EARLY_PRIORITY;
+            let first_time = arrival.time - LONG_WAIT * u32::from(is_age_unknown);
+            self.requesters.push(Claimant::new(first_time, nonce, rank));
+        }
         self.reservers
             .retain(|other| other.nonce == nonce || other.rank.tie_breaker != rank.tie_breaker);
+    }
+
+    /// Records that the attempt with `nonce` has won any slot.
+    pub fn handle_win(&mut self, nonce: u64) {
+        self.requesters.retain(|requester| requester.nonce != nonce);
     }
 
     pub fn handle_withdrawal(&mut self, nonce: u64) {
@@ -89,7 +111,11 @@ impl Reservers {
             .map(|reserver| reserver.last_time)
             .filter(|&time| Some(time) >= takeover_time)
             .max()?;
-        let (first_claim_time, _) = self.contention_times?;
+        let first_claim_time = self
+            .requesters
+            .iter()
+            .map(|requester| requester.first_time)
+            .min()?;
         Some((last_time + LONG_WAIT).min(first_claim_time + CONTENTION_LIMIT))
     }
 }

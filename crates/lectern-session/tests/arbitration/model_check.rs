@@ -208,8 +208,8 @@ impl Model for Arbitration {
             Property::always("no short grant in a held slot", |_, state| {
                 !has_violation(state, Violation::ShortGrantInHeldSlot)
             }),
-            Property::always("one sender per turn", |_, state| {
-                !has_violation(state, Violation::TwoTurns)
+            Property::always("one sender per time slot", |_, state| {
+                !has_violation(state, Violation::TwoTimeSlots)
             }),
             Property::always("one presenter", |_, state| {
                 !has_violation(state, Violation::TwoPresenters)
