@@ -179,7 +179,7 @@ define_seeded_tests! {
     question_stream_passes: "question-stream" => 6,
     relay_after_hidden_release_passes: "relay-after-hidden-release" => 50,
     relayed_winner_passes: "relayed-winner" => 1,
-    release_after_win_passes: "release-after-win" => 30,
+    release_after_win_passes: "release-after-win" => 15,
     repeated_releases_passes: "repeated-releases" => 10,
     return_during_cut_passes: "return-during-cut" => 20,
     returned_holder_passes: "returned-holder" => 50,

@@ -145,7 +145,9 @@ impl Request {
         }
         attempt.is_confirmed = true;
         attempt.deadline = arrival.time + CLAIM_TIMEOUT;
-        let win_time = channel.get_slot(attempt.grant.slot).get_win_time();
+        let win_time = channel
+            .get_slot(attempt.grant.slot)
+            .get_win_time(arrival.time);
         (!arrival.is_before(win_time) && !attempt.may_have_lost(arrival)).then_some(attempt.run)
     }
 
@@ -343,7 +345,7 @@ fn select_slot(now: &Timer, channel: &Channel, backoff: &Backoff) -> Option<Slot
         .filter(|&slot| Some(slot) != reserved_slot && !is_claimed(slot))
         .min_by_key(|&slot| {
             let record = channel.get_slot(slot);
-            let win_time = record.get_win_time().max(Some(now.time));
+            let win_time = record.get_win_time(now.time).max(Some(now.time));
             (win_time, record.grant.is_some())
         })
 }

@@ -102,14 +102,18 @@ impl Reservers {
         self.reservers.retain(|reserver| reserver.nonce != nonce);
     }
 
-    /// Returns until when a claimant waits for a reserver that may have won from `takeover_time` on.
+    /// Returns until when a claimant waits for a reserver that fell silent from `takeover_time` to `silence_time`.
     /// The wait ends in time for the first claimant, whose request may still be open.
-    pub fn get_wait_end_time(&self, takeover_time: Option<LocalTime>) -> Option<LocalTime> {
+    pub fn get_wait_end_time(
+        &self,
+        takeover_time: Option<LocalTime>,
+        silence_time: LocalTime,
+    ) -> Option<LocalTime> {
         let reservers = self.reservers.iter();
         let last_time = reservers
             .filter(|reserver| reserver.last_time - reserver.first_time >= MIN_WINNING_RESERVATION)
             .map(|reserver| reserver.last_time)
-            .filter(|&time| Some(time) >= takeover_time)
+            .filter(|&time| Some(time) >= takeover_time && time <= silence_time)
             .max()?;
         let first_claim_time = self
             .requesters

@@ -379,3 +379,16 @@ fn slot_is_held_again_within_3_s_after_a_winner_and_its_predecessor_both_yield()
     network.wait_until(500, has_no_holder);
     network.wait_until(3000, |network| !has_no_holder(network));
 }
+
+#[test]
+fn table_does_not_let_a_claimant_win_over_a_silent_reserver_that_it_missed() {
+    for mut network in build_networks(5, 3) {
+        network.start_fault(4, CutDownlink, 2500);
+        network.request_floors(3..4);
+        network.wait_until(2200, |network| network.is_on_air(3));
+        network.start_fault(3, CutBoth, 20_000);
+        network.request_floors(4..5);
+        let wait_ms = network.wait_until(9000, |network| network.is_on_air(4));
+        assert!(wait_ms > 5200, "{wait_ms} ms");
+    }
+}

@@ -73,13 +73,18 @@ impl SlotRecord {
     }
 
     /// Returns the earliest time at which a claimant may win the slot, if anything delays that.
-    pub fn get_win_time(&self) -> Option<LocalTime> {
+    pub fn get_win_time(&self, now: LocalTime) -> Option<LocalTime> {
+        self.get_available_time()
+            .max(self.get_reserver_wait_end_time(now))
+    }
+
+    fn get_reserver_wait_end_time(&self, silence_time: LocalTime) -> Option<LocalTime> {
         let takeover_time = self
             .grant
             .as_ref()
             .map(|grant| grant.last_packet_time + SILENCE_LIMIT);
-        let wait_end_time = self.reservers.get_wait_end_time(takeover_time);
-        self.get_available_time().max(wait_end_time)
+        self.reservers
+            .get_wait_end_time(takeover_time, silence_time)
     }
 
     /// Returns whether other stations may be following another grant than the recorded one.

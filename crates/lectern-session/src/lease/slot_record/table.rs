@@ -53,6 +53,9 @@ impl SlotRecord {
             && self.has_possible_winner(now)
             && self.relayed_win_time > self.last_release_time;
         let released_nonce = self.released_nonces.front().copied();
+        // A claimant whose gap hid that reserver must not win sooner than this station could.
+        let has_silent_reserver =
+            now.is_before(self.get_reserver_wait_end_time(now.time - SHORT_GAP));
         let is_certain = is_receiving && self.is_certain(now) && !has_relayed_winner;
         // If a gap hid later packets, the age would make a new station time the grant out early.
         // A rival must learn of the grant all the same, and its packets keep the slot uncertain.
@@ -62,7 +65,7 @@ impl SlotRecord {
         });
         TableEntry {
             slot,
-            is_certain,
+            is_certain: is_certain && !has_silent_reserver,
             has_possible_winner,
             released_nonce: released_nonce
                 .filter(|_| now.is_within(GRANT_TIMEOUT, self.last_release_time)),
