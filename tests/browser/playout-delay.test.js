@@ -39,6 +39,7 @@ describe("the measurement of audio loss", () => {
       loss.update(
         1000 * second,
         { gap_count: gapCount, lost_frame_count: lostCount, played_frame_count: 100 * second - lostCount },
+        1,
         "",
       );
       return loss.isSevere;

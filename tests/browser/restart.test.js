@@ -72,7 +72,10 @@ describe("a restart of the lecturer's station", () => {
       openAudioSocket((_, { captureTime }) => window.captureTimes.push(captureTime));
     });
     await viewer.page.waitForFunction(() => window.captureTimes.length > 0);
-    await lecturer.station.restart();
+    const killTime = Date.now();
+    const isFloorRequest = (request) => request.method() === "POST" && request.url().includes("/floor");
+    await Promise.all([page.waitForRequest(isFloorRequest), lecturer.station.restart()]);
+    context.diagnostic(`the console asked again ${Date.now() - killTime} ms after the kill`);
     await waitForReturn("audio,video,screen");
     await assertEarlierSlidesRemain();
     await lecturer.waitForState(({ focus }) => focus.areas[0]?.label === "Lemma");

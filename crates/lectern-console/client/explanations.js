@@ -131,6 +131,7 @@ export function explainFreeze(session, speaker) {
  */
 export function explainTile(session, speaker, videoLagMs) {
   const outageMs = getOutageDuration(session, speaker);
+  if (outageMs !== null && !session.isConnected) return `Disconnected for ${formatDuration(outageMs)}`;
   if (outageMs !== null) return `No ${speaker.isOwn ? "echo" : "signal"} for ${formatDuration(outageMs)}`;
   if (session.state.slots[speaker.slot].idle) return "Idle: nothing sent for over a minute";
   const audioStallMs = getStallDuration(session, speaker, "audio");

@@ -135,7 +135,7 @@ export class FloorRequest {
    */
   async #followRestart(saved, isOwner) {
     if (isOwner && canRepeatAutomatically(saved)) {
-      showNotice("The station restarted. You are going on air again.", "info");
+      showNotice("The station restarted. This page has requested the floor again.", "info");
       await this.#repeatRequest(saved);
     } else if (this.#session.isFloorRequested) {
       this.#forgetRequest();

@@ -32,6 +32,11 @@ export class Sources {
   /** Resolves when the station has withdrawn every closed capture. */
   #withdrawals = Promise.resolve();
   #previousMedia;
+  /**
+   * When each capture reconnected, until a later state shows whether the floor request lacks it.
+   * @type {Map<MediaKind, number>}
+   */
+  #reconnectionTimes = new Map();
   /** Whether the shared screen interrupted the deck, which then returns when the sharing ends. */
   #isDeckInterrupted = false;
   /**
@@ -145,6 +150,17 @@ export class Sources {
       } else if (!media.includes(kind) && previousMedia?.includes(kind)) {
         this.#followRemoval(kind).catch(console.debug);
       }
+    }
+    if (media) this.#addReconnectedCaptures(media);
+  }
+
+  /** @param {MediaKind[]} media The sources of the floor request. */
+  #addReconnectedCaptures(media) {
+    for (const [kind, time] of this.#reconnectionTimes) {
+      if (time > this.#session.updateTime) continue;
+      this.#reconnectionTimes.delete(kind);
+      const isSelected = this.#captures.get(kind)?.isOpen && getSelection(kind) !== "off";
+      if (this.isFloorExpected && isSelected && !media.includes(kind)) this.sendChange({ add: [kind] });
     }
   }
 
@@ -293,7 +309,7 @@ export class Sources {
     const capture =
       this.#captures.get(kind) ??
       new Capture(kind, this.#session.state.own.media_rates.video_kbps, {
-        onReconnect: () => getSelection(kind) !== "off" && this.sendChange({ add: [kind] }),
+        onReconnect: () => this.#reconnectionTimes.set(kind, performance.now()),
         // An uploaded deck takes the screen over from this capture just before the capture is closed.
         onError: (message) =>
           (kind === "screen" && this.isStarting(kind) && capture.isOpen) ||

@@ -5,9 +5,10 @@ import { DEFAULT_DEVICE, STATION_INPUT } from "../capture/devices.js";
 import { listDroppedFiles } from "../deck/deck.js";
 import { findElement, setPressed, setText } from "../dom.js";
 import { explainFloor } from "../explanations.js";
-import { showNotice } from "../notices.js";
+import { showNotice, withdrawNotice } from "../notices.js";
 
 const SLOW_UPLOAD_MS = 1000;
+const SLOW_UPLOAD_NOTICE = "Opening the slides…";
 
 export class SpeakerTools {
   #session;
@@ -97,8 +98,12 @@ export class SpeakerTools {
   async #presentFiles(files) {
     if (files.length === 0) return;
     if (files.length === 1 && files[0].type.startsWith("video/")) return this.#presentClip(files[0]);
-    const timer = setTimeout(() => showNotice("Opening the slides…", "info"), SLOW_UPLOAD_MS);
-    await this.#presentScreen(this.#sources.showDeck(files).finally(() => clearTimeout(timer)));
+    const timer = setTimeout(() => showNotice(SLOW_UPLOAD_NOTICE, "info"), SLOW_UPLOAD_MS);
+    const endNotice = () => {
+      clearTimeout(timer);
+      withdrawNotice(SLOW_UPLOAD_NOTICE);
+    };
+    await this.#presentScreen(this.#sources.showDeck(files).finally(endNotice));
   }
 
   /** @param {File} file */

@@ -7,8 +7,8 @@ const SETTLE_DURATION_MS = 2000;
 const SEVERE_RATIO = 0.03;
 /** Severe loss ends below this ratio, so that an offer does not flicker. */
 const RECOVERED_RATIO = 0.015;
-/** One or two fades say little about the weather. */
-const MIN_GAP_COUNT = 4;
+/** One or two fades say little about the weather. Each leaves a gap in every speaker's audio. */
+const MIN_FADE_COUNT = 4;
 
 export class AudioLossWindow {
   /** NaN without audio. */
@@ -23,9 +23,10 @@ export class AudioLossWindow {
   /**
    * @param {number} time
    * @param {AudioLoss} counts The station's totals.
+   * @param {number} speakerCount The other speakers that send audio.
    * @param {string} conditions The measurement starts again when this changes.
    */
-  update(time, counts, conditions) {
+  update(time, counts, speakerCount, conditions) {
     if (conditions !== this.#conditions) [this.#conditions, this.#startTime] = [conditions, time + SETTLE_DURATION_MS];
     const startTime = Math.max(this.#startTime, time - WINDOW_MS);
     this.#samples = [...this.#samples.filter((sample) => sample.time >= startTime), { time, counts }];
@@ -34,6 +35,6 @@ export class AudioLossWindow {
     this.ratio = lostCount / (lostCount + counts.played_frame_count - first.played_frame_count);
     this.isSevere = this.isSevere
       ? this.ratio >= RECOVERED_RATIO
-      : this.ratio >= SEVERE_RATIO && counts.gap_count - first.gap_count >= MIN_GAP_COUNT;
+      : this.ratio >= SEVERE_RATIO && counts.gap_count - first.gap_count >= MIN_FADE_COUNT * speakerCount;
   }
 }

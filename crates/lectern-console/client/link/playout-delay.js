@@ -36,12 +36,17 @@ export class PlayoutDelay {
     const session = this.#session;
     const { playout_delay_ms: delayMs } = session.state.own;
     if (delayMs !== this.#shownDelayMs) this.#renderSelector(delayMs);
-    this.#loss.update(performance.now(), session.state.audio_loss, `${session.state.process_id} ${delayMs}`);
+    const speakers = session.speakers.filter(({ isOwn, sources }) => !isOwn && sources.includes("audio"));
+    this.#loss.update(
+      performance.now(),
+      session.state.audio_loss,
+      speakers.length,
+      `${session.state.process_id} ${delayMs}`,
+    );
     const { ratio, isSevere } = this.#loss;
     setText("#audio-lost", formatPercent(ratio));
     const isDismissed = performance.now() - this.#dismissalTime < DISMISSAL_DURATION_MS;
-    const isListening = session.speakers.some(({ isOwn, sources }) => !isOwn && sources.includes("audio"));
-    const isUseful = isSevere && delayMs < STORM_DELAY_MS && isListening && session.isConnected;
+    const isUseful = isSevere && delayMs < STORM_DELAY_MS && speakers.length > 0 && session.isConnected;
     findElement("#delay-offer").hidden = !isUseful || isDismissed;
     setText("#delay-offer-loss", `${Math.round(ratio * 100)}%`);
     setText("#delay-cost", `${((STORM_DELAY_MS - delayMs) / 1000).toFixed(1)} s`);

@@ -12,6 +12,8 @@ const LOST_SILENCE_MS = 4500;
 
 /** @param {string} name */
 const describeLoss = (name) => `The signal from ${name} was lost.`;
+/** @param {string} name */
+const describeScreenChange = (name) => `Now showing the screen of ${name}.`;
 
 export class Announcements {
   #session;
@@ -22,11 +24,13 @@ export class Announcements {
   #presenterCandidates = [];
   /** @type {Speaker | undefined} */
   #stageSpeaker;
+  #isWarningDismissed = false;
 
   /** @param {import("../main.js").App} app */
   constructor({ session, stage }) {
     this.#session = session;
     this.#stage = stage;
+    findElement("#presenter-lost button").onclick = () => (this.#isWarningDismissed = true);
   }
 
   render() {
@@ -37,8 +41,9 @@ export class Announcements {
     }
     const { speaker, awaitedSpeaker, pinnedGrant } = this.#stage.selection;
     const isReplaced = speaker && this.#stageSpeaker && speaker.name !== this.#stageSpeaker.name;
-    if (isReplaced && !speaker.isOwn && speaker.grant !== pinnedGrant)
-      showNotice(`Now showing the screen of ${speaker.name}.`, "info");
+    if (isReplaced) withdrawNotice(describeScreenChange(this.#stageSpeaker?.name ?? ""));
+    if (isReplaced && !speaker.isOwn && speaker.grant !== pinnedGrant && !this.#stage.clipPlayer)
+      showNotice(describeScreenChange(speaker.name), "info");
 
     this.#presenterCandidates = presenterCandidates;
     this.#stageSpeaker = speaker ?? awaitedSpeaker;
@@ -59,8 +64,9 @@ export class Announcements {
       if (getOutageDuration(session, speaker) === null) withdrawNotice(describeLoss(speaker.name));
     }
     const warning = explainBlockedPresenter(session);
-    setText("#presenter-lost", warning);
-    findElement("#presenter-lost").hidden = warning === "";
+    setText("#presenter-lost span", warning);
+    this.#isWarningDismissed &&= warning !== "";
+    findElement("#presenter-lost").hidden = warning === "" || this.#isWarningDismissed;
   }
 }
 

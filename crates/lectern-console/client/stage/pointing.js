@@ -134,8 +134,9 @@ export class Pointing {
     if (this.#isSending || JSON.stringify(pointer) === this.#sentPointerJson) return;
     this.#isSending = true;
     this.#sentPointerJson = JSON.stringify(pointer);
-    // A refusal only means that the role ended during the request.
-    await sendCommand(pointer ? "PUT" : "DELETE", "pointer", pointer ?? {}).catch(console.debug);
+    // The pointer ends with the role, and a refusal only means that the role ended during the request.
+    if (this.#session.isPresenting)
+      await sendCommand(pointer ? "PUT" : "DELETE", "pointer", pointer ?? {}).catch(console.debug);
     this.#isSending = false;
     this.#sendPointer();
   }
