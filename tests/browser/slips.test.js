@@ -133,16 +133,19 @@ describe("a slip of a finger", () => {
     await waitForLabels("First,Second");
   });
 
-  it("keeps a drag that starts before the echo of a new slide, and refuses one that ends before it", async () => {
+  it("keeps a drag that starts before a new slide is on air, and refuses one that ends before then", async () => {
     const page = await lecturer.presentSlides();
     const { code: firstCode } = await page.evaluate(() => window.screenSamples.at(-1));
-    network.injectFault("cut", lecturer.station, 3, "down");
+    let releaseTurn;
+    const turnGate = new Promise((resolve) => (releaseTurn = resolve));
+    await page.route("**/api/deck/page", (route) => turnGate.then(() => route.continue()), { times: 1 });
     await page.keyboard.press("PageDown");
     await page.locator('#screen img[alt="Slide 2"]').waitFor();
     await dragMouse(page, [0.5, 0.5], [0.7, 0.7]);
     await moveMouse(page, 0.1, 0.1);
     await page.mouse.down();
     await waitForText(page, "#messages", "Mark the area again");
+    releaseTurn();
     await waitForScreenSample(page, 0, ({ code }) => code === firstCode + 1);
     await waitForInputToSettle();
     await moveMouse(page, 0.3, 0.3);

@@ -17,7 +17,8 @@ class SpeakerTile {
   );
   #app;
   picture;
-  #muteButton = this.#findPart(".caption").appendChild(createMuteButton());
+  /** It comes last, so that Tab reaches Show screen first. */
+  #muteButton = this.element.appendChild(createMuteButton());
   #preview = findElement("video", HTMLVideoElement, this.element);
   /** @type {MediaStreamTrack | null} */
   #previewTrack = null;
