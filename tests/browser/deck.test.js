@@ -1,7 +1,7 @@
 /** @file Teaching from a PDF, checked at another station's canvas. */
 
 import assert from "node:assert/strict";
-import { readFileSync, writeFileSync } from "node:fs";
+import { readFileSync, symlinkSync, unlinkSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, afterEach, before, describe, it } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -58,7 +58,7 @@ describe("a PDF deck", () => {
 
   before(async () => {
     network = await Network.start("clear");
-    lecturerStation = await network.startStation("Namur");
+    lecturerStation = await network.startStation("Namur", {}, ["env", `PATH=${network.directory}:${process.env.PATH}`]);
     viewerStation = await startClassroomStation(network, "Mons");
     browser = await launchBrowser(network);
     deckPath = join(network.directory, "Week 3.pdf");
@@ -201,5 +201,18 @@ describe("a PDF deck", () => {
     assert.deepEqual((await lecturerStation.getState()).own.requested_media, ["audio"]);
     await clickButton(lecturer, "Show slides");
     await waitForPage(11);
+  });
+
+  it("shows the lecturer the placeholder that is on air until a slow page is ready", async () => {
+    const rendererPath = join(network.directory, "pdftoppm");
+    symlinkSync(fileURLToPath(new URL("../fixtures/slow-pdftoppm", import.meta.url)), rendererPath);
+    await openSlideFiles(lecturer, deckPath);
+    await waitForOwnPage(1);
+    await lecturer.keyboard.type("3\n");
+    const placeholder = lecturer.getByRole("img", { name: "Slide 3 is not ready yet" });
+    await placeholder.waitFor();
+    unlinkSync(rendererPath);
+    await Promise.all([waitForPage(3), waitForOwnPage(3)]);
+    assert.equal(await placeholder.count(), 0);
   });
 });

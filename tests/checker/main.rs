@@ -9,6 +9,7 @@ mod ideal_run;
 mod limits;
 mod metrics;
 mod outages;
+mod placeholders;
 mod playout_delay;
 mod pool;
 mod questions;

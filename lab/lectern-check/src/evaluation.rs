@@ -149,7 +149,14 @@ impl Evaluation {
         floor_progress::check_run(truth, &mut self.findings);
         self.followed_times
             .check_overlaps(truth, &mut self.findings);
+        let sources = truth.grants.iter().flat_map(|grant| &grant.sources);
+        let placeholder_counts =
+            sources.map(|source| source.placeholders.count_within(&source.active));
         self.metrics.extend([
+            (
+                "screen_placeholder_count",
+                Some(placeholder_counts.sum::<usize>() as f64),
+            ),
             (
                 "agreement_max_ms",
                 times.into_iter().flatten().max().map(to_milliseconds),

@@ -59,10 +59,12 @@ pub(crate) enum Origin {
     File(PathBuf),
     /// A page of a PDF file, by its index.
     Page(usize, PathBuf),
+    /// What stands for a page that is not ready, by the page's index.
+    Placeholder(usize),
 }
 
-/// Identifies one screen picture, written as `slide:1920x1080:SEED:INDEX`, `image:1920x1080:PATH`
-/// or `page:1920x1080:INDEX:PATH`.
+/// Identifies one screen picture, written as `slide:1920x1080:SEED:INDEX`, `image:1920x1080:PATH`,
+/// `page:1920x1080:INDEX:PATH` or `placeholder:1280x720:INDEX`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, SerializeDisplay, DeserializeFromStr)]
 pub struct ContentDescriptor {
     pub(crate) size: PictureSize,
@@ -77,6 +79,15 @@ impl ContentDescriptor {
         let size = self.size.to_encodable();
         match self.origin {
             Origin::File(ref path) => load_image(path, self.size),
+            Origin::Placeholder(index) => lectern_deck::DeckSource::create_placeholder(index)
+                .and_then(|source| {
+                    lectern_deck::Document::from_source(&source)?.render_page(0, self.size)
+                })
+                .map(|page| page.picture)
+                .map_err(|cause| CodecError::Image {
+                    path: self.to_string().into(),
+                    cause: cause.into(),
+                }),
             Origin::Page(index, ref path) => lectern_deck::Document::open(path)
                 .and_then(|document| document.render_page(index, self.size))
                 .map(|page| page.picture)
@@ -103,6 +114,8 @@ impl ContentDescriptor {
         let (size, text) = text.split_once(':')?;
         let origin = if kind == "image" {
             Origin::File(text.into())
+        } else if kind == "placeholder" {
+            Origin::Placeholder(text.parse().ok()?)
         } else if kind == "page" {
             let (index, path) = text.split_once(':')?;
             Origin::Page(index.parse().ok()?, path.into())
@@ -138,6 +151,7 @@ impl fmt::Display for ContentDescriptor {
                 self.size
             ),
             Origin::File(path) => write!(formatter, "image:{}:{}", self.size, path.display()),
+            Origin::Placeholder(index) => write!(formatter, "placeholder:{}:{index}", self.size),
             Origin::Page(index, path) => {
                 write!(formatter, "page:{}:{index}:{}", self.size, path.display())
             }
@@ -149,7 +163,7 @@ impl FromStr for ContentDescriptor {
     type Err = InvalidValue;
 
     fn from_str(text: &str) -> Result<Self, InvalidValue> {
-        let expected = "KIND:SIZE:SEED:POSITION, image:SIZE:PATH or page:SIZE:INDEX:PATH";
+        let expected = "KIND:SIZE:SEED:POSITION, image:SIZE:PATH, page:SIZE:INDEX:PATH or placeholder:SIZE:INDEX";
         Self::parse_fields(text)
             .ok_or_else(|| InvalidValue::new("content descriptor", text, expected))
     }

@@ -181,6 +181,13 @@ pub enum RunnerEvent {
     SaveDisk(StationIndex),
     /// The station's newest process has started with this state directory.
     MountDisk(StationIndex, Disk),
+    /// The page of the [`Self::PageTurn`] before it. The simulator, which has no placeholders, omits it.
+    PageTarget {
+        /// The station.
+        station: StationIndex,
+        /// The page, counted from 0.
+        page_index: usize,
+    },
 }
 
 impl RunnerEvent {

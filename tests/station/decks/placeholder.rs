@@ -1,7 +1,6 @@
 //! Turns to pages that render slowly.
 
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
 use std::time::{Duration, Instant};
 
 use lectern_trace::scenario::Profile;
@@ -11,18 +10,13 @@ use crate::network::{TIMEOUT, TestNetwork};
 use crate::support::wait_until;
 
 const FRESHNESS_LIMIT: Duration = Duration::from_secs(2);
-/// Replaces `pdftoppm`, and delays page 3 until the file `ready` exists or the test has ended.
-const SLOW_RENDERER: &str = r#"#!/bin/sh
-case "$*" in *"-f 3 "*) while [ ! -e ready ] && [ -e pdftoppm ]; do sleep 0.05; done; esac
-PATH=${PATH#*:} exec pdftoppm "$@"
-"#;
+const SLOW_RENDERER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/slow-pdftoppm");
 
 #[test]
 fn placeholder_replaces_the_old_page_in_time_until_the_new_one_is_ready() {
     let mut network = TestNetwork::start(Profile::Clear, 2);
     let path = network.get_path("pdftoppm");
-    fs::write(&path, SLOW_RENDERER).unwrap();
-    fs::set_permissions(path, fs::Permissions::from_mode(0o755)).unwrap();
+    std::os::unix::fs::symlink(SLOW_RENDERER, &path).unwrap();
     let (mut command, console) = network.create_station_command(0, OPTIONS);
     command.env("PATH", format!(".:{}", std::env::var("PATH").unwrap()));
     let lecturer = DeckStation::from_command(&network, 0, command, console);
@@ -43,7 +37,7 @@ fn placeholder_replaces_the_old_page_in_time_until_the_new_one_is_ready() {
         let expected_placeholder = expected_page.is_none().then_some(page);
         assert_eq!(lecturer.get_deck().placeholder_page, expected_placeholder);
     }
-    fs::write(network.get_path("ready"), "").unwrap();
+    fs::remove_file(path).unwrap();
     viewer.wait_for_page(3);
     assert_eq!(lecturer.get_deck().placeholder_page, None);
 }

@@ -137,7 +137,7 @@ impl Driver {
 
     /// Has the pages encoded again if their sizes no longer suit the screen rate.
     pub fn adapt_deck_to_rate(&mut self) {
-        let Some(deck) = &self.inputs.deck else {
+        let Some(deck) = &mut self.inputs.deck else {
             return;
         };
         let [old_kbps, new_kbps] = [deck.screen_kbps, self.inputs.rates.screen_kbps].map(f64::from);
@@ -145,7 +145,12 @@ impl Driver {
         if old_kbps.max(new_kbps) >= REENCODING_RATE_FACTOR * lower_kbps
             && deck.max_page_bytes as f64 > LARGE_PAGE_S * 125.0 * lower_kbps
         {
+            // What is on the screen stays current in the meantime.
+            let screen_state = (deck.stale_time, deck.placeholder.take());
             self.reset_pages();
+            if let Some(deck) = &mut self.inputs.deck {
+                (deck.stale_time, deck.placeholder) = screen_state;
+            }
         }
     }
 
@@ -200,7 +205,8 @@ impl Driver {
             return;
         };
         let pending_turn = deck.find_pending_turn();
-        let mut turns = pending_turn.into_iter().chain(deck.preparing_turn);
+        let earlier_turn = deck.preparing_turn.filter(|_| deck.placeholder.is_none());
+        let mut turns = pending_turn.into_iter().chain(earlier_turn);
         let Some((time, index)) = turns.find(|&(_, index)| {
             !deck.has_failed(index) && (deck.has_live_page(index) || self.station.has_page(index))
         }) else {
@@ -212,7 +218,6 @@ impl Driver {
         deck.stale_time = deck.pending_turn_time.map(|_| time);
         // A page replaces its placeholder when it is ready, and not as of its turn.
         let time = (deck.placeholder.take()).map_or(time, |_| self.clock.read_time());
-        deck.pending_turn_time = deck.pending_turn_time.map(|turn_time| turn_time.max(time));
         let content_id = deck.pages[index]
             .as_ref()
             .and_then(|record| record.content_id.clone());

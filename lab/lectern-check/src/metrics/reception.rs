@@ -100,6 +100,7 @@ impl Reception {
             let later_outputs = stream.split_outputs(change_time).1.iter();
             match later_outputs
                 .take_while(|output| output.time < span.end)
+                .filter(|output| !stream.source.is_placeholder(output.frame))
                 .find(|output| output.frame.capture_time >= change_time)
             {
                 Some(output) => {

@@ -7,6 +7,7 @@ mod entries;
 mod grant;
 mod implied;
 mod link;
+mod placeholder;
 mod playout;
 mod role;
 mod run;

@@ -10,6 +10,7 @@ use lectern_trace::{
 use lectern_types::{MediaKind, MediaSet};
 use serde::{Deserialize, Serialize};
 
+use super::placeholder::PageTurn;
 use super::studio::{FrameSources, StudioStream};
 use super::uploads::Uploads;
 use crate::CheckError;
@@ -62,8 +63,7 @@ pub struct Process {
     pub pauses: TimeSet,
     pub commands: Vec<TimedCommand>,
     pub screen_settings: Timeline<ScreenSettings>,
-    /// The time from each command that turned a page until its response.
-    pub page_turns: Vec<Span>,
+    pub page_turns: Vec<PageTurn>,
     /// The video files that the runner fed it.
     pub uploads: Uploads,
     pub usage: Vec<Usage>,
@@ -287,7 +287,18 @@ impl Run {
             }
             RunnerEvent::PageTurn { station, latency } => {
                 let turns = &mut self.get_current_process(station)?.page_turns;
-                turns.push(time..time + latency);
+                turns.push(PageTurn {
+                    span: time..time + latency,
+                    page_index: None,
+                });
+            }
+            RunnerEvent::PageTarget {
+                station,
+                page_index,
+            } => {
+                if let Some(turn) = self.get_current_process(station)?.page_turns.last_mut() {
+                    turn.page_index = Some(page_index);
+                }
             }
             RunnerEvent::SetCamera { station, camera } => self
                 .get_current_process(station)?

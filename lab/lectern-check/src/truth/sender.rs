@@ -10,9 +10,10 @@ use lectern_types::{
     FloorStatus, FloorView, GrantId, MediaKind, PresenterStatus, QuestionId, SpeakerAction,
 };
 
+use super::placeholder::{PageTurn, Placeholders};
 use super::uploads::Uploads;
 use super::{Frame, StudioStream};
-use crate::time_set::{FOREVER, Span};
+use crate::time_set::FOREVER;
 use crate::timeline::Timeline;
 
 /// The number of newest frames of a grant among which a PSNR record finds its frame.
@@ -45,6 +46,7 @@ pub struct Sender {
     pub expired_countdowns: Vec<(Micros, SpeakerAction)>,
     /// The capture times of new screen pictures.
     pub screen_changes: Vec<Micros>,
+    pub placeholders: Placeholders,
     /// The capture time of every frame, sent or not, by `MediaKind`.
     pub capture_times: [Vec<Micros>; MediaKind::ALL.len()],
     /// The capture times of the frames that were not encoded, by `MediaKind`.
@@ -88,8 +90,11 @@ impl Sender {
 
     /// Makes each turn a screen change at the time of its command, whatever the process logged.
     /// It replaces the change that the process logged while it handled the command.
-    pub fn add_page_turns(&mut self, turns: &[Span]) {
-        for turn in turns {
+    pub fn add_page_turns(&mut self, turns: &[PageTurn]) {
+        self.screen_changes
+            .extend(self.placeholders.match_turns(turns));
+        self.screen_changes.sort();
+        for PageTurn { span: turn, .. } in turns {
             let index = self
                 .screen_changes
                 .partition_point(|&time| time < turn.start);
@@ -138,7 +143,13 @@ impl Sender {
                 self.capture_times[kind as usize].push(capture_time - origin);
                 self.skipped_times[kind as usize].push(capture_time - origin);
             }
-            StationEvent::ScreenChange { capture_time, .. } => {
+            StationEvent::ScreenChange {
+                capture_time,
+                descriptor,
+            } if !self
+                .placeholders
+                .absorb_change(capture_time - origin, &descriptor) =>
+            {
                 self.screen_changes.push(capture_time - origin)
             }
             StationEvent::Psnr {

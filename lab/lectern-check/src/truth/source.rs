@@ -5,6 +5,7 @@ use std::ops::Range;
 use lectern_trace::{MILLISECOND, Micros, SECOND};
 use lectern_types::{FrameIndex, GrantId, MediaKind};
 
+use super::placeholder::Placeholders;
 use super::{Process, Sender};
 use crate::time_set::{FOREVER, Span, TimeSet};
 
@@ -42,6 +43,8 @@ pub struct Source {
     pub frames: Vec<Frame>,
     /// The capture times of every audio or video frame, or of every screen change, sent or not.
     pub capture_times: Vec<Micros>,
+    /// Those of its process. Only a screen has any.
+    pub placeholders: Placeholders,
 }
 
 impl Source {
@@ -65,6 +68,10 @@ impl Source {
             active: process.find_source_request_times(kind, held),
             capture_times: times[find_index_range(times, &(start..held.end))].to_vec(),
             frames,
+            placeholders: match kind {
+                MediaKind::Screen => sender.placeholders.clone(),
+                MediaKind::Audio | MediaKind::Video => Placeholders::default(),
+            },
             outages: TimeSet::default(),
             saturated: TimeSet::default(),
         }
@@ -113,12 +120,21 @@ impl Source {
         &self.capture_times[find_index_range(&self.capture_times, window)]
     }
 
+    /// Returns whether the screen frame `frame` stands for a page that was not ready.
+    pub fn is_placeholder(&self, frame: &Frame) -> bool {
+        self.placeholders
+            .find_placeholder(frame.capture_time)
+            .is_some()
+    }
+
     /// Returns when the picture of the screen frame `frame` left the sender's screen.
     pub fn find_replacement_time(&self, frame: &Frame) -> Micros {
+        let placeholder = self.placeholders.find_placeholder(frame.capture_time);
         self.find_captures(&(frame.capture_time + 1..FOREVER))
             .first()
             .copied()
             .unwrap_or(FOREVER)
+            .min(placeholder.map_or(FOREVER, |placeholder| placeholder.replacement_time))
     }
 }
 

@@ -382,6 +382,11 @@ impl Worker<'_, '_> {
             latency: read_observer_clock() - time,
         };
         self.context.log.record_event_at(time, event);
+        let event = RunnerEvent::PageTarget {
+            station: self.station,
+            page_index,
+        };
+        self.context.log.record_event_at(time, event);
         Ok(())
     }
 
