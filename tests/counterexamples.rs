@@ -314,14 +314,25 @@ fn returning_holder_breaks_no_promise_whether_or_not_anyone_heard_its_successor(
 }
 
 #[test]
-fn rival_waits_for_a_reserver_that_may_have_won_and_still_wins_within_10_s() {
-    let [heard, unheard, dead] =
-        ["a", "b", "c"].map(|run| load_scenario(&format!("arbitration/unheard-winner-{run}")));
-    assert_indistinguishable([&heard, &unheard], 0, 14.0);
-    assert_indistinguishable([&dead, &unheard], 2, 8.0);
-    for scenario in [heard, unheard, dead] {
+fn rival_waits_for_a_reserver_that_may_have_won() {
+    let runs = ["a", "b"].map(|run| load_scenario(&format!("arbitration/unheard-winner-{run}")));
+    assert_indistinguishable(runs.each_ref(), 0, 14.0);
+    for scenario in runs {
         simulate_scenario(&scenario);
     }
+}
+
+#[test]
+fn winner_cannot_tell_which_link_is_cut_and_its_rival_cannot_wait_beyond_10_s() {
+    let runs = ["unheard-winner-a", "limits/late-winner-b"]
+        .map(|name| load_scenario(&format!("arbitration/{name}")));
+    assert_indistinguishable(runs.each_ref(), 0, 14.0);
+    assert_limit(
+        "late-winner",
+        (2, 10.0),
+        &["agreement", "media_continuity"],
+        9.7..11.5,
+    );
 }
 
 #[test]

@@ -58,23 +58,41 @@ fn assert_scenario_passes(text: &str) {
     assert!(report.passed, "{:#?}", report.violations);
 }
 
-#[test]
-fn fixed_random_fault_scenarios_pass() {
+/// Runs `lectern explore` with `options` on the first `count` seeds.
+fn assert_exploration_passes(count: &str, options: &[&str]) {
     let (_cores, directory) = (
         reserve_cores(get_thread_count()),
         tempfile::tempdir().unwrap(),
     );
     let arguments = [
         "--count",
-        "300",
+        count,
         "--shrink-count",
         "0",
         "--threads",
         &get_thread_count().to_string(),
     ];
-    let (status, text) = run_lectern("explore", &arguments, directory.path(), 1);
+    let (status, text) = run_lectern(
+        "explore",
+        &[&arguments, options].concat(),
+        directory.path(),
+        1,
+    );
     assert_eq!(status, 0, "{text}");
-    assert!(text.contains("300 of 300 scenarios passed"), "{text}");
+    assert!(
+        text.contains(&format!("{count} of {count} scenarios passed")),
+        "{text}"
+    );
+}
+
+#[test]
+fn fixed_random_fault_scenarios_pass() {
+    assert_exploration_passes("300", &[]);
+}
+
+#[test]
+fn sweep_passes_where_the_faults_end_near_a_takeover() {
+    assert_exploration_passes("20", &["--sweep", "--seed", "3700"]);
 }
 
 #[test]
@@ -259,7 +277,7 @@ fn generated_scenarios_are_valid_files_and_use_every_action() {
                 .map(|step| step.step.action_name()),
         );
     }
-    assert_eq!(action_names.len(), 34, "{action_names:?}");
+    assert_eq!(action_names.len(), 37, "{action_names:?}");
 }
 
 #[test]

@@ -14,7 +14,7 @@ use lectern_trace::scenario::{
 use lectern_types::limits::{
     MAX_DESCRIPTION_BYTES, MAX_FOCUS_AREA_COUNT, MAX_LABEL_BYTES, MAX_QUESTION_BYTES,
 };
-use lectern_types::{MediaKind, MediaSet};
+use lectern_types::{CodecChoice, MediaKind, MediaSet};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
@@ -34,7 +34,7 @@ const DECK_PROBABILITY: f64 = 0.3;
 type DrawAction = fn(&mut Generator) -> Action;
 
 /// Every scenario action but `set_slot_rate`, `show_page` and those of storage, questions and chairing, with its relative frequency.
-const ACTIONS: [(DrawAction, u32); 14] = [
+const ACTIONS: [(DrawAction, u32); 15] = [
     (Generator::draw_floor_request, 5),
     (|_| Action::ReleaseFloor, 2),
     (|_| Action::RequestPresenter, 3),
@@ -45,6 +45,12 @@ const ACTIONS: [(DrawAction, u32); 14] = [
         3,
     ),
     (Generator::draw_screen_change, 2),
+    (
+        |generator| Action::SetPlayoutDelay {
+            playout_delay_ms: generator.choose_uniform(&[400, 670, 1000, 2000]),
+        },
+        1,
+    ),
     (
         |generator| Action::MovePointer {
             rate_hz: generator.choose_uniform(&[1.0, 30.0, 60.0, 250.0, 1000.0]),
@@ -157,6 +163,7 @@ impl Generator {
             clock_offset_s: self.choose_uniform(&[3600.0, 30.0, 1e6]),
             source_id_bits: self.choose_uniform(&[32, 2, 0]),
             playout_delay_ms: self.choose_weighted(&[(400, 6), (670, 1)]),
+            codec: self.choose_uniform(&[CodecChoice::Av1, CodecChoice::H264]),
             ..StationSettings::default()
         }
     }

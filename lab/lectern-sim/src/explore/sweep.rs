@@ -11,7 +11,7 @@ use std::time::Duration;
 use lectern_session::{DECISION_TIMERS, LONG_WAIT};
 use lectern_trace::scenario::{Action, Disk, GeneratedContent, Link, Profile, Scenario};
 use lectern_types::limits::SLOT_COUNT;
-use lectern_types::{MediaKind, MediaSet};
+use lectern_types::{CodecChoice, MediaKind, MediaSet};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -90,6 +90,8 @@ impl Sweep {
         };
         let profiles = [(Profile::Lossy, 2), (Profile::Rain, 1)];
         generator.scenario.channel = generator.choose_weighted(&profiles).into();
+        generator.scenario.stations.codec =
+            generator.choose_uniform(&[CodecChoice::Av1, CodecChoice::H264]);
         let request = generator.choose_weighted(&[
             (build_audio_request(), 1),
             (build_floor_request(MediaSet::ALL, None), 2),
