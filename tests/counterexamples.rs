@@ -11,6 +11,7 @@ use lectern_check::Report;
 use lectern_sim::explore::simulate_and_check;
 use lectern_trace::scenario::{Action, Scenario};
 use lectern_trace::{BusRecord, DeliveryOutcome, Micros, SECOND, StationIndex};
+use lectern_types::{CodecChoice, MediaKind};
 use support::run::load_scenario;
 
 /// Simulates `scenario` and asserts that every action was accepted and every promise held.
@@ -138,11 +139,21 @@ fn requesters_that_never_received_a_packet_break_no_promise() {
     simulate_scenario(&load_scenario("arbitration/cut-requesters-from-start"));
 }
 
+/// A scenario with pictures is played in both codecs, whose rates cause different collisions.
 fn simulate_seeds(name: &str, seeds: impl IntoIterator<Item = u64>) {
     let mut scenario = load_scenario(name);
+    let has_pictures = scenario.events.iter().any(|event| {
+        matches!(event.action, Action::RequestFloor { media, .. } if media.iter().any(|kind| kind != MediaKind::Audio))
+    });
+    let codecs = [
+        Some(CodecChoice::H264),
+        has_pictures.then_some(CodecChoice::Av1),
+    ];
     for seed in seeds {
-        scenario.seed = seed;
-        simulate_scenario(&scenario);
+        for codec in codecs.into_iter().flatten() {
+            (scenario.seed, scenario.stations.codec) = (seed, codec);
+            simulate_scenario(&scenario);
+        }
     }
 }
 
