@@ -51,6 +51,24 @@ describe("the measurement of audio loss", () => {
   });
 });
 
+describe("the mixer", () => {
+  it("never plays samples of a longer delay after the newer samples of a shorter one", async () => {
+    let Mixer;
+    globalThis.AudioWorkletProcessor = class {
+      port = {};
+    };
+    globalThis.registerProcessor = (_, processor) => (Mixer = processor);
+    await import("../../crates/lectern-console/client/audio/mixer-worklet.js");
+    const [mixer, port] = [new Mixer(), { postMessage() {} }];
+    mixer.port.onmessage({ data: port });
+    for (const position of [28_800, 480])
+      port.onmessage({ data: { slot: 0, position, samples: new Float32Array(480).fill(0.5) } });
+    const output = new Float32Array(30_000);
+    mixer.process([], [[output]]);
+    assert.deepEqual([output.findIndex(Boolean), output.findLastIndex(Boolean)], [480, 959]);
+  });
+});
+
 describe("a campus in a storm", () => {
   let network, browser, hall, speaker, operator, student;
 
