@@ -60,3 +60,22 @@ uncertainty a frame has 8 ms from its output time to its drop, and a listener sl
 
 Advancing the output from 16 ms of uncertainty, not 24, halved the loss in a model of batches, and changed the pacing of every speaker's first frames. A batch now
 ends 7 ms before the first frame's drop. That shortens no batch while the uncertainty is under 15 ms. Real listeners then lost at most 1 of the 300 frames, in eight grants.
+
+## Audio that played on arrival after a sender's pause
+
+After a speaker with RTP input was paused for 4.7 s, its audio once played at 272 ms for the rest of the run, before any repeat could arrive. We suspected the
+RTP capture clock, but that moves a frame by at most 65 ms, and eight pauses at arbitrary instants all returned to 370 ms. A shim that stops the
+station just before it sends reproduced it in both runs, with pauses of 1.5 and 4.7 s. RTP had nothing to do with it.
+
+That packet's echo has the pause in its delay, so the sender announced an upper bound of 5 s. A receiver that has just had a gap takes that bound as its uncertainty, and the
+audio schedule forgot uncertainty at 250 µs a packet, which is three minutes. The sender now ignores a rise of 250 ms until later packets confirm it. The
+schedule retains at most 130 ms, for shorter pauses and for senders of 0.3.0; by calculation that decays in 4 s.
+
+## Wall-clock steps in short stalls
+
+The test of wall-clock steps failed on a loaded host, where any thread can stall for 20 ms. Reading the conversion of arrival times showed two causes.
+
+| Cause | Change |
+|---|---|
+| The test steps the process's clock but not the kernel's timestamps, as libfaketime does. No timestamp was plausible afterwards, so every datagram got its read time. A stall then looked like jitter of the channel, and RTP frames were dated from before it. | The offset that last converted a timestamp is tried when neither reading of the wall clock fits. |
+| After a real step, all queued RTP frames were dated from the start of the stall, although only one offset was plausible for each. | In a stall of up to 100 ms each datagram keeps its exact time, or the earlier of two. |

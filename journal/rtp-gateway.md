@@ -91,3 +91,12 @@ early; now it is 0 ms early.
   It looked like a station fault in the first test run.
 - A screen's chain that arrived before the grant is replayed at the grant. The first version also replayed
   it when a suspended grant resumed, which would have shown older pictures again.
+
+## Timestamps without a clock
+
+GStreamer gives every packet of a raw H.264 stream one timestamp. Receivers spliced each frame at least 20 ms after the last, so 10 s at 60 frames/s were recorded as 12.
+A shorter splice would have mended only upgraded receivers, and not a stream that assumes a wrong frame rate. The sender therefore replaces such timestamps with arrival
+times. It judges the rate over three windows of a second, because a stall with its backlog distorts two in one direction.
+
+The seeded test of input tracks found that a restarted encoder lost 0.7 s of sound if its predecessor had paused earlier: the pause was remembered as its packet interval.
+Only a screen's pauses now count.

@@ -1,5 +1,7 @@
 # Studio input
 
+[Input tracks](input-tracks.md) later replaced the single ffmpeg process, the delimiter and the timestamps from the log.
+
 ## The problem
 
 A studio could only send RTP, which passes bit-exact. Its slides then had a p99 of 1,080 ms and its camera lost 6.5% in rain, because

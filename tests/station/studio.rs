@@ -196,6 +196,69 @@ fn a_clip_is_heard_without_the_microphone_and_restarts_with_rising_timestamps() 
 }
 
 #[test]
+fn a_clip_continues_where_its_decoders_were_killed() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    run_to_success(&mut network.create_command(
+        "ffmpeg -f lavfi -i color=s=160x96,geq=30+10*T:128:128 \
+         -f lavfi -i aevalsrc='sin(2*PI*t*if(lt(t,6),1000,3000))/8' -t 20 -preset ultrafast clip.mp4",
+    ));
+    let sender = network.start_station(0, "--codec h264 --screen-input clip.mp4");
+    let _receiver = network.start_receiver(1);
+    let slot = sender.acquire_floor().slot;
+    let [audio, screen] =
+        [MediaKind::Audio, MediaKind::Screen].map(|kind| network.start_probe(slot, kind));
+    wait_for_tones(&audio, [(1000.0, true)]);
+    std::thread::sleep(Duration::from_secs(2));
+    let kill_time = read_time();
+    list_children(&sender)
+        .into_iter()
+        .for_each(|child| kill(child, Signal::SIGKILL).unwrap());
+    sender.wait_for_log("SIGKILL");
+    wait_for_tones(&audio, [(3000.0, true)]);
+    assert!(read_time() - kill_time < Duration::from_secs(5));
+
+    let mut decoder = VideoDecoder::new().unwrap();
+    let frames = screen.get_frames_since(Default::default());
+    let pictures = frames
+        .iter()
+        .filter_map(|frame| decoder.decode(&frame.data).ok());
+    let levels = Vec::from_iter(pictures.map(|picture| picture.get_planes()[0][0]));
+    assert!(
+        levels.windows(2).all(|pair| pair[1] + 3 >= pair[0]),
+        "{levels:?}"
+    );
+    assert!((80..105).contains(levels.last().unwrap()), "{levels:?}");
+}
+
+#[test]
+fn a_display_may_start_late_and_restart_beside_a_looping_sound() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    run_to_success(&mut network.create_command("ffmpeg -f lavfi -i sine=1000 -t 1 tone.wav"));
+    let display = format!(":{}", 1000 + std::process::id() % 50_000);
+    let sender = network.start_station(
+        0,
+        &format!("--codec h264 --audio-input tone.wav --video-input x11:{display}"),
+    );
+    let _receiver = network.start_receiver(1);
+    let slot = sender.acquire_floor().slot;
+    let [audio, video] =
+        [MediaKind::Audio, MediaKind::Video].map(|kind| network.start_probe(slot, kind));
+    for size in [PictureSize::new(320, 240), PictureSize::new(160, 96)] {
+        sender.wait_for_problem(ProblemKind::VideoInput);
+        wait_for_tones(&audio, [(1000.0, true)]);
+        let mut server = spawn_process(
+            &mut network.create_command(&format!("Xvfb {display} -screen 0 {size}x24")),
+        );
+        wait_until(&format!("a picture of {size} is output"), TIMEOUT, || {
+            decode_size(&video.wait_for_frames(read_time(), 60)).filter(|&actual| actual == size)
+        });
+        assert_eq!(sender.find_problem(ProblemKind::AudioInput), None);
+        server.send_signal(Signal::SIGTERM);
+        wait_until("the display ends", TIMEOUT, || server.poll_exit_status());
+    }
+}
+
+#[test]
 fn a_missing_ffmpeg_is_named() {
     let mut network = TestNetwork::start(Profile::Clear, 1);
     let options = format!("--video-input udp://{}", network.allocate_address());

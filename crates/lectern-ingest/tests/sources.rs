@@ -231,7 +231,8 @@ fn a_file_with_any_name_loops_in_sync_and_changes_size() {
     let (_resized_ingest, resized) = start_ingest(Location::File(path), &[MediaKind::Video]);
     resized.wait_for_picture(PictureSize::new(320, 240));
     resized.wait_for_picture(PictureSize::new(406, 720));
-    assert!(recorder.measure_lip_sync().abs() < 10);
+    let offset_ms = recorder.measure_lip_sync();
+    assert!(offset_ms.abs() < 10, "{offset_ms}");
 }
 
 #[test]
@@ -397,7 +398,11 @@ fn files_that_refer_to_other_files_or_addresses_are_refused_and_never_played() {
         let message = check_location(&location, MediaKind::Screen)
             .unwrap_err()
             .to_string();
-        assert!(message.contains("may refer to other files"), "{message}");
+        // Recent versions of ffmpeg do not recognize a playlist without its extension.
+        assert!(
+            message.contains("may refer to other files") || message.contains("Invalid data"),
+            "{message}"
+        );
         // A file can be replaced after it was checked.
         let (ingest, recorder) = start_ingest(location, &[MediaKind::Screen]);
         wait_for_problem(&ingest, MediaKind::Screen, "cannot decode the picture");
@@ -472,4 +477,24 @@ fn every_codec_of_a_transport_stream_is_decoded() {
         recorder.wait_for_picture(PictureSize::new(320, 240));
         wait_until(options, || (recorder.get_peak_level() > 0.3).then_some(()));
     }
+}
+
+#[test]
+fn a_file_whose_sound_ends_early_loops_in_sync() {
+    let directory = TempDir::new().unwrap();
+    let arguments = format!("{FLASH} {BEEP} -t 1 -af atrim=end=0.85");
+    let location = encode_file(&directory.path().join("a.mp4"), &arguments);
+    let (_ingest, recorder) = start_ingest(location, CAMERA);
+    let offset_ms = recorder.measure_lip_sync();
+    assert!(offset_ms.abs() < 10, "{offset_ms}");
+}
+
+#[test]
+fn joined_program_streams_play_one_after_the_other() {
+    let directory = TempDir::new().unwrap();
+    let path = directory.path().join("a.mpg");
+    let location = encode_file(&path, &format!("{FLASH} {BEEP} -t 3 -ar 48000"));
+    std::fs::write(&path, std::fs::read(&path).unwrap().repeat(2)).unwrap();
+    let (_ingest, recorder) = start_ingest(location, &[MediaKind::Audio, MediaKind::Screen]);
+    assert!(recorder.measure_lip_sync().abs() < 45);
 }

@@ -55,7 +55,7 @@ fn check_input(input: Input, kind: MediaKind, segments: &[Segment]) {
         _ => location.clone(),
     };
     let options = format!(
-        "--audio-input {location} --{}-input {picture_location}",
+        "--codec h264 --audio-input {location} --{}-input {picture_location}",
         kind.as_str()
     );
     let sender = network.start_station(0, &options);

@@ -149,3 +149,66 @@ fn has_padding(packet: &TsPacket, payload: &[u8]) -> bool {
         [_, flags, rest @ ..] => rest.len() > 6 * usize::from(flags & 0x10 != 0),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use mpeg2ts_reader::packet::Pid;
+
+    use super::*;
+
+    const TIMED_START: &[u8] = b"\0\0\x01\xe0\0\0\x80\x80\x05\x21\0\x01\0\x01\0\0\x01\x09";
+    const UNTIMED_START: &[u8] = b"\0\0\x01\xe0\0\0\x80\0\0";
+
+    fn create_assembler() -> PesAssembler {
+        PesAssembler::new(StreamEntry {
+            track: Track::Picture,
+            pid: Pid::new(0x100),
+            stream_type: 0x1b,
+            descriptors: Vec::new(),
+            program_descriptors: Vec::new(),
+        })
+    }
+
+    /// Sends one transport packet, which starts a PES packet unless `start` is empty.
+    fn send_packet(assembler: &mut PesAssembler, start: &[u8], is_padded: bool) -> Vec<Packet> {
+        let counter = assembler
+            .continuity_counter
+            .map_or(0, |counter| counter.count() + 1);
+        let mut bytes = vec![0x47, u8::from(!start.is_empty()) << 6 | 1, 0];
+        bytes.push(u8::from(is_padded) << 5 | 0x10 | counter);
+        bytes.extend(is_padded.then_some(0));
+        bytes.extend(start);
+        bytes.resize(TsPacket::SIZE, 7);
+        let mut output = Vec::new();
+        assembler.read_packet(LocalTime::default(), &TsPacket::new(&bytes), &mut output);
+        output
+    }
+
+    #[test]
+    fn a_picture_without_padding_is_released_by_the_timeout() {
+        let mut assembler = create_assembler();
+        assert!(send_packet(&mut assembler, TIMED_START, false).is_empty());
+        assert!(assembler.poll_packet(LocalTime::default()).is_none());
+        assert!(
+            assembler
+                .poll_packet(LocalTime::default() + COMPLETION_TIMEOUT)
+                .is_some()
+        );
+    }
+
+    #[test]
+    fn padding_ends_a_picture_until_it_is_seen_within_one() {
+        let mut assembler = create_assembler();
+        let counts = [TIMED_START, &[], TIMED_START, &[], TIMED_START]
+            .map(|start| send_packet(&mut assembler, start, true).len());
+        assert_eq!(counts, [1, 0, 0, 0, 1]);
+    }
+
+    #[test]
+    fn a_picture_in_several_pes_packets_is_left_to_the_parser() {
+        let mut assembler = create_assembler();
+        let are_framed = [TIMED_START, UNTIMED_START]
+            .map(|start| send_packet(&mut assembler, start, true)[0].format.is_framed);
+        assert_eq!(are_framed, [true, false]);
+    }
+}
