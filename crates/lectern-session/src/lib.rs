@@ -24,7 +24,7 @@ use std::time::Duration;
 use lectern_types::GrantId;
 use lectern_wire::PacketKind;
 
-pub use floor::Floor;
+pub use floor::{Floor, FloorCheckpoint};
 pub use random::Random;
 pub use timing::{DECISION_TIMERS, DELIVERY_JITTER, DELIVERY_SKEW, LONG_WAIT};
 

@@ -5,6 +5,7 @@
 
 use lectern_types::{GrantId, LocalTime, PresenterStatus, Slot};
 use lectern_wire::control::PresenterState;
+use serde::{Deserialize, Serialize};
 
 use crate::lease::{Channel, Echo, EchoRun, GrantRecord, HolderState};
 use crate::timer::Timer;
@@ -13,13 +14,13 @@ use crate::timing::*;
 /// The priority of a request that answers an offer.
 const ACCEPTANCE_PRIORITY: u32 = u32::MAX;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct Offer {
     target: GrantId,
     deadline: LocalTime,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 enum Role {
     #[default]
     Idle,
@@ -32,7 +33,7 @@ enum Role {
 }
 
 /// This station's side of presenter arbitration.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Presenter {
     role: Role,
     /// A wrapping count of the changes of `role`.
@@ -54,12 +55,30 @@ pub struct Presenter {
     is_stalled: bool,
     /// Until when this station pursues the role because it was offered.
     acceptance_deadline: Option<LocalTime>,
+    /// When a resumed role is released, unless the user has asked for it by then.
+    request_deadline: Option<LocalTime>,
 }
 
 impl Presenter {
     pub fn request_role(&mut self, now: LocalTime) {
         self.request_time.get_or_insert(now);
         self.is_requested_after_offer = true;
+        self.request_deadline = None;
+    }
+
+    /// Continues the role of an earlier process, with the user's request in the `current` one.
+    pub fn resume_role(&mut self, now: LocalTime, current: &Self) {
+        if self.get_status() != PresenterStatus::Presenting {
+            self.release_role();
+        } else {
+            let is_requested = current.request_time.is_some();
+            self.request_deadline = (!is_requested).then(|| now + RESUMED_ROLE_TIMEOUT);
+        }
+        self.request_time = current.request_time;
+    }
+
+    pub fn has_offer(&self) -> bool {
+        matches!(self.role, Role::Presenting { offer: Some(_) })
     }
 
     /// Gives up the role and the request for it.
@@ -71,6 +90,7 @@ impl Presenter {
 
     /// Gives up the role but not the user's request.
     pub fn yield_role(&mut self) {
+        self.request_deadline = None;
         self.acceptance_deadline = None;
         self.stall_start_time = None;
         self.is_stalled = false;
@@ -154,6 +174,9 @@ impl Presenter {
                 && holder.was_silent_at(other.verified_time)
         });
         if has_successor
+            || self
+                .request_deadline
+                .is_some_and(|time| !now.is_before(time))
             || rival.is_some_and(|rival| {
                 rival.is_protected(now)
                     && (rival.presenter_verified_time > self.verified_time

@@ -85,6 +85,8 @@ pub const OFFER_TIMEOUT: Duration = Duration::from_secs(2);
 pub const ACCEPTANCE_TIMEOUT: Duration = GRANT_TIMEOUT;
 /// How long the highest request may go without a run before it ranks last.
 pub const ELECTION_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a resumed presenter role waits for its request, which follows the request for the floor.
+pub const RESUMED_ROLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A request that was heard for less cannot have won, even if its last announcements were lost.
 pub const MIN_WINNING_REQUEST: Duration = MEDIUM_RUN.saturating_sub(SHORT_GAP);
 

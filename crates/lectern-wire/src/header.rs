@@ -2,6 +2,7 @@
 
 use bytes::BufMut;
 use lectern_types::{GrantId, LocalTime, MediaKind, Slot, SourceId};
+use serde::{Deserialize, Serialize};
 
 use crate::{FORMAT_VERSION, HEADER_BYTES, ParseError, Reader};
 
@@ -122,7 +123,7 @@ impl From<MediaKind> for PacketKind {
 }
 
 /// An instant on the sender's clock, in 90 kHz ticks. It wraps every 13.3 hours.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct WireTime(pub u32);
 
 impl WireTime {

@@ -1,6 +1,7 @@
 //! One station's arbitration state machine: commands, timers and outputs.
 
 mod receive;
+mod resumption;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,6 +13,8 @@ use lectern_types::{
 use lectern_wire::control::{Announcement, Control, GrantDescription};
 use lectern_wire::{Header, PacketKind};
 
+pub use self::resumption::FloorCheckpoint;
+use self::resumption::SuspendedHolder;
 use crate::contention::Request;
 use crate::lease::{Channel, DelayFilter, HolderState, Releases};
 use crate::presenter::Presenter;
@@ -43,6 +46,7 @@ pub struct Floor {
     slot_role: SlotRole,
     presenter: Presenter,
     releases: Releases,
+    suspended_holder: Option<Box<SuspendedHolder>>,
     view: FloorView,
     has_view_changed: bool,
     last_update_time: LocalTime,
@@ -72,6 +76,7 @@ impl Floor {
             slot_role: SlotRole::Idle,
             presenter: Presenter::default(),
             releases: Releases::default(),
+            suspended_holder: None,
             view: FloorView::default(),
             has_view_changed: true,
             last_update_time: now,
@@ -94,6 +99,7 @@ impl Floor {
 
     /// Asks for a slot, unless the station already holds or requests one.
     pub fn request_floor(&mut self, now: LocalTime) {
+        self.discard_checkpoint();
         if self.slot_role == SlotRole::Idle {
             self.start_request(now);
         }
@@ -102,6 +108,7 @@ impl Floor {
 
     /// Releases the slot and the presenter role, or cancels the requests for them.
     pub fn release_floor(&mut self, now: LocalTime) {
+        self.discard_checkpoint();
         self.give_up_slot(now);
         self.release_presenter(now);
     }
@@ -115,6 +122,7 @@ impl Floor {
     /// Releases the presenter role, or cancels the request for it.
     pub fn release_presenter(&mut self, now: LocalTime) {
         self.presenter.release_role();
+        self.update_suspended_holder(now, |floor| floor.release_presenter(now));
         self.handle_timeout(now);
     }
 

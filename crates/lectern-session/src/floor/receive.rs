@@ -30,6 +30,9 @@ impl Floor {
         header: &Header,
         body: &[u8],
     ) -> Result<(), ParseError> {
+        self.update_suspended_holder(now, |floor| {
+            _ = floor.handle_packet(now, arrival_time, header, body);
+        });
         let record = self.channel.get_slot_mut(header.grant.slot);
         record
             .foreign_sender

@@ -6,6 +6,7 @@ use lectern_types::limits::SLOT_COUNT;
 use lectern_types::{FloorPolicy, GrantId, LocalTime, Slot};
 use lectern_wire::control::{Announcement, Claim, ClaimStage, TableEntry};
 use lectern_wire::{Header, WireTime};
+use serde::{Deserialize, Serialize};
 
 use super::{GrantRecord, SlotRecord};
 use crate::FollowedGrant;
@@ -16,7 +17,7 @@ use crate::timing::*;
 const MAX_PENDING_RELEASE_COUNT: usize = 16;
 
 /// The state that every station keeps, whether or not it transmits.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Channel {
     slots: [SlotRecord; SLOT_COUNT],
     /// The arrival of the last packet in any slot.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use lectern_types::LocalTime;
 use lectern_wire::WireTime;
+use serde::{Deserialize, Serialize};
 
 use crate::timing::{DELAY_WINDOW, SHORT_GAP, SHORT_LEASE};
 
@@ -26,7 +27,7 @@ impl Echo {
 }
 
 /// Echoes with no [`SHORT_GAP`] between their send times, which delivery jitter cannot distort.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct EchoRun {
     /// The first and the last send time.
     span: Option<(LocalTime, LocalTime)>,
@@ -59,7 +60,7 @@ impl EchoRun {
 }
 
 /// A windowed minimum of one sender's offsets: local arrival time less header time.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct DelayFilter {
     window_start_time: Option<LocalTime>,
     window_minimum: WireTime,

@@ -2,6 +2,7 @@
 
 use lectern_types::LocalTime;
 use lectern_wire::{Header, PacketKind};
+use serde::{Deserialize, Serialize};
 
 use crate::timer::Timer;
 use crate::timing::LONG_WAIT;
@@ -10,7 +11,7 @@ use crate::timing::LONG_WAIT;
 const MIN_FAILURE_COUNT: u8 = 8;
 
 /// Detects a sender with another network key from the unencrypted headers of one slot.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ForeignSender {
     /// The grant of the last packet that failed authentication.
     nonce: u64,

@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use lectern_types::{GrantId, Holder, LocalTime};
 use lectern_wire::control::{GrantDescription, PresenterState, RelayedGrant};
+use serde::{Deserialize, Serialize};
 
 use super::DelayFilter;
 use crate::timer::Timer;
 use crate::timing::{GRANT_TIMEOUT, LONG_WAIT};
 
 /// What a station knows about a grant that was described to it.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct GrantRecord {
     pub holder: Holder,
     pub channel_delay: Duration,

@@ -5,6 +5,7 @@ use std::time::Duration;
 use lectern_types::limits::MAX_NAME_BYTES;
 use lectern_types::{GrantId, LocalTime};
 use lectern_wire::control::HolderPhase;
+use serde::{Deserialize, Serialize};
 
 use super::{Channel, Echo, EchoRun, GrantRecord};
 use crate::random::Random;
@@ -20,7 +21,7 @@ const BASE_ANNOUNCEMENT_BYTES: u32 = 84;
 const NOMINAL_ANNOUNCEMENT_BYTES: u32 = 92;
 
 /// The state of a station from winning a slot until releasing or losing it.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct HolderState {
     pub grant: GrantId,
     /// The last renewal of the lease, at which the grant had no successor.
@@ -164,7 +165,12 @@ impl HolderState {
 
     /// Returns whether no echo has arrived since [`SILENCE_LIMIT`] before `time`.
     pub fn was_silent_at(&self, time: LocalTime) -> bool {
-        time >= self.last_echo_time + SILENCE_LIMIT
+        time >= self.get_silence_deadline()
+    }
+
+    /// Returns when the last echo is [`SILENCE_LIMIT`] old.
+    pub fn get_silence_deadline(&self) -> LocalTime {
+        self.last_echo_time + SILENCE_LIMIT
     }
 
     /// Returns whether the slot has a valid other holder, or this station knows that its own

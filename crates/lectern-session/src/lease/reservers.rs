@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use lectern_types::LocalTime;
 use lectern_wire::control::{Claim, ClaimRank, ClaimStage};
+use serde::{Deserialize, Serialize};
 
 use super::EARLY_PRIORITY;
 use crate::timer::Timer;
@@ -16,7 +17,7 @@ use crate::timing::*;
 const MAX_CLAIMANT_COUNT: usize = 16;
 
 /// The arrivals of one attempt's claims.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct Claimant {
     nonce: u64,
     rank: ClaimRank,
@@ -36,7 +37,7 @@ impl Claimant {
 }
 
 /// The claims in a slot since its last holder packet.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Reservers {
     /// The first stations that claimed any slot and have won none, each with its latest attempt.
     requesters: Vec<Claimant>,

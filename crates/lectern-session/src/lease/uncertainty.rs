@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use lectern_types::LocalTime;
 use lectern_wire::control::{Claim, ClaimStage};
+use serde::{Deserialize, Serialize};
 
 use crate::timer::Timer;
 use crate::timing::{LONG_GAP, LONG_WAIT, MEDIUM_GAP, MEDIUM_WAIT, SHORT_GAP, SHORT_RUN};
@@ -12,7 +13,7 @@ use crate::timing::{LONG_GAP, LONG_WAIT, MEDIUM_GAP, MEDIUM_WAIT, SHORT_GAP, SHO
 pub const EARLY_PRIORITY: u16 = 1;
 
 /// Why and until when a slot is uncertain. All times are arrival times.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Uncertainty {
     /// The last time at which an unrecorded holder may have transmitted.
     pub cause_time: Option<LocalTime>,

@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::BufMut;
 use lectern_types::Slot;
 use lectern_types::limits::MAX_NAME_BYTES;
+use serde::{Deserialize, Serialize};
 
 use super::{TableEntry, read_variant};
 use crate::field::{write_block, write_field};
@@ -27,7 +28,7 @@ pub enum HolderPhase {
 }
 
 /// A holder's relation to the presenter role.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum PresenterState {
     /// The holder neither has nor requests the role.
     Idle,

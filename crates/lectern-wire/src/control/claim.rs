@@ -1,6 +1,7 @@
 //! The request for a slot.
 
 use bytes::BufMut;
+use serde::{Deserialize, Serialize};
 
 use super::read_variant;
 use crate::{ParseError, Reader};
@@ -17,7 +18,7 @@ pub enum ClaimStage {
 }
 
 /// The order of competing claims: the greater value wins, compared field by field.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ClaimRank {
     /// One more than the number of grants that began during the request, or 0 on a failing link.
     pub priority: u16,

@@ -8,6 +8,7 @@ use std::time::Duration;
 use lectern_types::{GrantId, LocalTime};
 use lectern_wire::Header;
 use lectern_wire::control::{Announcement, GrantDescription, HolderPhase};
+use serde::{Deserialize, Serialize};
 
 use super::GrantRecord;
 use super::foreign::ForeignSender;
@@ -20,7 +21,7 @@ use crate::timing::*;
 const RELEASED_NONCE_COUNT: usize = 16;
 
 /// The grant, the releases and the uncertainty of one slot. All times are arrival times.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SlotRecord {
     /// The valid grant, until its release. It stays after it has timed out.
     pub grant: Option<GrantRecord>,
