@@ -12,7 +12,7 @@ use std::time::Duration;
 use lectern_media::{Deck, FrameError, MediaConfig, MediaSender, get_media_rates};
 use lectern_session::{Floor, FollowedGrant};
 use lectern_short_grants::ShortGrants;
-use lectern_state::{SoftState, get_announcement_rate_bps};
+use lectern_state::SoftState;
 use lectern_types::limits::SLOT_COUNT;
 use lectern_types::{
     Command, CommandError, Event, FloorStatus, FloorView, FrameIndex, GrantId, InputFrame,
@@ -74,8 +74,7 @@ impl Station {
     /// two stations with equal seeds would draw equal grants and reuse encryption nonces.
     pub fn new(config: StationConfig, now: LocalTime, seed: [u8; 32]) -> Self {
         let mut rng = ChaCha20Rng::from_seed(seed);
-        let mut floor = Floor::new(config.name.clone(), now, rng.random());
-        floor.set_max_announcement_rate(get_announcement_rate_bps(config.media.slot_rate_kbps));
+        let floor = Floor::new(config.name.clone(), now, rng.random());
         let mut state = SoftState::new(config.name.clone(), now, rng.random());
         state.set_slot_rate(config.media.slot_rate_kbps);
         Self {
@@ -259,6 +258,8 @@ impl Station {
 
     /// Returns a packet to send now. Arbitration goes first, then short grants, then soft state, then media.
     pub fn poll_transmit(&mut self, now: LocalTime) -> Option<Transmit> {
+        self.floor
+            .set_max_announcement_rate(self.state.get_announcement_rate_bps());
         let mut control_packet = self.floor.poll_transmit(now);
         self.propagate_changes(now);
         if let Some(packet) = &mut control_packet {
@@ -437,8 +438,6 @@ impl Station {
     fn apply_usable_rate(&mut self) {
         let rate_kbps = self.uplink.controller.get_usable_rate_kbps();
         if std::mem::replace(&mut self.usable_rate_kbps, rate_kbps) != rate_kbps {
-            self.floor
-                .set_max_announcement_rate(get_announcement_rate_bps(rate_kbps));
             self.state.set_slot_rate(rate_kbps);
             self.short_grants.set_usable_rate(rate_kbps);
             self.view_events

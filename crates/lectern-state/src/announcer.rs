@@ -92,7 +92,10 @@ impl Announcer {
         let interval = if self.pending_fast_summary_count > 0 {
             let rate_bps = self.carousel.get_unreserved_rate_bps();
             let body_bytes = self.last_summary_bytes.max(POINTER_SUMMARY_BYTES);
-            get_send_duration(PACKET_OVERHEAD_BYTES + body_bytes, rate_bps)
+            let packet_bytes = PACKET_OVERHEAD_BYTES + body_bytes;
+            let fit_time = self.carousel.budget.find_fit_time(packet_bytes);
+            get_send_duration(packet_bytes, rate_bps)
+                .max(fit_time.map_or(Duration::ZERO, |time| time - self.last_summary_time))
                 .clamp(FAST_SUMMARY_INTERVAL, SUMMARY_INTERVAL)
         } else {
             SUMMARY_INTERVAL

@@ -15,6 +15,10 @@ const RECTANGLE_RATE_BPS: u64 = 16_000;
 const COLD_RATE_BPS: u64 = 60_000;
 /// The rate at which the answers and the replies each repeat, as far as the other items leave it.
 const BACKGROUND_RATE_BPS: u64 = 32_000;
+/// What summaries keep while the budget is saturated: five per second, with a pointer and a poll.
+const SATURATED_SUMMARY_RATE_BPS: u64 = 3_600;
+/// The cycle of the rectangles at that time, which leaves a channel delay of their 3 s.
+const SATURATED_RECTANGLE_CYCLE: Duration = Duration::from_millis(2500);
 const MIN_CYCLE: Duration = Duration::from_millis(1500);
 /// The deadline of the cold cycle, as a constant plus the time of its text at a rate. `state_sync`
 /// allows 3 s and 4,000 bytes/s, and the difference covers both hops of a question. That rate and
@@ -154,11 +158,12 @@ impl Carousel {
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<LocalTime> {
+        let ready_time = self.budget.get_ready_time(self.get_max_packet_bytes());
         let get_send_time = |entry: &Entry| {
             if entry.is_in_first_transfer() {
-                self.budget.ready_time
+                ready_time
             } else {
-                entry.get_due_time().max(self.budget.ready_time)
+                entry.get_due_time().max(ready_time)
             }
         };
         self.entries.iter().map(get_send_time).min()
@@ -187,12 +192,22 @@ impl Carousel {
             .or(transfer_index)
             .or(find_due_index(true))?;
         let entry = &mut self.entries[index];
-        if entry.get_due_time() <= now {
-            entry.last_due_time = entry.get_due_time().max(now - MAX_CYCLE_LAG);
-        }
-        let body = entry.encoder.encode_next_symbol();
+        let body = entry.encoder.poll_hint().unwrap_or_else(|| {
+            if entry.get_due_time() <= now {
+                entry.last_due_time = entry.get_due_time().max(now - MAX_CYCLE_LAG);
+            }
+            entry.encoder.encode_next_symbol()
+        });
         self.record_packet(now, body.len());
         Some(body)
+    }
+
+    fn get_max_packet_bytes(&self) -> usize {
+        let packet_sizes = self
+            .entries
+            .iter()
+            .map(|entry| entry.encoder.get_packet_bytes());
+        packet_sizes.max().unwrap_or(0)
     }
 
     /// Sets the cycles of the rectangles and of the cold items from their current sizes.
@@ -206,27 +221,33 @@ impl Carousel {
             }
             text_bytes += count_text_bytes(entry.encoder.item());
         }
-        let packet_sizes = self
-            .entries
-            .iter()
-            .map(|entry| entry.encoder.get_packet_bytes());
-        self.state_rate_bps = self
-            .budget
-            .get_state_rate_bps(packet_sizes.max().unwrap_or(0));
-        let item_rate_bps = self.state_rate_bps - MIN_SUMMARY_RATE_BPS;
-        let rectangle_cycle = get_send_duration(
-            rectangle_bytes,
-            RECTANGLE_RATE_BPS.min(item_rate_bps * 2 / 3),
-        )
-        .max(MIN_CYCLE);
-        let rectangle_rate_bps = get_rate_bps(rectangle_bytes, rectangle_cycle);
-        let max_cold_rate_bps = item_rate_bps - rectangle_rate_bps;
         let text_rate_bps = self.budget.scale_to_slot(COLD_DEADLINE_TEXT_BPS);
         let deadline = COLD_DEADLINE_BASE + get_send_duration(text_bytes, text_rate_bps);
-        let cold_cycle = get_send_duration(cold_bytes, self.budget.scale_to_slot(COLD_RATE_BPS))
-            .clamp(MIN_CYCLE, deadline)
-            .max(get_send_duration(cold_bytes, max_cold_rate_bps));
-        self.reserved_rate_bps = rectangle_rate_bps + get_rate_bps(cold_bytes, cold_cycle);
+        let (mut rectangle_cycle, mut cold_cycle) = Default::default();
+        for (is_saturated, summary_rate_bps, min_rectangle_cycle) in [
+            (false, MIN_SUMMARY_RATE_BPS, MIN_CYCLE),
+            (true, SATURATED_SUMMARY_RATE_BPS, SATURATED_RECTANGLE_CYCLE),
+        ] {
+            self.budget.is_saturated = is_saturated;
+            self.state_rate_bps = self.budget.get_state_rate_bps(self.get_max_packet_bytes());
+            let item_rate_bps = self.state_rate_bps - summary_rate_bps;
+            rectangle_cycle = get_send_duration(
+                rectangle_bytes,
+                RECTANGLE_RATE_BPS.min(item_rate_bps * 2 / 3),
+            )
+            .max(min_rectangle_cycle);
+            let rectangle_rate_bps = get_rate_bps(rectangle_bytes, rectangle_cycle);
+            cold_cycle = get_send_duration(cold_bytes, self.budget.scale_to_slot(COLD_RATE_BPS))
+                .clamp(MIN_CYCLE, deadline)
+                .max(get_send_duration(
+                    cold_bytes,
+                    item_rate_bps - rectangle_rate_bps,
+                ));
+            self.reserved_rate_bps = rectangle_rate_bps + get_rate_bps(cold_bytes, cold_cycle);
+            if cold_cycle <= deadline {
+                break;
+            }
+        }
         for entry in &mut self.entries {
             let cycle = match entry.get_class() {
                 Class::Rectangles => rectangle_cycle,

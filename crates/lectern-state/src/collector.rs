@@ -3,7 +3,7 @@
 use lectern_fec::BlockDecoder;
 use lectern_types::GrantId;
 use lectern_wire::ParseError;
-use lectern_wire::state::{Item, ItemKind, ItemSymbol, StateBody, Summary};
+use lectern_wire::state::{CompactionHint, Item, ItemKind, ItemSymbol, StateBody, Summary};
 
 /// The state of one holder.
 #[derive(Debug, Default)]
@@ -39,6 +39,8 @@ struct ItemReceiver {
     newest_sequence: u64,
     transfer: Option<Transfer>,
     complete: Option<(u32, Item)>,
+    /// A version and its first bytes, until its next symbol arrives.
+    hinted_prefix: Option<(u32, Vec<u8>)>,
 }
 
 impl ItemReceiver {
@@ -67,7 +69,15 @@ impl ItemReceiver {
         if !decoder.extend_object(symbol.item_bytes) {
             return Err(ParseError::Invalid("symbol count"));
         }
-        let Some(bytes) = decoder.add_prefix_symbol(symbol.item_bytes, symbol.number, symbol.data)
+        let prefix = self
+            .hinted_prefix
+            .take_if(|(version, _)| *version == symbol.version);
+        let prefix = prefix.map(|(_, bytes)| bytes).unwrap_or_default();
+        let known_symbols = (0..)
+            .zip(prefix[..prefix.len().min(symbol.item_bytes)].chunks_exact(symbol.data.len()));
+        let Some(bytes) = known_symbols
+            .chain([(symbol.number, symbol.data)])
+            .find_map(|(number, data)| decoder.add_prefix_symbol(symbol.item_bytes, number, data))
         else {
             return Ok(false);
         };
@@ -77,6 +87,16 @@ impl ItemReceiver {
             Item::parse_with_updates(symbol.kind, &bytes)?,
         ));
         Ok(true)
+    }
+
+    fn handle_hint(&mut self, hint: CompactionHint) {
+        if let Some((version, Item::Queue(queue))) = &self.complete
+            && *version != hint.version
+        {
+            self.hinted_prefix = hint
+                .build_prefix(queue)
+                .map(|prefix| (hint.version, prefix));
+        }
     }
 
     /// Handles a summary that omits the item, and returns whether that removed a version.
@@ -125,6 +145,10 @@ impl Collector {
     ) -> Result<bool, ParseError> {
         let is_changed = match body {
             StateBody::Summary(summary) => self.handle_summary(sequence, summary),
+            StateBody::CompactionHint(hint) => {
+                self.receivers[ItemKind::Queue as usize].handle_hint(hint);
+                false
+            }
             StateBody::Symbol(symbol) => {
                 self.receivers[symbol.kind as usize].handle_symbol(sequence, &symbol)?
             }

@@ -3,7 +3,7 @@
 use lectern_fec::{encode_block_symbol, get_source_symbol_count};
 use lectern_wire::PACKET_OVERHEAD_BYTES;
 use lectern_wire::state::{
-    Item, ItemKind, ItemSymbol, MAX_ITEM_BYTES, SYMBOL_HEADER_BYTES, StateBody,
+    CompactionHint, Item, ItemKind, ItemSymbol, MAX_ITEM_BYTES, SYMBOL_HEADER_BYTES, StateBody,
 };
 
 /// Source symbols per item at which the header cost and the repair cost are about equal.
@@ -17,6 +17,11 @@ const REPAIR_SYMBOL_DIVISOR: usize = 8;
 /// What appended updates may add to a version, as a constant plus a divisor of its compact size.
 const UPDATE_OVERHEAD_BYTES: usize = 2000;
 const UPDATE_OVERHEAD_DIVISOR: usize = 8;
+/// The copies of a compaction hint, and the symbols between two of them, which outlast a fade.
+const HINT_COUNT: usize = 4;
+const HINT_SPACING: usize = 3;
+/// A hint that saves fewer symbols is not worth its packets.
+const MIN_HINTED_SYMBOL_COUNT: usize = 8;
 
 /// Returns the symbols that deliver `source_count` source symbols through 5% loss and a fade.
 fn get_transfer_symbol_count(source_count: usize) -> usize {
@@ -47,6 +52,9 @@ pub(crate) struct ItemEncoder {
     next_repair_number: u32,
     /// The symbols left in the first transfer of the version or of its last update.
     first_transfer_symbol_count: usize,
+    /// The packets of this version that have been sent.
+    sent_packet_count: usize,
+    hint: Option<CompactionHint>,
 }
 
 impl ItemEncoder {
@@ -72,6 +80,8 @@ impl ItemEncoder {
             compact_bytes: 0,
             next_source_number: 0,
             next_repair_number: 0,
+            sent_packet_count: 0,
+            hint: None,
             first_transfer_symbol_count: get_transfer_symbol_count(source_count),
         };
         encoder.compact_bytes = encoder.get_source_bytes();
@@ -96,7 +106,7 @@ impl ItemEncoder {
     pub(crate) fn set_item(&mut self, item: Item) {
         let next_version = self.build_next_version(item);
         if !self.accepts_updates()
-            || self.next_source_number == 0
+            || self.sent_packet_count == 0
             || next_version.get_first_transfer_bytes() <= self.get_first_transfer_bytes()
         {
             *self = next_version;
@@ -130,7 +140,18 @@ impl ItemEncoder {
         get_transfer_symbol_count(grown_count + compact_count).max(2 * transfer_count)
     }
 
+    /// Returns a copy of the version's hint, if one is due before the next symbol.
+    pub(crate) fn poll_hint(&mut self) -> Option<Vec<u8>> {
+        let period = HINT_SPACING + 1;
+        let is_due = self.sent_packet_count < HINT_COUNT * period
+            && self.sent_packet_count.is_multiple_of(period);
+        let hint = self.hint.filter(|_| is_due)?;
+        self.sent_packet_count += 1;
+        Some(StateBody::CompactionHint(hint).to_bytes())
+    }
+
     pub(crate) fn encode_next_symbol(&mut self) -> Vec<u8> {
+        self.sent_packet_count += 1;
         let source_count = self.get_source_count() as u32;
         let number;
         if self.next_source_number < source_count {
@@ -171,7 +192,17 @@ impl ItemEncoder {
     }
 
     fn build_next_version(&self, item: Item) -> Self {
-        Self::new(item, self.version.wrapping_add(1), self.max_symbol_bytes)
+        let mut next = Self::new(item, self.version.wrapping_add(1), self.max_symbol_bytes);
+        if let (Item::Queue(old_queue), Item::Queue(new_queue)) = (&self.item, &next.item) {
+            let hint = CompactionHint::new(next.version, old_queue, new_queue);
+            let known_count =
+                hint.build_prefix(old_queue).unwrap_or_default().len() / next.symbol_bytes;
+            // Repair symbols stand in for the known ones, since they serve every receiver.
+            if known_count >= MIN_HINTED_SYMBOL_COUNT {
+                (next.hint, next.next_source_number) = (Some(hint), known_count as u32);
+            }
+        }
+        next
     }
 
     /// After the first transfer, appends the pending change at a symbol boundary. Starts the next

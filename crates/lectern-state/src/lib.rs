@@ -23,6 +23,5 @@ mod title;
 mod undo;
 mod validation;
 
-pub use budget::get_announcement_rate_bps;
 pub use soft_state::SoftState;
 pub use storage::WriteProgress;

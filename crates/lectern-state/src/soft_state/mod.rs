@@ -142,6 +142,11 @@ impl SoftState {
         self.announcer.carousel.set_slot_rate(slot_rate_kbps);
     }
 
+    /// Returns the rate that this station's share of control traffic leaves for its announcements.
+    pub fn get_announcement_rate_bps(&self) -> u32 {
+        self.announcer.carousel.budget.get_announcement_rate_bps()
+    }
+
     /// Charges a claim or control packet with `body_bytes` to this station's share of control traffic.
     pub fn record_arbitration_packet(&mut self, now: LocalTime, body_bytes: usize) {
         self.announcer

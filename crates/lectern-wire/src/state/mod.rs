@@ -1,6 +1,7 @@
-//! Bodies of state packets: a summary, or one symbol of an erasure-coded item.
+//! Bodies of state packets: a summary, one symbol of an erasure-coded item, or a hint for decoding one.
 
 mod chair;
+mod compaction;
 mod item;
 mod list;
 mod poll;
@@ -10,6 +11,7 @@ use bytes::BufMut;
 use lectern_types::{MAX_COORDINATE, MediaSet, Point, Pointer, SceneId};
 
 pub use chair::{Directives, PollOrder, SeminarOrder, SpeakerReport, SpeakerRequest};
+pub use compaction::CompactionHint;
 pub use item::{
     Item, ItemKind, MAX_DISMISSED_COUNT, MAX_ITEM_BYTES, MAX_REPLY_COUNT, QuestionList,
 };
@@ -23,6 +25,7 @@ use crate::{ParseError, Reader};
 pub const SYMBOL_HEADER_BYTES: usize = 12;
 
 const SUMMARY_TYPE: u8 = 0;
+const COMPACTION_HINT_TYPE: u8 = 1;
 /// The type of a symbol body is this plus its item kind.
 const FIRST_SYMBOL_TYPE: u8 = 0x80;
 const PRESENTER_FLAG: u8 = 0x40;
@@ -74,6 +77,8 @@ pub enum StateBody<'a> {
     Summary(Summary),
     /// See [`ItemSymbol`].
     Symbol(ItemSymbol<'a>),
+    /// See [`CompactionHint`].
+    CompactionHint(CompactionHint),
 }
 
 impl<'a> StateBody<'a> {
@@ -82,6 +87,7 @@ impl<'a> StateBody<'a> {
         let mut reader = Reader::new(body);
         match reader.read_u8()? {
             SUMMARY_TYPE => parse_summary(reader).map(Self::Summary),
+            COMPACTION_HINT_TYPE => CompactionHint::read(&mut reader).map(Self::CompactionHint),
             body_type @ FIRST_SYMBOL_TYPE.. => {
                 parse_symbol(body_type - FIRST_SYMBOL_TYPE, reader).map(Self::Symbol)
             }
@@ -94,6 +100,10 @@ impl<'a> StateBody<'a> {
         let mut body = Vec::new();
         match self {
             Self::Summary(summary) => write_summary(&mut body, summary),
+            Self::CompactionHint(hint) => {
+                body.put_u8(COMPACTION_HINT_TYPE);
+                hint.write(&mut body);
+            }
             Self::Symbol(symbol) => {
                 body.put_u8(FIRST_SYMBOL_TYPE + symbol.kind as u8);
                 body.put_u32(symbol.version);

@@ -290,28 +290,7 @@ impl RetentionChecker<'_> {
 /// Checks that the receiver never returns to an older poll, or to a question whose removal it has shown.
 pub fn check_playback(truth: &Truth, playback: &Playback, findings: &mut Findings) {
     let (process, window) = (playback.receiver.process, &playback.receiver.span);
-    let polls = playback.seminar.map_values(window, |seminar| seminar.poll);
-    let polls = polls.iter_segments(window).filter_map(|(span, poll)| {
-        let (id, phase) = (*poll)?;
-        Some((
-            span.start,
-            (truth.entries.polls.get(&id)?.start_time, phase),
-        ))
-    });
-    let mut newest = None;
-    for (time, order) in polls {
-        findings.check_sample(
-            Check::PollTally,
-            time,
-            newest.replace(order) <= Some(order),
-            || {
-                format!(
-                    "{} returned to an older poll, or to an earlier phase of its poll.",
-                    process.id
-                )
-            },
-        );
-    }
+    check_poll_order(truth, playback, findings);
     let (mut previous_queue, mut removed_ids): (&[_], _) = (&[], BTreeSet::new());
     for (span, state) in playback.state.iter_segments(window) {
         let queue = &state.questions;
@@ -340,6 +319,31 @@ pub fn check_playback(truth: &Truth, playback: &Playback, findings: &mut Finding
             })
         }));
         previous_queue = queue;
+    }
+}
+
+fn check_poll_order(truth: &Truth, playback: &Playback, findings: &mut Findings) {
+    let (process, window) = (playback.receiver.process, &playback.receiver.span);
+    let polls = playback.seminar.map_values(window, |seminar| seminar.poll);
+    let polls = Vec::from_iter(polls.iter_segments(window).filter_map(|(span, poll)| {
+        let (id, phase) = (*poll)?;
+        Some((span.start, truth.entries.polls.get(&id)?, phase))
+    }));
+    for (&(_, previous, previous_phase), &(time, poll, phase)) in
+        polls.iter().zip(polls.iter().skip(1))
+    {
+        // Nothing orders the polls of two stations that both believed they were presenting.
+        let opener_grants = &truth.senders[poll.process_index].presenting_grant;
+        let are_concurrent = poll.process_index != previous.process_index
+            && opener_grants.get_value(previous.start_time).is_some();
+        let is_newer =
+            are_concurrent || (poll.start_time, phase) >= (previous.start_time, previous_phase);
+        findings.check_sample(Check::PollTally, time, is_newer, || {
+            format!(
+                "{} returned to an older poll, or to an earlier phase of its poll.",
+                process.id
+            )
+        });
     }
 }
 

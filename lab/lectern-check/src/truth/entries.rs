@@ -18,6 +18,8 @@ const PRESENTER_TIMEOUT: Micros = (15 * 60 - 10) * SECOND;
 pub struct EntryHistory {
     /// When a presenter first showed it.
     pub start_time: Micros,
+    /// That presenter.
+    pub process_index: ProcessIndex,
     /// Each command that removed it, and whose it was.
     pub removals: Vec<(Micros, ProcessIndex)>,
     /// Its first removal or the end of its seminar, or [`FOREVER`].
@@ -34,7 +36,7 @@ pub struct Entries {
 impl Entries {
     pub fn new(truth: &Truth) -> Self {
         let mut entries = Self::default();
-        for sender in &truth.senders {
+        for (index, sender) in truth.senders.iter().enumerate() {
             if sender
                 .presenting_grant
                 .select_times(&ALL_TIME, Option::is_some)
@@ -45,11 +47,11 @@ impl Entries {
             }
             for (span, queue) in sender.questions.iter_segments(&ALL_TIME) {
                 for &(id, _) in queue {
-                    record_showing(&mut entries.questions, id, span.start);
+                    record_showing(&mut entries.questions, id, span.start, index);
                 }
             }
             for (time, summary) in &sender.answers {
-                record_showing(&mut entries.polls, summary.poll_id, *time);
+                record_showing(&mut entries.polls, summary.poll_id, *time, index);
             }
         }
         entries.add_removals(truth);
@@ -100,13 +102,19 @@ impl Entries {
     }
 }
 
-fn record_showing<Id: Ord>(histories: &mut BTreeMap<Id, EntryHistory>, id: Id, start_time: Micros) {
+fn record_showing<Id: Ord>(
+    histories: &mut BTreeMap<Id, EntryHistory>,
+    id: Id,
+    start_time: Micros,
+    process_index: ProcessIndex,
+) {
     if histories
         .get(&id)
         .is_none_or(|history| start_time < history.start_time)
     {
         let history = EntryHistory {
             start_time,
+            process_index,
             removals: Vec::new(),
             end_time: FOREVER,
         };
