@@ -86,8 +86,7 @@ pub fn format_sdp(
             "m={medium} {port} RTP/AVP {}",
             payload_types.join(" ")
         ));
-        // ffmpeg receives only the first payload type, and decodes it by the last `rtpmap`.
-        for (payload_type, encoding, parameters) in payloads.into_iter().rev() {
+        for (payload_type, encoding, parameters) in payloads {
             lines.push(format!("a=rtpmap:{payload_type} {encoding}"));
             lines.push(format!("a=fmtp:{payload_type} {parameters}"));
         }
@@ -96,7 +95,8 @@ pub fn format_sdp(
     lines.join("\r\n") + "\r\n"
 }
 
-/// Lists the payload types of a stream by preference, with their encodings and format parameters.
+/// Lists the payload types of a stream with their encodings and format parameters. The current
+/// codec is first, because ffmpeg ignores the others.
 fn list_payloads(
     kind: MediaKind,
     format: Option<StreamFormat>,

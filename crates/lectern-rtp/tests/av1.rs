@@ -81,14 +81,13 @@ fn sdp_prefers_the_current_codec_and_offers_av1_only_on_request() {
         )
     };
     let sdp = describe(true, Some(StreamFormat::Av1([0, 5, 0])));
-    for line in [
+    let expected_lines = [
         "m=video 5002 RTP/AVP 97 96",
-        "a=rtpmap:96 H264/90000",
         "a=rtpmap:97 AV1/90000",
         "a=fmtp:97 profile=0;level-idx=5;tier=0",
-    ] {
-        assert!(sdp.lines().any(|actual| actual == line), "{sdp}");
-    }
+        "a=rtpmap:96 H264/90000",
+    ];
+    assert!(sdp.contains(&expected_lines.join("\r\n")), "{sdp}");
     assert!(describe(true, None).contains("RTP/AVP 96 97\r\n"));
     assert!(describe(false, None).contains("RTP/AVP 96\r\n"));
 }
