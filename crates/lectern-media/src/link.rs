@@ -2,8 +2,19 @@
 
 use std::time::Duration;
 
-/// The highest random downlink loss rate that is not an outage.
-pub(crate) const DESIGN_LOSS_RATE: f64 = 0.05;
+use lectern_types::LocalTime;
+
+use crate::config::DEFAULT_CHANNEL_DELAY;
+use crate::loss_model::{DESIGN_FADE_DURATION, DESIGN_LOSS_RATE, LossModel};
+
+/// The highest loss rate for which repair is sized.
+const MAX_LOSS_RATE: f64 = 0.3;
+/// An echo is recent for longer than a fade lasts.
+const RECENT_ECHO_DURATION: Duration = Duration::from_secs(1);
+/// Fades over which their duration is averaged.
+const FADE_SAMPLE_COUNT: u32 = 8;
+/// A longer outage is a cut, which no schedule bridges.
+const MAX_FADE_DURATION: Duration = Duration::from_millis(700);
 /// Packets over which a rate is averaged.
 const RATE_SAMPLE_COUNT: u32 = 1024;
 /// The most consecutive missing packets that count as random loss, not as a fade.
@@ -13,13 +24,44 @@ const ECHO_WINDOW_COUNT: u32 = 64;
 /// The highest of `n` echo delays is raised by this many times their range over `n`, which covers
 /// the delays that so few echoes did not sample.
 const UNSAMPLED_DELAY_FACTOR: u32 = 8;
-/// Repair beyond a transfer's mean loss, in standard deviations.
-const DEVIATION_COUNT: f64 = 3.0;
 
-/// Returns the packets that deliver `symbol_count` symbols through random loss.
-pub(crate) fn count_transfer_packets(symbol_count: usize) -> usize {
-    let loss_count = symbol_count as f64 * DESIGN_LOSS_RATE;
-    symbol_count + (loss_count + DEVIATION_COUNT * loss_count.sqrt()).ceil() as usize
+/// What a sender knows of its links.
+#[derive(Clone, Copy, Debug)]
+pub struct LinkState {
+    /// The channel delay that the sender measured from its echo.
+    pub channel_delay: Duration,
+    /// What the station measured on its downlink.
+    pub estimate: LinkEstimate,
+    /// The slot rate for which to schedule.
+    pub rate_kbps: u32,
+    /// Whether the path drops large packets.
+    pub has_small_mtu: bool,
+    /// When the newest echo arrived.
+    pub echo_time: Option<LocalTime>,
+    /// The recent share of packets without an echo, leaving out most of each short fade.
+    pub echo_loss_rate: f64,
+    /// Whether a successor may hold the slot, so that only audio and the screen are sent, in bursts.
+    pub is_rate_reduced: bool,
+}
+
+impl LinkState {
+    /// Returns what is assumed of a slot of `rate_kbps` before any measurement.
+    pub fn new(rate_kbps: u32) -> Self {
+        Self {
+            channel_delay: DEFAULT_CHANNEL_DELAY,
+            estimate: LinkEstimate::default(),
+            rate_kbps,
+            has_small_mtu: false,
+            echo_time: None,
+            echo_loss_rate: 0.0,
+            is_rate_reduced: false,
+        }
+    }
+
+    pub(crate) fn has_recent_echo(&self, now: LocalTime) -> bool {
+        self.echo_time
+            .is_some_and(|time| now - time < RECENT_ECHO_DURATION)
+    }
 }
 
 /// The moving average of an event per packet.
@@ -64,11 +106,13 @@ impl DelayRange {
     }
 }
 
-/// Estimates the channel's random loss and its highest delay.
+/// Estimates the channel's random loss, its fades and its highest delay.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct LinkEstimate {
     corruption: EventRate,
     loss: EventRate,
+    mean_fade_duration: Duration,
+    fade_count: u32,
     previous_delays: DelayRange,
     current_delays: DelayRange,
     /// A delay that the sender may cause before any echo shows it.
@@ -88,6 +132,15 @@ impl LinkEstimate {
         }
     }
 
+    /// Records an outage of the whole downlink.
+    pub fn record_fade(&mut self, duration: Duration) {
+        if duration <= MAX_FADE_DURATION {
+            self.fade_count = FADE_SAMPLE_COUNT.min(self.fade_count + 1);
+            self.mean_fade_duration =
+                (self.mean_fade_duration * (self.fade_count - 1) + duration) / self.fade_count;
+        }
+    }
+
     /// Records the `delay` from sending a packet to receiving its echo.
     pub fn record_echo(&mut self, delay: Duration) {
         if self.current_delays.echo_count == ECHO_WINDOW_COUNT {
@@ -101,8 +154,15 @@ impl LinkEstimate {
     }
 
     /// Returns the loss rate that corruption or collisions add to the design loss rate.
-    pub fn get_excess_loss_rate(&self) -> f64 {
+    fn get_excess_loss_rate(&self) -> f64 {
         self.corruption.rate.max(self.loss.rate - DESIGN_LOSS_RATE)
+    }
+
+    pub(crate) fn get_loss_model(&self) -> LossModel {
+        LossModel {
+            loss_rate: (DESIGN_LOSS_RATE + self.get_excess_loss_rate()).min(MAX_LOSS_RATE),
+            fade_duration: self.mean_fade_duration.max(DESIGN_FADE_DURATION),
+        }
     }
 
     /// Returns an upper bound of the channel delay with jitter, or zero before the first echo.
@@ -127,6 +187,16 @@ mod tests {
                 link.get_max_delay().as_millis()
             });
         assert_eq!(max_delays_ms, [270, 290, 281, 522, 271]);
+    }
+
+    #[test]
+    fn fade_duration_follows_the_mean_but_is_never_shorter_than_in_rain() {
+        let mut link = LinkEstimate::default();
+        let durations_ms = [100, 500, 9000, 600].map(|duration_ms| {
+            link.record_fade(Duration::from_millis(duration_ms));
+            link.get_loss_model().fade_duration.as_millis()
+        });
+        assert_eq!(durations_ms, [200, 300, 300, 400]);
     }
 
     #[test]

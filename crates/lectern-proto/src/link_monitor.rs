@@ -194,6 +194,7 @@ impl LinkMonitor {
             .unclassified_gap
             .take_if(|(end_time, _)| lost_count > 0 && *end_time > gap.start_time)
         {
+            self.estimate.record_fade(duration);
             self.counters.fade_count += 1;
             self.counters.last_fade_ms = Some(duration.as_millis() as u64);
         }

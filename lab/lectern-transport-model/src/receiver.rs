@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::ops::Range;
+use std::time::Duration;
 
 use lectern_media::MediaReceiver;
 use lectern_trace::{MILLISECOND, Micros};
@@ -29,6 +30,8 @@ pub struct ReceiverSetup {
     pub cut: Range<Micros>,
     /// When the process is stopped. Afterwards it reads the backlog, without arrival timestamps.
     pub pause: Range<Micros>,
+    /// The times at which its user sets another playout delay, in order.
+    pub playout_changes: Vec<(Micros, Duration)>,
     /// Whether it sleeps between batches of packets like a listening station, and wakes late.
     pub is_batching: bool,
 }
@@ -41,6 +44,7 @@ impl Default for ReceiverSetup {
             drift_ppm: 0,
             cut: 0..0,
             pause: 0..0,
+            playout_changes: Vec::new(),
             is_batching: false,
         }
     }
@@ -53,6 +57,8 @@ pub struct Reception<'a> {
     receiver: MediaReceiver,
     /// Position in `Transmission::frames` and output time of each output frame, by kind.
     pub outputs: [Vec<(usize, Micros)>; 3],
+    /// The index in `Transmission::frames` of each audio frame that came too late to play.
+    pub late_indices: Vec<usize>,
     /// The indices output since the newest keyframe, by kind.
     chains: [HashSet<u32>; 3],
 }
@@ -67,6 +73,7 @@ impl Transmission {
             setup: setup.clone(),
             receiver: MediaReceiver::new(self.setup.config.playout_delay, GRANT),
             outputs: Default::default(),
+            late_indices: Vec::new(),
             chains: Default::default(),
         };
         reception
@@ -108,12 +115,12 @@ impl Transmission {
 impl Reception<'_> {
     /// Returns, for each frame of `kind` captured in `period`, whether it missed its deadline.
     pub fn get_losses(&self, kind: MediaKind, period: Range<Micros>) -> Vec<bool> {
-        let limit = self.transmission.setup.config.playout_delay + LIP_SYNC_LIMIT;
         let is_lost = |(position, frame): (usize, &SourceFrame)| {
             self.find_output(kind, position)
                 .is_none_or(|(output_position, time)| {
                     output_position != position
-                        || time - frame.capture_time > limit.as_micros() as Micros
+                        || time - frame.capture_time
+                            > (self.get_playout_delay(time) + LIP_SYNC_LIMIT).as_micros() as Micros
                 })
         };
         self.select_frames(kind, period).map(is_lost).collect()
@@ -191,19 +198,37 @@ impl Reception<'_> {
         }
     }
 
+    fn get_playout_delay(&self, time: Micros) -> Duration {
+        let change = self
+            .setup
+            .playout_changes
+            .iter()
+            .rfind(|change| change.0 <= time);
+        change.map_or(self.transmission.setup.config.playout_delay, |change| {
+            change.1
+        })
+    }
+
     fn poll_frames(&mut self, time: Micros) {
+        self.receiver
+            .set_playout_delay(self.get_playout_delay(time));
         while let Some(frame) = self.receiver.poll_frame(self.convert_time(time)) {
             self.check_frame(time, &frame);
             self.outputs[frame.kind as usize].push((frame.rtp_timestamp as usize, time));
+        }
+        while let Some(frame) = self.receiver.poll_late_frame() {
+            let index = frame.rtp_timestamp as usize;
+            assert_eq!(
+                self.transmission.accepted[index],
+                Some((frame.index, frame.data))
+            );
+            self.late_indices.push(index);
         }
     }
 
     fn check_frame(&mut self, time: Micros, frame: &OutputFrame) {
         let Transmission {
-            setup,
-            frames,
-            accepted,
-            ..
+            frames, accepted, ..
         } = self.transmission;
         let position = frame.rtp_timestamp as usize;
         let source = &frames[position];
@@ -230,7 +255,7 @@ impl Reception<'_> {
         );
 
         let age = time - source.capture_time;
-        let is_on_time = age <= setup.config.playout_delay.as_micros() as Micros;
+        let is_on_time = age <= self.get_playout_delay(time).as_micros() as Micros;
         assert!(
             is_on_time || frame.kind != MediaKind::Audio,
             "audio frame {position} is {age} us old"

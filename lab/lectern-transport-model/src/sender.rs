@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lectern_bus::model::{Broadcast, Channel};
-use lectern_media::{LinkEstimate, MediaConfig, MediaSender, Pacer};
+use lectern_media::{LinkState, MediaConfig, MediaSender, Pacer};
 use lectern_trace::scenario::ChannelSettings;
 use lectern_trace::{BusRecord, Impairment, MILLISECOND, Micros, StationIndex};
 use lectern_types::{FrameIndex, GrantId, InputFrame, LocalTime, PictureCodec, Slot, SourceId};
@@ -101,10 +101,13 @@ struct SenderRun {
 impl SenderRun {
     fn run_to_end(&mut self) {
         let setup = self.result.setup.clone();
-        self.sender.set_channel_delay(setup.get_channel_delay());
-        let mut link = LinkEstimate::default();
+        let mut link = LinkState {
+            channel_delay: setup.get_channel_delay(),
+            ..LinkState::new(setup.config.slot_rate_kbps)
+        };
         let (mut now, mut missing_count) = (0, 0);
         while now < setup.duration {
+            self.sender.set_link_state(setup.convert_time(now), link);
             self.feed_frames(now);
             now = match self.create_packet(now) {
                 Some(packet) => {
@@ -120,14 +123,14 @@ impl SenderRun {
                 let mut is_received = false;
                 broadcast.deliver_copies(setup.receiver_count, |_| {
                     is_received = !broadcast.is_corrupt(setup.receiver_count);
-                    link.record_packet(!is_received);
+                    link.estimate.record_packet(!is_received);
                 });
                 if is_received {
-                    link.record_sequence_gap(std::mem::take(&mut missing_count));
+                    link.estimate
+                        .record_sequence_gap(std::mem::take(&mut missing_count));
                 } else {
                     missing_count += 1;
                 }
-                self.sender.set_link_estimate(link);
                 self.result.broadcasts.push(broadcast);
             }
             for record in self.channel.drain_records() {
@@ -159,7 +162,7 @@ impl SenderRun {
                 is_discardable: frame.is_discardable,
                 is_scene_change: frame.is_scene_change,
                 data: data.clone(),
-                content_class: None,
+                content_class: frame.content_class,
                 codec: PictureCodec::H264,
             };
             let result = (!data.is_empty()).then(|| {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use lectern_fec::{encode_block_symbol, get_source_symbol_count};
 use lectern_wire::media::{ObjectHeader, ObjectId};
 
-use crate::link::count_transfer_packets;
+use crate::loss_model::LossModel;
 
 /// The objects whose symbols alternate, so that a fade takes only a few of each.
 const INTERLEAVING_DEPTH: usize = 8;
@@ -79,7 +79,8 @@ impl Carousel {
     /// Returns the symbols that deliver an object through random loss, or 0 if it is unknown.
     pub fn count_transfer_symbols(&self, id: ObjectId) -> usize {
         let object_bytes = self.objects.get(&id).map_or(0, |object| object.data.len());
-        count_transfer_packets(get_source_symbol_count(object_bytes, self.symbol_bytes))
+        LossModel::default()
+            .count_transfer_packets(get_source_symbol_count(object_bytes, self.symbol_bytes))
     }
 
     /// Returns whether a station that listened all the time very probably has the object.

@@ -17,6 +17,9 @@ const ARRIVAL_MARGIN: Duration = Duration::from_millis(8);
 const MAX_REPEAT_SPAN: Duration = Duration::from_secs(1);
 /// How long a frame is sent even if it is late here. Receivers may have a longer playout delay.
 const MIN_LIFETIME: Duration = Duration::from_millis(100);
+/// The most sound whose copies share all their packets in a burst. Random loss must take four such
+/// groups within 3 s to cost 5% of the audio.
+const MAX_GROUP_DURATION: Duration = Duration::from_millis(45);
 /// How early each copy may be sent in order to share a packet with another frame.
 const COPY_TOLERANCES: [Duration; 3] = [
     Duration::ZERO,
@@ -32,6 +35,41 @@ struct QueuedFrame {
     copy_times: [LocalTime; COPY_TOLERANCES.len()],
     sent_count: usize,
     send_deadline: LocalTime,
+}
+
+/// The entries of an audio body.
+#[derive(Default)]
+pub(super) struct AudioPacket {
+    entries: Vec<u8>,
+}
+
+impl AudioPacket {
+    /// Adds a copy of `frame` and returns true, if it fits. Only a frame that fits no small packet
+    /// gets a larger one.
+    pub fn add_frame(&mut self, now: LocalTime, index: FrameIndex, frame: &InputFrame) -> bool {
+        let entry = AudioEntry {
+            index,
+            rtp_timestamp: frame.rtp_timestamp,
+            age: now - frame.capture_time,
+            data: &frame.data,
+        };
+        let has_room = self.entries.is_empty()
+            || AudioHeader::ENCODED_BYTES + self.entries.len() + entry.get_encoded_length()
+                <= SMALL_BODY_BYTES;
+        if has_room {
+            entry.write(&mut self.entries);
+        }
+        has_room
+    }
+
+    /// Appends the body and returns true, if it has an entry.
+    pub fn write(self, header: AudioHeader, body: &mut Vec<u8>) -> bool {
+        if !self.entries.is_empty() {
+            header.write(body);
+            body.extend_from_slice(&self.entries);
+        }
+        !self.entries.is_empty()
+    }
 }
 
 /// Sends each frame at once, at the last useful instant, and halfway between. Repeats share the
@@ -99,32 +137,24 @@ impl AudioQueue {
             return false;
         }
         self.remove_finished_frames(now);
-        let body_start = body.len();
-        header.write(body);
-        let entries_start = body.len();
+        let mut packet = AudioPacket::default();
+        let mut group_start_time = None;
         for queued in &mut self.frames {
-            let entry = AudioEntry {
-                index: queued.index,
-                rtp_timestamp: queued.frame.rtp_timestamp,
-                age: now - queued.frame.capture_time,
-                data: &queued.frame.data,
-            };
             let is_due = queued.copy_times[queued.sent_count]
                 <= due_time + COPY_TOLERANCES[queued.sent_count];
-            // Only a frame that fits no small packet gets a larger one.
-            let has_room = body.len() == entries_start
-                || body.len() + entry.get_encoded_length() <= body_start + SMALL_BODY_BYTES;
-            if is_due && has_room {
-                entry.write(body);
+            let capture_time = queued.frame.capture_time;
+            let is_in_burst = queued.copy_times.first() == queued.copy_times.last();
+            if is_in_burst
+                && capture_time - *group_start_time.get_or_insert(capture_time) > MAX_GROUP_DURATION
+            {
+                break;
+            }
+            if is_due && packet.add_frame(now, queued.index, &queued.frame) {
                 queued.sent_count += 1;
             }
         }
         self.remove_finished_frames(now);
-        let has_entries = body.len() > entries_start;
-        if !has_entries {
-            body.truncate(body_start);
-        }
-        has_entries
+        packet.write(header, body)
     }
 
     fn remove_finished_frames(&mut self, now: LocalTime) {

@@ -1,14 +1,12 @@
 //! The part of a [`MediaSender`] that shows a deck's pages and sends the others ahead.
 
 use lectern_types::{FrameIndex, InputFrame, LocalTime, MediaKind};
-use lectern_wire::media::{Codec, FrameHeader, SymbolBody};
+use lectern_wire::media::{Codec, FrameHeader};
 use lectern_wire::{PacketKind, WireTime};
 
-use super::activity::ScreenActivity;
 use super::pages::ObjectSelection;
 use super::repair::RepairWindow;
-use super::scheduler::{build_frame_fill, build_video_fill};
-use super::{MediaSender, SCREEN};
+use super::{MediaSender, SCREEN, VIDEO};
 use crate::{Deck, FrameError};
 
 /// The share of the idle packets that repair video alone, for a station that lacks video and pages.
@@ -51,11 +49,9 @@ impl MediaSender {
         let (screen, content) = (&mut self.streams[SCREEN], turn.to_bytes().into());
         // Unsent frames would only delay the page.
         screen.clear();
-        screen.push_frame(now, header, content, ScreenActivity::Unchanged, now, 0.0)?;
+        screen.push_frame(now, header, content, None, capture_time, now)?;
         screen.frames[0].sent_count = 1;
-        screen.frames[0].protection_count = 0;
-        self.pages
-            .show_page(now, deck, self.scheduler.packet_interval);
+        self.pages.show_page(now, deck, self.packet_interval);
         Ok((0..).map(get_index).zip(frames).collect())
     }
 
@@ -64,61 +60,70 @@ impl MediaSender {
         self.pages.update_pages(deck);
     }
 
-    /// Appends a copy of the turn or a page's symbol, unless a frame or its repair goes first.
-    pub(super) fn write_deck_packet(
+    /// Appends a copy of the turn if one is due.
+    pub(super) fn write_turn_copy(
         &mut self,
         now: LocalTime,
         body: &mut Vec<u8>,
     ) -> Option<PacketKind> {
-        self.pages.get_position()?;
-        if self
-            .pages
-            .take_turn_copy(now, self.thin_scheduler.is_some())
-        {
-            let (sequence, symbol) = self.streams[SCREEN].frames.back()?.get_symbols().next()?;
-            let sequence = sequence as u32;
-            SymbolBody::Source { sequence, symbol }.write(body);
-            return Some(PacketKind::Screen);
+        if !self.pages.take_turn_copy(now, self.reduced_rate.is_some()) {
+            return None;
         }
-        let (selection, window) = self.select_object(now)?;
+        self.streams[SCREEN].frames.back()?.write_source(0, body);
+        Some(PacketKind::Screen)
+    }
+
+    /// Returns the object for an idle packet, unless video repair gets it.
+    pub(super) fn select_idle_object(&mut self, now: LocalTime) -> Option<ObjectSelection> {
+        self.pages.get_position()?;
+        let repair_share = match (
+            self.find_expiring_video(now),
+            self.build_combined_window(now),
+        ) {
+            (None, _) => 0.0,
+            (_, Some(_)) => MIN_REPAIR_SHARE,
+            (_, None) => UNCOMBINED_REPAIR_SHARE,
+        };
+        (self.pages.select_burst(now, true)).or_else(|| self.pages.select_idle(now, repair_share))
+    }
+
+    /// Appends a symbol of the selected object, with the video repair that is combined with it.
+    pub(super) fn write_object(
+        &mut self,
+        now: LocalTime,
+        selection: ObjectSelection,
+        body: &mut Vec<u8>,
+    ) -> Option<PacketKind> {
         let (object, symbol) = self
             .pages
             .carousel
             .encode_symbol(selection.id, selection.is_urgent)?;
-        let (kind, window) = match window.filter(|_| selection.is_combined) {
-            Some(window) => (PacketKind::Video, window),
-            None => (PacketKind::Screen, RepairWindow::default()),
+        let window = match (selection.is_combined, self.pages.is_shown(selection.id)) {
+            (false, _) => None,
+            (true, false) => self.build_combined_window(now),
+            // The shown page must reach a station that lacks the chain within the freshness limit.
+            // Such a station usually has the expiring frame.
+            (true, true) => self.find_expiring_video(now).map(|index| {
+                let mut window = RepairWindow::default();
+                window.add_frame(VIDEO, &self.streams[VIDEO].frames[index]);
+                window
+            }),
         };
-        window.write_object(&self.streams, self.repair_seed, object, symbol, body);
-        self.repair_seed = self.repair_seed.wrapping_add(1);
+        let kind = if window.is_some() {
+            PacketKind::Video
+        } else {
+            PacketKind::Screen
+        };
+        let seed = self.take_repair_seed();
+        window
+            .unwrap_or_default()
+            .write_object(&self.streams, seed, object, symbol, body);
         Some(kind)
     }
 
-    /// Returns the object for this packet, and the video repair that may be combined with it.
-    fn select_object(&mut self, now: LocalTime) -> Option<(ObjectSelection, Option<RepairWindow>)> {
-        if let Some(scheduler) = &mut self.thin_scheduler {
-            scheduler.take_packet_credit()?;
-            return Some((self.pages.select_thinned(now)?, None));
-        }
-        let is_idle = !self.scheduler.has_pending_frame(now, &self.streams);
-        let burst = (is_idle || self.scheduler.can_video_wait(now, &self.streams))
-            .then(|| self.pages.select_burst(now, is_idle))
-            .flatten();
-        if burst.is_none() && !is_idle {
-            return None;
-        }
-        let (window, repair_share) = match build_video_fill(now, &self.streams) {
-            Some(window) if window.count_symbols() <= MAX_COMBINED_SYMBOL_COUNT => {
-                (Some(window), MIN_REPAIR_SHARE)
-            }
-            Some(_) => (None, UNCOMBINED_REPAIR_SHARE),
-            None => (None, 0.0),
-        };
-        let selection = burst.or_else(|| self.pages.select_idle(now, repair_share))?;
-        // The shown page must reach a station that lacks video within the freshness limit.
-        if self.pages.is_shown(selection.id) {
-            return Some((selection, build_frame_fill(now, &self.streams)));
-        }
-        Some((selection, window))
+    /// Returns the chain of the expiring video frame, if it is short enough to combine with a page.
+    fn build_combined_window(&self, now: LocalTime) -> Option<RepairWindow> {
+        let window = RepairWindow::from_chain(&self.streams, VIDEO, self.find_expiring_video(now)?);
+        (window.count_symbols() <= MAX_COMBINED_SYMBOL_COUNT).then_some(window)
     }
 }

@@ -1,47 +1,47 @@
 //! The sending side of one grant.
 
-mod activity;
+mod adaptation;
 mod audio;
 mod deck;
+mod file_share;
 mod frame;
+mod idle_repair;
+mod late_audio;
 mod pages;
-mod protection;
+mod plan;
+mod recovery;
+mod reduced_rate;
 mod repair;
 mod scheduler;
-mod spare;
+mod screen_class;
+mod setters;
 mod stream;
-mod thinning;
+mod transmit;
 mod video_limit;
 mod video_preview;
+mod work;
 
 use std::time::Duration;
 
 use lectern_fec::STREAM_COUNT;
 use lectern_types::limits::LIP_SYNC_LIMIT;
 use lectern_types::{FrameIndex, InputFrame, LocalTime, MediaKind, SceneId};
-use lectern_wire::PacketKind;
-use lectern_wire::media::{
-    AudioHeader, Codec, FrameHeader, SMALL_SYMBOL_BYTES, SYMBOL_BYTES, SYMBOL_STREAMS,
-};
+use lectern_wire::media::{FrameHeader, SYMBOL_BYTES, SYMBOL_STREAMS};
 
-use self::activity::{ActivityTracker, ScreenActivity};
+use self::adaptation::compute_packet_interval;
 use self::audio::AudioQueue;
+use self::late_audio::LateAudioQueue;
 use self::pages::PageScheduler;
-use self::scheduler::{Scheduler, Selection, get_picture_rate_kbps};
+use self::reduced_rate::{MAX_BURST_INTERVAL, ReducedRatePlanner};
+use self::screen_class::ScreenClassifier;
 use self::stream::StreamQueue;
-use self::thinning::{MAX_BURST_INTERVAL, ThinScheduler};
 use self::video_limit::VideoLimit;
-use crate::config::DEFAULT_CHANNEL_DELAY;
-use crate::{FrameError, LinkEstimate, MediaConfig, UplinkController};
+use crate::loss_model::LossModel;
+use crate::{FrameError, LinkState, MediaConfig};
 
 const VIDEO: usize = 0;
 const SCREEN: usize = 1;
 
-/// Time without sending after which receivers may have output another grant's frames.
-const MAX_SUSPENSION: Duration = Duration::from_secs(3);
-
-/// Time of thinning after which a keyframe is cheaper than the frames that were not sent.
-const MAX_THINNED_BACKLOG: Duration = Duration::from_millis(500);
 /// The jitter that the margins before the send deadlines cover. More jitter advances the deadlines.
 const TOLERATED_JITTER: Duration = Duration::from_millis(15);
 /// The same for audio, whose last copy is wasted if it arrives late.
@@ -56,23 +56,25 @@ type Streams = [StreamQueue; STREAM_COUNT];
 pub struct MediaSender {
     playout_delay: Duration,
     configured_rate_kbps: u32,
-    /// The slot rate that the schedule assumes.
-    usable_rate_kbps: u32,
-    /// Applies while `usable_rate_kbps` is below `configured_rate_kbps`.
+    /// Applies while the slot is slower than `configured_rate_kbps`.
     video_limit: Option<VideoLimit>,
-    has_echoes: bool,
     /// Whether video was queued while a successor may have been on air unheard.
     is_video_stale: bool,
-    channel_delay: Duration,
-    link: LinkEstimate,
+    link: LinkState,
     next_indices: [FrameIndex; MediaKind::ALL.len()],
     scene: SceneId,
     audio: AudioQueue,
     streams: Streams,
-    activity: ActivityTracker,
-    scheduler: Scheduler,
-    /// Replaces `scheduler` while the stream is thinned.
-    thin_scheduler: Option<ThinScheduler>,
+    late_audio: LateAudioQueue,
+    classifier: ScreenClassifier,
+    loss_model: LossModel,
+    /// Mean time between symbol packets.
+    packet_interval: Duration,
+    /// The moving average of the share of the capacity that frames and their required repair leave.
+    spare_share: f64,
+    idle_repair_count: u32,
+    /// Selects the packets while the rate is reduced.
+    reduced_rate: Option<ReducedRatePlanner>,
     pages: PageScheduler,
     repair_seed: u16,
     /// When the newest video or screen packet was sent.
@@ -89,19 +91,20 @@ impl MediaSender {
         Self {
             playout_delay: config.playout_delay,
             configured_rate_kbps: config.slot_rate_kbps,
-            usable_rate_kbps: config.slot_rate_kbps,
             video_limit: None,
-            has_echoes: false,
             is_video_stale: false,
-            channel_delay: DEFAULT_CHANNEL_DELAY,
-            link: LinkEstimate::default(),
+            link: LinkState::new(config.slot_rate_kbps),
             next_indices: MediaKind::ALL.map(|_| FrameIndex(seed as u32)),
             scene: SceneId::default(),
             audio: AudioQueue::default(),
             streams: SYMBOL_STREAMS.map(|_| StreamQueue::new(seed >> 32)),
-            activity: ActivityTracker::new(config.slot_rate_kbps, now),
-            scheduler: Scheduler::new(config.slot_rate_kbps, SYMBOL_BYTES),
-            thin_scheduler: None,
+            late_audio: LateAudioQueue::default(),
+            classifier: ScreenClassifier::new(config.slot_rate_kbps, now),
+            loss_model: LossModel::default(),
+            packet_interval: compute_packet_interval(config.slot_rate_kbps, SYMBOL_BYTES),
+            spare_share: 0.5,
+            idle_repair_count: 0,
+            reduced_rate: None,
             pages: PageScheduler::new(now),
             repair_seed: 0,
             symbol_time: None,
@@ -110,70 +113,7 @@ impl MediaSender {
         }
     }
 
-    /// Sets the channel delay that the sender measured from its echo.
-    pub fn set_channel_delay(&mut self, channel_delay: Duration) {
-        self.channel_delay = channel_delay;
-    }
-
-    /// Sets what the station measured on its downlink.
-    pub fn set_link_estimate(&mut self, link: LinkEstimate) {
-        self.link = link;
-    }
-
-    /// Adapts the schedule to the capacity and the MTU that `uplink` has found. When echoes return
-    /// to a thinned stream, it drops the queued video, which may overlap a successor's in time.
-    pub fn adapt_to_uplink(&mut self, now: LocalTime, uplink: &UplinkController) {
-        self.pages.echo_loss_rate = uplink.get_echo_loss_rate();
-        self.has_echoes = uplink.has_recent_echo(now);
-        if !self.has_echoes {
-            self.is_video_stale |= self.thin_scheduler.is_some();
-        } else if std::mem::take(&mut self.is_video_stale) && !self.streams[VIDEO].frames.is_empty()
-        {
-            self.streams[VIDEO].clear();
-            self.streams[VIDEO].request_keyframe(now);
-        }
-        let rate_kbps = uplink.get_usable_rate_kbps();
-        let symbol_bytes = if uplink.has_small_mtu() {
-            SMALL_SYMBOL_BYTES
-        } else {
-            SYMBOL_BYTES
-        };
-        if (rate_kbps, symbol_bytes) == (self.usable_rate_kbps, self.streams[0].symbol_bytes) {
-            return;
-        }
-        self.usable_rate_kbps = rate_kbps;
-        self.scheduler = Scheduler::new(rate_kbps, symbol_bytes);
-        self.video_limit = (rate_kbps < self.configured_rate_kbps)
-            .then(|| VideoLimit::new(now, get_picture_rate_kbps(rate_kbps)));
-        for stream in &mut self.streams {
-            if stream.symbol_bytes != symbol_bytes {
-                stream.set_symbol_bytes(now, symbol_bytes);
-            }
-        }
-        self.pages
-            .set_symbol_bytes(now, symbol_bytes, self.scheduler.packet_interval);
-    }
-
-    /// Switches between the full stream and a thinned one, which has only audio and the screen.
-    pub fn set_thinned(&mut self, now: LocalTime, is_thinned: bool) {
-        if is_thinned {
-            let packet_interval = self.scheduler.packet_interval;
-            self.thin_scheduler
-                .get_or_insert_with(|| ThinScheduler::new(now, packet_interval));
-        } else if let Some(scheduler) = self.thin_scheduler.take() {
-            self.streams
-                .iter_mut()
-                .for_each(|stream| stream.pinned_index = None);
-            if now - scheduler.start_time > MAX_THINNED_BACKLOG {
-                self.streams
-                    .iter_mut()
-                    .for_each(|stream| stream.resume(now));
-                self.request_keyframes(now);
-            }
-        }
-    }
-
-    /// Returns the due time up to which other packets may be sent at `now`. A thinned stream takes
+    /// Returns the due time up to which other packets may be sent at `now`. A reduced-rate stream takes
     /// those into its current burst that would otherwise fall between two bursts.
     pub fn poll_send_horizon(&mut self, now: LocalTime) -> LocalTime {
         let burst_time = self.update_burst(now);
@@ -201,10 +141,17 @@ impl MediaSender {
             MediaKind::Audio => TOLERATED_AUDIO_JITTER,
             _ => TOLERATED_JITTER,
         };
-        let delay = self.channel_delay + self.get_jitter().saturating_sub(tolerated_jitter);
+        let delay = self.link.channel_delay + self.get_jitter().saturating_sub(tolerated_jitter);
         let deadline = frame.capture_time + self.playout_delay - delay;
         match kind {
-            MediaKind::Audio => self.audio.push_frame(now, index, frame, deadline),
+            MediaKind::Audio => {
+                self.audio.push_frame(now, index, frame.clone(), deadline)?;
+                if self.reduced_rate.is_none() {
+                    self.late_audio
+                        .push_frame(now, index, frame, deadline, delay);
+                }
+                Ok(())
+            }
             MediaKind::Video => self.push_picture(now, VIDEO, index, &frame, deadline),
             MediaKind::Screen => self.push_picture(now, SCREEN, index, &frame, deadline),
         }?;
@@ -228,11 +175,11 @@ impl MediaSender {
             scene: SceneId::default(),
             is_discardable: frame.is_discardable,
         };
-        let mut activity = ScreenActivity::default();
+        let mut content_class = None;
         if stream == SCREEN {
             self.scene.0 = self.scene.0.wrapping_add(frame.is_scene_change.into());
             header.scene = self.scene;
-            activity = self.activity.record_frame(now, frame);
+            content_class = self.classifier.classify_frame(now, frame);
         }
         if stream == VIDEO
             && let Some(limit) = &mut self.video_limit
@@ -246,10 +193,13 @@ impl MediaSender {
             now,
             header,
             frame.data.clone(),
-            activity,
+            content_class,
+            frame.capture_time,
             deadline,
-            self.link.get_excess_loss_rate(),
         )?;
+        let index = self.streams[stream].frames.len() - 1;
+        self.streams[stream].frames[index].initial_repair_count =
+            self.count_initial_repair(now, stream, &self.streams[stream].frames[index]);
         if stream == SCREEN {
             self.pages.hide_page();
         }
@@ -259,7 +209,7 @@ impl MediaSender {
     /// Stops sending and repairing the source of `kind`. Video or screen resumes with a keyframe.
     pub fn stop_source(&mut self, kind: MediaKind) {
         match kind {
-            MediaKind::Audio => self.audio = AudioQueue::default(),
+            MediaKind::Audio => (self.audio, self.late_audio) = Default::default(),
             MediaKind::Video => self.streams[VIDEO].clear(),
             MediaKind::Screen => {
                 self.streams[SCREEN].clear();
@@ -268,102 +218,37 @@ impl MediaSender {
         }
     }
 
-    /// Appends the most urgent packet body to `body`. Call it whenever the slot has room, and give
-    /// the packet the send time `now`. It always yields a packet while video or a screen is active,
-    /// unless the stream is thinned.
-    ///
-    /// For [`PacketKind::File`] it appends nothing, and the caller supplies the body.
-    pub fn poll_packet(&mut self, now: LocalTime, body: &mut Vec<u8>) -> Option<PacketKind> {
-        let header = AudioHeader {
-            codec: Codec::OPUS,
-            max_delay: self.link.get_max_delay(),
-        };
-        let audio_due_time = self.update_burst(now).unwrap_or(now);
-        if self.audio.write_packet(now, audio_due_time, header, body) {
-            return Some(PacketKind::Audio);
-        }
-        for stream in &mut self.streams {
-            stream.remove_superseded_frames(now);
-        }
-        if self.take_spare_packet(now) {
-            return Some(PacketKind::File);
-        }
-        if let Some(kind) = self.write_deck_packet(now, body) {
-            self.detect_suspension(now);
-            return Some(kind);
-        }
-        let selection = match &mut self.thin_scheduler {
-            Some(scheduler) => scheduler
-                .select_packet(&mut self.streams)
-                .or_else(|| scheduler.video_preview.select_packet(&self.streams)),
-            None => {
-                let activity = match self.pages.get_position() {
-                    Some(_) => ScreenActivity::Unchanged,
-                    None => self.activity.get_activity(now),
-                };
-                self.scheduler.excess_loss_rate = self.link.get_excess_loss_rate();
-                self.scheduler
-                    .select_packet(now, activity, &mut self.streams)
-            }
-        };
-        let stream = match selection? {
-            Selection::Source { stream, position } => {
-                self.streams[stream].frames[position].write_next_source(now, body);
-                stream
-            }
-            Selection::Repair { stream, window } => {
-                window.write_repair(&self.streams, self.repair_seed, body);
-                self.repair_seed = self.repair_seed.wrapping_add(1);
-                stream
-            }
-        };
-        self.detect_suspension(now);
-        Some(SYMBOL_STREAMS[stream].into())
-    }
-
-    /// Records a video or screen packet, and requests keyframes if it ends a long suspension.
-    fn detect_suspension(&mut self, now: LocalTime) {
-        let previous_time = self.symbol_time.replace(now);
-        if previous_time.is_some_and(|time| now - time > MAX_SUSPENSION) {
-            self.request_keyframes(now);
-        }
-    }
-
-    fn request_keyframes(&mut self, now: LocalTime) {
-        let streams = self.streams.iter_mut();
-        for stream in streams.filter(|stream| !stream.frames.is_empty()) {
-            stream.request_keyframe(now);
-        }
-    }
-
-    /// Starts a thinned stream's next burst if it is due, and returns when the current one began.
+    /// Starts a reduced-rate stream's next burst if it is due, and returns when the current one began.
     fn update_burst(&mut self, now: LocalTime) -> Option<LocalTime> {
         let is_due = self.get_burst_due_time()? <= now;
-        let scheduler = self.thin_scheduler.as_mut()?;
+        let planner = self.reduced_rate.as_mut()?;
         if is_due {
             self.audio.start_burst(now);
-            scheduler.excess_loss_rate = self.link.get_excess_loss_rate();
-            scheduler
+            planner.loss_model = self.loss_model;
+            planner
                 .video_preview
-                .start_burst(self.has_echoes, &mut self.streams);
-            match self.pages.start_thinned_burst(now) {
-                Some(packet_rate) => scheduler.start_page_burst(now, packet_rate),
-                None => scheduler.start_burst(now, &mut self.streams[SCREEN]),
+                .start_burst(self.link.has_recent_echo(now), &mut self.streams);
+            match self.pages.start_reduced_rate_burst(now) {
+                Some(packet_rate) => planner.start_page_burst(now, packet_rate),
+                None => planner.start_burst(now, &mut self.streams[SCREEN]),
             }
         }
-        Some(scheduler.burst_time)
+        Some(planner.burst_time)
     }
 
     fn get_jitter(&self) -> Duration {
-        self.link.get_max_delay().saturating_sub(self.channel_delay)
+        self.link
+            .estimate
+            .get_max_delay()
+            .saturating_sub(self.link.channel_delay)
     }
 
     /// No earlier copy backs up a burst's audio, so its margin covers the jitter and the equal
     /// uncertainty of a receiver's clock.
     fn get_burst_due_time(&self) -> Option<LocalTime> {
-        let scheduler = self.thin_scheduler.as_ref()?;
+        let planner = self.reduced_rate.as_ref()?;
         let margin = 2 * self.get_jitter().min(TOLERATED_JITTER) + BURST_AUDIO_DURATION;
-        Some(scheduler.get_burst_due_time(self.audio.get_deadline().map(|time| time - margin)))
+        Some(planner.get_burst_due_time(self.audio.get_deadline().map(|time| time - margin)))
     }
 
     /// Returns when the next audio packet or burst is due. The time may be in the past.

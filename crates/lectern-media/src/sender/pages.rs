@@ -5,9 +5,9 @@ use std::time::Duration;
 use lectern_types::{LocalTime, PagePosition};
 use lectern_wire::media::{ObjectId, SYMBOL_BYTES};
 
-use super::scheduler::{FADE_DURATION, MAX_LEAD_PACKET_COUNT};
-use super::thinning::{JOIN_DURATION, TRANSFER_DURATION};
+use super::reduced_rate::{JOIN_DURATION, TRANSFER_DURATION};
 use crate::deck::Deck;
+use crate::loss_model::{DESIGN_FADE_DURATION, MAX_LEAD_PACKET_COUNT};
 use crate::object::Carousel;
 
 /// The interval between the copies of a new turn, which is the wait after the end of a fade.
@@ -20,7 +20,7 @@ const CAROUSEL_SHARE: f64 = 0.35;
 /// A refresh of a page's smallest frame is this many times as fast while no station has it.
 const FIRST_TRANSFER_SPEEDUP: u32 = 3;
 /// The echo loss rate from which a station that joins seldom gets a whole frame of video, as
-/// in collisions with a thinned stream. The shown page is then not combined.
+/// in collisions with a reduced-rate stream. The shown page is then not combined.
 const MAX_COMBINED_LOSS_RATE: f64 = 0.1;
 /// The highest echo loss rate for which the shown page's refresh is faster in proportion.
 const MAX_COMPENSATED_LOSS_RATE: f64 = 0.5;
@@ -42,7 +42,7 @@ const REFRESHES: [(isize, bool, u64); 5] = [
 /// The refreshes that go before the carousel's share.
 const PRIORITY_REFRESH_COUNT: usize = 3;
 /// Time after a turn from which the last of them yields too, so that a dense deck gets its share.
-const RESTING_AGE: Duration = Duration::from_secs(6);
+const IDLE_AGE: Duration = Duration::from_secs(6);
 
 /// The object of which a packet carries a symbol.
 #[derive(Clone, Copy, Debug)]
@@ -175,7 +175,7 @@ impl PageScheduler {
     }
 
     /// Returns whether a copy of the turn is due, and counts it as sent.
-    pub fn take_turn_copy(&mut self, now: LocalTime, is_thinned: bool) -> bool {
+    pub fn take_turn_copy(&mut self, now: LocalTime, is_rate_reduced: bool) -> bool {
         let Some(shown) = self
             .shown
             .as_mut()
@@ -185,12 +185,22 @@ impl PageScheduler {
         };
         let excess_age = (now - shown.turn_time).saturating_sub(DENSE_TURN_DURATION);
         let interval = (TURN_INTERVAL + excess_age / 10).min(MAX_TURN_INTERVAL);
-        shown.next_copy_time = if is_thinned {
+        shown.next_copy_time = if is_rate_reduced {
             now + MAX_TURN_INTERVAL * 2
         } else {
             (shown.next_copy_time + interval).max(now)
         };
         true
+    }
+
+    /// Returns the packets of the first burst that is due and goes before video.
+    pub fn count_due_burst(&self, now: LocalTime) -> Option<usize> {
+        let mut bursts = [self.previous_burst]
+            .into_iter()
+            .chain(self.bursts)
+            .flatten();
+        let burst = bursts.find(|burst| burst.start_time <= now && burst.is_preemptive)?;
+        Some(burst.remaining_count)
     }
 
     /// Returns the object of a burst that is due. `is_idle` is whether no frame has a packet to send.
@@ -221,10 +231,10 @@ impl PageScheduler {
             self.repair_credit -= 1.0;
             return None;
         }
-        let is_resting = now - self.shown.as_ref()?.turn_time > RESTING_AGE;
+        let is_idle = now - self.shown.as_ref()?.turn_time > IDLE_AGE;
         let is_carousel_due = self.carousel_credit >= 1.0;
         let refresh_count = if is_carousel_due {
-            PRIORITY_REFRESH_COUNT - usize::from(is_resting)
+            PRIORITY_REFRESH_COUNT - usize::from(is_idle)
         } else {
             REFRESHES.len()
         };
@@ -243,22 +253,22 @@ impl PageScheduler {
         })
     }
 
-    /// Starts a burst of a thinned stream, and returns the symbols per second that a shown page needs.
-    pub fn start_thinned_burst(&mut self, now: LocalTime) -> Option<f64> {
+    /// Starts a burst of a reduced-rate stream, and returns the symbols per second that a shown page needs.
+    pub fn start_reduced_rate_burst(&mut self, now: LocalTime) -> Option<f64> {
         self.shown.as_mut()?.next_copy_time = now;
         let count_symbols = |id| self.carousel.count_transfer_symbols(id) as f64;
         Some(match self.previous_burst.or(self.bursts[0]) {
             Some(burst) => count_symbols(burst.id) / TRANSFER_DURATION.as_secs_f64(),
             None => {
-                let ids = self.list_thinned_ids();
+                let ids = self.list_reduced_rate_ids();
                 ids.len() as f64 * ids.first().copied().map_or(0.0, count_symbols)
                     / JOIN_DURATION.as_secs_f64()
             }
         })
     }
 
-    /// Returns the object for a packet of a thinned stream, which sends no page ahead.
-    pub fn select_thinned(&mut self, now: LocalTime) -> Option<ObjectSelection> {
+    /// Returns the object for a packet of a reduced-rate stream, which sends no page ahead.
+    pub fn select_at_reduced_rate(&mut self, now: LocalTime) -> Option<ObjectSelection> {
         // The first burst is now uncombined, so the next turn lets it finish.
         let first = self.bursts[0].map(|burst| Burst {
             is_combined: false,
@@ -269,7 +279,7 @@ impl PageScheduler {
             .select_burst(now, true)
             .map(|burst| burst.id)
             .or_else(|| {
-                let ids = self.list_thinned_ids();
+                let ids = self.list_reduced_rate_ids();
                 Some(ids[self.idle_count.checked_rem(ids.len())?])
             })?;
         Some(ObjectSelection {
@@ -280,7 +290,7 @@ impl PageScheduler {
     }
 
     /// Lists the shown page's smallest frame, and its full one until that has been sent once.
-    fn list_thinned_ids(&self) -> Vec<ObjectId> {
+    fn list_reduced_rate_ids(&self) -> Vec<ObjectId> {
         let refreshes = REFRESHES.iter().zip(self.refresh_ids);
         let ids = refreshes.filter_map(|(&(offset, is_full, _), id)| {
             id.filter(|&id| offset == 0 && !(is_full && self.carousel.is_delivered(id)))
@@ -308,7 +318,7 @@ impl PageScheduler {
         // A station that was in a fade lacks video too, so it cannot use a combined packet.
         let second = Burst {
             id,
-            start_time: now + FADE_DURATION - packet_interval * lead_count as u32,
+            start_time: now + DESIGN_FADE_DURATION - packet_interval * lead_count as u32,
             remaining_count: first.remaining_count + lead_count,
             is_combined: false,
             is_preemptive: !is_delivered || first.remaining_count <= MAX_PREEMPTIVE_BURST_COUNT,

@@ -1,6 +1,6 @@
 //! Builds repair packets over sets of frames.
 
-use lectern_fec::{SymbolId, SymbolRange, encode_repair};
+use lectern_fec::{STREAM_COUNT, SymbolId, SymbolRange, encode_repair};
 use lectern_wire::media::{
     MAX_OBJECT_RANGE_COUNT, MAX_RANGE_COUNT, ObjectHeader, SYMBOL_BYTES, SymbolBody, Window,
     WindowRange,
@@ -16,9 +16,33 @@ pub(super) struct RepairWindow {
 }
 
 impl RepairWindow {
-    /// Adds the frame at `position` of `stream` and its reference chain.
-    pub fn add_chain(&mut self, streams: &Streams, stream: usize, position: usize) {
-        for frame in streams[stream].get_chain(position) {
+    /// Creates the window of the frame at `index` of `stream` and its reference chain.
+    pub fn from_chain(streams: &Streams, stream: usize, index: usize) -> Self {
+        let mut window = Self::default();
+        window.add_chain(streams, stream, index);
+        window
+    }
+
+    /// Creates the window of one chain in each stream that has an index.
+    pub fn from_chains(streams: &Streams, indices: [Option<usize>; STREAM_COUNT]) -> Self {
+        let mut window = Self::default();
+        for (stream, index) in indices.into_iter().enumerate() {
+            if let Some(index) = index {
+                window.add_chain(streams, stream, index);
+            }
+        }
+        window
+    }
+
+    /// Returns the end of the covered sequence numbers of `stream`, if it has any.
+    pub fn get_end_sequence(&self, stream: usize) -> Option<u64> {
+        let ranges = self.ranges.iter().filter(|range| range.stream == stream);
+        ranges.map(|range| range.sequences.end).max()
+    }
+
+    /// Adds the frame at `index` of `stream` and its reference chain.
+    fn add_chain(&mut self, streams: &Streams, stream: usize, index: usize) {
+        for frame in streams[stream].get_chain(index) {
             self.add_frame(stream, frame);
         }
     }

@@ -7,12 +7,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lectern_fec::MAX_WINDOW_SPAN;
-use lectern_types::{FrameIndex, LocalTime};
+use lectern_types::{ContentClass, FrameIndex, LocalTime};
 use lectern_wire::media::{FrameHeader, SYMBOL_BYTES};
 
-use super::activity::ScreenActivity;
 use super::frame::QueuedFrame;
-use super::protection::count_protection;
+use super::recovery::RecoveryTracker;
 use crate::error::MAX_CHAIN_SPAN;
 use crate::{FrameError, MAX_FRAME_BYTES};
 
@@ -32,9 +31,13 @@ pub(super) struct StreamQueue {
     /// A frame that is retained with its chain although it may be superseded.
     pub pinned_index: Option<FrameIndex>,
     pub symbol_bytes: usize,
+    /// Stays empty for video.
+    pub recovery: RecoveryTracker,
     /// The sequence number at which the source started.
     start_sequence: u64,
     next_sequence: u64,
+    /// The time between the two newest keyframes.
+    keyframe_interval: Duration,
     has_keyframe_request: bool,
     keyframe_request_time: Option<LocalTime>,
 }
@@ -45,8 +48,10 @@ impl StreamQueue {
             frames: VecDeque::new(),
             pinned_index: None,
             symbol_bytes: SYMBOL_BYTES,
+            recovery: RecoveryTracker::default(),
             start_sequence: first_sequence,
             next_sequence: first_sequence,
+            keyframe_interval: Duration::MAX,
             has_keyframe_request: false,
             keyframe_request_time: None,
         }
@@ -63,7 +68,7 @@ impl StreamQueue {
     /// but they are not overdue, and the next keyframe supersedes them at once, unless they are partly sent.
     pub fn resume(&mut self, now: LocalTime) {
         for frame in self.frames.iter_mut().filter(|frame| !frame.is_sent()) {
-            frame.queue_time = now;
+            (frame.queue_time, frame.capture_time) = (now, now);
             frame.send_deadline = match (frame.sent_count, frame.is_keyframe()) {
                 (1.., _) => now + MAX_LIFETIME,
                 (0, true) => now + MIN_LIFETIME,
@@ -74,21 +79,29 @@ impl StreamQueue {
 
     /// Cuts the newest keyframe and its successors into new symbols, and sends them again.
     pub fn set_symbol_bytes(&mut self, now: LocalTime, symbol_bytes: usize) {
-        let keyframe_position = self.find_newest_keyframe().unwrap_or_default();
-        let frames = self.frames.split_off(keyframe_position);
+        let keyframe_index = self.find_newest_keyframe().unwrap_or_default();
+        let frames = self.frames.split_off(keyframe_index);
         self.symbol_bytes = symbol_bytes;
         self.clear();
         for QueuedFrame {
             header,
             data,
-            activity,
+            content_class,
+            capture_time,
             send_deadline,
             ..
         } in frames
         {
             // A chain that has become too long ends with a keyframe request.
             if self
-                .push_frame(now, header, data, activity, send_deadline, 0.0)
+                .push_frame(
+                    now,
+                    header,
+                    data,
+                    content_class,
+                    capture_time,
+                    send_deadline,
+                )
                 .is_err()
             {
                 break;
@@ -96,43 +109,41 @@ impl StreamQueue {
         }
     }
 
-    /// Returns whether the oldest retained frame is the source's first, and has been sent.
-    pub fn has_sent_first_frame(&self) -> bool {
-        let oldest = self.frames.front();
-        oldest.is_some_and(|frame| frame.first_sequence == self.start_sequence && frame.is_sent())
-    }
-
     pub fn push_frame(
         &mut self,
         now: LocalTime,
         header: FrameHeader,
         data: Bytes,
-        activity: ScreenActivity,
+        content_class: Option<ContentClass>,
+        capture_time: LocalTime,
         send_deadline: LocalTime,
-        excess_loss_rate: f64,
     ) -> Result<(), FrameError> {
         FrameError::check_length(&data, MAX_FRAME_BYTES)?;
         self.remove_superseded_frames(now);
-        let mut frame = QueuedFrame {
+        let frame = QueuedFrame {
             header,
-            activity,
+            content_class,
+            capture_time,
             queue_time: now,
             send_deadline: send_deadline.clamp(now + MIN_LIFETIME, now + MAX_LIFETIME),
             sent_count: 0,
             sent_time: now,
-            protection_count: 0,
+            initial_repair_count: 0,
+            repeat_count: 0,
             repair_count: 0,
             first_sequence: self.next_sequence,
             symbol_bytes: self.symbol_bytes,
             symbols: header.encode_symbols(&data, self.symbol_bytes),
             data,
         };
-        frame.protection_count = count_protection(&frame, excess_loss_rate);
         self.check_chain(now, &frame)?;
         let end_sequence = frame.get_sequences().end;
         let oldest = self.frames.front().unwrap_or(&frame);
         if end_sequence - oldest.first_sequence > MAX_WINDOW_SPAN as u64 {
             return Err(FrameError::QueueFull);
+        }
+        if frame.is_keyframe() {
+            self.keyframe_interval = self.get_chain_age(now);
         }
         self.next_sequence = end_sequence;
         self.frames.push_back(frame);
@@ -145,16 +156,16 @@ impl StreamQueue {
         if frame.is_keyframe() {
             return Ok(());
         }
-        let keyframe_position = self.find_newest_keyframe();
-        let reference_position = self.find_reference(&frame.header, self.frames.len());
-        let positions = keyframe_position.zip(reference_position);
-        let Some((keyframe_position, _)) = positions.filter(|&(keyframe, reference)| {
+        let keyframe_index = self.find_newest_keyframe();
+        let reference_index = self.find_reference(&frame.header, self.frames.len());
+        let indices = keyframe_index.zip(reference_index);
+        let Some((keyframe_index, _)) = indices.filter(|&(keyframe, reference)| {
             keyframe <= reference && !self.frames[reference].header.is_discardable
         }) else {
             self.request_keyframe(now);
             return Err(FrameError::MissingReference);
         };
-        let keyframe_sequences = self.frames[keyframe_position].get_sequences();
+        let keyframe_sequences = self.frames[keyframe_index].get_sequences();
         let end_sequence = frame.get_sequences().end;
         if end_sequence - keyframe_sequences.start > MAX_CHAIN_SPAN {
             self.request_keyframe(now);
@@ -181,14 +192,14 @@ impl StreamQueue {
     /// Removes the frames that precede a keyframe and are past their deadline, a whole group of
     /// pictures at a time.
     pub fn remove_superseded_frames(&mut self, now: LocalTime) {
-        let is_boundary = |&position: &usize| {
-            self.frames[position].is_keyframe() && self.frames[position - 1].send_deadline < now
+        let is_boundary = |&index: &usize| {
+            self.frames[index].is_keyframe() && self.frames[index - 1].send_deadline < now
         };
         let end = self
             .find_pinned_frame()
-            .map_or(self.frames.len(), |position| position + 1);
-        if let Some(position) = (1..end).rfind(is_boundary) {
-            self.frames.drain(..position);
+            .map_or(self.frames.len(), |index| index + 1);
+        if let Some(index) = (1..end).rfind(is_boundary) {
+            self.frames.drain(..index);
         }
     }
 
@@ -203,35 +214,94 @@ impl StreamQueue {
         self.frames.iter().rposition(QueuedFrame::is_keyframe)
     }
 
+    pub fn find_newest_sent(&self) -> Option<usize> {
+        self.frames.iter().rposition(QueuedFrame::is_sent)
+    }
+
+    /// Returns the index of the newest frame that had been sent at `time`.
+    pub fn find_sent_by(&self, time: LocalTime) -> Option<usize> {
+        self.frames
+            .iter()
+            .rposition(|frame| frame.is_sent() && frame.sent_time <= time)
+    }
+
+    /// Returns how long the oldest unsent frame has waited, plus the time that all of them take.
+    pub fn get_backlog(&self, now: LocalTime, packet_interval: Duration) -> Duration {
+        let mut frames = self
+            .frames
+            .iter()
+            .filter(|frame| !frame.is_sent())
+            .peekable();
+        let wait = frames
+            .peek()
+            .map_or(Duration::ZERO, |frame| now - frame.queue_time);
+        let symbol_count: usize = frames.map(|frame| frame.count_pending_packets(0)).sum();
+        wait + packet_interval * symbol_count as u32
+    }
+
+    /// Returns the time since the newest keyframe was queued.
+    pub fn get_chain_age(&self, now: LocalTime) -> Duration {
+        self.find_newest_keyframe()
+            .map_or(Duration::MAX, |index| now - self.frames[index].queue_time)
+    }
+
+    /// Returns the duration of the current chain or of the previous one, whichever is longer.
+    pub fn get_keyframe_interval(&self, now: LocalTime) -> Duration {
+        self.keyframe_interval.max(self.get_chain_age(now))
+    }
+
+    /// Returns when the source's first frame was sent, while it is retained.
+    pub fn get_start_time(&self) -> Option<LocalTime> {
+        let frame = self.frames.front()?;
+        (frame.first_sequence == self.start_sequence && frame.is_sent()).then_some(frame.sent_time)
+    }
+
+    /// Returns the source symbols of the newest keyframe.
+    pub fn count_keyframe_symbols(&self) -> usize {
+        self.find_newest_keyframe()
+            .map_or(0, |index| self.frames[index].get_symbol_count())
+    }
+
+    /// Returns the source symbols from the newest keyframe on that were sent in `period`.
+    pub fn count_symbols_sent_in(&self, period: Range<LocalTime>) -> usize {
+        let frames = self
+            .frames
+            .range(self.find_newest_keyframe().unwrap_or_default()..);
+        frames
+            .filter(|frame| period.contains(&frame.sent_time))
+            .map(|frame| frame.sent_count)
+            .sum()
+    }
+
     /// Returns whether `header` is that of a keyframe, or references a retained frame.
     pub fn has_reference(&self, header: &FrameHeader) -> bool {
         header.reference_distance == 0 || self.find_reference(header, self.frames.len()).is_some()
     }
 
-    /// Returns the position, before `end`, of the frame that `header` references.
+    /// Returns the index, before `end`, of the frame that `header` references.
     fn find_reference(&self, header: &FrameHeader, end: usize) -> Option<usize> {
-        let index = header.get_reference_index()?;
-        (0..end).rfind(|&position| self.frames[position].header.index == index)
+        let reference_index = header.get_reference_index()?;
+        (0..end).rfind(|&index| self.frames[index].header.index == reference_index)
     }
 
-    /// Iterates from the frame at `position` back through its references to the keyframe.
-    pub fn get_chain(&self, position: usize) -> impl Iterator<Item = &QueuedFrame> {
-        self.get_chain_positions(position)
-            .map(|position| &self.frames[position])
+    /// Iterates from the frame at `index` back through its references to the keyframe.
+    pub fn get_chain(&self, index: usize) -> impl Iterator<Item = &QueuedFrame> {
+        self.get_chain_indices(index)
+            .map(|index| &self.frames[index])
     }
 
-    /// Iterates over the positions of the frames of [`Self::get_chain`].
-    pub fn get_chain_positions(&self, position: usize) -> impl Iterator<Item = usize> {
-        iter::successors(Some(position), |&position| {
-            self.find_reference(&self.frames[position].header, position)
+    /// Iterates over the indices of the frames of [`Self::get_chain`].
+    pub fn get_chain_indices(&self, index: usize) -> impl Iterator<Item = usize> {
+        iter::successors(Some(index), |&index| {
+            self.find_reference(&self.frames[index].header, index)
         })
     }
 
     /// Iterates over the source symbols in `sequences`, which starts at the start of a frame.
     pub fn get_symbols(&self, sequences: Range<u64>) -> impl Iterator<Item = (u64, &[u8])> {
         let frames = &self.frames;
-        let position = frames.partition_point(|frame| frame.first_sequence < sequences.start);
-        let symbols = frames.range(position..).flat_map(QueuedFrame::get_symbols);
+        let index = frames.partition_point(|frame| frame.first_sequence < sequences.start);
+        let symbols = frames.range(index..).flat_map(QueuedFrame::get_symbols);
         symbols.take_while(move |&(sequence, _)| sequence < sequences.end)
     }
 }

@@ -1,10 +1,9 @@
-//! Sends camera keyframes in a thinned stream whose echoes have returned.
+//! Sends camera keyframes in a reduced-rate stream whose echoes have returned.
 //!
 //! Full video must wait until no successor can hold the slot, which leaves receivers too little of
 //! the time in which they must show a picture.
 
-use super::repair::RepairWindow;
-use super::scheduler::Selection;
+use super::work::Work;
 use super::{Streams, VIDEO};
 
 /// The video packets of one burst.
@@ -28,23 +27,18 @@ impl VideoPreview {
         } else if video.pinned_index.is_none() || self.keyframe_packet_count == 0 {
             let keyframe = video
                 .find_newest_keyframe()
-                .map(|position| &video.frames[position]);
+                .map(|index| &video.frames[index]);
             self.keyframe_packet_count =
                 keyframe.map_or(0, |frame| frame.get_symbol_count() * PACKETS_PER_SYMBOL);
             video.pinned_index = keyframe.map(|frame| frame.header.index);
         }
     }
 
-    pub fn select_packet(&mut self, streams: &Streams) -> Option<Selection> {
+    pub fn select_work(&mut self, streams: &Streams) -> Option<Work> {
         let stream = VIDEO;
-        let position = streams[stream].find_pinned_frame()?;
+        let index = streams[stream].find_pinned_frame()?;
         self.burst_packet_count = self.burst_packet_count.checked_sub(1)?;
         self.keyframe_packet_count = self.keyframe_packet_count.saturating_sub(1);
-        if !streams[stream].frames[position].is_sent() {
-            return Some(Selection::Source { stream, position });
-        }
-        let mut window = RepairWindow::default();
-        window.add_chain(streams, stream, position);
-        Some(Selection::Repair { stream, window })
+        Some(Work::Frame { stream, index })
     }
 }

@@ -15,18 +15,16 @@ use lectern_wire::media::MAX_SOURCE_PACKET_BYTES;
 use self::capacity::{CapacityEstimator, Echo, PROBE_QUEUE_DELAY};
 use self::mtu::BlackHoleDetector;
 pub use self::pacer::Pacer;
-use crate::link::EventRate;
+use crate::link::{EventRate, LinkEstimate, LinkState};
 
 /// The time for which a sent packet is remembered. It exceeds any channel delay with its queue.
 const LOG_DURATION: Duration = Duration::from_secs(3);
-/// An echo is recent for longer than a fade lasts.
-const RECENT_ECHO_DURATION: Duration = Duration::from_secs(1);
 /// The usable rate is a multiple of this, so that encoders keep their settings.
 const RATE_STEP_KBPS: u32 = 125;
 /// A capacity of at least this share of the configured rate only reduces the repair.
 const MIN_FULL_RATE_PERCENT: u64 = 94;
 /// The most lost packets that one gap adds to the echo loss rate. It covers a collision with a
-/// thinned stream's burst, and little of a fade.
+/// reduced-rate stream's burst, and little of a fade.
 const MAX_COUNTED_GAP_LENGTH: usize = 20;
 /// A gap that is longer than this exceeds a rain fade, and counts in full.
 const MAX_FADE_DURATION: Duration = Duration::from_millis(230);
@@ -95,24 +93,23 @@ impl UplinkController {
         self.usable_kbps
     }
 
-    /// Returns the delay that probes for more capacity may add without notice.
-    pub fn get_probe_delay(&self) -> Duration {
-        PROBE_QUEUE_DELAY * u32::from(self.estimator.get_capacity_kbps() < self.configured_kbps)
-    }
-
-    pub(crate) fn has_recent_echo(&self, now: LocalTime) -> bool {
-        self.echo_time
-            .is_some_and(|time| now - time < RECENT_ECHO_DURATION)
+    /// Returns the state of this uplink and of a downlink with `estimate`. The caller sets what
+    /// arbitration knows: the channel delay, and whether the rate is reduced.
+    pub fn get_link_state(&self, mut estimate: LinkEstimate) -> LinkState {
+        let is_probing = self.estimator.get_capacity_kbps() < self.configured_kbps;
+        estimate.probe_delay = PROBE_QUEUE_DELAY * u32::from(is_probing);
+        LinkState {
+            estimate,
+            has_small_mtu: self.has_small_mtu(),
+            echo_time: self.echo_time,
+            echo_loss_rate: self.echo_loss.rate,
+            ..LinkState::new(self.usable_kbps)
+        }
     }
 
     /// Returns whether the path drops large packets. That stays true until the station restarts.
     pub fn has_small_mtu(&self) -> bool {
         self.black_hole.is_detected
-    }
-
-    /// Returns the recent share of packets without an echo, leaving out most of each short fade.
-    pub fn get_echo_loss_rate(&self) -> f64 {
-        self.echo_loss.rate
     }
 
     /// Accounts for a packet of any kind, with a UDP payload of `datagram_bytes`, sent at `now`.

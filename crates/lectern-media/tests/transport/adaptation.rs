@@ -39,7 +39,7 @@ fn run_path(
                 _ = sender.handle_frame(now, kind, frame);
             }
         }
-        sender.adapt_to_uplink(now, &controller);
+        sender.set_link_state(now, controller.get_link_state(Default::default()));
         while controller.get_ready_time() <= now
             && let Some((header, body)) = poll_packet(&mut sender, now)
         {

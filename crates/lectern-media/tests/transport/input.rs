@@ -3,7 +3,9 @@
 use std::iter;
 use std::time::Duration;
 
-use lectern_media::{FrameError, MAX_FRAME_BYTES, MediaConfig, MediaSender, get_media_rates};
+use lectern_media::{
+    FrameError, LinkState, MAX_FRAME_BYTES, MediaConfig, MediaSender, get_media_rates,
+};
 use lectern_types::MediaKind::{Audio, Screen, Video};
 use lectern_types::{FrameIndex, InputFrame, LocalTime, SceneId};
 
@@ -170,6 +172,33 @@ fn resuming_after_a_long_suspension_requests_keyframes_of_active_sources() {
         sender.poll_keyframe_request()
     });
     assert_eq!(requests, [None, None, Some(Screen), None]);
+}
+
+#[test]
+fn gap_in_the_echoes_requests_a_keyframe_only_if_repair_takes_longer() {
+    for (gap_ms, expected) in [(200, None), (600, None), (2000, Some(Video))] {
+        let (mut sender, mut link) = (create_sender(), LinkState::new(5000));
+        for time_ms in (0..2900).step_by(2) {
+            let now = START + Duration::from_millis(time_ms);
+            if !(800..800 + gap_ms).contains(&time_ms) {
+                link.echo_time = Some(now);
+            }
+            sender.set_link_state(now, link);
+            if time_ms % 32 == 0 {
+                let frame = InputFrame {
+                    capture_time: now,
+                    ..create_frame(3500, u16::from(time_ms > 0))
+                };
+                sender.handle_frame(now, Video, frame).unwrap();
+            }
+            sender.poll_packet(now, &mut Vec::new());
+        }
+        assert_eq!(
+            sender.poll_keyframe_request(),
+            expected,
+            "gap of {gap_ms} ms"
+        );
+    }
 }
 
 #[test]

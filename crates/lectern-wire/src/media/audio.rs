@@ -9,12 +9,12 @@ use super::Codec;
 use crate::field::write_block;
 use crate::{MAX_BODY_BYTES, ParseError, Reader};
 
-const AUDIO_HEADER_BYTES: usize = 4;
 const ENTRY_HEADER_BYTES: usize = 12;
 const AGE_UNIT: Duration = Duration::from_micros(100);
 
 /// Largest Opus packet that fits one audio packet.
-pub const MAX_AUDIO_FRAME_BYTES: usize = MAX_BODY_BYTES - AUDIO_HEADER_BYTES - ENTRY_HEADER_BYTES;
+pub const MAX_AUDIO_FRAME_BYTES: usize =
+    MAX_BODY_BYTES - AudioHeader::ENCODED_BYTES - ENTRY_HEADER_BYTES;
 
 /// The start of an audio body.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,6 +26,9 @@ pub struct AudioHeader {
 }
 
 impl AudioHeader {
+    /// The number of bytes that [`Self::write`] appends.
+    pub const ENCODED_BYTES: usize = 4;
+
     /// Reads the start of a body.
     #[inline]
     pub fn read(reader: &mut Reader<'_>) -> Result<Self, ParseError> {

@@ -39,6 +39,7 @@ struct Arguments {
     delay_ms: f64,
     #[arg(long, default_value_t = 5000)]
     slot_rate_kbps: u32,
+    /// The playout delay of the receivers. The sender keeps the default.
     #[arg(long, default_value_t = 400)]
     playout_delay_ms: u64,
     #[arg(long, default_value_t = 32)]
@@ -80,7 +81,6 @@ impl Arguments {
             ..Setup::default()
         };
         setup.config.slot_rate_kbps = self.slot_rate_kbps;
-        setup.config.playout_delay = Duration::from_millis(self.playout_delay_ms);
         setup
     }
 }
@@ -139,6 +139,7 @@ fn main() -> anyhow::Result<()> {
         }
         Samples::measure(
             &setup.transmit_frames(frames),
+            Duration::from_millis(arguments.playout_delay_ms),
             arguments.join_count,
             &mut random,
         )

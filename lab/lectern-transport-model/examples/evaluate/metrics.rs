@@ -1,6 +1,7 @@
 //! The media metrics of a set of transmissions.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use lectern_trace::{Impairment, ImpairmentKind, MILLISECOND, Micros, SECOND};
 use lectern_types::MediaKind;
@@ -25,12 +26,18 @@ pub struct Samples {
 }
 
 impl Samples {
-    pub fn measure(transmission: &Transmission, join_count: usize, random: &mut impl Rng) -> Self {
+    pub fn measure(
+        transmission: &Transmission,
+        playout_delay: Duration,
+        join_count: usize,
+        random: &mut impl Rng,
+    ) -> Self {
         let mut samples = Self::default();
         let period = MARGIN..transmission.setup.duration - MARGIN;
         for station in 0..transmission.setup.receiver_count {
             let setup = ReceiverSetup {
                 station,
+                playout_changes: vec![(0, playout_delay)],
                 drift_ppm: random.random_range(-200..=200),
                 ..Default::default()
             };
@@ -49,7 +56,8 @@ impl Samples {
             samples
                 .audio_losses
                 .extend(reception.get_losses(MediaKind::Audio, period.clone()));
-            samples.audio_floor_count += count_unsavable_audio(transmission, station);
+            samples.audio_floor_count +=
+                count_unsavable_audio(transmission, station, playout_delay);
             for _ in 0..join_count {
                 let start = random.random_range(period.clone());
                 let joiner = ReceiverSetup {
@@ -162,7 +170,11 @@ fn format_percentiles(mut times: Vec<Micros>) -> String {
     percentiles.join("/")
 }
 
-fn count_unsavable_audio(transmission: &Transmission, station: usize) -> f64 {
+fn count_unsavable_audio(
+    transmission: &Transmission,
+    station: usize,
+    playout_delay: Duration,
+) -> f64 {
     let setup = &transmission.setup;
     let delay = setup.channel.delay_ms as Micros * MILLISECOND;
     let fades = select_fades(transmission, station).map(|fade| match fade.kind {
@@ -180,7 +192,7 @@ fn count_unsavable_audio(transmission: &Transmission, station: usize) -> f64 {
         }
         is_overlapping
     });
-    let useful_span = setup.config.playout_delay.as_micros() as Micros - delay - 20 * MILLISECOND;
+    let useful_span = playout_delay.as_micros() as Micros - delay - 20 * MILLISECOND;
     let lost_time: Micros = send_periods
         .iter()
         .map(|(start, end)| (end - start - useful_span).max(0))

@@ -19,8 +19,8 @@ impl MediaSender {
         self.is_file_ready = is_ready;
     }
 
-    /// Returns whether a file takes this packet.
-    pub(super) fn take_spare_packet(&mut self, now: LocalTime) -> bool {
+    /// Returns whether a file takes this idle packet.
+    pub(super) fn take_file_share(&mut self, now: LocalTime) -> bool {
         // Encoders with a fixed frame rate send one-packet frames of an unchanged screen.
         let is_screen_changing = || {
             let frames = self.streams[SCREEN].frames.iter().rev();
@@ -29,8 +29,6 @@ impl MediaSender {
                 .any(|frame| frame.get_symbol_count() > 1)
         };
         if !self.is_file_ready
-            || self.thin_scheduler.is_some()
-            || self.scheduler.has_pending_frame(now, &self.streams)
             || self.pages.is_busy(now, SCREEN_REPAIR_DURATION)
             || is_screen_changing()
         {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use lectern_media::{MediaConfig, MediaReceiver, Pacer};
+use lectern_media::{LinkState, MediaConfig, MediaReceiver, Pacer};
 use lectern_types::{InputFrame, LocalTime, MediaKind};
 use lectern_wire::{HEADER_BYTES, PACKET_OVERHEAD_BYTES, PacketKind, TAG_BYTES};
 
@@ -24,7 +24,7 @@ struct Run {
 
 /// `get_screen` maps a time in ms to a frame. The sources ignore keyframe requests, as RTP does.
 fn run_sender(
-    thinned_ms: Range<i64>,
+    reduced_rate_ms: Range<i64>,
     join_ms: i64,
     get_screen: fn(i64) -> Option<InputFrame>,
 ) -> Run {
@@ -53,7 +53,13 @@ fn run_sender(
                 sender.handle_frame(now, kind, frame).unwrap();
             }
         }
-        sender.set_thinned(now, thinned_ms.contains(&time_ms));
+        sender.set_link_state(
+            now,
+            LinkState {
+                is_rate_reduced: reduced_rate_ms.contains(&time_ms),
+                ..LinkState::new(5000)
+            },
+        );
         let arrival_time = now + CHANNEL_DELAY;
         while pacer.get_ready_time() <= now
             && let Some((header, body)) = poll_packet(&mut sender, now)
@@ -115,7 +121,7 @@ fn get_slide(time_ms: i64) -> Option<InputFrame> {
 }
 
 #[test]
-fn audio_and_slides_arrive_whole_in_a_quarter_of_the_slot() {
+fn audio_and_slides_arrive_whole_in_a_fifth_of_the_slot() {
     let run = run_sender(1000..10_000, 0, get_slide);
     run.assert_audio_is_whole();
     let slides = run.list_outputs(MediaKind::Screen);
@@ -132,7 +138,7 @@ fn audio_and_slides_arrive_whole_in_a_quarter_of_the_slot() {
             .any(|&(time_ms, kind, _)| time_ms >= 1000 && kind == PacketKind::Video)
     );
     assert!(
-        run.get_collision_share() < 0.25,
+        run.get_collision_share() < 0.2,
         "{}",
         run.get_collision_share()
     );
@@ -166,14 +172,14 @@ fn film_stays_fresh_by_skipping_frames() {
     );
     assert!(frames.last().unwrap().1 > 9500);
     assert!(
-        run.get_collision_share() < 0.45,
+        run.get_collision_share() < 0.4,
         "{}",
         run.get_collision_share()
     );
 }
 
 #[test]
-fn only_a_long_thinning_ends_with_keyframe_requests() {
+fn only_a_long_rate_reduction_ends_with_keyframe_requests() {
     for (end_ms, expected_count) in [(5100, 0), (7000, 2)] {
         let run = run_sender(5000..end_ms, 0, get_slide);
         run.assert_audio_is_whole();

@@ -7,13 +7,11 @@ use std::time::Duration;
 
 use lectern_types::{FrameIndex, LocalTime};
 
-use super::protection::MAX_EXCESS_LOSS_RATE;
-use super::repair::RepairWindow;
-use super::scheduler::Selection;
 use super::stream::StreamQueue;
 use super::video_preview::VideoPreview;
+use super::work::Work;
 use super::{SCREEN, Streams};
-use crate::link::count_transfer_packets;
+use crate::loss_model::LossModel;
 
 /// The longest time between two bursts.
 pub(super) const MAX_BURST_INTERVAL: Duration = Duration::from_millis(100);
@@ -30,21 +28,22 @@ pub(super) const TRANSFER_DURATION: Duration = Duration::from_millis(300);
 /// A screen is moving while its two newest frames are younger than this.
 const MOTION_DURATION: Duration = Duration::from_millis(400);
 /// The time in which repair delivers a whole picture to a station that joins.
-pub(super) const JOIN_DURATION: Duration = Duration::from_millis(1150);
+pub(super) const JOIN_DURATION: Duration = Duration::from_millis(1200);
+/// The packets per second that a small picture gets in any case, so that random loss does not matter.
+const MIN_JOIN_PACKET_RATE: f64 = 20.0;
 /// Time before the end of a transfer at which the next one's keyframe is requested.
 const KEYFRAME_LEAD_TIME: Duration = Duration::from_millis(150);
 
-/// The schedule of a thinned stream.
+/// The schedule of a reduced-rate stream.
 #[derive(Debug)]
-pub(super) struct ThinScheduler {
-    /// When thinning began.
+pub(super) struct ReducedRatePlanner {
+    /// When the rate was reduced.
     pub start_time: LocalTime,
     /// When the newest burst began.
     pub burst_time: LocalTime,
     burst_count: usize,
     pub video_preview: VideoPreview,
-    /// See [`crate::LinkEstimate::get_excess_loss_rate`].
-    pub excess_loss_rate: f64,
+    pub loss_model: LossModel,
     /// The highest rate of screen packets, per second.
     max_packet_rate: f64,
     /// The screen packets that the current burst may still take.
@@ -58,14 +57,14 @@ pub(super) struct ThinScheduler {
     transfer_packet_rate: f64,
 }
 
-impl ThinScheduler {
+impl ReducedRatePlanner {
     pub fn new(now: LocalTime, packet_interval: Duration) -> Self {
         Self {
             start_time: now,
             burst_time: now - MAX_BURST_INTERVAL,
             burst_count: 0,
             video_preview: VideoPreview::default(),
-            excess_loss_rate: 0.0,
+            loss_model: LossModel::default(),
             max_packet_rate: MAX_SCREEN_SHARE / packet_interval.as_secs_f64(),
             packet_credit: 0.0,
             is_moving: false,
@@ -89,14 +88,17 @@ impl ThinScheduler {
         let previous_frame = screen.frames.iter().nth_back(1);
         self.is_moving =
             previous_frame.is_some_and(|frame| now - frame.queue_time < MOTION_DURATION);
-        let Some(position) = self.update_target(screen) else {
+        let Some(index) = self.update_target(screen) else {
             self.packet_credit = 0.0;
             return;
         };
         let chain_count = screen
-            .get_chain(position)
+            .get_chain(index)
             .map(|frame| frame.get_symbol_count());
-        let mut rate = self.count_packets(chain_count.sum()) as f64 / JOIN_DURATION.as_secs_f64();
+        let mut rate = chain_count.sum::<usize>() as f64
+            / (1.0 - self.loss_model.limit_to_required().loss_rate)
+            / JOIN_DURATION.as_secs_f64();
+        rate = rate.max(MIN_JOIN_PACKET_RATE);
         if self.transfer_packet_count > 0 {
             rate = rate.max(self.transfer_packet_rate);
         }
@@ -105,9 +107,9 @@ impl ThinScheduler {
         let lead_count = self.packet_credit + rate * KEYFRAME_LEAD_TIME.as_secs_f64();
         let newest = screen.frames.len() - 1;
         if self.transfer_packet_count as f64 <= lead_count
-            && newest != position
+            && newest != index
             && !screen.frames[newest].is_keyframe()
-            && (self.is_moving || !self.is_affordable(screen, newest))
+            && (self.is_moving || !self.fits_budget(screen, newest))
         {
             screen.request_keyframe(now);
         }
@@ -135,50 +137,49 @@ impl ThinScheduler {
     }
 
     /// Returns the next screen packet of the current burst.
-    pub fn select_packet(&mut self, streams: &mut Streams) -> Option<Selection> {
+    pub fn select_work(&mut self, streams: &mut Streams) -> Option<Work> {
         self.take_packet_credit()?;
         let stream = SCREEN;
         let target = self.update_target(&mut streams[stream])?;
         self.transfer_packet_count = self.transfer_packet_count.saturating_sub(1);
-        let is_unsent = |&position: &usize| !streams[stream].frames[position].is_sent();
-        let chain = streams[stream].get_chain_positions(target);
-        if let Some(position) = chain.filter(is_unsent).last() {
-            return Some(Selection::Source { stream, position });
-        }
-        let mut window = RepairWindow::default();
-        window.add_chain(streams, stream, target);
-        Some(Selection::Repair { stream, window })
+        let is_unsent = |&index: &usize| !streams[stream].frames[index].is_sent();
+        let chain = streams[stream].get_chain_indices(target);
+        let index = chain.filter(is_unsent).last().unwrap_or(target);
+        Some(Work::Frame { stream, index })
     }
 
-    /// Starts the next transfer if the current one is complete, and returns the target's position.
+    /// Starts the next transfer if the current one is complete, and returns the target's index.
     fn update_target(&mut self, screen: &mut StreamQueue) -> Option<usize> {
         let mut frames = screen.frames.iter();
         let current = frames.rposition(|frame| Some(frame.header.index) == self.target_index);
         if current.is_some() && self.transfer_packet_count > 0 {
             return current;
         }
-        let position = self.select_target(screen, current)?;
-        if Some(position) != current {
-            self.target_index = Some(screen.frames[position].header.index);
+        let index = self.select_target(screen, current)?;
+        if Some(index) != current {
+            self.target_index = Some(screen.frames[index].header.index);
             screen.pinned_index = self.target_index;
-            self.transfer_packet_count = self.count_packets(count_unsent(screen, position));
+            self.transfer_packet_count = self.count_packets(count_unsent(screen, index));
             self.transfer_packet_rate =
                 self.transfer_packet_count as f64 / TRANSFER_DURATION.as_secs_f64();
         }
-        Some(position)
+        Some(index)
     }
 
     /// Returns the newest frame if one transfer can carry it. Otherwise it skips to the newest
     /// keyframe, or continues from the `current` target as far as one transfer reaches. A moving
-    /// screen skips whenever it can, because a keyframe also serves the receivers that lost a frame.
+    /// screen skips whenever it can, because a keyframe also serves the receivers that lost a frame,
+    /// and starts no transfer that would delay its next keyframe.
     fn select_target(&self, screen: &StreamQueue, current: Option<usize>) -> Option<usize> {
         let newest = screen.frames.len().checked_sub(1)?;
         let keyframe = screen.find_newest_keyframe()?;
+        let is_keyframe_near =
+            screen.get_keyframe_interval(self.burst_time) < 2 * TRANSFER_DURATION;
         Some(match current {
-            _ if self.is_moving && current < Some(keyframe) => keyframe,
-            _ if self.is_affordable(screen, newest) => newest,
+            _ if self.is_moving && (current < Some(keyframe) || is_keyframe_near) => keyframe,
+            _ if self.fits_budget(screen, newest) => newest,
             Some(current) if current >= keyframe => (current + 1..=newest)
-                .rfind(|&position| self.is_affordable(screen, position))
+                .rfind(|&index| self.fits_budget(screen, index))
                 .unwrap_or(newest.min(current + 1)),
             _ => keyframe,
         })
@@ -186,19 +187,20 @@ impl ThinScheduler {
 
     /// Returns the packets that deliver `symbol_count` symbols through random and excess loss.
     fn count_packets(&self, symbol_count: usize) -> usize {
-        let excess_count = symbol_count as f64 * self.excess_loss_rate.min(MAX_EXCESS_LOSS_RATE);
-        count_transfer_packets(symbol_count + (excess_count + excess_count.sqrt()) as usize)
+        self.loss_model
+            .limit_to_required()
+            .count_transfer_packets(symbol_count)
     }
 
-    fn is_affordable(&self, screen: &StreamQueue, position: usize) -> bool {
-        let packet_count = self.count_packets(count_unsent(screen, position));
+    fn fits_budget(&self, screen: &StreamQueue, index: usize) -> bool {
+        let packet_count = self.count_packets(count_unsent(screen, index));
         packet_count as f64 <= self.max_packet_rate * TRANSFER_DURATION.as_secs_f64()
     }
 }
 
-/// Returns the number of source symbols that the chain of the frame at `position` still lacks.
-fn count_unsent(screen: &StreamQueue, position: usize) -> usize {
-    let chain = screen.get_chain(position);
+/// Returns the number of source symbols that the chain of the frame at `index` still lacks.
+fn count_unsent(screen: &StreamQueue, index: usize) -> usize {
+    let chain = screen.get_chain(index);
     chain
         .map(|frame| frame.get_symbol_count() - frame.sent_count)
         .sum()
