@@ -241,6 +241,7 @@ fn build_valid_bodies() -> [(PacketKind, Vec<u8>); 4] {
         slot: Slot::ALL[0],
         is_certain: true,
         has_possible_winner: false,
+        has_silent_reserver: false,
         released_nonce: Some(2),
         grant: Some(grant),
     };

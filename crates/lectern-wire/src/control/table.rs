@@ -11,6 +11,7 @@ use crate::{ParseError, Reader};
 
 const CERTAIN_FLAG: u8 = 1 << 0;
 const POSSIBLE_WINNER_FLAG: u8 = 1 << 1;
+const SILENT_RESERVER_FLAG: u8 = 1 << 2;
 const RELEASED_NONCE_FIELD: u8 = 1;
 const GRANT_FIELD: u8 = 2;
 
@@ -36,6 +37,8 @@ pub struct TableEntry<'a> {
     pub is_certain: bool,
     /// Whether a claimant may have won the slot in packets that the sender lost at random.
     pub has_possible_winner: bool,
+    /// Whether the sender, as a claimant, would still wait for a reserver that fell silent.
+    pub has_silent_reserver: bool,
     /// The nonce of a recently released grant.
     pub released_nonce: Option<u64>,
     /// The current grant.
@@ -53,6 +56,7 @@ impl<'a> TableEntry<'a> {
             slot,
             is_certain: flags & CERTAIN_FLAG != 0,
             has_possible_winner: flags & POSSIBLE_WINNER_FLAG != 0,
+            has_silent_reserver: flags & SILENT_RESERVER_FLAG != 0,
             released_nonce: None,
             grant: None,
         };
@@ -71,7 +75,8 @@ impl<'a> TableEntry<'a> {
         body.put_u8(self.slot.into());
         body.put_u8(
             select_flag(self.is_certain, CERTAIN_FLAG)
-                | select_flag(self.has_possible_winner, POSSIBLE_WINNER_FLAG),
+                | select_flag(self.has_possible_winner, POSSIBLE_WINNER_FLAG)
+                | select_flag(self.has_silent_reserver, SILENT_RESERVER_FLAG),
         );
         if let Some(nonce) = self.released_nonce {
             write_field(body, RELEASED_NONCE_FIELD, |value| value.put_u64(nonce));

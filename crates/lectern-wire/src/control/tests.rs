@@ -24,6 +24,7 @@ fn build_full_announcement(name: &str) -> Control<'_> {
         slot,
         is_certain: true,
         has_possible_winner: true,
+        has_silent_reserver: false,
         released_nonce: Some(99),
         grant: Some(RelayedGrant {
             nonce: 10 + Slot::index(slot) as u64,

@@ -43,6 +43,8 @@ pub struct SlotRecord {
     last_release_time: Option<LocalTime>,
     /// The last time at which this station could have missed a win that a table reports as possible.
     relayed_win_time: Option<LocalTime>,
+    /// The last table with a silent reserver that this station could have missed.
+    relayed_reserver_time: Option<LocalTime>,
 }
 
 impl SlotRecord {
@@ -77,6 +79,10 @@ impl SlotRecord {
     pub fn get_win_time(&self, now: LocalTime) -> Option<LocalTime> {
         self.get_available_time()
             .max(self.get_reserver_wait_end_time(now))
+            .max(
+                self.relayed_reserver_time
+                    .map(|time| time + RELAYED_RESERVER_WAIT),
+            )
     }
 
     fn get_reserver_wait_end_time(&self, silence_time: LocalTime) -> Option<LocalTime> {

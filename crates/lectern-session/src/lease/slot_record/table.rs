@@ -21,6 +21,9 @@ impl SlotRecord {
         if entry.has_possible_winner {
             self.relayed_win_time = cause_time;
         }
+        if entry.has_silent_reserver && arrival.is_within(LONG_WAIT, cause_time) {
+            self.relayed_reserver_time = Some(arrival.time);
+        }
         let covers_cause = cause_time.is_none_or(|time| send_time - time >= SHORT_GAP);
         if entry.is_certain && covers_cause {
             self.uncertainty.clear_causes();
@@ -53,7 +56,6 @@ impl SlotRecord {
             && self.has_possible_winner(now)
             && self.relayed_win_time > self.last_release_time;
         let released_nonce = self.released_nonces.front().copied();
-        // A claimant whose gap hid that reserver must not win sooner than this station could.
         let has_silent_reserver =
             now.is_before(self.get_reserver_wait_end_time(now.time - SHORT_GAP));
         let is_certain = is_receiving && self.is_certain(now) && !has_relayed_winner;
@@ -65,7 +67,8 @@ impl SlotRecord {
         });
         TableEntry {
             slot,
-            is_certain: is_certain && !has_silent_reserver,
+            is_certain,
+            has_silent_reserver,
             has_possible_winner,
             released_nonce: released_nonce
                 .filter(|_| now.is_within(GRANT_TIMEOUT, self.last_release_time)),
