@@ -57,7 +57,7 @@ impl SlotRecord {
             && self.relayed_win_time > self.last_release_time;
         let released_nonce = self.released_nonces.front().copied();
         let has_silent_reserver =
-            now.is_before(self.get_reserver_wait_end_time(now.time - SHORT_GAP));
+            is_receiving && now.is_before(self.get_reserver_wait_end_time(now.time - FADE_GAP));
         let is_certain = is_receiving && self.is_certain(now) && !has_relayed_winner;
         // If a gap hid later packets, the age would make a new station time the grant out early.
         // A rival must learn of the grant all the same, and its packets keep the slot uncertain.
