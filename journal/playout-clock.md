@@ -79,3 +79,6 @@ The test of wall-clock steps failed on a loaded host, where any thread can stall
 |---|---|
 | The test steps the process's clock but not the kernel's timestamps, as libfaketime does. No timestamp was plausible afterwards, so every datagram got its read time. A stall then looked like jitter of the channel, and RTP frames were dated from before it. | The offset that last converted a timestamp is tried when neither reading of the wall clock fits. |
 | After a real step, all queued RTP frames were dated from the start of the stall, although only one offset was plausible for each. | In a stall of up to 100 ms each datagram keeps its exact time, or the earlier of two. |
+
+After such a step, 40 stalls of 20 ms at the receiver lost 8 and 13 frames in two runs before the change, and none after it or without the step. Stalls of the sender lost none either way.
+Two of three steps in a sender's stall of 80 ms left a gap before, and none does now.

@@ -99,4 +99,4 @@ A shorter splice would have mended only upgraded receivers, and not a stream tha
 times. It judges the rate over three windows of a second, because a stall with its backlog distorts two in one direction.
 
 The seeded test of input tracks found that a restarted encoder lost 0.7 s of sound if its predecessor had paused earlier: the pause was remembered as its packet interval.
-Only a screen's pauses now count.
+Only a screen's pauses, or two in a row, now count.

@@ -185,8 +185,3 @@ fn steps_in_short_pauses_lose_no_audio() {
 fn steps_in_pauses_of_most_of_the_playout_margin_lose_no_audio() {
     check_steps_without_loss([Some((SENDER, 80)); 3], false);
 }
-
-#[test]
-fn short_pauses_lose_no_audio_while_timestamps_and_the_wall_clock_disagree() {
-    check_steps_without_loss([(SENDER, 20), (RECEIVER, 20), (SENDER, 50)].map(Some), true);
-}

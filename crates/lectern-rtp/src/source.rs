@@ -21,6 +21,10 @@ const MAX_AUDIO_BACKLOG: Duration = Duration::from_millis(150);
 const MAX_AUDIO_BACKLOG_FRAME_COUNT: usize = 64;
 /// Limits the remembered packet interval, so that one long pause does not delay a replacement.
 const MAX_PACKET_INTERVAL: Duration = Duration::from_millis(1100);
+/// It exceeds the 400 ms between the packets of Opus DTX.
+const MIN_PAUSE: Duration = Duration::from_millis(500);
+/// Packets that are closer than this belong to one frame or one burst.
+const MIN_FRAME_INTERVAL: Duration = Duration::from_millis(2);
 /// The remembered packet interval shrinks by the elapsed time divided by this.
 const INTERVAL_DECAY_DIVISOR: u32 = 16;
 
@@ -40,6 +44,8 @@ pub(crate) struct Source {
     pub has_loss: bool,
     /// Whether pauses are normal, as they are for a screen that sends only changes.
     is_sparse: bool,
+    /// Whether the newest frame came after a pause. Two in a row are a low frame rate.
+    follows_pause: bool,
     has_frame: bool,
     has_slice_or_sps: bool,
     depacketizer: Depacketizer,
@@ -60,6 +66,7 @@ impl Source {
             packet_interval: Duration::ZERO,
             has_loss: false,
             is_sparse: kind == MediaKind::Screen,
+            follows_pause: false,
             has_frame: false,
             has_slice_or_sps: false,
             depacketizer: Depacketizer::for_input(kind),
@@ -85,7 +92,10 @@ impl Source {
     pub fn insert_packet(&mut self, packet: Packet) {
         let interval = packet.arrival_time - self.last_arrival_time;
         self.last_arrival_time = packet.arrival_time;
-        let is_regular = self.is_sparse || interval <= MAX_PACKET_INTERVAL;
+        let is_regular = self.is_sparse || self.follows_pause || interval < MIN_PAUSE;
+        if interval >= MIN_FRAME_INTERVAL {
+            self.follows_pause = interval >= MIN_PAUSE;
+        }
         self.packet_interval = self
             .packet_interval
             .saturating_sub(interval / INTERVAL_DECAY_DIVISOR)

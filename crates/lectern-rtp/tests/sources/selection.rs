@@ -209,8 +209,8 @@ fn corrupted_streams_yield_only_opus_packets_or_chains_that_start_at_a_keyframe(
 #[test]
 fn an_earlier_pause_does_not_delay_a_restarted_encoder() {
     let get_timing = |index: i64| (20 * index, 960 * index);
-    let first = Encoder::new(1).send_audio((0..50).chain(200..250).map(get_timing));
-    let second = Encoder::new(2).send_audio((275..375).map(get_timing));
+    let first = Encoder::new(1).send_audio((0..50).chain(100..150).map(get_timing));
+    let second = Encoder::new(2).send_audio((175..275).map(get_timing));
     assert_eq!(
         Reception::run(MediaKind::Audio, [first, second])
             .frames
