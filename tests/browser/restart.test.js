@@ -114,7 +114,7 @@ describe("a restart of the lecturer's station", () => {
     await lecturer.waitForMedia("video,screen");
     await lecturer.station.restart("SIGTERM");
     await waitForReturn("video,screen");
-    await waitForInputToSettle();
+    await assertEarlierSlidesRemain();
     assert.deepEqual((await lecturer.getOwnStatus()).requested_media, ["video", "screen"]);
   });
 

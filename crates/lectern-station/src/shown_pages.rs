@@ -32,6 +32,8 @@ struct ShownDeck {
     holder_name: Option<Arc<str>>,
     /// Whether the holder was silent for so long that its process may have ended.
     is_holder_lost: bool,
+    /// The page that was shown first.
+    first_index: usize,
     position: PagePosition,
     is_on_air: bool,
     keyframes: BTreeMap<usize, Bytes>,
@@ -44,16 +46,15 @@ impl ShownDeck {
         self.keyframes.values().map(Bytes::len).sum()
     }
 
-    /// Returns whether this deck, which has shown one page, is `earlier` after a restart of its holder.
+    /// Returns whether this deck is `earlier` after a restart of its holder.
     ///
     /// No ID of a deck outlasts a restart. Another deck can share one of the three signs, as a revised
     /// deck shares its title page, so two are required.
     fn is_continuation_of(&self, earlier: &Self) -> bool {
-        let index = self.position.page_index;
+        let index = self.first_index;
         let is_same_picture = self.keyframes.get(&index) == earlier.keyframes.get(&index);
         let signs = [earlier.is_holder_lost, index > 0, is_same_picture];
-        self.keyframes.len() == 1
-            && self.holder_name.is_some()
+        self.holder_name.is_some()
             && self.holder_name == earlier.holder_name
             && self.position.page_count == earlier.position.page_count
             && signs.into_iter().filter(|&is_present| is_present).count() >= 2
@@ -87,6 +88,7 @@ impl ShownPages {
             grant: frame.grant,
             holder_name: None,
             is_holder_lost: false,
+            first_index: position.page_index,
             position,
             is_on_air: true,
             keyframes: BTreeMap::new(),
@@ -118,7 +120,9 @@ impl ShownPages {
                 .extract_if(.., |(earlier, _)| deck.is_continuation_of(earlier))
                 .next();
             if let Some((mut earlier, _)) = earlier {
-                earlier.keyframes.remove(&deck.position.page_index);
+                earlier
+                    .keyframes
+                    .retain(|index, _| !deck.keyframes.contains_key(index));
                 deck.inherited_indices = earlier.keyframes.keys().copied().collect();
                 deck.keyframes.append(&mut earlier.keyframes);
             }
@@ -279,6 +283,11 @@ mod tests {
                     &pages,
                     silence_ms,
                 );
+                if nonce == 2 && silence_ms == 0 {
+                    let mut released = FloorView::default();
+                    released.slots[0] = SlotState::Free;
+                    shown.handle_floor_change(LocalTime::default(), &released);
+                }
                 show_pages(
                     &mut shown,
                     &create_holder(name, slot_index, nonce),
