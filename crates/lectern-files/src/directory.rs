@@ -237,6 +237,13 @@ impl FilesDirectory {
     }
 }
 
+impl Drop for FilesDirectory {
+    fn drop(&mut self) {
+        // A child process that is being spawned shares the handle, and would keep the lock.
+        self.handle.unlock().ok();
+    }
+}
+
 fn lock_directory(path: &Path) -> io::Result<File> {
     fs::create_dir_all(path)?;
     let handle = File::open(path)?;
