@@ -1,5 +1,7 @@
 # Rendering and encoding a deck
 
+poppler has since replaced `hayro` as the renderer: see [Choosing the PDF renderer](pdf-renderer.md).
+
 ## Problem
 
 A lecturer had to export a PDF as images, and the browser then uploaded each slide as 8 MB of pixels when it was shown. The deck

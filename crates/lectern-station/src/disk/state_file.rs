@@ -85,8 +85,10 @@ mod tests {
     use crate::StationOptions;
 
     fn open_file(path: &Path) -> StateFile {
-        let mut options = StationOptions::default();
-        options.state_directory = Some(path.into());
+        let options = StationOptions {
+            state_directory: Some(path.into()),
+            ..StationOptions::default()
+        };
         StateDirectory::new(&options).open_file("poll")
     }
 
