@@ -3,6 +3,8 @@
 //! Three stations run for 30 s. Station 0 asks for the floor at 0 s, wins slot 0 at 1 s and is named
 //! by the others at 1.3 s. From 1 s on it sends a packet every 10 ms and the streams of [`STREAMS`].
 
+use std::sync::atomic::{AtomicU64, Ordering};
+
 use lectern_trace::*;
 use lectern_types::*;
 use lectern_wire::control::{Announcement, Control, GrantDescription, HolderPhase, PresenterState};
@@ -55,11 +57,13 @@ fn build_grant_packet(
     send_time: Micros,
     wire_byte_count: u32,
 ) -> BusRecord {
+    // Added packets must not repeat a sequence number, not even one of a simulated run.
+    static NEXT_SEQUENCE: AtomicU64 = AtomicU64::new(1 << 32);
     let header = Header {
         kind,
         grant,
         source_id: SourceId(0),
-        sequence: 0,
+        sequence: NEXT_SEQUENCE.fetch_add(1, Ordering::Relaxed),
         send_time: WireTime(0),
     };
     BusRecord::Packet(PacketRecord {
@@ -323,6 +327,7 @@ pub fn add_announcement(records: &mut Records, grant: GrantId, time_s: f64, phas
     let packet = records
         .iter_packets()
         .find(|packet| packet.slot == grant.slot && packet.send_time == to_micros(time_s));
-    packet.unwrap().bytes =
-        sealer.seal_packet(PacketKind::Control, grant, SourceId(0), WireTime(0), &body);
+    let packet = packet.unwrap();
+    sealer.skip_sequences([Header::parse(&packet.bytes).unwrap().sequence; PacketKind::COUNT]);
+    packet.bytes = sealer.seal_packet(PacketKind::Control, grant, SourceId(0), WireTime(0), &body);
 }

@@ -15,6 +15,7 @@ mod pool;
 mod questions;
 mod records;
 mod report;
+mod resumption;
 mod send_times;
 mod sources;
 #[path = "../support/mod.rs"]

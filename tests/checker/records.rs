@@ -26,11 +26,11 @@ pub fn is_output(record: &StationRecord, kind: MediaKind) -> bool {
     matches!(record.event, StationEvent::Output(output) if output.kind == kind)
 }
 
-fn read_log<T: LogRecord>(log: &LogSource) -> Vec<T> {
+pub fn read_log<T: LogRecord>(log: &LogSource) -> Vec<T> {
     log.read_records().unwrap().map(Result::unwrap).collect()
 }
 
-fn write_log<T: LogRecord>(records: &[T]) -> LogSource {
+pub fn write_log<T: LogRecord>(records: &[T]) -> LogSource {
     let mut writer = LogWriter::new(Vec::new());
     records.iter().for_each(|record| writer.append(record));
     LogSource::Memory(writer.finish().unwrap())

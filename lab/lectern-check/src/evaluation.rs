@@ -10,13 +10,14 @@ use crate::CheckError;
 use crate::findings::{Findings, to_milliseconds};
 use crate::lease::{Lease, list_leases};
 use crate::metrics::floor::{FirstAudioTimes, count_grants};
+use crate::metrics::restart::{Restart, RestartGaps, list_restarts};
 use crate::metrics::{Histogram, Metric, Reception};
 use crate::playback::{Playback, Receiver};
 use crate::promises::questions::Delivery;
 use crate::promises::single_sender::FollowedTimes;
 use crate::promises::{
     agreement, audio_playout, control_budget, file_transfer, floor_progress, floor_stability,
-    frame_integrity, late_join, media_continuity, poll_tally, questions, retention,
+    frame_integrity, late_join, media_continuity, poll_tally, questions, resumption, retention,
     screen_freshness, silent_receivers, single_sender, state_sync,
 };
 use crate::truth::{GrantIndex, Process, Truth};
@@ -36,6 +37,7 @@ pub struct Evaluation {
     pub reception: BTreeMap<GrantIndex, Reception>,
     pub join_times: Histogram,
     pub first_audio_times: FirstAudioTimes,
+    pub restart_gaps: RestartGaps,
     /// The metrics that the checks across processes yield.
     pub metrics: Vec<Metric>,
     pub observations: Observations,
@@ -52,10 +54,11 @@ pub fn evaluate_run(truth: &Truth, evidence: &Evidence) -> Result<Evaluation, Ch
     let batch_size = (MAX_BUFFERED_FRAME_COUNT / frame_count.max(1)).clamp(1, MAX_BATCH_SIZE);
     let (mut evaluation, mut receivers) = (Evaluation::default(), Vec::new());
     let deliveries = questions::check_submissions(truth, &mut evaluation.findings);
+    let restarts = list_restarts(truth);
     for batch in Vec::from_iter(truth.run.iter_local_processes()).chunks(batch_size) {
         let results: Vec<_> = batch
             .par_iter()
-            .map(|process| evaluate_process(truth, evidence, &deliveries, process))
+            .map(|process| evaluate_process(truth, evidence, &deliveries, &restarts, process))
             .collect();
         for result in results {
             let (process_evaluation, receiver) = result?;
@@ -73,6 +76,7 @@ fn evaluate_process<'a>(
     truth: &'a Truth,
     evidence: &Evidence,
     deliveries: &[Delivery],
+    restarts: &[Restart],
     process: &'a Process,
 ) -> Result<(Evaluation, Receiver<'a>), CheckError> {
     let mut evaluation = Evaluation::default();
@@ -112,6 +116,7 @@ fn evaluate_process<'a>(
         .extend(late_join::check_playback(truth, &playback, findings));
     evaluation.followed_times = single_sender::check_playback(truth, &playback, findings);
     evaluation.first_audio_times = FirstAudioTimes::new(&playback);
+    evaluation.restart_gaps = RestartGaps::new(truth, restarts, &playback);
     evaluation.observations =
         observer_agreement::check_playback(truth, evidence, &playback, findings).map_err(
             CheckError::in_log(format_args!("the observer of {}", process.id)),
@@ -127,6 +132,7 @@ impl Evaluation {
         }
         self.join_times.merge(&other.join_times);
         self.first_audio_times.merge(other.first_audio_times);
+        self.restart_gaps.merge(other.restart_gaps);
         self.observations
             .merge(other.observations, &mut self.findings);
         self.followed_times.merge(other.followed_times);
@@ -171,6 +177,8 @@ impl Evaluation {
     fn check_channel(&mut self, truth: &Truth) {
         let findings = &mut self.findings;
         single_sender::check_short_grants(truth, findings);
+        resumption::check_run(truth, findings);
+        self.metrics.extend(self.restart_gaps.list_counts());
         silent_receivers::check_run(truth, findings);
         poll_tally::check_run(truth, findings);
         retention::check_run(truth, findings);

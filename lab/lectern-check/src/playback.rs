@@ -147,13 +147,18 @@ impl<'a> Playback<'a> {
 
     fn add_output(&mut self, time: Micros, output: &OutputRecord) -> Result<(), &'static str> {
         let (slot_index, kind) = (output.grant.slot.index(), output.kind);
+        let grant_index = (self
+            .truth
+            .find_frame_sender(output.grant, kind, output.index))
+        .ok_or("no process held that grant")?;
         let stream_index = match self.current_streams[slot_index][kind as usize] {
-            Some((grant, index)) if grant == output.grant => index,
+            Some((_, index)) if self.streams[index].grant_index == grant_index => index,
+            Some((grant, index))
+                if grant == output.grant && self.streams[index].grant_index > grant_index =>
+            {
+                return Err("it had output a frame of that sender's next process before");
+            }
             _ => {
-                let grant_index = self
-                    .truth
-                    .find_grant(output.grant)
-                    .ok_or("no process held that grant")?;
                 let index = self.open_stream(grant_index, kind);
                 let current = &mut self.current_streams[slot_index][kind as usize];
                 if let Some((_, previous_index)) = current.replace((output.grant, index)) {

@@ -51,7 +51,12 @@ impl FirstAudioTimes {
 
     pub fn measure_access(&self, truth: &Truth) -> FloorAccess {
         let mut access = FloorAccess::default();
-        for (&index, times) in &self.0 {
+        let is_won = |index| {
+            truth
+                .iter_resumptions()
+                .all(|(resumed_index, ..)| resumed_index != index)
+        };
+        for (&index, times) in self.0.iter().filter(|&(&index, _)| is_won(index)) {
             if let Some(play_time) = find_median(times.clone()).filter(|&time| time < FOREVER) {
                 access.add_grant(truth, &truth.grants[index], play_time);
             }

@@ -6,6 +6,7 @@ mod histogram;
 pub mod questions;
 mod reception;
 pub mod resources;
+pub mod restart;
 mod samples;
 
 use serde::{Deserialize, Serialize};

@@ -3,15 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lectern_trace::Micros;
+use lectern_types::GrantId;
 
 use crate::findings::{Check, Findings, to_milliseconds};
 use crate::playback::{Output, Receiver, Stream};
-use crate::truth::{GrantIndex, Truth};
+use crate::truth::Truth;
 
 /// Judges the frames of all sources at one station, as the station or an observer timed them.
 #[derive(Debug, Default)]
 pub struct PlayoutChecker {
-    last_indices: BTreeMap<GrantIndex, u32>,
+    last_indices: BTreeMap<GrantId, u32>,
     /// The start of each pause that has excused a frame.
     excused_pause_starts: BTreeSet<Micros>,
 }
@@ -47,7 +48,7 @@ impl PlayoutChecker {
         };
         if let Some(last_index) = self
             .last_indices
-            .insert(stream.grant_index, index)
+            .insert(stream.grant.id, index)
             .filter(|&last| index.wrapping_sub(last) as i32 <= 0)
         {
             findings.add_violation(Check::AudioPlayout, output.time, || {

@@ -1,6 +1,6 @@
 //! An established grant ends only by its user's release or by 5 s of its holder's silence.
 
-use lectern_trace::{Micros, SECOND};
+use lectern_trace::{CommandSummary, Micros, SECOND};
 
 use crate::findings::{Check, Findings, describe_outages, format_time};
 use crate::lease::Lease;
@@ -43,8 +43,10 @@ pub fn check_countdowns(truth: &Truth, findings: &mut Findings) {
 
 fn check_holder(truth: &Truth, lease: &Lease, findings: &mut Findings) {
     let (period, time) = (&lease.role_grant.period, lease.find_rightful_end());
-    let is_dropped =
-        period.release_time.is_none() && period.span.end == time && time < truth.run.end;
+    let is_dropped = !is_resumed(truth, lease)
+        && period.release_time.is_none()
+        && period.span.end == time
+        && time < truth.run.end;
     let expiries = lease.find_expiries(truth.get_holder(lease.grant), truth.run.info.channel_delay);
     findings.check_sample(
         Check::FloorStability,
@@ -59,6 +61,19 @@ fn check_holder(truth: &Truth, lease: &Lease, findings: &mut Findings) {
             )
         },
     );
+}
+
+/// Returns whether the station's next process continued the role at its end here, or its user had released it.
+fn is_resumed(truth: &Truth, lease: &Lease) -> bool {
+    let (role_grant, time) = (lease.role_grant, lease.role_grant.period.span.end);
+    truth.iter_resumptions().any(|(index, _, resumed)| {
+        let is_continued = (truth.iter_role_grants(role_grant.role))
+            .any(|next| next.grant == index && next.period.span.start == time);
+        let is_released = truth.get_holder(resumed).commands.iter().any(|entry| {
+            entry.command == CommandSummary::ReleasePresenter && entry.submit_time <= time
+        });
+        index == role_grant.grant + 1 && resumed.held.start == time && (is_continued || is_released)
+    })
 }
 
 fn check_receiver(

@@ -12,6 +12,7 @@ pub mod late_join;
 pub mod media_continuity;
 pub mod poll_tally;
 pub mod questions;
+pub mod resumption;
 pub mod retention;
 mod returns;
 pub mod screen_freshness;

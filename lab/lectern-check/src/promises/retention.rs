@@ -312,11 +312,13 @@ pub fn check_playback(truth: &Truth, playback: &Playback, findings: &mut Finding
             .iter()
             .filter(|listed| !queue.contains(listed))
             .map(|listed| listed.0);
-        let presenter = state.presenter.and_then(|grant| truth.find_grant(grant));
+        let presenter = state
+            .presenter
+            .map_or(0..0, |grant| truth.find_grants(grant));
         removed_ids.extend(dropped_ids.filter(|&id| {
-            presenter.is_some_and(|grant| {
-                has_dismissed(truth, truth.grants[grant].holder, id, span.start)
-            })
+            presenter
+                .clone()
+                .any(|grant| has_dismissed(truth, truth.grants[grant].holder, id, span.start))
         }));
         previous_queue = queue;
     }

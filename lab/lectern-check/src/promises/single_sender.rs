@@ -174,6 +174,7 @@ impl FollowedTimes {
             for (second, second_times) in unions[..index]
                 .iter()
                 .filter(|(grant, _)| truth.grants[*grant].id.slot == slot)
+                .filter(|(grant, _)| truth.grants[*grant].id != truth.grants[*first].id)
             {
                 findings.add_violations(
                     Check::SingleSender,

@@ -162,13 +162,16 @@ impl StateChecker<'_> {
             }
             _ => Digest::default(),
         });
-        let commands = &self.truth.get_holder(self.grant).commands;
+        let holders = &self.truth.grants[self.truth.find_grants(grant)];
+        let commands = holders
+            .iter()
+            .flat_map(|grant| &self.truth.get_holder(grant).commands);
         for (span, &shown) in shown_values
             .iter_segments(&self.span)
             .filter(|(_, shown)| shown.byte_count > 0)
         {
             let mut earlier_commands = commands
-                .iter()
+                .clone()
                 .take_while(|entry| entry.submit_time <= span.start);
             let is_entered =
                 earlier_commands.any(|entry| item.get_entered_value(entry.command) == Some(shown));

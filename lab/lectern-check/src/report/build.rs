@@ -29,6 +29,7 @@ pub fn build_report(truth: &Truth, evaluation: Evaluation) -> Report {
     samples.add_durations("answer_delay", &questions::measure_answer_delays(truth));
     let floor_access = evaluation.first_audio_times.measure_access(truth);
     floor_access.add_samples(&mut samples);
+    evaluation.restart_gaps.add_samples(&mut samples);
     samples.merge(&evaluation.observations.transcoding_samples);
     encoding::add_empty_samples(&mut samples);
     let mut content_samples = BTreeMap::<Content, Samples>::new();

@@ -1,6 +1,6 @@
 //! Indexes the bus log in one pass.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lectern_trace::{
     BusHealth, BusRecord, DeliveryOutcome, LogError, LogSource, MILLISECOND, Micros, PacketRecord,
@@ -12,6 +12,7 @@ use lectern_wire::control::{Control, HolderPhase, PresenterState, is_outside_arb
 use lectern_wire::{Header, NetworkKey, Opener, PacketKind};
 
 use super::link::LinkRecords;
+use super::nonces::UsedNonces;
 use super::traffic::AnnouncedRole;
 use super::{GrantTraffic, Link, ProcessIndex, Run};
 use crate::time_set::TimeSet;
@@ -27,8 +28,9 @@ pub struct Channel {
     pub links: BTreeMap<StationIndex, Link>,
     /// What each process sent. The key `None` stands for senders that the runner did not start.
     pub traffic: BTreeMap<Option<ProcessIndex>, Traffic>,
-    /// The packets of each reported grant, until [`super::Grant`] takes them.
+    /// The packets of each reported grant.
     pub grant_traffic: BTreeMap<GrantId, GrantTraffic>,
+    pub used_nonces: UsedNonces,
     pub health: Vec<BusHealth>,
 }
 
@@ -72,16 +74,16 @@ impl ShortGrantPacket {
 }
 
 impl Channel {
-    /// Reads `log`. `holders` maps each grant to the process that reported holding it.
+    /// Reads `log`. `holders` pairs each grant with the processes that reported holding it.
     pub fn read(
         log: &LogSource,
         key: NetworkKey,
         run: &Run,
-        holders: &BTreeMap<GrantId, ProcessIndex>,
+        holders: &BTreeSet<(GrantId, ProcessIndex)>,
     ) -> Result<Self, LogError> {
         let grant_traffic = holders
-            .keys()
-            .map(|&grant| (grant, GrantTraffic::default()))
+            .iter()
+            .map(|&(grant, _)| (grant, GrantTraffic::default()))
             .collect();
         let mut channel = Self {
             grant_traffic,
@@ -98,8 +100,13 @@ impl Channel {
                         .and_then(|station| run.find_process(station, packet.send_time));
                     let header = Header::parse(&packet.bytes).ok();
                     let holder_header = header.filter(|header| {
-                        sender.is_some() && holders.get(&header.grant) == sender.as_ref()
+                        sender.is_some_and(|sender| holders.contains(&(header.grant, sender)))
                     });
+                    if let Some((header, sender)) = header.zip(sender) {
+                        channel
+                            .used_nonces
+                            .add_packet(&header, sender, packet.send_time);
+                    }
                     let traffic = channel.traffic.entry(sender).or_default();
                     traffic.add_packet(
                         &packet,

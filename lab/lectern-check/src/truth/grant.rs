@@ -23,12 +23,14 @@ pub type GrantIndex = usize;
 #[derive(Debug)]
 pub struct Grant {
     pub id: GrantId,
-    /// The process that won it.
+    /// The process that won or resumed it.
     pub holder: ProcessIndex,
-    /// From the win until the release, or until the holder gave it up. A kill does not end it.
+    /// From the win until the release, or until the holder gave it up. A kill does not end it,
+    /// but the next process's resumption does.
     pub held: Span,
     /// The instants at which its last announcement in the bus's log said that it sends all media.
     pub on_air: TimeSet,
+    /// The packets of every process that held it.
     pub traffic: GrantTraffic,
     /// The streams by `MediaKind`.
     pub sources: [Source; MediaKind::ALL.len()],

@@ -91,7 +91,7 @@ pub fn add_stored_description(run: &mut Run, index: ProcessIndex, sender: &Sende
     }
 }
 
-fn insert_command(process: &mut Process, time: Micros, command: CommandSummary) {
+pub(super) fn insert_command(process: &mut Process, time: Micros, command: CommandSummary) {
     let commands = &mut process.commands;
     commands.insert(
         commands.partition_point(|entry| entry.submit_time <= time),

@@ -7,8 +7,10 @@ mod entries;
 mod grant;
 mod implied;
 mod link;
+mod nonces;
 mod placeholder;
 mod playout;
+mod resumption;
 mod role;
 mod run;
 mod sender;
@@ -17,8 +19,6 @@ mod state;
 mod studio;
 mod traffic;
 mod uploads;
-
-use std::collections::BTreeMap;
 
 use lectern_trace::{Evidence, MILLISECOND, Micros, StationIndex};
 use lectern_types::{GrantId, MediaKind, Slot};
@@ -39,7 +39,7 @@ pub use self::state::{ExpectedState, StateItem};
 pub use self::studio::StudioStream;
 pub use self::traffic::GrantTraffic;
 use crate::CheckError;
-use crate::time_set::{ALL_TIME, Span, TimeSet};
+use crate::time_set::{Span, TimeSet};
 
 /// The longest time between the starts of two packets that collide.
 const COLLISION_MARGIN: Micros = 10 * MILLISECOND;
@@ -51,8 +51,10 @@ pub struct Truth {
     pub channel: Channel,
     /// The records of each process, by [`ProcessIndex`]. Those of a receive-only process are empty.
     pub senders: Vec<Sender>,
-    /// The grants, sorted by ID.
+    /// One entry for each grant and process that held it, sorted by ID and time.
     pub grants: Vec<Grant>,
+    /// The reports of a grant by a second process that did not resume it.
+    pub duplicate_grants: Vec<resumption::ReportedGrant>,
     pub role_grants: Vec<RoleGrant>,
     /// The soft state of each entry of `role_grants`.
     pub expected_states: Vec<ExpectedState>,
@@ -90,10 +92,10 @@ impl Truth {
         for (process, sender) in run.processes.iter_mut().zip(&senders) {
             implied::add_implied_commands(process, sender);
         }
-        let reported_grants = list_reported_grants(&senders);
-        let holders = reported_grants
-            .iter()
-            .map(|(&id, &(holder, _))| (id, holder))
+        let [reported_grants, duplicate_grants] = resumption::list_reported_grants(&run, &senders);
+        resumption::add_resumed_commands(&mut run, &senders, &reported_grants);
+        let holders = (reported_grants.iter())
+            .map(|report| (report.id, report.holder))
             .collect();
         let channel = Channel::read(
             &evidence.bus_log,
@@ -112,10 +114,11 @@ impl Truth {
             channel,
             senders,
             on_air_times,
+            duplicate_grants,
             ..Self::default()
         };
-        for (id, (holder, reported)) in reported_grants {
-            truth.add_grant(id, holder, reported);
+        for report in reported_grants {
+            truth.add_grant(report.id, report.holder, report.span);
         }
         truth.elect_holders();
         truth.add_collision_outages();
@@ -131,8 +134,9 @@ impl Truth {
             .unwrap_or(&self.unimpaired_link)
     }
 
+    /// Returns the entry of the last process that held `id`.
     pub fn find_grant(&self, id: GrantId) -> Option<GrantIndex> {
-        self.grants.binary_search_by_key(&id, |grant| grant.id).ok()
+        self.find_grants(id).next_back()
     }
 
     pub fn get_holder(&self, grant: &Grant) -> &Process {
@@ -186,7 +190,10 @@ impl Truth {
         let held = slot_period.span.clone();
         let sources = MediaKind::ALL
             .map(|kind| Source::new(id, kind, &held, process, &mut self.senders[holder]));
-        let mut traffic = self.channel.grant_traffic.remove(&id).unwrap_or_default();
+        let mut traffic = self.channel.grant_traffic[&id].clone();
+        traffic
+            .file_packets
+            .retain(|&(time, _)| self.run.find_process(process.id.station, time) == Some(holder));
         let link = self.get_link(process.id.station);
         // A relay logs the outages of every station, but the lost packets of its own stations only.
         if self.run.is_remote(process) {
@@ -267,20 +274,4 @@ impl Truth {
         });
         self.expected_states = states.collect();
     }
-}
-
-/// Returns the process that reported each grant, and the time from its first report to its last.
-fn list_reported_grants(senders: &[Sender]) -> BTreeMap<GrantId, (ProcessIndex, Span)> {
-    let mut grants = BTreeMap::new();
-    for (index, sender) in senders.iter().enumerate() {
-        for (span, status) in sender.floor_status.iter_segments(&ALL_TIME) {
-            if let Some(id) = status.grant() {
-                let (holder, reported) = grants.entry(id).or_insert((index, span.clone()));
-                if *holder == index {
-                    reported.end = span.end;
-                }
-            }
-        }
-    }
-    grants
 }

@@ -34,6 +34,8 @@ pub struct Sender {
     pub stored_questions: Vec<(QuestionId, Digest)>,
     /// The description that it announced when it first held a slot.
     pub first_description: Option<Digest>,
+    /// The rectangles and the labels that it announced when it first presented.
+    pub first_focus: Option<(Digest, Digest)>,
     /// The own questions that it does not show as dismissed.
     pub open_own_questions: Timeline<Vec<(QuestionId, Digest)>>,
     /// The own questions that a presenter restored, each with the time at which it was first shown.
@@ -196,6 +198,10 @@ impl Sender {
                 self.first_description = self
                     .first_description
                     .or(own_holder.map(|holder| holder.description));
+                if own_grant.is_some() && state.presenter == own_grant {
+                    self.first_focus
+                        .get_or_insert((state.rectangles, state.labels));
+                }
                 self.questions.set_value(time, state.questions);
                 for &question in &state.own_questions {
                     self.add_own_question(time, question);

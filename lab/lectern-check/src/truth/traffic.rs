@@ -16,7 +16,7 @@ const PICTURE_TIME_RESOLUTION: Micros = 10 * MILLISECOND;
 
 /// The packets of one grant, reduced to what the promises need.
 /// Times are those at which a packet began to occupy the slot, unless stated otherwise.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct GrantTraffic {
     /// The instants at which the bus was repeating the grant's media or soft state.
     pub transmitting: TimeSet,
@@ -48,7 +48,7 @@ pub enum AnnouncedRole {
 }
 
 /// A broadcast packet from which a receiver learns that a role has ended.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Release {
     pub send_time: Micros,
     pub delivery_time: Micros,
@@ -58,7 +58,7 @@ pub struct Release {
 }
 
 /// The packets between two silences.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Burst {
     span: Span,
     /// The stations that received none of the packets, or `None` if all packets collided.
