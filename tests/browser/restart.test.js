@@ -84,6 +84,7 @@ describe("a restart of the lecturer's station", () => {
     const times = await viewer.page.evaluate(() => window.captureTimes);
     const gapMs = Math.max(...times.slice(1).map((time, index) => time - times[index]));
     context.diagnostic(`the viewer missed ${Math.round(gapMs)} ms of sound`);
+    assert.ok(gapMs <= 2000);
     assert.ok(await page.locator("#floor-lost").isHidden());
   });
 

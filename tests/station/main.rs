@@ -18,6 +18,7 @@ mod network;
 mod operation;
 mod players;
 mod recording;
+mod resumption;
 mod rtp_streams;
 mod studio;
 mod tracks;

@@ -51,7 +51,8 @@ impl EncryptedPage {
 pub struct Deck {
     position: PagePosition,
     pages: BTreeMap<usize, EncryptedPage>,
-    next_object_id: u32,
+    /// A resumed grant continues it, because receivers still cache the objects before it.
+    pub next_object_id: u32,
 }
 
 impl Deck {

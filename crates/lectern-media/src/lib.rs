@@ -19,5 +19,5 @@ pub use deck::{Deck, MAX_PAGE_CACHE_BYTES};
 pub use error::{FrameError, MAX_FRAME_BYTES};
 pub use link::{LinkEstimate, LinkState};
 pub use receiver::MediaReceiver;
-pub use sender::MediaSender;
+pub use sender::{MediaCounters, MediaSender};
 pub use uplink::{Pacer, UplinkController};

@@ -14,4 +14,4 @@ mod uplink;
 pub use config::StationConfig;
 pub use files::{FileProgress, TransferId};
 pub use lectern_media::{FrameError, MediaConfig, get_media_rates};
-pub use station::{PageFrame, Station};
+pub use station::{Checkpoint, CheckpointStore, PageFrame, Station};

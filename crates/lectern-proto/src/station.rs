@@ -3,6 +3,7 @@
 mod deck;
 mod files;
 mod playout;
+mod resumption;
 mod short_grants;
 mod storage;
 
@@ -26,6 +27,8 @@ use rand_chacha::ChaCha20Rng;
 
 pub use self::deck::PageFrame;
 use self::files::FileSender;
+use self::resumption::GrantCounters;
+pub use self::resumption::{Checkpoint, CheckpointStore};
 use crate::StationConfig;
 use crate::link_monitor::LinkMonitor;
 use crate::slot_receiver::SlotReceiver;
@@ -48,6 +51,8 @@ pub struct Station {
     receivers: [SlotReceiver; SLOT_COUNT],
     /// The grant that this station holds, and its media.
     sender: Option<(GrantId, Box<MediaSender>)>,
+    /// The grant of an earlier process, until this one holds a grant.
+    restored_grant: Option<(GrantId, Box<GrantCounters>)>,
     /// Whether the sender may have a packet ready. Repair keeps this true while any picture is sent.
     has_pending_media: bool,
     deck: Deck,
@@ -64,6 +69,8 @@ pub struct Station {
     requested_sources: Option<MediaSet>,
     /// The own grant whose release no user asked for.
     unattended_grant: Option<GrantId>,
+    /// Whether no user asked for the next release of the floor, which may also end a request.
+    is_release_unattended: bool,
     floor_view: FloorView,
     view_events: VecDeque<Event>,
     body_buffer: Vec<u8>,
@@ -93,10 +100,12 @@ impl Station {
             audio_lookahead: Duration::ZERO,
             receivers: Default::default(),
             sender: None,
+            restored_grant: None,
             has_pending_media: false,
             monitor: LinkMonitor::default(),
             requested_sources: None,
             unattended_grant: None,
+            is_release_unattended: false,
             floor_view: FloorView::default(),
             view_events: VecDeque::new(),
             body_buffer: Vec::new(),
@@ -157,6 +166,7 @@ impl Station {
             Command::RequestFloor(sources) => {
                 self.end_file_request(now);
                 self.set_requested_sources(now, Some(sources));
+                self.floor.resume_grant(now);
                 self.floor.request_floor(now);
                 if self.defer_presenter_request(now, false) {
                     self.floor.request_presenter(now);
@@ -167,6 +177,10 @@ impl Station {
                 self.end_file_request(now);
                 self.defer_presenter_request(now, false);
                 self.set_requested_sources(now, None);
+                if !std::mem::take(&mut self.is_release_unattended) {
+                    self.apply_floor_view(now);
+                    self.state.forget_interrupted_role(now);
+                }
             }
             Command::RequestPresenter if self.is_file_only() => {
                 self.defer_presenter_request(now, true);
@@ -360,6 +374,7 @@ impl Station {
         if header.kind.is_unknown_contention() {
             return Err(ParseError::Unsupported("payload type"));
         }
+        self.check_restored_grant(header);
         self.uplink.record_packet(now, arrival_time, header, body);
         self.apply_usable_rate();
         self.monitor.record_packet(
@@ -507,12 +522,7 @@ impl Station {
         };
         let held_grant = view.floor_status.grant();
         if held_grant != self.sender.as_ref().map(|(grant, _)| *grant) {
-            self.sender = held_grant.map(|grant| {
-                (
-                    grant,
-                    Box::new(MediaSender::new(&self.media_config, now, grant.nonce)),
-                )
-            });
+            self.sender = held_grant.map(|grant| (grant, self.create_sender(now, grant)));
         }
         self.monitor.record_floor_view(now, &view);
         self.state.handle_floor_view(now, view.clone());

@@ -5,8 +5,22 @@ use lectern_types::{GrantId, LocalTime, SourceId, Transmit};
 use lectern_wire::{HEADER_BYTES, Header, NetworkKey, PacketKind, Sealer, TAG_BYTES};
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use serde::{Deserialize, Serialize};
 
 use crate::StationConfig;
+
+/// The source ID and the next sequence number of each packet kind.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct PacketCounters {
+    source_ids: [SourceId; PacketKind::COUNT],
+    next_sequences: [u64; PacketKind::COUNT],
+}
+
+impl PacketCounters {
+    pub(crate) fn includes_packet(&self, header: &Header) -> bool {
+        header.sequence < self.next_sequences[header.kind.index()]
+    }
+}
 
 /// The last stage of every sent packet.
 #[derive(Debug)]
@@ -32,6 +46,18 @@ impl Uplink {
 
     pub(crate) fn set_key(&mut self, key: NetworkKey) {
         self.sealer.set_key(key);
+    }
+
+    pub(crate) fn get_counters(&self) -> PacketCounters {
+        PacketCounters {
+            source_ids: self.source_ids,
+            next_sequences: self.sealer.get_next_sequences(),
+        }
+    }
+
+    pub(crate) fn restore_counters(&mut self, counters: &PacketCounters) {
+        self.source_ids = counters.source_ids;
+        self.sealer.skip_sequences(counters.next_sequences);
     }
 
     /// Passes an authenticated packet to the controller if it is an echo.

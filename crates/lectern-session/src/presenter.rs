@@ -56,7 +56,7 @@ pub struct Presenter {
     /// Until when this station pursues the role because it was offered.
     acceptance_deadline: Option<LocalTime>,
     /// When a resumed role is released, unless the user has asked for it by then.
-    request_deadline: Option<LocalTime>,
+    pub request_deadline: Option<LocalTime>,
 }
 
 impl Presenter {

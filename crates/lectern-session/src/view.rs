@@ -67,6 +67,8 @@ fn get_slot_state(
 ) -> SlotState {
     let record = channel.get_slot(slot);
     match record.get_current_grant(now) {
+        // The downtime may have hidden its later packets, so the record could time out early.
+        Some(grant) if grant.is_inherited => SlotState::Unknown,
         Some(grant) => {
             let state = SlotState::Held(grant.holder.clone());
             // If the holder returns during a gap, a station that names it 500 ms later must go on

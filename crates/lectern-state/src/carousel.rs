@@ -114,6 +114,16 @@ impl Carousel {
         }
     }
 
+    pub(crate) fn get_max_version(&self) -> u32 {
+        let versions = self.entries.iter().map(|entry| entry.encoder.version());
+        versions.chain(self.versions).fold(0, u32::max)
+    }
+
+    /// Starts every item after `version`. The carousel must have no item yet.
+    pub(crate) fn skip_versions(&mut self, version: u32) {
+        self.versions.fill(version);
+    }
+
     /// Replaces the value of an item. An empty item is not sent.
     pub(crate) fn set_item(&mut self, now: LocalTime, item: &Item) {
         let version = &mut self.versions[item.kind() as usize];

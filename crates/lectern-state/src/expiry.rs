@@ -6,7 +6,7 @@ use lectern_types::{GrantId, LocalTime};
 use lectern_wire::state::Vacancy;
 
 /// The time without a presenter that ends a seminar. It outlasts a restart of a host.
-const PRESENTER_TIMEOUT: Duration = Duration::from_secs(15 * 60);
+pub(crate) const PRESENTER_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 /// The time without any speaker that ends a seminar whose presenter left on purpose.
 const END_TIMEOUT: Duration = Duration::from_secs(45);
 

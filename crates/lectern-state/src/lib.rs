@@ -23,5 +23,5 @@ mod title;
 mod undo;
 mod validation;
 
-pub use soft_state::SoftState;
+pub use soft_state::{SoftState, StateCounters};
 pub use storage::WriteProgress;

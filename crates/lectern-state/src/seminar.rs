@@ -29,13 +29,6 @@ pub(crate) struct Presentation {
 }
 
 impl Presentation {
-    /// Returns whether a restart would lose nothing of it.
-    pub(crate) fn is_empty(&self) -> bool {
-        !self.directives.is_ended
-            && !self.directives.is_slot_reserved
-            && self.build_items().iter().all(Item::is_empty)
-    }
-
     pub(crate) fn build_items(&self) -> [Item; 4] {
         let poll = self.poll.as_ref();
         [
@@ -101,6 +94,7 @@ impl Seminar {
             is_called,
             is_other_called: called_id.is_some() && !is_called,
             is_slot_reserved: self.directives.is_slot_reserved,
+            is_former_presenter: false,
         }
     }
 

@@ -29,6 +29,15 @@ impl Clock {
         }
     }
 
+    /// Returns a clock of the same rate that reads `time` at `host_time`.
+    pub fn with_reading(self, host_time: Micros, time: LocalTime) -> Self {
+        Self {
+            start_host_time: host_time,
+            offset_micros: time.as_micros(),
+            ..self
+        }
+    }
+
     /// Returns the current time.
     pub fn read_time(&self) -> LocalTime {
         self.to_local_time(read_host_clock())
@@ -37,7 +46,7 @@ impl Clock {
     /// Returns this clock's reading at `host_time`.
     pub fn to_local_time(self, host_time: Micros) -> LocalTime {
         let elapsed_micros = (host_time - self.start_host_time) as f64 * self.rate;
-        LocalTime::from_micros(elapsed_micros as i64 + self.offset_micros)
+        LocalTime::from_micros(elapsed_micros.floor() as i64 + self.offset_micros)
     }
 
     /// Returns the host time at which this clock reaches `time`.
@@ -49,9 +58,16 @@ impl Clock {
 
 /// Returns the host's `CLOCK_MONOTONIC`, which all of its processes share.
 pub(crate) fn read_host_clock() -> Micros {
-    let time = ClockId::CLOCK_MONOTONIC
-        .now()
-        .expect("the monotonic clock exists");
+    read_clock(ClockId::CLOCK_MONOTONIC)
+}
+
+/// Returns `CLOCK_BOOTTIME`, which also advances while the host is suspended.
+pub(crate) fn read_boot_clock() -> Micros {
+    read_clock(ClockId::CLOCK_BOOTTIME)
+}
+
+fn read_clock(id: ClockId) -> Micros {
+    let time = id.now().expect("Linux has this clock");
     Duration::from(time).as_micros() as Micros
 }
 

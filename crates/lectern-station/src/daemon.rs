@@ -17,6 +17,7 @@ use crate::driver::build_driver;
 use crate::files::{FileService, start_receiving};
 use crate::priority::request_real_time_priority;
 use crate::shared::Shared;
+use crate::watchdog::start_watchdog;
 use crate::{Extensions, ProblemKind, StationHandle, StationOptions};
 
 /// A release has been announced once the uplink has been idle for this long.
@@ -79,15 +80,17 @@ impl Daemon {
     ) -> Result<()> {
         let mut signals = Signals::new([SIGHUP, SIGINT, SIGTERM, SIGXFSZ])?;
         let _clients = start_clients(self.get_handle())?;
+        start_watchdog(Arc::downgrade(&self.shared)).context("cannot start the watchdog thread")?;
         let signals_handle = signals.handle();
         let protocol_thread = self.protocol_thread.take();
         thread::scope(|scope| {
             thread::Builder::new()
                 .spawn_scoped(scope, || self.handle_signals(&mut signals))
                 .context("cannot start the signal thread")?;
-            let result = protocol_thread.and_then(|thread| thread.join().ok());
+            let result = protocol_thread.map_or(Ok(Ok(())), JoinHandle::join);
             signals_handle.close();
-            result.context("the protocol thread panicked")?
+            // The exit status of a panic tells the service to restart the station without a delay.
+            result.unwrap_or_else(|payload| std::panic::resume_unwind(payload))
         })
     }
 

@@ -7,6 +7,7 @@
 
 mod audio_loss;
 mod capture;
+mod checkpoint;
 mod clock;
 mod config;
 mod daemon;
@@ -33,6 +34,7 @@ mod shown_pages;
 mod status;
 mod transcoding;
 mod views;
+mod watchdog;
 
 pub use audio_loss::AudioLoss;
 pub use capture::CaptureInput;

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use lectern_proto::Station;
+use lectern_proto::{CheckpointStore, Station};
 use lectern_types::limits::DEFAULT_RECEIVE_BUFFER_BYTES;
 use lectern_types::{LocalTime, Slot};
 use lectern_wire::Header;
@@ -113,7 +113,12 @@ impl Link {
     }
 
     /// Sends the due packets of `station`, and returns whether there were any.
-    pub fn send_packets(&mut self, clock: Clock, station: &mut Station) -> bool {
+    pub fn send_packets(
+        &mut self,
+        clock: Clock,
+        station: &mut Station,
+        checkpoint_store: &mut impl CheckpointStore,
+    ) -> bool {
         let Some(uplink) = &mut self.uplink else {
             return false;
         };
@@ -121,6 +126,7 @@ impl Link {
         let mut now = clock.read_time();
         let previous_send_time = self.last_send_time;
         while let Some(transmit) = station.poll_transmit(now) {
+            station.update_checkpoint(now, checkpoint_store);
             uplink.send_datagram(u8::from(transmit.slot).into(), &transmit.datagram);
             now = clock.read_time();
             self.last_send_time = Some(now);

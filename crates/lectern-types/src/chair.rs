@@ -129,7 +129,7 @@ pub struct ChairView {
     pub undo_question_count: usize,
 }
 
-/// The presenter's decisions that affect who gets a free slot.
+/// The facts of the seminar that affect who gets a free slot.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct FloorPolicy {
     /// Whether the presenter calls on this station.
@@ -138,4 +138,6 @@ pub struct FloorPolicy {
     pub is_other_called: bool,
     /// Whether one slot is kept free for questions.
     pub is_slot_reserved: bool,
+    /// Whether this station lost the presenter role with its slot, within the last 15 minutes and not by its user's release.
+    pub is_former_presenter: bool,
 }

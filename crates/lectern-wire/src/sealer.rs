@@ -31,6 +31,18 @@ impl Sealer {
         self.grant_key = None;
     }
 
+    /// Returns the next sequence number of each kind, by [`PacketKind::index`].
+    pub fn get_next_sequences(&self) -> [u64; PacketKind::COUNT] {
+        self.next_sequences
+    }
+
+    /// Skips the sequence numbers below `next_sequences`, which an earlier process has used.
+    pub fn skip_sequences(&mut self, next_sequences: [u64; PacketKind::COUNT]) {
+        for (sequence, minimum) in self.next_sequences.iter_mut().zip(next_sequences) {
+            *sequence = minimum.max(*sequence);
+        }
+    }
+
     /// Returns the on-air packet for `body`.
     ///
     /// # Panics

@@ -20,7 +20,7 @@ pub(crate) type DiskImage = BTreeMap<String, (Micros, Vec<u8>)>;
 
 pub(crate) struct Disk {
     pub image: DiskImage,
-    station_name: String,
+    pub station_name: String,
     /// When the write in progress ends, and its entry of the image.
     pending_write: Option<(Micros, (Micros, Vec<u8>))>,
     rng: ChaCha8Rng,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use lectern_bus::model::Broadcast;
 use lectern_media::get_media_rates;
-use lectern_proto::{Station, StationConfig};
+use lectern_proto::{Checkpoint, Station, StationConfig};
 use lectern_station::{Clock, SourceAction, SourceLifecycle};
 use lectern_trace::scenario::{
     GeneratedFile, PageTarget, Refusal, ScreenContent, ScreenSettings, SeminarView, StationSetup,
@@ -45,6 +45,8 @@ pub(crate) struct Process {
     /// `Some` in a scenario with files.
     pub files: Option<ProcessFiles>,
     pub disk: Disk,
+    /// The memory that outlives the process.
+    checkpoint: Option<Checkpoint>,
     station: Station,
     presenter_status: PresenterStatus,
     state_view: StateView,
@@ -81,14 +83,14 @@ impl Process {
         codec: PictureCodec,
         seed: [u8; 32],
         log: LogOutput,
-        time: Micros,
+        (time, clock): (Micros, Clock),
     ) -> Self {
-        let clock = Clock::starting_at(time, setup.clock_drift_ppm, setup.clock_offset_s);
         Self {
             id,
             grant: None,
             transmits: Vec::new(),
             files: None,
+            checkpoint: None,
             disk: Disk::new(setup.name.clone(), setup.media_seed),
             rates: get_media_rates(config.media.slot_rate_kbps),
             encoder_rates: get_media_rates(config.media.slot_rate_kbps),
@@ -113,6 +115,18 @@ impl Process {
             players: Default::default(),
             deck: None,
         }
+    }
+
+    /// Returns the checkpoint that the process leaves behind, and the virtual time of its deadline.
+    pub fn take_checkpoint(&mut self) -> Option<(Checkpoint, Micros)> {
+        let checkpoint = self.checkpoint.take()?;
+        let deadline = self.clock.to_host_time(checkpoint.get_deadline());
+        Some((checkpoint, deadline))
+    }
+
+    pub fn restore_checkpoint(&mut self, checkpoint: Checkpoint) {
+        self.station.restore_checkpoint(checkpoint.clone());
+        self.checkpoint = Some(checkpoint);
     }
 
     /// Starts the station with the state directory `image`.
@@ -178,6 +192,8 @@ impl Process {
             Some(command) => self.station.handle_command(self.get_local_time(), command),
             None => Ok(()),
         };
+        self.station
+            .update_checkpoint(self.get_local_time(), &mut self.checkpoint);
         self.reconcile_players()?;
         self.flush_output().map(|()| answer)
     }
@@ -374,7 +390,9 @@ impl Process {
         let now = self.get_local_time();
         self.disk.run_writes(self.time, now, &mut self.station);
         self.run_deck()?;
+        self.station.expire_checkpoint(now, &mut self.checkpoint);
         while let Some(transmit) = self.station.poll_transmit(now) {
+            self.station.update_checkpoint(now, &mut self.checkpoint);
             self.transmits.push((self.time, transmit));
         }
         while let Some(event) = self.station.poll_event(now) {

@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use lectern_bus::model::Channel;
-use lectern_proto::StationConfig;
+use lectern_proto::{Checkpoint, StationConfig};
+use lectern_station::Clock;
 use lectern_trace::scenario::{Disk, Scenario, StationSetup, Step, TimedStep, Timeline};
 use lectern_trace::{
     BUS_LOG_FILE_NAME, BusLogWriter, CommandSummary, Evidence, FileObserver, KEY_FILE_NAME,
@@ -98,6 +99,8 @@ struct Simulation<'a> {
     disks: Vec<DiskImage>,
     /// Each station's state directory at its last `save_disk`.
     saved_disks: Vec<DiskImage>,
+    /// What the last process of each station index and name left in memory, and when that expires.
+    checkpoints: BTreeMap<(usize, String), (Checkpoint, Micros)>,
     start_counts: Vec<u32>,
     last_step_times: Vec<Option<Micros>>,
     /// The event and station indices of the listed refusals, so that a movement is listed once.
@@ -125,6 +128,7 @@ impl<'a> Simulation<'a> {
                 .collect::<Result<_, _>>()?,
             disks: vec![DiskImage::new(); scenario.station_count],
             saved_disks: vec![DiskImage::new(); scenario.station_count],
+            checkpoints: BTreeMap::new(),
             start_counts: vec![0; scenario.station_count],
             last_step_times: vec![None; scenario.station_count],
             refusals: BTreeSet::new(),
@@ -347,7 +351,16 @@ impl<'a> Simulation<'a> {
         });
         // A simulated sender is never too slow for its preferred codec.
         let codec = self.scenario.stations.codec.get_preferred_codec();
-        let mut process = Process::new(id, config, setup, codec, seed, log, self.time);
+        let checkpoint = (self.checkpoints.remove(&(index, setup.name.clone())))
+            .filter(|&(_, deadline)| self.time < deadline);
+        let mut clock = Clock::starting_at(self.time, setup.clock_drift_ppm, setup.clock_offset_s);
+        if let Some((checkpoint, deadline)) = &checkpoint {
+            clock = clock.with_reading(*deadline, checkpoint.get_deadline());
+        }
+        let mut process = Process::new(id, config, setup, codec, seed, log, (self.time, clock));
+        if let Some((checkpoint, _)) = checkpoint {
+            process.restore_checkpoint(checkpoint);
+        }
         let image = match setup.disk {
             Disk::Empty => DiskImage::new(),
             Disk::Own => self.copy_disk(index),
@@ -371,7 +384,12 @@ impl<'a> Simulation<'a> {
     }
 
     fn end_process(&mut self, index: usize) -> Result<()> {
-        if let Some(process) = self.processes[index].take() {
+        if let Some(mut process) = self.processes[index].take() {
+            self.checkpoints.extend(
+                process
+                    .take_checkpoint()
+                    .map(|entry| ((index, process.disk.station_name.clone()), entry)),
+            );
             self.disks[index] = process.disk.image.clone();
             self.station_logs.insert(process.id, process.finish_log()?);
         }

@@ -2,6 +2,7 @@
 
 mod adaptation;
 mod audio;
+mod counters;
 mod deck;
 mod file_share;
 mod frame;
@@ -30,6 +31,8 @@ use lectern_wire::media::{FrameHeader, SYMBOL_BYTES, SYMBOL_STREAMS};
 
 use self::adaptation::compute_packet_interval;
 use self::audio::AudioQueue;
+pub use self::counters::MediaCounters;
+use self::counters::ScreenIdentity;
 use self::late_audio::LateAudioQueue;
 use self::pages::PageScheduler;
 use self::reduced_rate::{MAX_BURST_INTERVAL, ReducedRatePlanner};
@@ -63,6 +66,8 @@ pub struct MediaSender {
     link: LinkState,
     next_indices: [FrameIndex; MediaKind::ALL.len()],
     scene: SceneId,
+    /// What an earlier process showed in `scene`, until this one's first screen frame.
+    restored_screen: Option<ScreenIdentity>,
     audio: AudioQueue,
     streams: Streams,
     late_audio: LateAudioQueue,
@@ -96,6 +101,7 @@ impl MediaSender {
             link: LinkState::new(config.slot_rate_kbps),
             next_indices: MediaKind::ALL.map(|_| FrameIndex(seed as u32)),
             scene: SceneId::default(),
+            restored_screen: None,
             audio: AudioQueue::default(),
             streams: SYMBOL_STREAMS.map(|_| StreamQueue::new(seed >> 32)),
             late_audio: LateAudioQueue::default(),
@@ -177,7 +183,7 @@ impl MediaSender {
         };
         let mut content_class = None;
         if stream == SCREEN {
-            self.scene.0 = self.scene.0.wrapping_add(frame.is_scene_change.into());
+            self.update_scene(frame.is_scene_change, None);
             header.scene = self.scene;
             content_class = self.classifier.classify_frame(now, frame);
         }

@@ -35,7 +35,7 @@ pub(super) struct StreamQueue {
     pub recovery: RecoveryTracker,
     /// The sequence number at which the source started.
     start_sequence: u64,
-    next_sequence: u64,
+    pub next_sequence: u64,
     /// The time between the two newest keyframes.
     keyframe_interval: Duration,
     has_keyframe_request: bool,

@@ -50,6 +50,7 @@ impl Station {
 
     /// Marks the coming release of the current grant as no decision of a user, as in a shutdown.
     pub fn mark_release_unattended(&mut self) {
+        self.is_release_unattended = true;
         self.unattended_grant = (self.floor_view.floor_status.grant()).or(self.unattended_grant);
     }
 

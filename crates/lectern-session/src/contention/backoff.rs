@@ -9,7 +9,7 @@ use lectern_types::LocalTime;
 use lectern_wire::control::ClaimRank;
 use rand::Rng;
 
-use crate::lease::EARLY_PRIORITY;
+use crate::lease::{Channel, EARLY_PRIORITY};
 use crate::random::Random;
 use crate::timer::Timer;
 use crate::timing::{BACKOFF_WINDOW, BID_ROUND_GAP, DELIVERY_JITTER, QUEUE_STEP};
@@ -22,6 +22,16 @@ const MAX_DOUBLING_COUNT: u8 = 3;
 const FAILING_LINK_COUNT: u8 = 2;
 /// The most consecutive failures that extend the wait for a bid's echo.
 const MAX_EXTENSION_COUNT: u8 = 8;
+const CALLED_PRIORITY: u16 = u16::MAX;
+const FORMER_PRESENTER_PRIORITY: u16 = CALLED_PRIORITY - 1;
+
+/// Why a request goes ahead of the queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Precedence {
+    None,
+    FormerPresenter,
+    Called,
+}
 
 /// The rank of one floor request.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -36,8 +46,7 @@ pub struct Backoff {
     last_bid_rank: Option<ClaimRank>,
     /// Consecutive attempts that timed out for lack of echoes.
     failure_count: u8,
-    /// Whether the presenter calls on this station, and its downlink is not lossy.
-    pub is_called: bool,
+    precedence: Precedence,
 }
 
 impl Backoff {
@@ -52,8 +61,18 @@ impl Backoff {
             last_bid_time: None,
             last_bid_rank: None,
             failure_count: 0,
-            is_called: false,
+            precedence: Precedence::None,
         }
+    }
+
+    /// A station with a lossy downlink has no precedence, because its attempts are likely to fail.
+    pub fn set_precedence(&mut self, channel: &Channel) {
+        self.precedence = match channel.policy {
+            _ if channel.is_lossy => Precedence::None,
+            policy if policy.is_called => Precedence::Called,
+            policy if policy.is_former_presenter => Precedence::FormerPresenter,
+            _ => Precedence::None,
+        };
     }
 
     pub fn is_link_failing(&self) -> bool {
@@ -62,7 +81,7 @@ impl Backoff {
 
     /// Returns whether the next attempt starts with reservations, and without a backoff.
     pub fn is_expedited(&self) -> bool {
-        self.is_called && self.failure_count == 0
+        self.precedence != Precedence::None && self.failure_count == 0
     }
 
     /// Discards the estimate, which this round replaces, and returns the attempt's rank.
@@ -70,10 +89,12 @@ impl Backoff {
         self.queue_index = None;
         let priority = if is_downlink_lossy || self.is_link_failing() {
             0
-        } else if self.is_called {
-            u16::MAX
+        } else if self.precedence == Precedence::Called {
+            CALLED_PRIORITY
         } else if is_early {
             EARLY_PRIORITY
+        } else if self.precedence == Precedence::FormerPresenter {
+            FORMER_PRESENTER_PRIORITY
         } else {
             self.rank.priority
         };
@@ -116,7 +137,7 @@ impl Backoff {
 
     /// Advances the request because another station won a slot.
     pub fn handle_new_grant(&mut self) {
-        self.rank.priority = self.rank.priority.saturating_add(1);
+        self.rank.priority = (self.rank.priority + 1).min(FORMER_PRESENTER_PRIORITY - 1);
         self.queue_index = self
             .queue_index
             .map(|queue_index| queue_index.saturating_sub(1));
@@ -134,7 +155,9 @@ impl Backoff {
 
     /// Returns the part of the backoff that lets the stations ahead bid first.
     pub fn get_queue_delay(&self) -> Duration {
-        let queue_index = self.queue_index.filter(|_| !self.is_called);
+        let queue_index = self
+            .queue_index
+            .filter(|_| self.precedence == Precedence::None);
         QUEUE_STEP * MAX_QUEUE_INDEX.min(queue_index.unwrap_or(0)).into()
     }
 }

@@ -184,7 +184,7 @@ impl Request {
     /// Applies timeouts and changes of the channel.
     pub fn update_phase(&mut self, now: &Timer, channel: &Channel, random: &mut Random) {
         self.count_new_grants(now, channel);
-        self.backoff.is_called = channel.policy.is_called && !channel.is_lossy;
+        self.backoff.set_precedence(channel);
         if let Phase::Claiming(attempt) = &self.phase {
             if now.is_before(attempt.deadline) {
                 return;

@@ -2,7 +2,7 @@
 //!
 //! `docs/protocol-resumption.md` specifies the rules and explains why they are safe.
 
-use lectern_types::{GrantId, LocalTime};
+use lectern_types::{GrantId, LocalTime, Slot};
 use serde::{Deserialize, Serialize};
 
 use super::{Floor, SlotRole};
@@ -56,10 +56,17 @@ impl Floor {
 
     /// Prepares a new station for [`Self::resume_grant`]. Its clock must continue that of the
     /// process that built `checkpoint`, and that process must have ended.
-    pub fn restore_checkpoint(&mut self, checkpoint: FloorCheckpoint) {
-        let deadline = checkpoint.get_deadline();
+    pub fn restore_checkpoint(&mut self, mut checkpoint: FloorCheckpoint) {
+        // The wait for the user's request starts again with the resumption.
+        checkpoint.presenter.request_deadline = None;
+        let (own_grant, deadline) = (checkpoint.get_grant(), checkpoint.get_deadline());
+        for slot in Slot::ALL {
+            if let Some(record) = &mut checkpoint.channel.get_slot_mut(slot).grant {
+                record.is_inherited = slot != own_grant.slot;
+            }
+        }
         let floor = Self {
-            last_claim_grant: Some(checkpoint.get_grant()),
+            last_claim_grant: Some(own_grant),
             channel: checkpoint.channel,
             delay_filter: checkpoint.delay_filter,
             slot_role: SlotRole::Holding(checkpoint.holder),
@@ -84,11 +91,11 @@ impl Floor {
         self.has_suspended_grant(now) || self.get_resumable_holder(now).is_some()
     }
 
-    /// Takes over the restored grant, because the user has asked for the floor. Returns whether it did.
-    pub fn resume_grant(&mut self, now: LocalTime) -> bool {
+    /// Takes over the restored grant if that is still possible, because the user has asked for the floor.
+    pub fn resume_grant(&mut self, now: LocalTime) {
         self.update_suspended_holder(now, |floor| floor.handle_timeout(now));
         let Some(suspended) = self.suspended_holder.take() else {
-            return false;
+            return;
         };
         let mut floor = suspended.floor;
         floor.presenter.resume_role(now, &self.presenter);
@@ -99,7 +106,6 @@ impl Floor {
         self.presenter = floor.presenter;
         self.set_needs_full_rate(self.needs_full_rate);
         self.handle_timeout(now);
-        true
     }
 
     /// Applies `update` to the suspended holder, and discards that if it can no longer resume.

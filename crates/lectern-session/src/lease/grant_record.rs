@@ -36,6 +36,8 @@ pub struct GrantRecord {
     /// The grant's media is not output until this time, because other stations may follow a rival.
     pub hold_down_end_time: Option<LocalTime>,
     pub delay_filter: DelayFilter,
+    /// Whether only an earlier process of this station has heard of the grant.
+    pub is_inherited: bool,
 }
 
 impl GrantRecord {
@@ -64,6 +66,7 @@ impl GrantRecord {
             last_on_air_time: None,
             hold_down_end_time: None,
             delay_filter: DelayFilter::default(),
+            is_inherited: false,
         };
         record.set_description(description, send_time);
         record

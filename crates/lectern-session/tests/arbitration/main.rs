@@ -10,5 +10,6 @@ mod network;
 mod no_echo;
 mod random_faults;
 mod recovery;
+mod resumption;
 mod silent_requests;
 mod station;

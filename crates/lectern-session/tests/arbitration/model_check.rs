@@ -28,6 +28,8 @@ const FAULTS: &[(Fault, i64)] = &[
     (Fault::Pause, 4900),
     (Fault::Pause, 5400),
     (Fault::Crash, 100),
+    (Fault::Restart, 100),
+    (Fault::Restart, 4900),
 ];
 
 /// What the checker can start on a station.
@@ -330,6 +332,7 @@ fn called_station_and_a_rival_contend_for_the_last_slot() {
     network.run_action(4, SeminarAction::AcceptCall);
     let actions = [
         (3, SeminarAction::AskQuestion),
+        (3, SeminarAction::ReturnAsPresenter),
         (0, SeminarAction::ToggleReservedSlot),
     ];
     Arbitration::new(network, [3, 4], FAULTS)

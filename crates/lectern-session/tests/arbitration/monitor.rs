@@ -83,6 +83,9 @@ impl Monitor {
     /// Accepts whatever a user's command or a crash ended.
     pub fn handle_command(&mut self, index: usize, station: &Station) {
         self.held_grants.retain_mut(|held| {
+            if held.is_suspended(station) {
+                return true;
+            }
             if held.holder_index == index
                 && station.view.presenter_status != PresenterStatus::Presenting
             {
@@ -154,7 +157,7 @@ impl Monitor {
     pub fn handle_fault(&mut self, index: usize, fault: Fault, interval: Range<Micros>) {
         match fault {
             Fault::CutUplink => {}
-            Fault::Crash => self.outages[index].push(0..interval.end),
+            Fault::Crash | Fault::Restart => self.outages[index].push(0..interval.end),
             _ => self.outages[index].push(interval),
         }
     }
@@ -203,8 +206,10 @@ impl Monitor {
     }
 
     fn update_held_grants(&mut self, stations: &[Station]) {
-        self.held_grants
-            .retain(|held| stations[held.holder_index].get_grant() == Some(held.grant));
+        self.held_grants.retain(|held| {
+            let holder = &stations[held.holder_index];
+            holder.get_grant() == Some(held.grant) || held.is_suspended(holder)
+        });
         for (holder_index, station) in stations.iter().enumerate() {
             if let Some(grant) = station.get_grant()
                 && self.held_grants.iter().all(|held| held.grant != grant)
@@ -236,6 +241,15 @@ fn check_exclusion(now: Micros, stations: &[Station], pair: [&HeldGrant; 2]) -> 
 }
 
 impl HeldGrant {
+    /// Returns whether `station` is restarting and will be asked in time, so that the grant must last.
+    fn is_suspended(&self, station: &Station) -> bool {
+        let request_time = station.get_local_time(station.pause_end);
+        station.pending_request.is_some()
+            && station.checkpoint.as_ref().is_some_and(|checkpoint| {
+                checkpoint.get_grant() == self.grant && request_time < checkpoint.get_deadline()
+            })
+    }
+
     fn is_presenting(&self, stations: &[Station]) -> bool {
         let holder = &stations[self.holder_index];
         holder.get_grant() == Some(self.grant)
@@ -258,8 +272,12 @@ impl HeldGrant {
         let must_last = |named_time: Option<Micros>| {
             !may_end && named_time.is_some_and(|time| now - time >= ESTABLISHMENT_DELAY)
         };
-        let is_presenting = self.is_presenting(stations);
-        if (must_last(self.first_named_time) && holder.get_grant() != Some(self.grant))
+        let is_suspended = self.is_suspended(holder);
+        let is_presenting =
+            self.is_presenting(stations) || (is_suspended && self.first_presenter_time.is_some());
+        if (must_last(self.first_named_time)
+            && holder.get_grant() != Some(self.grant)
+            && !is_suspended)
             || (must_last(self.first_presenter_time)
                 && !is_presenting
                 && now >= self.offer_deadline)

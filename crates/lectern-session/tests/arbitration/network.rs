@@ -33,6 +33,8 @@ pub enum SeminarAction {
     /// The presenter calls on the station, which accepts.
     AcceptCall,
     ToggleReservedSlot,
+    /// The station asks for the floor with the precedence of a former presenter.
+    ReturnAsPresenter,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -48,6 +50,7 @@ pub struct Network {
     /// Whether overlapping packets are destroyed. Otherwise they all survive.
     pub has_collisions: bool,
     pub called_index: Option<usize>,
+    pub former_presenter_index: Option<usize>,
     pub is_slot_reserved: bool,
     in_flight: VecDeque<Transmission>,
     /// The state of a linear congruential generator, for random loss.
@@ -67,6 +70,7 @@ impl Network {
             jitter_ms: 0,
             has_collisions: true,
             called_index: None,
+            former_presenter_index: None,
             is_slot_reserved: false,
             in_flight: VecDeque::new(),
             random_state: seed,
@@ -97,12 +101,15 @@ impl Network {
             SeminarAction::AskQuestion => self.stations[index].has_question = true,
             SeminarAction::RequestFloor => {}
             SeminarAction::AcceptCall => self.called_index = Some(index),
+            SeminarAction::ReturnAsPresenter => self.former_presenter_index = Some(index),
             SeminarAction::ToggleReservedSlot => self.is_slot_reserved ^= true,
         }
         self.apply_policy();
         if matches!(
             action,
-            SeminarAction::RequestFloor | SeminarAction::AcceptCall
+            SeminarAction::RequestFloor
+                | SeminarAction::AcceptCall
+                | SeminarAction::ReturnAsPresenter
         ) {
             self.run_command(index, Floor::request_floor);
         }
@@ -115,6 +122,7 @@ impl Network {
                 is_called,
                 is_other_called: self.called_index.is_some() && !is_called,
                 is_slot_reserved: self.is_slot_reserved,
+                is_former_presenter: self.former_presenter_index == Some(index),
             };
             station
                 .floor
@@ -131,6 +139,7 @@ impl Network {
         let station = &mut self.stations[index];
         let local_time = station.get_local_time(self.now);
         let result = command(&mut station.floor, local_time);
+        station.update_checkpoint(local_time);
         station.read_outputs(self.now);
         self.monitor.handle_command(index, station);
         result
@@ -154,12 +163,21 @@ impl Network {
 
     pub fn start_fault(&mut self, index: usize, fault: Fault, duration_ms: i64) {
         let end_time = self.now + duration_ms * MILLISECOND;
-        if fault == Fault::Crash {
-            self.stations[index] = Station::new(index, self.now, self.random_state);
-            self.monitor.handle_command(index, &self.stations[index]);
+        let is_killed = matches!(fault, Fault::Crash | Fault::Restart);
+        if is_killed {
+            let station = &mut self.stations[index];
+            let previous =
+                std::mem::replace(station, Station::new(index, self.now, self.random_state));
+            if fault == Fault::Restart {
+                station.continue_process(previous);
+            }
             self.apply_policy();
         }
-        self.stations[index].start_fault(fault, end_time);
+        let station = &mut self.stations[index];
+        station.start_fault(fault, end_time);
+        if is_killed || station.pending_request.is_some() {
+            self.monitor.handle_command(index, station);
+        }
         self.monitor.handle_fault(index, fault, self.now..end_time);
     }
 

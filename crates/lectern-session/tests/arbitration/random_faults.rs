@@ -14,6 +14,9 @@ const STATION_COUNT: usize = 7;
 const ACTION_COUNT: usize = 150;
 const DEFAULT_SEED_COUNT: u64 = 200;
 
+/// What a test does after each random action.
+type ExtraAction = fn(&mut Network, &mut ChaCha8Rng);
+
 fn apply_random_action(network: &mut Network, generator: &mut ChaCha8Rng) {
     const FAULTS: [Fault; 5] = [
         Fault::CutDownlink,
@@ -59,6 +62,19 @@ fn apply_seminar_action(network: &mut Network, generator: &mut ChaCha8Rng) {
     }
 }
 
+/// Most restarts are quick enough to resume, and some hit a process that has not yet been asked to.
+fn apply_restart(network: &mut Network, generator: &mut ChaCha8Rng) {
+    let index = generator.random_range(0..STATION_COUNT);
+    let max_delay_ms = *[300, 5500].choose(generator).unwrap();
+    if generator.random_ratio(1, 3) {
+        network.start_fault(
+            index,
+            Fault::Restart,
+            generator.random_range(0..max_delay_ms),
+        );
+    }
+}
+
 /// Returns whether the stations agree, and every request and question that can be served has been.
 pub fn has_converged(network: &Network) -> bool {
     let views = || network.stations.iter().map(|station| &station.view);
@@ -85,7 +101,7 @@ pub fn has_converged(network: &Network) -> bool {
         && network.has_agreement()
 }
 
-fn run_seed(seed: u64, is_chaired: bool) -> Result<(), String> {
+fn run_seed(seed: u64, apply_extra_action: ExtraAction) -> Result<(), String> {
     let mut generator = ChaCha8Rng::seed_from_u64(seed);
     let mut network = Network::new(STATION_COUNT, seed);
     network.delay_ms = *[0, 240, 270, 300, 350].choose(&mut generator).unwrap();
@@ -98,9 +114,7 @@ fn run_seed(seed: u64, is_chaired: bool) -> Result<(), String> {
     }
     for _ in 0..ACTION_COUNT {
         apply_random_action(&mut network, &mut generator);
-        if is_chaired {
-            apply_seminar_action(&mut network, &mut generator);
-        }
+        apply_extra_action(&mut network, &mut generator);
         network.run_until(generator.random_range(1..800), |_| false);
     }
     network.run_until(10_000, |network| {
@@ -124,22 +138,27 @@ fn run_seed(seed: u64, is_chaired: bool) -> Result<(), String> {
 }
 
 /// `LECTERN_ARBITRATION_SEEDS` sets the number of seeds.
-fn assert_seeds_pass(is_chaired: bool) {
+fn assert_seeds_pass(apply_extra_action: ExtraAction) {
     let seed_count = std::env::var("LECTERN_ARBITRATION_SEEDS")
         .map_or(DEFAULT_SEED_COUNT, |count| count.parse().unwrap());
     let failures: Vec<_> = (0..seed_count)
         .into_par_iter()
-        .filter_map(|seed| run_seed(seed, is_chaired).err())
+        .filter_map(|seed| run_seed(seed, apply_extra_action).err())
         .collect();
     assert!(failures.is_empty(), "{failures:#?}");
 }
 
 #[test]
 fn random_faults_break_no_property() {
-    assert_seeds_pass(false);
+    assert_seeds_pass(|_, _| {});
 }
 
 #[test]
 fn random_faults_among_questions_calls_and_a_reserved_slot_break_no_property() {
-    assert_seeds_pass(true);
+    assert_seeds_pass(apply_seminar_action);
+}
+
+#[test]
+fn random_faults_among_resumptions_break_no_property() {
+    assert_seeds_pass(apply_restart);
 }

@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 
-use lectern_session::{ControlPacket, Floor, SendPermit};
+use lectern_session::{ControlPacket, Floor, FloorCheckpoint, SendPermit};
 use lectern_short_grants::ShortGrants;
 use lectern_types::limits::DEFAULT_SLOT_RATE_KBPS;
-use lectern_types::{FloorView, GrantId, LocalTime, Slot, SlotState, SourceId};
+use lectern_types::{
+    FloorStatus, FloorView, GrantId, LocalTime, PresenterStatus, Slot, SlotState, SourceId,
+};
 use lectern_wire::control::ShortGrantBody;
 use lectern_wire::{Header, PacketKind};
 
@@ -33,6 +35,8 @@ pub enum Fault {
     Pause,
     /// Kills the process. A new one starts when the fault ends.
     Crash,
+    /// A crash after which the checkpoint remains, and the user's client repeats its requests.
+    Restart,
     /// Hides other stations' packets but not the echoes, which the real channel cannot do.
     Partition,
 }
@@ -59,6 +63,9 @@ pub struct Station {
     pub last_delivery_times: [Micros; 4],
     /// When `poll_packet` has work to do.
     pub wake_time: Micros,
+    /// `Some` until a restarted station is asked for the floor, with whether it is asked for the role too.
+    pub pending_request: Option<bool>,
+    pub checkpoint: Option<Arc<FloorCheckpoint>>,
     clock_offset: Micros,
     next_media_time: Micros,
     socket: Vec<(Micros, Arc<Packet>)>,
@@ -96,9 +103,33 @@ impl Station {
             last_echo_time: 0,
             last_delivery_times: [0; 4],
             wake_time: now,
+            pending_request: None,
+            checkpoint: None,
             clock_offset,
             next_media_time: 0,
             socket: Vec::new(),
+        }
+    }
+
+    /// Takes over what outlives the `previous` process: its checkpoint, its client and its link.
+    pub fn continue_process(&mut self, previous: Self) {
+        if let Some(checkpoint) = &previous.checkpoint {
+            self.floor
+                .restore_checkpoint(FloorCheckpoint::clone(checkpoint));
+        }
+        let request = (previous.view.floor_status != FloorStatus::Idle)
+            .then_some(previous.view.presenter_status != PresenterStatus::Idle);
+        self.pending_request = previous.pending_request.or(request);
+        self.checkpoint = previous.checkpoint;
+        self.downlink_cut_end = previous.downlink_cut_end;
+        self.uplink_cut_end = previous.uplink_cut_end;
+        self.last_broadcast_time = previous.last_broadcast_time;
+        self.last_echo_time = previous.last_echo_time;
+    }
+
+    pub fn update_checkpoint(&mut self, now: LocalTime) {
+        if !self.floor.has_suspended_grant(now) {
+            self.checkpoint = self.floor.build_checkpoint(now).map(Arc::new);
         }
     }
 
@@ -149,7 +180,7 @@ impl Station {
             Fault::CutUplink => vec![&mut self.uplink_cut_end],
             Fault::CutBoth => vec![&mut self.downlink_cut_end, &mut self.uplink_cut_end],
             Fault::Pause => vec![&mut self.pause_end],
-            Fault::Crash => vec![&mut self.pause_end, &mut self.downlink_cut_end],
+            Fault::Crash | Fault::Restart => vec![&mut self.pause_end, &mut self.downlink_cut_end],
             Fault::Partition => vec![&mut self.partition_end],
         };
         for time in end_times {
@@ -182,6 +213,13 @@ impl Station {
     /// Returns a control packet, or an empty media packet while the station holds a slot.
     pub fn poll_packet(&mut self, now: Micros) -> Option<Packet> {
         let local_time = self.get_local_time(now);
+        if let Some(is_role_requested) = self.pending_request.take() {
+            self.floor.resume_grant(local_time);
+            self.floor.request_floor(local_time);
+            if is_role_requested {
+                self.floor.request_presenter(local_time);
+            }
+        }
         if self
             .floor
             .poll_timeout()
@@ -210,6 +248,9 @@ impl Station {
                 body: Vec::new(),
             })
         });
+        if packet.is_some() {
+            self.update_checkpoint(local_time);
+        }
         // A resumed process may transmit before it reads its socket, which is the harder order.
         self.drain_socket(now);
         self.read_outputs(now);
@@ -226,6 +267,9 @@ impl Station {
     }
 
     pub fn read_outputs(&mut self, now: Micros) {
+        if !self.floor.has_resumable_grant(self.get_local_time(now)) {
+            self.checkpoint = None;
+        }
         if let Some(view) = self.floor.poll_view() {
             self.short_grants
                 .handle_floor_view(self.get_local_time(now), &view);
@@ -242,7 +286,12 @@ impl Station {
         let media_time = self
             .get_grant()
             .map_or(Micros::MAX, |_| self.next_media_time);
-        self.wake_time = timeout.min(media_time).max(now).max(self.pause_end);
+        let request_time = self.pending_request.map_or(Micros::MAX, |_| now);
+        self.wake_time = timeout
+            .min(media_time)
+            .min(request_time)
+            .max(now)
+            .max(self.pause_end);
     }
 
     fn drain_socket(&mut self, now: Micros) {

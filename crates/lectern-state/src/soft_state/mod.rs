@@ -4,6 +4,7 @@ mod chairing;
 mod description;
 mod focus;
 mod persistence;
+mod resumption;
 mod speaking;
 mod submissions;
 mod view;
@@ -18,7 +19,8 @@ use lectern_types::{
 use lectern_wire::state::StateBody;
 use lectern_wire::{Header, ParseError};
 
-use self::persistence::InterruptedRole;
+use self::resumption::InterruptedRole;
+pub use self::resumption::StateCounters;
 use crate::announcer::Announcer;
 use crate::collector::{Announcement, Collector};
 use crate::expiry::ExpiryTimers;
@@ -48,6 +50,8 @@ pub struct SoftState {
     has_restored_state: bool,
     storage: Storage,
     interrupted_role: Option<InterruptedRole>,
+    /// The grant under which an earlier process announced the end of the seminar.
+    ended_grant: Option<GrantId>,
     /// The local time at which the wall clock read 0.
     unix_epoch: LocalTime,
     /// The last title that a presenter of this seminar announced.
@@ -76,6 +80,7 @@ impl SoftState {
             has_restored_state: false,
             storage: Storage::default(),
             interrupted_role: None,
+            ended_grant: None,
             unix_epoch: now,
             title: Arc::default(),
             view: StateView::default(),
@@ -93,6 +98,7 @@ impl SoftState {
             .carousel
             .budget
             .set_batched(now, is_rate_reduced);
+        self.detect_interruption(now, floor.floor_status.grant());
         self.floor = floor;
         self.expiry_timers
             .set_presenter(now, self.get_presenter_grant());
@@ -245,6 +251,7 @@ impl SoftState {
         self.seminar.polls.unix_time_s =
             u32::try_from((now - self.unix_epoch).as_secs()).unwrap_or(u32::MAX);
         self.update_expiry(now);
+        self.interrupted_role.take_if(|role| role.deadline <= now);
         let old_status = self.seminar.status;
         let presentation = self.update_seminar(now);
         let status = self.seminar.status;

@@ -7,21 +7,13 @@ use lectern_wire::ParseError;
 use lectern_wire::state::{Item, ItemKind, StoredState};
 
 use super::SoftState;
+use super::resumption::InterruptedRole;
 use crate::expiry::{Expiry, ExpiryTimers};
 use crate::seminar::Presentation;
 use crate::storage::{Confirmations, REFRESH_INTERVAL, Snapshot, WriteProgress};
 
 /// An older description is that of an earlier seminar, like a deck of this age.
 const MAX_DESCRIPTION_AGE: Duration = Duration::from_secs(24 * 3600);
-
-/// What this station announced as presenter before a restart. It holds again if that grant is resumed.
-#[derive(Debug)]
-pub(super) struct InterruptedRole {
-    nonce: u64,
-    end_count: u8,
-    is_ended: bool,
-    focus_items: Vec<Item>,
-}
 
 impl SoftState {
     /// Makes confirmations wait for [`Self::poll_write`] and [`Self::finish_write`].
@@ -73,12 +65,13 @@ impl SoftState {
                 _ => {}
             }
         }
-        self.interrupted_role = state.presenter.map(|(nonce, end_count)| InterruptedRole {
-            nonce,
-            end_count,
-            is_ended: state.is_ended,
-            focus_items,
-        });
+        let deadline = timers.poll_timeout().filter(|_| expiry.is_none());
+        self.interrupted_role =
+            (state.presenter_nonce.zip(deadline)).map(|(nonce, deadline)| InterruptedRole {
+                nonce,
+                focus_items,
+                deadline,
+            });
         if !self.storage.is_in_use() {
             let presentation = self.storage.confirmed.presentation.take();
             self.storage.confirmed = self.build_confirmations(presentation);
@@ -105,19 +98,6 @@ impl SoftState {
         self.storage.get_progress()
     }
 
-    /// Restores the focus areas and the end once the station presents under the grant that it stored.
-    pub(super) fn resume_interrupted_role(&mut self, now: LocalTime) {
-        let own_nonce = self.floor.floor_status.grant().map(|grant| grant.nonce);
-        let role = self.interrupted_role.take();
-        if let Some(role) = role.filter(|role| Some(role.nonce) == own_nonce) {
-            self.seminar.chair.end_count = role.end_count;
-            self.seminar.chair.directives.is_ended = role.is_ended;
-            if let Ok(items) = <[Item; 2]>::try_from(role.focus_items) {
-                self.announcer.set_items(now, items);
-            }
-        }
-    }
-
     /// Passes the current state to the storage. A station that only listens stores nothing.
     pub(super) fn update_storage(&mut self, presentation: Option<Presentation>) {
         let confirmations = self.build_confirmations(presentation);
@@ -125,8 +105,7 @@ impl SoftState {
             || self.has_restored_state
             || !confirmations.own_question_ids.is_empty()
             || confirmations.own_answer.is_some()
-            || (confirmations.presentation.as_ref())
-                .is_some_and(|presentation| !presentation.is_empty() || !self.title.is_empty())
+            || confirmations.presentation.is_some()
             || self.iter_own_items().next().is_some();
         let snapshot = (self.is_storage_enabled && has_own_state).then(|| self.build_snapshot());
         self.storage
@@ -179,8 +158,8 @@ impl SoftState {
             is_slot_reserved: seminar.chair.directives.is_slot_reserved,
             is_ended: seminar.is_ended,
             vacancy: None,
-            presenter: (grant.map(|grant| (grant.nonce, seminar.chair.end_count)))
-                .or(interrupted_role.map(|role| (role.nonce, role.end_count))),
+            presenter_nonce: (grant.map(|grant| grant.nonce))
+                .or(interrupted_role.map(|role| role.nonce)),
         };
         (state, self.expiry_timers)
     }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use lectern_types::{
-    AnswerStatus, ChairView, Focus, HolderState, OwnAnswer, OwnQuestion, PollId, PollPhase,
-    QuestionStatus, Slot, StateView,
+    AnswerStatus, ChairView, FloorPolicy, Focus, HolderState, OwnAnswer, OwnQuestion, PollId,
+    PollPhase, QuestionStatus, Slot, StateView,
 };
 use lectern_wire::state::Item;
 
@@ -64,7 +64,10 @@ impl SoftState {
             replies,
             chair: ChairView {
                 called_id: seminar.directives.called_id,
-                floor_policy: seminar.get_floor_policy(),
+                floor_policy: FloorPolicy {
+                    is_former_presenter: self.interrupted_role.is_some() && !seminar.status.is_over,
+                    ..seminar.get_floor_policy()
+                },
                 is_ended: seminar.is_ended,
                 speakers: seminar.chair.build_speaker_states(&self.get_reports()),
                 own_countdown: self.speaker.countdown(),

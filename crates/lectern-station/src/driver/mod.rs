@@ -26,6 +26,7 @@ use batching::{BATCH_INTERVAL, DECK_BATCH_INTERVAL, MediaArrivals, UNPACED_BATCH
 pub(crate) use setup::build_driver;
 
 use crate::audio_loss::AudioLossCounter;
+use crate::checkpoint::CheckpointMemory;
 use crate::clock::{Clock, read_host_clock};
 use crate::diagnosis::Diagnosis;
 use crate::disk::StateDirectory;
@@ -57,6 +58,7 @@ pub(crate) struct Driver {
     pub diagnosis: Diagnosis,
     pub state_directory: StateDirectory,
     seminar_file: seminar_file::SeminarFile,
+    checkpoint_memory: CheckpointMemory,
     pub rtp_output: Option<RtpOutput>,
     pub transcoders: Transcoders,
     pub recorder: Option<Recorder>,
@@ -105,13 +107,17 @@ impl Driver {
 
     /// Delivers the due events and sends the due packets.
     pub fn flush_output(&mut self) {
+        self.checkpoint_memory.expire_checkpoint(&mut self.station);
         self.seminar_file.exchange_state(
             self.clock.read_time(),
             &mut self.station,
             &mut self.diagnosis,
         );
         self.deliver_events();
-        if self.link.send_packets(self.clock, &mut self.station) {
+        if self
+            .link
+            .send_packets(self.clock, &mut self.station, &mut self.checkpoint_memory)
+        {
             self.deliver_events();
         }
     }
@@ -245,6 +251,8 @@ impl Driver {
             self.station
                 .handle_command(self.clock.read_time(), command)?;
         }
+        self.station
+            .update_checkpoint(self.clock.read_time(), &mut self.checkpoint_memory);
         self.reconcile_inputs();
         Ok(())
     }

@@ -8,6 +8,7 @@ use lectern_record::Recorder;
 
 use super::seminar_file::SeminarFile;
 use super::{Driver, MediaArrivals};
+use crate::checkpoint::CheckpointMemory;
 use crate::clock::{Clock, read_host_clock};
 use crate::config::{read_key_file, require_option};
 use crate::diagnosis::Diagnosis;
@@ -30,6 +31,10 @@ pub(crate) fn build_driver(
         options.clock_drift_ppm.unwrap_or(0.0),
         options.clock_offset_s.unwrap_or(0.0),
     );
+    let state_directory = StateDirectory::new(options);
+    let (checkpoint_memory, checkpoint) =
+        CheckpointMemory::open(options, state_directory.get_station_id(), clock);
+    let clock = checkpoint_memory.clock;
     let now = clock.read_time();
     let media_rates = get_media_rates(config.media.slot_rate_kbps);
     let inputs = Inputs::open(options, media_rates, extensions.generator, clock)?;
@@ -58,14 +63,17 @@ pub(crate) fn build_driver(
     let recorder = options.record.as_deref().map(|directory| {
         Recorder::start(directory).map_err(|error| options.locate_error(&["record"], error))
     });
-    let state_directory = StateDirectory::new(options);
     let mut station = Station::new(config, now, draw_random_bytes()?);
+    if let Some(checkpoint) = checkpoint {
+        station.restore_checkpoint(checkpoint);
+    }
     let seminar_file = SeminarFile::open(&state_directory, &mut station, now);
     let driver = Driver {
         capture_sink: None,
         clock,
         station,
         seminar_file,
+        checkpoint_memory,
         inputs,
         views: Views::default(),
         shown_pages: Default::default(),

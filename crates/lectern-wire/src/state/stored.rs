@@ -47,8 +47,8 @@ pub struct StoredState {
     pub is_ended: bool,
     /// `None` while there is a presenter, and when the last one's seminar has timed out.
     pub vacancy: Option<Vacancy>,
-    /// While this station presents, the nonce of its grant and the number of seminars that it has ended.
-    pub presenter: Option<(u64, u8)>,
+    /// The nonce of the grant under which this station presents, or did until an interruption.
+    pub presenter_nonce: Option<u64>,
 }
 
 /// The time since the presenter role became free.
@@ -131,11 +131,8 @@ impl StoredState {
                 write_option(value, vacancy.idle_duration, write_duration);
             });
         }
-        if let Some((nonce, end_count)) = self.presenter {
-            write_field(&mut bytes, PRESENTER_FIELD, |value| {
-                value.put_u64(nonce);
-                value.put_u8(end_count);
-            });
+        if let Some(nonce) = self.presenter_nonce {
+            write_field(&mut bytes, PRESENTER_FIELD, |value| value.put_u64(nonce));
         }
         for item in &self.items {
             write_field(&mut bytes, FIRST_ITEM_FIELD + item.kind() as u8, |value| {
@@ -164,7 +161,7 @@ impl StoredState {
                         idle_duration: read_option(value, read_duration)?,
                     })
                 }
-                PRESENTER_FIELD => state.presenter = Some((value.read_u64()?, value.read_u8()?)),
+                PRESENTER_FIELD => state.presenter_nonce = Some(value.read_u64()?),
                 FIRST_ITEM_FIELD.. => {
                     let kind = ItemKind::ALL.get(usize::from(field_type - FIRST_ITEM_FIELD));
                     let item = kind.map(|&kind| Item::parse(kind, value.read_remaining()));

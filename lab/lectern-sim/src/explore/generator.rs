@@ -407,7 +407,12 @@ impl Generator {
 
     pub fn draw_event_time(&mut self) -> Duration {
         let start_s = self.choose_weighted(&[(FIRST_GRANT_S, 3), (0.0, 1)]);
-        self.draw_duration(start_s..self.scenario.duration.as_secs_f64() - SETTLING_S)
+        self.draw_duration(start_s..self.get_event_deadline().as_secs_f64())
+    }
+
+    /// Returns the time from which a scenario only settles.
+    pub fn get_event_deadline(&self) -> Duration {
+        self.scenario.duration - Duration::from_secs_f64(SETTLING_S)
     }
 
     /// Favours lengths near the round trip and near the 5 s after which a silent holder loses its grant.

@@ -2,6 +2,7 @@
 
 mod generator;
 mod random;
+mod restarts;
 mod seminar;
 mod shrink;
 mod storage;

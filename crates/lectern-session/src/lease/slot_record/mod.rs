@@ -175,6 +175,7 @@ impl SlotRecord {
             }
         }
         grant.last_packet_time = arrival.time;
+        grant.is_inherited = false;
         grant.silence_start_time = arrival.time;
     }
 

@@ -107,6 +107,7 @@ impl SlotRecord {
             let silence_start_time = send_time - relayed.verified_silence;
             grant.silence_start_time = grant.silence_start_time.max(silence_start_time);
         }
+        grant.is_inherited = false;
         grant.last_packet_time = grant.last_packet_time.max(last_packet_time);
         self.last_holder_packet_time = self.last_holder_packet_time.max(Some(last_packet_time));
     }
