@@ -122,6 +122,25 @@ fn recording_covers_both_sides_of_an_outage_after_sigkill() {
 }
 
 #[test]
+fn recording_has_the_audio_that_fades_cost_the_live_output() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let sender = network.start_station(0, "--audio-input generated");
+    let options = format!("--record recordings --rtp-output {}", network.rtp_output);
+    let mut recorder = network.start_station(1, &options);
+    let probe = network.start_probe(sender.acquire_floor().slot, MediaKind::Audio);
+    probe.wait_for_frames(read_time(), 150);
+    for _ in 0..2 {
+        network.bus.cut(1, Link::Down, Duration::from_millis(200));
+        let frames = probe.wait_for_frames(read_time(), 200);
+        assert!(frames.iter().any(|frame| frame.follows_gap));
+    }
+    assert!(recorder.process.terminate(TIMEOUT).unwrap().success());
+    let times = decode_recording(&network, "a");
+    let gaps = times.windows(2).filter(|pair| pair[1] - pair[0] > 0.015);
+    assert_eq!(Vec::from_iter(gaps), [[0.0; 2]; 0]);
+}
+
+#[test]
 fn full_disk_is_reported_and_does_not_disturb_the_live_output() {
     let mut network = TestNetwork::start(Profile::Clear, 1);
     let sender = network.start_station(0, "--audio-input generated");

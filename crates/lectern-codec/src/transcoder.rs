@@ -12,10 +12,10 @@ use crate::{CodecError, EncoderConfig, H264Encoder};
 /// An RTP player cannot ask for the reference chain, and waits for a keyframe.
 const KEYFRAME_INTERVAL: Duration = Duration::from_millis(1300);
 /// With the screen's rate, the audio and the packet headers, a speaker stays under 8 Mbit/s.
-const VIDEO_BITS_PER_SECOND: f64 = 3_000_000.0;
+const VIDEO_BITS_PER_SECOND: f64 = 2_900_000.0;
 const SCREEN_BITS_PER_SECOND: f64 = 4_400_000.0;
 /// The quantizers of an empty and of a full rate buffer, which holds one second.
-const MIN_QUANTIZER: f64 = 14.0;
+const MIN_QUANTIZER: f64 = 12.0;
 const MAX_QUANTIZER: f64 = 44.0;
 const NOMINAL_FRAME_RATE: u32 = 30;
 
@@ -76,8 +76,11 @@ impl Transcoder {
         kind: MediaKind,
         time: LocalTime,
     ) -> Result<AccessUnit, CodecError> {
+        let is_screen = kind == MediaKind::Screen;
+        // With CABAC, a picture of a film would take as long as it lasts. Slices would run in the
+        // thread pool that OpenH264 shares with the station's own encoders.
         let config = EncoderConfig {
-            has_cabac: true,
+            has_cabac: !is_screen,
             ..EncoderConfig::new(picture.get_size(), NOMINAL_FRAME_RATE)
         };
         let mut encoder = match self.encoder.take() {
@@ -94,9 +97,9 @@ impl Transcoder {
         if unit.is_keyframe {
             self.next_keyframe_time = Some(time + KEYFRAME_INTERVAL);
         }
-        let bits_per_second = match kind {
-            MediaKind::Screen => SCREEN_BITS_PER_SECOND,
-            _ => VIDEO_BITS_PER_SECOND,
+        let bits_per_second = match is_screen {
+            true => SCREEN_BITS_PER_SECOND,
+            false => VIDEO_BITS_PER_SECOND,
         };
         let send_duration = Duration::from_secs_f64(unit.data.len() as f64 * 8.0 / bits_per_second);
         self.buffer_empty_time = Some(time + buffer_duration + send_duration);

@@ -9,7 +9,10 @@ use super::obu::{Obu, obu_type};
 use super::sequence_header::parse_sequence_header;
 use crate::{DecodeError, Picture, PictureSize};
 
-/// libaom allocates its frame buffers with the first frame, so an unused decoder is cheap.
+/// A second thread saves a third of the time for a 1920x1080 picture.
+const THREAD_COUNT: u32 = 2;
+
+/// libaom creates its buffers and threads with the first frame, so an unused decoder is cheap.
 pub(crate) struct Av1Decoder(Box<aom::aom_codec_ctx_t>);
 
 // SAFETY: A libaom context has no thread-local state, and `&mut self` serializes all calls.
@@ -20,7 +23,7 @@ unsafe impl Sync for Av1Decoder {}
 impl Av1Decoder {
     pub fn new() -> Result<Self, DecodeError> {
         let config = aom::aom_codec_dec_cfg_t {
-            threads: 1,
+            threads: THREAD_COUNT,
             w: 0,
             h: 0,
             allow_lowbitdepth: 1,
