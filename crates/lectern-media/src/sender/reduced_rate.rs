@@ -31,6 +31,9 @@ const MOTION_DURATION: Duration = Duration::from_millis(400);
 pub(super) const JOIN_DURATION: Duration = Duration::from_millis(1200);
 /// The packets per second that a small picture gets in any case, so that random loss does not matter.
 const MIN_JOIN_PACKET_RATE: f64 = 20.0;
+/// The repair of a moving screen's transfer beyond its mean loss, in standard deviations. No later
+/// repair completes such a picture, and a fade may take the next two.
+const MOVING_DEVIATION_COUNT: f64 = 5.0;
 /// Time before the end of a transfer at which the next one's keyframe is requested.
 const KEYFRAME_LEAD_TIME: Duration = Duration::from_millis(150);
 
@@ -186,10 +189,8 @@ impl ReducedRatePlanner {
     }
 
     /// Returns the packets that deliver `symbol_count` symbols through random and excess loss.
-    fn count_packets(&self, symbol_count: usize) -> usize {
-        self.loss_model
-            .limit_to_required()
-            .count_transfer_packets(symbol_count)
+    fn count_packets(&self, symbol_count: usize) -> usize { let model = self.loss_model.limit_to_required();
+if self.is_moving { symbol_count + model.count_repair_symbols(symbol_count, MOVING_DEVIATION_COUNT).ceil() as usize } else { model.count_transfer_packets(symbol_count) }
     }
 
     fn fits_budget(&self, screen: &StreamQueue, index: usize) -> bool {
