@@ -561,7 +561,19 @@ impl Station {
             .get_send_permit(now)
             .filter(|_| now >= self.uplink.controller.get_ready_time())?;
         let grant = permit.grant;
-        sender.set_thinned(now, permit.is_rate_reduced);
+        let mut link = self
+            .uplink
+            .controller
+            .get_link_state(self.monitor.get_estimate());
+        link.is_rate_reduced = permit.is_rate_reduced;
+        link.channel_delay = sender.get_channel_delay();
+        if let Some(followed) = self.floor.get_followed_grant(grant.slot) {
+            link.channel_delay = followed.channel_delay;
+            self.uplink
+                .controller
+                .set_channel_delay(followed.channel_delay);
+        }
+        sender.set_link_state(now, link);
         let state_time = self.state.get_next_send_time().max(now);
         if state_time <= sender.poll_send_horizon(now)
             && let Some(body) = self.state.poll_body(state_time)
@@ -569,16 +581,6 @@ impl Station {
             self.body_buffer = body;
             return Some((grant, PacketKind::State));
         }
-        if let Some(followed) = self.floor.get_followed_grant(grant.slot) {
-            sender.set_channel_delay(followed.channel_delay);
-            self.uplink
-                .controller
-                .set_channel_delay(followed.channel_delay);
-        }
-        sender.adapt_to_uplink(now, &self.uplink.controller);
-        let mut link = self.monitor.get_estimate();
-        link.probe_delay = self.uplink.controller.get_probe_delay();
-        sender.set_link_estimate(link);
         sender.set_file_ready(is_file_ready);
         self.body_buffer.clear();
         let kind = sender.poll_packet(now, &mut self.body_buffer);

@@ -47,6 +47,11 @@ impl MediaSender {
         }
     }
 
+    /// Returns the channel delay of the newest link state.
+    pub fn get_channel_delay(&self) -> Duration {
+        self.link.channel_delay
+    }
+
     /// Switches between the full stream and the reduced-rate one, which has only audio and the screen.
     fn update_reduced_rate(&mut self, now: LocalTime) {
         if self.link.is_rate_reduced {

@@ -89,7 +89,7 @@ impl AudioQueue {
     ) -> Result<(), FrameError> {
         FrameError::check_length(&frame.data, MAX_AUDIO_FRAME_BYTES)?;
         self.remove_finished_frames(now);
-        if self.frames.len() == MAX_QUEUED_FRAME_COUNT {
+        if self.frames.len() >= MAX_QUEUED_FRAME_COUNT {
             return Err(FrameError::QueueFull);
         }
         let span = (send_deadline - ARRIVAL_MARGIN - now).min(MAX_REPEAT_SPAN);
@@ -101,6 +101,19 @@ impl AudioQueue {
             send_deadline: send_deadline.max(now + MIN_LIFETIME),
         });
         Ok(())
+    }
+
+    /// Adds one more copy of the newest frame, for a later `send_deadline`.
+    pub fn add_copy(&mut self, now: LocalTime, send_deadline: LocalTime) {
+        let last_time = (send_deadline - ARRIVAL_MARGIN).min(now + MAX_REPEAT_SPAN);
+        let copy = self.frames.back().map(|newest| QueuedFrame {
+            index: newest.index,
+            frame: newest.frame.clone(),
+            copy_times: [now, now, last_time],
+            sent_count: COPY_TOLERANCES.len() - 1,
+            send_deadline,
+        });
+        self.frames.extend(copy);
     }
 
     pub fn get_due_time(&self) -> Option<LocalTime> {

@@ -15,7 +15,6 @@ mod reduced_rate;
 mod repair;
 mod scheduler;
 mod screen_class;
-mod setters;
 mod stream;
 mod transmit;
 mod video_limit;
@@ -25,7 +24,7 @@ mod work;
 use std::time::Duration;
 
 use lectern_fec::STREAM_COUNT;
-use lectern_types::limits::LIP_SYNC_LIMIT;
+use lectern_types::limits::{DEFAULT_PLAYOUT_DELAY, LIP_SYNC_LIMIT};
 use lectern_types::{FrameIndex, InputFrame, LocalTime, MediaKind, SceneId};
 use lectern_wire::media::{FrameHeader, SYMBOL_BYTES, SYMBOL_STREAMS};
 
@@ -51,6 +50,8 @@ const TOLERATED_JITTER: Duration = Duration::from_millis(15);
 const TOLERATED_AUDIO_JITTER: Duration = Duration::from_millis(6);
 /// Time that a burst's audio packets take. It adds to the margin of a single packet.
 const BURST_AUDIO_DURATION: Duration = Duration::from_millis(6);
+/// The least time until its send deadline in which the copies of an audio frame can meet it.
+const MIN_AUDIO_SPAN: Duration = Duration::from_millis(10);
 
 type Streams = [StreamQueue; STREAM_COUNT];
 
@@ -150,18 +151,38 @@ impl MediaSender {
         let delay = self.link.channel_delay + self.get_jitter().saturating_sub(tolerated_jitter);
         let deadline = frame.capture_time + self.playout_delay - delay;
         match kind {
-            MediaKind::Audio => {
-                self.audio.push_frame(now, index, frame.clone(), deadline)?;
-                if self.reduced_rate.is_none() {
-                    self.late_audio
-                        .push_frame(now, index, frame, deadline, delay);
-                }
-                Ok(())
-            }
+            MediaKind::Audio => self.push_audio(now, index, frame, deadline, delay),
             MediaKind::Video => self.push_picture(now, VIDEO, index, &frame, deadline),
             MediaKind::Screen => self.push_picture(now, SCREEN, index, &frame, deadline),
         }?;
         Ok(index)
+    }
+
+    /// Serves listeners with the default playout delay too, if the channel's `delay` leaves them time.
+    fn push_audio(
+        &mut self,
+        now: LocalTime,
+        index: FrameIndex,
+        frame: InputFrame,
+        deadline: LocalTime,
+        delay: Duration,
+    ) -> Result<(), FrameError> {
+        let default_deadline = frame.capture_time + DEFAULT_PLAYOUT_DELAY - delay;
+        let first_deadline = if default_deadline > now + MIN_AUDIO_SPAN {
+            deadline.min(default_deadline)
+        } else {
+            deadline
+        };
+        self.audio
+            .push_frame(now, index, frame.clone(), first_deadline)?;
+        if self.reduced_rate.is_none() {
+            if first_deadline < deadline {
+                self.audio.add_copy(now, deadline);
+            }
+            self.late_audio
+                .push_frame(now, index, frame, deadline, delay);
+        }
+        Ok(())
     }
 
     fn push_picture(

@@ -189,8 +189,16 @@ impl ReducedRatePlanner {
     }
 
     /// Returns the packets that deliver `symbol_count` symbols through random and excess loss.
-    fn count_packets(&self, symbol_count: usize) -> usize { let model = self.loss_model.limit_to_required();
-if self.is_moving { symbol_count + model.count_repair_symbols(symbol_count, MOVING_DEVIATION_COUNT).ceil() as usize } else { model.count_transfer_packets(symbol_count) }
+    fn count_packets(&self, symbol_count: usize) -> usize {
+        let model = self.loss_model.limit_to_required();
+        if self.is_moving {
+            symbol_count
+                + model
+                    .count_repair_symbols(symbol_count, MOVING_DEVIATION_COUNT)
+                    .ceil() as usize
+        } else {
+            model.count_transfer_packets(symbol_count)
+        }
     }
 
     fn fits_budget(&self, screen: &StreamQueue, index: usize) -> bool {

@@ -40,6 +40,19 @@ fn listener_at_1000_ms_hears_a_default_speaker_through_a_storm() {
 }
 
 #[test]
+fn speaker_with_a_long_delay_protects_a_listener_with_the_default() {
+    let mut setup = create_setup(Profile::Lossy, 21 * SECOND);
+    setup.config.playout_delay = Duration::from_millis(670);
+    let transmission = setup.transmit_frames(create_audio(20 * SECOND));
+    let reception = transmission.receive_frames(ReceiverSetup {
+        playout_changes: vec![(0, Duration::from_millis(400))],
+        ..Default::default()
+    });
+    let loss_percent = get_loss_percent(&[reception], Audio, 0..20 * SECOND);
+    assert!(loss_percent < 0.2, "{loss_percent}%");
+}
+
+#[test]
 fn recording_gets_each_frame_of_a_fade_once() {
     let transmission =
         create_setup(Profile::Clear, 6 * SECOND).transmit_frames(create_audio(4 * SECOND));
