@@ -1,0 +1,45 @@
+# Winners and successors that nobody heard
+
+0.3.0 listed three arbitration failures without a proof, and 20,000 random scenarios and one aimed scenario gave five more. Each was read as a timeline of
+one slot's packets, with their receivers, the views and the faults. All figures are from the simulator.
+
+| Case | What the packets showed | Outcome |
+|---|---|---|
+| A pause of 5.5 s with a rival, and seed 41708265 | A listener lost the winner's first announcement, so it recorded the winner's media as a rival's. The predecessor's release then looked contested, and the winner was held down on its own account. | A release is contested only if its grant was sending. 5 of 40 seeds failed before, and 0 of 204 after. |
+| Seed 41706783, `single_sender` | A table restored a predecessor's receiver, which inherited its successor's "not held down" and output a slide from its hold-down. The review had blamed the checker's estimate, but this was a fault too. | A restored receiver waits for its next packet. |
+| Seed 41700905, `unheard-winner` | A reserver's uplink failed at its win, and the next claimant won 0.5 s later. | It waits. See below. |
+| `unheard-presenter` | A presenter without echoes heard another holder request the role, and kept it. | It yields: nobody requests until it has heard 5 s of silence. |
+| `unheard-successor` | A holder without video resumed its full rate with no lease, which gained it nothing. | Only video or a file resumes early. With video, run a is the limit `silent-successor`. |
+| Seed 41705320 | The successor died at 25.84 s, and its predecessor, cut off for 14 s, returned at 27.69 s with no relay left. It must resume its video by about 30.4 s, and is the holder from 30.84 s in any case. A listener cannot know before 31.14 s that the successor stayed silent. | A limit: 30 frames are due before then, and 15 may be lost. `return-in-flight` is the pair of runs. |
+
+## Waiting for a silent reserver
+
+The first winner cannot stop its video: a cut of its downlink alone looks the same, and that is one fault where the collision needs three. So the second must wait, but
+only as long as `floor_progress` allows. The hard part was the start of those 10 s, since the station that wins is not the one that has asked longest.
+
+| The wait ends | `floor_progress` failures that it added to 60,000 random scenarios without media |
+|---|--:|
+| 8.5 s after the first claim in the slot, or the own request | 8 (of 55,000). In a cold start the last slot's first claim comes 1.5 s late. |
+| 8.2 s after the first claim in any slot | 5. Earlier speakers' claims also used up the wait, which a scripted test showed. |
+| The same, of a requester that has not won. A reservation whose start was missed counts as 5.25 s old. | 2 |
+
+That is a trade. In an aimed scenario, in which a winner's uplink is cut at its win and its downlink soon after, 255 of 600 seeds fail without the wait and none with it. Those
+failures silence a speaker for up to 5 s. The added ones start a speaker 0.3 to 0.9 s late, and need at least one more fault or a storm. We kept the wait.
+`question-rush` has the same access times with and without it, on each of 12 seeds.
+
+A claimant whose gap hid the reserver learns of it from tables.
+
+| Option | Result |
+|---|---|
+| Nothing | Seed 1254460: a relay lost a paused winner's only announcement, and its certain table let the claimant take an established grant. |
+| The relay's entry is not certain | Wrong guess. Other relays then stayed uncertain too, and did not pass on a winner that they had heard. |
+| A flag, after `SHORT_GAP` of silence | The pause between a modem's bursts set it, and takeovers took over 7 s. |
+| A flag, after `FADE_GAP` | Built. |
+
+## Other findings of the search
+
+| Seed | Failure | Fix |
+|---|---|---|
+| 1104781 | All holders paused, and a requester waited 0.8 s for a shared probe window | A slot that was free a moment ago is probed at once. |
+| 1217864 | A file gave way at the very end of its repeat time, and claimed a slot again 12 s later | It ends. |
+| 1235752, 1203956 | The checker dated a paused file's end before the pause, and a receipt without its jitter | It follows the promises' wording. |
