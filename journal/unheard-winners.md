@@ -43,3 +43,4 @@ A claimant whose gap hid the reserver learns of it from tables.
 | 1104781 | All holders paused, and a requester waited 0.8 s for a shared probe window | A slot that was free a moment ago is probed at once. |
 | 1217864 | A file gave way at the very end of its repeat time, and claimed a slot again 12 s later | It ends. |
 | 1235752, 1203956 | The checker dated a paused file's end before the pause, and a receipt without its jitter | It follows the promises' wording. |
+| 1418860, 1509121 | The presenter role stayed free for 13 s, because a request that was heard for 0.36 s was owed a second wait. We had listed this as a proven limit. | Only a win that was broadcast can be established. After 8 s without a presenter, a holder waits for no other. |

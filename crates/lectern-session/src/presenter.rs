@@ -53,6 +53,8 @@ pub struct Presenter {
     stall_start_time: Option<LocalTime>,
     /// Whether that lasted [`ELECTION_TIMEOUT`] in this election. The request then ranks last.
     is_stalled: bool,
+    /// Since when this holder has asked for the role while no other holder presented.
+    vacancy_time: Option<LocalTime>,
     /// Until when this station pursues the role because it was offered.
     acceptance_deadline: Option<LocalTime>,
     /// When a resumed role is released, unless the user has asked for it by then.
@@ -94,6 +96,7 @@ impl Presenter {
         self.acceptance_deadline = None;
         self.stall_start_time = None;
         self.is_stalled = false;
+        self.vacancy_time = None;
         self.set_role(Role::Idle);
     }
 
@@ -143,7 +146,7 @@ impl Presenter {
         let arrival = &Timer::new(echo.nominal_time);
         if self.run.has_lasted(MEDIUM_RUN)
             && echo.is_fresh(now)
-            && are_other_holders_idle(arrival, own_slot, channel)
+            && are_other_holders_idle(arrival, own_slot, channel, self.is_overdue(arrival))
         {
             self.verified_time = Some(arrival.time);
             if let Role::Requesting { .. } = self.role {
@@ -201,9 +204,10 @@ impl Presenter {
 
     /// Returns the priority with which to request the role now, if this station should.
     fn select_priority(&mut self, now: &Timer, own_slot: Slot, channel: &Channel) -> Option<u32> {
+        self.vacancy_time = self.request_time.and(self.vacancy_time.or(Some(now.time)));
         let mut best_rival = None;
         for other in list_other_holders(now, own_slot, channel) {
-            match get_effective_state(now, other) {
+            match get_effective_state(now, other, self.is_overdue(now)) {
                 PresenterState::Idle => {}
                 // It may have won. A request that waited for it would look the same after a fault.
                 PresenterState::Requesting { .. } if is_silent(now, other) => return None,
@@ -223,6 +227,7 @@ impl Presenter {
                         wait.as_millis().min(u128::from(ACCEPTANCE_PRIORITY - 1)) as u32;
                     self.acceptance_deadline = None;
                     self.is_stalled = false;
+                    self.vacancy_time = None;
                     return None;
                 }
             }
@@ -246,6 +251,11 @@ impl Presenter {
             }
         };
         (Some((priority, own_slot)) > best_rival).then_some(priority)
+    }
+
+    fn is_overdue(&self, now: &Timer) -> bool {
+        self.vacancy_time
+            .is_some_and(|time| !now.is_within(VACANCY_LIMIT, time))
     }
 
     fn set_role(&mut self, role: Role) {
@@ -274,8 +284,10 @@ fn is_silent(now: &Timer, grant: &GrantRecord) -> bool {
 }
 
 /// Returns the state of `grant`, without a request that fell silent too early to have won.
-fn get_effective_state(now: &Timer, grant: &GrantRecord) -> PresenterState {
-    let is_too_short = |time| grant.silence_start_time - time < MIN_WINNING_REQUEST;
+/// If the election `is_overdue`, it also omits one that cannot have broadcast its win.
+fn get_effective_state(now: &Timer, grant: &GrantRecord, is_overdue: bool) -> PresenterState {
+    let min_duration = MIN_WINNING_REQUEST + grant.channel_delay * u32::from(is_overdue);
+    let is_too_short = |time| grant.silence_start_time - time < min_duration;
     match grant.presenter_state {
         PresenterState::Requesting { .. }
             if grant.earliest_version_time.is_some_and(is_too_short) && is_silent(now, grant) =>
@@ -287,12 +299,17 @@ fn get_effective_state(now: &Timer, grant: &GrantRecord) -> PresenterState {
 }
 
 /// Returns whether no other holder has or requests the role, even after a reception gap.
-fn are_other_holders_idle(now: &Timer, own_slot: Slot, channel: &Channel) -> bool {
+fn are_other_holders_idle(
+    now: &Timer,
+    own_slot: Slot,
+    channel: &Channel,
+    is_overdue: bool,
+) -> bool {
     channel
         .list_other_slots(own_slot)
         .all(|record| record.is_certain(now))
         && list_other_holders(now, own_slot, channel).all(|other| {
-            get_effective_state(now, other) == PresenterState::Idle
+            get_effective_state(now, other, is_overdue) == PresenterState::Idle
                 && other.last_announcement_time >= channel.last_gap_end_time
         })
 }

@@ -89,6 +89,9 @@ pub const ELECTION_TIMEOUT: Duration = Duration::from_secs(2);
 pub const RESUMED_ROLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A request that was heard for less cannot have won, even if its last announcements were lost.
 pub const MIN_WINNING_REQUEST: Duration = MEDIUM_RUN.saturating_sub(SHORT_GAP);
+/// How long a holder asks for a free role before it stops waiting for a win that nobody can have heard.
+/// It leaves time for an election within the 10 s of `floor_progress`.
+pub const VACANCY_LIMIT: Duration = Duration::from_secs(8);
 
 // Receivers
 

@@ -52,3 +52,17 @@ fn holder_that_waits_for_uncertain_slots_does_not_become_a_possible_winner() {
     network.start_fault(1, Pause, 20_000);
     network.wait_until(2000, |network| network.is_presenting(0));
 }
+
+#[test]
+fn role_is_taken_within_10_s_although_two_requests_fall_silent_before_their_wins() {
+    let mut network = Network::new(3, 1).with_holders(3);
+    (0..3).for_each(|index| network.run_command(index, Floor::request_presenter));
+    network.run_for(500);
+    network.start_fault(2, Pause, 20_000);
+    let win_ms = network
+        .clone()
+        .wait_until(7000, |network| network.is_presenting(1));
+    network.run_for(win_ms - 200);
+    network.start_fault(1, Pause, 20_000);
+    network.wait_until(9700 - win_ms, |network| network.is_presenting(0));
+}
