@@ -8,7 +8,9 @@ use std::time::Duration;
 use nix::sys::signal::{SigSet, SigmaskHow};
 use tracing::Level;
 use tracing_appender::non_blocking::{NonBlocking, NonBlockingBuilder, WorkerGuard};
+use tracing_subscriber::filter::filter_fn;
 use tracing_subscriber::fmt::writer::{BoxMakeWriter, MakeWriter};
+use tracing_subscriber::prelude::*;
 
 /// Writes that can wait for a blocked stream. The queue is allocated in full.
 const QUEUE_CAPACITY: usize = 1024;
@@ -78,6 +80,11 @@ impl Log {
             // A failed write would be reported with `eprintln!`, which panics.
             .log_internal_errors(false)
             .with_writer(self.create_writer())
+            .finish()
+            // The parser warns about every packet of a damaged stream, which would flood the log.
+            .with(filter_fn(|metadata| {
+                !metadata.target().starts_with("mpeg2ts_reader")
+            }))
             .init();
     }
 

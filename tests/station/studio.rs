@@ -70,7 +70,8 @@ fn list_children(station: &TestStation) -> Vec<Pid> {
 #[test]
 fn one_stream_feeds_two_inputs_and_its_decoders_are_restarted_and_never_orphaned() {
     let mut network = TestNetwork::start(Profile::Clear, 2);
-    let url = format!("udp://{}", network.allocate_address());
+    let address = network.allocate_address();
+    let url = format!("udp://{address}");
     let mut sender = network.start_station(0, &format!("--audio-input {url} --video-input {url}"));
     let _receiver = network.start_receiver(1);
     let slot = sender.acquire_floor().slot;
@@ -82,6 +83,9 @@ fn one_stream_feeds_two_inputs_and_its_decoders_are_restarted_and_never_orphaned
             .contains("no picture is arriving")
     );
 
+    let table_with_wrong_crc = [&[0x47, 0x40, 0, 0x10, 0, 0, 0xb0, 13][..], &[0; 180]].concat();
+    let socket = std::net::UdpSocket::bind((address.ip(), 0)).unwrap();
+    socket.send_to(&table_with_wrong_crc, address).unwrap();
     let _encoder = spawn_process(&mut network.create_command(&format!(
         "ffmpeg -v error -re -f lavfi -i testsrc2=s=320x240:r=60 -re -f lavfi -i sine=1000 \
          -c:v mpeg2video -c:a mp2 -f mpegts {url}"
@@ -118,6 +122,9 @@ fn one_stream_feeds_two_inputs_and_its_decoders_are_restarted_and_never_orphaned
             .is_none()
             .then_some(())
     });
+
+    let log = sender.read_log();
+    assert!(!log.contains("crc") && !log.contains("PES"));
 
     let status_path = format!("/proc/{}/status", list_children(&sender)[0]);
     sender.process.send_signal(Signal::SIGKILL);

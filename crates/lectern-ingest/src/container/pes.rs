@@ -91,7 +91,7 @@ impl PesAssembler {
 
     /// Returns the PES packet whose [`COMPLETION_TIMEOUT`] has passed at `now`.
     pub fn poll_packet(&mut self, now: LocalTime) -> Option<Packet> {
-        let is_due = now - self.arrival_time >= COMPLETION_TIMEOUT;
+        let is_due = !self.bytes.is_empty() && now - self.arrival_time >= COMPLETION_TIMEOUT;
         (is_due && self.entry.track == Track::Picture).then(|| self.take_packet())?
     }
 
