@@ -115,6 +115,12 @@ pub trait LiveScreenSource: Send {
     /// Returns the newest picture, unless it has been returned before.
     fn poll_picture(&mut self) -> Option<LivePicture>;
 
+    /// Returns the oldest of a few pictures that were replaced before they were polled, so that one
+    /// slow frame costs a moving screen no picture. [`Self::poll_picture`] discards them.
+    fn poll_replaced_picture(&mut self) -> Option<LivePicture> {
+        None
+    }
+
     /// Returns the capture time of the newest picture that was replaced before it was polled, once.
     fn take_skipped_time(&mut self) -> Option<LocalTime> {
         None

@@ -1,6 +1,6 @@
 //! NAL units, parameter sets and slice headers (H.264 clause 7.3).
 
-use lectern_picture::PictureSize;
+use lectern_picture::{AccessUnit, PictureSize};
 
 const FRAME_NUMBER_BITS: u32 = 8;
 /// The value of `pic_init_qp`, from which each slice's quantizer is a difference.
@@ -68,8 +68,12 @@ fn start_nal_unit(nal_unit_type: u32) -> BitWriter {
 }
 
 /// Returns the SPS and the PPS of a Main profile stream that displays pictures of `size`.
-pub(super) fn write_parameter_sets(size: PictureSize) -> Vec<u8> {
-    [write_sequence_parameters(size), write_picture_parameters()].concat()
+fn write_parameter_sets(size: PictureSize, chroma_offset: i8) -> Vec<u8> {
+    [
+        write_sequence_parameters(size),
+        write_picture_parameters(chroma_offset),
+    ]
+    .concat()
 }
 
 fn write_sequence_parameters(size: PictureSize) -> Vec<u8> {
@@ -117,7 +121,7 @@ fn write_sequence_parameters(size: PictureSize) -> Vec<u8> {
     writer.into_nal_unit()
 }
 
-fn write_picture_parameters() -> Vec<u8> {
+fn write_picture_parameters(chroma_offset: i8) -> Vec<u8> {
     let mut writer = start_nal_unit(8);
     writer.write_unsigned(0); // pic_parameter_set_id
     writer.write_unsigned(0); // seq_parameter_set_id
@@ -128,7 +132,7 @@ fn write_picture_parameters() -> Vec<u8> {
     writer.write_bits(3, 0); // no weighted prediction
     writer.write_signed(0); // pic_init_qp_minus26
     writer.write_signed(0); // pic_init_qs_minus26
-    writer.write_signed(0); // chroma_qp_index_offset
+    writer.write_signed(chroma_offset.into()); // chroma_qp_index_offset
     writer.write_bits(3, 0b100); // deblocking control, no constrained intra, no redundant pictures
     writer.into_nal_unit()
 }
@@ -140,6 +144,8 @@ pub(super) struct PictureHeader {
     pub keyframe_id: Option<u8>,
     pub frame_number: u8,
     pub quantizer: u8,
+    /// What is added to `quantizer` for chroma. It is constant from a keyframe to the next.
+    pub chroma_offset: i8,
     pub is_deblocked: bool,
 }
 
@@ -170,4 +176,28 @@ pub(super) fn start_slice(header: PictureHeader, first_index: usize) -> BitWrite
     }
     writer.align_with(true);
     writer
+}
+
+/// Returns `size` extended to whole macroblocks.
+pub(super) fn get_coded_size(size: PictureSize) -> PictureSize {
+    PictureSize::new(
+        size.width.next_multiple_of(16),
+        size.height.next_multiple_of(16),
+    )
+}
+
+/// Returns the NAL units `slices`, after the parameter sets if they are a keyframe.
+pub(super) fn write_access_unit(
+    header: PictureHeader,
+    display_size: PictureSize,
+    slices: &[u8],
+) -> AccessUnit {
+    let is_keyframe = header.keyframe_id.is_some();
+    let mut data = if is_keyframe {
+        write_parameter_sets(display_size, header.chroma_offset)
+    } else {
+        Vec::new()
+    };
+    data.extend_from_slice(slices);
+    AccessUnit { data, is_keyframe }
 }

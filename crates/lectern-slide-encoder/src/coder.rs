@@ -16,6 +16,8 @@ pub(super) struct PictureCoder<'a> {
     pub reference: Option<&'a Reference>,
     /// The squared error that is worth one bit.
     pub lambda: f32,
+    /// Limits the searches to one partition and one Intra 4x4 mode.
+    pub is_real_time: bool,
     pub luma_scales: Scales,
     pub chroma_scales: Scales,
 }
@@ -31,8 +33,9 @@ impl<'a> PictureCoder<'a> {
             header,
             reference,
             lambda: 0.6 * ((f32::from(header.quantizer) - 12.0) / 3.0).exp2(),
+            is_real_time: false,
             luma_scales: Scales::for_luma(header.quantizer),
-            chroma_scales: Scales::for_chroma(header.quantizer),
+            chroma_scales: Scales::for_chroma(header.quantizer, header.chroma_offset),
         }
     }
 }

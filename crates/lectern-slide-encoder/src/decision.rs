@@ -56,14 +56,15 @@ impl MacroblockCoder<'_> {
     }
 
     fn get_intra_effort(&self) -> IntraEffort {
+        let limit_mode_count = |count| if self.picture.is_real_time { 1 } else { count };
         match self.picture.reference {
             Some(_) => IntraEffort {
                 min_bits: 80.0,
-                mode_count: 2,
+                mode_count: limit_mode_count(2),
             },
             None => IntraEffort {
                 min_bits: 15.0,
-                mode_count: 4,
+                mode_count: limit_mode_count(4),
             },
         }
     }
@@ -114,7 +115,12 @@ impl MacroblockCoder<'_> {
         let mut search = MotionSearch::new(self, reference);
         let mut candidates = Vec::with_capacity(4);
         let mut lowest_estimate = f32::INFINITY;
-        for (split, min_bits) in SPLIT_MIN_BITS {
+        let split_count = if self.picture.is_real_time {
+            1
+        } else {
+            SPLIT_MIN_BITS.len()
+        };
+        for &(split, min_bits) in &SPLIT_MIN_BITS[..split_count] {
             if self.exceeds_bits(lowest_estimate.min(best.cost), min_bits) {
                 let candidate = search.search_split(split);
                 lowest_estimate = lowest_estimate.min(candidate.cost);

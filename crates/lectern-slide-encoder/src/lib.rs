@@ -6,6 +6,7 @@
 //! number of threads. `journal/slide-encoder.md` has the measurements.
 //!
 //! The reference picture comes from decoding the output, so there is no deblocking filter here.
+//! [`ScrollEncoder`] uses the same coding with much less search.
 
 mod analysis;
 mod bitstream;
@@ -18,6 +19,8 @@ mod motion;
 mod patch_index;
 mod reference;
 mod residual;
+mod scroll;
+mod shift;
 mod slice;
 mod syntax;
 mod tables;
@@ -29,9 +32,11 @@ use lectern_picture::{AccessUnit, DecodeError, PictureSize, VideoDecoder, conver
 use rayon::prelude::*;
 
 pub use analysis::Analysis;
-use bitstream::{PictureHeader, write_parameter_sets};
+use bitstream::{PictureHeader, get_coded_size, write_access_unit};
 use coder::PictureCoder;
 use reference::Reference;
+pub use scroll::{CopyMap, ScrollEncoder};
+pub use shift::{Shift, find_shift};
 
 /// How to encode one picture.
 #[derive(Clone, Copy)]
@@ -70,14 +75,7 @@ impl SlideFrame {
     }
 
     fn write_access_unit(&self, display_size: PictureSize) -> AccessUnit {
-        let is_keyframe = self.header.keyframe_id.is_some();
-        let mut data = if is_keyframe {
-            write_parameter_sets(display_size)
-        } else {
-            Vec::new()
-        };
-        data.extend_from_slice(&self.slices);
-        AccessUnit { data, is_keyframe }
+        write_access_unit(self.header, display_size, &self.slices)
     }
 }
 
@@ -109,10 +107,7 @@ impl SlideEncoder {
             .decoder
             .insert(reusable_decoder.map_or_else(VideoDecoder::new, Ok)?);
         // Vectors can point into the cropped margin, so this decoder must output it.
-        let coded_size = PictureSize::new(
-            frame.size.width.next_multiple_of(16),
-            frame.size.height.next_multiple_of(16),
-        );
+        let coded_size = get_coded_size(frame.size);
         let picture = decoder.decode(&frame.write_access_unit(coded_size).data)?;
         self.reference = Some((frame.size, Reference::new(picture)));
         Ok(())
@@ -183,13 +178,14 @@ impl SlideEncoder {
                 self.frame_number.wrapping_add(1)
             },
             quantizer: plan.quantizer,
+            chroma_offset: 0,
             is_deblocked: analysis.is_photographic(),
         };
         let coder = PictureCoder::new(analysis.picture, reference, header);
         let (slices, errors): (Vec<_>, Vec<u64>) = slices
             .into_par_iter()
             .with_max_len(1)
-            .map(|indices| coder.encode_slice(indices))
+            .map(|indices| coder.encode_slice(indices, |_, coder| coder.choose_macroblock()))
             .collect();
         SlideFrame {
             header,

@@ -16,8 +16,9 @@ const INDEXED_SHAPES: [(usize, usize); 3] = [(4, 4), (2, 4), (2, 2)];
 /// A decoded picture, prepared for motion search.
 pub(super) struct Reference {
     picture: Picture,
-    /// Luma at half-sample offsets to the right, downward, and both.
-    half_sample_planes: [Plane; 3],
+    /// Luma at half-sample offsets to the right, downward, and both. Without them only
+    /// whole-sample vectors are reachable.
+    half_sample_planes: Vec<Plane>,
     indexes: Vec<PatchIndex>,
 }
 
@@ -49,7 +50,7 @@ impl Reference {
     pub fn new(picture: Picture) -> Self {
         let luma = &picture.planes[0];
         let (half_sample_planes, indexes) = rayon::join(
-            || interpolate_half_samples(luma),
+            || interpolate_half_samples(luma).into(),
             || {
                 INDEXED_SHAPES
                     .par_iter()
@@ -61,6 +62,15 @@ impl Reference {
             picture,
             half_sample_planes,
             indexes,
+        }
+    }
+
+    /// Like [`Self::new`], with no interpolation and no index.
+    pub fn without_search(picture: Picture) -> Self {
+        Self {
+            picture,
+            half_sample_planes: Vec::new(),
+            indexes: Vec::new(),
         }
     }
 
@@ -76,7 +86,8 @@ impl Reference {
     pub fn is_reachable(&self, region: Region, vector: MotionVector) -> bool {
         let (x, y) = region.displace_by(vector);
         let size = self.picture.get_size();
-        HORIZONTAL_RANGE.contains(&vector.x)
+        ((vector.x | vector.y) % 4 == 0 || !self.half_sample_planes.is_empty())
+            && HORIZONTAL_RANGE.contains(&vector.x)
             && VERTICAL_RANGE.contains(&vector.y)
             && (0..=4 * size.width as isize - 16 * region.partition.width as isize).contains(&x)
             && (0..=4 * size.height as isize - 16 * region.partition.height as isize).contains(&y)
@@ -136,6 +147,10 @@ impl Reference {
         let (x, y) = region.displace_by(vector);
         let (x_fraction, y_fraction) = (x as u16 % 8, y as u16 % 8);
         for (plane, square) in self.picture.planes[1..].iter().zip(&mut samples.chroma) {
+            if (x_fraction, y_fraction) == (0, 0) && (partition.width, partition.height) == (4, 4) {
+                *square = plane.copy_square(x as usize / 8, y as usize / 8);
+                continue;
+            }
             for (row_index, row) in square[2 * partition.y..][..2 * partition.height]
                 .iter_mut()
                 .enumerate()

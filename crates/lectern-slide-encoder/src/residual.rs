@@ -185,10 +185,13 @@ impl MacroblockCoder<'_> {
     pub fn code_chroma(&self, current: &mut Macroblock) {
         let scales = &self.picture.chroma_scales;
         for (plane, source) in self.source.chroma.iter().enumerate() {
-            if self.is_negligible(compute_squared_error(
-                source.as_flattened(),
-                current.samples.chroma[plane].as_flattened(),
-            )) {
+            if self.is_negligible(
+                scales.error_factor
+                    * compute_squared_error(
+                        source.as_flattened(),
+                        current.samples.chroma[plane].as_flattened(),
+                    ),
+            ) {
                 continue;
             }
             for block in 0..4 {
@@ -220,7 +223,7 @@ impl MacroblockCoder<'_> {
         prediction: &Block,
     ) -> Levels {
         let mut levels = [0; 16];
-        if !self.is_negligible(compute_squared_error(source, prediction)) {
+        if !self.is_negligible(scales.error_factor * compute_squared_error(source, prediction)) {
             self.choose_levels(
                 context,
                 &scales.transform_residual(source, prediction)[1..],

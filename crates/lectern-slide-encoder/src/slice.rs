@@ -11,7 +11,11 @@ use super::transform::compute_squared_error;
 
 impl PictureCoder<'_> {
     /// Returns the NAL unit of the macroblocks at `indices`, and their squared luma error.
-    pub fn encode_slice(&self, indices: Range<usize>) -> (Vec<u8>, u64) {
+    pub fn encode_slice(
+        &self,
+        indices: Range<usize>,
+        mut choose_macroblock: impl FnMut(usize, &MacroblockCoder) -> Macroblock,
+    ) -> (Vec<u8>, u64) {
         let column_count = self.source.get_size().width.div_ceil(16) as usize;
         let mut cabac = CabacEncoder::new(self.header, indices.start);
         // The preceding macroblocks, newest first, back to the top left neighbor.
@@ -35,14 +39,14 @@ impl PictureCoder<'_> {
             };
             let origin = (16 * column, 16 * (index / column_count));
             let source = &Samples::from_picture(self.source, origin);
-            let macroblock = MacroblockCoder {
+            let coder = MacroblockCoder {
                 picture: self,
                 cabac: &cabac,
                 neighbors,
                 origin,
                 source,
-            }
-            .choose_macroblock();
+            };
+            let macroblock = choose_macroblock(index, &coder);
             MacroblockWriter {
                 sink: &mut cabac,
                 neighbors: &neighbors,

@@ -25,6 +25,8 @@ pub(super) type Block = [u8; 16];
 
 /// The scale of each zigzag position at one quantizer.
 pub(super) struct Scales {
+    /// How much a squared error counts, relative to one of luma. `error_weights` includes it.
+    pub error_factor: f32,
     /// Multiplies a level to give the input of the inverse transform.
     pub level_scales: [i32; 16],
     /// Multiplies an output of the forward transform to give its unrounded level.
@@ -39,6 +41,7 @@ impl Scales {
         let level_scales = odd_counts
             .map(|count| LEVEL_SCALES[usize::from(quantizer % 6)][count] << (quantizer / 6));
         Self {
+            error_factor: 1.0,
             level_scales,
             // The constants are the gain of both transforms, and the squared norm of the inverse basis.
             coefficient_scales: from_fn(|index| {
@@ -50,14 +53,19 @@ impl Scales {
         }
     }
 
-    pub fn for_chroma(luma_quantizer: u8) -> Self {
-        Self::for_luma(
-            luma_quantizer
+    /// Each 3 steps of a negative `offset` also double the weight of errors against bits.
+    pub fn for_chroma(luma_quantizer: u8, offset: i8) -> Self {
+        let quantizer = luma_quantizer.saturating_add_signed(offset);
+        let mut scales = Self::for_luma(
+            quantizer
                 .checked_sub(30)
-                .map_or(luma_quantizer, |index| {
-                    CHROMA_QUANTIZERS[usize::from(index)]
-                }),
-        )
+                .map_or(quantizer, |index| CHROMA_QUANTIZERS[usize::from(index)]),
+        );
+        scales.error_factor = (f32::from(-offset) / 3.0).exp2();
+        scales.error_weights = scales
+            .error_weights
+            .map(|weight| weight * scales.error_factor);
+        scales
     }
 
     /// Transforms `source - prediction` to unrounded levels in zigzag order.

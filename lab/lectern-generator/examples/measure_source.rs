@@ -5,14 +5,14 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::Parser;
 use lectern_codec::{
     Capture, CodecError, LivePicture, LiveScreenSource, MediaSource, Picture, PictureSize,
     ScreenSettings, Source, SourceFactory, SourceRequest, VideoDecoder, create_pipeline,
 };
-use lectern_generator::{GeneratedSources, VideoFile};
-use lectern_picture::convert_error_to_psnr;
+use lectern_generator::{GeneratedSources, PsnrMeter, VideoFile};
+use lectern_trace::Psnr;
 use lectern_types::{CodecChoice, ContentClass, InputFrame, LocalTime, MediaKind, MediaRates};
 
 #[derive(Parser)]
@@ -129,8 +129,7 @@ struct Measurement {
     encode_duration: Duration,
     /// From the capture to the end of the encoding.
     encode_delay: Duration,
-    /// Of the Y', Cb and Cr planes.
-    psnr_db: [f64; 3],
+    psnr: Psnr,
 }
 
 #[derive(Default)]
@@ -139,7 +138,6 @@ struct Recording {
     /// The capture time of each camera picture, and of each screen picture that differs from the last.
     change_times: Vec<LocalTime>,
     cpu_time: Duration,
-    last_picture: Option<Picture>,
 }
 
 impl Recording {
@@ -170,18 +168,6 @@ fn read_cpu_time() -> Duration {
     // SAFETY: `time` is a valid location for the result.
     unsafe { libc::clock_gettime(libc::CLOCK_PROCESS_CPUTIME_ID, &mut time) };
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
-}
-
-fn compute_plane_psnr(source: &Picture, decoded: &Picture) -> [f64; 3] {
-    if decoded.get_size() != source.get_size() {
-        return compute_plane_psnr(source, &decoded.resize(source.get_size()));
-    }
-    std::array::from_fn(|index| {
-        let (expected, actual) = (source.get_planes()[index], decoded.get_planes()[index]);
-        let errors = std::iter::zip(expected, actual)
-            .map(|(expected, &actual)| u64::from(u16::from(expected.abs_diff(actual)).pow(2)));
-        convert_error_to_psnr(errors.sum(), expected.len())
-    })
 }
 
 fn record_source(arguments: &Arguments) -> Result<Recording> {
@@ -220,7 +206,7 @@ fn record_source(arguments: &Arguments) -> Result<Recording> {
     };
     let mut pipeline = create_pipeline(source, start, rates)?;
     pipeline.set_codec(arguments.codec.get_preferred_codec());
-    let mut decoder = VideoDecoder::new()?;
+    let mut meter = PsnrMeter::new()?;
     let mut now = start;
     while now < end {
         *clock.lock().unwrap() = now;
@@ -253,25 +239,22 @@ fn record_source(arguments: &Arguments) -> Result<Recording> {
         let Some((frame, picture)) = frame.zip(picture) else {
             continue;
         };
-        let decoded = decoder.decode(&frame.data)?;
-        let psnr_db = compute_plane_psnr(&picture, &decoded);
+        let psnr = meter.measure_frame(&frame.data, &picture)?;
         if arguments.verbose {
             println!(
-                "{:6} ms  distance {}  {:6.1} kB  {psnr_db:.1?} dB  {encode_duration:.0?} to encode  {}",
+                "{:6} ms  distance {}  {:6.1} kB  {:.1} dB  {encode_duration:.0?} to encode  {:?}",
                 time.as_micros() / 1000,
                 frame.reference_distance,
                 frame.data.len() as f64 / 1000.0,
-                decoded.get_size()
+                psnr.luma_db,
+                frame.codec
             );
-        }
-        if recording.change_times.binary_search(&time).is_ok() {
-            recording.last_picture = Some(decoded);
         }
         recording.measurements.push(Measurement {
             frame,
             encode_duration,
             encode_delay,
-            psnr_db,
+            psnr,
         });
     }
     Ok(recording)
@@ -305,17 +288,9 @@ fn print_summary(recording: &Recording, duration_s: f64) {
         100.0 * recording.find_skipped_times().len() as f64 / recording.change_times.len() as f64,
         recording.cpu_time.as_secs_f64() / duration_s
     );
-    for (index, name) in ["luma_psnr_db", "cb_psnr_db", "cr_psnr_db"]
-        .into_iter()
-        .enumerate()
-    {
-        print_distribution(
-            name,
-            recording
-                .iter_changes()
-                .map(|(_, entry)| entry.psnr_db[index]),
-        );
-    }
+    let psnr_values = || recording.iter_changes().map(|(_, entry)| entry.psnr);
+    print_distribution("luma_psnr_db", psnr_values().map(|psnr| psnr.luma_db));
+    print_distribution("chroma_psnr_db", psnr_values().map(|psnr| psnr.chroma_db));
     print_distribution("keyframe_kb", keyframes().map(get_kilobytes));
     print_distribution("delta_kb", delta_frames.map(get_kilobytes));
     print_distribution("encode_ms", measurements().map(get_encode_ms));
@@ -373,6 +348,30 @@ fn format_csv(recording: &Recording, kind: MediaKind) -> Result<String> {
     Ok(text)
 }
 
+fn save_last_change(recording: &Recording, path: &Path) -> Result<()> {
+    let (_, last_change) = recording
+        .iter_changes()
+        .last()
+        .context("no picture was encoded")?;
+    let mut decoder = VideoDecoder::new()?;
+    for entry in recording
+        .measurements
+        .iter()
+        .take_while(|entry| entry.frame.capture_time < last_change.frame.capture_time)
+    {
+        decoder.decode(&entry.frame.data)?;
+    }
+    let picture = decoder.decode(&last_change.frame.data)?;
+    let PictureSize { width, height } = picture.get_size();
+    Ok(image::save_buffer(
+        path,
+        &picture.to_rgb(),
+        width,
+        height,
+        image::ColorType::Rgb8,
+    )?)
+}
+
 fn main() -> Result<()> {
     let arguments = Arguments::parse();
     let recording = record_source(&arguments)?;
@@ -380,15 +379,8 @@ fn main() -> Result<()> {
     if let Some(path) = &arguments.csv_file {
         std::fs::write(path, format_csv(&recording, arguments.get_kind())?)?;
     }
-    if let Some((picture, path)) = recording.last_picture.zip(arguments.png_file) {
-        let PictureSize { width, height } = picture.get_size();
-        image::save_buffer(
-            path,
-            &picture.to_rgb(),
-            width,
-            height,
-            image::ColorType::Rgb8,
-        )?;
+    if let Some(path) = &arguments.png_file {
+        save_last_change(&recording, path)?;
     }
     Ok(())
 }

@@ -3,16 +3,19 @@
 use std::ffi::{CStr, c_int};
 use std::mem::MaybeUninit;
 use std::ptr;
+use std::sync::Arc;
 
 use libaom_sys as sys;
 
 use super::PictureEncoder;
 use crate::{AccessUnit, CodecError, Picture, PictureSize};
 
+/// It does not depend on the host, so that the output does not.
+const THREAD_COUNT: u32 = 4;
+
 /// Tools that libaom enables by default, and that cost time but save under 1% at real-time speeds.
-const DISABLED_OPTIONS: [&CStr; 20] = [
+const DISABLED_OPTIONS: [&CStr; 19] = [
     c"aq-mode",
-    c"deltaq-mode",
     c"enable-cfl-intra",
     c"enable-dist-wtd-comp",
     c"enable-dual-filter",
@@ -48,15 +51,30 @@ const FIXED_OPTIONS: [(&CStr, &CStr); 11] = [
     (c"matrix-coefficients", c"bt709"),
 ];
 
+/// This tuning is the only way to quantize chroma more finely than luma. The other options undo the rest of it.
+const FINE_CHROMA_OPTIONS: [(&CStr, &CStr); 7] = [
+    (c"tune", c"ssimulacra2"),
+    (c"enable-qm", c"0"),
+    (c"sharpness", c"0"),
+    (c"deltaq-mode", c"0"),
+    (c"dist-metric", c"psnr"),
+    (c"enable-cdef", c"1"),
+    (c"screen-detection-mode", c"1"),
+];
+
+/// Larger pictures get two tiles, which take 2% more bytes and let more of a frame run in parallel.
+const MAX_TILE_WIDTH: u32 = 1280;
+
 /// The settings of an [`Av1Encoder`] that are fixed for its lifetime.
 #[derive(Clone, Copy)]
 pub(crate) struct Av1Config {
     /// Enables palettes and the search for scrolling.
     pub is_screen_mode: bool,
-    /// It does not depend on the host, so that the output does not.
-    pub thread_count: u32,
-    /// Returns libaom's speed, from 6 to 11, for a frame's index in its chain.
-    pub get_speed: fn(u16) -> c_int,
+    /// Quantizes chroma more finely than luma, as H.264 does at coarse quantizers.
+    pub has_fine_chroma: bool,
+    /// libaom's speeds, where 11 is the fastest.
+    pub keyframe_speed: c_int,
+    pub delta_speed: c_int,
 }
 
 /// A libaom encoder with rate control turned off.
@@ -92,7 +110,7 @@ impl Av1Encoder {
             let parameters = sys::aom_codec_enc_cfg_t {
                 g_w: size.width,
                 g_h: size.height,
-                g_threads: config.thread_count,
+                g_threads: THREAD_COUNT,
                 g_lag_in_frames: 0,
                 // With a constant rate libaom takes shortcuts that cost 0.2 dB of chroma.
                 rc_end_usage: sys::AOM_VBR,
@@ -108,6 +126,14 @@ impl Av1Encoder {
         let disabled_options = DISABLED_OPTIONS.map(|name| (name, c"0"));
         for (name, value) in disabled_options.into_iter().chain(FIXED_OPTIONS) {
             encoder.set_option(name, value)?;
+        }
+        if config.has_fine_chroma {
+            for (name, value) in FINE_CHROMA_OPTIONS {
+                encoder.set_option(name, value)?;
+            }
+        }
+        if size.width > MAX_TILE_WIDTH {
+            encoder.set_option(c"tile-columns", c"1")?;
         }
         if config.is_screen_mode {
             encoder.set_option(c"tune-content", c"screen")?;
@@ -152,13 +178,19 @@ impl Av1Encoder {
 impl PictureEncoder for Av1Encoder {
     fn encode_picture(
         &mut self,
-        picture: &Picture,
+        picture: &Arc<Picture>,
         quantizer: f64,
         chain_index: u16,
     ) -> Result<AccessUnit, CodecError> {
         assert_eq!(picture.get_size(), self.size, "the picture size changed");
+        let is_keyframe = chain_index == 0;
+        let speed = if is_keyframe {
+            self.config.keyframe_speed
+        } else {
+            self.config.delta_speed
+        };
         for (control_id, value) in [
-            (sys::AOME_SET_CPUUSED, (self.config.get_speed)(chain_index)),
+            (sys::AOME_SET_CPUUSED, speed),
             (
                 sys::AV1E_SET_QUANTIZER_ONE_PASS,
                 convert_quantizer(quantizer),
@@ -170,7 +202,6 @@ impl PictureEncoder for Av1Encoder {
             self.check_status("aom_codec_control", status)?;
         }
         let planes = picture.get_planes().map(|plane| plane.as_ptr().cast_mut());
-        let is_keyframe = chain_index == 0;
         let flags = if is_keyframe {
             sys::AOM_EFLAG_FORCE_KF
         } else {

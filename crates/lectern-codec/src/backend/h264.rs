@@ -5,6 +5,7 @@
 
 use std::ffi::c_int;
 use std::ptr;
+use std::sync::Arc;
 
 use lectern_picture::{AccessUnit, Picture, PictureSize};
 use openh264_sys2 as sys;
@@ -157,7 +158,7 @@ impl H264Encoder {
 impl PictureEncoder for H264Encoder {
     fn encode_picture(
         &mut self,
-        picture: &Picture,
+        picture: &Arc<Picture>,
         quantizer: f64,
         chain_index: u16,
     ) -> Result<AccessUnit, CodecError> {

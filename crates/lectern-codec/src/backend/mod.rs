@@ -2,9 +2,13 @@
 
 mod av1;
 mod h264;
+mod text;
+
+use std::sync::Arc;
 
 pub(crate) use av1::{Av1Config, Av1Encoder};
 pub use h264::{EncoderConfig, H264Encoder};
+pub(crate) use text::H264TextEncoder;
 
 use crate::{AccessUnit, CodecError, Picture};
 
@@ -16,7 +20,7 @@ pub(crate) trait PictureEncoder: Send {
     /// The result may be a keyframe at any index. After an error the encoder must be replaced.
     fn encode_picture(
         &mut self,
-        picture: &Picture,
+        picture: &Arc<Picture>,
         quantizer: f64,
         chain_index: u16,
     ) -> Result<AccessUnit, CodecError>;

@@ -1,6 +1,6 @@
 //! Encodes one screen picture in a given mode, at the quantizer and resolution that fit its limits.
 
-use std::borrow::Cow;
+use std::sync::Arc;
 use std::time::Duration;
 
 use lectern_types::{ContentClass, InputFrame, PictureCodec};
@@ -9,14 +9,15 @@ use super::ScreenMode;
 use super::chain::ChainEncoder;
 use super::profile::{EncodingProfile, RatePolicy};
 use super::rate_control::{RateController, get_quantizer_step};
-use super::sharp;
+use super::sharp::COARSEST_QUANTIZER;
 use super::still::{PendingFrame, QualityLimit, StillEncoder};
 use crate::{AccessUnit, CodecError, Picture, PictureSize};
 
-const COARSEST_QUANTIZER: f64 = sharp::COARSEST_QUANTIZER as f64;
 /// The size, in seconds at the screen rate, up to which a still picture of low PSNR gets a
 /// quantizer finer than the usual finest.
 const MAX_REFINED_FRAME_S: f64 = 0.25;
+/// Palettes keep text legible at any quantizer.
+const COARSEST_AV1_QUANTIZER: u8 = 51;
 const MAX_HALVING_COUNT: u8 = 8;
 
 /// What the next frame must be.
@@ -61,15 +62,16 @@ impl LimitedEncoder {
     }
 
     pub fn get_chain_duration(&self) -> Duration {
-        self.rate_controller.get_policy().chain_duration
+        self.rate_controller.get_chain_duration()
+    }
+
+    pub fn is_av1_text(&self) -> bool {
+        self.mode == ScreenMode::Scrolling && self.codec == PictureCodec::Av1
     }
 
     /// Returns whether the last frame is moving text that is good enough to stay during a pause.
     pub fn can_pause(&self) -> bool {
-        self.mode == ScreenMode::Scrolling
-            && self.codec == PictureCodec::Av1
-            && self.halving_count == 0
-            && self.rate_controller.has_full_quality()
+        self.is_av1_text() && self.halving_count == 0 && self.rate_controller.has_full_quality()
     }
 
     /// Replaces the encoder of moving content, and starts the choice of quantizer and resolution again.
@@ -109,7 +111,7 @@ impl LimitedEncoder {
     /// is a keyframe, because the rejected frame is never sent.
     pub fn encode(
         &mut self,
-        picture: &Picture,
+        picture: &Arc<Picture>,
         mut request: FrameRequest,
     ) -> Result<InputFrame, CodecError> {
         if self.mode == ScreenMode::Still {
@@ -137,7 +139,7 @@ impl LimitedEncoder {
             request.pending.is_keyframe = true;
             // Keyframes of text shrink more slowly than the model predicts, hence the factor.
             quantizer += (1.6 * get_quantizer_step(excess_ratio)).ceil().max(0.0);
-            if quantizer > COARSEST_QUANTIZER {
+            if quantizer > self.get_coarsest_quantizer() {
                 self.set_halving_count(self.halving_count + 1);
                 quantizer = self.choose_quantizer(request);
             }
@@ -148,8 +150,17 @@ impl LimitedEncoder {
     fn is_resolution_too_high(&self, size: PictureSize) -> bool {
         let is_too_slow = self.get_coded_size(size).get_pixel_count()
             > PictureSize::new(2048, 1280).get_pixel_count();
-        let is_over_rate = self.rate_controller.get_quantizer() > COARSEST_QUANTIZER + 3.0;
+        let is_over_rate =
+            self.rate_controller.get_quantizer() > self.get_coarsest_quantizer() + 3.0;
         (is_too_slow || is_over_rate) && self.halving_count < MAX_HALVING_COUNT
+    }
+
+    /// Returns the quantizer above which halving the resolution gives the better picture.
+    fn get_coarsest_quantizer(&self) -> f64 {
+        f64::from(match self.codec {
+            PictureCodec::Av1 if self.mode != ScreenMode::Still => COARSEST_AV1_QUANTIZER,
+            _ => COARSEST_QUANTIZER,
+        })
     }
 
     fn get_coded_size(&self, size: PictureSize) -> PictureSize {
@@ -169,20 +180,22 @@ impl LimitedEncoder {
     fn choose_quantizer(&mut self, request: FrameRequest) -> f64 {
         self.rate_controller
             .set_frame_interval(request.frame_interval);
-        self.rate_controller.get_quantizer().min(COARSEST_QUANTIZER)
+        self.rate_controller
+            .get_quantizer()
+            .min(self.get_coarsest_quantizer())
     }
 
     fn encode_once(
         &mut self,
-        picture: &Picture,
+        picture: &Arc<Picture>,
         quantizer: f64,
         request: FrameRequest,
     ) -> Result<InputFrame, CodecError> {
         let size = self.get_coded_size(picture.get_size());
         let picture = if size == picture.get_size() {
-            Cow::Borrowed(picture)
+            picture.clone()
         } else {
-            Cow::Owned(picture.resize(size))
+            Arc::new(picture.resize(size))
         };
         let Some(encoder) = &mut self.motion_encoder else {
             let is_unconstrained =
@@ -204,7 +217,12 @@ impl LimitedEncoder {
         self.still_encoder = StillEncoder::default();
         Ok(InputFrame {
             content_class: Some(ContentClass::Moving),
-            ..encoder.encode(&picture, quantizer, request.pending.is_keyframe)?
+            ..encoder.encode(
+                &picture,
+                quantizer,
+                self.screen_kbps,
+                request.pending.is_keyframe,
+            )?
         })
     }
 }

@@ -8,6 +8,7 @@ mod profile;
 mod rate_control;
 mod screen;
 mod sharp;
+mod statistics;
 mod still;
 mod video;
 

@@ -14,10 +14,10 @@ use crate::backend::Av1Config;
 #[derive(Clone, Copy)]
 pub(super) enum Backend {
     OpenH264 {
-        is_screen_mode: bool,
         temporal_layer_count: u8,
         max_slice_count: u32,
     },
+    H264Text,
     Libaom(Av1Config),
 }
 
@@ -31,6 +31,48 @@ pub(super) struct EquivalentRate {
     pub keyframe_weight: f64,
     /// The equivalent bytes for each byte of the delta frames.
     pub delta_weight: f64,
+    /// The number of newest delta frames that count. The period of the quantizer offsets divides it.
+    pub window_length: usize,
+}
+
+/// Predicts the size of a keyframe from the detail of its picture.
+#[derive(Clone, Copy)]
+pub(super) struct KeyframeModel {
+    /// The bytes for each unit of detail at quantizer 0.
+    pub detail_bytes: f64,
+    /// The increase of the quantizer that halves the size.
+    pub steps_per_halving: f64,
+    /// The size, in seconds at the ceiling, past which a keyframe gets a coarser quantizer. The
+    /// frames behind a keyframe wait for it, so this sets the 99th percentile of the delay.
+    pub target_size_s: f64,
+}
+
+impl KeyframeModel {
+    const AV1_PHOTOGRAPHS: Self = Self {
+        detail_bytes: 0.15,
+        steps_per_halving: 7.5,
+        target_size_s: 0.28,
+    };
+    const AV1_TEXT: Self = Self {
+        detail_bytes: 0.055,
+        steps_per_halving: 18.0,
+        target_size_s: 0.25,
+    };
+    const H264_TEXT: Self = Self {
+        detail_bytes: 0.1,
+        steps_per_halving: 10.0,
+        target_size_s: 0.42,
+    };
+
+    /// Returns the quantizer at which a picture with `detail` takes `byte_count` bytes.
+    pub fn predict_quantizer(&self, detail: f64, byte_count: f64) -> f64 {
+        self.steps_per_halving * (self.detail_bytes * detail / byte_count).log2()
+    }
+
+    pub fn record_keyframe(&mut self, detail: f64, quantizer: f64, byte_count: usize) {
+        self.detail_bytes =
+            byte_count as f64 * (quantizer / self.steps_per_halving).exp2() / detail;
+    }
 }
 
 /// The bounds of a stream's quantizers and chains.
@@ -38,6 +80,9 @@ pub(super) struct EquivalentRate {
 pub(super) struct RatePolicy {
     /// The longest time from the start of a chain to the keyframe that replaces it.
     pub chain_duration: Duration,
+    /// Replaces `chain_duration` while delta frames take so much of the ceiling that little is left
+    /// for repair, and the next keyframe is the fastest recovery.
+    pub loaded_chain_duration: Option<Duration>,
     pub initial_quantizer: f64,
     /// No quantizer is finer, and only the ceiling makes one coarser.
     pub quantizers: RangeInclusive<f64>,
@@ -52,6 +97,7 @@ impl RatePolicy {
     const fn create_full_rate(chain_ms: u64, initial_quantizer: f64, min_quantizer: f64) -> Self {
         Self {
             chain_duration: Duration::from_millis(chain_ms),
+            loaded_chain_duration: None,
             initial_quantizer,
             quantizers: min_quantizer..=min_quantizer,
             equivalent_rate: None,
@@ -64,20 +110,21 @@ impl RatePolicy {
 pub(super) struct EncodingProfile {
     pub backend: Backend,
     pub policy: RatePolicy,
+    /// The model before the first keyframe, or `None` if the ceiling alone keeps keyframes small.
+    pub keyframe_model: Option<KeyframeModel>,
     /// Returns what is added to the stream's quantizer at a frame's index in its chain.
     pub get_quantizer_offset: fn(u16) -> f64,
 }
 
-/// In AV1, a camera's every eighth frame is finer and has a full mode decision. The faster one
-/// leaves out most chroma residuals, which costs a moving face 2 dB of chroma.
+/// In AV1, a camera's every eighth frame is finer, and the frames between inherit its quality.
 const ANCHOR_PERIOD: u16 = 8;
 
 impl EncodingProfile {
     pub fn for_camera(codec: PictureCodec) -> Self {
         match codec {
             PictureCodec::H264 => Self {
+                keyframe_model: None,
                 backend: Backend::OpenH264 {
-                    is_screen_mode: false,
                     temporal_layer_count: 3,
                     max_slice_count: 1,
                 },
@@ -92,26 +139,26 @@ impl EncodingProfile {
                 },
             },
             PictureCodec::Av1 => Self {
+                keyframe_model: Some(KeyframeModel::AV1_PHOTOGRAPHS),
                 backend: Backend::Libaom(Av1Config {
                     is_screen_mode: false,
-                    thread_count: 4,
-                    get_speed: |index| match index {
-                        0 => 10,
-                        _ if index % ANCHOR_PERIOD == 0 => 6,
-                        _ => 8,
-                    },
+                    has_fine_chroma: false,
+                    keyframe_speed: 11,
+                    delta_speed: 8,
                 }),
                 policy: RatePolicy {
-                    chain_duration: Duration::from_millis(2390),
-                    initial_quantizer: 34.0,
+                    chain_duration: Duration::from_millis(3190),
+                    loaded_chain_duration: None,
+                    initial_quantizer: 32.0,
                     quantizers: 18.0..=50.0,
                     equivalent_rate: Some(EquivalentRate {
                         keyframe_weight: 0.9,
-                        delta_weight: 2.0,
+                        delta_weight: 1.92,
+                        window_length: 8,
                     }),
                 },
                 get_quantizer_offset: |index| match index {
-                    0 => -8.0,
+                    0 => -9.0,
                     _ if index % ANCHOR_PERIOD == 0 => -7.0,
                     _ if index % (ANCHOR_PERIOD / 2) == 0 => -3.5,
                     _ => 0.0,
@@ -125,18 +172,25 @@ impl EncodingProfile {
         Some(match (mode, codec) {
             (ScreenMode::Still, _) => return None,
             (ScreenMode::Scrolling, PictureCodec::H264) => Self {
-                backend: Backend::OpenH264 {
-                    is_screen_mode: true,
-                    temporal_layer_count: 1,
-                    max_slice_count: 4,
+                keyframe_model: Some(KeyframeModel::H264_TEXT),
+                backend: Backend::H264Text,
+                policy: RatePolicy {
+                    chain_duration: Duration::from_millis(2000),
+                    // Gives a receiver two keyframes between a fade and the 2 s freshness limit.
+                    loaded_chain_duration: Some(Duration::from_millis(700)),
+                    initial_quantizer: 30.0,
+                    quantizers: 30.0..=40.0,
+                    equivalent_rate: Some(EquivalentRate {
+                        keyframe_weight: 1.43,
+                        delta_weight: 1.0,
+                        window_length: 2,
+                    }),
                 },
-                // Gives a receiver two keyframes between a fade and the 2 s freshness limit.
-                policy: RatePolicy::create_full_rate(700, 30.0, 30.0),
                 get_quantizer_offset: |_| 0.0,
             },
             (ScreenMode::Film, PictureCodec::H264) => Self {
+                keyframe_model: None,
                 backend: Backend::OpenH264 {
-                    is_screen_mode: false,
                     temporal_layer_count: 1,
                     max_slice_count: 4,
                 },
@@ -147,35 +201,43 @@ impl EncodingProfile {
                 },
             },
             (ScreenMode::Scrolling, PictureCodec::Av1) => Self {
+                keyframe_model: Some(KeyframeModel::AV1_TEXT),
                 backend: Backend::Libaom(Av1Config {
                     is_screen_mode: true,
-                    thread_count: 4,
-                    get_speed: |index| if index == 0 { 10 } else { 8 },
+                    has_fine_chroma: true,
+                    keyframe_speed: 10,
+                    delta_speed: 8,
                 }),
                 policy: RatePolicy {
-                    chain_duration: Duration::from_millis(2490),
-                    initial_quantizer: 34.0,
-                    quantizers: 31.0..=38.0,
+                    chain_duration: Duration::from_millis(3990),
+                    loaded_chain_duration: None,
+                    initial_quantizer: 36.0,
+                    quantizers: 34.0..=46.0,
                     equivalent_rate: Some(EquivalentRate {
-                        keyframe_weight: 1.5,
-                        delta_weight: 1.5,
+                        keyframe_weight: 1.15,
+                        delta_weight: 1.9,
+                        window_length: 4,
                     }),
                 },
                 get_quantizer_offset: |index| if index == 0 { -2.0 } else { 0.0 },
             },
             (ScreenMode::Film, PictureCodec::Av1) => Self {
+                keyframe_model: Some(KeyframeModel::AV1_PHOTOGRAPHS),
                 backend: Backend::Libaom(Av1Config {
                     is_screen_mode: false,
-                    thread_count: 4,
-                    get_speed: |index| if index == 0 { 11 } else { 10 },
+                    has_fine_chroma: true,
+                    keyframe_speed: 11,
+                    delta_speed: 10,
                 }),
                 policy: RatePolicy {
-                    chain_duration: Duration::from_millis(2490),
+                    chain_duration: Duration::from_millis(3290),
+                    loaded_chain_duration: None,
                     initial_quantizer: 35.0,
                     quantizers: 19.0..=46.0,
                     equivalent_rate: Some(EquivalentRate {
-                        keyframe_weight: 2.4,
-                        delta_weight: 2.0,
+                        keyframe_weight: 1.9,
+                        delta_weight: 1.92,
+                        window_length: 8,
                     }),
                 },
                 get_quantizer_offset: |index| match index {
@@ -189,7 +251,7 @@ impl EncodingProfile {
 
     pub fn get_codec(&self) -> PictureCodec {
         match self.backend {
-            Backend::OpenH264 { .. } => PictureCodec::H264,
+            Backend::OpenH264 { .. } | Backend::H264Text => PictureCodec::H264,
             Backend::Libaom(_) => PictureCodec::Av1,
         }
     }

@@ -11,8 +11,11 @@ use super::profile::RatePolicy;
 const QUANTIZER_STEPS_PER_HALVING: f64 = 6.0;
 /// The weight of the newest delta frame in the running estimate of their complexity.
 const DELTA_SMOOTHING: f64 = 0.15;
-/// The number of delta frames that determine the quality. Every profile's period divides it.
-const QUALITY_WINDOW_LENGTH: usize = 16;
+/// The fraction of the way to a finer quality that one frame goes. The size of noise grows steeply
+/// once the quantizer resolves it, so a faster descent overshoots and oscillates.
+const DESCENT_SMOOTHING: f64 = 0.05;
+/// The fraction of the ceiling from which delta frames select the policy's `loaded_chain_duration`.
+const LOADED_FRACTION: f64 = 0.6;
 /// The highest long-run rate as a fraction of the ceiling.
 const CEILING_FRACTION: f64 = 0.957;
 /// The size limit of a keyframe and all its delta frames, in seconds at the ceiling. A station that
@@ -52,6 +55,8 @@ pub(super) struct RateController {
     excess_bytes: f64,
     /// The number of delta frames since the last keyframe.
     chain_index: f64,
+    /// Their total size.
+    delta_bytes: f64,
 }
 
 impl RateController {
@@ -65,6 +70,7 @@ impl RateController {
             quality_window: VecDeque::new(),
             excess_bytes: 0.0,
             chain_index: 0.0,
+            delta_bytes: 0.0,
             policy,
         };
         controller.set_ceiling(ceiling_kbps);
@@ -73,6 +79,16 @@ impl RateController {
 
     pub fn get_policy(&self) -> &RatePolicy {
         &self.policy
+    }
+
+    /// Returns the time from the start of the current chain to the keyframe that replaces it.
+    pub fn get_chain_duration(&self) -> Duration {
+        let is_loaded =
+            self.delta_bytes > LOADED_FRACTION * self.chain_index * self.get_frame_bytes();
+        self.policy
+            .loaded_chain_duration
+            .filter(|_| is_loaded)
+            .unwrap_or(self.policy.chain_duration)
     }
 
     /// Changes the ceiling, and keeps the complexities.
@@ -109,13 +125,18 @@ impl RateController {
         self.last_quantizer = quantizer;
         if frame.reference_distance == 0 {
             self.keyframe_complexity = complexity;
-            self.chain_index = 0.0;
+            (self.chain_index, self.delta_bytes) = (0.0, 0.0);
         } else {
             let estimate = self.delta_complexity.get_or_insert(complexity);
             *estimate += DELTA_SMOOTHING * (complexity - *estimate);
             self.quality_window.push_front(complexity);
-            self.quality_window.truncate(QUALITY_WINDOW_LENGTH);
+            self.quality_window.truncate(
+                self.policy
+                    .equivalent_rate
+                    .map_or(0, |rate| rate.window_length as f64 as usize),
+            );
             self.chain_index += 1.0;
+            self.delta_bytes += byte_count;
         }
         self.excess_bytes = (self.excess_bytes + byte_count - self.get_frame_bytes())
             .clamp(-self.chain_bytes / 2.0, self.chain_bytes * 2.0);
@@ -131,7 +152,9 @@ impl RateController {
         let chain_complexity =
             weights.keyframe_weight * self.get_chain_s() * self.keyframe_complexity
                 + weights.delta_weight * self.delta_frame_count * delta_complexity;
-        get_quantizer_step(chain_complexity / self.chain_bytes).clamp(finest, coarsest)
+        let quantizer = get_quantizer_step(chain_complexity / self.chain_bytes).max(finest);
+        let descent = (self.last_quantizer - quantizer).max(0.0);
+        (quantizer + (1.0 - DESCENT_SMOOTHING) * descent).min(coarsest)
     }
 
     fn get_ceiling_quantizer(&self, delta_complexity: f64) -> f64 {

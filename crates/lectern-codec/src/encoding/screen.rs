@@ -16,8 +16,11 @@ use crate::{CodecError, Picture};
 /// The size limit of a still picture, in seconds at the screen rate. With the channel delay, a
 /// fade and repair, such a frame still arrives within 2 s.
 const MAX_STILL_FRAME_S: f64 = 0.8;
-/// The size limit of a frame that other frames follow closely and must wait for.
+/// The size limit of a frame that other frames follow closely and must wait for. AV1 text has the
+/// other limit: its keyframes are rare, and shrink little with a coarser quantizer.
 const MAX_MOVING_FRAME_S: f64 = 0.45;
+/// A chain ends at this size, so that a delta frame rarely passes the limit and is encoded again.
+const FULL_CHAIN_S: f64 = MAX_CHAIN_S - 0.1;
 /// Pictures are skipped while more than this much earlier output is waiting for the channel.
 const MAX_MOVING_BACKLOG: Duration = Duration::from_millis(450);
 const MAX_STILL_BACKLOG: Duration = Duration::from_millis(100);
@@ -44,8 +47,8 @@ pub(crate) struct ScreenEncoder {
     sharpening_time: Option<LocalTime>,
     /// When a channel at the screen rate has sent all frames so far.
     drain_time: LocalTime,
-    /// When a keyframe replaces the chain, if the chain has delta frames.
-    keyframe_time: LocalTime,
+    /// The time from which the duration of the chain counts.
+    chain_start: LocalTime,
     frame_time: LocalTime,
     /// The mean time between frames.
     frame_interval: Duration,
@@ -69,7 +72,7 @@ impl ScreenEncoder {
             change_time: None,
             sharpening_time: None,
             drain_time: start,
-            keyframe_time: start,
+            chain_start: start,
             frame_time: start,
             frame_interval: STILL_FRAME_INTERVAL,
             scheduled_time: None,
@@ -133,10 +136,9 @@ impl ScreenEncoder {
                 }
                 _ => SHARPENING_DELAY,
             };
-            self.sharpening_time = Some(time + delay);
-            self.keyframe_time = self
-                .keyframe_time
-                .min(time + self.encoder.get_chain_duration());
+            if self.sharpening_time.replace(time + delay).is_none() {
+                self.chain_start = time;
+            }
         }
         change == Change::Large && !is_scene_change
     }
@@ -161,13 +163,16 @@ impl ScreenEncoder {
             _ => (MAX_MOVING_BACKLOG, self.selector.get_motion_end()),
         };
         // While motion goes on, its next picture becomes the keyframe.
-        let chain_end = self.keyframe_time.max(self.frame_time + MAX_RUN_GAP);
+        let chain_end = self.get_keyframe_time().max(self.frame_time + MAX_RUN_GAP);
         let chain_end = (self.chain_length > 1 && !self.encoder.can_pause()).then_some(chain_end);
         let rest_time = rest_time.into_iter().chain(chain_end).min();
         let mut earliest_time = self.drain_time - max_backlog;
         if let Some(time) = self.scheduled_time {
-            // Waiting only half an interval keeps jitter in the pictures' times from adding delay.
-            earliest_time = earliest_time.max(time + self.get_min_interval() / 2);
+            // Waiting less than an interval keeps jitter in the pictures' times from adding delay.
+            earliest_time = earliest_time.max(match self.get_mode() {
+                ScreenMode::Still => time + STILL_FRAME_INTERVAL / 2,
+                _ => time,
+            });
         }
         if self.pending_frame != PendingFrame::default() {
             return Some(earliest_time);
@@ -194,7 +199,9 @@ impl ScreenEncoder {
         let interval = (now - self.frame_time).min(STILL_FRAME_INTERVAL);
         self.frame_interval = self.frame_interval.mul_f64(1.0 - INTERVAL_SMOOTHING)
             + interval.mul_f64(INTERVAL_SMOOTHING);
-        let is_chain_over = self.chain_length > 1 && now >= self.keyframe_time;
+        let is_chain_over = self.chain_length > 1
+            && (now >= self.get_keyframe_time()
+                || self.chain_bytes > FULL_CHAIN_S * self.get_byte_rate());
         let is_sharpening_due = self
             .sharpening_time
             .map_or(is_chain_over, |time| now >= time);
@@ -220,6 +227,15 @@ impl ScreenEncoder {
         Ok(Some((frame, picture)))
     }
 
+    /// Returns when a keyframe replaces the chain, if the chain has delta frames.
+    fn get_keyframe_time(&self) -> LocalTime {
+        self.chain_start
+            + match self.sharpening_time {
+                Some(_) => self.encoder.get_chain_duration(),
+                None => SHARP_CHAIN_DURATION,
+            }
+    }
+
     fn postpone_sharpening(&mut self, now: LocalTime) {
         self.sharpening_time = Some(now + SHARPENING_DELAY);
     }
@@ -240,11 +256,12 @@ impl ScreenEncoder {
 
     fn create_request(&self, now: LocalTime) -> FrameRequest {
         let was_idle = self.chain_length == 0 || now - self.drain_time > Duration::from_millis(200);
-        let limit_s = if self.get_mode() == ScreenMode::Still && was_idle {
-            MAX_STILL_FRAME_S
-        } else {
-            MAX_MOVING_FRAME_S
-        };
+        let limit_s =
+            if self.get_mode() == ScreenMode::Still && was_idle || self.encoder.is_av1_text() {
+                MAX_STILL_FRAME_S
+            } else {
+                MAX_MOVING_FRAME_S
+            };
         FrameRequest {
             pending: self.pending_frame,
             max_bytes: convert_to_frame_limit(limit_s, self.screen_kbps),
@@ -262,11 +279,7 @@ impl ScreenEncoder {
         // After a rest on a keyframe, the chain's duration counts from its first delta frame.
         let has_rested = self.chain_length == 1 && now - self.frame_time > MAX_RUN_GAP;
         if is_keyframe || has_rested {
-            self.keyframe_time = now
-                + match self.sharpening_time {
-                    Some(_) => self.encoder.get_chain_duration(),
-                    None => SHARP_CHAIN_DURATION,
-                };
+            self.chain_start = now;
         }
         if is_keyframe {
             (self.chain_bytes, self.chain_length) = (0.0, 0);

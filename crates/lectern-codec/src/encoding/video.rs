@@ -1,5 +1,6 @@
 //! Decides the keyframes and the quantizers of camera video.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use lectern_types::{InputFrame, LocalTime, PictureCodec};
@@ -11,6 +12,10 @@ use crate::{CodecError, Picture};
 
 /// Camera frames per second.
 pub const VIDEO_FRAME_RATE: u32 = 30;
+/// The time by which a keyframe should follow the screen's, so that neither waits for the other.
+const KEYFRAME_SEPARATION: Duration = Duration::from_millis(1100);
+/// How much one chain grows toward that.
+const MAX_CHAIN_EXTENSION: Duration = Duration::from_millis(300);
 const MAX_QUANTIZER: f64 = 51.0;
 
 /// The encoder of one camera stream.
@@ -20,6 +25,7 @@ pub(crate) struct VideoEncoder {
     video_kbps: u32,
     /// When a keyframe replaces the chain, or `None` if the next frame does.
     keyframe_time: Option<LocalTime>,
+    max_keyframe_time: LocalTime,
     chain_bytes: usize,
 }
 
@@ -33,6 +39,7 @@ impl VideoEncoder {
             rate_controller,
             video_kbps,
             keyframe_time: None,
+            max_keyframe_time: LocalTime::default(),
             chain_bytes: 0,
         }
     }
@@ -52,17 +59,38 @@ impl VideoEncoder {
         self.keyframe_time = None;
     }
 
+    /// Postpones a scheduled keyframe that would closely follow another stream's at `time`.
+    pub fn avoid_keyframe(&mut self, time: LocalTime) {
+        if let Some(keyframe_time) = &mut self.keyframe_time {
+            *keyframe_time =
+                (time + KEYFRAME_SEPARATION).clamp(*keyframe_time, self.max_keyframe_time);
+        }
+    }
+
     /// Encodes the `picture` that was captured at `time`. The caller sets the frame's timestamps.
-    pub fn encode(&mut self, time: LocalTime, picture: &Picture) -> Result<InputFrame, CodecError> {
+    pub fn encode(
+        &mut self,
+        time: LocalTime,
+        picture: &Arc<Picture>,
+    ) -> Result<InputFrame, CodecError> {
         let is_keyframe = self
             .keyframe_time
             .is_none_or(|keyframe_time| time >= keyframe_time)
             || self.chain_bytes as f64 >= convert_to_frame_limit(MAX_CHAIN_S, self.video_kbps);
         let quantizer = self.rate_controller.get_quantizer().min(MAX_QUANTIZER);
-        let frame = self.encoder.encode(picture, quantizer, is_keyframe)?;
+        let frame = self
+            .encoder
+            .encode(picture, quantizer, self.video_kbps, is_keyframe)?;
         self.rate_controller.record_frame(&frame, quantizer);
         if frame.reference_distance == 0 {
-            self.keyframe_time = Some(time + self.rate_controller.get_policy().chain_duration);
+            let policy = self.rate_controller.get_policy();
+            let keyframe_time = time + policy.chain_duration;
+            self.keyframe_time = Some(keyframe_time);
+            // A stream at its ceiling recovers from loss only by its keyframes.
+            self.max_keyframe_time = keyframe_time
+                + policy
+                    .equivalent_rate
+                    .map_or(Duration::ZERO, |_| MAX_CHAIN_EXTENSION);
             self.chain_bytes = 0;
         }
         self.chain_bytes += frame.data.len();

@@ -5,12 +5,12 @@ use std::time::Duration;
 use lectern_types::{LocalTime, MediaRates, PictureCodec};
 
 use crate::encoding::ScreenEncoder;
-use crate::{Capture, CodecError, LiveScreenSource, Pipeline, ScreenMode};
+use crate::{Capture, CodecError, LivePicture, LiveScreenSource, Pipeline, ScreenMode};
 
 /// A capture that the caller skips is due again after this time.
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
-/// A screen captured elsewhere, such as in a browser. Only its newest picture is encoded.
+/// A screen captured elsewhere, such as in a browser. Unless it moves, only its newest picture is encoded.
 ///
 /// Like a [`ScreenPipeline`](crate::ScreenPipeline), it stays within the screen rate and ends each run
 /// of changes with a keyframe.
@@ -20,6 +20,8 @@ pub struct LiveScreenPipeline {
     /// The content ID of the newest picture, until a capture has reported it.
     unreported_id: Option<String>,
     earliest_frame_time: LocalTime,
+    /// Whether a moving picture is due and must be encoded before the next is taken.
+    has_due_picture: bool,
 }
 
 impl LiveScreenPipeline {
@@ -30,6 +32,7 @@ impl LiveScreenPipeline {
             encoder: ScreenEncoder::new(start, rates.screen_kbps),
             unreported_id: None,
             earliest_frame_time: start,
+            has_due_picture: false,
         }
     }
 
@@ -38,12 +41,24 @@ impl LiveScreenPipeline {
         self.encoder.get_mode()
     }
 
-    /// Takes the source's newest picture. One that equals the current picture is ignored.
+    /// Takes the source's pictures up to the first that is due in motion, or else its newest.
     fn poll_source(&mut self) {
-        let Some(update) = self.source.poll_picture() else {
-            return;
-        };
-        let skipped_time = self.source.take_skipped_time();
+        while !self.has_due_picture
+            && self.get_mode() != ScreenMode::Still
+            && let Some(update) = self.source.poll_replaced_picture()
+        {
+            self.submit_picture(update, None);
+        }
+        if !self.has_due_picture
+            && let Some(update) = self.source.poll_picture()
+        {
+            let skipped_time = self.source.take_skipped_time();
+            self.submit_picture(update, skipped_time);
+        }
+    }
+
+    /// An `update` that equals the current picture is ignored.
+    fn submit_picture(&mut self, update: LivePicture, skipped_time: Option<LocalTime>) {
         if self.encoder.get_picture() == Some(&update.picture) {
             return;
         }
@@ -58,6 +73,8 @@ impl LiveScreenPipeline {
         }
         self.unreported_id = update.content_id;
         self.confirm_picture(update.capture_time);
+        self.has_due_picture = self.get_mode() != ScreenMode::Still
+            && self.encoder.get_frame_time() <= Some(update.capture_time);
     }
 
     /// Records that the picture is still on the screen at `now`.
@@ -92,6 +109,7 @@ impl Pipeline for LiveScreenPipeline {
             .get_next_capture_time()
             .unwrap_or(self.earliest_frame_time);
         self.earliest_frame_time = time + RETRY_INTERVAL;
+        self.has_due_picture = false;
         Capture {
             change: self.unreported_id.take(),
             ..Capture::without_frame(time)

@@ -52,6 +52,9 @@ pub trait Pipeline: Send {
     /// Makes the next frame a keyframe. An unchanged screen emits one too, captured after `now`.
     fn request_keyframe(&mut self, now: LocalTime);
 
+    /// Learns that another stream of the slot has a keyframe at `time`. A camera moves its own away.
+    fn avoid_keyframe(&mut self, _time: LocalTime) {}
+
     /// Encodes the following captures within `rates`. Audio has a fixed rate.
     fn set_rates(&mut self, _rates: MediaRates) {}
 

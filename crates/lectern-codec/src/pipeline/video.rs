@@ -74,6 +74,10 @@ impl Pipeline for VideoPipeline {
         self.encoder.set_rate(rates.video_kbps);
     }
 
+    fn avoid_keyframe(&mut self, time: LocalTime) {
+        self.encoder.avoid_keyframe(time);
+    }
+
     fn set_codec(&mut self, codec: PictureCodec) {
         self.encoder.set_codec(codec);
     }

@@ -110,6 +110,15 @@ impl Driver {
                 capture,
             );
         }
+        if kind == MediaKind::Screen
+            && capture
+                .frame
+                .as_ref()
+                .is_some_and(|frame| frame.reference_distance == 0)
+            && let Some(camera) = &self.inputs.by_kind[MediaKind::Video as usize].encoder
+        {
+            camera.send_control(EncoderControl::AvoidKeyframe(capture.time));
+        }
         if let Some(frame) = capture.frame.clone()
             && let Err(error) = self.send_frame(kind, frame)
         {

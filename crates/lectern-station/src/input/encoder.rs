@@ -54,6 +54,8 @@ pub(crate) struct EncoderContext {
 
 pub(crate) enum EncoderControl {
     RequestKeyframe(LocalTime),
+    /// The screen has a keyframe at this time.
+    AvoidKeyframe(LocalTime),
     ReplaceSource(LocalTime, SourceConfig),
     SetRates(MediaRates),
     PollSource,
@@ -167,6 +169,9 @@ impl<'a> Encoder<'a> {
             match controls.recv_timeout(timeout) {
                 Ok(EncoderControl::RequestKeyframe(time)) => {
                     pipeline.request_keyframe(time - self.start_delay)
+                }
+                Ok(EncoderControl::AvoidKeyframe(time)) => {
+                    pipeline.avoid_keyframe(time - self.start_delay)
                 }
                 Ok(EncoderControl::ReplaceSource(time, source)) => {
                     let source = self.open_source(time, source)?;

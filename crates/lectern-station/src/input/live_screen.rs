@@ -1,5 +1,6 @@
 //! The source of a screen whose pictures another thread pushes.
 
+use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::Waker;
 
@@ -7,6 +8,9 @@ use lectern_codec::{
     CodecError, LivePicture, LiveScreenSource, MediaSource, SourceFactory, SourceRequest,
 };
 use lectern_types::LocalTime;
+
+/// Covers a keyframe that takes 130 ms at 30 pictures a second.
+const MAX_REPLACED_COUNT: usize = 2;
 
 /// The newest picture of a screen. It is kept, so that a restarted encoder sends it again.
 #[derive(Clone, Default)]
@@ -16,6 +20,8 @@ pub(crate) struct PushedScreen(Arc<Mutex<State>>);
 struct State {
     picture: Option<LivePicture>,
     is_unread: bool,
+    /// The newest pictures before `picture` that were never read, newest first.
+    replaced_pictures: VecDeque<LivePicture>,
     skipped_time: Option<LocalTime>,
     has_motion: bool,
     waker: Option<Waker>,
@@ -28,6 +34,10 @@ impl PushedScreen {
         if let Some(unread) = state.picture.take().filter(|_| state.is_unread) {
             picture.is_scene_change |= unread.is_scene_change;
             state.skipped_time = Some(unread.capture_time);
+            if !unread.is_scene_change {
+                state.replaced_pictures.push_front(unread);
+                state.replaced_pictures.truncate(MAX_REPLACED_COUNT);
+            }
         }
         state.picture = Some(picture);
         state.is_unread = true;
@@ -58,7 +68,12 @@ impl SourceFactory for PushedScreen {
 impl LiveScreenSource for PushedScreen {
     fn poll_picture(&mut self) -> Option<LivePicture> {
         let mut state = self.lock_state();
+        state.replaced_pictures.clear();
         std::mem::take(&mut state.is_unread).then(|| state.picture.clone())?
+    }
+
+    fn poll_replaced_picture(&mut self) -> Option<LivePicture> {
+        self.lock_state().replaced_pictures.pop_back()
     }
 
     fn take_skipped_time(&mut self) -> Option<LocalTime> {
