@@ -49,7 +49,7 @@ fn frames_are_10_ms_at_64_kbps_and_depend_on_the_seed() {
     assert_eq!(frames.len(), 500);
     for (index, frame) in (0..).zip(&frames) {
         assert_eq!(frame.data.len(), 80);
-        assert_eq!(frame.rtp_timestamp, 480 * index);
+        assert_eq!(frame.rtp_timestamp, 48_000 + 480 * index);
         assert_eq!(frame.capture_time, START + AUDIO_FRAME_DURATION * index);
     }
     assert_eq!(frames, record_audio(1));
@@ -64,7 +64,10 @@ fn a_frame_is_due_after_its_last_sample() {
         Some(START + AUDIO_FRAME_DURATION)
     );
     assert_eq!(source.skip().time, START);
-    assert_eq!(source.encode().unwrap().frame.unwrap().rtp_timestamp, 480);
+    assert_eq!(
+        source.encode().unwrap().frame.unwrap().rtp_timestamp,
+        48_480
+    );
 }
 
 #[test]

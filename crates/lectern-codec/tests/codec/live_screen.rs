@@ -1,6 +1,7 @@
 //! The screen source for pictures that the caller supplies.
 
-use std::sync::{Arc, mpsc};
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, mpsc};
 use std::time::Duration;
 
 use lectern_codec::{
@@ -12,7 +13,7 @@ use lectern_types::LocalTime;
 
 use crate::support::*;
 
-fn render_picture(descriptor: &str) -> Picture {
+pub fn render_picture(descriptor: &str) -> Picture {
     descriptor
         .parse::<ContentDescriptor>()
         .unwrap()
@@ -29,7 +30,7 @@ impl LiveScreenSource for ChannelSource {
 }
 
 /// Returns a pipeline, and a function that supplies its next picture.
-fn create_live_screen() -> (
+pub fn create_live_screen() -> (
     LiveScreenPipeline,
     impl Fn(&mut LiveScreenPipeline, LocalTime, Picture, bool),
 ) {
@@ -52,7 +53,7 @@ fn create_live_screen() -> (
     )
 }
 
-fn encode_until(source: &mut LiveScreenPipeline, end: LocalTime) -> Vec<Capture> {
+pub fn encode_until(source: &mut LiveScreenPipeline, end: LocalTime) -> Vec<Capture> {
     std::iter::from_fn(|| {
         (source.get_next_capture_time()? <= end).then(|| source.encode().unwrap())
     })
@@ -130,7 +131,7 @@ fn text_after_noise_settles_on_a_legible_keyframe() {
 }
 
 /// Supplies `pictures` at `frame_rate` from `start`, and returns the captures and the final mode.
-fn play_pictures(
+pub fn play_pictures(
     (source, set_picture): &mut (
         LiveScreenPipeline,
         impl Fn(&mut LiveScreenPipeline, LocalTime, Picture, bool),
@@ -149,7 +150,7 @@ fn play_pictures(
     (captures, source.get_mode())
 }
 
-fn get_capture_frames(captures: &[Capture]) -> Vec<lectern_types::InputFrame> {
+pub fn get_capture_frames(captures: &[Capture]) -> Vec<lectern_types::InputFrame> {
     let frames = captures.iter().map(|capture| capture.frame.clone());
     frames.flatten().collect()
 }
@@ -226,4 +227,53 @@ fn a_blinking_caret_leaves_a_slide_sharp_and_in_its_scene() {
         );
     }
     assert!(count_bytes(&get_capture_frames(&captures)) < 500_000);
+}
+
+/// A source whose pictures have all appeared, as during one slow frame.
+struct BackloggedSource(Arc<Mutex<VecDeque<LivePicture>>>);
+
+impl LiveScreenSource for BackloggedSource {
+    fn poll_picture(&mut self) -> Option<LivePicture> {
+        self.0.lock().unwrap().drain(..).next_back()
+    }
+
+    fn poll_replaced_picture(&mut self) -> Option<LivePicture> {
+        let mut pictures = self.0.lock().unwrap();
+        (pictures.len() > 1).then(|| pictures.pop_front())?
+    }
+}
+
+#[test]
+fn pictures_that_wait_for_a_slow_frame_are_encoded_only_in_motion() {
+    let pictures = Arc::new(Mutex::new(VecDeque::new()));
+    let mut pipeline = LiveScreenPipeline::new(
+        Box::new(BackloggedSource(pictures.clone())),
+        START,
+        FULL_RATES,
+    );
+    let mut encoded_indices = Vec::new();
+    for index in 0..21 {
+        let now = START + Duration::from_millis(40 * index);
+        pictures.lock().unwrap().push_back(LivePicture {
+            capture_time: now,
+            picture: Arc::new(render_picture(&format!(
+                "document:320x180:1:{}",
+                24 * index
+            ))),
+            is_scene_change: false,
+            content_id: None,
+        });
+        for _ in (0..3).filter(|_| index % 3 == 2) {
+            // The encoder's thread renders once for each wake-up, not only once for each frame.
+            (0..2).for_each(|_| pipeline.render().unwrap());
+            let captures = encode_until(&mut pipeline, now);
+            encoded_indices.extend(
+                captures
+                    .iter()
+                    .map(|capture| (capture.time - START).as_millis() / 40),
+            );
+        }
+    }
+    assert_eq!(encoded_indices[..3], [2, 5, 8]);
+    assert_eq!(encoded_indices[3..], Vec::from_iter(9..21));
 }
