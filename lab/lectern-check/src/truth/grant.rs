@@ -45,10 +45,11 @@ pub struct Grant {
 }
 
 impl Grant {
+    /// `downtime` is from the previous process's death until this one resumed the grant, or empty.
     /// `channel_rate_kbps` is the capacity of a slot outside `set_slot_rate`.
     pub fn new(
         (id, holder): (GrantId, ProcessIndex),
-        held: Span,
+        (downtime, held): (Span, Span),
         mut traffic: GrantTraffic,
         mut sources: [Source; MediaKind::ALL.len()],
         (process, link): (&Process, &Link),
@@ -57,6 +58,7 @@ impl Grant {
         let outages = TimeSet::from_iter([
             &link.uplink_outages | &process.pauses,
             (process.lifetime.end..FOREVER).into(),
+            downtime.into(),
         ]);
         let slot_rates_kbps = link
             .slot_rate_overrides

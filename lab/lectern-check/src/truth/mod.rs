@@ -199,9 +199,13 @@ impl Truth {
         if self.run.is_remote(process) {
             traffic.echoes = &traffic.echoes - &(&link.downlink_fades | &link.downlink_cuts);
         }
+        let previous = self.grants.last().filter(|previous| previous.id == id);
+        let exit_time = previous.map_or(held.start, |previous| {
+            self.get_holder(previous).lifetime.end
+        });
         let mut grant = Grant::new(
             (id, holder),
-            held,
+            (exit_time..held.start, held),
             traffic,
             sources,
             (process, link),
