@@ -338,9 +338,15 @@ impl Network {
             is_question_received |= !is_lost
                 && transmission.packet.header.kind == PacketKind::Submission
                 && station.view.presenter_status == PresenterStatus::Presenting;
+            let grant = transmission.packet.header.grant;
+            let suspended_grant = (station.pending_request.and(station.checkpoint.as_ref()))
+                .map(|checkpoint| checkpoint.get_grant());
             if !is_lost && station.deliver_packet(self.now, &transmission.packet) {
-                let grant = transmission.packet.header.grant;
                 self.monitor.handle_output(grant, transmission.send_time);
+            }
+            // A rival's packet may end a suspended grant.
+            if suspended_grant.is_some_and(|own| own != grant && own.slot == grant.slot) {
+                self.monitor.handle_command(index, station);
             }
         }
         if is_question_received {
