@@ -105,10 +105,16 @@ impl ItemEncoder {
     /// Starts the next version with `item`, unless that would delay receivers of the current one.
     pub(crate) fn set_item(&mut self, item: Item) {
         let next_version = self.build_next_version(item);
-        if !self.accepts_updates()
-            || self.sent_packet_count == 0
-            || next_version.get_first_transfer_bytes() <= self.get_first_transfer_bytes()
-        {
+        let (remaining_bytes, next_bytes) = (
+            self.get_first_transfer_bytes(),
+            next_version.get_first_transfer_bytes(),
+        );
+        // Receivers cannot use a hint that refers to a version that they never completed.
+        let is_sooner = match self.hint {
+            Some(_) => 2 * next_bytes <= remaining_bytes,
+            None => self.sent_packet_count == 0 || next_bytes <= remaining_bytes,
+        };
+        if !self.accepts_updates() || is_sooner {
             *self = next_version;
         } else {
             self.pending_item = Some(next_version.item).filter(|item| *item != self.item);
