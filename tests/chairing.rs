@@ -1,4 +1,4 @@
-//! The scenarios of `scenarios/chairing`, judged by the checker and by what the stations showed.
+//! The scenarios of `scenarios/chairing` and `scenarios/restarts`, judged by the checker and by what the stations showed.
 
 mod support;
 
@@ -35,6 +35,43 @@ fn each_answer_counts_once_through_restarts_and_a_hand_over() {
     let evidence = simulate_scenario(&scenario, SimulationConfig::default(), drop).unwrap();
     let result = find_result(&evidence, 10);
     assert_eq!((result.station_count, result.counts.iter().sum()), (8, 24));
+}
+
+/// Returns the number of answers and of questions that the last process of station 0 showed last.
+fn count_presenter_entries(evidence: &Evidence) -> (usize, usize) {
+    let answer_counts = select_events(evidence, 0, |event| match event {
+        StationEvent::Answers(summary) => Some(summary.answers.len()),
+        _ => None,
+    });
+    let question_counts = select_events(evidence, 0, |event| match event {
+        StationEvent::State(state) => Some(state.questions.len()),
+        _ => None,
+    });
+    (
+        *answer_counts.last().unwrap(),
+        *question_counts.last().unwrap(),
+    )
+}
+
+#[test]
+fn confirmed_entries_return_to_a_presenter_that_lacks_them() {
+    assert_seeds_pass(load_scenario("restarts/hand-over"), 1..=3);
+    for (name, expected) in [
+        ("restarts/empty-disk", (39, 20)),
+        ("restarts/old-disk", (3, 2)),
+    ] {
+        let scenario = load_scenario(name);
+        assert_seeds_pass(scenario.clone(), 1..=3);
+        let _cores = support::reserve_cores(1);
+        let evidence = simulate_scenario(&scenario, SimulationConfig::default(), drop).unwrap();
+        assert_eq!(count_presenter_entries(&evidence), expected, "{name}");
+    }
+}
+
+#[test]
+fn real_stations_keep_confirmed_entries_when_all_are_killed() {
+    let run = ScenarioRun::assert_passes(&load_scenario("restarts/power-loss"));
+    assert_eq!(count_presenter_entries(&run.open_evidence()), (4, 4));
 }
 
 #[test]

@@ -4,6 +4,7 @@ mod support;
 
 use lectern_trace::scenario::Action;
 use lectern_trace::{RunnerEvent, StationEvent, StationLogReader};
+use lectern_types::limits::MIN_SLOT_RATE_KBPS;
 use support::run::{ScenarioRun, assert_seeds_pass, load_scenario};
 
 #[test]
@@ -14,6 +15,13 @@ fn questions_arrive_among_removals_beside_a_description() {
 #[test]
 fn long_changing_queue_arrives_beside_rectangles_and_a_pointer() {
     assert_seeds_pass(load_scenario("questions/long-queue"), 1..=2);
+}
+
+#[test]
+fn long_changing_queue_arrives_in_the_smallest_slot() {
+    let mut scenario = load_scenario("questions/long-queue-fades");
+    scenario.channel.slot_rate_kbps = MIN_SLOT_RATE_KBPS;
+    assert_seeds_pass(scenario, 1..=2);
 }
 
 #[test]

@@ -5,7 +5,7 @@
 use lectern_wire::bundle::split_datagram;
 use lectern_wire::control::{Claim, Control, ShortGrantBody};
 use lectern_wire::media::{AudioEntry, AudioHeader, Fragment, FrameHeader, PageTurn, SymbolBody};
-use lectern_wire::state::{Item, ItemKind, StateBody};
+use lectern_wire::state::{Item, ItemKind, StateBody, StoredState};
 use lectern_wire::{HEADER_BYTES, Header, NetworkKey, Opener, Reader};
 
 macro_rules! assert_round_trip {
@@ -22,7 +22,15 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         assert!(opener.open_packet(packet).is_err());
     }
 
-    assert_round_trip!(bytes, Header, Claim, Control, StateBody, PageTurn);
+    assert_round_trip!(
+        bytes,
+        Header,
+        Claim,
+        Control,
+        StateBody,
+        StoredState,
+        PageTurn
+    );
     if let Ok(header) = Header::parse(bytes) {
         let body = match ShortGrantBody::parse(&header, &bytes[HEADER_BYTES..]) {
             Ok(Some(ShortGrantBody::Bid(bid))) => Some(bid.to_bytes()),

@@ -16,6 +16,7 @@ mod questions;
 mod records;
 mod report;
 mod resumption;
+mod retention;
 mod send_times;
 mod sources;
 #[path = "../support/mod.rs"]

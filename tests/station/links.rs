@@ -20,11 +20,17 @@ fn slow_slot_is_reported_and_lowers_the_encoders_rates() {
 }
 
 #[test]
-fn slot_too_small_for_the_guarantees_is_a_problem() {
+fn slot_too_small_for_the_guarantees_is_refused() {
     let mut network = TestNetwork::start(Profile::Clear, 1);
-    let station = network.start_station(0, "--slot-rate-kbps 1999");
-    let message = station.wait_for_problem(ProblemKind::SlotRate);
-    assert!(message.contains("1999 is under 2000"), "{message}");
+    let (mut command, _) = network.create_station_command(0, "--slot-rate-kbps 2499");
+    let output = command.output().unwrap();
+    let message = String::from_utf8(output.stderr).unwrap();
+    assert!(
+        !output.status.success() && message.contains("at least 2500 kbit/s"),
+        "{message}"
+    );
+    let station = network.start_station(0, "--slot-rate-kbps 2500");
+    assert_eq!(station.find_problem(ProblemKind::SlotRate), None);
 }
 
 #[test]

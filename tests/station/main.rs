@@ -20,6 +20,7 @@ mod players;
 mod recording;
 mod resumption;
 mod rtp_streams;
+mod stored_state;
 mod studio;
 mod tracks;
 mod transcoding;

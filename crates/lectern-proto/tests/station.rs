@@ -4,6 +4,8 @@
 mod deck;
 #[path = "station/foreign_key.rs"]
 mod foreign_key;
+#[path = "station/restarts.rs"]
+mod restarts;
 
 use std::collections::VecDeque;
 use std::time::Duration;

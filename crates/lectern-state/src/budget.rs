@@ -32,8 +32,8 @@ const MIN_AMPLE_SLOT_RATE_KBPS: u32 = 4500;
 const MAX_SYMBOL_BYTES: usize = 1000;
 /// What one second can hold beyond the rate and one symbol: a summary, and a late poll.
 const BURST_BIT_COUNT: u64 = 2000;
-/// The part of that which is a summary.
-const SUMMARY_BIT_COUNT: u64 = 800;
+/// What a saturated second keeps free for packets that cannot wait: a summary and an announcement.
+const HEADROOM_BIT_COUNT: u64 = 1600;
 /// The lateness of a poll that does not lower the rate.
 const MAX_PACING_LAG: Duration = Duration::from_millis(4);
 /// The most by which a thinned stream sends a state packet early.
@@ -113,7 +113,7 @@ impl Budget {
         let max_packet_bytes = max_packet_bytes
             .max(PACKET_OVERHEAD_BYTES + SYMBOL_HEADER_BYTES + self.get_max_symbol_bytes());
         let burst_bit_count = match self.is_saturated && !self.is_batched {
-            true => SUMMARY_BIT_COUNT,
+            true => HEADROOM_BIT_COUNT,
             false => 8 * max_packet_bytes as u64 + BURST_BIT_COUNT,
         };
         let bit_count = self
@@ -139,15 +139,15 @@ impl Budget {
         (self.find_fit_time(packet_bytes).into_iter()).fold(self.ready_time, LocalTime::max)
     }
 
-    /// Returns when the last second has room for `packet_bytes` and a summary, unless it has already.
+    /// Returns when the last second has room for `packet_bytes`, unless it has already.
     pub(crate) fn find_fit_time(&self, packet_bytes: usize) -> Option<LocalTime> {
         let &(last_time, _) = self.recent_packets.back()?;
         if last_time >= self.saturation_end_time {
             return None;
         }
         let max_bit_count = (self.scale_to_slot(CONTROL_RATE_BPS))
-            .saturating_sub(self.estimate_arbitration_rate_bps() + SUMMARY_BIT_COUNT)
-            .max(2 * MIN_STATE_RATE_BPS);
+            .saturating_sub(self.estimate_arbitration_rate_bps() + HEADROOM_BIT_COUNT)
+            .max(MIN_STATE_RATE_BPS + 8 * packet_bytes as u64);
         let mut bit_count = 8 * packet_bytes as u64;
         let (time, _) = self.recent_packets.iter().rfind(|(_, packet_bit_count)| {
             bit_count += packet_bit_count;

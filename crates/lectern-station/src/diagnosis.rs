@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lectern_record::RecordingStatus;
-use lectern_types::limits::{DEFAULT_SLOT_RATE_KBPS, SLOT_COUNT};
+use lectern_types::limits::SLOT_COUNT;
 use lectern_types::{FloorStatus, LinkStats, LocalTime, WaitReason};
 use lectern_wire::FORMAT_VERSION;
 
@@ -29,9 +29,6 @@ const RECOMMENDED_PLAYOUT_MARGIN: Duration = Duration::from_millis(100);
 /// A recommendation raises the playout delay by a multiple of this, so that jitter does not change it.
 const PLAYOUT_STEP: Duration = Duration::from_millis(150);
 
-/// The smallest slot whose share of control traffic carries a seminar's usual state in time.
-const MIN_RECOMMENDED_SLOT_RATE_KBPS: u32 = 2000;
-
 /// The most that a power cut may take from a recording.
 const MAX_RECORDING_BACKLOG: Duration = Duration::from_secs(2);
 /// A longer time between two health checks means that the process was paused.
@@ -50,7 +47,6 @@ pub(crate) struct LinkSample {
 pub(crate) struct Diagnosis {
     downlink_description: String,
     receive_buffer_bytes: usize,
-    pub configured_slot_rate_kbps: u32,
     pub disk_monitors: Vec<DiskMonitor>,
     previous_sample: LinkSample,
     no_echo_check_count: u32,
@@ -66,7 +62,6 @@ impl Diagnosis {
         Self {
             downlink_description,
             receive_buffer_bytes,
-            configured_slot_rate_kbps: DEFAULT_SLOT_RATE_KBPS,
             disk_monitors: Vec::new(),
             previous_sample: LinkSample::default(),
             no_echo_check_count: 0,
@@ -190,13 +185,6 @@ impl Diagnosis {
                  unless rain is the cause, lower --slot-rate-kbps to the modem's rate"
             );
             self.report_incident(now, ProblemKind::SlotRate, message);
-        } else if self.configured_slot_rate_kbps < MIN_RECOMMENDED_SLOT_RATE_KBPS {
-            let message = format!(
-                "--slot-rate-kbps {} is under {MIN_RECOMMENDED_SLOT_RATE_KBPS}, so descriptions, labels and questions \
-                 can be late and control traffic can exceed 5% of the channel; use a larger slot",
-                self.configured_slot_rate_kbps
-            );
-            self.report_problem(now, ProblemKind::SlotRate, message);
         }
     }
 

@@ -204,7 +204,7 @@ mod tests {
             ("downlnk = \"127.0.0.1:5000\"", "did you mean \"downlink\""),
             ("downlink = \"modem\"", "IP:PORT"),
             ("downlink = 127.0.0.1:5000", "downlink"),
-            ("slot_rate_kbps = 5", "1000"),
+            ("slot_rate_kbps = 2499", "at least 2500"),
             ("uplink = \"127.0.0.1:65535\"", "65532"),
             ("record = true", "boolean"),
             ("record = \"~alice/a\"", "only ~/"),

@@ -20,7 +20,8 @@ pub use values::InputSpec;
 pub(crate) use values::require_option;
 use values::{
     create_path_parser, parse_address, parse_drift, parse_host_name, parse_name, parse_offset,
-    parse_output_address, parse_screen_input, parse_stream_input, parse_uplink_address,
+    parse_output_address, parse_screen_input, parse_slot_rate, parse_stream_input,
+    parse_uplink_address,
 };
 
 /// Every option of `lectern station`. `None` selects the default.
@@ -54,8 +55,8 @@ pub struct StationOptions {
     /// DSCP of the packets on the uplink and the RTP output [default: 34, which is AF41]
     #[arg(long, value_name = "N", value_parser = value_parser!(u8).range(0..=63))]
     pub dscp: Option<u8>,
-    /// Capacity of one slot [default: 5000]
-    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1000..=100_000))]
+    /// Capacity of one slot, from 2500 [default: 5000]
+    #[arg(long, value_name = "N", value_parser = parse_slot_rate)]
     pub slot_rate_kbps: Option<u32>,
     /// Audio deadline from capture, channel delay included [default: 400]
     #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(lectern_types::limits::PLAYOUT_DELAYS_MS))]

@@ -7,7 +7,9 @@ use anyhow::{Context, Result, ensure};
 use clap::builder::{PathBufValueParser, TypedValueParser};
 use lectern_ingest::Location;
 use lectern_rtp::OUTPUT_PORT_COUNT;
-use lectern_types::limits::{MAX_NAME_BYTES, SLOT_COUNT};
+use lectern_types::limits::{MAX_NAME_BYTES, MIN_SLOT_RATE_KBPS, SLOT_COUNT};
+
+const MAX_SLOT_RATE_KBPS: u32 = 100_000;
 
 /// The origin of one of a station's media streams.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -34,6 +36,19 @@ pub(super) fn parse_host_name(text: &str) -> Result<String> {
         "expected a host name such as lectern.campus.example or an IP address, with no scheme or port"
     );
     Ok(text.to_owned())
+}
+
+pub(super) fn parse_slot_rate(text: &str) -> Result<u32> {
+    let rate_kbps = text.parse()?;
+    ensure!(
+        rate_kbps >= MIN_SLOT_RATE_KBPS,
+        "a slot needs at least {MIN_SLOT_RATE_KBPS} kbit/s; in a smaller one, questions and descriptions would be late"
+    );
+    ensure!(
+        rate_kbps <= MAX_SLOT_RATE_KBPS,
+        "a slot has at most {MAX_SLOT_RATE_KBPS} kbit/s"
+    );
+    Ok(rate_kbps)
 }
 
 pub(super) fn parse_name(text: &str) -> Result<String> {

@@ -39,8 +39,7 @@ pub(crate) fn build_driver(
     let media_rates = get_media_rates(config.media.slot_rate_kbps);
     let inputs = Inputs::open(options, media_rates, extensions.generator, clock)?;
     let link = Link::open(options, now)?;
-    let mut diagnosis = Diagnosis::new(link.describe_downlink()?, link.downlink.get_buffer_bytes());
-    diagnosis.configured_slot_rate_kbps = config.media.slot_rate_kbps;
+    let diagnosis = Diagnosis::new(link.describe_downlink()?, link.downlink.get_buffer_bytes());
     let info = StationInfo {
         name: config.name.clone(),
         can_transmit: options.uplink.is_some(),
