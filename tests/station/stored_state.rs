@@ -1,6 +1,7 @@
 //! The stored state on a disk that works, is damaged or cannot be written.
 
 use std::fs;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use lectern_station::ProblemKind;
@@ -11,6 +12,7 @@ use crate::network::{TestNetwork, TestStation};
 use crate::support::wait_until;
 
 const OPTIONS: &str = "--state-directory state";
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(20);
 
 fn enter_state(station: &TestStation) {
     station.send_command("PUT", "/api/description", json!({"text": "Optics"}));
@@ -22,8 +24,15 @@ fn has_entered_state(station: &TestStation) -> bool {
     &*own.description == "Optics" && own.questions.len() == 1
 }
 
+fn find_seminar_file(network: &TestNetwork) -> Option<PathBuf> {
+    let directories = fs::read_dir(network.get_path("state")).ok()?;
+    directories
+        .map(|entry| entry.unwrap().path().join("seminar"))
+        .find(|path| path.exists())
+}
+
 fn wait_for_recovery(station: &TestStation, kind: ProblemKind) {
-    wait_until("the problem ends", Duration::from_secs(20), || {
+    wait_until("the problem ends", RECOVERY_TIMEOUT, || {
         station.find_problem(kind).is_none().then_some(())
     });
 }
@@ -34,9 +43,7 @@ fn state_outlasts_a_kill_and_a_damaged_file_is_a_problem() {
     enter_state(&network.start_station(0, OPTIONS));
     assert!(has_entered_state(&network.start_station(0, OPTIONS)));
 
-    let directories = fs::read_dir(network.get_path("state")).unwrap();
-    let mut paths = directories.map(|entry| entry.unwrap().path().join("seminar"));
-    let path = paths.find(|path| path.exists()).unwrap();
+    let path = find_seminar_file(&network).unwrap();
     let content = fs::read(&path).unwrap();
     fs::write(&path, &content[..content.len() - 1]).unwrap();
     let station = network.start_station(0, OPTIONS);
@@ -54,6 +61,9 @@ fn state_that_a_failed_disk_missed_is_stored_when_it_recovers() {
     station.wait_for_problem(ProblemKind::StateDirectory);
     fs::remove_file(network.get_path("state")).unwrap();
     wait_for_recovery(&station, ProblemKind::StateDirectory);
+    wait_until("the state is stored", RECOVERY_TIMEOUT, || {
+        find_seminar_file(&network)
+    });
     drop(station);
     assert!(has_entered_state(&network.start_station(0, OPTIONS)));
 }

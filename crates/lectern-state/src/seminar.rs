@@ -160,7 +160,7 @@ impl Seminar {
             }
             ChairCommand::ClearQuestions(ids) => {
                 let queue = &self.questions.queue().questions;
-                let ids = ids.unwrap_or_else(|| queue.iter().map(|question| question.id).collect());
+                let ids = ids.unwrap_or_default();
                 self.undo_history
                     .record_dismissal(queue, |id| ids.contains(&id));
                 let queued_ids = queue.iter().map(|question| question.id);

@@ -110,7 +110,11 @@ impl Questions {
         id: QuestionId,
         is_presenter: bool,
     ) -> Result<(), CommandError> {
-        if !is_presenter && let Some(question) = self.find_forgotten_question(id) {
+        if is_presenter && is_listed(self.queue(), id) {
+            self.remove_questions(&[id]);
+            return Ok(());
+        }
+        if let Some(question) = self.find_forgotten_question(id) {
             self.add_own_question(question.clone());
         }
         let stored = &mut self.stored;
@@ -119,8 +123,6 @@ impl Questions {
             stored.withdrawn_ids = append_ids(&stored.withdrawn_ids, &[id], MAX_DISMISSED_COUNT);
         } else if !is_listed(&stored.queue, id) {
             return Err(CommandError::NoSuchQuestion);
-        } else if is_presenter {
-            self.remove_questions(&[id]);
         } else {
             return Err(CommandError::NotPresenter);
         }
@@ -148,7 +150,6 @@ impl Questions {
     pub(crate) fn reinsert_questions(&mut self, entries: Vec<(usize, Question)>) {
         let mut questions = self.queue().questions.to_vec();
         for (index, mut question) in entries {
-            self.stored.withdrawn_ids.retain(|&id| id != question.id);
             question.id = question.id.get_restored_id();
             questions.insert(index.min(questions.len()), question);
         }

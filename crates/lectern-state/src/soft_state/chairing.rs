@@ -66,6 +66,17 @@ impl SoftState {
         let grants = Slot::ALL.map(|slot| self.find_speaker(slot));
         let find_speaker =
             |slot: Slot| grants[slot.index()].filter(|&grant| Some(grant) != own_grant);
+        // The user has not seen a question that is still being stored.
+        let command = match command {
+            ChairCommand::ClearQuestions(None) => ChairCommand::ClearQuestions(Some(
+                self.view
+                    .questions
+                    .iter()
+                    .map(|question| question.id)
+                    .collect(),
+            )),
+            command => command,
+        };
         self.seminar.handle_command(command, find_speaker)?;
         self.update_derived_state(now);
         Ok(())

@@ -29,8 +29,11 @@ impl SoftState {
         };
         let seminar = &self.seminar;
         let confirmed = &self.storage.confirmed;
+        let is_ended = (confirmed.presentation.as_ref()).map_or(seminar.is_ended, |presentation| {
+            presentation.directives.is_ended
+        });
         let (questions, replies, poll) = match &confirmed.presentation {
-            _ if seminar.is_ended => Default::default(),
+            _ if is_ended => Default::default(),
             Some(presentation) => (
                 presentation.queue.questions.clone(),
                 presentation.replies.clone(),
@@ -68,7 +71,7 @@ impl SoftState {
                     is_former_presenter: self.interrupted_role.is_some() && !seminar.status.is_over,
                     ..seminar.get_floor_policy()
                 },
-                is_ended: seminar.is_ended,
+                is_ended,
                 speakers: seminar.chair.build_speaker_states(&self.get_reports()),
                 own_countdown: self.speaker.countdown(),
                 own_countdown_end_time: self.speaker.get_end_time(),

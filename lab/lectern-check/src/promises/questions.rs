@@ -97,7 +97,7 @@ fn find_dismissal_time(truth: &Truth, asker: &Sender, id: QuestionId) -> Micros 
     let end_time = find_command_time(truth, CommandSummary::SetSeminarEnded(true));
     let open_times = asker
         .open_own_questions
-        .select_times(&(end_time..FOREVER), |list| {
+        .select_times(&(end_time - 1..FOREVER), |list| {
             list.iter().any(|own| own.0 == id)
         });
     let closing_time = open_times.iter().next().map_or(FOREVER, |span| span.end);

@@ -11,6 +11,7 @@ use super::floor_progress::find_exempt_times;
 use super::poll_tally::{
     EnteredAnswers, PROGRESS_LIMIT, find_change_times, find_free_slot_times, list_entered_answers,
 };
+use super::returns::iter_announced_removals;
 use super::state_sync::MAX_RECORD_SKEW;
 use crate::findings::{Check, Findings, format_span, format_time};
 use crate::playback::Playback;
@@ -316,9 +317,11 @@ pub fn check_playback(truth: &Truth, playback: &Playback, findings: &mut Finding
             .presenter
             .map_or(0..0, |grant| truth.find_grants(grant));
         removed_ids.extend(dropped_ids.filter(|&id| {
-            presenter
-                .clone()
-                .any(|grant| has_dismissed(truth, truth.grants[grant].holder, id, span.start))
+            let history = truth.entries.questions.get(&id);
+            let mut announcements = history
+                .into_iter()
+                .flat_map(|history| iter_announced_removals(truth, id, history));
+            announcements.any(|(time, grant)| time <= span.start && presenter.contains(&grant))
         }));
         previous_queue = queue;
     }
@@ -347,24 +350,4 @@ fn check_poll_order(truth: &Truth, playback: &Playback, findings: &mut Findings)
             )
         });
     }
-}
-
-/// Returns whether the user of the process `index` had removed the question `id` by `time`, as the presenter.
-fn has_dismissed(truth: &Truth, index: ProcessIndex, id: QuestionId, time: Micros) -> bool {
-    let removals = truth
-        .entries
-        .questions
-        .get(&id)
-        .map(|history| &history.removals);
-    removals
-        .into_iter()
-        .flatten()
-        .any(|&(removal_time, remover_index)| {
-            remover_index == index
-                && removal_time <= time
-                && truth.senders[index]
-                    .presenting_grant
-                    .get_value(removal_time)
-                    .is_some()
-        })
 }

@@ -10,7 +10,7 @@ use super::questions::find_dismissal_deadline;
 use crate::terms::find_transfer_exemptions;
 use crate::time_set::{FOREVER, Span, TimeSet};
 use crate::timeline::Timeline;
-use crate::truth::{EntryHistory, ProcessIndex, Role, RoleGrant, Truth};
+use crate::truth::{EntryHistory, GrantIndex, ProcessIndex, Role, RoleGrant, Truth};
 
 /// Returns the instants at which a presenter lacks an answer that another tally had before, by poll.
 pub fn find_incomplete_tally_times(truth: &Truth) -> Vec<(PollId, TimeSet)> {
@@ -118,6 +118,29 @@ fn extend_until_known(truth: &Truth, index: ProcessIndex, times: &TimeSet) -> Ti
         .collect()
 }
 
+/// Lists each presenter that listed the question `id` from the first and then removed it, and when it did.
+pub fn iter_announced_removals(
+    truth: &Truth,
+    id: QuestionId,
+    history: &EntryHistory,
+) -> impl Iterator<Item = (Micros, GrantIndex)> {
+    truth
+        .iter_role_grants(Role::Presenter)
+        .filter_map(move |presenter| {
+            let span = &presenter.period.span;
+            let window = span.start.max(history.start_time)..span.end;
+            let listings = find_listings(truth, truth.grants[presenter.grant].holder, id, &window);
+            let end_time = listings.find_span(window.start)?.end;
+            (end_time < window.end).then_some((end_time, presenter.grant))
+        })
+}
+
+fn find_listings(truth: &Truth, index: ProcessIndex, id: QuestionId, window: &Span) -> TimeSet {
+    truth.senders[index]
+        .questions
+        .select_times(window, |queue| queue.iter().any(|listed| listed.0 == id))
+}
+
 /// Returns the instants at which the queue of the process `index` has lost the question `id`, and it
 /// need not know of a removal.
 fn find_orphan_times(
@@ -127,10 +150,7 @@ fn find_orphan_times(
     history: &EntryHistory,
 ) -> TimeSet {
     let process = &truth.run.processes[index];
-    let is_listed = |queue: &Vec<(QuestionId, _)>| queue.iter().any(|listed| listed.0 == id);
-    let listings = truth.senders[index]
-        .questions
-        .select_times(&process.lifetime, is_listed);
+    let listings = find_listings(truth, index, id, &process.lifetime);
     let is_stored = process
         .disk
         .is_some_and(|disk| history.start_time < disk.time);
@@ -144,14 +164,17 @@ fn find_orphan_times(
             let (span, holder) = (&presenter.period.span, truth.grants[presenter.grant].holder);
             let window = span.start.max(history.start_time)..span.end;
             // A presenter that has listed the question drops it only with a removal, which it announces.
-            let listings = truth.senders[holder]
-                .questions
-                .select_times(&window, is_listed);
+            let listings = find_listings(truth, holder, id, &window);
             let end_time = listings.iter().next().map_or(window.end, |span| span.start);
             (window.start < end_time)
                 .then(|| window.start..find_dismissal_deadline(truth, process, end_time - 1))
         });
-    &listings.complement_within(&(start_time..FOREVER)) & &presenters.collect()
+    let removals = iter_announced_removals(truth, id, history)
+        .filter(|&(time, _)| process.lifetime.start < time);
+    let end_time = removals
+        .map(|(time, _)| find_dismissal_deadline(truth, process, time))
+        .fold(FOREVER, Micros::min);
+    &listings.complement_within(&(start_time..end_time)) & &presenters.collect()
 }
 
 /// Returns the instants at which a question, a withdrawal or an answer from before a restart is pending.
