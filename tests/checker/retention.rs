@@ -29,7 +29,7 @@ fn simulate_loss(witness_event: &str) -> Records {
           {{ at_s = 10, stations = 1, action = "ask_question", bytes = 20 }},
           {{ at_s = 10, stations = 0, action = "open_poll" }},
           {{ at_s = 12, stations = 1, action = "answer_poll" }},
-          {{ at_s = 14, stations = 0, action = "remove_question" }},
+          {{ at_s = 12, stations = 0, action = "remove_question" }},
           {{ at_s = 16, stations = "0-1", action = "kill" }},
           {{ at_s = 18, stations = 2, action = "start", clone_of = 0 }},
           {{ at_s = 19, stations = 2, action = "request_floor", media = [] }},
