@@ -9,11 +9,9 @@ use lectern_types::{FrameIndex, LocalTime, MediaKind, OutputFrame, PictureCodec}
 
 use crate::{CodecError, EncoderConfig, H264Encoder};
 
-/// An RTP player cannot ask for the reference chain, and waits for a keyframe.
-const KEYFRAME_INTERVAL: Duration = Duration::from_millis(1300);
 /// With the screen's rate, the audio and the packet headers, a speaker stays under 8 Mbit/s.
-const VIDEO_BITS_PER_SECOND: f64 = 2_900_000.0;
-const SCREEN_BITS_PER_SECOND: f64 = 4_400_000.0;
+const VIDEO_BITS_PER_SECOND: f64 = 2_400_000.0;
+const SCREEN_BITS_PER_SECOND: f64 = 5_000_000.0;
 /// The quantizers of an empty and of a full rate buffer, which holds one second.
 const MIN_QUANTIZER: f64 = 12.0;
 const MAX_QUANTIZER: f64 = 44.0;
@@ -24,8 +22,8 @@ pub struct Transcoder {
     decoder: VideoDecoder,
     encoder: Option<H264Encoder>,
     last_encoded_index: FrameIndex,
-    /// The capture time from which a keyframe is due, or `None` if it is due at once.
-    next_keyframe_time: Option<LocalTime>,
+    /// Whether the received stream has had a keyframe since the last encoded picture.
+    is_keyframe_due: bool,
     /// The time by which the output so far would have been sent at the stream's rate.
     buffer_empty_time: Option<LocalTime>,
 }
@@ -37,16 +35,14 @@ impl Transcoder {
             decoder: VideoDecoder::new()?,
             encoder: None,
             last_encoded_index: FrameIndex::default(),
-            next_keyframe_time: None,
+            is_keyframe_due: true,
             buffer_empty_time: None,
         })
     }
 
     /// Decodes `frame`, which later frames may refer to, and does not encode it.
     pub fn decode_frame(&mut self, frame: &OutputFrame) -> Result<Picture, CodecError> {
-        if frame.reference_distance == 0 {
-            self.next_keyframe_time = None;
-        }
+        self.is_keyframe_due |= frame.reference_distance == 0;
         Ok(self.decoder.decode(&frame.data)?)
     }
 
@@ -91,12 +87,9 @@ impl Transcoder {
             (self.buffer_empty_time.unwrap_or(time) - time).min(Duration::from_secs(1));
         let quantizer =
             MIN_QUANTIZER + (MAX_QUANTIZER - MIN_QUANTIZER) * buffer_duration.as_secs_f64();
-        let is_keyframe_due = self.next_keyframe_time <= Some(time);
+        let is_keyframe_due = std::mem::take(&mut self.is_keyframe_due);
         let unit = encoder.encode(picture, quantizer.round() as u8, is_keyframe_due)?;
         self.encoder = Some(encoder);
-        if unit.is_keyframe {
-            self.next_keyframe_time = Some(time + KEYFRAME_INTERVAL);
-        }
         let bits_per_second = match is_screen {
             true => SCREEN_BITS_PER_SECOND,
             false => VIDEO_BITS_PER_SECOND,

@@ -16,8 +16,10 @@ use crate::priority::lower_priority;
 const NICE_INCREMENT: i32 = 5;
 /// Holds the longest reference chain that a station keeps.
 const QUEUE_CAPACITY: usize = crate::views::MAX_CHAIN_FRAME_COUNT;
-/// A frame with more newer frames than this behind it is only decoded, so the output stays current.
-const MAX_BACKLOG_FRAME_COUNT: usize = 3;
+/// While the frames behind it would take longer than this, a frame is only decoded.
+const MAX_BACKLOG_DURATION: Duration = Duration::from_millis(100);
+/// The assumed time to transcode a frame, until it has been measured.
+const INITIAL_FRAME_DURATION: Duration = Duration::from_millis(20);
 /// The output continues at this interval even if decoding alone takes all the time.
 const MAX_OUTPUT_INTERVAL: Duration = Duration::from_millis(700);
 /// A backlog that lasts this long shows an overload, not a burst after a fade.
@@ -76,14 +78,16 @@ fn transcode_stream(
     let mut transcoder = Transcoder::new()?;
     let mut backlog = Backlog {
         frames: VecDeque::new(),
+        frame_duration: INITIAL_FRAME_DURATION,
         start_time: Instant::now(),
     };
     let mut has_whole_chain = false;
     let mut last_output_time = Instant::now();
     while let Some(frame) = backlog.receive_frame(frames) {
-        let is_encoded = backlog.frames.len() <= MAX_BACKLOG_FRAME_COUNT
+        let is_encoded = !backlog.is_too_long()
             || last_output_time.max(backlog.start_time).elapsed() > MAX_OUTPUT_INTERVAL;
         has_whole_chain |= frame.reference_distance == 0;
+        let start_time = Instant::now();
         let output = match has_whole_chain {
             false => None,
             true if is_encoded => Some(transcoder.transcode_frame(&frame)),
@@ -92,6 +96,7 @@ fn transcode_stream(
         let Some(output) = output else { continue };
         has_whole_chain = output.is_ok();
         last_output_time = Instant::now();
+        backlog.frame_duration = (7 * backlog.frame_duration + start_time.elapsed()) / 8;
         deliver_output(output.map_err(|error| error.to_string()));
         if backlog.start_time.elapsed() > OVERLOAD_DURATION {
             deliver_output(Err(
@@ -104,11 +109,17 @@ fn transcode_stream(
 
 struct Backlog {
     frames: VecDeque<OutputFrame>,
+    /// The moving average of the time to transcode a frame.
+    frame_duration: Duration,
     /// The last time at which the thread had nothing to do.
     start_time: Instant,
 }
 
 impl Backlog {
+    fn is_too_long(&self) -> bool {
+        self.frame_duration * self.frames.len() as u32 > MAX_BACKLOG_DURATION
+    }
+
     /// Waits for the oldest frame that no later keyframe supersedes.
     fn receive_frame(&mut self, input: &Receiver<OutputFrame>) -> Option<OutputFrame> {
         loop {
@@ -122,7 +133,7 @@ impl Backlog {
                 Err(TryRecvError::Empty) => return self.frames.pop_front(),
                 Err(TryRecvError::Disconnected) => return None,
             };
-            if frame.reference_distance == 0 && self.frames.len() > MAX_BACKLOG_FRAME_COUNT {
+            if frame.reference_distance == 0 && self.is_too_long() {
                 self.frames.clear();
             }
             self.frames.push_back(frame);
