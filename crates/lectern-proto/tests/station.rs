@@ -6,6 +6,8 @@ mod deck;
 mod foreign_key;
 #[path = "station/restarts.rs"]
 mod restarts;
+#[path = "station/resumption.rs"]
+mod resumption;
 
 use std::collections::VecDeque;
 use std::time::Duration;

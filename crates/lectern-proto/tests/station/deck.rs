@@ -19,7 +19,7 @@ fn create_page(page_index: usize, page_bytes: usize) -> EncodedPage {
 
 impl Network {
     /// Returns a lecture in which the first page was shown at this instant.
-    fn start_deck(page_count: usize, page_bytes: usize) -> Self {
+    pub(super) fn start_deck(page_count: usize, page_bytes: usize) -> Self {
         let mut network = Self::start_lecture();
         network.stations[LECTURER].set_deck(page_count);
         network.show_page(LECTURER, 0, page_bytes);
@@ -27,7 +27,12 @@ impl Network {
     }
 
     /// Shows a page and adds the missing ones, as a driver does.
-    fn show_page(&mut self, station_index: usize, page_index: usize, page_bytes: usize) -> Slot {
+    pub(super) fn show_page(
+        &mut self,
+        station_index: usize,
+        page_index: usize,
+        page_bytes: usize,
+    ) -> Slot {
         let station = &mut self.stations[station_index];
         let page = create_page(page_index, page_bytes);
         station.add_page(page_index, &page).unwrap();
