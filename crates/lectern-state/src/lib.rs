@@ -23,5 +23,5 @@ mod title;
 mod undo;
 mod validation;
 
-pub use soft_state::{SoftState, StateCounters};
+pub use soft_state::{SoftState, StateCheckpoint};
 pub use storage::WriteProgress;

@@ -4,7 +4,7 @@
 
 use lectern_media::{MediaCounters, MediaSender};
 use lectern_session::FloorCheckpoint;
-use lectern_state::StateCounters;
+use lectern_state::StateCheckpoint;
 use lectern_types::{GrantId, LocalTime};
 use lectern_wire::Header;
 use serde::{Deserialize, Serialize};
@@ -30,7 +30,7 @@ impl Checkpoint {
 pub(super) struct GrantCounters {
     packets: PacketCounters,
     media: MediaCounters,
-    state: StateCounters,
+    state: StateCheckpoint,
     next_object_id: u32,
 }
 
@@ -79,7 +79,7 @@ impl Station {
     pub fn restore_checkpoint(&mut self, checkpoint: Checkpoint) {
         let Checkpoint { floor, counters } = checkpoint;
         self.uplink.restore_counters(&counters.packets);
-        self.state.restore_counters(counters.state);
+        self.state.restore_checkpoint(counters.state.clone());
         self.deck.next_object_id = counters.next_object_id;
         self.restored_grant = Some((floor.get_grant(), Box::new(counters)));
         self.floor.restore_checkpoint(floor);
@@ -118,7 +118,7 @@ impl Station {
             counters: GrantCounters {
                 packets: self.uplink.get_counters(),
                 media: sender.get_counters(),
-                state: self.state.get_counters(),
+                state: self.state.build_checkpoint(),
                 next_object_id: self.deck.next_object_id,
             },
         })

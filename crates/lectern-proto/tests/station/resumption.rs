@@ -54,6 +54,18 @@ fn listener_takes_the_new_description_and_sees_no_further_end() {
 }
 
 #[test]
+fn title_outlasts_an_empty_disk() {
+    let mut network = Network::start_lecture();
+    network.run_command(LECTURER, Command::SetDescription("Optics".into()));
+    network.advance_ms(1000);
+    network.in_flight.clear();
+    network.restart_lecturer(2);
+    network.request_roles();
+    network.advance_ms(1000);
+    assert_eq!(&*network.outputs[LISTENER].state.title, "Optics");
+}
+
+#[test]
 fn only_the_same_page_keeps_its_scene_and_no_cached_page_is_taken_for_it() {
     for (page_index, expected) in [(0, true), (1, false)] {
         let mut network = Network::start_deck(3, PAGE_BYTES);

@@ -20,7 +20,7 @@ use lectern_wire::state::StateBody;
 use lectern_wire::{Header, ParseError};
 
 use self::resumption::InterruptedRole;
-pub use self::resumption::StateCounters;
+pub use self::resumption::StateCheckpoint;
 use crate::announcer::Announcer;
 use crate::collector::{Announcement, Collector};
 use crate::expiry::ExpiryTimers;

@@ -1,5 +1,7 @@
 //! What continues when a station resumes its grant, or returns after it lost the presenter role.
 
+use std::sync::Arc;
+
 use lectern_types::{GrantId, LocalTime};
 use lectern_wire::state::Item;
 use serde::{Deserialize, Serialize};
@@ -8,9 +10,10 @@ use super::SoftState;
 use crate::expiry::PRESENTER_TIMEOUT;
 
 /// The values that must not go back within one grant, whichever disk the next process finds.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct StateCounters {
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StateCheckpoint {
     max_item_version: u32,
+    title: Arc<str>,
     end_count: u8,
     /// The own grant, if it announces the end of the seminar.
     ended_grant: Option<GrantId>,
@@ -28,21 +31,23 @@ pub(super) struct InterruptedRole {
 }
 
 impl SoftState {
-    /// Returns the counters after every state packet so far.
-    pub fn get_counters(&self) -> StateCounters {
+    /// Returns the checkpoint after every state packet so far.
+    pub fn build_checkpoint(&self) -> StateCheckpoint {
         let chair = &self.seminar.chair;
-        StateCounters {
+        StateCheckpoint {
             max_item_version: self.announcer.carousel.get_max_version(),
+            title: self.title.clone(),
             end_count: chair.end_count,
             ended_grant: (self.floor.floor_status.grant()).filter(|_| chair.directives.is_ended),
         }
     }
 
-    /// Makes empty state continue from the counters of an earlier process.
-    pub fn restore_counters(&mut self, counters: StateCounters) {
-        (self.announcer.carousel).skip_versions(counters.max_item_version);
-        self.seminar.chair.end_count = counters.end_count;
-        self.ended_grant = counters.ended_grant;
+    /// Makes empty state continue from the checkpoint of an earlier process.
+    pub fn restore_checkpoint(&mut self, checkpoint: StateCheckpoint) {
+        (self.announcer.carousel).skip_versions(checkpoint.max_item_version);
+        self.seminar.chair.end_count = checkpoint.end_count;
+        self.title = checkpoint.title;
+        self.ended_grant = checkpoint.ended_grant;
     }
 
     /// Restores the focus areas and the end, if the station presents under the grant that had them.
