@@ -186,3 +186,38 @@ the dismissed list carries that to every station with no new field.
 `questions/long-queue-fades` aims at a transfer that is lost just before a compaction, with nearly all of the rate reserved. It failed none of 400 runs without random loss, and none of 2,000 at 5%.
 With 5% corruption on top, it failed 1 of 100: a restarted station lacked a question for 1.3 s too long. We did not trace that run. At 3,750 kbit/s it failed none of 200, with or without loss.
 Nothing was changed, since the first transfer already takes all that the cycle has spare.
+
+## A long queue in a small slot
+
+At 2,500 kbit/s a holder has 89 kbit/s. Announcements took 40 with their tables, the burst allowance 7, summaries 6 and 256 rectangles 16.
+That left 20 for a queue whose two transfers need about 43.
+
+| Option | Result |
+|---|---|
+| Admit fewer bytes of questions in a small slot | Calculated. The limit is proportional to the size, so only 4 kB would fit. |
+| Send the queue as independent pages | Calculated. Each page needs its own repair, so it takes 1.6 to 1.8 times the queue against 2.3, and 0.3.0 could not read it. |
+| Compress it | Reasoned only. It bounds nothing, and 0.3.0 could not read it. |
+| **Use the whole share while saturated, and hint at what a compaction keeps** | Chosen. |
+
+Failing seeds of `questions/long-queue-fades`, simulated, as each part was added. All rows but the first have no audio.
+
+| Schedule | 2,500 kbit/s | 3,000 kbit/s |
+|---|--:|--:|
+| That of 0.3.0 | 4 of 4 | 4 of 4 |
+| Slower announcements, rectangles and pointer, and a sliding window in place of the burst allowance | 8 of 8 | 0 of 8 |
+| 4 kbit/s for tables in place of 7 | 10 of 12 | Not run |
+| The hint | 5 of 24 | Not run |
+| **A hinted version is not replaced at once** | 0 of 100 | 0 of 20 |
+
+At 2,250 the final schedule fails 1 of 20, at a restarted station, so 2,500 became the smallest rate that a station accepts.
+In a full slot with 5% each of loss and corruption, the failures fell from 9 of 300 seeds to 1, which was a late withdrawal.
+
+- A trace of versions explained the hint's five failures. Another change replaced the hinted version after one symbol, and the next hint referred to a queue that nobody had.
+- A first transfer of only `n(K)` symbols shortened the lateness by about 2 s, and still failed 8 of 8.
+- Letting the pacer catch up by 60 ms gained nothing, and broke `control_budget` in 3 of 24 runs with three holders.
+- A headroom of 800 bits broke it in 2 of 60 such runs, by 0.3 kbit. With 1,600 bits none of 100 failed.
+
+## The hand that stayed
+
+A presenter that called on its own hand lowered it only at its next update, which with both links cut came after it had lost the role.
+It now lowers it at once. The shrunk scenario failed 13 of 20 seeds in 0.3.0, and fails none.

@@ -321,7 +321,12 @@ pub fn check_playback(truth: &Truth, playback: &Playback, findings: &mut Finding
             let mut announcements = history
                 .into_iter()
                 .flat_map(|history| iter_announced_removals(truth, id, history));
-            announcements.any(|(time, grant)| time <= span.start && presenter.contains(&grant))
+            announcements.any(|(time, grant)| {
+                // A later queue of that grant is that of a resumed process, which may have lost its disk.
+                let end_time = truth.get_holder(&truth.grants[grant]).lifetime.end
+                    + truth.run.info.channel_delay;
+                (time..end_time).contains(&span.start) && presenter.contains(&grant)
+            })
         }));
         previous_queue = queue;
     }

@@ -8,7 +8,7 @@ use lectern_types::{AnswerStatus, PollId, QuestionId};
 use super::poll_tally::PROGRESS_LIMIT;
 use super::questions::find_dismissal_deadline;
 use crate::terms::find_transfer_exemptions;
-use crate::time_set::{FOREVER, Span, TimeSet};
+use crate::time_set::{FOREVER, Span, TimeSet, intersect_spans};
 use crate::timeline::Timeline;
 use crate::truth::{EntryHistory, GrantIndex, ProcessIndex, Role, RoleGrant, Truth};
 
@@ -16,7 +16,10 @@ use crate::truth::{EntryHistory, GrantIndex, ProcessIndex, Role, RoleGrant, Trut
 pub fn find_incomplete_tally_times(truth: &Truth) -> Vec<(PollId, TimeSet)> {
     let polls = truth.entries.polls.keys().map(|&poll_id| {
         let find_times = |presenter: &RoleGrant| {
-            let (index, span) = (truth.grants[presenter.grant].holder, &presenter.period.span);
+            let (index, span) = (
+                truth.grants[presenter.grant].holder,
+                &find_presenting_span(truth, presenter),
+            );
             let mut times = TimeSet::default();
             for (_, other) in
                 (truth.senders.iter().enumerate()).filter(|&(other_index, _)| other_index != index)
@@ -68,6 +71,12 @@ pub fn find_incomplete_tally_times(truth: &Truth) -> Vec<(PollId, TimeSet)> {
     polls.collect()
 }
 
+/// Returns the time for which `presenter` had the role and its process ran.
+fn find_presenting_span(truth: &Truth, presenter: &RoleGrant) -> Span {
+    let holder = truth.get_holder(&truth.grants[presenter.grant]);
+    intersect_spans(&presenter.period.span, &holder.lifetime)
+}
+
 fn has_repeated_answer(truth: &Truth, poll_id: PollId) -> bool {
     let mut answers = BTreeSet::new();
     truth.run.processes.iter().any(|process| {
@@ -107,7 +116,7 @@ fn extend_until_known(truth: &Truth, index: ProcessIndex, times: &TimeSet) -> Ti
     let presenter_outages = (truth.iter_role_grants(Role::Presenter)).map(|presenter| {
         truth.grants[presenter.grant]
             .outages
-            .clip(&presenter.period.span)
+            .clip(&find_presenting_span(truth, presenter))
     });
     let own_outages = &truth.get_link(process.id.station).downlink_outages | &process.pauses;
     let outages: TimeSet = presenter_outages.chain([own_outages]).collect();
@@ -127,7 +136,7 @@ pub fn iter_announced_removals(
     truth
         .iter_role_grants(Role::Presenter)
         .filter_map(move |presenter| {
-            let span = &presenter.period.span;
+            let span = &find_presenting_span(truth, presenter);
             let window = span.start.max(history.start_time)..span.end;
             let listings = find_listings(truth, truth.grants[presenter.grant].holder, id, &window);
             let end_time = listings.find_span(window.start)?.end;
@@ -161,7 +170,10 @@ fn find_orphan_times(
     let presenters = truth
         .iter_role_grants(Role::Presenter)
         .filter_map(|presenter| {
-            let (span, holder) = (&presenter.period.span, truth.grants[presenter.grant].holder);
+            let (span, holder) = (
+                &find_presenting_span(truth, presenter),
+                truth.grants[presenter.grant].holder,
+            );
             let window = span.start.max(history.start_time)..span.end;
             // A presenter that has listed the question drops it only with a removal, which it announces.
             let listings = find_listings(truth, holder, id, &window);

@@ -86,7 +86,8 @@ impl Truth {
             .par_iter()
             .map(read_sender)
             .collect::<Result<_, _>>()?;
-        for (index, sender) in senders.iter().enumerate() {
+        // In this order, a guess about one process is never taken for a command of its user.
+        for (index, sender) in senders.iter().enumerate().rev() {
             implied::add_stored_description(&mut run, index, sender);
         }
         for (process, sender) in run.processes.iter_mut().zip(&senders) {
