@@ -192,6 +192,7 @@ define_seeded_tests! {
     relayed_winner_passes: "relayed-winner" => 1,
     release_after_win_passes: "release-after-win" => 15,
     repeated_releases_passes: "repeated-releases" => 10,
+    restored_reservation_passes: "restored-reservation" => 2,
     return_during_cut_passes: "return-during-cut" => 20,
     returned_holder_passes: "returned-holder" => 50,
     returned_predecessor_passes: "returned-predecessor" => 50,
