@@ -11,8 +11,7 @@ use lectern_check::Report;
 use lectern_sim::explore::simulate_and_check;
 use lectern_trace::scenario::{Action, Scenario};
 use lectern_trace::{BusRecord, DeliveryOutcome, Micros, SECOND, StationIndex};
-use lectern_types::{CodecChoice, MediaKind};
-use support::run::load_scenario;
+use support::run::{iter_codec_variants, load_scenario, select_codec};
 
 /// Simulates `scenario` and asserts that every action was accepted and every promise held.
 #[track_caller]
@@ -27,6 +26,13 @@ fn simulate_scenario(scenario: &Scenario) -> Report {
     report
 }
 
+/// Applies [`simulate_scenario`] in each codec, because their rates cause different collisions.
+fn simulate_codecs(scenario: Scenario) -> Vec<Report> {
+    iter_codec_variants(scenario)
+        .map(|variant| simulate_scenario(&variant))
+        .collect()
+}
+
 #[track_caller]
 fn assert_metric_at_most(report: &Report, name: &str, limit: f64) {
     let value = report.get_metric(name).unwrap();
@@ -38,8 +44,9 @@ macro_rules! define_counterexamples {
     ($($test_name:ident: $file_name:literal => $grant_count:literal,)*) => {$(
         #[test]
         fn $test_name() {
-            let report = simulate_scenario(&load_scenario(concat!("counterexamples/", $file_name)));
-            assert_eq!(report.get_metric("grant_count"), Some(f64::from($grant_count)));
+            for report in simulate_codecs(load_scenario(concat!("counterexamples/", $file_name))) {
+                assert_eq!(report.get_metric("grant_count"), Some(f64::from($grant_count)));
+            }
         }
     )*};
 }
@@ -65,11 +72,12 @@ define_counterexamples! {
 
 #[test]
 fn question_rush_meets_its_access_and_control_targets() {
-    let report = simulate_scenario(&load_scenario("question-rush"));
-    assert_metric_at_most(&report, "floor_access_p50_ms", 1500.0);
-    assert_metric_at_most(&report, "floor_access_p99_ms", 3000.0);
-    assert_metric_at_most(&report, "control_percent_mean", 1.5);
-    assert!(report.get_metric("grant_count") >= Some(33.0));
+    for report in simulate_codecs(load_scenario("question-rush")) {
+        assert_metric_at_most(&report, "floor_access_p50_ms", 1500.0);
+        assert_metric_at_most(&report, "floor_access_p99_ms", 3000.0);
+        assert_metric_at_most(&report, "control_percent_mean", 1.5);
+        assert!(report.get_metric("grant_count") >= Some(33.0));
+    }
 }
 
 #[test]
@@ -96,7 +104,10 @@ fn first_speaker_on_a_silent_channel_is_heard_within_8_s() {
 
 #[test]
 fn takeover_takes_under_7500_ms_and_leaves_other_slots_unchanged() {
-    let mut scenario = load_scenario("arbitration/takeover");
+    iter_codec_variants(load_scenario("arbitration/takeover")).for_each(assert_takeover_targets);
+}
+
+fn assert_takeover_targets(mut scenario: Scenario) {
     let report = simulate_scenario(&scenario);
     assert_metric_at_most(&report, "floor_takeover_max_ms", 7500.0);
     assert_metric_at_most(&report, "control_percent_mean", 1.5);
@@ -130,30 +141,20 @@ fn takeover_takes_under_7500_ms_and_leaves_other_slots_unchanged() {
 
 #[test]
 fn requesters_with_cut_downlinks_break_no_promise() {
-    simulate_scenario(&load_scenario("arbitration/cut-requesters"));
+    simulate_codecs(load_scenario("arbitration/cut-requesters"));
 }
 
 /// These stations have heard no holder's clock, so they cannot align their probes.
 #[test]
 fn requesters_that_never_received_a_packet_break_no_promise() {
-    simulate_scenario(&load_scenario("arbitration/cut-requesters-from-start"));
+    simulate_codecs(load_scenario("arbitration/cut-requesters-from-start"));
 }
 
-/// A scenario with pictures is played in both codecs, whose rates cause different collisions.
 fn simulate_seeds(name: &str, seeds: impl IntoIterator<Item = u64>) {
     let mut scenario = load_scenario(name);
-    let has_pictures = scenario.events.iter().any(|event| {
-        matches!(event.action, Action::RequestFloor { media, .. } if media.iter().any(|kind| kind != MediaKind::Audio))
-    });
-    let codecs = [
-        Some(CodecChoice::H264),
-        has_pictures.then_some(CodecChoice::Av1),
-    ];
     for seed in seeds {
-        for codec in codecs.into_iter().flatten() {
-            (scenario.seed, scenario.stations.codec) = (seed, codec);
-            simulate_scenario(&scenario);
-        }
+        scenario.seed = seed;
+        simulate_codecs(scenario.clone());
     }
 }
 
@@ -258,13 +259,17 @@ fn assert_limit(
     checks: &[&str],
     window_s: Range<f64>,
 ) {
-    let runs = ["a", "b"].map(|run| load_scenario(&format!("arbitration/limits/{name}-{run}")));
-    assert_indistinguishable(runs.each_ref(), station, end_s);
-    simulate_scenario(&runs[0]);
-    for violation in simulate_and_check(&runs[1]).unwrap().violations {
-        let is_forced =
-            checks.contains(&violation.check.as_str()) && window_s.contains(&violation.time_s);
-        assert!(is_forced, "{violation:#?}");
+    let [first, second] =
+        ["a", "b"].map(|run| load_scenario(&format!("arbitration/limits/{name}-{run}")));
+    for second in iter_codec_variants(second) {
+        let runs = [select_codec(first.clone(), second.stations.codec), second];
+        assert_indistinguishable(runs.each_ref(), station, end_s);
+        simulate_scenario(&runs[0]);
+        for violation in simulate_and_check(&runs[1]).unwrap().violations {
+            let is_forced =
+                checks.contains(&violation.check.as_str()) && window_s.contains(&violation.time_s);
+            assert!(is_forced, "{violation:#?}");
+        }
     }
 }
 
@@ -330,7 +335,7 @@ fn rival_waits_for_a_reserver_that_may_have_won() {
     let runs = ["a", "b"].map(|run| load_scenario(&format!("arbitration/unheard-winner-{run}")));
     assert_indistinguishable(runs.each_ref(), 0, 14.0);
     for scenario in runs {
-        simulate_scenario(&scenario);
+        simulate_codecs(scenario);
     }
 }
 

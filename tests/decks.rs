@@ -8,7 +8,9 @@ use lectern_generator::{DeckKind, get_deck_content};
 use lectern_sim::explore::simulate_and_check;
 use lectern_trace::scenario::{Action, Scenario};
 use support::reserve_cores;
-use support::run::{ScenarioRun, assert_seeds_pass, fit_to_host, load_scenario};
+use support::run::{
+    ScenarioRun, assert_seeds_pass, fit_to_host, iter_codec_variants, load_scenario,
+};
 
 /// Loads a scenario in which every speaker shows the generated deck of `kind`.
 fn load_deck_scenario(name: &str, kind: DeckKind, is_live_deck: bool) -> Scenario {
@@ -42,10 +44,12 @@ fn every_kind_of_turn_is_within_10_ms_of_the_limit() {
             "screen_delay_floor_p99_ms",
             "screen_psnr_db",
         ];
-        let [p50_ms, p99_ms, floor_ms, psnr_db] = simulate_metrics(&scenario, names);
-        assert!(p50_ms < 275.0, "seed {seed}: {p50_ms}");
-        assert!(p99_ms < floor_ms + 10.0, "seed {seed}: {p99_ms} {floor_ms}");
-        assert!(psnr_db >= 46.0, "seed {seed}: {psnr_db}");
+        for variant in iter_codec_variants(scenario.clone()) {
+            let [p50_ms, p99_ms, floor_ms, psnr_db] = simulate_metrics(&variant, names);
+            assert!(p50_ms < 275.0, "seed {seed}: {p50_ms}");
+            assert!(p99_ms < floor_ms + 10.0, "seed {seed}: {p99_ms} {floor_ms}");
+            assert!(psnr_db >= 46.0, "seed {seed}: {psnr_db}");
+        }
     }
 }
 

@@ -1,26 +1,35 @@
 //! Fault scenarios on real processes. Each test also shows that its fault took effect.
+//!
+//! The senders use H.264, which fills a slot, unless a test names AV1.
 
 mod support;
 
-use lectern_trace::scenario::{ChannelSettings, Collision, Profile};
+use lectern_trace::scenario::{ChannelSettings, Collision, Profile, Scenario};
 use lectern_trace::{
     BusRecord, DeliveryOutcome, InputRecord, PacketRecord, RunnerEvent, StationEvent,
     StationLogReader,
 };
-use lectern_types::MediaKind;
+use lectern_types::{CodecChoice, MediaKind};
 use lectern_wire::{Header, PacketKind};
 use support::get_core_count;
-use support::run::{ScenarioRun, fit_to_host, load_scenario};
+use support::run::{ScenarioRun, fit_to_host, load_scenario, select_codec};
 
 const KEYFRAME_PACKET_COUNT: usize = 60;
 const KEYFRAME_BYTES: u32 = 72_000;
 
+fn load_fault(name: &str, codec: CodecChoice) -> Scenario {
+    fit_to_host(select_codec(
+        load_scenario(&format!("faults/{name}")),
+        codec,
+    ))
+}
+
 fn play_fault(name: &str) -> ScenarioRun {
-    ScenarioRun::assert_passes(&fit_to_host(load_scenario(&format!("faults/{name}"))))
+    ScenarioRun::assert_passes(&load_fault(name, CodecChoice::H264))
 }
 
 fn play_contention(change_channel: impl FnOnce(&mut ChannelSettings)) -> ScenarioRun {
-    let mut scenario = fit_to_host(load_scenario("faults/contention"));
+    let mut scenario = load_fault("contention", CodecChoice::H264);
     change_channel(&mut scenario.channel);
     let run = ScenarioRun::assert_passes(&scenario);
     assert!(
@@ -117,6 +126,18 @@ fn silence_of_4900_ms_keeps_every_grant() {
 #[test]
 fn silence_of_5500_ms_never_gives_two_senders() {
     assert!(play_fault("silence-5500ms").read_metric("grant_count") >= 4.0);
+}
+
+#[test]
+fn av1_sender_survives_every_action() {
+    let run = ScenarioRun::assert_passes(&load_fault("every-action", CodecChoice::Auto));
+    assert_eq!(run.read_metric("grant_count"), 3.0);
+}
+
+#[test]
+fn av1_senders_keep_their_grants_through_a_silence_of_4900_ms() {
+    let run = ScenarioRun::assert_passes(&load_fault("silence-4900ms", CodecChoice::Auto));
+    assert_eq!(run.read_metric("grant_count"), 4.0);
 }
 
 #[test]
@@ -226,7 +247,9 @@ fn promises_hold_for_1000_stations_under_faults() {
         core_count >= 32,
         "faults-1000 needs 32 cores, and this host has {core_count}"
     );
-    let run = ScenarioRun::assert_passes(&load_scenario("faults-1000"));
-    assert_eq!(run.read_metric("unplanned_drop_count"), 0.0);
-    assert!(run.read_metric("station_rss_mib") <= 24.0);
+    for codec in [CodecChoice::H264, CodecChoice::Auto] {
+        let run = ScenarioRun::assert_passes(&select_codec(load_scenario("faults-1000"), codec));
+        assert_eq!(run.read_metric("unplanned_drop_count"), 0.0);
+        assert!(run.read_metric("station_rss_mib") <= 24.0);
+    }
 }

@@ -3,16 +3,18 @@
 mod support;
 
 use lectern_sim::explore::simulate_and_check;
-use support::run::{assert_seeds_pass, load_scenario};
+use support::run::{assert_seeds_pass, iter_codec_variants, load_scenario};
 
-/// Asserts that every promise holds, and that each metric is within its range.
+/// Asserts that every promise holds in each codec, and that each metric is within its range.
 fn assert_metrics(name: &str, limits: &[(&str, std::ops::Range<f64>)]) {
     let _cores = support::reserve_cores(1);
-    let report = simulate_and_check(&load_scenario(&format!("links/{name}"))).unwrap();
-    assert!(report.passed, "{:#?}", report.violations);
-    for (metric, range) in limits {
-        let value = report.get_metric(metric).unwrap();
-        assert!(range.contains(&value), "{metric} is {value}");
+    for scenario in iter_codec_variants(load_scenario(&format!("links/{name}"))) {
+        let report = simulate_and_check(&scenario).unwrap();
+        assert!(report.passed, "{:#?}", report.violations);
+        for (metric, range) in limits {
+            let value = report.get_metric(metric).unwrap();
+            assert!(range.contains(&value), "{metric} is {value}");
+        }
     }
 }
 
@@ -94,7 +96,12 @@ fn successor_keeps_its_audio_and_slides_beside_a_blind_predecessor() {
 
 #[test]
 fn blind_holders_moving_screen_survives_a_listeners_fade() {
-    assert_seeds_pass(load_scenario("links/blind-moving-screens"), [1, 2, 1026]);
+    assert_seeds_pass(load_scenario("links/blind-moving-screens"), 1..=3);
+}
+
+#[test]
+fn moving_screen_survives_a_fade_at_any_time_after_its_echoes_return() {
+    assert_seeds_pass(load_scenario("links/fade-at-echo-return"), 1..=2);
 }
 
 #[test]
@@ -114,7 +121,7 @@ fn first_large_symbol_of_a_change_stays_within_the_control_share() {
 
 #[test]
 fn burst_delivery_keeps_the_first_audio_of_a_grant() {
-    assert_seeds_pass(load_scenario("links/burst-delivery"), [6, 8, 12]);
+    assert_seeds_pass(load_scenario("links/burst-delivery"), 1..=12);
 }
 
 #[test]
@@ -124,7 +131,7 @@ fn last_audio_copy_arrives_in_time_through_jitter() {
 
 #[test]
 fn returning_holder_sends_no_video_from_its_successors_time() {
-    assert_seeds_pass(load_scenario("links/return-after-successor"), [2, 7]);
+    assert_seeds_pass(load_scenario("links/return-after-successor"), 1..=7);
 }
 
 #[test]
@@ -139,7 +146,7 @@ fn blind_holder_finishes_a_replaced_page_for_joiners() {
 
 #[test]
 fn blind_holder_sharpens_a_live_page_at_the_thinned_rate() {
-    assert_seeds_pass(load_scenario("links/blind-sharp-keyframe"), [508460]);
+    assert_seeds_pass(load_scenario("links/blind-sharp-keyframe"), 1..=2);
 }
 
 #[test]

@@ -18,3 +18,19 @@ fn moving_screens_stay_fresh_under_loss_corruption_and_fades() {
 fn sparse_clock_samples_cause_no_late_audio() {
     assert_seeds_pass(load_scenario("media/sparse-clock-samples"), 1..=10);
 }
+
+/// `tests/faults.rs` plays these on real processes, mostly in H.264 alone.
+#[test]
+fn pictures_survive_scripted_fades_and_takeovers() {
+    for name in [
+        "all-holders-killed",
+        "contention",
+        "keyframe-fade-downlink",
+        "keyframe-fade-uplink",
+        "silence-5500ms",
+        "slide-fade-downlink",
+        "slide-fade-uplink",
+    ] {
+        assert_seeds_pass(load_scenario(&format!("faults/{name}")), 1..=1);
+    }
+}

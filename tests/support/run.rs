@@ -8,7 +8,7 @@ use lectern_harness::HostRequirement;
 use lectern_sim::explore::simulate_and_check;
 use lectern_trace::scenario::{Action, Scenario};
 use lectern_trace::{Evidence, RunnerRecord};
-use lectern_types::MediaKind;
+use lectern_types::{CodecChoice, MediaKind};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -29,13 +29,35 @@ pub fn load_scenario(name: &str) -> Scenario {
     Scenario::load(&get_scenario_path(name)).unwrap()
 }
 
-/// Asserts that every promise holds in the simulator with each of `seeds`.
+/// Returns `scenario` with `codec` at every station.
+pub fn select_codec(mut scenario: Scenario, codec: CodecChoice) -> Scenario {
+    scenario.stations.codec = codec;
+    scenario
+}
+
+/// Lists `scenario` in H.264, which fills a slot, and also in AV1 if it has pictures, whose keyframes are rare.
+///
+/// Each step prints the codec and the seed, which the output of a failed test then ends with.
+pub fn iter_codec_variants(scenario: Scenario) -> impl Iterator<Item = Scenario> {
+    let has_pictures = scenario.events.iter().any(|event| {
+        matches!(event.action, Action::RequestFloor { media, .. } if media.iter().any(|kind| kind != MediaKind::Audio))
+    });
+    let codecs = std::iter::once(CodecChoice::H264).chain(has_pictures.then_some(CodecChoice::Av1));
+    codecs.map(move |codec| {
+        println!("codec {codec}, seed {}", scenario.seed);
+        select_codec(scenario.clone(), codec)
+    })
+}
+
+/// Asserts that every promise holds in the simulator with each of `seeds`, in each codec.
 pub fn assert_seeds_pass(mut scenario: Scenario, seeds: impl IntoIterator<Item = u64>) {
     let _cores = super::reserve_cores(1);
     for seed in seeds {
         scenario.seed = seed;
-        let report = simulate_and_check(&scenario).unwrap();
-        assert!(report.passed, "seed {seed}: {:#?}", report.violations);
+        for variant in iter_codec_variants(scenario.clone()) {
+            let report = simulate_and_check(&variant).unwrap();
+            assert!(report.passed, "{:#?}", report.violations);
+        }
     }
 }
 
