@@ -68,3 +68,34 @@ fn rebooted_presenter_gets_the_next_free_slot() {
         );
     }
 }
+
+/// Before its user's request, the new process learns of its own grant from late echoes or from the other holder.
+#[test]
+fn resumed_presenter_takes_new_answers_and_questions() {
+    for (outage_s, request_time_s) in [(0.0, 12.0), (0.0, 12.1), (1.0, 13.1), (1.0, 15.0)] {
+        let text = format!(
+            r#"duration_s = 26
+            station_count = 4
+            channel.profile = "clear"
+            event = [
+              {{ at_s = 0, stations = "0-1", action = "request_floor", media = ["audio"] }},
+              {{ at_s = 0, stations = 0, action = "request_presenter" }},
+              {{ at_s = 11, stations = 0, action = "open_poll" }},
+              {{ at_s = 12, stations = 0, action = "kill", restart_after_s = {outage_s}, keep_disk = true }},
+              {{ at_s = {request_time_s}, stations = 0, action = "request_floor", media = ["audio"] }},
+              {{ at_s = {request_time_s}, stations = 0, action = "request_presenter" }},
+              {{ at_s = 18, stations = 2, action = "answer_poll" }},
+              {{ at_s = 18, stations = 3, action = "ask_question", bytes = 100 }},
+            ]"#
+        );
+        let metrics = simulate_to_success(&Scenario::parse(&text).unwrap()).metrics;
+        assert_eq!(metrics["grant_count"], Some(2.0));
+        for name in ["answer_delay_max_ms", "question_delay_max_ms"] {
+            let delay_ms = metrics[name];
+            assert!(
+                delay_ms.is_some_and(|delay_ms| delay_ms < 5000.0),
+                "{name} is {delay_ms:?} after a request at {request_time_s} s"
+            );
+        }
+    }
+}

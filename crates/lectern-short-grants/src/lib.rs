@@ -60,9 +60,11 @@ impl ShortGrants {
         let grant = view.presenter.as_ref().map(|holder| holder.grant);
         if std::mem::replace(&mut self.presenter_grant, grant) != grant {
             self.bidder.handle_presenter_change(now);
-            let is_presenter = view.presenter_status == PresenterStatus::Presenting;
-            self.scheduler = (is_presenter && grant.is_some()).then(Scheduler::default);
+            self.scheduler = None;
         }
+        // A restarted station may name its own grant as the presenter before it resumes that.
+        let is_presenter = view.presenter_status == PresenterStatus::Presenting && grant.is_some();
+        self.scheduler = is_presenter.then(|| self.scheduler.take().unwrap_or_default());
     }
 
     /// Handles an authenticated packet that reached the host at `arrival_time`, including an echo.
