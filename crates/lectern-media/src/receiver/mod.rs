@@ -167,7 +167,9 @@ impl MediaReceiver {
     /// frame is returned only if `now` is before its deadline.
     #[inline]
     pub fn poll_frame(&mut self, now: LocalTime) -> Option<OutputFrame> {
-        if let Some(frame) = self.audio.poll_frame(now, &self.clock) {
+        if !self.clock.is_provisional
+            && let Some(frame) = self.audio.poll_frame(now, &self.clock)
+        {
             self.audio_capture_time = frame.capture_time;
             return Some(frame);
         }
@@ -185,7 +187,8 @@ impl MediaReceiver {
     #[inline]
     pub fn poll_timeout(&self) -> Option<LocalTime> {
         let [video, screen] = &self.pictures;
-        let due_times = [self.audio.due_time, video.due_time, screen.due_time];
+        let audio_time = self.audio.due_time.filter(|_| !self.clock.is_provisional);
+        let due_times = [audio_time, video.due_time, screen.due_time];
         let due_time = due_times.into_iter().flatten().min()?;
         Some(self.clock.convert_time(due_time) + TIMER_SLACK)
     }
@@ -206,7 +209,8 @@ impl MediaReceiver {
     /// Returns the time by which a caller that ignores [`Self::poll_timeout`] must wake, or an audio
     /// frame that arrived in time may be dropped.
     pub fn get_wake_time(&self) -> Option<LocalTime> {
-        Some(self.clock.convert_time(self.audio.get_wake_time()?))
+        let wake_time = self.clock.convert_time(self.audio.get_wake_time()?);
+        (!self.clock.is_provisional).then_some(wake_time)
     }
 
     /// Returns the part of the playout delay that the channel and its jitter take.

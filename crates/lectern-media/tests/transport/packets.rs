@@ -211,13 +211,35 @@ fn rise_of_the_channel_delay_causes_no_late_audio_before_it_is_announced() {
         let now = send_time + get_delay(send_time);
         receiver.set_channel_delay(get_delay(send_time - Duration::from_secs(2)));
         receiver.handle_packet(now, now, &header, &body).unwrap();
-        for frame in iter::from_fn(|| receiver.poll_frame(now))
-            .filter(|frame| frame.kind == MediaKind::Audio)
-        {
-            let age = now - LocalTime::from_micros(i64::from(frame.index.0) * 10_000);
-            assert!(age <= Duration::from_millis(400), "age of {age:?}");
-            frame_count += 1;
-        }
+        frame_count += count_timely_audio(&mut receiver, now);
     }
     assert!(frame_count > 580, "{frame_count} frames");
+}
+
+#[test]
+fn receiver_whose_first_packets_are_a_backlog_plays_no_late_audio() {
+    for stall_ms in (20..=1000).step_by(70) {
+        let mut receiver = MediaReceiver::new(MediaConfig::default().playout_delay, GRANT);
+        let mut now = LocalTime::default() + Duration::from_millis(270 + stall_ms);
+        let mut frame_count = 0;
+        for (send_time, header, body) in create_packets() {
+            now = (now + Duration::from_micros(50)).max(send_time + Duration::from_millis(270));
+            receiver.handle_packet(now, now, &header, &body).unwrap();
+            frame_count += count_timely_audio(&mut receiver, now);
+            assert!(receiver.poll_timeout().is_none_or(|time| time > now));
+        }
+        assert!(
+            frame_count >= 585 - stall_ms as usize / 10,
+            "{frame_count} frames after a stall of {stall_ms} ms"
+        );
+    }
+}
+
+/// Outputs the due frames of [`create_packets`], asserts that no audio frame is late, and counts those.
+fn count_timely_audio(receiver: &mut MediaReceiver, now: LocalTime) -> usize {
+    iter::from_fn(|| receiver.poll_frame(now))
+        .filter(|frame| frame.kind == MediaKind::Audio)
+        .map(|frame| now - LocalTime::from_micros(i64::from(frame.index.0) * 10_000))
+        .inspect(|age| assert!(*age <= Duration::from_millis(400), "age of {age:?}"))
+        .count()
 }
