@@ -324,6 +324,11 @@ fn requester_cannot_tell_whether_reservers_died_before_or_after_their_wins() {
 }
 
 #[test]
+fn holder_cannot_tell_whether_a_rival_won_the_role_during_its_fade() {
+    assert_limit("silent-request", (0, 22.0), &["floor_progress"], 20.3..20.5);
+}
+
+#[test]
 fn returning_holder_breaks_no_promise_whether_or_not_anyone_heard_its_successor() {
     for name in ["successor-a", "successor-b", "presenter-a", "presenter-b"] {
         simulate_seeds(&format!("arbitration/unheard-{name}"), 1..=10);
