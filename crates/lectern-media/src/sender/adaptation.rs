@@ -6,7 +6,7 @@ use lectern_types::LocalTime;
 use lectern_wire::PACKET_OVERHEAD_BYTES;
 use lectern_wire::media::{SMALL_SYMBOL_BYTES, SYMBOL_BYTES};
 
-use super::reduced_rate::ReducedRatePlanner;
+use super::reduced_rate::{ReducedRatePlanner, TRANSFER_DURATION};
 use super::video_limit::VideoLimit;
 use super::{MediaSender, SCREEN, VIDEO};
 use crate::LinkState;
@@ -67,6 +67,9 @@ impl MediaSender {
                 self.streams
                     .iter_mut()
                     .for_each(|stream| stream.resume(now));
+                // Random loss may have taken the last transfer, and the current one is abandoned.
+                self.streams[SCREEN].recovery.stall_time =
+                    planner.is_moving.then(|| now - 2 * TRANSFER_DURATION);
                 self.request_keyframes(now);
             }
         }

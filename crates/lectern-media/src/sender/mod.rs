@@ -50,8 +50,8 @@ const TOLERATED_JITTER: Duration = Duration::from_millis(15);
 const TOLERATED_AUDIO_JITTER: Duration = Duration::from_millis(6);
 /// Time that a burst's audio packets take. It adds to the margin of a single packet.
 const BURST_AUDIO_DURATION: Duration = Duration::from_millis(6);
-/// The least time until its send deadline in which the copies of an audio frame can meet it.
-const MIN_AUDIO_SPAN: Duration = Duration::from_millis(10);
+/// The least time before a send deadline in which a frame can meet it.
+const MIN_SEND_SPAN: Duration = Duration::from_millis(10);
 
 type Streams = [StreamQueue; STREAM_COUNT];
 
@@ -150,39 +150,34 @@ impl MediaSender {
         };
         let delay = self.link.channel_delay + self.get_jitter().saturating_sub(tolerated_jitter);
         let deadline = frame.capture_time + self.playout_delay - delay;
-        match kind {
-            MediaKind::Audio => self.push_audio(now, index, frame, deadline, delay),
-            MediaKind::Video => self.push_picture(now, VIDEO, index, &frame, deadline),
-            MediaKind::Screen => self.push_picture(now, SCREEN, index, &frame, deadline),
-        }?;
-        Ok(index)
-    }
-
-    /// Serves listeners with the default playout delay too, if the channel's `delay` leaves them time.
-    fn push_audio(
-        &mut self,
-        now: LocalTime,
-        index: FrameIndex,
-        frame: InputFrame,
-        deadline: LocalTime,
-        delay: Duration,
-    ) -> Result<(), FrameError> {
+        // Listeners may have the default playout delay, if the channel leaves them time.
         let default_deadline = frame.capture_time + DEFAULT_PLAYOUT_DELAY - delay;
-        let first_deadline = if default_deadline > now + MIN_AUDIO_SPAN {
+        let min_deadline = match kind {
+            MediaKind::Audio => now,
+            _ => frame.capture_time,
+        } + MIN_SEND_SPAN;
+        let first_deadline = if default_deadline > min_deadline {
             deadline.min(default_deadline)
         } else {
             deadline
         };
-        self.audio
-            .push_frame(now, index, frame.clone(), first_deadline)?;
-        if self.reduced_rate.is_none() {
-            if first_deadline < deadline {
-                self.audio.add_copy(now, deadline);
+        match kind {
+            MediaKind::Audio => {
+                self.audio
+                    .push_frame(now, index, frame.clone(), first_deadline)?;
+                if self.reduced_rate.is_none() {
+                    if first_deadline < deadline {
+                        self.audio.add_copy(now, deadline);
+                    }
+                    self.late_audio
+                        .push_frame(now, index, frame, deadline, delay);
+                }
+                Ok(())
             }
-            self.late_audio
-                .push_frame(now, index, frame, deadline, delay);
-        }
-        Ok(())
+            MediaKind::Video => self.push_picture(now, VIDEO, index, &frame, first_deadline),
+            MediaKind::Screen => self.push_picture(now, SCREEN, index, &frame, first_deadline),
+        }?;
+        Ok(index)
     }
 
     fn push_picture(

@@ -20,6 +20,8 @@ const MAX_ENCODING_DELAY: Duration = Duration::from_millis(300);
 pub(super) const RANDOM_RECOVERY_DURATION: Duration = Duration::from_millis(550);
 /// The time for which random loss may have stalled a receiver when a fade takes a keyframe.
 const PRECEDING_STALL: Duration = Duration::from_millis(250);
+/// After a longer stall, no repair that follows a fade is in time.
+const MAX_PRECEDING_STALL: Duration = Duration::from_millis(900);
 /// The unluckiest receiver's random loss beyond the mean, in standard deviations.
 const RANDOM_DEVIATION_COUNT: f64 = 4.0;
 /// The same for a receiver that also had a fade.
@@ -52,6 +54,8 @@ struct AssumedLoss {
 #[derive(Debug, Default)]
 pub(super) struct RecoveryTracker {
     losses: Vec<AssumedLoss>,
+    /// Until the next keyframe, receivers may lack every change since this time.
+    pub stall_time: Option<LocalTime>,
 }
 
 impl RecoveryTracker {
@@ -83,7 +87,9 @@ impl RecoveryTracker {
         let mut fade_deadline = own_deadline;
         let mut random_deadline = now + RANDOM_RECOVERY_DURATION;
         if frame.is_keyframe() {
-            fade_deadline = fade_deadline - PRECEDING_STALL;
+            let stall_duration = change_time - self.stall_time.take().unwrap_or(change_time);
+            fade_deadline =
+                fade_deadline - stall_duration.clamp(PRECEDING_STALL, MAX_PRECEDING_STALL);
             // The keyframe must arrive by the deadline of each earlier fade, which may also reach it.
             for loss in self.losses.drain(..) {
                 match loss.fade_end_time {

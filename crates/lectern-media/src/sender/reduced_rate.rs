@@ -52,7 +52,7 @@ pub(super) struct ReducedRatePlanner {
     /// The screen packets that the current burst may still take.
     packet_credit: f64,
     /// Whether the screen was moving at the start of the current burst.
-    is_moving: bool,
+    pub is_moving: bool,
     /// The screen frame whose chain is being sent or repaired.
     target_index: Option<FrameIndex>,
     /// The packets that are left in the target's transfer, and its rate per second.

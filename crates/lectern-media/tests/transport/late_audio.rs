@@ -5,7 +5,7 @@ use std::time::Duration;
 use lectern_trace::scenario::Profile;
 use lectern_trace::{MILLISECOND, Micros, SECOND};
 use lectern_transport_model::{ReceiverSetup, Reception, create_audio};
-use lectern_types::MediaKind::Audio;
+use lectern_types::MediaKind::{Audio, Video};
 
 use crate::clips::*;
 
@@ -43,13 +43,18 @@ fn listener_at_1000_ms_hears_a_default_speaker_through_a_storm() {
 fn speaker_with_a_long_delay_protects_a_listener_with_the_default() {
     let mut setup = create_setup(Profile::Lossy, 21 * SECOND);
     setup.config.playout_delay = Duration::from_millis(670);
-    let transmission = setup.transmit_frames(create_audio(20 * SECOND));
+    let transmission = setup.transmit_frames(create_lecture(20 * SECOND));
     let reception = transmission.receive_frames(ReceiverSetup {
         playout_changes: vec![(0, Duration::from_millis(400))],
         ..Default::default()
     });
-    let loss_percent = get_loss_percent(&[reception], Audio, 0..20 * SECOND);
-    assert!(loss_percent < 0.2, "{loss_percent}%");
+    let receptions = [reception];
+    let [audio_percent, video_percent] =
+        [Audio, Video].map(|kind| get_loss_percent(&receptions, kind, 0..20 * SECOND));
+    assert!(
+        audio_percent < 0.2 && video_percent < 2.5,
+        "{audio_percent}%, {video_percent}%"
+    );
 }
 
 #[test]
