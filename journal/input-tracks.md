@@ -61,3 +61,6 @@ A film as MPEG-TS takes 45 ms longer than a raw one, and we hoped to cut that. T
 
 Nothing exceeds the noise except, perhaps, unbuffered writes, which are kept. The time is H.264 decoding, whose threads are limited by the studio's slices, and the
 26 ms of the studio's own encoder ([studio input](studio-input.md#the-deadline-not-the-delay)).
+
+For changing slides of source code, four such runs gave 14.7 to 17.1 ms with one process and 14.9 to 17.5 ms with one for each track. Whole runs of one studio on that host
+varied too much to compare: the median screen delay was 382 to 421 ms for 0.3.0 and 359 to 492 ms afterwards, in six pairs.
