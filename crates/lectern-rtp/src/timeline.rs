@@ -12,6 +12,8 @@ const DISCONTINUITY_MICROS: i64 = 1_000_000;
 const MIN_SPLICE_INTERVAL: Duration = Duration::from_millis(20);
 /// Opus timestamps differ by multiples of this, which a decoder can conceal (RFC 7587, section 3.1.3).
 const OPUS_STEP_MICROS: i64 = 2500;
+/// In a backlog, one packet advances the timestamps by up to this much more than the capture times.
+const MAX_OPUS_PACKET_MICROS: i64 = 120_000;
 /// The reported time follows the capture times by at most 1/50 of the elapsed media time. Players
 /// derive presentation times from sender reports, so arrival jitter must not move them backwards.
 const SLEW_DIVISOR: i64 = 50;
@@ -107,6 +109,12 @@ impl Timeline {
             i64::from(ticks as i32) * 1_000_000 / i64::from(get_clock_rate(self.kind));
         let step_error_micros = time.as_micros() - previous_input.time.as_micros() - elapsed_micros;
         if grant != previous_grant || ticks == 0 || step_error_micros.abs() >= DISCONTINUITY_MICROS
+        {
+            return None;
+        }
+        // Audio is never reordered, so these steps are a change of producer, as at a clip's start or end.
+        if self.kind == MediaKind::Audio
+            && (elapsed_micros < 0 || step_error_micros < -MAX_OPUS_PACKET_MICROS)
         {
             return None;
         }

@@ -91,3 +91,22 @@ fn timeline_keeps_its_rate_after_a_backlog_of_seconds() {
     });
     assert!(frames[100..].iter().all(|(step, _)| *step == 480));
 }
+
+#[test]
+fn timeline_removes_a_small_step_between_two_producers_of_audio() {
+    let grant = GrantId {
+        slot: Slot::ALL[0],
+        nonce: 1,
+    };
+    let mut timeline = Timeline::new(MediaKind::Audio);
+    let timestamps = Vec::from_iter((0..300).map(|index: u32| {
+        let timestamp = 480 * (index + 19 * u32::from((100..200).contains(&index)));
+        let time = LocalTime::from_micros(10_000 * i64::from(index));
+        timeline.append_frame(grant, timestamp, time).rtp_timestamp
+    }));
+    assert!(
+        timestamps
+            .windows(2)
+            .all(|pair| [480, 960].contains(&pair[1].wrapping_sub(pair[0])))
+    );
+}
