@@ -45,11 +45,11 @@ pub struct Grant {
 }
 
 impl Grant {
-    /// `downtime` is from the previous process's death until this one resumed the grant, or empty.
+    /// A resumed grant continues the outages and the last echo of the `previous` process.
     /// `channel_rate_kbps` is the capacity of a slot outside `set_slot_rate`.
     pub fn new(
         (id, holder): (GrantId, ProcessIndex),
-        (downtime, held): (Span, Span),
+        (previous, held): (Option<&Self>, Span),
         mut traffic: GrantTraffic,
         mut sources: [Source; MediaKind::ALL.len()],
         (process, link): (&Process, &Link),
@@ -58,7 +58,9 @@ impl Grant {
         let outages = TimeSet::from_iter([
             &link.uplink_outages | &process.pauses,
             (process.lifetime.end..FOREVER).into(),
-            downtime.into(),
+            previous.map_or_else(TimeSet::default, |previous| {
+                previous.outages.clip(&(-FOREVER..held.start))
+            }),
         ]);
         let slot_rates_kbps = link
             .slot_rate_overrides
@@ -73,7 +75,12 @@ impl Grant {
         for source in &mut sources {
             source.outages = &outages | &capacity_falls;
         }
-        sources[MediaKind::Video as usize].add_outages(&find_no_echo_times(&traffic, &held, link));
+        let echo_window = held.start - previous.map_or(0, |_| LEASE_DURATION)..held.end;
+        sources[MediaKind::Video as usize].add_outages(&find_no_echo_times(
+            &traffic,
+            &echo_window,
+            link,
+        ));
         traffic.announced_phases.sort_by_key(|&(time, _)| time);
         let phases = Timeline::from_iter(std::mem::take(&mut traffic.announced_phases));
         Self {

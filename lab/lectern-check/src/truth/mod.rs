@@ -201,12 +201,9 @@ impl Truth {
             traffic.echoes = &traffic.echoes - &(&link.downlink_fades | &link.downlink_cuts);
         }
         let previous = self.grants.last().filter(|previous| previous.id == id);
-        let exit_time = previous.map_or(held.start, |previous| {
-            self.get_holder(previous).lifetime.end
-        });
         let mut grant = Grant::new(
             (id, holder),
-            (exit_time..held.start, held),
+            (previous, held),
             traffic,
             sources,
             (process, link),
