@@ -345,7 +345,14 @@ impl Network {
                 self.monitor.handle_output(grant, transmission.send_time);
             }
             // A rival's packet may end a suspended grant.
-            if suspended_grant.is_some_and(|own| own != grant && own.slot == grant.slot) {
+            let is_holder_packet = !matches!(
+                transmission.packet.header.kind,
+                PacketKind::Claim | PacketKind::Submission
+            );
+            if !is_lost
+                && is_holder_packet
+                && suspended_grant.is_some_and(|own| own != grant && own.slot == grant.slot)
+            {
                 self.monitor.handle_command(index, station);
             }
         }

@@ -9,6 +9,8 @@ use super::generator::Generator;
 
 /// The share of the scenarios that have such crashes.
 const CRASH_PROBABILITY: f64 = 0.3;
+/// Lets the limit for a question after the last crash expire.
+const QUESTION_EXTENSION: Duration = Duration::from_secs(25);
 
 /// Adds up to four crashes in a row, soon after another event, each with its own choice of disk.
 pub(super) fn add_crash_loop(generator: &mut Generator) {
@@ -27,7 +29,7 @@ pub(super) fn add_crash_loop(generator: &mut Generator) {
         // Until its client asks, the new process may hear a rival.
         let restart_after = Some(generator.choose_uniform(&[delay, Duration::ZERO]));
         if time + delay >= generator.get_event_deadline() {
-            return;
+            break;
         }
         let cloned_disk = Disk::CopyOf(generator.draw_station());
         let disk = generator.choose_weighted(&[(Disk::Own, 4), (Disk::Empty, 1), (cloned_disk, 1)]);
@@ -48,4 +50,12 @@ pub(super) fn add_crash_loop(generator: &mut Generator) {
             generator.add_event(time, stations.clone(), action);
         }
     }
+    // A resumed presenter must still give time slots to a station that holds no slot.
+    let (time, asker) = (
+        generator.get_event_deadline(),
+        generator.scenario.station_count,
+    );
+    generator.scenario.station_count += 1;
+    generator.scenario.duration += QUESTION_EXTENSION;
+    generator.add_event(time, [asker], Action::AskQuestion { bytes: 80 });
 }
