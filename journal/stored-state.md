@@ -58,3 +58,14 @@ Random scenarios without media, with own, old and cloned disks:
 | | 6 | The checker missed that a withdrawal also holds after an undo. |
 | | 1 | The checker lost track of a disk that was copied through a station of another name. |
 | 4,000 | 1 | Two stations that both believed they were presenting opened a poll at the same instant. Nothing orders those. |
+| 56,000 | 4 | The presenter hid its queue at the end command, while the air still carried the last stored state. |
+| | 2 | **Clear all** removed a question that was being stored, which its user had never seen. |
+| | 2 | The checker misdated a removal. |
+| Other searches | 1 | A presenter's dismissal of its own question counted as a withdrawal, so its old disk cancelled a later undo. |
+
+With 150 stations that all returned questions, one seemed late in 3 of 24 seeds. We guessed that it shared a body with orphans and lost its
+repeated turn. Separate bodies alone changed nothing: the checker took any body that was too long for the log for the sender's own question.
+With both changes, none failed.
+
+The first version of the checker let a witness transmit for the rest of a run, because a dead presenter's outage never ends. Only the test that
+adds a forbidden packet showed that.

@@ -271,6 +271,15 @@ fn poll_that_is_opened_with_an_empty_disk_and_a_slow_clock_is_the_newest() {
 }
 
 #[test]
+fn presenter_with_an_empty_disk_does_not_clear_the_title() {
+    let mut seminar = Seminar::start();
+    seminar.disks[LECTURER].clear();
+    seminar.restart_station(LECTURER, 0);
+    seminar.take_role(LECTURER);
+    assert_eq!(&*seminar.get_view(LISTENER).title, "Optics");
+}
+
+#[test]
 fn timed_out_disk_counts_only_if_its_seminar_is_still_on() {
     let mut seminar = Seminar::start_with_entries();
     seminar.restart_station(LISTENER, TIMEOUT_AGE_S);

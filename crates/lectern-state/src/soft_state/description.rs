@@ -50,7 +50,13 @@ impl SoftState {
             .set_items(now, [Item::Title(inherited_title.unwrap_or_default())]);
         let presenter = self.get_presenter_announcement();
         if let Some(title) = presenter.and_then(|(_, announcement)| find_title(announcement)) {
-            self.title = title;
+            // The same station under a new grant has no title only because it has lost its disk.
+            let is_restarted =
+                Option::zip(self.floor.presenter.as_ref(), self.title_author.as_ref())
+                    .is_some_and(|(new, old)| new.name == old.name && new.grant != old.grant);
+            if !(title.is_empty() && is_restarted) {
+                (self.title, self.title_author) = (title, self.floor.presenter.clone());
+            }
         }
     }
 }

@@ -13,8 +13,8 @@ use std::sync::Arc;
 
 use lectern_types::limits::SLOT_COUNT;
 use lectern_types::{
-    CommandError, FloorStatus, FloorView, GrantId, LocalTime, PresenterStatus, Slot, SlotState,
-    StateView,
+    CommandError, FloorStatus, FloorView, GrantId, Holder, LocalTime, PresenterStatus, Slot,
+    SlotState, StateView,
 };
 use lectern_wire::state::StateBody;
 use lectern_wire::{Header, ParseError};
@@ -56,6 +56,8 @@ pub struct SoftState {
     unix_epoch: LocalTime,
     /// The last title that a presenter of this seminar announced.
     title: Arc<str>,
+    /// The presenter that announced `title`.
+    title_author: Option<Holder>,
     view: StateView,
     is_view_changed: bool,
 }
@@ -83,6 +85,7 @@ impl SoftState {
             ended_grant: None,
             unix_epoch: now,
             title: Arc::default(),
+            title_author: None,
             view: StateView::default(),
             is_view_changed: false,
         }

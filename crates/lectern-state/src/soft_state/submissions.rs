@@ -1,6 +1,6 @@
 //! What this station sends to the presenter, in its own slot or in short grants.
 
-use lectern_types::LocalTime;
+use lectern_types::{LocalTime, Question};
 use lectern_wire::ParseError;
 use lectern_wire::state::{Item, QuestionList};
 
@@ -22,12 +22,20 @@ impl SoftState {
         if !self.has_submissions() {
             return Vec::new();
         }
-        let submissions = self.build_submissions().into_iter();
+        // A body that changes loses its repeated turns, so own questions share none with orphans.
+        let list = self.get_question_submissions();
+        let is_own = |question: &Question| self.seminar.questions.is_own_open_question(question.id);
+        let (own_questions, orphans): (Vec<_>, Vec<_>) =
+            list.questions.iter().cloned().partition(is_own);
+        let own_list = QuestionList {
+            questions: own_questions.into(),
+            dismissed_ids: list.dismissed_ids,
+        };
+        let submissions = split_questions(orphans.iter()).chain(self.build_submissions(own_list));
         let mut items = Vec::from_iter(submissions.flat_map(split_submission));
         if self.relay_backoff.is_relaying() {
-            let listed_questions = self.get_question_submissions().questions;
             let questions = self.seminar.questions.iter_orphans();
-            let questions = questions.filter(|question| !listed_questions.contains(question));
+            let questions = questions.filter(|question| !list.questions.contains(question));
             let answers = self.seminar.polls.iter_submissions().skip(1);
             let answers = answers.map(|answers| Item::PollSubmission(Some(answers)));
             items.extend(answers.take(MAX_RELAYED_BODY_COUNT));
@@ -57,7 +65,7 @@ impl SoftState {
     pub(super) fn update_submissions(&mut self, now: LocalTime) {
         let orphan_count = usize::from(self.may_submit()) * self.seminar.count_orphans();
         self.are_submissions_changed |= self.relay_backoff.set_orphan_count(now, orphan_count);
-        for item in self.build_submissions() {
+        for item in self.build_submissions(self.get_question_submissions()) {
             self.announcer.set_items(now, [item]);
         }
     }
@@ -66,10 +74,10 @@ impl SoftState {
         self.has_used_channel && self.floor.presenter.is_some()
     }
 
-    fn build_submissions(&self) -> [Item; 3] {
+    fn build_submissions(&self, questions: QuestionList) -> [Item; 3] {
         let polls = &self.seminar.polls;
         [
-            Item::Submissions(self.get_question_submissions()),
+            Item::Submissions(questions),
             Item::PollOffer(polls.get_offer()),
             Item::PollSubmission(polls.iter_submissions().next()),
         ]

@@ -1,6 +1,6 @@
 //! When a question or a withdrawal can reach the presenter: in its asker's own slot, or from a turn on.
 
-use lectern_trace::{MILLISECOND, Micros};
+use lectern_trace::{MAX_WHOLE_PACKET_BYTES, MILLISECOND, Micros};
 use lectern_types::limits::MAX_QUESTION_COUNT;
 use lectern_types::{QuestionId, Slot};
 
@@ -10,6 +10,11 @@ use crate::truth::{Grant, ProcessIndex, Role, RoleGrant, ShortGrantPacket, Truth
 
 /// The time beyond the channel delay within which a presenter has shown a submission.
 const DELIVERY_MARGIN: Micros = 150 * MILLISECOND;
+
+/// A submission whose questions take no more than this is short enough for the log, with its headers.
+const MAX_LOGGED_LIST_BYTES: usize = MAX_WHOLE_PACKET_BYTES - 60;
+/// The ID of a question and the lengths of its two strings.
+const QUESTION_OVERHEAD_BYTES: usize = 12;
 
 /// A process that has won a slot in which it submits to one presenter.
 pub struct Asker<'a> {
@@ -93,7 +98,8 @@ impl<'a> Asker<'a> {
     }
 }
 
-/// A submission that is too long for the log counts for the oldest own question that the queue lacks.
+/// A submission that is too long for the log counts for the oldest own question that the queue lacks,
+/// unless all of those together are too short for it, so that it returns other stations' questions.
 fn has_question(
     truth: &Truth,
     index: ProcessIndex,
@@ -103,10 +109,14 @@ fn has_question(
     let Some(body) = &packet.body else {
         let sender = &truth.senders[index];
         let queue = sender.questions.get_value(packet.send_time);
-        let mut own_questions = sender.open_own_questions.get_value(packet.send_time).iter();
-        return own_questions
-            .find(|own| !queue.contains(own))
-            .is_some_and(|own| own.0 == id);
+        let own_questions = sender.open_own_questions.get_value(packet.send_time).iter();
+        let mut pending = own_questions.filter(|own| !queue.contains(own));
+        let overhead_bytes = QUESTION_OVERHEAD_BYTES + truth.run.processes[index].name.len();
+        let sizes = pending
+            .clone()
+            .map(|own| overhead_bytes + own.1.byte_count as usize);
+        return sizes.sum::<usize>() > MAX_LOGGED_LIST_BYTES
+            && pending.next().is_some_and(|own| own.0 == id);
     };
     packet.is_submission && body.windows(8).any(|bytes| bytes == id.0.to_be_bytes())
 }

@@ -32,6 +32,30 @@ impl Run {
         })
     }
 
+    /// Returns whether the disk of the process `index` may say that its user reserves a slot.
+    pub fn has_stored_reservation(&self, index: ProcessIndex) -> bool {
+        let mut decisions = self
+            .iter_disk_writers(index)
+            .flat_map(|(writer_index, span)| {
+                let writer = &self.processes[writer_index];
+                writer
+                    .commands
+                    .iter()
+                    .rev()
+                    .filter_map(move |entry| match entry.command {
+                        CommandSummary::ReserveSlot(true) => {
+                            (entry.submit_time <= span.end).then_some(true)
+                        }
+                        CommandSummary::ReserveSlot(false)
+                        | CommandSummary::SetSeminarEnded(true) => {
+                            (writer.find_store_deadline(entry) <= span.end).then_some(false)
+                        }
+                        _ => None,
+                    })
+            });
+        decisions.next() == Some(true)
+    }
+
     /// Lists the descriptions that the disk of the process `index` may hold, newest first.
     pub fn list_stored_descriptions(&self, index: ProcessIndex) -> Vec<Digest> {
         let mut descriptions = Vec::new();

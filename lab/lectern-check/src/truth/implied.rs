@@ -71,9 +71,17 @@ pub fn add_implied_commands(process: &mut Process, sender: &Sender) {
     }
 }
 
-/// Adds the description that the process `index` found on its disk, as if its user entered it at the start.
+/// Adds the description and the reservation on the disk of the process `index`, as if entered at its start.
 /// If a write was in progress at the kill, `sender` tells whether it succeeded.
-pub fn add_stored_description(run: &mut Run, index: ProcessIndex, sender: &Sender) {
+pub fn add_stored_commands(run: &mut Run, index: ProcessIndex, sender: &Sender) {
+    if run.has_stored_reservation(index) {
+        let process = &mut run.processes[index];
+        insert_command(
+            process,
+            process.lifetime.start,
+            CommandSummary::ReserveSlot(true),
+        );
+    }
     let candidates = run.list_stored_descriptions(index);
     let announced = sender
         .first_description

@@ -88,7 +88,7 @@ impl Truth {
             .collect::<Result<_, _>>()?;
         // In this order, a guess about one process is never taken for a command of its user.
         for (index, sender) in senders.iter().enumerate().rev() {
-            implied::add_stored_description(&mut run, index, sender);
+            implied::add_stored_commands(&mut run, index, sender);
         }
         for (process, sender) in run.processes.iter_mut().zip(&senders) {
             implied::add_implied_commands(process, sender);
