@@ -56,6 +56,14 @@ fn decode_size(frames: &[RtpFrame]) -> Option<PictureSize> {
     pictures.last().map(|picture| picture.get_size())
 }
 
+/// Waits until the frames that arrive from now on decode to `size`, which takes a keyframe.
+fn wait_for_size(probe: &RtpProbe, size: PictureSize) {
+    let start_time = read_time();
+    wait_until(&format!("a picture of {size} is decoded"), TIMEOUT, || {
+        decode_size(&probe.get_frames_since(start_time)).filter(|&actual| actual == size)
+    });
+}
+
 fn list_children(station: &TestStation) -> Vec<Pid> {
     let tasks = std::fs::read_dir(format!("/proc/{}/task", station.process.id())).unwrap();
     let lists = tasks
@@ -96,7 +104,7 @@ fn one_stream_feeds_two_inputs_and_its_decoders_are_restarted_and_never_orphaned
     ] {
         wait_for_tones(&audio, [(1000.0, true)]);
         let frames = video.wait_for_frames(read_time(), 61);
-        assert_eq!(decode_size(&frames), Some(PictureSize::new(320, 240)));
+        wait_for_size(&video, PictureSize::new(320, 240));
         assert!(
             frames[60]
                 .rtp_timestamp
@@ -154,14 +162,14 @@ fn a_speaker_talks_over_a_clip() {
          -frame_duration 10 -sdp_file voice.sdp -f rtp {url}"
     )));
     wait_for_tones(&audio, [(1000.0, true), (3000.0, true)]);
-    let frames = wait_until("the clip has 24 frames/s", TIMEOUT, || {
+    wait_until("the clip has 24 frames/s", TIMEOUT, || {
         let frames = screen.wait_for_frames(read_time(), 49);
         let ticks = frames[48]
             .rtp_timestamp
             .wrapping_sub(frames[0].rtp_timestamp);
-        (ticks <= 2 * 90_000).then_some(frames)
+        (ticks <= 2 * 90_000).then_some(())
     });
-    assert_eq!(decode_size(&frames), Some(PictureSize::new(480, 360)));
+    wait_for_size(&screen, PictureSize::new(480, 360));
 
     sender.send_command("PUT", "/api/screen", json!({"screen": "off"}));
     wait_for_tones(&audio, [(1000.0, false), (3000.0, true)]);
@@ -256,9 +264,7 @@ fn a_display_may_start_late_and_restart_beside_a_looping_sound() {
         let mut server = spawn_process(
             &mut network.create_command(&format!("Xvfb {display} -screen 0 {size}x24")),
         );
-        wait_until(&format!("a picture of {size} is output"), TIMEOUT, || {
-            decode_size(&video.wait_for_frames(read_time(), 60)).filter(|&actual| actual == size)
-        });
+        wait_for_size(&video, size);
         assert_eq!(sender.find_problem(ProblemKind::AudioInput), None);
         server.send_signal(Signal::SIGTERM);
         wait_until("the display ends", TIMEOUT, || server.poll_exit_status());
