@@ -12,8 +12,11 @@ const MAX_AV1_LOAD: f64 = 0.85;
 const MAX_OVERRUN: Duration = Duration::from_millis(600);
 /// A longer encoding counts as this, so that one pause of the process changes nothing.
 const MAX_COUNTED_DURATION: Duration = Duration::from_millis(200);
-/// AV1 takes up to twice as long as H.264, so it is tried again only below this load.
-const MAX_RETRY_LOAD: f64 = 0.35;
+/// AV1 is also too slow if a camera falls behind this often, with under [`SKIP_MEMORY`] between.
+const MAX_SKIP_COUNT: u32 = 3;
+const SKIP_MEMORY: Duration = Duration::from_secs(10);
+/// AV1 takes two to three times as long as H.264, so it is tried again only below this load.
+const MAX_RETRY_LOAD: f64 = 0.3;
 /// How long H.264 is measured before the first retry. Each retry quadruples it.
 const FIRST_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 
@@ -22,6 +25,9 @@ pub struct CodecSelector {
     state: State,
     retry_interval: Duration,
     last_capture_time: Option<LocalTime>,
+    /// The capture time of the last frame before the latest skipped picture.
+    skip_time: Option<LocalTime>,
+    skip_count: u32,
 }
 
 enum State {
@@ -56,6 +62,8 @@ impl CodecSelector {
             },
             retry_interval: FIRST_RETRY_INTERVAL,
             last_capture_time: None,
+            skip_time: None,
+            skip_count: 0,
         }
     }
 
@@ -65,6 +73,22 @@ impl CodecSelector {
             State::Fixed(codec) => codec,
             State::Av1 { .. } => PictureCodec::Av1,
             State::Fallback { .. } => PictureCodec::H264,
+        }
+    }
+
+    /// Records that a camera picture was too late to be encoded. Consecutive ones count once.
+    pub fn record_skip(&mut self) {
+        let (State::Av1 { .. }, Some(time)) = (&self.state, self.last_capture_time) else {
+            return;
+        };
+        self.skip_count = match self.skip_time.replace(time) {
+            Some(previous) if time - previous < SKIP_MEMORY => {
+                self.skip_count + u32::from(time != previous)
+            }
+            _ => 1,
+        };
+        if self.skip_count >= MAX_SKIP_COUNT {
+            self.state = State::FALLBACK;
         }
     }
 
@@ -164,6 +188,23 @@ mod tests {
     fn av1_returns_after_a_busy_period() {
         let get_encode_ms = |index, _| if (300..400).contains(&index) { 50 } else { 6 };
         assert_eq!(find_changes(create_selector(), get_encode_ms), [10, 40]);
+    }
+
+    #[test]
+    fn repeated_skips_end_av1_but_rare_pauses_do_not() {
+        for (interval_s, expected) in [(3, PictureCodec::H264), (30, PictureCodec::Av1)] {
+            let mut selector = create_selector();
+            for index in 0..3 {
+                assert_eq!(selector.get_codec(), PictureCodec::Av1);
+                let frame = InputFrame {
+                    capture_time: LocalTime::default() + Duration::from_secs(index * interval_s),
+                    ..InputFrame::default()
+                };
+                selector.record_frame(&frame, Duration::from_millis(10));
+                (0..100).for_each(|_| selector.record_skip());
+            }
+            assert_eq!(selector.get_codec(), expected);
+        }
     }
 
     #[test]

@@ -17,7 +17,7 @@ use super::transform::compute_squared_error;
 
 const SLICE_COUNT: usize = 4;
 /// Colored text would otherwise have 2 dB less chroma PSNR than from OpenH264.
-const CHROMA_OFFSET: i8 = -4;
+const CHROMA_OFFSET: i8 = -5;
 /// The chroma of a copy gets a residual above this cost. An odd shift interpolates chroma, which
 /// would otherwise blur a little more in every frame.
 const MAX_CHROMA_ERROR_BITS: f32 = 20.0;

@@ -152,7 +152,9 @@ impl LimitedEncoder {
             > PictureSize::new(2048, 1280).get_pixel_count();
         let is_over_rate =
             self.rate_controller.get_quantizer() > self.get_coarsest_quantizer() + 3.0;
-        (is_too_slow || is_over_rate) && self.halving_count < MAX_HALVING_COUNT
+        // Text at half the resolution loses 10 dB, so AV1 skips pictures instead.
+        (is_too_slow || is_over_rate && !self.is_av1_text())
+            && self.halving_count < MAX_HALVING_COUNT
     }
 
     /// Returns the quantizer above which halving the resolution gives the better picture.

@@ -33,6 +33,9 @@ pub(super) struct EquivalentRate {
     pub delta_weight: f64,
     /// The number of newest delta frames that count. The period of the quantizer offsets divides it.
     pub window_length: usize,
+    /// The fraction of the way to a finer quality that one frame goes. A fast descent makes noise
+    /// oscillate, and lets each burst of motion start at a fine quantizer.
+    pub descent_fraction: f64,
 }
 
 /// Predicts the size of a keyframe from the detail of its picture.
@@ -152,9 +155,10 @@ impl EncodingProfile {
                     initial_quantizer: 32.0,
                     quantizers: 18.0..=50.0,
                     equivalent_rate: Some(EquivalentRate {
-                        keyframe_weight: 0.9,
-                        delta_weight: 1.92,
+                        keyframe_weight: 0.88,
+                        delta_weight: 1.86,
                         window_length: 8,
+                        descent_fraction: 0.05,
                     }),
                 },
                 get_quantizer_offset: |index| match index {
@@ -181,9 +185,10 @@ impl EncodingProfile {
                     initial_quantizer: 30.0,
                     quantizers: 30.0..=40.0,
                     equivalent_rate: Some(EquivalentRate {
-                        keyframe_weight: 1.43,
-                        delta_weight: 1.0,
-                        window_length: 2,
+                        keyframe_weight: 1.2,
+                        delta_weight: 0.75,
+                        window_length: 8,
+                        descent_fraction: 0.05,
                     }),
                 },
                 get_quantizer_offset: |_| 0.0,
@@ -214,12 +219,13 @@ impl EncodingProfile {
                     initial_quantizer: 36.0,
                     quantizers: 34.0..=46.0,
                     equivalent_rate: Some(EquivalentRate {
-                        keyframe_weight: 1.15,
-                        delta_weight: 1.9,
-                        window_length: 4,
+                        keyframe_weight: 1.3,
+                        delta_weight: 1.45,
+                        window_length: 8,
+                        descent_fraction: 0.015,
                     }),
                 },
-                get_quantizer_offset: |index| if index == 0 { -2.0 } else { 0.0 },
+                get_quantizer_offset: |index| if index == 0 { -3.0 } else { 0.0 },
             },
             (ScreenMode::Film, PictureCodec::Av1) => Self {
                 keyframe_model: Some(KeyframeModel::AV1_PHOTOGRAPHS),
@@ -238,6 +244,7 @@ impl EncodingProfile {
                         keyframe_weight: 1.9,
                         delta_weight: 1.92,
                         window_length: 8,
+                        descent_fraction: 0.05,
                     }),
                 },
                 get_quantizer_offset: |index| match index {

@@ -11,9 +11,6 @@ use super::profile::RatePolicy;
 const QUANTIZER_STEPS_PER_HALVING: f64 = 6.0;
 /// The weight of the newest delta frame in the running estimate of their complexity.
 const DELTA_SMOOTHING: f64 = 0.15;
-/// The fraction of the way to a finer quality that one frame goes. The size of noise grows steeply
-/// once the quantizer resolves it, so a faster descent overshoots and oscillates.
-const DESCENT_SMOOTHING: f64 = 0.05;
 /// The fraction of the ceiling from which delta frames select the policy's `loaded_chain_duration`.
 const LOADED_FRACTION: f64 = 0.6;
 /// The highest long-run rate as a fraction of the ceiling.
@@ -154,7 +151,7 @@ impl RateController {
                 + weights.delta_weight * self.delta_frame_count * delta_complexity;
         let quantizer = get_quantizer_step(chain_complexity / self.chain_bytes).max(finest);
         let descent = (self.last_quantizer - quantizer).max(0.0);
-        (quantizer + (1.0 - DESCENT_SMOOTHING) * descent).min(coarsest)
+        (quantizer + (1.0 - weights.descent_fraction) * descent).min(coarsest)
     }
 
     fn get_ceiling_quantizer(&self, delta_complexity: f64) -> f64 {

@@ -160,6 +160,10 @@ impl ScreenEncoder {
         self.picture.as_ref()?;
         let (max_backlog, rest_time) = match self.get_mode() {
             ScreenMode::Still => (MAX_STILL_BACKLOG, self.sharpening_time),
+            _ if self.encoder.is_av1_text() => (
+                Duration::from_secs_f64(MAX_STILL_FRAME_S),
+                self.selector.get_motion_end(),
+            ),
             _ => (MAX_MOVING_BACKLOG, self.selector.get_motion_end()),
         };
         // While motion goes on, its next picture becomes the keyframe.

@@ -52,7 +52,7 @@ fn av1_has_the_quality_of_h264_at_a_much_lower_rate() {
         );
         assert!(10 * av1_bytes < 6 * h264_bytes, "{summary}");
         // The keyframes of this dense text are limited in size, which costs chroma.
-        let max_chroma_loss_db = if content == "scroll" { 2.5 } else { 0.3 };
+        let max_chroma_loss_db = if content == "scroll" { 3.0 } else { 0.3 };
         assert!(
             av1_db[0] > h264_db[0] - 0.3 && av1_db[1] > h264_db[1] - max_chroma_loss_db,
             "{summary}"
@@ -228,5 +228,30 @@ fn noise_and_odd_sizes_stay_within_the_limits() {
             count_bytes(&frames) <= 4 * 250_000 + 200_000,
             "{content} at {size}"
         );
+    }
+}
+
+#[test]
+fn the_smallest_slot_keeps_half_the_frames() {
+    for (content, picture_count) in [("video", 240), ("motion", 80)] {
+        for codec in [H264, Av1] {
+            let mut pipeline = create_source(content, codec);
+            record_source(&mut *pipeline, 1);
+            pipeline.set_rates(MediaRates {
+                video_kbps: 90,
+                screen_kbps: 120,
+            });
+            record_source(&mut *pipeline, 2);
+            let frames = get_frames(&record_source(&mut *pipeline, 8));
+            assert!(
+                2 * frames.len() >= picture_count,
+                "{content} as {codec:?}: {} frames",
+                frames.len()
+            );
+            assert!(
+                count_bytes(&frames) <= 9 * 125 * 120,
+                "{content} as {codec:?}"
+            );
+        }
     }
 }

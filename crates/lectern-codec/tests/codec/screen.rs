@@ -20,10 +20,10 @@ fn create_slide_settings(interval_ms: u64) -> ScreenSettings {
 }
 
 /// Asserts the limits on frame size, chain size and chain duration at 2,000 kbit/s.
-fn assert_limits(frames: &[InputFrame], chain_s: u64) {
+fn assert_limits(frames: &[InputFrame], chain_s: u64, max_chain_bytes: usize) {
     for group in split_groups(frames) {
         assert!(group.iter().all(|frame| frame.data.len() <= 200_000));
-        assert!(count_bytes(group) <= 375_000);
+        assert!(count_bytes(group) <= max_chain_bytes);
         assert!(
             group[group.len() - 1].capture_time - group[0].capture_time
                 < Duration::from_secs(chain_s)
@@ -149,7 +149,7 @@ fn a_static_screen_emits_two_keyframes_and_another_only_on_request() {
 fn scrolling_settles_on_a_keyframe() {
     let clip = record_screen(create_settings("scroll"), 6);
     let frames = get_frames(&clip);
-    assert_limits(&frames, 2);
+    assert_limits(&frames, 2, 375_000);
     assert!(frames.len() >= 40, "{} frames", frames.len());
     assert_eq!(
         frames.iter().filter(|frame| frame.is_scene_change).count(),
@@ -172,7 +172,7 @@ fn motion_fills_the_screen_rate() {
         // The second picture can wait for the first, which is encoded as a slide.
         assert!(frames.len() >= 99);
         assert_rate(&frames, 10, rates.screen_kbps);
-        assert_limits(&frames, 1);
+        assert_limits(&frames, 1, 312_500);
     }
 }
 
@@ -185,7 +185,7 @@ fn noise_and_rapid_slides_stay_within_the_rate_and_report_every_change() {
             clip.iter().filter(|entry| entry.change.is_some()).count(),
             50
         );
-        assert_limits(&frames, 1);
+        assert_limits(&frames, 1, 312_500);
         assert!(count_bytes(&frames) <= 5 * 250_000 + 200_000);
         assert!(frames.len() >= 10);
         assert!(

@@ -14,7 +14,7 @@ use lectern_codec::{
     Capture, CodecError, CodecSelector, MediaSource, Pipeline, SourceFactory, SourceRequest,
     create_pipeline,
 };
-use lectern_types::{CodecChoice, InputFrame, LocalTime, MediaKind, MediaRates, ScreenSettings};
+use lectern_types::{CodecChoice, LocalTime, MediaKind, MediaRates, ScreenSettings};
 use rayon::ThreadPool;
 
 use super::thread_pool::get_thread_pool;
@@ -240,8 +240,12 @@ impl<'a> Encoder<'a> {
     }
 
     fn capture_frame(&mut self, pipeline: &mut dyn Pipeline, is_behind: bool) {
+        let (kind, previous_codec) = (self.context.producer.kind, self.codec_selector.get_codec());
         let start = self.read_source_time();
         let capture = if is_behind {
+            if kind == MediaKind::Video {
+                self.codec_selector.record_skip();
+            }
             Some(pipeline.skip())
         } else {
             self.run_stage(|| pipeline.encode())
@@ -250,32 +254,26 @@ impl<'a> Encoder<'a> {
             capture.time += self.start_delay;
             if let Some(frame) = &mut capture.frame {
                 frame.capture_time += self.start_delay;
-                if self.context.producer.kind != MediaKind::Audio {
-                    self.adapt_codec(pipeline, frame, self.read_source_time() - start);
+                if kind != MediaKind::Audio {
+                    self.codec_selector
+                        .record_frame(frame, self.read_source_time() - start);
                 }
             }
             self.context
                 .sink
                 .submit_capture(self.context.producer, &capture);
         }
-        if let Some(message) = pipeline.get_problem() {
-            self.report_problem(message);
-        }
-    }
-
-    fn adapt_codec(
-        &mut self,
-        pipeline: &mut dyn Pipeline,
-        frame: &InputFrame,
-        encode_duration: Duration,
-    ) {
-        let previous_codec = self.codec_selector.get_codec();
-        self.codec_selector.record_frame(frame, encode_duration);
         let codec = self.codec_selector.get_codec();
         if codec != previous_codec {
-            let kind = self.context.producer.kind.as_str();
-            tracing::info!(kind, ?codec, "the encoder's speed selected another codec");
+            tracing::info!(
+                kind = kind.as_str(),
+                ?codec,
+                "the encoder's speed selected another codec"
+            );
             pipeline.set_codec(codec);
+        }
+        if let Some(message) = pipeline.get_problem() {
+            self.report_problem(message);
         }
     }
 
