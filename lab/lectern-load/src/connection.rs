@@ -50,7 +50,7 @@ impl Connector {
         })
     }
 
-    /// Opens `/api/PATH`.
+    /// Opens `/api/PATH`. The link's query follows that of `path`, if it has one.
     pub async fn open_socket(&self, path: &str) -> Result<Socket> {
         let stream = TcpStream::connect(&self.authority).await?;
         stream.set_nodelay(true)?;
@@ -58,7 +58,11 @@ impl Connector {
             Some((connector, name)) => Box::new(connector.connect(name.clone(), stream).await?),
             None => Box::new(stream),
         };
-        let url = format!("ws://{}/api/{path}?{}", self.authority, self.query);
+        let separator = if path.contains('?') { '&' } else { '?' };
+        let url = format!(
+            "ws://{}/api/{path}{separator}{}",
+            self.authority, self.query
+        );
         let config = WebSocketConfig::default().read_buffer_size(READ_BUFFER_BYTES);
         let handshake = client_async_with_config(url, transport, Some(config));
         Ok(handshake
