@@ -111,6 +111,46 @@ Only the chosen option was built.
 Outages are stored and not derived from gaps, because a static screen is repeated across them and a speaker may
 switch every source off.
 
+## Changes of codec
+
+A screen is H.264 while it is still and AV1 while it moves, and a Matroska track has one codec. Only the chosen option was built.
+
+| Option | Verdict |
+|---|---|
+| A new file at each change | A lecturer who scrolls every 20 s leaves 720 files in two hours. |
+| One screen track for each codec | A player shows one of them, and freezes during the other. |
+| Always transcode the screen | One file, but a film costs a core for its whole length, five times the disk space and 0.6 to 1 dB. |
+| **Transcode the first 15 s of motion, and then start a file** | Scrolling stays in one file. After 20 s of a film the recorder took 2.2% of a core, against 0.8% for a listener. |
+
+A camera changes its codec only if its sender is too slow, so it always starts a file.
+
+Reference chains of 2.5 s broke two assumptions. Frames older than 2 s were moved forward before their timestamps were smoothed, which would leave
+a joiner's camera out of sync. And the chain that starts a file took more milliseconds than the interval to the next frame.
+
+## Late audio
+
+Holding every frame for the repair time would always add it to what a power cut costs. Frames wait only behind a gap in the audio, and pictures wait with them, which
+keeps the tracks interleaved. Ten recording stations in `rain` for 75 s, each ended by SIGKILL:
+
+| Beside the camera | Missing audio | Missing camera frames | Missing end |
+|---|---|---|---|
+| A deck | 11 of 76,451 | 13 of 22,997 | 0.4 to 0.8 s |
+| A film in AV1 | 12 of 76,433 | 28 of 23,024 | 0.5 to 0.9 s |
+
+Live, a station in `rain` loses about 1.6% of the audio.
+
+## The end of a seminar
+
+Seminars were divided only by breaks and titles, so a question after the end joined the seminar and outdated its video.
+
+| Option | Verdict |
+|---|---|
+| Append an event to the last file | After 45 idle seconds that changes a file whose video may exist. |
+| A marker file | It is lost when only the recordings are copied. |
+| **An event in the files that the end closes, and one in every later file** | Either is enough to divide them. |
+
+Recording a lecturer who stays on air after End seminar would leave a seminar of a few seconds as the newest, which `lectern export` selects by default.
+
 ## Wrong guesses
 
 - Timestamps were first forced to increase within a track. RTP input with B-frames passes through

@@ -58,7 +58,8 @@ impl Fixture {
         }
     }
 
-    /// Shows the generated `screen` until `frame_count` frames of `codec` have been received.
+    /// Shows the generated `screen` until `frame_count` frames of `codec` have been received, and
+    /// as many have been output as H.264.
     fn show_screen(&self, screen: &str, size: &str, codec: PictureCodec, frame_count: usize) {
         let start_time = read_time();
         self.sender.send_command(
@@ -68,14 +69,18 @@ impl Fixture {
         );
         self.sender
             .send_command("PATCH", "/api/floor", json!({"add": ["screen"]}));
-        wait_until(&format!("{screen} arrives as {codec:?}"), TIMEOUT, || {
+        let first_time = wait_until(&format!("{screen} arrives as {codec:?}"), TIMEOUT, || {
             let frames = self.received.get_frames_since(start_time);
             let newest_frames = frames
                 .iter()
                 .rev()
                 .take_while(|frame| identify_codec(&frame.data) == codec);
-            (newest_frames.count() >= frame_count).then_some(())
+            Some(Vec::from_iter(newest_frames))
+                .filter(|frames| frames.len() >= frame_count)?
+                .pop()
+                .map(|frame| frame.last_arrival_time)
         });
+        self.transcoded.wait_for_frames(first_time, frame_count);
     }
 
     /// Asserts that each H.264 picture shows a received one, in order. Returns how many were AV1.
