@@ -102,8 +102,11 @@ fn resumed_presenter_takes_new_answers_and_questions() {
 
 #[test]
 fn resumed_grant_keeps_the_last_echo_and_the_outages_of_earlier_processes() {
-    for name in ["resumption/no-echo", "resumption/unheard-role-end"] {
+    for (name, speaker_count) in [
+        ("resumption/no-echo", 1.0),
+        ("resumption/unheard-role-end", 2.0),
+    ] {
         let report = simulate_to_success(&load_scenario(name));
-        assert_eq!(report.metrics["grant_count"], Some(1.0), "{name}");
+        assert_eq!(report.metrics["grant_count"], Some(speaker_count), "{name}");
     }
 }
