@@ -187,10 +187,15 @@ impl MediaSender {
                 .ceil() as usize;
         }
         let model = self.loss_model.limit_to_required();
-        if frame.is_keyframe() && !self.can_repeat_video() && !self.is_screen_left_to_keyframes(now)
-        {
-            return model.count_transfer_packets(frame.get_symbol_count())
-                - frame.get_symbol_count();
+        if frame.is_keyframe() && !self.can_repeat_video() {
+            // Loss beyond rain's comes from collisions, which destroy packets in pairs and leave no spare capacity.
+            let extra_count = f64::from(!self.is_screen_left_to_keyframes(now));
+            let deviation_count =
+                SCREEN_DEVIATION_COUNT * model.loss_rate / DESIGN_LOSS_RATE + extra_count;
+            return self
+                .loss_model
+                .count_repair_symbols(frame.get_symbol_count(), deviation_count)
+                .ceil() as usize;
         }
         if frame.is_keyframe() || frame.content_class == Some(ContentClass::Still) {
             return count_full_repair(model, frame);

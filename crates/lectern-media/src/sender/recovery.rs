@@ -22,6 +22,8 @@ pub(super) const RANDOM_RECOVERY_DURATION: Duration = Duration::from_millis(550)
 const PRECEDING_STALL: Duration = Duration::from_millis(250);
 /// After a longer stall, no repair that follows a fade is in time.
 const MAX_PRECEDING_STALL: Duration = Duration::from_millis(900);
+/// Covers rain and the collisions of requesters that receive nothing.
+const MAX_RECOVERED_LOSS_RATE: f64 = 0.2;
 /// The unluckiest receiver's random loss beyond the mean, in standard deviations.
 const RANDOM_DEVIATION_COUNT: f64 = 4.0;
 /// The same for a receiver that also had a fade.
@@ -129,7 +131,10 @@ impl RecoveryTracker {
         model: LossModel,
         packet_interval: Duration,
     ) -> Option<(LocalTime, usize)> {
-        let model = model.limit_to_required();
+        let model = LossModel {
+            loss_rate: model.loss_rate.min(MAX_RECOVERED_LOSS_RATE),
+            ..model
+        };
         let max_faded_count = DESIGN_FADE_DURATION
             .div_duration_f64(packet_interval)
             .ceil() as usize;
