@@ -241,7 +241,7 @@ impl EncodingProfile {
                     initial_quantizer: 35.0,
                     quantizers: 19.0..=46.0,
                     equivalent_rate: Some(EquivalentRate {
-                        keyframe_weight: 1.9,
+                        keyframe_weight: 1.5,
                         delta_weight: 1.92,
                         window_length: 8,
                         descent_fraction: 0.05,
