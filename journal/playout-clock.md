@@ -82,3 +82,31 @@ The test of wall-clock steps failed on a loaded host, where any thread can stall
 
 After such a step, 40 stalls of 20 ms at the receiver lost 8 and 13 frames in two runs before the change, and none after it or without the step. Stalls of the sender lost none either way.
 Two of three steps in a sender's stall of 80 ms left a gap before, and none does now.
+
+## A first packet from a backlog
+
+Runs on a host with 25% steal had two or three `audio_playout` violations. We expected stalls between the check of a frame's deadline and its
+send, which no program can prevent. To find out, a script stopped processes for 25% of the time, in exponential stalls of up to 180 ms, during 60 s runs
+of 24 stations with four speakers in rain. A frame that is late in the station's own log was late before its hand-over began.
+
+| Release 0.3.0, stalls of 20 or 50 ms on average | Violations in each run, of about 550,000 frames |
+|---|---|
+| Only the stations stop | 0, 0, 0 |
+| Only the bus and the observers stop | 0, 2 |
+| Both stop | 5, 0 |
+
+All seven were in the own log, up to 74 ms late, at a station that had just started. Its first packet was the oldest of the backlog that the bus delivered
+after a stall. The receiver took that packet's transit time for the channel delay, and played its repeated frames before the rest of the backlog
+could correct the estimate. A modem that stalls would cause the same.
+
+A receiver now plays no audio of a grant until it has handled a packet that arrived 40 ms after the first. That counts arrival times, because the station
+itself may stall in the middle of the backlog. A frame that is new in the first packet is not due for another 70 ms or more. With 480 restarts in each run and stalls of 30 ms on average:
+
+| | Violations in three runs |
+|---|---|
+| Before | 35, 25, 23 |
+| After | 0, 1, 0 |
+
+The one that remains was on time in the own log and 13 ms late at the RTP output, so the stall fell into its hand-over. A fourth pair of runs ended early without a report, for an unknown reason.
+
+We rejected waiting until transit times stop falling, without a trial: on a modem that delivers in bursts they never do. A backlog that takes over 40 ms to drain can still mislead a new receiver.

@@ -5,7 +5,7 @@ mod support;
 use lectern_check::Report;
 use lectern_sim::explore::simulate_and_check;
 use lectern_trace::scenario::Scenario;
-use support::run::{ScenarioRun, load_scenario};
+use support::run::{ScenarioRun, iter_codec_variants, load_scenario};
 
 /// Asserts that the promises hold and that every station stores every file.
 fn simulate_transfer(scenario: &Scenario) -> Report {
@@ -71,14 +71,21 @@ fn file_crosses_a_small_mtu() {
 
 #[test]
 fn speaker_sends_a_file_in_its_own_slot() {
-    let report = simulate_transfer(&load_scenario("files/handout"));
-    assert_eq!(report.get_metric("grant_count"), Some(1.0));
+    for scenario in iter_codec_variants(load_scenario("files/handout")) {
+        assert_eq!(
+            simulate_transfer(&scenario).get_metric("grant_count"),
+            Some(1.0)
+        );
+    }
 }
 
 #[test]
 fn file_does_not_wait_for_distant_pages_of_a_deck() {
-    simulate_transfer(&load_scenario("files/handout-beside-deck"));
-    simulate_transfer(&load_scenario("files/handout-in-small-slot"));
+    for name in ["files/handout-beside-deck", "files/handout-in-small-slot"] {
+        for scenario in iter_codec_variants(load_scenario(name)) {
+            simulate_transfer(&scenario);
+        }
+    }
 }
 
 #[test]

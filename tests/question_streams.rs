@@ -32,7 +32,7 @@ fn compaction_does_not_make_a_new_station_late() {
             *bytes = 32_768;
         }
     }
-    assert_seeds_pass(scenario, [1, 11]);
+    assert_seeds_pass(scenario, 1..=11);
 }
 
 #[test]

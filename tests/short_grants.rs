@@ -3,7 +3,7 @@
 mod support;
 
 use lectern_sim::explore::simulate_and_check;
-use support::run::{ScenarioRun, load_scenario};
+use support::run::{ScenarioRun, iter_codec_variants, load_scenario};
 
 /// Simulates each seed, and asserts that the promises hold and each metric is within its limit.
 fn assert_targets(name: &str, seed_count: u64, limits: &[(&str, f64)]) {
@@ -62,10 +62,12 @@ fn real_stations_use_their_time_slots() {
 
 #[test]
 fn question_after_a_release_waits_until_a_hidden_predecessor_would_be_heard() {
-    let report = simulate_and_check(&load_scenario("short-grants/hidden-predecessor")).unwrap();
-    // The predecessor's first audio is lost in any protocol: see `limits/release-in-flight`.
-    for violation in &report.violations {
-        assert_eq!(violation.check, "media_continuity", "{violation:#?}");
+    for scenario in iter_codec_variants(load_scenario("short-grants/hidden-predecessor")) {
+        let report = simulate_and_check(&scenario).unwrap();
+        // The predecessor's first audio is lost in any protocol: see `limits/release-in-flight`.
+        for violation in &report.violations {
+            assert_eq!(violation.check, "media_continuity", "{violation:#?}");
+        }
+        assert!(report.get_metric("join_max_ms") < Some(1000.0));
     }
-    assert!(report.get_metric("join_max_ms") < Some(1000.0));
 }

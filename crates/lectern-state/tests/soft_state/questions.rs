@@ -155,6 +155,8 @@ fn holder_but_not_the_asker_relays_a_dismissal_to_a_stale_presenter() {
     for (index, view) in network.views.iter().enumerate() {
         assert_eq!(view.questions.len(), usize::from(index == 1));
     }
+    let status = network.views[ASKER].own_questions[0].status;
+    assert_eq!(status, QuestionStatus::Dismissed);
     assert!(!network.stations[ASKER].has_submissions());
     network.set_floor(&[1, 2], Some(1));
     network.advance_ms(2000);
