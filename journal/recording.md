@@ -122,6 +122,8 @@ A screen is H.264 while it is still and AV1 while it moves, and a Matroska track
 | Always transcode the screen | One file, but a film costs a core for its whole length, five times the disk space and 0.6 to 1 dB. |
 | **Transcode the first 15 s of motion, and then start a file** | Scrolling stays in one file. After 20 s of a film the recorder took 2.2% of a core, against 0.8% for a listener. |
 
+A screen that moves within 3 s of its first frame is not transcoded. Two such screens took a recording station with 500 viewers to 266 MiB.
+
 A camera changes its codec only if its sender is too slow, so it always starts a file.
 
 Reference chains of 2.5 s broke two assumptions. Frames older than 2 s were moved forward before their timestamps were smoothed, which would leave

@@ -12,7 +12,7 @@ All times are from a busy host, on which repeated runs differed by up to 20%.
 The transcoder's state is derived from the stream's reference chain after every picture. A chain that is H.264 or withdrawn drops the
 thread with all that it has pending. So a slide never waits for a transcoder and is never overtaken by one, with no generation counter.
 
-The thread has a nice value of 5 and never locks the driver, because it could be preempted while audio waits for that lock. It leaves its
+The thread has a nice value of 10, below the viewers' pictures, and never locks the driver, because it could be preempted while audio waits for that lock. It leaves its
 frames in a list that the driver only tries to lock.
 
 ## Decoder

@@ -131,6 +131,9 @@ fn find_transcoder_thread(station: &TestStation) -> Option<String> {
 #[test]
 fn rtp_output_and_recording_stay_h264_while_the_screen_changes_codec_and_size() {
     let mut fixture = Fixture::start("--record recordings");
+    // The recording of a screen that moves from its start is not transcoded.
+    fixture.show_screen("static", "320x180", PictureCodec::H264, 1);
+    fixture.audio.wait_for_frames(read_time(), 300);
     for size in ["640x360", "480x360"] {
         fixture.show_screen("static", size, PictureCodec::H264, 1);
         fixture.show_screen("motion", size, PictureCodec::Av1, 45);

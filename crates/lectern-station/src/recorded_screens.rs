@@ -12,16 +12,23 @@ use crate::transcoding::{H264Request, H264Requests};
 
 /// Longer motion, such as a film, continues in a new file as it was received.
 const MAX_TRANSCODING_DURATION: Duration = Duration::from_secs(15);
+/// A screen that moves this soon after its first frame has shown no slides, and is not transcoded.
+const MIN_FIRST_SLIDE_DURATION: Duration = Duration::from_secs(3);
 
 enum Mode {
+    /// Every frame so far was H.264.
+    Initial {
+        start_time: LocalTime,
+    },
     H264,
+    Av1,
     Transcoded {
         start_time: LocalTime,
         _request: H264Request,
     },
 }
 
-/// The screens whose track is H.264, by slot.
+/// The newest screen of each slot.
 #[derive(Default)]
 pub(crate) struct RecordedScreens([Option<(GrantId, Mode)>; SLOT_COUNT]);
 
@@ -33,21 +40,28 @@ impl RecordedScreens {
         }
         let entry = &mut self.0[frame.grant.slot.index()];
         let previous = entry.take().filter(|(grant, _)| *grant == frame.grant);
+        let (time, is_h264) = (frame.capture_time, frame.codec == PictureCodec::H264);
         let mode = match previous.map(|(_, mode)| mode) {
-            _ if frame.codec == PictureCodec::H264 => Some(Mode::H264),
-            Some(Mode::H264) => Some(Mode::Transcoded {
-                start_time: frame.capture_time,
+            None if is_h264 => Mode::Initial { start_time: time },
+            None => Mode::Av1,
+            Some(mode @ Mode::Initial { .. }) if is_h264 => mode,
+            Some(_) if is_h264 => Mode::H264,
+            Some(Mode::Initial { start_time }) if time - start_time < MIN_FIRST_SLIDE_DURATION => {
+                Mode::Av1
+            }
+            Some(Mode::Initial { .. } | Mode::H264) => Mode::Transcoded {
+                start_time: time,
                 _request: requests.add_request(frame.grant.slot, frame.kind),
-            }),
+            },
             Some(Mode::Transcoded { start_time, .. })
                 if frame.reference_distance == 0
-                    && frame.capture_time - start_time >= MAX_TRANSCODING_DURATION =>
+                    && time - start_time >= MAX_TRANSCODING_DURATION =>
             {
-                None
+                Mode::Av1
             }
-            mode => mode,
+            Some(mode) => mode,
         };
-        *entry = mode.map(|mode| (frame.grant, mode));
+        *entry = Some((frame.grant, mode));
         !self.is_transcoded(frame)
     }
 
@@ -79,7 +93,12 @@ mod tests {
             (1, 19, Av1, 0, true),
             (1, 20, Av1, 1, true),
             (1, 21, H264, 0, true),
-            (2, 22, Av1, 0, true),
+            (2, 22, H264, 0, true),
+            (2, 23, Av1, 0, true),
+            (2, 24, H264, 0, true),
+            (2, 25, Av1, 0, false),
+            (3, 26, H264, 0, true),
+            (3, 29, Av1, 0, false),
         ] {
             let frame = OutputFrame {
                 grant: GrantId {

@@ -12,8 +12,8 @@ use nix::sys::eventfd::EventFd;
 
 use crate::priority::lower_priority;
 
-/// Transcoding yields the processor to the protocol, to audio and to the station's own encoders.
-const NICE_INCREMENT: i32 = 5;
+/// Transcoding yields the processor to the protocol, to the viewers and to the station's own encoders.
+const NICE_INCREMENT: i32 = 10;
 /// Holds the longest reference chain that a station keeps.
 const QUEUE_CAPACITY: usize = crate::views::MAX_CHAIN_FRAME_COUNT;
 /// While the frames behind it would take longer than this, a frame is only decoded.
