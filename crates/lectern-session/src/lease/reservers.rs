@@ -58,8 +58,9 @@ impl Reservers {
         is_own: bool,
         delay: Duration,
     ) {
+        // A leader stands for the lower claims of its round, which end one echo timeout after it.
         self.leaders
-            .retain(|leader| arrival.is_within(delay + DELIVERY_JITTER, leader.last_time));
+            .retain(|leader| arrival.is_within(2 * (delay + DELIVERY_JITTER), leader.last_time));
         let claimant = Claimant::new(arrival.time, nonce, claim.rank);
         match self.leaders.iter().find(|leader| leader.rank > claim.rank) {
             None => add_claimant(&mut self.leaders, claimant),
