@@ -47,3 +47,4 @@ A claimant whose gap hid the reserver learns of it from tables.
 | 1217864 | A file gave way at the very end of its repeat time, and claimed a slot again 12 s later | It ends. |
 | 1235752, 1203956 | The checker dated a paused file's end before the pause, and a receipt without its jitter | It follows the promises' wording. |
 | 1418860, 1509121 | The presenter role stayed free for 13 s, because a request that was heard for 0.36 s was owed a second wait. We had listed this as a proven limit. | Only a win that was broadcast can be established. After 8 s without a presenter, a holder waits for no other. |
+| 3008901, 3010413 | Our own mistake: `RECOVERY_WAIT` began only when a returned holder switched its camera on | It counts from the first echo in any case. |

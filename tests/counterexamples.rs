@@ -169,6 +169,7 @@ macro_rules! define_seeded_tests {
 }
 
 define_seeded_tests! {
+    camera_after_return_passes: "camera-after-return" => 2,
     changing_queue_passes: "changing-queue" => 20,
     cut_listener_and_relay_passes: "cut-listener-and-relay" => 50,
     cut_listener_and_reserver_passes: "cut-listener-and-reserver" => 50,

@@ -38,7 +38,8 @@ pub struct HolderState {
     holder_run: EchoRun,
     /// No other station has a lease on the slot before this time.
     lease_end_time: LocalTime,
-    /// From when echoes permit all media even without a lease. A rival's announcement clears it.
+    /// From when echoes permit all media even without a lease. A rival's announcement clears it, and
+    /// a renewal resets it to `win_time`.
     full_rate_start_time: Option<LocalTime>,
     /// When the short or medium lease of another holder that was heard in the slot has expired.
     rival_lease_end_time: Option<LocalTime>,
@@ -89,6 +90,7 @@ impl HolderState {
         self.has_fresh_lease(now)
             || (self
                 .full_rate_start_time
+                .filter(|&time| self.needs_full_rate || time == self.win_time)
                 .is_some_and(|time| !now.is_before(time))
                 && now.is_within(LONG_LEASE, self.last_echo_time))
     }
@@ -234,10 +236,8 @@ impl HolderState {
         if echo.nominal_time - self.last_echo_time >= LONG_LEASE {
             self.full_rate_start_time = None;
         }
-        if self.needs_full_rate {
-            self.full_rate_start_time
-                .get_or_insert(echo.nominal_time + RECOVERY_WAIT);
-        }
+        self.full_rate_start_time
+            .get_or_insert(echo.nominal_time + RECOVERY_WAIT);
         self.last_echo_time = self.last_echo_time.max(echo.nominal_time);
         self.other_packet_count = 0;
     }
