@@ -28,6 +28,8 @@ struct Attempt {
     /// Whether the reservation has completed a run. Bids no longer displace it.
     is_confirmed: bool,
     deadline: LocalTime,
+    /// When the echo of the bid is due, unless the link is failing.
+    bid_echo_time: Option<LocalTime>,
     run: EchoRun,
     first_echo_time: Option<LocalTime>,
     /// The arrivals of the first and the last reservation of a lower rival.
@@ -39,6 +41,25 @@ impl Attempt {
         self.stage = ClaimStage::Reservation;
         self.next_send_time = Some(now);
         self.deadline = now + channel.get_echo_timeout() + CLAIM_TIMEOUT;
+    }
+
+    /// Returns whether a bid without an echo goes on, because a rain fade hid that echo. All lower
+    /// bidders have withdrawn, so its failure would waste the round.
+    fn continue_after_fade(&mut self, now: &Timer, channel: &Channel) -> bool {
+        let Some(echo_time) = self
+            .bid_echo_time
+            .filter(|_| self.stage == ClaimStage::Bid && !channel.is_lossy)
+        else {
+            return false;
+        };
+        if !channel.is_receiving(now, MEDIUM_GAP) {
+            return false;
+        }
+        let has_fade_ended = channel.has_rain_fade_ended_since(echo_time);
+        if has_fade_ended {
+            self.start_reservation(now.time, channel);
+        }
+        has_fade_ended || channel.last_arrival_time < Some(echo_time)
     }
 
     /// Returns whether a lower rival missed the bid and completed a run before it could hear the
@@ -185,8 +206,8 @@ impl Request {
     pub fn update_phase(&mut self, now: &Timer, channel: &Channel, random: &mut Random) {
         self.count_new_grants(now, channel);
         self.backoff.set_precedence(channel);
-        if let Phase::Claiming(attempt) = &self.phase {
-            if now.is_before(attempt.deadline) {
+        if let Phase::Claiming(attempt) = &mut self.phase {
+            if now.is_before(attempt.deadline) || attempt.continue_after_fade(now, channel) {
                 return;
             }
             self.backoff.handle_failure();
@@ -287,6 +308,10 @@ impl Request {
             next_send_time: self.backoff.needs_bid_copy().then_some(now.time),
             is_confirmed: false,
             deadline: now.time + channel.get_echo_timeout() + self.backoff.get_timeout_extension(),
+            bid_echo_time: channel
+                .delay
+                .filter(|_| !self.backoff.is_link_failing())
+                .map(|delay| now.time + delay),
             run: EchoRun::default(),
             first_echo_time: None,
             rival_times: None,

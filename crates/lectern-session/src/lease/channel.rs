@@ -63,6 +63,11 @@ impl Channel {
         now.is_within(gap, self.last_arrival_time)
     }
 
+    /// Returns whether a fade, and no medium gap, has ended since `time`.
+    pub fn has_rain_fade_ended_since(&self, time: LocalTime) -> bool {
+        self.last_fade_end_time >= Some(time) && self.last_gap_end_time < Some(time)
+    }
+
     /// Returns whether `slot` is free and unclaimed, and no gap hides a run that could win it.
     pub fn is_idle(&self, now: &Timer, slot: Slot) -> bool {
         let record = self.get_slot(slot);
