@@ -90,3 +90,22 @@ The runs had 1,333 such hours, so 58 per failing run. A fourth copy would make i
 **The screen** was stale for 2 to 123 ms at 5% loss. In the two runs that we traced, random loss took one keyframe, a fade the next, and the delta frames that followed were useless.
 We guessed that two more repair packets in each transfer of a moving screen would cure it. They did not: 6 of 300 and 11 of 100, with the failures now at large keyframes, which the 40% share already delays,
 and just after thinning ends. The change was dropped. A larger share or shorter transfers would take more from a successor, and were not tried.
+
+## Ending those two failures
+
+The stream is now called the reduced-rate stream. Cells are failing runs of `links/blind-moving-screens`, seeds 100 to 259. Each row adds to the one above.
+
+| Change | H.264 | AV1 |
+|---|--:|--:|
+| None (300 seeds) | 7 | |
+| No delta frames while keyframes are under 600 ms apart, and the new scheduler after the reduction | 1 | 4 |
+| Five deviations of repair for a moving screen's transfer, not three | 1 | 0 |
+| The first keyframe at the full rate assumes a stall of two transfers (seeds 164 to 259, with the failing one) | 0 | |
+
+The useless delta frames had hidden the gain of more repair. Leaving them out, and sizing the repair for joiners by the mean loss over 1.2 s, also put the collision shares back under
+0.2 and 0.4, the limits that commit 7e15128 had raised.
+
+For audio, a fourth copy was never needed. A packet now has at most 50 ms of sound, so four groups must be lost in 3 s, not two bursts. That costs three headers a burst. `links/blind-audio` failed
+0 of 80 runs, against 23 of 200.
+
+Left: in a 3,750 kbit/s slot, the screen and the camera keyframe of a confirming holder together can destroy half of a successor's packets. That cost a listener 5.3% of its audio in 1 of 8,000 random scenarios.

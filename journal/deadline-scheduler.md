@@ -77,3 +77,9 @@ The keyframe request after a gap in the echoes has a test and no measurement.
 - At first the model did not pass the content class on, so slides were tuned against a wrong result. The rows above are from after that.
 
 Pages, files and the reduced-rate stream still choose among their own packets with their own rules. Only their order against frames is the scheduler's.
+
+## Collisions in a full slot
+
+In `arbitration/cut-requesters-from-start`, probes destroy about a tenth of all packets on top of rain. With full-rate H.264, 0.3.0 broke `screen_freshness` in 1 of 16 simulated seeds, and so did this schedule (3 of 48).
+On 32 seeds that include those three, recovery for up to 20% loss left 1 failure and was kept. Raising all required repair to 15% left 2, leaving no screen to its keyframes under such loss broke `media_continuity` once,
+and an earlier priority for delta frames left 3. The remaining failure follows a fade just before the first collisions, which no sender has measured yet.
