@@ -123,6 +123,8 @@ impl Driver {
     }
 
     fn deliver_events(&mut self) {
+        // Clients see the floor and the state change together, even if this thread is preempted.
+        let mut floor_change_time = None;
         loop {
             // Each audio frame is checked against its deadline immediately before its hand-over.
             let host_time = read_host_clock();
@@ -142,7 +144,9 @@ impl Driver {
                 continue;
             }
             if let Some(sink) = &mut self.event_sink {
-                sink.record_event(host_time, &event);
+                let time = floor_change_time.filter(|_| matches!(event, Event::StateChanged(_)));
+                sink.record_event(time.unwrap_or(host_time), &event);
+                floor_change_time = matches!(event, Event::FloorChanged(_)).then_some(host_time);
             }
             self.apply_event(now, event);
         }
