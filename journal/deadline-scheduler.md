@@ -83,3 +83,8 @@ Pages, files and the reduced-rate stream still choose among their own packets wi
 In `arbitration/cut-requesters-from-start`, probes destroy about a tenth of all packets on top of rain. With full-rate H.264, 0.3.0 broke `screen_freshness` in 1 of 16 simulated seeds, and so did this schedule (3 of 48).
 On 32 seeds that include those three, recovery for up to 20% loss left 1 failure and was kept. Raising all required repair to 15% left 2, leaving no screen to its keyframes under such loss broke `media_continuity` once,
 and an earlier priority for delta frames left 3. The remaining failure follows a fade just before the first collisions, which no sender has measured yet.
+
+## Keyframes of a screen that is left to them
+
+With 0.3.0's H.264 encoders, `moving-screens` failed 1 of 300 simulated seeds (83192): `motion` stalled for 1.3 s with no outage, and a fade followed. That fits random loss of two keyframes in a row, each about 1% with two
+deviations of repair, but we did not trace the packets. All keyframes of a full slot now get three.

@@ -189,9 +189,7 @@ impl MediaSender {
         let model = self.loss_model.limit_to_required();
         if frame.is_keyframe() && !self.can_repeat_video() {
             // Loss beyond rain's comes from collisions, which destroy packets in pairs and leave no spare capacity.
-            let extra_count = f64::from(!self.is_screen_left_to_keyframes(now));
-            let deviation_count =
-                SCREEN_DEVIATION_COUNT * model.loss_rate / DESIGN_LOSS_RATE + extra_count;
+            let deviation_count = SCREEN_DEVIATION_COUNT * model.loss_rate / DESIGN_LOSS_RATE + 1.0;
             return self
                 .loss_model
                 .count_repair_symbols(frame.get_symbol_count(), deviation_count)
