@@ -129,7 +129,7 @@ fn decode_packets(output: Output, container: Container, packets: Receiver<Packet
         match packets.recv_timeout(POLL_INTERVAL) {
             Ok(packet) => decoder.decode_packet(&packet),
             Err(RecvTimeoutError::Timeout) => {}
-            Err(RecvTimeoutError::Disconnected) => return,
+            Err(RecvTimeoutError::Disconnected) => return decoder.finish_stream(),
         }
     }
 }

@@ -129,7 +129,22 @@ impl<'a, Handler: FnMut(Frame) + Clone + Send + 'static> TrackDecoder<'a, Handle
     pub fn drain_frames(&mut self) {
         if let Some(mut session) = self.session.take() {
             session.decoder.wait_for_outcome(self.shared);
+            if !session.decoder.has_frames()
+                && let Some(hint) = session.get_failure_hint()
+            {
+                self.shared.report_failure(&[self.kind.into()], hint);
+            }
             session.decoder.finish();
+        }
+    }
+
+    /// Ends a live stream. One that ended before its first frame may have an unsupported codec.
+    pub fn finish_stream(mut self) {
+        let is_suspect = |session: &Session| {
+            !session.decoder.has_frames() && session.get_failure_hint().is_some()
+        };
+        if self.session.as_ref().is_some_and(is_suspect) {
+            self.drain_frames();
         }
     }
 
