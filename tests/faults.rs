@@ -4,6 +4,8 @@
 
 mod support;
 
+use std::time::Duration;
+
 use lectern_trace::scenario::{ChannelSettings, Collision, Profile, Scenario};
 use lectern_trace::{
     BusRecord, DeliveryOutcome, InputRecord, PacketRecord, RunnerEvent, StationEvent,
@@ -187,7 +189,18 @@ fn waiting_stations_replace_four_killed_holders() {
 
 #[test]
 fn clones_with_equal_source_ids_hold_separate_grants() {
-    assert_eq!(play_fault("clones").read_metric("grant_count"), 5.0);
+    // The restarted presenter resumes its own grant, and neither clone's.
+    let run = play_fault("clones");
+    assert_eq!(run.read_metric("grant_count"), 4.0);
+    assert!(run.read_metric("restart_gap_sample_count") > 0.0);
+}
+
+#[test]
+fn station_that_cannot_resume_wins_a_new_grant_beside_its_clones() {
+    let mut scenario = load_fault("clones", CodecChoice::H264);
+    scenario.events.last_mut().unwrap().time += Duration::from_secs(5);
+    let run = ScenarioRun::assert_passes(&fit_to_host(scenario));
+    assert_eq!(run.read_metric("grant_count"), 5.0);
 }
 
 #[test]
@@ -242,14 +255,22 @@ fn promises_hold_with_a_delay_of_300_ms() {
 #[test]
 #[ignore = "needs 32 cores; scripts/test runs it on a host that has them"]
 fn promises_hold_for_1000_stations_under_faults() {
+    play_1000_stations(CodecChoice::H264);
+}
+
+#[test]
+#[ignore = "needs 32 cores that no other tenant uses"]
+fn default_codec_keeps_the_promises_for_1000_stations() {
+    play_1000_stations(CodecChoice::Auto);
+}
+
+fn play_1000_stations(codec: CodecChoice) {
     let core_count = get_core_count();
     assert!(
         core_count >= 32,
         "faults-1000 needs 32 cores, and this host has {core_count}"
     );
-    for codec in [CodecChoice::H264, CodecChoice::Auto] {
-        let run = ScenarioRun::assert_passes(&select_codec(load_scenario("faults-1000"), codec));
-        assert_eq!(run.read_metric("unplanned_drop_count"), 0.0);
-        assert!(run.read_metric("station_rss_mib") <= 24.0);
-    }
+    let run = ScenarioRun::assert_passes(&select_codec(load_scenario("faults-1000"), codec));
+    assert_eq!(run.read_metric("unplanned_drop_count"), 0.0);
+    assert!(run.read_metric("station_rss_mib") <= 24.0);
 }

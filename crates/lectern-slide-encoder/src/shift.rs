@@ -125,9 +125,10 @@ mod tests {
     #[test]
     fn only_a_scrolled_picture_has_a_shift() {
         let previous = render_picture("document:1280x720:1:200");
+        // An offset is in units of a page 1,920 wide, and the generator scrolls by even rows.
         for (descriptor, expected_y) in [
-            ("document:1280x720:1:201", Some(1)),
-            ("document:1280x720:1:63", Some(-137)),
+            ("document:1280x720:1:201", Some(2)),
+            ("document:1280x720:1:63", Some(-90)),
             ("document:1280x720:1:200", None),
             ("document:1280x720:2:200", None),
             ("document:16x16:1:200", None),

@@ -212,8 +212,9 @@ fn seminar_has_no_video_while_it_is_recorded_and_then_marks_its_outage() {
     let outage = &seminar["outages"][0];
     let marked_ms =
         outage["video_end_ms"].as_u64().unwrap() - outage["video_start_ms"].as_u64().unwrap();
+    // The last copies of the audio repair about 650 ms of the cut.
     assert!(
-        marked_ms >= 2000 && seminar["lost_ms"].as_u64() >= Some(marked_ms),
+        (1750..=2000).contains(&marked_ms) && seminar["lost_ms"].as_u64() >= Some(marked_ms),
         "{seminar}"
     );
 }

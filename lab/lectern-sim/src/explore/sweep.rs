@@ -30,7 +30,7 @@ const RIVAL: usize = SLOT_COUNT;
 /// The largest distance of a fault's start or end from a timer's expiry.
 const EDGE_MARGIN_MS: u64 = 200;
 /// How much denser the faults are around the takeover of a slot, where two stations race.
-const TAKEOVER_WEIGHT: usize = 12;
+const TAKEOVER_WEIGHT: usize = 10;
 /// The first grants and the presenter role are established by this time.
 const STEADY_TIME: Duration = Duration::from_secs(10);
 /// Time after the last fault in which its consequences are checked.
@@ -72,7 +72,7 @@ struct Sweep {
 pub fn generate_sweep_scenario(seed: u64) -> Scenario {
     let mut sweep = Sweep::new(seed);
     if seed.is_multiple_of(2) {
-        sweep.add_stepped_fault((seed % SWEEP_LENGTH / 2) as usize);
+        sweep.add_stepped_fault((seed % SWEEP_LENGTH / 2) as usize, seed / SWEEP_LENGTH);
     } else {
         sweep.add_sampled_faults();
     }
@@ -108,14 +108,15 @@ impl Sweep {
     }
 
     /// Adds the single fault with `index`, which is below half of [`SWEEP_LENGTH`].
-    fn add_stepped_fault(&mut self, index: usize) {
+    fn add_stepped_fault(&mut self, index: usize, pass_index: u64) {
         let variant_count = 2 * FAULTS.len();
         let (step, variant) = (index / variant_count, index % variant_count);
         let step_count = SWEEP_LENGTH as usize / 2 / variant_count;
         let [start, end] = [step, step + 1].map(|step| step * self.edge_offsets.len() / step_count);
-        let duration = self
-            .generator
-            .choose_uniform(&self.edge_offsets[start..end]);
+        // One phase for all steps of a pass keeps them evenly spaced.
+        let phase: f64 =
+            ChaCha8Rng::seed_from_u64(pass_index * variant_count as u64 + variant as u64).random();
+        let duration = self.edge_offsets[start + (phase * (end - start) as f64) as usize];
         let has_rival = variant >= FAULTS.len();
         self.add_request(Duration::ZERO, PRESENTER);
         // A rival needs the presenter's slot only if all others are held.
