@@ -13,11 +13,7 @@ use crate::{DecodeError, Picture, PictureSize};
 const THREAD_COUNT: u32 = 2;
 
 /// libaom creates its buffers and threads with the first frame, so an unused decoder is cheap.
-pub(crate) struct Av1Decoder {
-    context: Box<aom::aom_codec_ctx_t>,
-    /// The payload of the newest sequence header.
-    sequence_header: Vec<u8>,
-}
+pub(crate) struct Av1Decoder(Box<aom::aom_codec_ctx_t>);
 
 // SAFETY: A libaom context has no thread-local state, and `&mut self` serializes all calls.
 unsafe impl Send for Av1Decoder {}
@@ -42,31 +38,26 @@ impl Av1Decoder {
                 0,
                 aom::AOM_DECODER_ABI_VERSION as i32,
             ))?;
-            Ok(Self {
-                context,
-                sequence_header: Vec::new(),
-            })
+            Ok(Self(context))
         }
     }
 
     pub fn decode(&mut self, temporal_unit: &[u8]) -> Result<Picture, DecodeError> {
-        if let Some(header) = validate_sizes(temporal_unit)?
-            && header != self.sequence_header
-        {
-            // libaom can carry state of another sequence into a keyframe's picture.
+        validate_sizes(temporal_unit)?;
+        if super::is_keyframe(temporal_unit) {
+            // After a damaged frame, libaom can decode a whole keyframe to a wrong picture.
             *self = Self::new()?;
-            self.sequence_header = header.to_vec();
         }
         // SAFETY: The context is initialized, and the pointer and length are those of one slice.
         // The image stays valid until the next call on the context, which `&mut self` excludes.
         let image = unsafe {
             check_status(aom::aom_codec_decode(
-                &mut *self.context,
+                &mut *self.0,
                 temporal_unit.as_ptr(),
                 temporal_unit.len(),
                 ptr::null_mut(),
             ))?;
-            aom::aom_codec_get_frame(&mut *self.context, &mut ptr::null()).as_ref()
+            aom::aom_codec_get_frame(&mut *self.0, &mut ptr::null()).as_ref()
         }
         .ok_or_else(|| create_error("the temporal unit shows no picture"))?;
         let size = PictureSize::new(image.d_w, image.d_h);
@@ -94,14 +85,12 @@ impl Av1Decoder {
 impl Drop for Av1Decoder {
     fn drop(&mut self) {
         // SAFETY: The context is initialized, and is not used afterwards.
-        unsafe { aom::aom_codec_destroy(&mut *self.context) };
+        unsafe { aom::aom_codec_destroy(&mut *self.0) };
     }
 }
 
 /// A few bytes can declare a frame of 65,536 pixels a side, for which libaom would allocate memory.
-/// Returns the payload of the last sequence header.
-fn validate_sizes(mut temporal_unit: &[u8]) -> Result<Option<&[u8]>, DecodeError> {
-    let mut payload = None;
+fn validate_sizes(mut temporal_unit: &[u8]) -> Result<(), DecodeError> {
     while !temporal_unit.is_empty() {
         let obu = Obu::read(&mut temporal_unit)
             .filter(|obu| obu.get_type() != obu_type::RESERVED)
@@ -110,10 +99,9 @@ fn validate_sizes(mut temporal_unit: &[u8]) -> Result<Option<&[u8]>, DecodeError
             let header = parse_sequence_header(obu)
                 .map_err(|_| create_error("the sequence header is invalid"))?;
             header.max_size.validate().map_err(create_error)?;
-            payload = Some(obu.payload);
         }
     }
-    Ok(payload)
+    Ok(())
 }
 
 fn check_status(status: aom::aom_codec_err_t) -> Result<(), DecodeError> {
