@@ -53,7 +53,11 @@ impl SoftState {
         StateView {
             holders: Slot::ALL.map(|slot| self.build_holder_state(slot)),
             presenter,
-            seminar: seminar.status,
+            // The status waits for the same write as `is_ended`. An end without that flag is a timeout.
+            seminar: match is_ended == seminar.is_ended {
+                true => seminar.status,
+                false => self.view.seminar,
+            },
             title: match self.is_channel_idle() {
                 true => Arc::default(),
                 false => self.title.clone(),
