@@ -80,6 +80,13 @@ export class PicturePlayer {
     return now - Math.min(this.#upToDateTime, this.#queue.oldestDueTime);
   }
 
+  /** Returns the earliest capture time after that of `drawnFrame` in the decoder or the queue, or Infinity. */
+  getNextCaptureTime() {
+    const frames = [...this.#queue.frames, ...Array.from(this.#pendingFrames.values(), ({ frame }) => frame)];
+    const drawnCaptureTime = this.drawnFrame?.captureTime ?? -Infinity;
+    return Math.min(...frames.map(({ captureTime }) => captureTime).filter((time) => time > drawnCaptureTime));
+  }
+
   close() {
     this.#isClosed = true;
     document.removeEventListener("visibilitychange", this.#restart);

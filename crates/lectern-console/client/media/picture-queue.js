@@ -23,6 +23,11 @@ export class PictureQueue {
     this.#onDraw = onDraw;
   }
 
+  /** The frames that are decoded and not yet drawn. */
+  get frames() {
+    return this.#entries.map(({ frame }) => frame);
+  }
+
   /** The time from which the canvas is out of date. */
   get oldestDueTime() {
     return this.#entries.at(0)?.dueTime ?? Infinity;

@@ -81,7 +81,11 @@ export class Stage {
   /** Returns the milliseconds since the drawn picture was last known to be on the sender's screen. */
   getAge() {
     if (!this.#player?.drawnFrame) return null;
-    return performance.now() - Math.max(this.#player.drawnFrame.captureTime, this.#confirmedTime);
+    const now = performance.now();
+    // After an outage, a reference chain arrives in a burst, and `screen_age_ms` confirms only its last frame.
+    const isRecovering = now - this.#lastFreeze.time < BANNER_HOLD_MS;
+    const confirmedTime = Math.min(this.#confirmedTime, isRecovering ? this.#player.getNextCaptureTime() : Infinity);
+    return now - Math.max(this.#player.drawnFrame.captureTime, confirmedTime);
   }
 
   /** @param {OwnPage | null} ownPage Stands for this station's screen, whether or not its echo arrives. */
