@@ -90,6 +90,7 @@ impl Records {
             bus_log: write_log(&self.bus),
             runner_log: write_log(&self.runner),
             station_logs: station_logs.collect(),
+            recordings: Default::default(),
             observer_logs: self
                 .observers
                 .iter()

@@ -10,8 +10,9 @@ use crate::CheckError;
 use crate::findings::{Findings, to_milliseconds};
 use crate::lease::{Lease, list_leases};
 use crate::metrics::floor::{FirstAudioTimes, count_grants};
+use crate::metrics::recording::measure_recordings;
 use crate::metrics::restart::{Restart, RestartGaps, list_restarts};
-use crate::metrics::{Histogram, Metric, Reception};
+use crate::metrics::{Histogram, Metric, Reception, Samples};
 use crate::playback::{Playback, Receiver};
 use crate::promises::questions::Delivery;
 use crate::promises::single_sender::FollowedTimes;
@@ -38,6 +39,7 @@ pub struct Evaluation {
     pub join_times: Histogram,
     pub first_audio_times: FirstAudioTimes,
     pub restart_gaps: RestartGaps,
+    pub recording_samples: Samples,
     /// The metrics that the checks across processes yield.
     pub metrics: Vec<Metric>,
     pub observations: Observations,
@@ -117,6 +119,11 @@ fn evaluate_process<'a>(
     evaluation.followed_times = single_sender::check_playback(truth, &playback, findings);
     evaluation.first_audio_times = FirstAudioTimes::new(&playback);
     evaluation.restart_gaps = RestartGaps::new(truth, restarts, &playback);
+    if let Some(paths) = evidence.recordings.get(&process.id.station) {
+        evaluation.recording_samples = measure_recordings(truth, process, paths).map_err(
+            CheckError::in_log(format_args!("the recorder of {}", process.id)),
+        )?;
+    }
     evaluation.observations =
         observer_agreement::check_playback(truth, evidence, &playback, findings).map_err(
             CheckError::in_log(format_args!("the observer of {}", process.id)),
@@ -133,6 +140,7 @@ impl Evaluation {
         self.join_times.merge(&other.join_times);
         self.first_audio_times.merge(other.first_audio_times);
         self.restart_gaps.merge(other.restart_gaps);
+        self.recording_samples.merge(&other.recording_samples);
         self.observations
             .merge(other.observations, &mut self.findings);
         self.followed_times.merge(other.followed_times);

@@ -414,6 +414,7 @@ impl<'a> Simulation<'a> {
             runner_log: self.runner_log.finish()?.into_source()?,
             station_logs: self.station_logs,
             observer_logs: Vec::new(),
+            recordings: Default::default(),
         })
     }
 }

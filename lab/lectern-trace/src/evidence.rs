@@ -19,6 +19,8 @@ pub const RUNNER_LOG_FILE_NAME: &str = "runner.trace";
 pub const STATION_DIRECTORY_NAME: &str = "stations";
 /// The name of the subdirectory with the observer logs.
 pub const OBSERVER_DIRECTORY_NAME: &str = "observers";
+/// The name of the subdirectory with a directory of recordings for each station.
+pub const RECORDING_DIRECTORY_NAME: &str = "recordings";
 
 /// Creates `directory` and its subdirectories, and removes the station and observer logs of an earlier run.
 pub fn prepare_output_directory(directory: &Path) -> io::Result<()> {
@@ -44,6 +46,38 @@ pub fn get_observer_log_path(directory: &Path, station: StationIndex, label: &st
     directory.join(OBSERVER_DIRECTORY_NAME).join(name)
 }
 
+/// Returns the directory to which `station` records.
+pub fn get_recording_directory(directory: &Path, station: StationIndex) -> PathBuf {
+    let name = format!("station-{station}");
+    directory.join(RECORDING_DIRECTORY_NAME).join(name)
+}
+
+/// Returns the paths of the entries of `directory`, which has none if it does not exist.
+fn list_entries(directory: &Path) -> io::Result<Vec<PathBuf>> {
+    if !directory.exists() {
+        return Ok(Vec::new());
+    }
+    fs::read_dir(directory)?
+        .map(|entry| Ok(entry?.path()))
+        .collect()
+}
+
+fn list_recordings(directory: &Path) -> io::Result<BTreeMap<StationIndex, Vec<PathBuf>>> {
+    let list_files = |path: PathBuf| {
+        let station = path
+            .file_name()?
+            .to_str()?
+            .strip_prefix("station-")?
+            .parse()
+            .ok()?;
+        Some(list_entries(&path).map(|paths| (station, paths)))
+    };
+    list_entries(directory)?
+        .into_iter()
+        .filter_map(list_files)
+        .collect()
+}
+
 /// Returns the station, the suffix and the path of each `station-N-SUFFIX.trace`, sorted.
 fn list_logs(directory: &Path) -> io::Result<Vec<(StationIndex, String, PathBuf)>> {
     let parse_name = |path: PathBuf| {
@@ -51,12 +85,7 @@ fn list_logs(directory: &Path) -> io::Result<Vec<(StationIndex, String, PathBuf)
         let (station, suffix) = stem.strip_prefix("station-")?.split_once('-')?;
         Some((station.parse().ok()?, suffix.to_owned(), path.clone()))
     };
-    let mut logs = Vec::new();
-    if directory.exists() {
-        for entry in fs::read_dir(directory)? {
-            logs.extend(parse_name(entry?.path()));
-        }
-    }
+    let mut logs = Vec::from_iter(list_entries(directory)?.into_iter().filter_map(parse_name));
     logs.sort();
     Ok(logs)
 }
@@ -104,6 +133,8 @@ pub struct Evidence {
     pub station_logs: BTreeMap<ProcessId, LogSource>,
     /// The observer logs, each with the station that it describes.
     pub observer_logs: Vec<(StationIndex, LogSource)>,
+    /// The files of each station that recorded.
+    pub recordings: BTreeMap<StationIndex, Vec<PathBuf>>,
 }
 
 impl Evidence {
@@ -132,6 +163,7 @@ impl Evidence {
             runner_log: LogSource::File(directory.join(RUNNER_LOG_FILE_NAME)),
             station_logs: station_logs.collect(),
             observer_logs: observer_logs.collect(),
+            recordings: list_recordings(&directory.join(RECORDING_DIRECTORY_NAME))?,
         })
     }
 

@@ -191,6 +191,7 @@ fn saving_replaces_the_logs_of_an_earlier_run_and_nothing_else() {
             LogSource::Memory(Vec::new()),
         )]),
         observer_logs: vec![(station, LogSource::Memory(Vec::new()))],
+        recordings: BTreeMap::new(),
     };
     build_evidence(1).save(directory.path()).unwrap();
     let notes_path = directory

@@ -5,6 +5,7 @@ pub mod floor;
 mod histogram;
 pub mod questions;
 mod reception;
+pub mod recording;
 pub mod resources;
 pub mod restart;
 mod samples;

@@ -11,7 +11,7 @@ use super::{Histogram, Mean};
 pub type Metrics = BTreeMap<String, Option<f64>>;
 
 /// The name of each percentile metric, of its distribution, and its percentile.
-const PERCENTILE_METRICS: [(&str, &str, f64); 19] = [
+const PERCENTILE_METRICS: [(&str, &str, f64); 20] = [
     ("screen_delay_p50_ms", "screen_delay", 50.0),
     ("screen_delay_p99_ms", "screen_delay", 99.0),
     ("screen_delay_p999_ms", "screen_delay", 99.9),
@@ -27,6 +27,7 @@ const PERCENTILE_METRICS: [(&str, &str, f64); 19] = [
     ("floor_access_cold_max_ms", "floor_access_cold", 100.0),
     ("floor_takeover_max_ms", "floor_takeover", 100.0),
     ("restart_gap_max_ms", "restart_gap", 100.0),
+    ("recording_kill_loss_max_ms", "recording_kill_loss", 100.0),
     ("question_delay_p50_ms", "question_delay", 50.0),
     ("question_delay_max_ms", "question_delay", 100.0),
     ("answer_delay_p50_ms", "answer_delay", 50.0),

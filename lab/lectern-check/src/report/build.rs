@@ -31,6 +31,7 @@ pub fn build_report(truth: &Truth, evaluation: Evaluation) -> Report {
     floor_access.add_samples(&mut samples);
     evaluation.restart_gaps.add_samples(&mut samples);
     samples.merge(&evaluation.observations.transcoding_samples);
+    samples.merge(&evaluation.recording_samples);
     encoding::add_empty_samples(&mut samples);
     let mut content_samples = BTreeMap::<Content, Samples>::new();
     for (index, grant) in truth.grants.iter().enumerate() {

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use lectern_trace::scenario::{DeckCursor, StationSetup};
-use lectern_trace::{Micros, ProcessId, RunnerEvent, get_station_log_path};
+use lectern_trace::{
+    Micros, ProcessId, RunnerEvent, get_recording_directory, get_station_log_path,
+};
 use lectern_types::{MediaKind, MediaSet};
 
 use super::context::RunContext;
@@ -76,6 +78,10 @@ impl StationProcess {
                 .record_event(RunnerEvent::TranscodingOutput(id.station));
         } else {
             command.arg("--rtp-output-codec=received");
+        }
+        if scenario.stations.is_recording {
+            let directory = get_recording_directory(&context.config.output_directory, id.station);
+            command.arg("--record").arg(directory);
         }
         let disks = &context.disks;
         disks.prepare_state(station_index, setup.disk)?;

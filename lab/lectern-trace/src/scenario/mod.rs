@@ -77,6 +77,9 @@ pub struct StationSettings {
     pub codec: CodecChoice,
     /// Index of a station that is observed through an RTP output that transcodes to H.264.
     pub transcoding_station: Option<usize>,
+    /// Whether every station of a real-process run records the seminar.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_recording: bool,
 }
 
 impl Default for StationSettings {
@@ -88,6 +91,7 @@ impl Default for StationSettings {
             playout_delay_ms: DEFAULT_PLAYOUT_DELAY.as_millis() as u32,
             codec: CodecChoice::Auto,
             transcoding_station: None,
+            is_recording: false,
         }
     }
 }

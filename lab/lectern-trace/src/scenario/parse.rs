@@ -48,6 +48,7 @@ const STATION_KEYS: &[&str] = &[
     "playout_delay_ms",
     "codec",
     "transcoding_station",
+    "is_recording",
 ];
 const EVENT_KEYS: &[&str] = &["at_s", "stations", "spread_s", "action"];
 /// A deck under this directory is generated, so the scenario needs no file.
@@ -175,6 +176,11 @@ fn parse_station_settings(field: &Field, station_count: usize) -> Result<Station
         parse_playout_delay,
     )?;
     table.read_into("codec", &mut settings.codec, Field::deserialize)?;
+    table.read_into(
+        "is_recording",
+        &mut settings.is_recording,
+        Field::deserialize,
+    )?;
     settings.transcoding_station = table.read_optional("transcoding_station", |field| {
         field.to_integer(0..=station_count - 1)
     })?;
