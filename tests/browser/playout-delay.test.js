@@ -31,14 +31,19 @@ function listOnsets(levels) {
 
 describe("the measurement of audio loss", () => {
   /** Returns whether 60 s with a gap of `frameCount` frames every `intervalS` ever count as severe. */
-  function isEverSevere(frameCount, intervalS) {
+  function isEverSevere(frameCount, intervalS, lateShare = 0.9) {
     const loss = new AudioLossWindow();
     return Array.from({ length: 60 }).some((_, second) => {
       const gapCount = Math.floor(second / intervalS);
       const lostCount = gapCount * frameCount;
       loss.update(
         1000 * second,
-        { gap_count: gapCount, lost_frame_count: lostCount, played_frame_count: 100 * second - lostCount },
+        {
+          gap_count: gapCount,
+          lost_frame_count: lostCount,
+          late_frame_count: lateShare * lostCount,
+          played_frame_count: 100 * second - lostCount,
+        },
         1,
         "",
       );
@@ -48,6 +53,10 @@ describe("the measurement of audio loss", () => {
 
   it("is severe in a storm, but not in rain or after a single long fade", () => {
     assert.deepEqual([isEverSevere(25, 3), isEverSevere(7, 5), isEverSevere(120, 40)], [true, false, false]);
+  });
+
+  it("is not severe if the lost audio never arrives, because a longer delay would not help", () => {
+    assert.equal(isEverSevere(25, 3, 0.2), false);
   });
 });
 

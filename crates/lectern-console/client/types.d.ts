@@ -223,6 +223,7 @@ interface AudioLoss {
   played_frame_count: number;
   lost_frame_count: number;
   gap_count: number;
+  late_frame_count: number;
 }
 
 interface StationState {

@@ -16,6 +16,8 @@ pub struct AudioLoss {
     pub lost_frame_count: u64,
     /// The number of those gaps.
     pub gap_count: u64,
+    /// Frames that arrived only after their deadline, so that a longer playout delay would play them.
+    pub late_frame_count: u64,
 }
 
 #[derive(Default)]
@@ -60,6 +62,7 @@ mod tests {
             played_frame_count: 5,
             lost_frame_count: 10,
             gap_count: 1,
+            late_frame_count: 0,
         };
         assert_eq!(counter.counts, expected);
     }

@@ -9,11 +9,13 @@ const SEVERE_RATIO = 0.03;
 const RECOVERED_RATIO = 0.015;
 /** One or two fades say little about the weather. Each leaves a gap in every speaker's audio. */
 const MIN_FADE_COUNT = 4;
+/** A speaker of release 0.3.0, or one with a full slot, sends no late copies for a longer delay to play. */
+const MIN_LATE_SHARE = 0.5;
 
 export class AudioLossWindow {
   /** NaN without audio. */
   ratio = NaN;
-  /** Whether fades cost enough audio for a longer delay to be worth its cost. */
+  /** Whether a longer delay would recover enough audio to be worth its cost. */
   isSevere = false;
   /** @type {{time: number, counts: AudioLoss}[]} */
   #samples = [];
@@ -33,8 +35,10 @@ export class AudioLossWindow {
     const first = this.#samples[0].counts;
     const lostCount = counts.lost_frame_count - first.lost_frame_count;
     this.ratio = lostCount / (lostCount + counts.played_frame_count - first.played_frame_count);
+    const lateShare = (counts.late_frame_count - first.late_frame_count) / lostCount;
+    const hasEnoughFades = counts.gap_count - first.gap_count >= MIN_FADE_COUNT * speakerCount;
     this.isSevere = this.isSevere
-      ? this.ratio >= RECOVERED_RATIO
-      : this.ratio >= SEVERE_RATIO && counts.gap_count - first.gap_count >= MIN_FADE_COUNT * speakerCount;
+      ? this.ratio >= RECOVERED_RATIO && lateShare >= MIN_LATE_SHARE / 2
+      : this.ratio >= SEVERE_RATIO && lateShare >= MIN_LATE_SHARE && hasEnoughFades;
   }
 }

@@ -176,6 +176,9 @@ impl Driver {
                 }
             }
             Event::LateFrame(frame) => {
+                if self.views.floor.floor_status.grant() != Some(frame.grant) {
+                    self.audio_loss.counts.late_frame_count += 1;
+                }
                 if let Some(recorder) = &self.recorder {
                     recorder.record_late_frame(now, frame);
                 }
