@@ -84,4 +84,4 @@ We found no way to two senders or a repeated nonce, apart from the documented co
 | A crash loop | A suspended grant sends nothing, and keeps its checkpoint and deadline. |
 | Page keys, which have a fixed nonce | Each object has a random key from its process's own seed. Object IDs continue, so no cached page meets a new key. |
 
-The service's watchdog has a cost: it turns a stall of 3 to 5 s into a restart, and a script that does not ask again then loses the floor.
+The service's watchdog turned a stall of 3 to 5 s into a restart, and a script that did not ask again then lost the floor. That is [fixed](resumption.md#wrong-guesses).

@@ -51,4 +51,7 @@ Audio plays 365 ms after its capture, which is the floor of the metric. The rest
 - Writing only before packets brought back a role that its user had released in the last 20 ms. Commands write too.
 - Code that detected a new presenter by a change of grant missed a resumed one, which then scheduled no short grants. A review found it, and the fault search had not,
   because no question followed a resumption for long enough. Crash loops now end with one.
+- The watchdog first ended every station after 3 s. A holder that a script had put on air survives a stall of 5 s by itself, but stayed off air after the restart. A listener lost
+  its chosen playout delay, its students' connections and its waiting request, and gained nothing. The 3 s now apply only to a holder with a connected console, and 10 s otherwise.
+  One cost remains: if that holder's whole machine stalls for nearly 5 s, the kill comes after the stall, too late to resume.
 - The checker first gave each process its own outages. A hold-down or a missing echo after a resumption then looked like a violation, although the same after a pause is none.

@@ -4,6 +4,7 @@ use std::os::unix::net::UnixDatagram;
 use std::thread::sleep;
 use std::time::Duration;
 
+use lectern_export::Catalog;
 use lectern_trace::scenario::Profile;
 use serde_json::json;
 
@@ -51,7 +52,7 @@ fn killed_station_resumes_only_on_request_and_a_release_frees_its_memory() {
 }
 
 #[test]
-fn station_reports_its_start_and_pings_the_watchdog() {
+fn watchdog_timeout_is_short_only_while_a_client_would_resume_the_grant() {
     let mut network = TestNetwork::start(Profile::Clear, 1);
     let socket_path = network.get_path("notify");
     let socket = UnixDatagram::bind(&socket_path).unwrap();
@@ -59,14 +60,85 @@ fn station_reports_its_start_and_pings_the_watchdog() {
     socket
         .set_read_timeout(Some(Duration::from_secs(3)))
         .unwrap();
-    let (mut command, console) = network.create_station_command(0, "");
+    let (mut command, console) = network.create_station_command(0, "--audio-input generated");
     command
         .env("NOTIFY_SOCKET", socket_path)
         .env("WATCHDOG_USEC", "3000000");
-    let _station = TestStation::start(command, console, &network.get_path("station.log"));
-    for expected in ["READY=1\n", "WATCHDOG=1\n", "WATCHDOG=1\n"] {
+    let station = TestStation::start(command, console, &network.get_path("station.log"));
+    let mut messages = std::iter::repeat_with(|| {
         let mut message = [0; 64];
         let length = socket.recv(&mut message).unwrap();
-        assert_eq!(&message[..length], expected.as_bytes());
+        String::from_utf8_lossy(&message[..length]).into_owned()
+    });
+    let (ping, long_timeout) = ("WATCHDOG=1\n", "WATCHDOG_USEC=10000000\n");
+    for expected in ["READY=1\n", long_timeout, ping, ping] {
+        assert_eq!(messages.next().unwrap(), expected);
+    }
+
+    station.send_command("POST", "/api/floor", json!({}));
+    wait_until("the floor is granted", TIMEOUT, || {
+        assert_eq!(messages.next().unwrap(), ping);
+        station.find_grant("station-0")
+    });
+    assert!(messages.by_ref().take(4).all(|message| message == ping));
+    for (method, expected) in [
+        ("PATCH", "WATCHDOG_USEC=3000000\n"),
+        ("DELETE", long_timeout),
+    ] {
+        let response = (station.client).send_request(method, "/api/floor?client_id=tab", None);
+        assert!(response.unwrap().is_success());
+        let change = messages.by_ref().take(8).find(|message| message != ping);
+        assert_eq!(change.as_deref(), Some(expected));
+    }
+}
+
+#[test]
+fn recording_stays_one_seminar_at_a_resumed_presenter_and_at_its_listener() {
+    let mut network = TestNetwork::start(Profile::Clear, 2);
+    let start_lecturer = |network: &mut TestNetwork| {
+        let options = "--audio-input generated --record lecturer --state-directory state";
+        let lecturer = network.start_station(0, options);
+        let grant = lecturer.acquire_floor();
+        lecturer.send_command("POST", "/api/presenter", json!({}));
+        (lecturer, grant)
+    };
+    let listener = network.start_station(1, "--record listener");
+    let (lecturer, grant) = start_lecturer(&mut network);
+    // The new process inherits the count of ended seminars, which must not look like another end.
+    for (method, path, body, wait_s) in [
+        ("PUT", "/api/description", json!({"text": "Algebra"}), 4),
+        ("PUT", "/api/seminar/end", json!({}), 2),
+        ("DELETE", "/api/seminar/end", json!({}), 0),
+        ("PUT", "/api/description", json!({"text": "Optics"}), 4),
+    ] {
+        lecturer.send_command(method, path, body);
+        sleep(Duration::from_secs(wait_s));
+    }
+    end_process(lecturer, Signal::SIGKILL);
+    sleep(Duration::from_secs(2));
+    let (lecturer, resumed_grant) = start_lecturer(&mut network);
+    assert_eq!(resumed_grant, grant);
+    sleep(Duration::from_secs(4));
+    end_process(lecturer, Signal::SIGTERM);
+    end_process(listener, Signal::SIGTERM);
+
+    for (directory, file_count) in [("lecturer", 2), ("listener", 1)] {
+        let seminars = Catalog::new(network.get_path(directory))
+            .list_seminars()
+            .unwrap()
+            .seminars;
+        let titles = Vec::from_iter(seminars.iter().map(|seminar| &seminar.title));
+        assert_eq!(titles, ["Algebra", "Optics"], "{seminars:#?}");
+        let seminar = &seminars[1];
+        assert_eq!(
+            (seminar.files.len(), seminar.outages.len()),
+            (file_count, 1),
+            "{seminar:#?}"
+        );
+        let outage_ms = &seminar.outages[0].range_ms;
+        assert!(
+            outage_ms.start > 2000 && seminar.duration_ms > outage_ms.end + 3000,
+            "{seminar:#?}"
+        );
     }
 }

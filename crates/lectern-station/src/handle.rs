@@ -12,8 +12,8 @@ use lectern_types::{
 use crate::metrics::render_metrics;
 use crate::shared::Shared;
 use crate::{
-    AudioLoss, CaptureInput, H264Request, SentScreen, ShownDeckView, StationError, StationInfo,
-    StationStatus, Subscription,
+    AudioLoss, CaptureInput, FloorClient, H264Request, SentScreen, ShownDeckView, StationError,
+    StationInfo, StationStatus, Subscription,
 };
 
 /// A cloneable reference to a running station. Its methods wait only for a briefly held lock.
@@ -40,6 +40,11 @@ impl StationHandle {
     pub fn execute_command(&self, command: Command) -> Result<(), StationError> {
         self.0
             .access_driver(|driver| driver.execute_command(command))
+    }
+
+    /// Makes the service restart a hung holder in time to resume, until the result is dropped.
+    pub fn register_floor_client(&self) -> FloorClient {
+        self.0.floor_client.clone()
     }
 
     /// Returns the media of the pending or granted floor request.

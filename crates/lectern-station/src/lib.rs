@@ -59,6 +59,7 @@ pub use shown_pages::ShownDeckView;
 pub use status::{Problem, ProblemKind, RecordingStats, SentScreen, StationInfo, StationStatus};
 pub use transcoding::H264Request;
 pub use views::{MediaUpdate, ReferenceChains, Subscription};
+pub use watchdog::FloorClient;
 
 fn lock_mutex<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
     (mutex.lock()).unwrap_or_else(std::sync::PoisonError::into_inner)

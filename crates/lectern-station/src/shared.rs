@@ -16,6 +16,7 @@ use crate::driver::Driver;
 use crate::files::FileService;
 use crate::input::{CaptureSink, ProducerId};
 use crate::transcoding::H264Requests;
+use crate::watchdog::FloorClient;
 
 pub(crate) struct Shared {
     pub info: StationInfo,
@@ -24,6 +25,7 @@ pub(crate) struct Shared {
     pub decks: DeckService,
     pub files: FileService,
     pub h264_requests: Arc<H264Requests>,
+    pub floor_client: FloorClient,
     driver: Mutex<Driver>,
     /// Interrupts the protocol thread's wait.
     waker: Arc<EventFd>,
@@ -72,6 +74,7 @@ impl Shared {
                 decks,
                 files,
                 h264_requests: driver.transcoders.requests.clone(),
+                floor_client: FloorClient::default(),
                 driver: Mutex::new(driver),
                 waker,
             }

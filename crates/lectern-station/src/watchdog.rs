@@ -1,7 +1,7 @@
 //! Tells systemd that the station has started and that its protocol thread runs.
 
 use std::io;
-use std::sync::Weak;
+use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::Duration;
 
@@ -10,18 +10,31 @@ use sd_notify::NotifyState;
 use crate::shared::Shared;
 
 const PING_INTERVAL: Duration = Duration::from_millis(250);
+/// The least watchdog timeout while no client would resume a grant. A restart then only loses state.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Stands for a connected client that would request the floor again after a restart.
+#[derive(Clone, Default)]
+pub struct FloorClient(Arc<()>);
 
 /// Reports the start, and then pings the service's watchdog, if it has one, while the station exists.
 pub(crate) fn start_watchdog(shared: Weak<Shared>) -> io::Result<()> {
     notify_service_manager(NotifyState::Ready);
-    if sd_notify::watchdog_enabled().is_none() {
+    let Some(service_timeout) = sd_notify::watchdog_enabled() else {
         return Ok(());
-    }
+    };
     let send_pings = move || {
-        while let Some(is_responsive) = shared.upgrade().map(|shared| is_responsive(&shared)) {
-            if is_responsive {
+        let mut current_timeout = service_timeout;
+        while let Some(shared) = shared.upgrade() {
+            if is_responsive(&shared) {
+                let timeout = select_timeout(&shared, service_timeout);
+                if std::mem::replace(&mut current_timeout, timeout) != timeout {
+                    // Two timeouts differ only if both are at most `IDLE_TIMEOUT`.
+                    notify_service_manager(NotifyState::WatchdogUsec(timeout.as_micros() as u32));
+                }
                 notify_service_manager(NotifyState::Watchdog);
             }
+            drop(shared);
             thread::sleep(PING_INTERVAL);
         }
     };
@@ -29,6 +42,22 @@ pub(crate) fn start_watchdog(shared: Weak<Shared>) -> io::Result<()> {
         .name("watchdog".into())
         .spawn(send_pings)
         .map(drop)
+}
+
+/// Returns `service_timeout` only while a quick restart would save a grant.
+fn select_timeout(shared: &Shared, service_timeout: Duration) -> Duration {
+    let has_grant = shared
+        .lock_driver()
+        .views
+        .floor
+        .floor_status
+        .grant()
+        .is_some();
+    if has_grant && Arc::strong_count(&shared.floor_client.0) > 1 {
+        service_timeout
+    } else {
+        service_timeout.max(IDLE_TIMEOUT)
+    }
 }
 
 /// Blocks while another thread hangs with the driver's lock. A stopped station may wait for its disk.

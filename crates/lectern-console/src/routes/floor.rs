@@ -83,7 +83,10 @@ async fn request_floor(
 }
 
 fn add_lease_owner(station: StationHandle, lease: &FloorLease, client_id: Option<String>) {
+    // The lease drops the closure when the client is gone, or at once if it has no ID.
+    let floor_client = station.register_floor_client();
     lease.add_owner(client_id, move || {
+        drop(floor_client);
         let result = station.release_floor_unattended();
         tracing::info!(
             ?result,
