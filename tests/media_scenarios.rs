@@ -2,6 +2,7 @@
 
 mod support;
 
+use lectern_sim::explore::simulate_and_check;
 use support::run::{assert_seeds_pass, load_scenario};
 
 #[test]
@@ -32,5 +33,16 @@ fn pictures_survive_scripted_fades_and_takeovers() {
         "slide-fade-uplink",
     ] {
         assert_seeds_pass(load_scenario(&format!("faults/{name}")), 1..=1);
+    }
+}
+
+#[test]
+fn listeners_at_1000_ms_lose_little_audio_in_a_storm() {
+    let _cores = support::reserve_cores(1);
+    for name in ["media/storm-deck", "media/storm-film"] {
+        let report = simulate_and_check(&load_scenario(name)).unwrap();
+        assert!(report.passed, "{name}: {:#?}", report.violations);
+        let loss_percent = report.get_metric("audio_loss_at_1000_ms_percent").unwrap();
+        assert!(loss_percent <= 0.7, "{name}: {loss_percent}%");
     }
 }
