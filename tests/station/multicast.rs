@@ -161,9 +161,11 @@ fn stations_in_150_namespaces_play_one_group_that_tshark_reads_as_rtp() {
             .map(|index| Link::create(index, &format!("host{index}")))
             .collect();
         let _bus = start_multicast_bus(&links);
+        // A transcoder in every station would take all cores from the concurrent tests.
         let start_station = |link: &Link| {
             let options = format!(
                 "--downlink {GROUP} --uplink {0}:6000 --uplink-source {1}:4000 --rtp-output {0}:7000 \
+                 --rtp-output-codec received \
                  --audio-input generated --video-input generated --screen-input generated",
                 link.gateway_ip, link.host_ip
             );

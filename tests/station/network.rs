@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use lectern_bus::{Bus, BusConfig, Delivery, StationAddress};
 use lectern_console::api::StateResponse;
+use lectern_harness::{Priority, Scheduling};
 use lectern_rtp::{OUTPUT_PORT_COUNT, get_port_offset};
 use lectern_station::ProblemKind;
 use lectern_trace::scenario::ChannelSettings;
@@ -63,7 +64,9 @@ impl TestNetwork {
         run_to_success(create_command("keygen").arg(directory.path().join("network.key")));
         Self {
             rtp_output: allocate_output_ports(config.uplink),
-            bus: Bus::start(config).unwrap(),
+            bus: Scheduling::default()
+                .run_function(Priority::Instrument, || Bus::start(config))
+                .unwrap(),
             addresses,
             ports,
             directory,

@@ -31,11 +31,9 @@ fn wait_for_recording(network: &TestNetwork) -> PathBuf {
 
 /// Starts station 1 with a recording, an RTP output and the C library `shim_source` preloaded.
 fn start_with_shim(network: &mut TestNetwork, shim_source: &str) -> TestStation {
-    fs::write(network.get_path("shim.c"), shim_source).unwrap();
-    run_to_success(&mut network.create_command("cc -shared -fPIC -o shim.so shim.c"));
     let options = format!("--record recordings --rtp-output {}", network.rtp_output);
     let (mut command, console) = network.create_station_command(1, &options);
-    command.env("LD_PRELOAD", network.get_path("shim.so"));
+    command.env("LD_PRELOAD", network.build_shim(shim_source));
     TestStation::start(command, console, &network.get_path("1.log"))
 }
 
@@ -49,11 +47,11 @@ fn read_metric(station: &TestStation, name: &str) -> f64 {
 fn assert_continuous_audio(probe: &RtpProbe, frame_count: usize) {
     probe.wait_for_frames(read_time(), 50);
     let frames = probe.wait_for_frames(read_time(), frame_count);
-    assert!(
-        frames
-            .windows(2)
-            .all(|pair| pair[1].rtp_timestamp.wrapping_sub(pair[0].rtp_timestamp) == 480)
-    );
+    for (index, pair) in frames.windows(2).enumerate() {
+        let step = pair[1].rtp_timestamp.wrapping_sub(pair[0].rtp_timestamp);
+        let interval = pair[1].last_arrival_time - pair[0].last_arrival_time;
+        assert_eq!(step, 480, "no output for {interval:?} after frame {index}");
+    }
 }
 
 /// Returns the presentation times in seconds of the decoded frames of the only recording.

@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::net::{SocketAddr, TcpStream};
-use std::os::unix::process::CommandExt;
 use std::time::{Duration, Instant};
 
 use lectern_trace::scenario::Profile;
@@ -49,18 +48,12 @@ fn read_grant(station: &TestStation) -> Option<String> {
 #[test]
 fn viewers_past_the_descriptor_limit_are_refused_and_slides_and_recording_continue() {
     let mut network = TestNetwork::start(Profile::Clear, 2);
-    let (mut command, console) = network.create_station_command(0, "--record recordings");
-    let limit = libc::rlimit {
-        rlim_cur: DESCRIPTOR_LIMIT,
-        rlim_max: DESCRIPTOR_LIMIT,
-    };
-    // SAFETY: `setrlimit` is async-signal-safe, and `limit` is a valid `rlimit`.
-    unsafe {
-        command.pre_exec(move || {
-            libc::setrlimit(libc::RLIMIT_NOFILE, &limit);
-            Ok(())
-        });
-    }
+    let (station_command, console) = network.create_station_command(0, "--record recordings");
+    // `pre_exec` would fork this process, which stalls the buses of the concurrent tests.
+    let mut command = network.create_command(&format!("prlimit --nofile={DESCRIPTOR_LIMIT}"));
+    command
+        .arg(station_command.get_program())
+        .args(station_command.get_args());
     let presenter = TestStation::start(command, console, &network.get_path("0.log"));
     let _receiver = network.start_receiver(1);
 
@@ -135,11 +128,10 @@ fn stalled_viewers_are_disconnected_and_a_reading_viewer_misses_nothing() {
         );
         let message = reader.read().unwrap().into_data();
         let timestamp = u32::from_be_bytes(message[16..20].try_into().unwrap());
-        assert!(
-            previous_timestamp
-                .replace(timestamp)
-                .is_none_or(|previous| timestamp.wrapping_sub(previous) == 480)
-        );
+        if let Some(previous) = previous_timestamp.replace(timestamp) {
+            let time = start_time.elapsed();
+            assert_eq!(timestamp.wrapping_sub(previous), 480, "after {time:?}");
+        }
     }
 }
 
