@@ -9,7 +9,10 @@ use std::time::Duration;
 use lectern_trace::RunnerEvent;
 use lectern_trace::scenario::Scenario;
 use support::run::{ScenarioRun, load_scenario, reduce_media};
-use support::{PortAllocator, Signal, count_processes, reserve_cores, spawn_process, wait_until};
+use support::{
+    PortAllocator, Signal, count_processes, create_command, reserve_cores, spawn_process,
+    wait_until,
+};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 const IDLE_SCENARIO: &str = "duration_s = 1\nstation_count = 2\n";
@@ -91,6 +94,26 @@ fn second_run_keeps_the_first_and_records_its_own_seed() {
         );
         assert!(directory.join("report.html").exists());
     }
+}
+
+#[test]
+fn explore_plays_on_real_processes_and_removes_the_evidence_of_a_pass() {
+    let (_cores, directory) = (reserve_cores(2), tempfile::tempdir().unwrap());
+    let scenario_text = r#"
+        duration_s = 12
+        station_count = 2
+        event = [{ at_s = 0, stations = 0, action = "request_floor", media = ["audio"] }]"#;
+    std::fs::write(directory.path().join("input.toml"), scenario_text).unwrap();
+    let output = create_command("explore")
+        .args("--real --scenario input.toml --count 1 --output output".split(' '))
+        .current_dir(&directory)
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let text = String::from_utf8(output.stdout).unwrap();
+    assert!(text.contains("1 of 1 scenarios passed"), "{text}");
+    let entries = directory.path().join("output").read_dir().unwrap();
+    assert_eq!(entries.count(), 0);
 }
 
 #[test]

@@ -144,31 +144,6 @@ fn grant_during_a_backoff_is_a_checked_sample_of_floor_progress() {
 }
 
 #[test]
-fn explore_plays_on_real_processes_and_removes_the_evidence_of_a_pass() {
-    let (_cores, directory) = (reserve_cores(2), tempfile::tempdir().unwrap());
-    let (path, output_directory) = (
-        directory.path().join("input.toml"),
-        directory.path().join("output"),
-    );
-    let text = r#"
-        duration_s = 12
-        station_count = 2
-        event = [{ at_s = 0, stations = 0, action = "request_floor", media = ["audio"] }]"#;
-    fs::write(&path, text).unwrap();
-    let arguments = [
-        "--real",
-        "--scenario",
-        path.to_str().unwrap(),
-        "--count",
-        "1",
-    ];
-    let (status, text) = run_lectern("explore", &arguments, &output_directory, 1);
-    assert_eq!(status, 0, "{text}");
-    assert!(text.contains("1 of 1 scenarios passed"), "{text}");
-    assert_eq!(fs::read_dir(output_directory).unwrap().count(), 0);
-}
-
-#[test]
 fn seed_determines_the_evidence_whatever_the_thread_count() {
     let (_cores, directory) = (reserve_cores(4), tempfile::tempdir().unwrap());
     let path = directory.path().join("input.toml");
