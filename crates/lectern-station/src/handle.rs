@@ -93,6 +93,13 @@ impl StationHandle {
         self.0.lock_driver().views.state.clone()
     }
 
+    /// Returns the floor and the soft state of the same instant.
+    pub fn get_views(&self) -> (FloorView, StateView) {
+        let driver = self.0.lock_driver();
+        let floor = driver.get_floor_view(self.get_time());
+        (floor, driver.views.state.clone())
+    }
+
     /// Returns the counters and the current faults.
     pub fn get_status(&self) -> StationStatus {
         self.0.lock_driver().get_status()

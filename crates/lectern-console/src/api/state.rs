@@ -210,8 +210,7 @@ impl StateResponse {
     /// Reads the current state of `station`.
     pub(crate) fn read(station: &StationHandle) -> Self {
         let info = station.get_info();
-        let floor = station.get_floor_view();
-        let state = station.get_state_view();
+        let (floor, state) = station.get_views();
         let status = station.get_status();
         let (floor_phase, wait_reason) = match floor.floor_status {
             _ if station.is_file_only() => (FloorPhase::Idle, None),

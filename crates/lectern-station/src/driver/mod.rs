@@ -123,7 +123,7 @@ impl Driver {
     }
 
     fn deliver_events(&mut self) {
-        // Clients see the floor and the state change together, even if this thread is preempted.
+        // `StationHandle::get_views` takes the lock, so a floor and its state change at one time.
         let mut floor_change_time = None;
         loop {
             // Each audio frame is checked against its deadline immediately before its hand-over.
