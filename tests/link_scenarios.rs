@@ -85,17 +85,17 @@ fn unheard_presenter_yields_in_time_at_the_longest_announcement_interval() {
 }
 
 #[test]
-fn blind_holder_keeps_audio_screen_and_pointer_on_air() {
+fn no_echo_holder_keeps_audio_screen_and_pointer_on_air() {
     assert_seeds_pass(load_scenario("links/blind-holder"), 1..=3);
 }
 
 #[test]
-fn successor_keeps_its_audio_and_slides_beside_a_blind_predecessor() {
+fn successor_keeps_its_audio_and_slides_beside_a_no_echo_predecessor() {
     assert_seeds_pass(load_scenario("links/blind-predecessor"), 1..=3);
 }
 
 #[test]
-fn blind_holders_moving_screen_survives_a_listeners_fade() {
+fn no_echo_holders_moving_screen_survives_a_listeners_fade() {
     assert_seeds_pass(load_scenario("links/blind-moving-screens"), 1..=3);
 }
 
@@ -135,17 +135,17 @@ fn returning_holder_sends_no_video_from_its_successors_time() {
 }
 
 #[test]
-fn blind_holder_sends_the_page_of_a_new_deck() {
+fn no_echo_holder_sends_the_page_of_a_new_deck() {
     assert_seeds_pass(load_scenario("links/blind-deck-change"), 1..=1);
 }
 
 #[test]
-fn blind_holder_finishes_a_replaced_page_for_joiners() {
+fn no_echo_holder_finishes_a_replaced_page_for_joiners() {
     assert_seeds_pass(load_scenario("links/blind-page-turns"), 1..=2);
 }
 
 #[test]
-fn blind_holder_sharpens_a_live_page_at_the_thinned_rate() {
+fn no_echo_holder_sharpens_a_live_page_at_the_reduced_rate() {
     assert_seeds_pass(load_scenario("links/blind-sharp-keyframe"), 1..=2);
 }
 

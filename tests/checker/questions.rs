@@ -187,7 +187,7 @@ fn asker_may_resubmit_a_lost_question_but_not_a_dismissed_one() {
     );
 }
 
-/// Station 1 asks in a short grant. Returns the run, and the send time of its turn.
+/// Station 1 asks in a short grant. Returns the run, and the send time of its submission.
 fn simulate_short_grant() -> (Records, Micros) {
     let mut records = Records::simulate_control(
         r#"
@@ -201,26 +201,26 @@ fn simulate_short_grant() -> (Records, Micros) {
         ]
         "#,
     );
-    let turn = records.iter_packets().find(|packet| {
+    let submission = records.iter_packets().find(|packet| {
         Header::parse(&packet.bytes).is_ok_and(|header| header.kind == PacketKind::Submission)
     });
-    let send_time = turn.unwrap().send_time;
+    let send_time = submission.unwrap().send_time;
     (records, send_time)
 }
 
 #[test]
-fn timer_of_a_short_grant_starts_at_its_turn_and_covers_both_hops() {
+fn timer_of_a_short_grant_starts_at_its_time_slot_and_covers_both_hops() {
     for (stations, message) in [
         (0..3, "the queue of the presenter"),
         (2..3, "could be submitted"),
     ] {
-        let (mut records, turn_time) = simulate_short_grant();
+        let (mut records, send_time) = simulate_short_grant();
         for station in stations {
             let log = records.get_log(station);
             for record in log.iter_mut() {
                 if matches!(&record.event, StationEvent::State(state) if !state.questions.is_empty())
                 {
-                    record.time = turn_time + 3060 * MILLISECOND;
+                    record.time = send_time + 3060 * MILLISECOND;
                 }
             }
             log.sort_by_key(|record| record.time);
@@ -230,7 +230,7 @@ fn timer_of_a_short_grant_starts_at_its_turn_and_covers_both_hops() {
 }
 
 #[test]
-fn speaker_in_the_last_slot_does_not_stop_the_timer_of_a_received_turn() {
+fn speaker_in_the_last_slot_does_not_stop_the_timer_of_a_received_submission() {
     let mut records = Records::simulate_control(
         r#"
         duration_s = 24

@@ -27,10 +27,12 @@ impl ReorderQueue {
     pub(crate) fn insert_late_frame(&mut self, output_time: LocalTime, frame: OutputFrame) {
         let is_later = |index: FrameIndex| index.0.wrapping_sub(frame.index.0) as i32 >= 0;
         if !self.last_audio_index.is_some_and(is_later) {
-            let position = (self.iter_frames())
+            let queue_index = (self.iter_frames())
                 .position(|queued| queued.kind == MediaKind::Audio && is_later(queued.index));
-            self.entries
-                .insert(position.unwrap_or(self.entries.len()), (output_time, frame));
+            self.entries.insert(
+                queue_index.unwrap_or(self.entries.len()),
+                (output_time, frame),
+            );
         }
     }
 

@@ -36,7 +36,7 @@ const BURST_BIT_COUNT: u64 = 2000;
 const HEADROOM_BIT_COUNT: u64 = 1600;
 /// The lateness of a poll that does not lower the rate.
 const MAX_PACING_LAG: Duration = Duration::from_millis(4);
-/// The most by which a thinned stream sends a state packet early.
+/// The most by which a reduced-rate stream sends a state packet early.
 const BATCH_DURATION: Duration = Duration::from_millis(100);
 /// Arbitration's rate is the highest of the current and the previous period.
 const MEASUREMENT_PERIOD: Duration = Duration::from_secs(1);
@@ -52,7 +52,7 @@ pub(crate) struct Budget {
     slot_rate_kbps: u32,
     /// The length of this station's name, which each of its announcements carries.
     pub name_bytes: usize,
-    /// Whether packets are sent up to [`BATCH_DURATION`] early, in the bursts of a thinned stream.
+    /// Whether packets are sent up to [`BATCH_DURATION`] early, in the bursts of a reduced-rate stream.
     is_batched: bool,
     /// Whether the items need more than the usual rate. Announcements then slow down, and the rate
     /// leaves no room for a burst, because each packet waits until it fits the last second.

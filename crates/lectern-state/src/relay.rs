@@ -1,4 +1,4 @@
-//! Decides when a station takes turns only to return other stations' questions and answers.
+//! Decides when a station bids for time slots only to return other stations' questions and answers.
 //!
 //! Every station notices at once what a new presenter lacks. So each waits for a random time, and
 //! starts again whenever another one has returned something.

@@ -49,7 +49,7 @@ impl fmt::Display for Slot {
     }
 }
 
-/// The identity of a sender: its claim on one slot, and the tenure that follows.
+/// The identity of a sender: its claim on one slot, and the grant that follows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct GrantId {
     /// The slot in which the grant's packets are sent.

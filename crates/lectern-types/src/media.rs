@@ -174,8 +174,8 @@ pub struct MediaRates {
 }
 
 impl MediaRates {
-    /// Returns the rates for the encoders of a station with `floor_status`. A blind holder's screen
-    /// gets two fifths, at which its thinned stream carries three keyframes a second.
+    /// Returns the rates for the encoders of a station with `floor_status`. Without echoes, the screen
+    /// gets two fifths, at which the reduced-rate stream carries three keyframes a second.
     pub fn limit_to_status(self, floor_status: FloorStatus) -> Self {
         match floor_status {
             FloorStatus::NoEcho(_) => Self {

@@ -195,9 +195,9 @@ impl ScreenEncoder {
         };
         // Motion can end on a coarse or downscaled frame, so a still keyframe follows it. For text
         // that is also the keyframe that ends the chain, which saves one.
-        let is_resting = self.pending_frame == PendingFrame::default();
+        let is_idle = self.pending_frame == PendingFrame::default();
         self.set_mode(match self.selector.get_mode(now) {
-            ScreenMode::Scrolling if is_resting => ScreenMode::Still,
+            ScreenMode::Scrolling if is_idle => ScreenMode::Still,
             mode => mode,
         });
         let interval = (now - self.frame_time).min(STILL_FRAME_INTERVAL);

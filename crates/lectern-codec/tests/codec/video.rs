@@ -52,7 +52,7 @@ fn select_decodable(
 }
 
 #[test]
-fn thinned_temporal_layers_decode_to_the_same_pictures() {
+fn lower_temporal_layers_decode_to_the_same_pictures() {
     let mut source = create_video_pipeline(START, 3, FULL_RATES);
     let frames = get_frames(&record_clip(&mut source, Duration::from_secs(3)).unwrap());
     assert_eq!(
@@ -70,17 +70,17 @@ fn thinned_temporal_layers_decode_to_the_same_pictures() {
     let after_random_loss = select_decodable(&frames, |_| rng.random_bool(0.1));
     for indices in [without_discardable, base_layer, after_random_loss] {
         assert!((15..frames.len()).contains(&indices.len()));
-        let thinned: Vec<_> = indices.iter().map(|&index| frames[index].clone()).collect();
+        let kept_frames: Vec<_> = indices.iter().map(|&index| frames[index].clone()).collect();
         let expected: Vec<_> = indices
             .iter()
             .map(|&index| pictures[index].clone())
             .collect();
         assert!(
-            decode_with_ffmpeg(&thinned) == expected.concat(),
+            decode_with_ffmpeg(&kept_frames) == expected.concat(),
             "ffmpeg differs for {indices:?}"
         );
         assert!(
-            decode_frames(&thinned) == expected,
+            decode_frames(&kept_frames) == expected,
             "OpenH264 differs for {indices:?}"
         );
     }

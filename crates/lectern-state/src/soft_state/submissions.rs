@@ -22,7 +22,7 @@ impl SoftState {
         if !self.has_submissions() {
             return Vec::new();
         }
-        // A body that changes loses its repeated turns, so own questions share none with orphans.
+        // A body that changes loses its repeated time slots, so own questions share none with orphans.
         let list = self.get_question_submissions();
         let is_own = |question: &Question| self.seminar.questions.is_own_open_question(question.id);
         let (own_questions, orphans): (Vec<_>, Vec<_>) =

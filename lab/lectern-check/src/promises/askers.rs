@@ -1,4 +1,4 @@
-//! When a question or a withdrawal can reach the presenter: in its asker's own slot, or from a turn on.
+//! When a question or a withdrawal can reach the presenter: in its asker's own slot, or from a time slot on.
 
 use lectern_trace::{MAX_WHOLE_PACKET_BYTES, MILLISECOND, Micros};
 use lectern_types::limits::MAX_QUESTION_COUNT;
@@ -39,11 +39,11 @@ impl<'a> Asker<'a> {
         }
     }
 
-    /// Returns the process `index` from each of its turns in `window` that carried the question `id`.
+    /// Returns the process `index` from each of its time slots in `window` that carried the question `id`.
     ///
-    /// A turn that reached the presenter counts for as long as the queue has room. The presenter must
+    /// A time slot that reached the presenter counts for as long as the queue has room. The presenter must
     /// repeat a lost one, unless speakers hold every slot first or an outage restarts the timer.
-    pub fn from_turns(
+    pub fn from_time_slots(
         truth: &Truth,
         index: ProcessIndex,
         id: QuestionId,
@@ -51,12 +51,12 @@ impl<'a> Asker<'a> {
         presenter: &RoleGrant,
     ) -> Option<Self> {
         let packets = &truth.channel.traffic.get(&Some(index))?.short_grant_packets;
-        let turns = Vec::from_iter(packets.iter().filter(|packet| {
+        let submissions = Vec::from_iter(packets.iter().filter(|packet| {
             window.contains(&packet.send_time)
                 && presenter.leases.contains(packet.send_time)
                 && has_question(truth, index, packet, id)
         }));
-        turns.first()?;
+        submissions.first()?;
         let presenter_grant = &truth.grants[presenter.grant];
         let vacancies = truth.senders[presenter_grant.holder]
             .questions
@@ -74,20 +74,20 @@ impl<'a> Asker<'a> {
         let repeat_times = &(&open_times - &restarts) - &full_times;
         let presenter_process = truth.get_holder(presenter_grant);
         let delay = truth.run.info.channel_delay + DELIVERY_MARGIN;
-        let leases = turns.into_iter().filter_map(|turn| {
+        let leases = submissions.into_iter().filter_map(|submission| {
             // A long pause overflows the socket, and a packet without a logged body may lack the question.
-            let is_received = turn.is_delivered_to(presenter_process.id.station)
-                && turn.body.is_some()
+            let is_received = submission.is_delivered_to(presenter_process.id.station)
+                && submission.body.is_some()
                 && !presenter_process
                     .pauses
-                    .overlaps(&(turn.send_time..turn.send_time + delay));
+                    .overlaps(&(submission.send_time..submission.send_time + delay));
             let times = if is_received {
                 &open_times
             } else {
                 &repeat_times
             };
-            let span = times.find_span(turn.send_time)?;
-            Some(turn.send_time..span.end + delay)
+            let span = times.find_span(submission.send_time)?;
+            Some(submission.send_time..span.end + delay)
         });
         Some(Self {
             index,

@@ -171,7 +171,7 @@ pub fn check_deliveries(deliveries: &[Delivery], playback: &Playback, findings: 
 }
 
 /// Checks that each question and withdrawal reaches the presenter's queue in time once its asker
-/// has won a slot, as a speaker or for a turn. Returns those that reached it.
+/// has won a slot, as a speaker or for a short grant. Returns those that reached it.
 pub fn check_submissions(truth: &Truth, findings: &mut Findings) -> Vec<Delivery> {
     let mut deliveries = Vec::new();
     for index in 0..truth.run.processes.len() {
@@ -180,15 +180,14 @@ pub fn check_submissions(truth: &Truth, findings: &mut Findings) -> Vec<Delivery
         });
         for question in &list_asked_questions(truth, index) {
             for presenter in truth.iter_role_grants(Role::Presenter) {
-                let list_askers =
-                    |window| {
-                        let speakers = slot_grants.clone();
-                        speakers
-                            .map(|role_grant| Asker::from_grant(truth, role_grant, presenter))
-                            .chain(question.id.and_then(|id| {
-                                Asker::from_turns(truth, index, id, &window, presenter)
-                            }))
-                    };
+                let list_askers = |window| {
+                    let speakers = slot_grants.clone();
+                    speakers
+                        .map(|role_grant| Asker::from_grant(truth, role_grant, presenter))
+                        .chain(question.id.and_then(|id| {
+                            Asker::from_time_slots(truth, index, id, &window, presenter)
+                        }))
+                };
                 for asker in list_askers(question.ask_time..question.dismissal_time) {
                     check_submission(truth, question, &asker, presenter, findings);
                     deliveries.extend(find_delivery(truth, question, &asker, presenter));

@@ -54,7 +54,7 @@ pub struct ControlPacket {
     pub is_claim: bool,
 }
 
-/// A bid for a turn, or the submission that is sent in one.
+/// A bid for a time slot, or the submission that is sent in one.
 #[derive(Clone, Debug)]
 pub struct ShortGrantPacket {
     pub send_time: Micros,
