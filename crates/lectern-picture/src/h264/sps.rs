@@ -4,7 +4,7 @@ use h264_reader::nal::sps::SeqParameterSet;
 use h264_reader::nal::{NalHeader, UnitType};
 use h264_reader::rbsp::{BitRead, BitReader, BitReaderError, ByteReader, Integer, Primitive};
 
-use super::nal::split_nal_units;
+use super::nal::{read_fields, split_nal_units};
 
 /// A `level_idc` without limits, because encoders declare levels that their pictures exceed.
 const UNDEFINED_LEVEL: u8 = 0xff;
@@ -29,10 +29,7 @@ pub fn read_sps(keyframe: &[u8]) -> Option<SeqParameterSet> {
 }
 
 fn read_active_sps_id(keyframe: &[u8]) -> Option<u32> {
-    let read_field = |unit, index| {
-        let mut reader = BitReader::new(ByteReader::skipping_h264_header(unit));
-        std::iter::from_fn(|| reader.read_ue("field").ok()).nth(index)
-    };
+    let read_field = |unit, index| read_fields(unit, 0).nth(index);
     let slice = find_nal_units(keyframe, UnitType::SliceLayerWithoutPartitioningIdr).next()?;
     let pps_id = read_field(slice, 2)?;
     find_nal_units(keyframe, UnitType::PicParameterSet)

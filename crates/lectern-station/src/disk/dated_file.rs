@@ -5,10 +5,9 @@ use std::time::Duration;
 
 use bytes::BufMut;
 use lectern_wire::{ParseError, Reader};
-use nix::time::ClockId;
 
 use super::{StateFile, WriteId, WriteStatus};
-use crate::clock::read_wall_clock;
+use crate::clock::{read_boot_clock, read_wall_clock};
 
 const MAGIC: [u8; 4] = *b"LCS1";
 
@@ -39,11 +38,9 @@ struct Timestamp {
 
 impl Timestamp {
     fn read_clocks() -> Self {
-        let boot_time = ClockId::CLOCK_BOOTTIME.now();
         Self {
             boot_id: *BOOT_ID,
-            boot_time_ms: Duration::from(boot_time.expect("Linux has this clock")).as_millis()
-                as u64,
+            boot_time_ms: read_boot_clock() as u64 / 1000,
             unix_time_ms: read_wall_clock() as u64 / 1000,
         }
     }
