@@ -96,7 +96,7 @@ fn successor_keeps_its_audio_and_slides_beside_a_no_echo_predecessor() {
 
 #[test]
 fn no_echo_holders_moving_screen_survives_a_listeners_fade() {
-    assert_seeds_pass(load_scenario("links/blind-moving-screens"), 1..=3);
+    assert_seeds_pass(load_scenario("links/blind-moving-screens"), [1, 2, 3, 1026]);
 }
 
 #[test]
@@ -146,7 +146,7 @@ fn no_echo_holder_finishes_a_replaced_page_for_joiners() {
 
 #[test]
 fn no_echo_holder_sharpens_a_live_page_at_the_reduced_rate() {
-    assert_seeds_pass(load_scenario("links/blind-sharp-keyframe"), 1..=2);
+    assert_seeds_pass(load_scenario("links/blind-sharp-keyframe"), [1, 2, 508460]);
 }
 
 #[test]

@@ -141,4 +141,15 @@ mod tests {
             );
         }
     }
+
+    #[test]
+    fn shift_by_an_odd_row_count_is_found() {
+        let previous = render_picture("document:1280x720:1:200");
+        for y in [1, -137_isize] {
+            let mut picture = previous.clone();
+            let row_count = y.rem_euclid(720) as usize;
+            picture.planes[0].samples.rotate_left(row_count * 1280);
+            assert_eq!(find_shift(&previous, &picture), Some(Shift { x: 0, y }));
+        }
+    }
 }
