@@ -6,12 +6,7 @@ use lectern_codec::{Picture, PictureSize, SlideFiles, load_image};
 use serde::{Deserialize, Serialize};
 
 use crate::pdf::PdfFile;
-use crate::{DeckError, DeckSource};
-
-/// The size limit of a PDF file, and of a set of uploaded images.
-pub const MAX_DECK_BYTES: u64 = 256 << 20;
-/// The limit of a deck's pages.
-pub const MAX_PAGE_COUNT: usize = 2000;
+use crate::{DeckError, DeckSource, MAX_PAGE_COUNT};
 
 /// An open deck. It has no limits on memory and time, so a station uses a [`crate::Renderer`] instead.
 pub struct Document(Content);

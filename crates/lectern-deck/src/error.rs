@@ -3,8 +3,9 @@
 use lectern_codec::CodecError;
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{MAX_CPU_TIME, MAX_MEMORY_BYTES, MAX_WALL_TIME};
-use crate::{MAX_DECK_BYTES, MAX_PAGE_COUNT};
+use crate::quotas::{
+    MAX_CPU_TIME, MAX_DECK_BYTES, MAX_MEMORY_BYTES, MAX_PAGE_COUNT, MAX_WALL_TIME,
+};
 
 /// Why a deck or one of its pages cannot be used.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]

@@ -11,15 +11,17 @@ mod error;
 mod limits;
 mod pdf;
 mod placeholder;
+mod quotas;
 mod renderer;
 mod source;
 mod worker;
 
-pub use document::{DeckSummary, Document, MAX_DECK_BYTES, MAX_PAGE_COUNT, RenderedPage};
+pub use document::{DeckSummary, Document, RenderedPage};
 pub use encoding::encode_page;
 pub use error::DeckError;
 pub use pdf::is_document_file;
 pub use placeholder::PLACEHOLDER_SIZE;
+pub use quotas::{MAX_DECK_BYTES, MAX_PAGE_COUNT};
 pub use renderer::{Canceller, Isolation, Priority, Renderer};
 pub use source::DeckSource;
 pub use worker::{WORKER_SUBCOMMAND, run_worker};

@@ -8,12 +8,8 @@ use std::time::Duration;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 
 use crate::DeckError;
+use crate::quotas::{MAX_CPU_TIME, MAX_MEMORY_BYTES, MAX_WALL_TIME};
 
-pub(crate) const MAX_MEMORY_BYTES: u64 = 1 << 30;
-/// The CPU time for opening a deck or for rendering one page.
-pub(crate) const MAX_CPU_TIME: Duration = Duration::from_secs(10);
-/// Ends a worker that is blocked, as by a lost network drive.
-pub(crate) const MAX_WALL_TIME: Duration = Duration::from_secs(60);
 /// Holds the largest picture, and ends a child that logs without end.
 const MAX_CHILD_OUTPUT_BYTES: u64 = 64 << 20;
 

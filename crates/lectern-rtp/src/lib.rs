@@ -12,6 +12,7 @@ mod capture_clock;
 mod completeness;
 mod depacketizer;
 mod fault;
+mod frame;
 mod opus;
 mod output;
 mod packet;
@@ -30,8 +31,9 @@ use std::time::Duration;
 use lectern_types::MediaKind;
 
 pub use capture_clock::CaptureClock;
-pub use depacketizer::{Depacketizer, MAX_FRAME_BYTES, RtpFrame};
+pub use depacketizer::Depacketizer;
 pub use fault::InputFault;
+pub use frame::{MAX_FRAME_BYTES, RtpFrame};
 pub use opus::read_opus_duration;
 pub use output::{OutputConfig, OutputPacket, OutputStream};
 pub use packetizer::Packetizer;

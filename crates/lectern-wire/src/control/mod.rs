@@ -4,6 +4,7 @@
 
 mod announcement;
 mod claim;
+mod description;
 mod short_grant;
 mod table;
 #[cfg(test)]
@@ -11,8 +12,9 @@ mod tests;
 
 use bytes::BufMut;
 
-pub use announcement::{Announcement, GrantDescription, HolderPhase, PresenterState};
+pub use announcement::{Announcement, HolderPhase};
 pub use claim::{Claim, ClaimRank, ClaimStage};
+pub use description::{GrantDescription, PresenterState};
 pub use short_grant::{
     Schedule, ShortBid, ShortGrantBody, Submission, TimeSlot, TimeSlotId, is_outside_arbitration,
 };

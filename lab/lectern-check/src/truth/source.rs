@@ -6,27 +6,11 @@ use lectern_trace::{MILLISECOND, Micros, SECOND};
 use lectern_types::{FrameIndex, GrantId, MediaKind};
 
 use super::placeholder::Placeholders;
-use super::{Process, Sender};
+use super::{Frame, Process, Sender};
 use crate::time_set::{FOREVER, Span, TimeSet};
 
 /// The longest interval between the changes of a moving screen.
 const MAX_MOTION_INTERVAL: Micros = 250 * MILLISECOND;
-
-/// An encoded frame that a sender accepted.
-#[derive(Clone, Copy, Debug)]
-pub struct Frame {
-    pub capture_time: Micros,
-    /// When the encoded frame could first be sent.
-    pub input_time: Micros,
-    pub index: FrameIndex,
-    pub rtp_timestamp: u32,
-    pub hash: u32,
-    pub byte_count: u32,
-    pub reference_distance: u16,
-    pub psnr_db: Option<f32>,
-    pub chroma_psnr_db: Option<f32>,
-    pub is_av1: bool,
-}
 
 /// One stream of one grant.
 #[derive(Debug)]
