@@ -67,14 +67,10 @@ pub fn check_run(truth: &Truth, findings: &mut Findings) {
 /// Returns the instants at which a presenter reserves a slot and only one is free.
 fn find_reserved_times(truth: &Truth, roles: &[(Role, TimeSet)]) -> TimeSet {
     let reservations = truth.iter_role_grants(Role::Presenter).map(|presenter| {
-        let index = truth.grants[presenter.grant].holder;
-        // A reservation is stored, so the commands of the disk's writers count too.
-        let mut writers = vec![(index, ALL_TIME)];
-        writers.extend(truth.run.iter_disk_writers(index));
-        let commands = writers.into_iter().rev().flat_map(|(writer, span)| {
-            let commands = truth.run.processes[writer].commands.iter();
-            commands.filter(move |entry| entry.submit_time <= span.end)
-        });
+        let commands = truth
+            .get_holder(&truth.grants[presenter.grant])
+            .commands
+            .iter();
         let changes = commands.filter_map(|entry| match entry.command {
             CommandSummary::ReserveSlot(is_reserved) => Some((entry.submit_time, is_reserved)),
             CommandSummary::SetSeminarEnded(true) => Some((entry.submit_time, false)),
