@@ -154,3 +154,21 @@ Writing the trace from the protocol thread stalled it for 400 ms on a busy disk.
 | A pipe to `cat` (chosen) | One more sleeping process per traced station, which is not counted in `station_cpu_percent`. It copies two blocks a second for a listener. |
 
 Only the last was built.
+
+## A listener that waits for a busy core
+
+`faults-1000` failed now and then on stalls of 200 to 380 ms, which we blamed on the hypervisor, on disks and on address randomization. Its first 56 s
+with 50 stations on six cores stall in the same way, also in 0.3.0, while a real-time probe on each core is never 3 ms late. So the guest's scheduler is enough.
+It orders threads by a deadline of their time slice divided by their weight, and a listener has 1/23 of an encoder's weight in the runner.
+
+| Build, in H.264 | Runs that passed | Audio loss, on a floor of 1.24% |
+|---|--:|--:|
+| 0.3.0 | 0 of 1 | 1.88% |
+| 95d8497 | 0 of 3 | 1.96%, and 3.78% under `perf` |
+| The protocol thread asks for a time slice of 0.3 ms | 1 of 1 | 1.55% |
+
+That request needs no privilege, so it also serves a station beside its own encoders and a browser. Kernels before 6.12 ignore it.
+
+The same runs show when a large host saturates. A listener takes 1.1% of a core while it batches, and 2.8% in the first second of a holder's silence, when all
+of them wake for every datagram and timer. Timers now wait in that state too. It changed nothing with 50 stations, whose bus sends a datagram every
+millisecond. With 1,000 it sends one every 3 ms, which is fewer than the timers. Both changes were built together.

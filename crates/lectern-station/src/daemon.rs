@@ -15,7 +15,7 @@ use crate::deck::DeckService;
 use crate::disk::run_with_timeout;
 use crate::driver::build_driver;
 use crate::files::{FileService, start_receiving};
-use crate::priority::request_real_time_priority;
+use crate::priority::{request_real_time_priority, request_short_time_slice};
 use crate::shared::Shared;
 use crate::watchdog::start_watchdog;
 use crate::{Extensions, ProblemKind, StationHandle, StationOptions};
@@ -45,6 +45,7 @@ impl Daemon {
         let protocol_thread = thread::Builder::new()
             .name("protocol".into())
             .spawn(move || {
+                request_short_time_slice();
                 if has_rtp_output {
                     request_real_time_priority();
                 }

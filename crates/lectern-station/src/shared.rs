@@ -134,9 +134,8 @@ impl Shared {
                     return Ok(());
                 }
                 let now = self.clock.read_time();
-                let batch_time = driver.get_next_batch_time(now);
-                driver.wake_time = batch_time.unwrap_or_else(|| driver.poll_timeout());
-                (driver.wake_time - now, batch_time.is_some())
+                let is_batching = driver.plan_wake_up(now);
+                (driver.wake_time - now, is_batching)
             };
             let poll_count = poll_set.len() - usize::from(is_batching);
             match ppoll(&mut poll_set[..poll_count], Some(timeout.into()), None) {

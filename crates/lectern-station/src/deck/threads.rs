@@ -11,7 +11,7 @@ use lectern_types::{MediaKind, PictureSize};
 use super::fingerprint::read_fingerprint;
 use super::open_deck::{DeckOrigin, OpenDeck, PreparedPage};
 use crate::driver::Driver;
-use crate::priority::drop_real_time_priority;
+use crate::priority::reset_thread_policy;
 use crate::shared::Shared;
 
 /// How often an idle thread lets its renderer free its memory.
@@ -35,7 +35,7 @@ pub(super) fn spawn_threads(
         };
         let builder = std::thread::Builder::new().name(name.into());
         builder.spawn(move || {
-            drop_real_time_priority();
+            reset_thread_policy();
             thread.wakeups.recv().ok().and_then(|()| run(thread))
         })?;
         Ok(waker)

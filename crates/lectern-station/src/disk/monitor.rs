@@ -5,7 +5,7 @@ use std::io;
 use std::sync::{Arc, Condvar, Mutex, mpsc};
 use std::time::Duration;
 
-use crate::priority::drop_real_time_priority;
+use crate::priority::reset_thread_policy;
 use crate::{ProblemKind, lock_mutex};
 
 /// An operation that takes longer has stalled.
@@ -180,7 +180,7 @@ pub(crate) fn run_until_stalled<T: Send + 'static>(
 pub(crate) fn spawn_disk_thread(task: impl FnOnce() + Send + 'static) -> io::Result<()> {
     let builder = std::thread::Builder::new().name("disk".into());
     let thread = builder.spawn(|| {
-        drop_real_time_priority();
+        reset_thread_policy();
         task();
     });
     thread.map(drop)

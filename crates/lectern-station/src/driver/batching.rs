@@ -52,12 +52,24 @@ impl MediaArrivals {
             && deadlines.any(|deadline| stall_times.contains(deadline))
     }
 
-    /// Returns whether media is arriving and no slot's audio is in a fade or recovering from one.
-    pub fn is_steady(&self, now: LocalTime) -> bool {
-        let mut silences = self.last_times.iter().flatten().map(|&time| now - time);
-        self.fade_end_time <= Some(now - AUDIO_RECOVERY_TIME)
-            && silences.clone().any(|silence| silence < BATCH_INTERVAL)
-            && !silences.any(|silence| FADE_DURATIONS.contains(&silence))
+    pub fn is_media_arriving(&self, now: LocalTime) -> bool {
+        self.iter_silences(now)
+            .any(|silence| silence < BATCH_INTERVAL)
+    }
+
+    /// Returns whether a slot's audio is in a fade or recovering from one.
+    pub fn is_audio_recovering(&self, now: LocalTime) -> bool {
+        self.fade_end_time > Some(now - AUDIO_RECOVERY_TIME)
+            || self
+                .iter_silences(now)
+                .any(|silence| FADE_DURATIONS.contains(&silence))
+    }
+
+    fn iter_silences(&self, now: LocalTime) -> impl Iterator<Item = Duration> {
+        self.last_times
+            .iter()
+            .flatten()
+            .map(move |&time| now - time)
     }
 }
 
@@ -74,7 +86,7 @@ mod tests {
             if !gap_ms.contains(time_ms) {
                 arrivals.record_arrival(Slot::ALL[1], now);
             }
-            arrivals.is_steady(now)
+            !arrivals.is_audio_recovering(now)
         })
     }
 
@@ -91,7 +103,10 @@ mod tests {
             arrivals.record_arrival(slot, LocalTime::from_micros(1000 * time_ms));
         }
         arrivals.record_video_output(slot, now - BATCH_INTERVAL);
-        assert!(arrivals.is_video_recovering(now) && arrivals.is_steady(now));
+        assert!(arrivals.is_video_recovering(now) && !arrivals.is_audio_recovering(now));
+        assert!(
+            arrivals.is_media_arriving(now) && !arrivals.is_media_arriving(now + BATCH_INTERVAL)
+        );
         assert!(!arrivals.is_video_recovering(now + VIDEO_RECOVERY_TIME / 4 * 3));
         arrivals.record_video_output(slot, now + BATCH_INTERVAL);
         assert!(!arrivals.is_video_recovering(now));

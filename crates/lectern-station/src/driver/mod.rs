@@ -277,9 +277,16 @@ impl Driver {
         .fold(self.next_health_check_time, LocalTime::min)
     }
 
-    /// Returns the time until which the downlink and the timers can wait, unless something is urgent.
-    pub fn get_next_batch_time(&self, now: LocalTime) -> Option<LocalTime> {
-        let can_wait = self.media_arrivals.is_steady(now)
+    /// Sets `wake_time`, and returns whether the downlink's datagrams can wait until then.
+    pub fn plan_wake_up(&mut self, now: LocalTime) -> bool {
+        let batch_time = self.get_next_batch_time(now);
+        self.wake_time = batch_time.unwrap_or_else(|| self.poll_timeout());
+        batch_time.is_some() && !self.media_arrivals.is_audio_recovering(now)
+    }
+
+    /// Returns the time until which the timers can wait, unless something is urgent.
+    fn get_next_batch_time(&self, now: LocalTime) -> Option<LocalTime> {
+        let can_wait = self.media_arrivals.is_media_arriving(now)
             && self.views.floor.floor_status == FloorStatus::Idle;
         let interval =
             if self.has_realtime_consumer() || self.media_arrivals.is_video_recovering(now) {

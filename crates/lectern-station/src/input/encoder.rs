@@ -19,7 +19,7 @@ use rayon::ThreadPool;
 
 use super::thread_pool::get_thread_pool;
 use crate::clock::Clock;
-use crate::priority::drop_real_time_priority;
+use crate::priority::reset_thread_policy;
 
 /// A capture that is later than this is skipped, so that a slow encoder builds no backlog.
 const MAX_CAPTURE_LATENESS: Duration = Duration::from_millis(100);
@@ -82,7 +82,7 @@ impl EncoderThread {
         let waker = Arc::new(SourceWaker(controls.clone())).into();
         let name = context.producer.kind.as_str();
         let thread = thread::Builder::new().name(name.into()).spawn(move || {
-            drop_real_time_priority();
+            reset_thread_policy();
             let run_encoder = || Encoder::new(&context, waker)?.run_source(source, &receiver);
             let cause = match catch_unwind(AssertUnwindSafe(run_encoder)) {
                 Ok(Ok(())) => return,
