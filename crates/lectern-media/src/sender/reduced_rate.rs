@@ -58,6 +58,8 @@ pub(super) struct ReducedRatePlanner {
     /// The packets that are left in the target's transfer, and its rate per second.
     transfer_packet_count: usize,
     transfer_packet_rate: f64,
+    /// The repair that may follow the transfer at its rate, if motion pauses.
+    fade_repair_count: usize,
 }
 
 impl ReducedRatePlanner {
@@ -74,6 +76,7 @@ impl ReducedRatePlanner {
             target_index: None,
             transfer_packet_count: 0,
             transfer_packet_rate: 0.0,
+            fade_repair_count: 0,
         }
     }
 
@@ -102,7 +105,7 @@ impl ReducedRatePlanner {
             / (1.0 - self.loss_model.limit_to_required().loss_rate)
             / JOIN_DURATION.as_secs_f64();
         rate = rate.max(MIN_JOIN_PACKET_RATE);
-        if self.transfer_packet_count > 0 {
+        if self.transfer_packet_count > 0 || (self.fade_repair_count > 0 && !self.is_moving) {
             rate = rate.max(self.transfer_packet_rate);
         }
         rate = rate.min(self.max_packet_rate);
@@ -144,7 +147,10 @@ impl ReducedRatePlanner {
         self.take_packet_credit()?;
         let stream = SCREEN;
         let target = self.update_target(&mut streams[stream])?;
-        self.transfer_packet_count = self.transfer_packet_count.saturating_sub(1);
+        match self.transfer_packet_count.checked_sub(1) {
+            Some(count) => self.transfer_packet_count = count,
+            None => self.fade_repair_count = self.fade_repair_count.saturating_sub(1),
+        }
         let is_unsent = |&index: &usize| !streams[stream].frames[index].is_sent();
         let chain = streams[stream].get_chain_indices(target);
         let index = chain.filter(is_unsent).last().unwrap_or(target);
@@ -165,6 +171,9 @@ impl ReducedRatePlanner {
             self.transfer_packet_count = self.count_packets(count_unsent(screen, index));
             self.transfer_packet_rate =
                 self.transfer_packet_count as f64 / TRANSFER_DURATION.as_secs_f64();
+            // When motion pauses, no keyframe ends a fade's loss, and the next change comes before
+            // the repair for joiners would.
+            self.fade_repair_count = self.transfer_packet_count * usize::from(self.is_moving);
         }
         Some(index)
     }

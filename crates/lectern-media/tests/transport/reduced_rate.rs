@@ -179,6 +179,28 @@ fn film_stays_fresh_by_skipping_frames() {
 }
 
 #[test]
+fn keyframe_before_a_pause_in_motion_outlasts_a_fade() {
+    const SYMBOL_COUNT: usize = 56;
+    let run = run_sender(1000..10_000, 0, |time_ms| match time_ms {
+        5000 => Some(create_frame(SYMBOL_COUNT * 1339, 0)),
+        ..5000 if time_ms % 100 == 0 => Some(create_frame(5000, u16::from(time_ms % 400 != 0))),
+        _ => None,
+    });
+    for fade_ms in (5000..5700).step_by(20) {
+        let packets = run.packets.iter().filter(|(time_ms, kind, _)| {
+            *kind == PacketKind::Screen
+                && (5100..6000).contains(time_ms)
+                && !(fade_ms..fade_ms + 200).contains(time_ms)
+        });
+        let packet_count = packets.count();
+        assert!(
+            packet_count > SYMBOL_COUNT * 5 / 4,
+            "{packet_count} packets beside a fade at {fade_ms} ms"
+        );
+    }
+}
+
+#[test]
 fn only_a_long_rate_reduction_ends_with_keyframe_requests() {
     for (end_ms, expected_count) in [(5100, 0), (7000, 2)] {
         let run = run_sender(5000..end_ms, 0, get_slide);
