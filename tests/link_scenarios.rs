@@ -95,6 +95,11 @@ fn successor_keeps_its_audio_and_slides_beside_a_no_echo_predecessor() {
 }
 
 #[test]
+fn successor_keeps_its_audio_beside_a_moving_screen_in_a_small_slot() {
+    assert_seeds_pass(load_scenario("links/moving-predecessor"), 6..=8);
+}
+
+#[test]
 fn no_echo_holders_moving_screen_survives_a_listeners_fade() {
     assert_seeds_pass(load_scenario("links/blind-moving-screens"), [1, 2, 3, 1026]);
 }
@@ -102,6 +107,15 @@ fn no_echo_holders_moving_screen_survives_a_listeners_fade() {
 #[test]
 fn moving_screen_survives_a_fade_at_any_time_after_its_echoes_return() {
     assert_seeds_pass(load_scenario("links/fade-at-echo-return"), 1..=2);
+}
+
+#[test]
+fn joiner_gets_a_camera_whose_screen_leaves_it_little_repair() {
+    let _cores = support::reserve_cores(1);
+    let report = simulate_and_check(&load_scenario("links/camera-joiners")).unwrap();
+    assert!(report.passed, "{:#?}", report.violations);
+    let join_p99_ms = report.get_metric("join_p99_ms").unwrap();
+    assert!(join_p99_ms < 2700.0, "join_p99_ms is {join_p99_ms}");
 }
 
 #[test]

@@ -37,6 +37,8 @@ pub struct Setup {
     pub clock_offset: Micros,
     /// How long the sender runs.
     pub duration: Micros,
+    /// Whether the sources answer keyframe requests, as Lectern's encoders do and RTP input does not.
+    pub answers_keyframe_requests: bool,
 }
 
 /// A finished run of the sender.
@@ -109,6 +111,9 @@ impl SenderRun {
         while now < setup.duration {
             self.sender.set_link_state(setup.convert_time(now), link);
             self.feed_frames(now);
+            if setup.answers_keyframe_requests {
+                self.answer_keyframe_request();
+            }
             now = match self.create_packet(now) {
                 Some(packet) => {
                     self.pacer
@@ -170,6 +175,27 @@ impl SenderRun {
                     .handle_frame(setup.convert_time(now), frame.kind, input)
             });
             accepted.push(result.map(|result| (result.unwrap(), data)));
+        }
+    }
+
+    /// Moves the source's next chain forward to its next frame, as the simulator's sources do.
+    fn answer_keyframe_request(&mut self) {
+        let Some(kind) = self.sender.poll_keyframe_request() else {
+            return;
+        };
+        let pending = self.result.frames[self.result.accepted.len()..].iter_mut();
+        let frames: Vec<_> = pending.filter(|frame| frame.kind == kind).collect();
+        let mut contents: Vec<_> = frames.iter().map(|frame| **frame).collect();
+        let keyframe_index = contents
+            .iter()
+            .position(|frame| frame.reference_distance == 0 && frame.byte_count > 0);
+        contents.drain(..keyframe_index.unwrap_or_default());
+        for (frame, content) in frames.into_iter().zip(contents.into_iter().cycle()) {
+            *frame = SourceFrame {
+                capture_time: frame.capture_time,
+                encode_delay: frame.encode_delay,
+                ..content
+            };
         }
     }
 

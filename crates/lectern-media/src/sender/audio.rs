@@ -116,6 +116,21 @@ impl AudioQueue {
         self.frames.extend(copy);
     }
 
+    /// Adds a copy of the newest frame halfway between each two of its copies.
+    pub fn add_intermediate_copies(&mut self) {
+        let copies = self.frames.back().map(|newest| {
+            let [first, middle, last] = newest.copy_times;
+            let offset = (last - first) / 4;
+            QueuedFrame {
+                frame: newest.frame.clone(),
+                copy_times: [first, first + offset, middle + offset],
+                sent_count: 1,
+                ..*newest
+            }
+        });
+        self.frames.extend(copies);
+    }
+
     pub fn get_due_time(&self) -> Option<LocalTime> {
         let frames = self.frames.iter();
         frames

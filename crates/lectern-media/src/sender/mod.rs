@@ -52,6 +52,8 @@ const TOLERATED_AUDIO_JITTER: Duration = Duration::from_millis(6);
 const BURST_AUDIO_DURATION: Duration = Duration::from_millis(6);
 /// The least time before a send deadline in which a frame can meet it.
 const MIN_SEND_SPAN: Duration = Duration::from_millis(10);
+/// The echo loss from which three copies of audio are too few, as beside a predecessor's bursts.
+const COLLISION_LOSS_RATE: f64 = 0.2;
 
 type Streams = [StreamQueue; STREAM_COUNT];
 
@@ -166,6 +168,9 @@ impl MediaSender {
                 self.audio
                     .push_frame(now, index, frame.clone(), first_deadline)?;
                 if self.reduced_rate.is_none() {
+                    if self.link.echo_loss_rate > COLLISION_LOSS_RATE {
+                        self.audio.add_intermediate_copies();
+                    }
                     if first_deadline < deadline {
                         self.audio.add_copy(now, deadline);
                     }
@@ -224,6 +229,8 @@ impl MediaSender {
             self.count_initial_repair(now, stream, &self.streams[stream].frames[index]);
         if stream == SCREEN {
             self.pages.hide_page();
+        } else {
+            self.streams[VIDEO].limit_join_time(now);
         }
         Ok(())
     }

@@ -17,6 +17,8 @@ use crate::{FrameError, MAX_FRAME_BYTES};
 
 /// Source symbols after a keyframe at which the next one is requested, to bound the join time.
 const KEYFRAME_REQUEST_SPAN: u64 = 300;
+/// The longest chain that gives a joiner two keyframes within 3 s, so that a fade may take one.
+const MAX_UNREPAIRED_CHAIN_AGE: Duration = Duration::from_millis(1350);
 /// The shortest time for which a frame is sent. Receivers may have a longer playout delay.
 const MIN_LIFETIME: Duration = Duration::from_millis(100);
 /// The longest time for which a superseded frame is repaired. Receivers free it soon after.
@@ -33,6 +35,8 @@ pub(super) struct StreamQueue {
     pub symbol_bytes: usize,
     /// Stays empty for video.
     pub recovery: RecoveryTracker,
+    /// The repair symbols over video since its newest keyframe was queued. Stays 0 for the screen.
+    pub chain_repair_count: usize,
     /// The sequence number at which the source started.
     start_sequence: u64,
     pub next_sequence: u64,
@@ -49,6 +53,7 @@ impl StreamQueue {
             pinned_index: None,
             symbol_bytes: SYMBOL_BYTES,
             recovery: RecoveryTracker::default(),
+            chain_repair_count: 0,
             start_sequence: first_sequence,
             next_sequence: first_sequence,
             keyframe_interval: Duration::MAX,
@@ -144,6 +149,7 @@ impl StreamQueue {
         }
         if frame.is_keyframe() {
             self.keyframe_interval = self.get_chain_age(now);
+            self.chain_repair_count = 0;
         }
         self.next_sequence = end_sequence;
         self.frames.push_back(frame);
@@ -175,6 +181,16 @@ impl StreamQueue {
             self.request_keyframe(now);
         }
         Ok(())
+    }
+
+    /// Requests a keyframe if the chain is long and has had less repair than source symbols. A
+    /// joiner could not solve for such a chain in time.
+    pub fn limit_join_time(&mut self, now: LocalTime) {
+        if self.get_chain_age(now) > MAX_UNREPAIRED_CHAIN_AGE
+            && self.chain_repair_count < self.count_chain_symbols()
+        {
+            self.request_keyframe(now);
+        }
     }
 
     pub fn request_keyframe(&mut self, now: LocalTime) {
@@ -260,6 +276,13 @@ impl StreamQueue {
     pub fn count_keyframe_symbols(&self) -> usize {
         self.find_newest_keyframe()
             .map_or(0, |index| self.frames[index].get_symbol_count())
+    }
+
+    /// Returns the source symbols from the newest keyframe on.
+    fn count_chain_symbols(&self) -> usize {
+        self.find_newest_keyframe().map_or(0, |index| {
+            (self.next_sequence - self.frames[index].first_sequence) as usize
+        })
     }
 
     /// Returns the source symbols from the newest keyframe on that were sent in `period`.

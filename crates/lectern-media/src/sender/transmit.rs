@@ -132,6 +132,7 @@ impl MediaSender {
             None if covers_video => {}
             None => return None,
         }
+        self.streams[VIDEO].chain_repair_count += usize::from(covers_video);
         let kind = if covers_video {
             PacketKind::Video
         } else {

@@ -78,6 +78,7 @@ impl Arguments {
             seed,
             receiver_count: self.receiver_count,
             duration: self.duration_s * SECOND,
+            answers_keyframe_requests: true,
             ..Setup::default()
         };
         setup.config.slot_rate_kbps = self.slot_rate_kbps;
