@@ -108,4 +108,11 @@ The useless delta frames had hidden the gain of more repair. Leaving them out, a
 For audio, a fourth copy was never needed. A packet now has at most 50 ms of sound, so four groups must be lost in 3 s, not two bursts. That costs three headers a burst. `links/blind-audio` failed
 0 of 80 runs, against 23 of 200.
 
-Left: in a 3,750 kbit/s slot, the screen and the camera keyframe of a confirming holder together can destroy half of a successor's packets. That cost a listener 5.3% of its audio in 1 of 8,000 random scenarios.
+In a 3,750 kbit/s slot, the screen and the camera keyframe of a confirming holder together can destroy half of a successor's packets. That cost a listener 5.3% of its audio in 1 of 8,000 random scenarios.
+A sender that loses over 20% of its echoes now sends five copies. `links/moving-predecessor` failed 4 of seeds 1 to 8 before, and none after. Its cost in `storm` was not measured.
+
+## A pause in motion
+
+In random scenarios 3001851 and 3009718, scrolling ended with a keyframe of 56 symbols, and a fade took a part of it. Repair then fell to the rate for joiners, about 50 packets a second.
+After 31 and 36 repair packets in all, scrolling resumed with a delta frame, and the next keyframe was up to 0.35 s too late. When motion pauses, repair now continues at the transfer's rate
+for as many packets again, and both pass. Deciding that by the frame's content class did nothing for that keyframe.

@@ -88,3 +88,18 @@ and an earlier priority for delta frames left 3. The remaining failure follows a
 
 With 0.3.0's H.264 encoders, `moving-screens` failed 1 of 300 simulated seeds (83192): `motion` stalled for 1.3 s with no outage, and a fade followed. That fits random loss of two keyframes in a row, each about 1% with two
 deviations of repair, but we did not trace the packets. All keyframes of a full slot now get three.
+
+## A camera's join time
+
+An AV1 camera's chain lasts 3.2 to 3.5 s, so a joiner must solve for it. A noisy screen or a deck that turns quickly left too little repair for that, and 6 of 20,000 random scenarios broke `late_join`.
+A chain that is 1.35 s old now ends unless it has had `f` repair symbols for each source symbol. The model's cells have 960 joins at 5% loss: the longest join, then screen delay p99, in ms.
+
+| `f` | `links/camera-joiners`, seed 1: join p99, maximum | AV1 camera, H.264 `film` | AV1 camera, AV1 map |
+|---|---|---|---|
+| No rule | 3,552, 3,779 | 2,977, 763 | 2,208, 629 |
+| 0.7 | | 2,592, 783 | 2,208, 629 |
+| **1** | 2,308, 2,493 | 2,444, 777 | 2,208, 629 |
+| 1.25 | 2,308, 2,493 | 1,962, 892 | 2,092, 652 |
+
+The keyframes raise that scenario's video loss from 15.8% to 17.9%, and lower it from 5.3% to 4.1% beside `film`. A limit of 1.5 s whenever the spare share is under 0.4 gave 1,306 and 896 beside `film`.
+We did not keep it, because pages that are sent ahead count as spare.

@@ -16,5 +16,6 @@ racing, so it gets most of the runs.
 Disks, files and changes of the playout delay were added to the random scenarios at the same time. Files gave two failures in 60,000. Disks gave 1% at first, in four kinds, all in the new
 stored state. Changes of the playout delay showed that a sender timed its audio copies for its own delay alone.
 
-With a playout delay of 2,000 ms, video returned too late after an outage in 4 of 20,000 scenarios, because the delay takes two of the promised three seconds. The guarantees now state that,
-and the search draws at most 1,000 ms.
+With a playout delay of 2,000 ms, video returned too late after an outage in 4 of 20,000 scenarios, because the delay takes two of the promised three seconds. A holder's video resumes about 2.2 s after an uplink cut,
+so by calculation `media_continuity` allows about 1,100 ms. Refusing over 1,000 ms was built and dropped, because a configuration of 0.3.0 must still start.
+The guarantees state the limit, and the search draws at most 1,000 ms.
