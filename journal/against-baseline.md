@@ -268,3 +268,19 @@ The manual's figures came from several commits, so we measured them again on `02
 
 The decks did not get faster: their floor fell. The film met its loss target on the earlier seeds and misses it on these. We did not run the earlier commit on these seeds.
 On `6f92886`, four dense decks and 150 stations on 8 or 9 cores had a p99 of 1,616 ms, and four of five runs failed `media_continuity`. These runs had 16 cores.
+
+## 0.4.0 against 0.3.0 and the first version
+
+Seeds 82011 to 82013 for 60 s, alternately, with `standard-motion` on 20 cores beside `standard-slides` on 12. Steal was at most 2%. Cells are each run's screen delay p99 in ms.
+
+| Scenario | `9735f76` | 0.3.0 | `fcb9c5a` |
+|---|---|---|---|
+| Motion | 576, 580, 572 | 939, 931, 929 | 1,847, 1,748, 1,744; all failed `screen_freshness` |
+| Slides | 472, 483, 449 | 462, 489, 456 | 743, 791, 747 |
+
+The costs against 0.3.0, pooled: `motion` has 0.38 dB less, at 754 kbit/s in place of 1,914. Join p99 rose from 943 to 1,359 ms, and from 806 to 1,003 ms with slides.
+A slide's median is 7 ms longer. Audio loss was 0.02 to 0.05 points higher in all six pairs.
+
+`faults-1000` gave no valid comparison. The hypervisor withheld 6% to 25% of the CPU time on average, all three versions failed, and we stopped after five runs.
+The listeners' cores were 99% busy in the worst second. Directories in memory did not prevent the stalls. A run with two RTP inputs had no steal and failed too:
+during its stalls, cores 0 to 10 were over 90% busy and the others 55%.

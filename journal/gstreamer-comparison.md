@@ -19,7 +19,7 @@ in real time on the same ones. These are three runs of `benchmarks/compare --see
 | SMPTE 2022-1 | 3 | 1,229 | 515 | 8.45 | 1.57 | 8.6 | Yes |
 
 Screen PSNR was 40.5 dB for Lectern and 41.3 for GStreamer; video PSNR was 41.8 and 39.5.
-`docs/images/screen-delay.svg` is the plot of run 3, on `86f3344`.
+Run 3 was on `86f3344`.
 
 ## What to trust
 
@@ -37,3 +37,11 @@ Screen PSNR was 40.5 dB for Lectern and 41.3 for GStreamer; video PSNR was 41.8 
 - At first one thread delivered to every receiver pipeline. Each stream now has its own.
 - With outside encoders and two senders, three set-ups at once delivered packets 19 to 41 ms late, and lost 14% to 80% of the video. That run was
   discarded. One sender and one set-up at a time still left two of them over 5 ms.
+
+## Real clips
+
+On `9735f76`, each of the four clips ran once with one sender for 45 s, because more senders had overloaded the host. Lectern's p99 was 549 to 616 ms with 1.0% to 1.7% of video loss.
+GStreamer's fastest set-up took 802 to 1,776 ms and lost 52% to 98% of the video; "balanced" took 888 to 1,961 ms and lost 6% to 8%. [Performance](../docs/performance.md#against-gstreamer) lists every run.
+
+This compares AV1 with x264 as well as the transports. All three set-ups took over 1.7 s on the code editor, and we did not find out why.
+The plot in the manual is now of seed 82031, without the points that lie on nearly straight segments.
