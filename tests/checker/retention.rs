@@ -102,3 +102,34 @@ fn older_poll_or_dismissed_question_must_not_return() {
     )
     .assert_violation("poll_tally", "again after its removal");
 }
+
+#[test]
+fn end_that_is_never_shown_removes_a_poll_only_if_the_user_commanded_it() {
+    // The pause delivers both commands at once, while the answer is being stored.
+    let mut records = Records::simulate_control(
+        r#"
+        duration_s = 20
+        station_count = 2
+        channel.profile = "clear"
+        event = [
+          { at_s = 0, stations = 0, action = "request_floor", media = [] },
+          { at_s = 0, stations = 0, action = "request_presenter" },
+          { at_s = 8, stations = 0, action = "open_poll" },
+          { at_s = 9, stations = 1, action = "answer_poll" },
+          { at_s = 12, stations = 0, action = "pause", duration_s = 1 },
+          { at_s = 12.1, stations = 0, action = "answer_poll" },
+          { at_s = 12.2, stations = 0, action = "end_seminar" },
+          { at_s = 12.3, stations = 0, action = "start_seminar" },
+        ]"#,
+    );
+    records.runner.retain(|record| {
+        !matches!(
+            record.event,
+            RunnerEvent::Command {
+                command: CommandSummary::SetSeminarEnded(true),
+                ..
+            }
+        )
+    });
+    records.assert_violation("poll_tally", "lacked an answer");
+}

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use lectern_trace::{CommandSummary, Micros, SECOND};
 use lectern_types::{PollId, QuestionId};
 
-use super::{ProcessIndex, Role, Truth};
+use super::{Process, ProcessIndex, Role, Truth};
 use crate::time_set::{ALL_TIME, FOREVER, TimeSet};
 
 /// The time without a speaker that ends a seminar after a user's release, less a channel delay.
@@ -144,5 +144,21 @@ fn find_end_times(truth: &Truth) -> TimeSet {
         let idle_times = speaking_times.complement_within(&vacancy.unwrap_or_default());
         &declared | &idle_times.offset_bounds(END_TIMEOUT, 0)
     });
-    ends.chain([timeouts]).collect()
+    let intermissions = truth.run.processes.iter().map(find_intermissions);
+    ends.chain(intermissions).chain([timeouts]).collect()
+}
+
+/// Returns the instants from each accepted end of a seminar at `process` until its start of the next.
+/// A station never shows an end that it stores in one write with that start.
+fn find_intermissions(process: &Process) -> TimeSet {
+    let mut end_time = None;
+    let spans = (process.commands.iter()).filter_map(|entry| match entry.command {
+        CommandSummary::SetSeminarEnded(true) => {
+            end_time = Some(entry.submit_time);
+            None
+        }
+        CommandSummary::SetSeminarEnded(false) => Some(end_time.take()?..entry.submit_time),
+        _ => None,
+    });
+    spans.collect()
 }
