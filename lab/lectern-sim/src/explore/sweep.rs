@@ -30,7 +30,7 @@ const RIVAL: usize = SLOT_COUNT;
 /// The largest distance of a fault's start or end from a timer's expiry.
 const EDGE_MARGIN_MS: u64 = 200;
 /// How much denser the faults are around the takeover of a slot, where two stations race.
-const TAKEOVER_WEIGHT: usize = 10;
+const TAKEOVER_WEIGHT: usize = 12;
 /// The first grants and the presenter role are established by this time.
 const STEADY_TIME: Duration = Duration::from_secs(10);
 /// Time after the last fault in which its consequences are checked.
