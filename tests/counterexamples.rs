@@ -169,6 +169,7 @@ macro_rules! define_seeded_tests {
 }
 
 define_seeded_tests! {
+    bid_against_confirmed_reserver_passes: "bid-against-confirmed-reserver" => 10,
     camera_after_return_passes: "camera-after-return" => 2,
     changing_queue_passes: "changing-queue" => 20,
     cut_listener_and_relay_passes: "cut-listener-and-relay" => 50,

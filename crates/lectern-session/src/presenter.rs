@@ -236,12 +236,14 @@ impl Presenter {
             ACCEPTANCE_PRIORITY
         } else {
             self.request_time?;
-            // For the same reason, a request starts only one election before the slots are certain.
+            // For the same reason, a request starts only one election before it can win.
             let lead = MEDIUM_RUN + channel.get_echo_timeout();
-            let mut records = channel.list_other_slots(own_slot);
-            if records.any(|record| {
-                now.is_before(record.uncertainty.get_end_time().map(|time| time - lead))
-            }) {
+            let certain_times = (channel.list_other_slots(own_slot))
+                .filter_map(|record| record.uncertainty.get_end_time());
+            let takeover_times = list_other_holders(now, own_slot, channel)
+                .filter(|other| is_silent(now, other) && !has_announced_since_gap(other, channel))
+                .map(GrantRecord::get_takeover_time);
+            if (certain_times.chain(takeover_times)).any(|time| now.is_before(time - lead)) {
                 return None;
             }
             if self.is_stalled {
@@ -283,6 +285,10 @@ fn is_silent(now: &Timer, grant: &GrantRecord) -> bool {
     !now.is_within(MEDIUM_GAP, grant.silence_start_time)
 }
 
+fn has_announced_since_gap(grant: &GrantRecord, channel: &Channel) -> bool {
+    grant.last_announcement_time >= channel.last_gap_end_time
+}
+
 /// Returns the state of `grant`, without a request that fell silent too early to have won.
 /// If the election `is_overdue`, it also omits one that cannot have broadcast its win.
 fn get_effective_state(now: &Timer, grant: &GrantRecord, is_overdue: bool) -> PresenterState {
@@ -310,6 +316,6 @@ fn are_other_holders_idle(
         .all(|record| record.is_certain(now))
         && list_other_holders(now, own_slot, channel).all(|other| {
             get_effective_state(now, other, is_overdue) == PresenterState::Idle
-                && other.last_announcement_time >= channel.last_gap_end_time
+                && has_announced_since_gap(other, channel)
         })
 }

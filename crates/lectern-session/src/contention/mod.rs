@@ -142,7 +142,7 @@ impl Request {
         &mut self,
         arrival: &Timer,
         echo: Echo,
-        stage: ClaimStage,
+        claim: Claim,
         channel: &Channel,
         random: &mut Random,
     ) -> Option<EchoRun> {
@@ -156,7 +156,7 @@ impl Request {
         if attempt.stage == ClaimStage::Bid {
             attempt.start_reservation(arrival.time, channel);
         }
-        if stage != ClaimStage::Reservation {
+        if claim.stage != ClaimStage::Reservation {
             return None;
         }
         attempt.first_echo_time.get_or_insert(arrival.time);
@@ -169,7 +169,8 @@ impl Request {
         let win_time = channel
             .get_slot(attempt.grant.slot)
             .get_win_time(arrival.time);
-        (!arrival.is_before(win_time) && !attempt.may_have_lost(arrival)).then_some(attempt.run)
+        (!claim.is_ineligible && !arrival.is_before(win_time) && !attempt.may_have_lost(arrival))
+            .then_some(attempt.run)
     }
 
     /// Handles another station's claim.
@@ -279,10 +280,19 @@ impl Request {
                 (ClaimStage::Reservation, attempt.rank)
             }
         };
+        let grant = self.get_grant()?;
+        let is_ineligible = stage == ClaimStage::Reservation
+            && channel.get_slot(grant.slot).get_available_time()
+                > Some(now.time + channel.get_echo_timeout());
         Some(ControlPacket {
-            grant: self.get_grant()?,
+            grant,
             kind: PacketKind::Claim,
-            body: Claim { stage, rank }.to_bytes(),
+            body: Claim {
+                stage,
+                rank,
+                is_ineligible,
+            }
+            .to_bytes(),
         })
     }
 

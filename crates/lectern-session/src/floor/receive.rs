@@ -100,7 +100,7 @@ impl Floor {
             _ if self.channel.get_slot(grant.slot).is_released(grant.nonce) => {}
             Body::Claim(claim) if self.last_claim_grant == Some(grant) => {
                 self.channel.record_claimant(arrival, grant, claim, true);
-                self.handle_claim_echo(now, arrival, header, claim.stage);
+                self.handle_claim_echo(now, arrival, header, claim);
             }
             Body::Claim(claim) => self.handle_rival_claim(arrival, grant, claim),
             Body::Control(Control::Release) => {
@@ -127,7 +127,7 @@ impl Floor {
         now: LocalTime,
         arrival: &Timer,
         header: &Header,
-        stage: ClaimStage,
+        claim: Claim,
     ) {
         let (grant, echo) = (
             header.grant,
@@ -137,7 +137,7 @@ impl Floor {
         match &mut self.slot_role {
             SlotRole::Requesting(request) if request.get_grant() == Some(grant) => {
                 let run =
-                    request.handle_echo(arrival, echo, stage, &self.channel, &mut self.random);
+                    request.handle_echo(arrival, echo, claim, &self.channel, &mut self.random);
                 if let Some(run) = run.filter(|_| echo.is_fresh(now)) {
                     let holder = HolderState::new(grant, run, echo, self.needs_full_rate);
                     let description = self.describe_grant(now, &holder);
@@ -146,7 +146,7 @@ impl Floor {
                     self.slot_role = SlotRole::Holding(holder);
                 }
             }
-            SlotRole::Holding(holder) if stage == ClaimStage::Reservation => {
+            SlotRole::Holding(holder) if claim.stage == ClaimStage::Reservation => {
                 holder.handle_reservation_echo(echo, &self.channel);
             }
             _ => {}

@@ -23,6 +23,9 @@ struct Claimant {
     rank: ClaimRank,
     first_time: LocalTime,
     last_time: LocalTime,
+    first_reservation_time: Option<LocalTime>,
+    /// When every reservation with which the sender could win has echoed.
+    win_deadline: Option<LocalTime>,
 }
 
 impl Claimant {
@@ -32,6 +35,8 @@ impl Claimant {
             rank,
             first_time: time,
             last_time: time,
+            first_reservation_time: None,
+            win_deadline: None,
         }
     }
 }
@@ -58,25 +63,51 @@ impl Reservers {
         is_own: bool,
         delay: Duration,
     ) {
+        let echo_timeout = delay + DELIVERY_JITTER;
         // A leader stands for the lower claims of its round, which end one echo timeout after it.
         self.leaders
-            .retain(|leader| arrival.is_within(2 * (delay + DELIVERY_JITTER), leader.last_time));
-        let claimant = Claimant::new(arrival.time, nonce, claim.rank);
-        match self.leaders.iter().find(|leader| leader.rank > claim.rank) {
-            None => add_claimant(&mut self.leaders, claimant),
-            // The sender had not won when the higher claim was about to reach it, so it withdraws.
-            Some(leader) if arrival.time - leader.first_time + SHORT_GAP >= delay => {
-                return self.handle_withdrawal(nonce);
-            }
-            Some(_) => {}
+            .retain(|leader| arrival.is_within(2 * echo_timeout, leader.last_time));
+        let is_reservation = claim.stage == ClaimStage::Reservation;
+        let claimant = Claimant {
+            first_reservation_time: is_reservation.then_some(arrival.time),
+            win_deadline: (!claim.is_ineligible).then(|| arrival.time + echo_timeout),
+            ..Claimant::new(arrival.time, nonce, claim.rank)
+        };
+        if self.leaders.iter().all(|leader| leader.rank <= claim.rank) {
+            add_claimant(&mut self.leaders, claimant);
         }
-        if claim.stage == ClaimStage::Reservation && !is_own {
+        // The sender had not won when the higher claim was about to reach it, so it withdraws.
+        let displacement_time = self.find_displacement_time(nonce, claim.rank);
+        if displacement_time.is_some_and(|time| arrival.time - time + SHORT_GAP >= delay) {
+            self.handle_withdrawal(nonce);
+        } else if is_reservation && !is_own {
             add_claimant(&mut self.reservers, claimant);
         }
     }
 
+    /// Returns the arrival of the first claim for which the attempt with `nonce` and `rank` withdraws.
+    fn find_displacement_time(&self, nonce: u64, rank: ClaimRank) -> Option<LocalTime> {
+        // An attempt that has outlasted `CLAIM_TIMEOUT` is confirmed, and ignores bids.
+        let reserver = self.reservers.iter().find(|other| other.nonce == nonce);
+        let is_confirmed_at = |time: LocalTime| {
+            reserver.is_some_and(|reserver| time - reserver.first_time > CLAIM_TIMEOUT)
+        };
+        (self.leaders.iter())
+            .filter(|leader| leader.rank > rank)
+            .filter_map(|leader| match is_confirmed_at(leader.first_time) {
+                true => leader.first_reservation_time,
+                false => Some(leader.first_time),
+            })
+            .min()
+    }
+
     /// Records any station's claim in any slot. A winner sends none, so its sender's earlier attempts failed.
-    pub fn handle_attempt(&mut self, arrival: &Timer, nonce: u64, Claim { stage, rank }: Claim) {
+    pub fn handle_attempt(
+        &mut self,
+        arrival: &Timer,
+        nonce: u64,
+        Claim { stage, rank, .. }: Claim,
+    ) {
         if !arrival.is_within(LONG_WAIT, self.last_claim_time.replace(arrival.time)) {
             self.requesters.clear();
         }
@@ -114,6 +145,7 @@ impl Reservers {
         let reservers = self.reservers.iter();
         let last_time = reservers
             .filter(|reserver| reserver.last_time - reserver.first_time >= MIN_WINNING_RESERVATION)
+            .filter(|reserver| Some(reserver.last_time) < reserver.win_deadline)
             .map(|reserver| reserver.last_time)
             .filter(|&time| Some(time) >= takeover_time && time <= silence_time)
             .max()?;
@@ -132,6 +164,10 @@ fn add_claimant(claimants: &mut Vec<Claimant>, claimant: Claimant) {
         .find(|known| known.nonce == claimant.nonce)
     {
         known.last_time = claimant.last_time;
+        known.first_reservation_time = known
+            .first_reservation_time
+            .or(claimant.first_reservation_time);
+        known.win_deadline = known.win_deadline.max(claimant.win_deadline);
         return;
     }
     if claimants.len() == MAX_CLAIMANT_COUNT {

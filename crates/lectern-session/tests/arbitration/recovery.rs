@@ -392,3 +392,29 @@ fn table_does_not_let_a_claimant_win_over_a_silent_reserver_that_it_missed() {
         assert!(wait_ms > 5200, "{wait_ms} ms");
     }
 }
+
+#[test]
+fn reserver_that_falls_silent_before_it_could_win_delays_no_rival() {
+    for mut network in build_networks(5, 0) {
+        network.request_floors(0..4);
+        network.run_for(3500);
+        network.request_floors(4..5);
+        network.start_fault(0, CutBoth, 20_000);
+        // The wait for a silent reserver would last 5 s.
+        network.wait_until(3500, |network| network.is_on_air(4));
+    }
+}
+
+#[test]
+fn holder_whose_cut_hid_the_start_of_a_silence_does_not_block_the_presenter_role() {
+    for mut network in build_networks(4, 4) {
+        network.start_fault(3, CutDownlink, 1700);
+        network.run_for(1200);
+        network.start_fault(2, CutUplink, 20_000);
+        network.run_for(1300);
+        for index in [0, 3] {
+            network.run_command(index, Floor::request_presenter);
+        }
+        network.wait_until(2000, |network| network.is_presenting(0));
+    }
+}

@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 use super::read_variant;
 use crate::{ParseError, Reader};
 
+/// In the byte that may follow the rank.
+const INELIGIBLE_FLAG: u8 = 1;
+
 /// How far a claim has progressed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum ClaimStage {
@@ -33,6 +36,8 @@ pub struct Claim {
     pub stage: ClaimStage,
     /// The rank among competing claims.
     pub rank: ClaimRank,
+    /// Whether the sender will not win with this reservation's echo, because a lease may outlast it.
+    pub is_ineligible: bool,
 }
 
 impl Claim {
@@ -46,7 +51,12 @@ impl Claim {
             priority: reader.read_u16()?,
             tie_breaker: reader.read_u16()?,
         };
-        Ok(Self { stage, rank })
+        let flags = reader.read_u8().unwrap_or(0);
+        Ok(Self {
+            stage,
+            rank,
+            is_ineligible: flags & INELIGIBLE_FLAG != 0,
+        })
     }
 
     /// Returns the on-air form.
@@ -54,6 +64,7 @@ impl Claim {
         let mut body = vec![self.stage as u8];
         body.put_u16(self.rank.priority);
         body.put_u16(self.rank.tie_breaker);
+        body.extend(self.is_ineligible.then_some(INELIGIBLE_FLAG));
         body
     }
 }

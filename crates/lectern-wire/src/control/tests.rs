@@ -130,9 +130,16 @@ fn bodies_match_the_test_vectors_of_the_specification() {
             priority: 3,
             tie_breaker: 0xbeef,
         },
+        is_ineligible: false,
     };
-    assert_eq!(claim.to_bytes(), load_test_vector("claim"));
-    assert_eq!(Claim::parse(&load_test_vector("claim")), Ok(claim));
+    for (name, is_ineligible) in [("claim", false), ("ineligible claim", true)] {
+        let claim = Claim {
+            is_ineligible,
+            ..claim
+        };
+        assert_eq!(claim.to_bytes(), load_test_vector(name));
+        assert_eq!(Claim::parse(&load_test_vector(name)), Ok(claim));
+    }
     let Control::Announcement(mut announcement) = build_full_announcement("Gent") else {
         unreachable!();
     };
@@ -211,7 +218,8 @@ proptest! {
     #[test]
     fn claim_parses_only_if_well_formed(stage in 0..5u8, fields in prop::collection::vec(any::<u8>(), 0..7)) {
         let body = [&[stage], &fields[..]].concat();
-        let expected = (stage < 3 && fields.len() >= 4).then(|| body[..5].to_vec());
+        let known_length = 5 + usize::from(body.get(5).is_some_and(|flags| flags & 1 != 0));
+        let expected = (stage < 3 && fields.len() >= 4).then(|| [&body[..5], &[1]].concat()[..known_length].to_vec());
         prop_assert_eq!(Claim::parse(&body).ok().map(|claim| claim.to_bytes()), expected);
     }
 }
