@@ -48,9 +48,13 @@ impl SlideFinder {
         let Some(turn) = turn else {
             return;
         };
-        if previous_turn_ms != self.previous_turn_ms {
-            (self.slide, self.candidate) = (None, None);
+        let is_new_turn = previous_turn_ms != self.previous_turn_ms;
+        if is_new_turn {
             self.add_slide(segment.range_ms.start);
+        }
+        // A turn's next file may mark no scene, and must not be compared with an older slide.
+        if is_new_turn || thumbnails.is_empty() {
+            (self.slide, self.candidate) = (None, None);
         }
         for time_ms in turn.list_scene_changes_ms(&segment.range_ms) {
             self.add_slide(time_ms);

@@ -6,9 +6,9 @@ use crate::layout::Layout;
 use crate::seminar::{Seminar, TICK_MS, format_duration, get_length};
 use crate::turn::Turn;
 
-/// Each segment costs a keyframe and the start of a process.
+/// Each segment costs a keyframe, the start of a process, and the decoding of every reference chain.
 const MIN_SPLIT_MS: u64 = 4000;
-const MAX_SEGMENT_MS: u64 = 30_000;
+const MAX_SEGMENT_MS: u64 = 60_000;
 /// Enough segments to keep every worker busy until the end.
 const SEGMENTS_PER_WORKER: u64 = 2;
 /// While a shared window is being resized, its region follows at this interval.
@@ -31,8 +31,10 @@ pub(crate) fn plan_segments(
     worker_count: usize,
 ) -> Vec<Segment> {
     let video_ms = seminar.convert_to_video_ms(seminar.duration_ms);
-    let max_length_ms = (video_ms / (SEGMENTS_PER_WORKER * worker_count as u64))
-        .clamp(MIN_SPLIT_MS, MAX_SEGMENT_MS);
+    // With one layout throughout, every worker gets the same number of segments.
+    let worker_ms = video_ms.div_ceil(worker_count as u64);
+    let round_count = worker_ms.div_ceil(MAX_SEGMENT_MS).max(SEGMENTS_PER_WORKER);
+    let max_length_ms = worker_ms.div_ceil(round_count).max(MIN_SPLIT_MS);
     let mut cuts = seminar.list_cuts_ms().peekable();
     let mut segments: Vec<Segment> = Vec::new();
     let mut time_ms = 0;

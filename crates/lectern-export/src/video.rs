@@ -20,8 +20,10 @@ pub(crate) const FRAMES_PER_SECOND: u64 = 15;
 pub(crate) const THUMBNAIL_SIZE: (usize, usize) = (128, 72);
 const BACKGROUND_COLOR: &str = "0x0e1218";
 /// `stitchable` gives all segments the same parameter sets, so they are joined without re-encoding.
-const ENCODER_OPTIONS: &str = "-c:v libx264 -preset superfast -crf 25 -g 75 -bf 0 -threads 1 \
-    -x264-params stitchable=1 -colorspace bt709 -color_primaries bt709 -color_trc bt709 -color_range tv";
+/// A constant quantizer without scene detection needs no lookahead. See `journal/export.md`.
+const ENCODER_OPTIONS: &str = "-c:v libx264 -preset superfast -qp 25 -g 75 -bf 0 -threads 1 \
+    -x264-params stitchable=1:scenecut=0:weightp=0:partitions=none:subme=0 \
+    -colorspace bt709 -color_primaries bt709 -color_trc bt709 -color_range tv";
 
 /// The temporary files of one segment.
 pub(crate) struct SegmentFiles(pub usize);
@@ -56,11 +58,7 @@ pub(crate) fn render_segment(
     let frame_count = get_length(&segment.range_ms) * FRAMES_PER_SECOND / 1000;
     let trim = format!("trim=end_frame={frame_count}");
     let (mut inputs, mut outputs) = (String::new(), String::new());
-    // An overlay holds each input's last picture, so gaps and any frame rate need no other filter.
-    let mut graph = format!(
-        "color={BACKGROUND_COLOR}:s={}x{}:r={FRAMES_PER_SECOND},format=yuv420p",
-        CANVAS.width, CANVAS.height
-    );
+    let mut graph = String::new();
     for (index, picture) in pictures.iter().enumerate() {
         let clip_name = files.get_clip_name(index);
         let lead_ms = write_clip(
@@ -75,37 +73,41 @@ pub(crate) fn render_segment(
         }
         // Rebuilding the graph for another picture size would restart its background.
         inputs += &format!(" -threads 1 -reinit_filter 0 -i {clip_name}");
+        let Region { width, height, .. } = picture.region;
+        let scaler = if picture.kind == MediaKind::Screen {
+            "bicubic"
+        } else {
+            "bilinear"
+        };
+        // Each picture gets the time of the next output frame, or `xstack` would make a frame for it.
+        graph += &format!(
+            "[{index}:v]select='not(mod(pts,2))',\
+            setpts='ceil(max(PTS/2-{lead_ms},0)*{FRAMES_PER_SECOND}/1000)/{FRAMES_PER_SECOND}/TB',\
+            settb=1/{FRAMES_PER_SECOND},\
+            scale={width}:{height}:flags={scaler}:out_color_matrix=bt709:out_range=tv,format=yuv420p[picture{index}];"
+        );
+    }
+    graph += &format_composition(pictures);
+    if let Some(picture) = pictures.first().filter(|_| has_thumbnails) {
         let Region {
             x,
             y,
             width,
             height,
         } = picture.region;
-        let scaler = if picture.kind == MediaKind::Screen {
-            "bicubic"
-        } else {
-            "bilinear"
-        };
+        let step = TICK_MS * FRAMES_PER_SECOND / 1000;
+        let (thumbnail_width, thumbnail_height) = THUMBNAIL_SIZE;
         graph += &format!(
-            "[under{index}];[{index}:v]select='not(mod(pts,2))',setpts=PTS/2-{lead_ms},\
-            scale={width}:{height}:flags={scaler}:out_color_matrix=bt709:out_range=tv,format=yuva420p[over{index}];\
-            [under{index}][over{index}]overlay={x}:{y}"
+            ",split[stage][sampled];[sampled]{trim},framestep={step},crop={width}:{height}:{x}:{y},\
+            scale={thumbnail_width}:{thumbnail_height}:flags=area,format=gray[thumbnails];[stage]null"
         );
-        if has_thumbnails && index == 0 {
-            let step = TICK_MS * FRAMES_PER_SECOND / 1000;
-            let (thumbnail_width, thumbnail_height) = THUMBNAIL_SIZE;
-            graph += &format!(
-                ",split[stage][sampled];[sampled]{trim},framestep={step},crop={width}:{height}:{x}:{y},\
-                scale={thumbnail_width}:{thumbnail_height}:flags=area,format=gray[thumbnails];[stage]null"
-            );
-            outputs += &format!(
-                " -map [thumbnails] -f rawvideo {}",
-                files.get_thumbnails_name()
-            );
-        }
+        outputs += &format!(
+            " -map [thumbnails] -f rawvideo {}",
+            files.get_thumbnails_name()
+        );
     }
     let result = workspace.run_ffmpeg(&format!(
-        "-copyts {inputs} -filter_complex_threads 1 -filter_complex {graph},{trim},ass={},setsar=1[video] \
+        "-abort_on empty_output -copyts {inputs} -filter_complex_threads 1 -filter_complex {graph},{trim},ass={},setsar=1[video] \
         -map [video] -r {FRAMES_PER_SECOND} {ENCODER_OPTIONS} {} {outputs}",
         files.get_overlay_name(),
         files.get_video_name(),
@@ -114,6 +116,32 @@ pub(crate) fn render_segment(
         workspace.remove_file(&files.get_clip_name(index));
     }
     result
+}
+
+/// Returns the filters that copy the streams `pictureN` onto the background, without an end.
+///
+/// `xstack` holds each input's last picture, so gaps and any frame rate need no other filter.
+fn format_composition(pictures: &[Picture]) -> String {
+    let format_background = |width, height| {
+        format!("color={BACKGROUND_COLOR}:s={width}x{height}:r={FRAMES_PER_SECOND},format=yuv420p")
+    };
+    if pictures.is_empty() {
+        return format_background(CANVAS.width, CANVAS.height);
+    }
+    // The bottom right corner sets the output's size and frame rate.
+    let mut labels = String::from("[corner]");
+    let mut positions = format!("{}_{}", CANVAS.width - 2, CANVAS.height - 2);
+    for (index, Picture { region, .. }) in pictures.iter().enumerate() {
+        labels += &format!("[picture{index}]");
+        positions += &format!("|{}_{}", region.x, region.y);
+    }
+    // `fps` fills the time before the first decodable frame of a damaged input.
+    format!(
+        "{}[corner];{labels}xstack=inputs={}:layout={positions}:fill={BACKGROUND_COLOR},\
+        fps={FRAMES_PER_SECOND}:start_time=0",
+        format_background(2, 2),
+        pictures.len() + 1,
+    )
 }
 
 /// Copies the frames that `picture` needs, and returns the time in ms from the clip's start to the

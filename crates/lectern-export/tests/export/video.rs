@@ -240,3 +240,24 @@ fn pictures_and_sound_continue_across_changes_of_codec() {
         [&["red"; 75][..], &["white"; 15]].concat()
     );
 }
+
+#[test]
+fn slide_that_continues_in_a_new_file_gets_no_second_chapter() {
+    let mut script = Script::default();
+    script.add_slide(0, 0, "blue", "320x180");
+    script.add_slide(3000, 1, "white", "320x180");
+    // Each change of the camera's codec starts a file.
+    for (start_ms, options) in [(0, AV1_OPTIONS), (2000, "-bf 0"), (5000, AV1_OPTIONS)] {
+        let source = "color=red:s=320x180:r=30:d=2";
+        script.add_media(0, MediaKind::Video, start_ms, source, options);
+    }
+    script.add_media(0, MediaKind::Audio, 0, &format_beeps(0, 7), "");
+    script.start_turn(0, 0);
+    script.end_turn(7000, 0);
+    let directory = tempfile::tempdir().unwrap();
+    script.record_to(directory.path());
+
+    assert_eq!(find_only_seminar(directory.path()).files.len(), 3);
+    let (video, _) = Video::export_directory(directory.path());
+    assert_times(&video.list_chapter_times_s(), &[0.0, 3.0], 0.1);
+}
