@@ -8,14 +8,14 @@ const INITIAL_QUANTIZER: i32 = 26;
 
 /// Writes the payload of one NAL unit, most significant bit first.
 #[derive(Default)]
-pub(super) struct BitWriter {
+struct BitWriter {
     bytes: Vec<u8>,
     partial_byte: u8,
     partial_bit_count: u8,
 }
 
 impl BitWriter {
-    pub fn write_bit(&mut self, bit: bool) {
+    fn write_bit(&mut self, bit: bool) {
         self.partial_byte = self.partial_byte << 1 | u8::from(bit);
         self.partial_bit_count = (self.partial_bit_count + 1) % 8;
         if self.partial_bit_count == 0 {
@@ -46,18 +46,23 @@ impl BitWriter {
     }
 
     /// Adds the stop bit, the start code and emulation prevention bytes.
-    pub fn into_nal_unit(mut self) -> Vec<u8> {
+    fn into_nal_unit(mut self) -> Vec<u8> {
         self.write_bit(true);
         self.align_with(false);
-        let mut unit = vec![0, 0, 0, 1];
-        for byte in self.bytes {
-            if byte <= 3 && unit.ends_with(&[0, 0]) {
-                unit.push(3);
-            }
-            unit.push(byte);
-        }
-        unit
+        wrap_nal_unit(&self.bytes)
     }
+}
+
+/// Adds the start code and emulation prevention bytes to a `payload` that has its stop bit.
+pub(super) fn wrap_nal_unit(payload: &[u8]) -> Vec<u8> {
+    let mut unit = vec![0, 0, 0, 1];
+    for &byte in payload {
+        if byte <= 3 && unit.ends_with(&[0, 0]) {
+            unit.push(3);
+        }
+        unit.push(byte);
+    }
+    unit
 }
 
 fn start_nal_unit(nal_unit_type: u32) -> BitWriter {
@@ -150,7 +155,7 @@ pub(super) struct PictureHeader {
 }
 
 /// Starts the NAL unit of the slice that begins at macroblock `first_index`.
-pub(super) fn start_slice(header: PictureHeader, first_index: usize) -> BitWriter {
+pub(super) fn start_slice(header: PictureHeader, first_index: usize) -> Vec<u8> {
     let (nal_unit_type, slice_type) = if header.keyframe_id.is_some() {
         (5, 7)
     } else {
@@ -175,7 +180,7 @@ pub(super) fn start_slice(header: PictureHeader, first_index: usize) -> BitWrite
         writer.write_signed(0); // slice_beta_offset_div2
     }
     writer.align_with(true);
-    writer
+    writer.bytes
 }
 
 /// Returns `size` extended to whole macroblocks.

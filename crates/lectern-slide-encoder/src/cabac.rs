@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use super::bitstream::{BitWriter, PictureHeader, start_slice};
+use super::bitstream::{PictureHeader, start_slice, wrap_nal_unit};
 use super::tables::*;
 
 /// The bits that the more and the less probable symbol take in each state.
@@ -17,6 +17,14 @@ static STATE_BITS: LazyLock<[[f32; 2]; 64]> = LazyLock::new(|| {
 pub(super) trait BinSink {
     /// Writes `bin` with the adaptive probability of `context`.
     fn write_bin(&mut self, context: usize, bin: bool);
+
+    /// Like [`Self::write_bin`], but only if `is_present`.
+    #[inline]
+    fn write_optional_bin(&mut self, is_present: bool, context: usize, bin: bool) {
+        if is_present {
+            self.write_bin(context, bin);
+        }
+    }
 
     /// Writes the low `bit_count` bits of `value` with equal probabilities.
     fn write_bypass(&mut self, bit_count: u32, value: u32);
@@ -46,6 +54,13 @@ impl BinSink for BitCounter<'_> {
         self.total_bits += self.bin_bits[context][usize::from(bin)];
     }
 
+    /// Multiplies, because a branch on a level is unpredictable.
+    #[inline]
+    fn write_optional_bin(&mut self, is_present: bool, context: usize, bin: bool) {
+        let bits = self.bin_bits[context][usize::from(bin)].to_bits();
+        self.total_bits += f32::from_bits(bits * u32::from(is_present));
+    }
+
     #[inline]
     fn write_bypass(&mut self, bit_count: u32, _value: u32) {
         self.total_bits += bit_count as f32;
@@ -57,28 +72,27 @@ impl BinSink for BitCounter<'_> {
 
 /// The arithmetic encoder of one slice.
 pub(super) struct CabacEncoder {
-    writer: BitWriter,
+    bytes: Vec<u8>,
     /// The probability state and the more probable symbol of each context.
     contexts: [(u8, bool); CONTEXT_COUNT],
     /// The bits that a 0 and a 1 take in each context.
     bin_bits: [[f32; 2]; CONTEXT_COUNT],
-    low: u32,
+    /// The 10 bits of `codILow`, below `pending_bit_count` bits of which the highest is a carry into `bytes`.
+    low: u64,
     range: u32,
-    outstanding_bit_count: u32,
-    is_first_bit: bool,
+    pending_bit_count: u32,
 }
 
 impl CabacEncoder {
     /// Starts the slice that begins at macroblock `first_index`.
     pub fn new(header: PictureHeader, first_index: usize) -> Self {
         let mut encoder = Self {
-            writer: start_slice(header, first_index),
+            bytes: start_slice(header, first_index),
             contexts: [(0, false); CONTEXT_COUNT],
             bin_bits: [[0.0; 2]; CONTEXT_COUNT],
             low: 0,
             range: 510,
-            outstanding_bit_count: 0,
-            is_first_bit: true,
+            pending_bit_count: 0,
         };
         let [slopes, offsets] = if header.keyframe_id.is_some() {
             &I_SLICE_CONTEXTS
@@ -111,14 +125,15 @@ impl CabacEncoder {
 
     /// Writes the end of the slice and returns its NAL unit.
     pub fn into_nal_unit(mut self) -> Vec<u8> {
-        self.low += self.range - 2;
-        self.range = 2;
-        self.renormalize_range();
-        self.resolve_bit(self.low & 512 != 0);
-        self.writer.write_bit(self.low & 256 != 0);
-        self.writer.into_nal_unit()
+        self.low += u64::from(self.range - 2);
+        // The lowest bit of the register becomes the stop bit.
+        self.low |= 1;
+        self.shift_low(10, 0);
+        self.shift_low((9 - self.pending_bit_count) % 8, 0);
+        wrap_nal_unit(&self.bytes)
     }
 
+    #[inline]
     fn set_context(&mut self, context: usize, state: u8, probable_bin: bool) {
         let bits = STATE_BITS[usize::from(state)];
         self.contexts[context] = (state, probable_bin);
@@ -128,34 +143,37 @@ impl CabacEncoder {
         ];
     }
 
-    fn resolve_bit(&mut self, bit: bool) {
-        if !std::mem::take(&mut self.is_first_bit) {
-            self.writer.write_bit(bit);
-        }
-        for _ in 0..std::mem::take(&mut self.outstanding_bit_count) {
-            self.writer.write_bit(!bit);
-        }
-    }
-
-    /// Emits the top bit of `low`, or defers it while a carry could still change it.
-    fn emit_top_bit(&mut self, quarter: u32) {
-        if self.low < quarter {
-            self.resolve_bit(false);
-        } else if self.low >= 2 * quarter {
-            self.low -= 2 * quarter;
-            self.resolve_bit(true);
-        } else {
-            self.low -= quarter;
-            self.outstanding_bit_count += 1;
+    /// Shifts `low` by `bit_count`, adds `addend`, and outputs the complete bytes.
+    #[inline]
+    fn shift_low(&mut self, bit_count: u32, addend: u64) {
+        self.low = (self.low << bit_count) + addend;
+        self.pending_bit_count += bit_count;
+        while self.pending_bit_count > 8 {
+            self.emit_byte();
         }
     }
 
+    fn emit_byte(&mut self) {
+        let shift = self.pending_bit_count + 1;
+        let value = self.low >> shift;
+        self.low -= value << shift;
+        self.pending_bit_count -= 8;
+        let mut carry = (value >> 8) as u8;
+        for byte in self.bytes.iter_mut().rev() {
+            let (sum, has_overflowed) = byte.overflowing_add(carry);
+            (*byte, carry) = (sum, has_overflowed.into());
+            if !has_overflowed {
+                break;
+            }
+        }
+        self.bytes.push(value as u8);
+    }
+
+    #[inline]
     fn renormalize_range(&mut self) {
-        while self.range < 256 {
-            self.emit_top_bit(256);
-            self.range <<= 1;
-            self.low <<= 1;
-        }
+        let bit_count = 8 - self.range.ilog2();
+        self.range <<= bit_count;
+        self.shift_low(bit_count, 0);
     }
 }
 
@@ -167,7 +185,7 @@ impl BinSink for CabacEncoder {
         if bin == probable_bin {
             self.set_context(context, (state + 1).min(62), probable_bin);
         } else {
-            self.low += self.range;
+            self.low += u64::from(self.range);
             self.range = lps_range;
             self.set_context(
                 context,
@@ -179,10 +197,8 @@ impl BinSink for CabacEncoder {
     }
 
     fn write_bypass(&mut self, bit_count: u32, value: u32) {
-        for index in (0..bit_count).rev() {
-            self.low = 2 * self.low + (value >> index & 1) * self.range;
-            self.emit_top_bit(512);
-        }
+        let bits = u64::from(value) & ((1 << bit_count) - 1);
+        self.shift_low(bit_count, bits * u64::from(self.range));
     }
 
     fn write_continuation(&mut self) {

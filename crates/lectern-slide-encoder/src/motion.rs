@@ -5,7 +5,6 @@ use super::macroblock::{Macroblock, MotionVector, Partition, Prediction, Split, 
 use super::patch_index::Position;
 use super::reference::{Reference, Region};
 use super::syntax::{get_vector_increments, write_vector_difference};
-use super::transform::compute_squared_error;
 
 /// The number of index matches that are compared sample by sample.
 const MATCH_COUNT: usize = 4;
@@ -24,6 +23,8 @@ pub(super) struct MotionSearch<'a> {
     reference: &'a Reference,
     /// The vectors chosen so far for any partition, which often fit the others too.
     known_vectors: Vec<MotionVector>,
+    /// The distinct vectors that the current partition tries.
+    trial_vectors: Vec<MotionVector>,
 }
 
 impl<'a> MotionSearch<'a> {
@@ -32,6 +33,7 @@ impl<'a> MotionSearch<'a> {
             coder,
             reference,
             known_vectors: vec![MotionVector::default()],
+            trial_vectors: Vec::with_capacity(16),
         }
     }
 
@@ -58,11 +60,13 @@ impl<'a> MotionSearch<'a> {
             .filter_map(get_vector);
         let predicted_vector = search.predicted_vector;
         search.refine_best_of([predicted_vector]);
-        search.refine_best_of(
-            adjacent_vectors
-                .chain(self.known_vectors.iter().copied())
-                .filter(|&vector| vector != predicted_vector),
-        );
+        self.trial_vectors.clear();
+        for vector in adjacent_vectors.chain(self.known_vectors.iter().copied()) {
+            if vector != predicted_vector && !self.trial_vectors.contains(&vector) {
+                self.trial_vectors.push(vector);
+            }
+        }
+        search.refine_best_of(self.trial_vectors.iter().copied());
         if self.coder.exceeds_bits(search.best.1, DISTANT_VECTOR_BITS) {
             search.refine_best_of(search.find_distant_vectors().into_iter().flatten());
         }
@@ -83,9 +87,8 @@ struct PartitionSearch<'a> {
     coder: &'a MacroblockCoder<'a>,
     reference: &'a Reference,
     region: Region,
-    /// The partition's source samples and its latest prediction, as rows without padding.
+    /// The partition's source samples, as rows without padding.
     source: [u8; 256],
-    prediction: [u8; 256],
     predicted_vector: MotionVector,
     context_increments: [usize; 2],
     best: ScoredVector,
@@ -113,7 +116,6 @@ impl<'a> PartitionSearch<'a> {
                 partition,
             },
             source,
-            prediction: [0; 256],
             predicted_vector: coder.neighbors.predict_vector(current, partition),
             context_increments: get_vector_increments(
                 &coder.neighbors,
@@ -128,36 +130,40 @@ impl<'a> PartitionSearch<'a> {
         &self.source[..16 * self.region.partition.width * self.region.partition.height]
     }
 
-    /// Estimates the cost of `vector`, or returns infinity if it is not below `max_cost`.
+    /// Estimates the cost of `vector`, or returns infinity if it exceeds `max_cost`.
     fn estimate_cost(&mut self, vector: MotionVector, max_cost: f32) -> f32 {
         if !self.reference.is_reachable(self.region, vector) {
             return f32::INFINITY;
         }
-        self.reference.predict_luma(
-            self.region,
-            vector,
-            &mut self.prediction,
-            4 * self.region.partition.width,
-        );
-        let error = compute_squared_error(self.get_source(), &self.prediction);
+        let rate_cost = self.coder.get_rate_cost(|sink| {
+            write_vector_difference(
+                sink,
+                self.context_increments,
+                vector - self.predicted_vector,
+            )
+        });
+        let max_error_cost = max_cost - rate_cost;
+        if max_error_cost < 0.0 {
+            return f32::INFINITY;
+        }
         // Above the knee a residual corrects the error, at a cost that grows more slowly.
         let knee = RESIDUAL_KNEE * self.coder.picture.lambda * self.get_source().len() as f32;
+        let max_error = if max_error_cost < knee {
+            max_error_cost
+        } else {
+            (max_error_cost + knee).powi(2) / (4.0 * knee)
+        };
+        let error =
+            (self.reference).measure_luma_error(self.region, vector, self.get_source(), max_error);
+        if error > max_error {
+            return f32::INFINITY;
+        }
         let error_cost = if error < knee {
             error
         } else {
             2.0 * (error * knee).sqrt() - knee
         };
-        if error_cost >= max_cost {
-            return f32::INFINITY;
-        }
-        error_cost
-            + self.coder.get_rate_cost(|sink| {
-                write_vector_difference(
-                    sink,
-                    self.context_increments,
-                    vector - self.predicted_vector,
-                )
-            })
+        error_cost + rate_cost
     }
 
     /// Refines the most promising of `vectors`, and records it if it is then the best.

@@ -99,14 +99,16 @@ impl PatchIndex {
 
     fn compute_thumbnail(&self, patch: &[u8]) -> Thumbnail {
         let (width, height) = self.shape;
-        from_fn(|cell| {
-            let cell_rows = (0..height)
-                .map(|row| &patch[((cell / 4 * height + row) * 4 + cell % 4) * width..][..width]);
-            let sum: u32 = cell_rows
-                .map(|row| row.iter().map(|&sample| u32::from(sample)).sum::<u32>())
-                .sum();
-            (sum >> (width * height).ilog2()) as u8
-        })
+        let mut sums = [0_u16; 16];
+        for (cells, band) in sums
+            .chunks_exact_mut(4)
+            .zip(patch.chunks_exact(4 * width * height))
+        {
+            for (index, pair) in band.as_chunks::<2>().0.iter().enumerate() {
+                cells[(2 * index) >> width.ilog2() & 3] += u16::from(pair[0]) + u16::from(pair[1]);
+            }
+        }
+        sums.map(|sum| (sum >> (width * height).ilog2()) as u8)
     }
 
     /// Returns the leaves in order of the summed margins by which `thumbnail` lies outside them.

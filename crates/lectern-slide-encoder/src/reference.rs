@@ -1,9 +1,13 @@
 //! The reference picture and motion compensation (H.264 clause 8.4.2.2).
 
+use std::array::from_fn;
+
 use rayon::prelude::*;
+use wide::{i16x16, u8x16};
 
 use super::macroblock::{MotionVector, Partition, Samples};
 use super::patch_index::PatchIndex;
+use super::transform::compute_squared_error;
 use lectern_picture::Picture;
 use lectern_picture::Plane;
 
@@ -93,15 +97,25 @@ impl Reference {
             && (0..=4 * size.height as isize - 16 * region.partition.height as isize).contains(&y)
     }
 
-    /// Writes the luma prediction of `region` at a reachable `vector` to rows `stride` apart.
+    /// Returns the squared error of the luma prediction of `region` at a reachable `vector`, against
+    /// the unpadded rows of `source`. It stops at a partial sum that exceeds `max_error`.
     #[inline]
-    pub fn predict_luma(
+    pub fn measure_luma_error(
         &self,
         region: Region,
         vector: MotionVector,
-        target: &mut [u8],
-        stride: usize,
-    ) {
+        source: &[u8],
+        max_error: f32,
+    ) -> f32 {
+        let prediction = self.predict_luma(region, vector);
+        match region.partition.width {
+            4 => prediction.measure_error::<16>(source, max_error),
+            _ => prediction.measure_error::<8>(source, max_error),
+        }
+    }
+
+    #[inline]
+    fn predict_luma(&self, region: Region, vector: MotionVector) -> LumaPrediction<'_> {
         let (x, y) = region.displace_by(vector);
         let (x, y) = (x as usize, y as usize);
         // A quarter sample is the mean of two half-grid samples. On a diagonal they are the two that
@@ -110,18 +124,12 @@ impl Reference {
         if (first.0 + first.1).is_multiple_of(2) {
             std::mem::swap(&mut first.0, &mut second.0);
         }
-        let sources = [
-            self.get_half_grid_samples(first),
-            self.get_half_grid_samples(second),
-        ];
-        let (source_stride, row_count) = (
-            self.picture.get_size().width as usize,
-            4 * region.partition.height,
-        );
-        match region.partition.width {
-            4 => average_rows::<16>(sources, source_stride, target, stride, row_count),
-            2 => average_rows::<8>(sources, source_stride, target, stride, row_count),
-            _ => average_rows::<4>(sources, source_stride, target, stride, row_count),
+        LumaPrediction {
+            sources: [
+                self.get_half_grid_samples(first),
+                self.get_half_grid_samples(second),
+            ],
+            stride: self.picture.planes[0].size.width as usize,
         }
     }
 
@@ -137,61 +145,97 @@ impl Reference {
 
     /// Writes the luma and chroma prediction of `region` at a reachable `vector` into `samples`.
     pub fn predict_samples(&self, region: Region, vector: MotionVector, samples: &mut Samples) {
-        let partition = region.partition;
-        self.predict_luma(
-            region,
-            vector,
-            &mut samples.luma.as_flattened_mut()[64 * partition.y + 4 * partition.x..],
-            16,
-        );
+        match region.partition.width {
+            4 => self.predict_rows::<16, 8>(region, vector, samples),
+            _ => self.predict_rows::<8, 4>(region, vector, samples),
+        }
+    }
+
+    fn predict_rows<const WIDTH: usize, const CHROMA_WIDTH: usize>(
+        &self,
+        region: Region,
+        vector: MotionVector,
+        samples: &mut Samples,
+    ) {
+        let (partition, luma) = (region.partition, self.predict_luma(region, vector));
+        let luma_rows = &mut samples.luma[4 * partition.y..][..4 * partition.height];
+        for (index, rows) in luma_rows.chunks_exact_mut(16 / WIDTH).enumerate() {
+            let chunk = luma.get_chunk::<WIDTH>(index);
+            for (row, means) in rows.iter_mut().zip(chunk.chunks_exact(WIDTH)) {
+                row[4 * partition.x..][..WIDTH].copy_from_slice(means);
+            }
+        }
         let (x, y) = region.displace_by(vector);
+        let (x, y) = (x as usize, y as usize);
         let (x_fraction, y_fraction) = (x as u16 % 8, y as u16 % 8);
         for (plane, square) in self.picture.planes[1..].iter().zip(&mut samples.chroma) {
-            if (x_fraction, y_fraction) == (0, 0) && (partition.width, partition.height) == (4, 4) {
-                *square = plane.copy_square(x as usize / 8, y as usize / 8);
+            if (x_fraction, y_fraction) == (0, 0) && partition == Partition::WHOLE {
+                *square = plane.copy_square(x / 8, y / 8);
                 continue;
             }
-            for (row_index, row) in square[2 * partition.y..][..2 * partition.height]
-                .iter_mut()
-                .enumerate()
-            {
-                let [upper, lower] = [y as usize / 8, (y as usize).div_ceil(8)].map(|top| {
-                    let source = plane.get_row(top + row_index);
-                    let pairs = source[x as usize / 8..]
-                        .iter()
-                        .zip(&source[(x as usize).div_ceil(8)..]);
-                    pairs.map(|(&left, &right)| {
-                        (8 - x_fraction) * u16::from(left) + x_fraction * u16::from(right)
-                    })
+            let interpolate_row = |row_index: usize| -> [u16; CHROMA_WIDTH] {
+                let row = &plane.samples[row_index * plane.size.width as usize..];
+                let left = &row[x / 8..][..CHROMA_WIDTH];
+                let right = &row[x.div_ceil(8)..][..CHROMA_WIDTH];
+                from_fn(|index| {
+                    (8 - x_fraction) * u16::from(left[index]) + x_fraction * u16::from(right[index])
+                })
+            };
+            let rows = &mut square[2 * partition.y..][..2 * partition.height];
+            for (row_index, row) in rows.iter_mut().enumerate() {
+                let upper = interpolate_row(y / 8 + row_index);
+                let lower = interpolate_row(y.div_ceil(8) + row_index);
+                let means: [u8; CHROMA_WIDTH] = from_fn(|index| {
+                    (((8 - y_fraction) * upper[index] + y_fraction * lower[index] + 32) >> 6) as u8
                 });
-                for (sample, (upper, lower)) in row[2 * partition.x..][..2 * partition.width]
-                    .iter_mut()
-                    .zip(upper.zip(lower))
-                {
-                    *sample = (((8 - y_fraction) * upper + y_fraction * lower + 32) >> 6) as u8;
-                }
+                row[2 * partition.x..][..CHROMA_WIDTH].copy_from_slice(&means);
             }
         }
     }
 }
 
-#[inline]
-fn average_rows<const WIDTH: usize>(
-    [first, second]: [&[u8]; 2],
-    source_stride: usize,
-    target: &mut [u8],
-    target_stride: usize,
-    row_count: usize,
-) {
-    for row in 0..row_count {
-        let (first, second) = (
-            &first[row * source_stride..][..WIDTH],
-            &second[row * source_stride..][..WIDTH],
-        );
-        let means: [u8; WIDTH] =
-            std::array::from_fn(|x| ((u16::from(first[x]) + u16::from(second[x]) + 1) >> 1) as u8);
-        target[row * target_stride..][..WIDTH].copy_from_slice(&means);
+/// The luma prediction of a partition: the mean of two sources, whose rows are `stride` apart.
+struct LumaPrediction<'a> {
+    sources: [&'a [u8]; 2],
+    stride: usize,
+}
+
+impl LumaPrediction<'_> {
+    /// Returns the 16 samples from `16 * index` in raster order, for a partition of `WIDTH` samples.
+    #[inline(always)]
+    fn get_chunk<const WIDTH: usize>(&self, index: usize) -> [u8; 16] {
+        let mut chunks = [[0; 16]; 2];
+        for (chunk, source) in chunks.iter_mut().zip(self.sources) {
+            for (row_index, row) in chunk.chunks_exact_mut(WIDTH).enumerate() {
+                let start = (16 / WIDTH * index + row_index) * self.stride;
+                row.copy_from_slice(&source[start..start + WIDTH]);
+            }
+        }
+        average_samples(chunks[0], chunks[1])
     }
+
+    #[inline(always)]
+    fn measure_error<const WIDTH: usize>(&self, source: &[u8], max_error: f32) -> f32 {
+        let mut error = 0.0;
+        for (index, source) in source.as_chunks::<64>().0.iter().enumerate() {
+            let mut chunks = [[0; 16]; 4];
+            for (offset, chunk) in chunks.iter_mut().enumerate() {
+                *chunk = self.get_chunk::<WIDTH>(4 * index + offset);
+            }
+            error += compute_squared_error(source, chunks.as_flattened());
+            if error > max_error {
+                break;
+            }
+        }
+        error
+    }
+}
+
+#[inline(always)]
+fn average_samples(first: [u8; 16], second: [u8; 16]) -> [u8; 16] {
+    let sums = i16x16::from(u8x16::new(first)) + i16x16::from(u8x16::new(second));
+    let means: i16x16 = (sums + 1) >> 1;
+    means.to_array().map(|mean| mean as u8)
 }
 
 #[inline]
@@ -213,9 +257,8 @@ fn interpolate_half_samples(luma: &Plane) -> [Plane; 3] {
     };
     let [mut right, mut down, mut diagonal] = [(); 3].map(|()| Vec::with_capacity(width * height));
     for y in 0..height {
-        let rows: [&[u8]; 6] = std::array::from_fn(|index| {
-            luma.get_row((y + index).saturating_sub(2).min(height - 1))
-        });
+        let rows: [&[u8]; 6] =
+            from_fn(|index| luma.get_row((y + index).saturating_sub(2).min(height - 1)));
         let full_row: Vec<i32> = rows[2].iter().map(|&sample| sample.into()).collect();
         let half_row: Vec<i32> = (0..width)
             .map(|x| apply_six_taps(|index| rows[index][x].into()))

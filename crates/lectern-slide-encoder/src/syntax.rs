@@ -82,10 +82,9 @@ pub(super) fn write_levels(sink: &mut impl BinSink, context: LevelContext, level
         .take(last_index + 1)
     {
         sink.write_bin(SIGNIFICANCE_CONTEXT + map_offset + index, level != 0);
-        if level != 0 {
-            significance_mask |= 1 << index;
-            sink.write_bin(LAST_LEVEL_CONTEXT + map_offset + index, index == last_index);
-        }
+        significance_mask |= u32::from(level != 0) << index;
+        let last_context = LAST_LEVEL_CONTEXT + map_offset + index;
+        sink.write_optional_bin(level != 0, last_context, index == last_index);
     }
     let base = MAGNITUDE_CONTEXT + [0, 10, 20, 30, 39][context.category as usize];
     let (mut one_count, mut larger_count) = (0, 0);

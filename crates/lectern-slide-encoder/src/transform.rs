@@ -145,7 +145,7 @@ pub(super) fn set_block<const SIDE: usize>(
 }
 
 /// Returns the sum of squared differences of two sample lists whose length is a multiple of 16.
-#[inline]
+#[inline(always)]
 pub(super) fn compute_squared_error(left: &[u8], right: &[u8]) -> f32 {
     let mut sums = wide::i32x8::ZERO;
     for (&left, &right) in left
