@@ -191,6 +191,7 @@ impl Shared {
         });
         let summary = summary.map_err(|error| describe_error(&error))?;
         let id = u64::from_le_bytes(draw_random_bytes()?);
+        let ahead_renderer = create_renderer(Priority::Background);
         Ok(OpenDeck {
             id,
             pages: vec![None; summary.page_count],
@@ -214,7 +215,9 @@ impl Shared {
                     .map(Mutex::new),
             ),
             canceller: renderer.get_canceller(),
-            wakers: spawn_threads(self, id, &source, renderer)
+            ahead_index: None,
+            ahead_canceller: ahead_renderer.get_canceller(),
+            wakers: spawn_threads(self, id, renderer, ahead_renderer)
                 .context("cannot start the deck's threads")?,
             fingerprint,
             source,

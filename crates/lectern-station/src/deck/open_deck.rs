@@ -81,6 +81,9 @@ pub(crate) struct OpenDeck {
     /// The page on which the renderer of turns works, and the means to stop it.
     pub rendering_index: Option<usize>,
     pub canceller: Canceller,
+    /// The same for the renderer of the pages ahead.
+    pub ahead_index: Option<usize>,
+    pub ahead_canceller: Canceller,
     /// The time of the first turn since the screen last changed.
     pub stale_time: Option<LocalTime>,
     pub placeholder: Option<Placeholder>,

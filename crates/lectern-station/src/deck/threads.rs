@@ -23,8 +23,8 @@ const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) fn spawn_threads(
     shared: &Arc<Shared>,
     deck_id: u64,
-    source: &DeckSource,
     renderer: Renderer,
+    ahead_renderer: Renderer,
 ) -> io::Result<Vec<SyncSender<()>>> {
     let spawn_thread = |name: &str, run: Box<dyn FnOnce(DeckThread) -> Option<()> + Send>| {
         let (waker, wakeups) = sync_channel(1);
@@ -40,7 +40,6 @@ pub(super) fn spawn_threads(
         })?;
         Ok(waker)
     };
-    let ahead_renderer = Renderer::new(source, &shared.decks.isolation, Priority::Background);
     // The page that the audience waits for has its own renderer, so that no other page delays it.
     [
         spawn_thread(
@@ -49,7 +48,7 @@ pub(super) fn spawn_threads(
         ),
         spawn_thread(
             "deck-ahead",
-            Box::new(|thread| thread.prepare_pages(ahead_renderer, Driver::find_page_ahead)),
+            Box::new(|thread| thread.prepare_pages(ahead_renderer, Driver::poll_page_ahead)),
         ),
         spawn_thread(
             "deck-placeholder",

@@ -276,18 +276,26 @@ impl Driver {
         deck.preparing_turn = (deck.find_pending_turn())
             .filter(|&(_, index)| !self.station.has_page(index) && !deck.has_live_page(index));
         deck.rendering_index = deck.preparing_turn.map(|(_, index)| index);
+        // Even at its low priority, work on other pages takes cores from this one.
+        if deck.rendering_index.is_some() && deck.rendering_index != deck.ahead_index {
+            deck.ahead_canceller.cancel_request();
+        }
         deck.rendering_index
     }
 
-    /// Returns the page to prepare in the background.
-    pub fn find_page_ahead(&mut self) -> Option<usize> {
-        let deck = self.inputs.deck.as_ref()?;
-        if !deck.spec.is_live {
-            return self.station.find_missing_page();
-        }
-        let index = (deck.page_index + 1) % deck.pages.len();
-        (deck.pending_turn_time.is_none() && !deck.has_live_page(index) && !deck.has_failed(index))
-            .then_some(index)
+    /// Returns the page to prepare in the background, which pauses while a turn waits for its page.
+    pub fn poll_page_ahead(&mut self) -> Option<usize> {
+        let deck = self.inputs.deck.as_mut()?;
+        deck.ahead_index = if deck.spec.is_live {
+            let index = (deck.page_index + 1) % deck.pages.len();
+            let is_needed = !deck.has_live_page(index) && !deck.has_failed(index);
+            (deck.pending_turn_time.is_none() && is_needed).then_some(index)
+        } else {
+            let turn = deck.find_pending_turn();
+            let is_turn_ready = turn.is_none_or(|(_, index)| self.station.has_page(index));
+            self.station.find_missing_page().filter(|_| is_turn_ready)
+        };
+        deck.ahead_index
     }
 
     /// Takes the result of preparing page `index` for `screen_kbps`.
@@ -305,6 +313,7 @@ impl Driver {
         else {
             return;
         };
+        deck.wake_threads();
         if self.station.has_page(index) {
             return;
         }
