@@ -111,9 +111,10 @@ impl FrameReader {
     }
 
     fn read_bytes(&mut self, byte_count: usize) -> Option<Vec<u8>> {
-        let mut bytes = vec![0; byte_count];
-        self.media.read_exact(&mut bytes).ok()?;
-        Some(bytes)
+        // Unlike `read_exact`, this needs no zeroed buffer.
+        let mut bytes = Vec::with_capacity(byte_count);
+        let mut media = self.media.by_ref().take(byte_count as u64);
+        (media.read_to_end(&mut bytes).ok()? == byte_count).then_some(bytes)
     }
 
     fn read_picture(&mut self) -> Option<Picture> {
