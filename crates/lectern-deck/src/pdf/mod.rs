@@ -22,12 +22,10 @@ use crate::DeckError;
 use crate::source::{DeckSource, read_memory_file};
 use fonts::find_missing_font;
 use glyphs::describe_missing_glyphs;
-use poppler::PageJob;
+use poppler::PageProcess;
 
 /// While pages are requested in order, this many later ones are drawn during the caller's encoding.
 const PREFETCH_PAGE_COUNT: usize = 2;
-/// A page that was not prefetched is drawn by this many processes.
-const BAND_COUNT: u32 = 4;
 /// The signatures of ZIP (pptx, odp, key) and of Microsoft's compound files (ppt, encrypted pptx).
 const OFFICE_SIGNATURES: [&[u8]; 2] = [b"PK\x03\x04", b"\xd0\xcf\x11\xe0"];
 /// The header and the end-of-file marker must be this near to their ends of the file.
@@ -54,7 +52,7 @@ struct Prefetch {
     /// The index after that of the last request.
     next_index: Option<usize>,
     /// The processes of that page and of those that follow it.
-    processes: VecDeque<PageJob>,
+    processes: VecDeque<PageProcess>,
 }
 
 impl PdfFile {
@@ -118,22 +116,21 @@ impl PdfFile {
     }
 
     /// Returns the process that draws page `index`, and starts those of the next pages if they are likely.
-    fn start_processes(&self, index: usize, bounds: PictureSize) -> Result<PageJob, DeckError> {
+    fn start_processes(&self, index: usize, bounds: PictureSize) -> Result<PageProcess, DeckError> {
         let get_size = |index: usize| fit_page(&self.pdf.pages()[index], bounds);
-        let spawn_process =
-            |index, band_count| PageJob::spawn(&self.source, index, get_size(index), band_count);
+        let spawn_process = |index| PageProcess::spawn(&self.source, index, get_size(index));
         let mut prefetch = self.prefetch.lock().unwrap_or_else(PoisonError::into_inner);
         let process = match prefetch.processes.pop_front() {
             Some(process) if (process.index, process.size) == (index, get_size(index)) => process,
             _ => {
                 prefetch.processes.clear();
-                spawn_process(index, BAND_COUNT)?
+                spawn_process(index)?
             }
         };
         if prefetch.next_index.replace(index + 1) == Some(index) {
             let indices = (index + 1..self.get_page_count()).take(PREFETCH_PAGE_COUNT);
             let indices = indices.skip(prefetch.processes.len());
-            (prefetch.processes).extend(indices.map_while(|index| spawn_process(index, 1).ok()));
+            (prefetch.processes).extend(indices.map_while(|index| spawn_process(index).ok()));
         }
         Ok(process)
     }

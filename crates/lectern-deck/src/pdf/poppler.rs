@@ -3,8 +3,7 @@
 //! A separate program keeps the library out of every station's memory, and its licence out of the binary.
 
 use std::fs::File;
-use std::io::{ErrorKind, Read, Seek};
-use std::ops::Range;
+use std::io::ErrorKind;
 use std::process::{Child, Command};
 
 use lectern_codec::{Picture, PictureSize};
@@ -28,67 +27,22 @@ const HARMLESS_MESSAGES: [&str; 9] = [
 ];
 const MAX_MESSAGE_LENGTH: usize = 100;
 
-/// The processes that draw one page, each a band of its rows. Dropping it ends them.
-pub(super) struct PageJob {
+/// A running or finished process. Dropping it ends the process.
+pub(super) struct PageProcess {
     pub index: usize,
     pub size: PictureSize,
-    bands: Vec<BandProcess>,
-}
-
-impl PageJob {
-    /// Starts at most `band_count` processes.
-    pub fn spawn(
-        source: &DeckSource,
-        index: usize,
-        size: PictureSize,
-        band_count: u32,
-    ) -> Result<Self, DeckError> {
-        let row_count = size.height.div_ceil(band_count);
-        let bands = (0..size.height)
-            .step_by(row_count as usize)
-            .map(|top| {
-                BandProcess::spawn(source, index, size, top..size.height.min(top + row_count))
-            })
-            .collect::<Result<_, _>>()?;
-        Ok(Self { index, size, bands })
-    }
-
-    /// Waits for the picture. Also returns a description of the first content that it lacks.
-    pub fn read_picture(self) -> Result<(Picture, Option<String>), DeckError> {
-        let mut pixels = Vec::with_capacity(3 * self.size.get_pixel_count());
-        let mut message = None;
-        for band in self.bands {
-            message = message.or(band.append_pixels(&mut pixels)?);
-        }
-        Ok((
-            Picture::from_rgb(self.size, &pixels),
-            message.map(|message| format!("parts may be missing or wrong ({message})")),
-        ))
-    }
-}
-
-/// A running or finished process.
-struct BandProcess {
-    size: PictureSize,
     child: Child,
     /// Unlike pipes, these files let the process finish before anything reads them.
     output: File,
     log: File,
 }
 
-impl BandProcess {
-    fn spawn(
-        source: &DeckSource,
-        page_index: usize,
-        page_size: PictureSize,
-        rows: Range<u32>,
-    ) -> Result<Self, DeckError> {
+impl PageProcess {
+    pub fn spawn(source: &DeckSource, index: usize, size: PictureSize) -> Result<Self, DeckError> {
         let (output, log) = (create_memory_file()?, create_memory_file()?);
-        let (number, PictureSize { width, height }) = (page_index + 1, page_size);
-        let (top, row_count) = (rows.start, rows.end - rows.start);
+        let (number, PictureSize { width, height }) = (index + 1, size);
         let options = format!(
-            "-cropbox -f {number} -l {number} -scale-to-x {width} -scale-to-y {height} \
-             -y {top} -W {width} -H {row_count}"
+            "-cropbox -f {number} -l {number} -scale-to-x {width} -scale-to-y {height} -W {width} -H {height}"
         );
         let child = Command::new("pdftoppm")
             .args(options.split(' '))
@@ -103,36 +57,40 @@ impl BandProcess {
             })?;
         limit_child(&child);
         Ok(Self {
-            size: PictureSize::new(width, row_count),
+            index,
+            size,
             child,
             output,
             log,
         })
     }
 
-    /// Waits for the band's RGB samples and appends them to `pixels`. Returns poppler's first message.
-    fn append_pixels(mut self, pixels: &mut Vec<u8>) -> Result<Option<String>, DeckError> {
+    /// Waits for the picture. Also returns a description of the first content that it lacks.
+    pub fn read_picture(mut self) -> Result<(Picture, Option<String>), DeckError> {
         let status = self.child.wait()?;
         let message = find_message(&String::from_utf8_lossy(&read_memory_file(&self.log)?));
         if status.code().is_none() {
             return Err(explain_exit(status));
         }
-        let expected_header = format!("P6\n{} {}\n255\n", self.size.width, self.size.height);
-        let mut header = vec![0; expected_header.len()];
-        self.output.rewind()?;
-        if self.output.read_exact(&mut header).is_ok()
-            && header == expected_header.as_bytes()
-            && self.output.read_to_end(pixels)? == 3 * self.size.get_pixel_count()
-        {
-            return Ok(message);
+        let PictureSize { width, height } = self.size;
+        let image = read_memory_file(&self.output)?;
+        let pixels = (image.strip_prefix(format!("P6\n{width} {height}\n255\n").as_bytes()))
+            .filter(|pixels| pixels.len() == 3 * width as usize * height as usize);
+        match pixels {
+            Some(pixels) => Ok((
+                Picture::from_rgb(self.size, pixels),
+                message.map(|message| format!("parts may be missing or wrong ({message})")),
+            )),
+            None => {
+                Err(DeckError::Damaged(message.unwrap_or_else(|| {
+                    format!("pdftoppm drew no page, with {status}")
+                })))
+            }
         }
-        Err(DeckError::Damaged(message.unwrap_or_else(|| {
-            format!("pdftoppm drew no page, with {status}")
-        })))
     }
 }
 
-impl Drop for BandProcess {
+impl Drop for PageProcess {
     fn drop(&mut self) {
         _ = self.child.kill();
         _ = self.child.wait();
