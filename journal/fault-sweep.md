@@ -18,4 +18,4 @@ stored state. Changes of the playout delay showed that a sender timed its audio 
 
 With a playout delay of 2,000 ms, video returned too late after an outage in 4 of 20,000 scenarios, because the delay takes two of the promised three seconds. A holder's video resumes about 2.2 s after an uplink cut,
 so by calculation `media_continuity` allows about 1,100 ms. Refusing over 1,000 ms was built and dropped, because a configuration of 0.3.0 must still start.
-The guarantees state the limit, and the search draws at most 1,000 ms.
+The guarantees state the limit, and the search still draws 2,000 ms. Eight of the 11 failures in seeds 6000000 to 6019999 have that delay.

@@ -48,3 +48,20 @@ A claimant whose gap hid the reserver learns of it from tables.
 | 1235752, 1203956 | The checker dated a paused file's end before the pause, and a receipt without its jitter | It follows the promises' wording. |
 | 1418860, 1509121 | The presenter role stayed free for 13 s, because a request that was heard for 0.36 s was owed a second wait. We had listed this as a proven limit. | Only a win that was broadcast can be established. After 8 s without a presenter, a holder waits for no other. |
 | 3008901, 3010413 | Our own mistake: `RECOVERY_WAIT` began only when a returned holder switched its camera on | It counts from the first echo in any case. |
+
+## Reservers that could not have won
+
+Seeds 5000000 to 5019999 failed 16 times on commit 95d8497, six of them in `floor_progress`.
+
+| Seeds | What the packets showed | Outcome |
+|---|---|---|
+| 3012743, 5012112, 5017025, 5017359 | A reserver failed before its slot was available, and the next one waited for it all the same. | A reservation says when its echo cannot win. Inferring that from probes was reasoned only: it misses a requester that never probed. |
+| 5005578 | A rival took its own bid to displace a confirmed reserver, which ignores bids. Two winners collided for 5.4 s. | Only a reservation displaces it. `bid-against-confirmed-reserver` failed 7 of 10 seeds, and fails none. |
+| 5007850 | A holder whose cut hid the start of a silence could not win the role for 4 s, and outranked one that could. | It does not request yet. |
+| 3010931, 5013063 | An end and a start of a seminar were stored in one write, so the checker never saw the end. | It reads both commands. |
+| 5015536 | A fade hid the start of a second silent request. | The limit `silent-request` |
+| 5010030 | A reserver and all holders died at once, which looks like a fade that hid a win. | Unchanged; compare `dead-reservers`. |
+| 5018778 | Both relays had 99% loss, and gave a new station an old time of the last packet. | Random loss |
+
+The next 20,000 seeds failed `floor_progress` once. A comparison of both builds on the same seeds was lost with its machines.
+They also failed `single_sender` once, in seed 6019186, as does the build without these changes. That is not fixed.
