@@ -67,8 +67,8 @@ pub struct Station {
     monitor: LinkMonitor,
     /// The sources for which the user requested the floor.
     requested_sources: Option<MediaSet>,
-    /// The own grant whose release no user asked for.
-    unattended_grant: Option<GrantId>,
+    /// The last own grant whose release a user asked for.
+    user_released_grant: Option<GrantId>,
     /// Whether no user asked for the next release of the floor, which may also end a request.
     is_release_unattended: bool,
     floor_view: FloorView,
@@ -104,7 +104,7 @@ impl Station {
             has_pending_media: false,
             monitor: LinkMonitor::default(),
             requested_sources: None,
-            unattended_grant: None,
+            user_released_grant: None,
             is_release_unattended: false,
             floor_view: FloorView::default(),
             view_events: VecDeque::new(),
@@ -173,11 +173,13 @@ impl Station {
                 }
             }
             Command::ReleaseFloor => {
+                let grant = self.floor_view.floor_status.grant();
                 self.floor.release_floor(now);
                 self.end_file_request(now);
                 self.defer_presenter_request(now, false);
                 self.set_requested_sources(now, None);
                 if !std::mem::take(&mut self.is_release_unattended) {
+                    self.user_released_grant = grant.or(self.user_released_grant);
                     self.apply_floor_view(now);
                     self.state.forget_interrupted_role(now);
                 }
@@ -189,6 +191,7 @@ impl Station {
             Command::ReleasePresenter => {
                 self.defer_presenter_request(now, false);
                 self.floor.release_presenter(now);
+                self.state.record_role_release();
             }
             Command::HandOverPresenter(slot) if self.is_file_slot(slot) => {
                 return Err(CommandError::NoSuchHolder(slot));

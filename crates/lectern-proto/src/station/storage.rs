@@ -51,18 +51,17 @@ impl Station {
     /// Marks the coming release of the current grant as no decision of a user, as in a shutdown.
     pub fn mark_release_unattended(&mut self) {
         self.is_release_unattended = true;
-        self.unattended_grant = (self.floor_view.floor_status.grant()).or(self.unattended_grant);
     }
 
-    /// Marks `packet` if it is such a release, and passes a user's release to the soft state.
+    /// Passes a user's release to the soft state, and marks every other release as unattended.
     pub(super) fn handle_own_control_packet(&mut self, now: LocalTime, packet: &mut ControlPacket) {
         if !is_user_release(packet.kind, &packet.body) {
             return;
         }
-        if self.unattended_grant == Some(packet.grant) {
-            mark_unattended_release(&mut packet.body);
-        } else {
+        if self.user_released_grant == Some(packet.grant) {
             self.state.handle_user_release(now, packet.grant);
+        } else {
+            mark_unattended_release(&mut packet.body);
         }
     }
 }

@@ -324,3 +324,39 @@ fn presenter_that_calls_on_its_own_hand_lowers_it_at_once() {
     network.poll_stations();
     assert!(network.outputs[LECTURER].state.questions.is_empty());
 }
+
+#[test]
+fn pause_of_the_presenter_is_no_release() {
+    let mut seminar = Seminar::start_with_entries();
+    seminar.network.now += Duration::from_secs(8);
+    seminar.network.in_flight.clear();
+    seminar.network.advance_ms(400);
+    seminar.network.stations[LECTURER].mark_release_unattended();
+    seminar.run_command(LECTURER, Command::ReleaseFloor);
+    seminar.advance_s(50);
+    for index in [LECTURER, LISTENER] {
+        assert_eq!(seminar.get_view(index).questions.len(), 1);
+    }
+}
+
+#[test]
+fn role_that_lapses_is_no_release_unlike_one_that_the_user_gives_up() {
+    for (is_released, expected_count) in [(false, 1), (true, 0)] {
+        let mut seminar = Seminar::start_with_entries();
+        let mut checkpoint = None;
+        seminar.network.stations[LECTURER].update_checkpoint(seminar.network.now, &mut checkpoint);
+        seminar.restart_station(LECTURER, 0);
+        seminar.network.stations[LECTURER].restore_checkpoint(checkpoint.unwrap());
+        (seminar.network).run_command(LECTURER, Command::RequestFloor(MediaSet::default()));
+        if is_released {
+            seminar.run_command(LECTURER, Command::ReleasePresenter);
+        }
+        seminar.advance_s(5);
+        seminar.network.stations[LECTURER].mark_release_unattended();
+        seminar.run_command(LECTURER, Command::ReleaseFloor);
+        seminar.advance_s(50);
+        for index in [LECTURER, LISTENER] {
+            assert_eq!(seminar.get_view(index).questions.len(), expected_count);
+        }
+    }
+}

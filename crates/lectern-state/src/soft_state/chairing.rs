@@ -101,22 +101,29 @@ impl SoftState {
         }
     }
 
+    /// Records that the user gives up the presenter role, before the floor view that shows it.
+    pub fn record_role_release(&mut self) {
+        if self.is_presenter() {
+            self.released_role_grant = self.floor.floor_status.grant();
+        }
+    }
+
     /// Ends the seminar if its timers have expired.
     pub(super) fn update_expiry(&mut self, now: LocalTime) {
         // A presenter that gives up only the role says so in its summary. A station whose fade hid
         // the release of a slot hears of it from the other holders.
         let reports_release = |grant: GrantId| {
-            self.get_announcement(grant).is_some_and(|announcement| {
-                announcement.summary.report.is_role_released
-                    || Some(grant) == self.expiry_timers.last_presenter
-                        && !announcement.summary.is_presenter
-                        && !announcement.summary.is_presenter_requested
-            })
+            self.get_announcement(grant)
+                .is_some_and(|announcement| announcement.summary.report.is_role_released)
         };
         let mut grants = Slot::ALL
             .into_iter()
             .filter_map(|slot| self.get_slot_grant(slot));
-        let is_released = self.get_presenter_grant().is_none() && grants.any(reports_release);
+        let is_own_release = (self.released_role_grant)
+            .is_some_and(|grant| Some(grant) == self.expiry_timers.last_presenter);
+        let is_released =
+            self.get_presenter_grant().is_none() && (is_own_release || grants.any(reports_release));
+        self.released_role_grant.take_if(|_| is_released);
         self.expiry_timers.is_role_released |= is_released;
         self.expiry_timers
             .set_channel_idle(now, self.is_channel_idle());

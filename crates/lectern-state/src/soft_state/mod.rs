@@ -42,6 +42,8 @@ pub struct SoftState {
     /// Whether the own request or grant serves only files.
     is_file_only: bool,
     expiry_timers: ExpiryTimers,
+    /// The own grant whose presenter role the user gave up, until the floor view shows no presenter.
+    released_role_grant: Option<GrantId>,
     /// Whether the user has used the channel since the start. Until then the station sends nothing.
     has_used_channel: bool,
     relay_backoff: RelayBackoff,
@@ -75,6 +77,7 @@ impl SoftState {
             speaker: Speaker::new(seed as u32),
             is_file_only: false,
             expiry_timers: ExpiryTimers::default(),
+            released_role_grant: None,
             has_used_channel: false,
             relay_backoff: RelayBackoff::new(seed),
             are_submissions_changed: false,
@@ -106,6 +109,7 @@ impl SoftState {
         self.expiry_timers
             .set_presenter(now, self.get_presenter_grant());
         let is_presenter = self.is_presenter();
+        self.released_role_grant.take_if(|_| is_presenter);
         self.announcer.update_summary(|summary| {
             summary.is_presenter = is_presenter;
             summary.is_presenter_requested =
