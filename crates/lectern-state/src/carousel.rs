@@ -15,6 +15,10 @@ const RECTANGLE_RATE_BPS: u64 = 16_000;
 const COLD_RATE_BPS: u64 = 60_000;
 /// The rate at which the answers and the replies each repeat, as far as the other items leave it.
 const BACKGROUND_RATE_BPS: u64 = 32_000;
+/// The reserved cycle of the answers and of the replies. An answer is acknowledged within 25 s.
+const BACKGROUND_DEADLINE: Duration = Duration::from_secs(18);
+/// The least rate that each of them reserves, which shortens the cycle of a short list.
+const MIN_BACKGROUND_RATE_BPS: u64 = 600;
 /// What summaries keep while the budget is saturated: five per second, with a pointer and a poll.
 const SATURATED_SUMMARY_RATE_BPS: u64 = 3_600;
 /// The cycle of the rectangles at that time, which leaves a channel delay of their 3 s.
@@ -50,7 +54,7 @@ fn count_text_bytes(item: &Item) -> usize {
     }
 }
 
-/// Which cycle an item repeats in. A background item reserves no rate, so it delays no other item.
+/// Which cycle an item repeats in. A background item also repeats in the rate that others leave.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Class {
     Rectangles,
@@ -65,11 +69,33 @@ struct Entry {
     symbol_interval: Duration,
     /// When the last reserved symbol was due. A change does not move it.
     last_due_time: LocalTime,
+    last_send_time: LocalTime,
 }
 
 impl Entry {
     fn get_due_time(&self) -> LocalTime {
         self.last_due_time + self.symbol_interval
+    }
+
+    /// Returns when a background item takes an unreserved symbol.
+    fn get_background_due_time(&self) -> Option<LocalTime> {
+        (self.get_class() == Class::Background).then(|| {
+            let cycle = get_send_duration(self.get_cycle_bytes(), BACKGROUND_RATE_BPS);
+            self.last_send_time
+                + cycle.max(MIN_CYCLE) / self.encoder.get_cycle_symbol_count() as u32
+        })
+    }
+
+    /// Returns what a background item reserves of `item_rate_bps`. Both together leave half of it.
+    fn get_background_rate_bps(&self, item_rate_bps: u64) -> u64 {
+        let max_rate_bps = match self.encoder.item().kind() {
+            ItemKind::Answers => item_rate_bps / 3,
+            ItemKind::Replies => item_rate_bps / 6,
+            _ => 0,
+        };
+        get_rate_bps(self.get_cycle_bytes(), BACKGROUND_DEADLINE)
+            .max(MIN_BACKGROUND_RATE_BPS)
+            .min(max_rate_bps)
     }
 
     fn get_class(&self) -> Class {
@@ -142,6 +168,7 @@ impl Carousel {
                 ),
                 symbol_interval: Duration::ZERO,
                 last_due_time: now,
+                last_send_time: now,
             }),
         }
         self.reserve_rates();
@@ -173,7 +200,8 @@ impl Carousel {
             if entry.is_in_first_transfer() {
                 ready_time
             } else {
-                entry.get_due_time().max(ready_time)
+                let due_times = entry.get_background_due_time().into_iter();
+                (due_times.fold(entry.get_due_time(), LocalTime::min)).max(ready_time)
             }
         };
         self.entries.iter().map(get_send_time).min()
@@ -185,11 +213,10 @@ impl Carousel {
         if self.poll_timeout()? > now {
             return None;
         }
-        let find_due_index = |is_background: bool| {
+        let find_due_index = |get_due_time: fn(&Entry) -> Option<LocalTime>| {
             let entries = self.entries.iter().enumerate();
             entries
-                .filter(|(_, entry)| (entry.get_class() == Class::Background) == is_background)
-                .map(|(index, entry)| (entry.get_due_time(), index))
+                .filter_map(|(index, entry)| Some((get_due_time(entry)?, index)))
                 .min()
                 .and_then(|(due_time, index)| (due_time <= now).then_some(index))
         };
@@ -198,10 +225,11 @@ impl Carousel {
             .filter(|(_, entry)| entry.is_in_first_transfer())
             .min_by_key(|(_, entry)| entry.encoder.get_first_transfer_bytes())
             .map(|(index, _)| index);
-        let index = find_due_index(false)
+        let index = find_due_index(|entry| Some(entry.get_due_time()))
             .or(transfer_index)
-            .or(find_due_index(true))?;
+            .or(find_due_index(Entry::get_background_due_time))?;
         let entry = &mut self.entries[index];
+        entry.last_send_time = now;
         let body = entry.encoder.poll_hint().unwrap_or_else(|| {
             if entry.get_due_time() <= now {
                 entry.last_due_time = entry.get_due_time().max(now - MAX_CYCLE_LAG);
@@ -220,7 +248,7 @@ impl Carousel {
         packet_sizes.max().unwrap_or(0)
     }
 
-    /// Sets the cycles of the rectangles and of the cold items from their current sizes.
+    /// Sets the cycle of each item from the current sizes.
     fn reserve_rates(&mut self) {
         let (mut rectangle_bytes, mut cold_bytes, mut text_bytes) = (0, 0, 0);
         for entry in &self.entries {
@@ -233,14 +261,18 @@ impl Carousel {
         }
         let text_rate_bps = self.budget.scale_to_slot(COLD_DEADLINE_TEXT_BPS);
         let deadline = COLD_DEADLINE_BASE + get_send_duration(text_bytes, text_rate_bps);
-        let (mut rectangle_cycle, mut cold_cycle) = Default::default();
+        let (mut rectangle_cycle, mut cold_cycle, mut shared_rate_bps) = Default::default();
         for (is_saturated, summary_rate_bps, min_rectangle_cycle) in [
             (false, MIN_SUMMARY_RATE_BPS, MIN_CYCLE),
             (true, SATURATED_SUMMARY_RATE_BPS, SATURATED_RECTANGLE_CYCLE),
         ] {
             self.budget.is_saturated = is_saturated;
             self.state_rate_bps = self.budget.get_state_rate_bps(self.get_max_packet_bytes());
-            let item_rate_bps = self.state_rate_bps - summary_rate_bps;
+            shared_rate_bps = self.state_rate_bps - summary_rate_bps;
+            let background_rate_bps: u64 = (self.entries.iter())
+                .map(|entry| entry.get_background_rate_bps(shared_rate_bps))
+                .sum();
+            let item_rate_bps = shared_rate_bps - background_rate_bps;
             rectangle_cycle = get_send_duration(
                 rectangle_bytes,
                 RECTANGLE_RATE_BPS.min(item_rate_bps * 2 / 3),
@@ -253,7 +285,8 @@ impl Carousel {
                     cold_bytes,
                     item_rate_bps - rectangle_rate_bps,
                 ));
-            self.reserved_rate_bps = rectangle_rate_bps + get_rate_bps(cold_bytes, cold_cycle);
+            self.reserved_rate_bps =
+                background_rate_bps + rectangle_rate_bps + get_rate_bps(cold_bytes, cold_cycle);
             if cold_cycle <= deadline {
                 break;
             }
@@ -263,7 +296,8 @@ impl Carousel {
                 Class::Rectangles => rectangle_cycle,
                 Class::Cold => cold_cycle,
                 Class::Background => {
-                    get_send_duration(entry.get_cycle_bytes(), BACKGROUND_RATE_BPS).max(MIN_CYCLE)
+                    let rate_bps = entry.get_background_rate_bps(shared_rate_bps);
+                    get_send_duration(entry.get_cycle_bytes(), rate_bps)
                 }
             };
             entry.symbol_interval = cycle / entry.encoder.get_cycle_symbol_count() as u32;

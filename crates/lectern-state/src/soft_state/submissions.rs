@@ -33,6 +33,10 @@ impl SoftState {
         };
         let submissions = split_questions(orphans.iter()).chain(self.build_submissions(own_list));
         let mut items = Vec::from_iter(submissions.flat_map(split_submission));
+        // Only the first bodies get time slots, and a full queue accepts no question.
+        items.sort_by_key(
+            |item| matches!(item, Item::Submissions(list) if !list.questions.is_empty()),
+        );
         if self.relay_backoff.is_relaying() {
             let questions = self.seminar.questions.iter_orphans();
             let questions = questions.filter(|question| !list.questions.contains(question));

@@ -2,7 +2,8 @@
 
 use lectern_state::SoftState;
 use lectern_types::{
-    AnswerStatus, ChairCommand, CommandError, PollId, PollKind, PollPhase, PollRecord,
+    AnswerStatus, ChairCommand, CommandError, Point, Pointer, PollId, PollKind, PollPhase,
+    PollRecord, SceneId,
 };
 
 use crate::network::Network;
@@ -204,4 +205,88 @@ fn invalid_polls_and_answers_are_refused() {
         Err(CommandError::NoSuchPoll)
     );
     assert!(!station.has_submissions());
+}
+
+/// Passes the first six bodies of the station at `index` to station 0, as one round of short grants does.
+fn deliver_bodies(network: &mut Network, index: usize) {
+    for body in network.stations[index]
+        .get_submission_bodies()
+        .iter()
+        .take(6)
+    {
+        network.stations[0]
+            .handle_submission_body(network.now, body)
+            .unwrap();
+    }
+}
+
+/// Fills the queue with one hand of each of the stations 1 to 150, whose names have 64 bytes.
+fn open_poll_with_full_queue(slot_rate_kbps: u32) -> (Network, PollId) {
+    let (mut network, id) = open_poll(151);
+    network.stations[0].set_slot_rate(slot_rate_kbps);
+    for index in 1..=150 {
+        let seed = (index as u64) << 32;
+        network.stations[index] = SoftState::new(format!("{index:064}").into(), network.now, seed);
+    }
+    grant_slots(&mut network, &[0]);
+    for index in 1..=150 {
+        network.stations[index]
+            .ask_question(network.now, String::new())
+            .unwrap();
+        deliver_bodies(&mut network, index);
+    }
+    network.advance_ms(20_000);
+    assert_eq!(network.views[1].questions.len(), 150);
+    (network, id)
+}
+
+#[test]
+fn full_queue_and_moving_pointer_starve_neither_answers_nor_replies() {
+    for slot_rate_kbps in [5000, 2500] {
+        let (mut network, id) = open_poll_with_full_queue(slot_rate_kbps);
+        let reply = ChairCommand::ReplyToQuestion(network.views[0].questions[0].id, "Yes.".into());
+        network.run_chair_command(0, reply);
+        for step in 1..=650 {
+            if step <= 150 {
+                enter_answer(&mut network, step, id, [1, 0]);
+                deliver_bodies(&mut network, step);
+            }
+            let pointer = Pointer {
+                position: Point {
+                    x: step as u16,
+                    y: 0,
+                },
+                scene: SceneId(0),
+            };
+            network.stations[0]
+                .set_pointer(network.now, Some(pointer))
+                .unwrap();
+            network.advance_ms(50);
+        }
+        for index in 1..=150 {
+            assert_eq!(
+                (
+                    get_status(&network, index),
+                    network.views[index].replies.len()
+                ),
+                (Some(AnswerStatus::Counted), 1),
+                "station {index} at {slot_rate_kbps} kbit/s"
+            );
+        }
+        network.assert_within_budget();
+    }
+}
+
+#[test]
+fn questions_that_wait_for_a_full_queue_do_not_delay_an_answer() {
+    let (mut network, id) = open_poll_with_full_queue(5000);
+    for index in 0..9 {
+        network.stations[1]
+            .ask_question(network.now, index.to_string().repeat(500))
+            .unwrap();
+    }
+    enter_answer(&mut network, 1, id, [1, 0]);
+    deliver_bodies(&mut network, 1);
+    network.advance_ms(1);
+    assert_eq!(get_record(&network, 0).tally.counts, [1, 0]);
 }
