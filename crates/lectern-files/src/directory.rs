@@ -14,7 +14,7 @@ use lectern_wire::file::FileDescriptor;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
-use crate::disk::sync_directory;
+use crate::disk::{is_same_file, sync_directory};
 use crate::marker::{FileVersion, Marker, open_file};
 
 const PARTIAL_DIRECTORY: &str = ".lectern/partial";
@@ -54,6 +54,8 @@ pub(crate) struct FilesDirectory {
     pub path: PathBuf,
     /// The directory itself, locked against a second station.
     pub handle: File,
+    /// The number of times that `handle` has been replaced.
+    pub generation: u64,
     /// The received files, newest first.
     pub files: Arc<[ReceivedFile]>,
 }
@@ -63,6 +65,7 @@ impl FilesDirectory {
         let mut directory = Self {
             path: std::path::absolute(path)?,
             handle: lock_directory(path)?,
+            generation: 0,
             files: Arc::default(),
         };
         directory.create_partial_directory()?;
@@ -75,13 +78,19 @@ impl FilesDirectory {
         self.create_subdirectory(PARTIAL_DIRECTORY)
     }
 
-    /// First locks the files directory again if it has been removed, replaced or mounted over.
-    fn create_subdirectory(&mut self, relative_path: &str) -> io::Result<PathBuf> {
-        let [current_id, locked_id] = [self.path.metadata(), self.handle.metadata()]
-            .map(|result| result.ok().map(|metadata| (metadata.dev(), metadata.ino())));
-        if current_id.is_none() || current_id != locked_id {
+    /// Locks the files directory again if it has been removed, replaced or mounted over.
+    pub fn follow_path(&mut self) -> io::Result<()> {
+        if !is_same_file(&self.path, &self.handle) {
             self.handle = lock_directory(&self.path)?;
+            self.generation += 1;
+            // A file of the same name in this directory has its own marker.
+            self.files = Arc::default();
         }
+        Ok(())
+    }
+
+    fn create_subdirectory(&mut self, relative_path: &str) -> io::Result<PathBuf> {
+        self.follow_path()?;
         let path = self.path.join(relative_path);
         if !path.is_dir() {
             fs::create_dir_all(&path)?;
@@ -95,12 +104,13 @@ impl FilesDirectory {
 
     /// Updates `files`, and removes the marker of each file that its user has removed or replaced.
     pub fn scan_files(&mut self) -> io::Result<()> {
+        let marker_directory = self.create_subdirectory(MARKER_DIRECTORY)?;
         let old_files = self.files.clone();
         let markers: HashMap<_, _> = (old_files.iter())
             .map(|file| (&file.name, &file.marker))
             .collect();
         let mut files = Vec::new();
-        for entry in self.create_subdirectory(MARKER_DIRECTORY)?.read_dir()? {
+        for entry in marker_directory.read_dir()? {
             let entry = entry?;
             let name = entry.file_name().to_string_lossy().into_owned();
             let marker = match markers.get(&name) {

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
@@ -21,6 +22,13 @@ pub(crate) fn check_free_space(file: &File, required_bytes: u64) -> Result<()> {
         format_size(free_bytes)
     );
     Ok(())
+}
+
+/// Returns whether `path` names the open `file`, which a mount or a removal ends.
+pub(crate) fn is_same_file(path: &Path, file: &File) -> bool {
+    let [path_id, file_id] = [path.metadata(), file.metadata()]
+        .map(|result| result.ok().map(|metadata| (metadata.dev(), metadata.ino())));
+    path_id.is_some() && path_id == file_id
 }
 
 /// Makes the entries of the directory at `path` survive a power loss.

@@ -16,7 +16,7 @@ use ring::digest::{Context, SHA256};
 use tempfile::NamedTempFile;
 
 use crate::code::decode_block;
-use crate::disk::sync_directory;
+use crate::disk::{check_free_space, is_same_file, sync_directory};
 
 /// Names the stored format. Its last byte is the version.
 const SIGNATURE: &[u8; 16] = b"Lectern symbols\x01";
@@ -58,6 +58,15 @@ pub(crate) struct PartialFile {
 }
 
 impl PartialFile {
+    /// Returns the file of `descriptor` in `directory`, unless there is none that can be resumed.
+    pub fn find(directory: &Path, descriptor: &FileDescriptor) -> io::Result<Option<Self>> {
+        match Self::load(&directory.join(descriptor.get_id().to_string())) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            result => result,
+        }
+    }
+
+    /// Replaces any file of `descriptor`, so call [`Self::find`] first.
     pub fn create(directory: &Path, descriptor: &FileDescriptor) -> Result<Self> {
         let mut header = SIGNATURE.to_vec();
         let body = FileBody::Descriptor(descriptor.clone()).to_bytes();
@@ -112,6 +121,48 @@ impl PartialFile {
         self.descriptor.size_bytes * count as u64 / (required_count * self.symbol_ids.len()) as u64
     }
 
+    /// Returns the disk space that it still needs. The symbols are kept until all content is written.
+    pub fn get_outstanding_bytes(&self) -> u64 {
+        let block_count = self.output.as_ref().map_or(0, |output| output.block_count);
+        let decoded_bytes = block_count as u64 * self.descriptor.get_block_bytes();
+        2 * self.descriptor.size_bytes - self.get_received_bytes() - decoded_bytes
+    }
+
+    /// Fails unless the rest of the file fits its disk.
+    pub fn check_space(&self) -> Result<()> {
+        check_free_space(&self.file, self.get_outstanding_bytes())
+    }
+
+    /// Returns whether its path still names it, which a change of the mounted disk ends.
+    pub fn is_current(&self) -> bool {
+        is_same_file(&self.path, &self.file)
+    }
+
+    /// Returns whether `path` has its symbols or its output.
+    pub fn has_path(&self, path: &Path) -> bool {
+        path == self.path || (self.output.as_ref()).is_some_and(|output| output.file.path() == path)
+    }
+
+    /// Adds the symbols of `other`, which is the same file on another disk.
+    pub fn copy_symbols(&mut self, other: &Self) -> io::Result<()> {
+        let file_id = self.descriptor.get_id();
+        for block_index in 0..other.symbol_ids.len() {
+            let mut result = Ok(());
+            other.read_records(block_index, |symbol_id, data| {
+                if result.is_ok() {
+                    result = self.add_symbol(&FileSymbol {
+                        file_id,
+                        block_index: block_index as u16,
+                        symbol_id,
+                        data,
+                    });
+                }
+            })?;
+            result?;
+        }
+        Ok(())
+    }
+
     /// Stores `symbol`, unless it is known, surplus, or does not fit the descriptor.
     pub fn add_symbol(&mut self, symbol: &FileSymbol<'_>) -> io::Result<()> {
         let block_index = usize::from(symbol.block_index);
@@ -150,6 +201,7 @@ impl PartialFile {
         {
             return Ok(Decoding::Blocked);
         }
+        self.check_space()?;
         let mut symbols = Vec::new();
         self.read_records(block_index, |id, data| symbols.push((id, data.to_vec())))?;
         if symbols.len() < symbol_count {

@@ -108,6 +108,19 @@ impl Entry {
         matches!(self.failure, Some((_, retry_time)) if now < retry_time)
     }
 
+    /// Unlike the file ID, this does not depend on the symbol size.
+    fn get_content_id(&self) -> (&[u8], &str) {
+        (&self.descriptor.hash, &self.descriptor.name)
+    }
+
+    fn is_on_air(&self, now: LocalTime) -> bool {
+        now - self.packet_time < INTERRUPTION_TIMEOUT
+    }
+
+    fn is_evictable(&self, now: LocalTime) -> bool {
+        self.partial.is_some() && now - self.packet_time >= EVICTION_TIMEOUT
+    }
+
     fn record_result(&mut self, now: LocalTime, result: Result<()>) {
         if let Err(error) = result {
             self.failure = Some((format!("{error:#}"), now + MAINTENANCE_INTERVAL));
@@ -158,7 +171,7 @@ impl Entry {
         let state = match self.failure {
             Some(_) => IncomingState::Refused,
             None if received_bytes? == self.descriptor.size_bytes => IncomingState::Verifying,
-            None if now - self.packet_time < INTERRUPTION_TIMEOUT => IncomingState::Receiving,
+            None if self.is_on_air(now) => IncomingState::Receiving,
             None => IncomingState::Interrupted,
         };
         Some(IncomingFile {
@@ -179,8 +192,9 @@ pub struct FileStore {
     entries: BTreeMap<FileId, Entry>,
     /// The bodies of the newest symbols of unknown files.
     early_symbols: VecDeque<Vec<u8>>,
-    /// `None` until the incomplete files have been loaded.
     maintenance_time: Option<LocalTime>,
+    /// The generation of the directory whose incomplete files have all been loaded.
+    loaded_generation: Option<u64>,
     directory_error: Option<String>,
 }
 
@@ -193,6 +207,7 @@ impl FileStore {
             entries: BTreeMap::new(),
             early_symbols: VecDeque::new(),
             maintenance_time: None,
+            loaded_generation: None,
             directory_error: None,
         })
     }
@@ -200,9 +215,23 @@ impl FileStore {
     /// Stores the `bodies` of file packets, and decodes at most one block of each file. Call it at
     /// least once a second, and again without delay if it returns `true`.
     pub fn run_step(&mut self, now: LocalTime, bodies: impl IntoIterator<Item = Vec<u8>>) -> bool {
-        if self.maintenance_time.is_none_or(|time| time <= now) {
+        let generation = self.directory.generation;
+        // The maintenance reports an error.
+        _ = self.directory.follow_path();
+        if self.directory.generation != generation
+            || self.maintenance_time.is_none_or(|time| time <= now)
+        {
             let result = self.run_maintenance(now);
             self.directory_error = result.err().map(|error| format!("{error:#}"));
+        }
+        // Anything else on the disk may have taken the space since a file was admitted.
+        for entry in self.entries.values_mut() {
+            if let Some(partial) = &entry.partial
+                && entry.is_on_air(now)
+                && !entry.is_suspended(now)
+            {
+                entry.record_result(now, partial.check_space());
+            }
         }
         for body in bodies {
             self.handle_packet(now, body);
@@ -249,7 +278,7 @@ impl FileStore {
             .map(|message| format!("cannot use the files directory {path:?}: {message}"));
         let entries = self.entries.iter();
         StoreView {
-            used_bytes: self.count_used_bytes(),
+            used_bytes: self.count_used_bytes(self.entries.values()),
             incoming: Vec::from_iter(
                 entries.filter_map(|(&id, entry)| entry.describe_incoming(now, id)),
             ),
@@ -271,18 +300,29 @@ impl FileStore {
 
     /// Returns whether the symbol's file is known.
     fn store_symbol(&mut self, now: LocalTime, symbol: &FileSymbol<'_>) -> bool {
-        let Some(entry) = self.entries.get_mut(&symbol.file_id) else {
+        let Some(mut entry) = self.entries.remove(&symbol.file_id) else {
             return false;
         };
-        entry.packet_time = now;
+        self.resume_file(now, &mut entry);
         if !entry.is_suspended(now)
             && let Some(partial) = &mut entry.partial
         {
-            entry.failure = None;
             let result = partial.add_symbol(symbol);
             entry.record_result(now, result.map_err(Into::into));
         }
+        self.entries.insert(symbol.file_id, entry);
         true
+    }
+
+    /// Records a packet of `entry`, and admits it again after an interruption or a failure.
+    fn resume_file(&mut self, now: LocalTime, entry: &mut Entry) {
+        let is_interrupted = !entry.is_on_air(now) || entry.failure.is_some();
+        entry.packet_time = now;
+        if is_interrupted && entry.partial.is_some() && !entry.is_suspended(now) {
+            entry.partial.take_if(|partial| !partial.is_current());
+            let result = self.open_partial_file(now, entry);
+            entry.record_result(now, result);
+        }
     }
 
     fn handle_descriptor(&mut self, now: LocalTime, descriptor: FileDescriptor) {
@@ -290,8 +330,8 @@ impl FileStore {
         let known_entry = self.entries.remove(&id);
         let is_new = known_entry.is_none();
         let mut entry = known_entry.unwrap_or_else(|| Entry::new(now, descriptor.clone()));
-        entry.packet_time = now;
         entry.descriptor.transfer_nonce = descriptor.transfer_nonce;
+        self.resume_file(now, &mut entry);
         if entry.partial.is_none()
             && !entry.is_suspended(now)
             && !entry.stored_nonces.contains(&descriptor.transfer_nonce)
@@ -319,23 +359,49 @@ impl FileStore {
             entry.mark_stored();
             return Ok(());
         }
-        let size_bytes = entry.descriptor.size_bytes;
-        while let Err(error) = self.check_capacity(now, size_bytes) {
-            let is_evictable = |other: &Entry| {
-                other.partial.is_some() && now - other.packet_time >= EVICTION_TIMEOUT
-            };
-            if size_bytes > self.quota_bytes || !self.remove_oldest_entry(is_evictable) {
+        self.open_partial_file(now, entry)
+    }
+
+    /// Makes room for the rest of `entry`, and opens or creates the file of its symbols.
+    fn open_partial_file(&mut self, now: LocalTime, entry: &mut Entry) -> Result<()> {
+        let directory = self.directory.create_partial_directory()?;
+        if entry.partial.is_none() {
+            entry.partial = PartialFile::find(&directory, &entry.descriptor)?;
+        }
+        while let Err(error) = self.check_capacity(now, entry, |_| false) {
+            let is_evictable = |other: &Entry| other.is_evictable(now);
+            if self.check_capacity(now, entry, is_evictable).is_err()
+                || !self.remove_oldest_entry(is_evictable)
+            {
                 return Err(error);
             }
         }
-        let directory = self.directory.create_partial_directory()?;
-        entry.partial = Some(PartialFile::create(&directory, &entry.descriptor)?);
+        if entry.partial.is_none() {
+            entry.partial = Some(PartialFile::create(&directory, &entry.descriptor)?);
+        }
         entry.failure = None;
         Ok(())
     }
 
-    fn check_capacity(&self, now: LocalTime, size_bytes: u64) -> Result<()> {
-        let used_bytes = self.count_used_bytes();
+    /// Fails unless `entry`, which is not in `self.entries`, fits once the `is_evicted` ones are removed.
+    fn check_capacity(
+        &self,
+        now: LocalTime,
+        entry: &Entry,
+        is_evicted: impl Fn(&Entry) -> bool,
+    ) -> Result<()> {
+        let entries = self
+            .entries
+            .values()
+            .filter(|other| other.partial.is_some());
+        let (evicted, mut others): (Vec<_>, Vec<_>) = entries.partition(|other| is_evicted(other));
+        ensure!(
+            entry.partial.is_some() || others.len() < MAX_PARTIAL_COUNT,
+            "{MAX_PARTIAL_COUNT} other files are incomplete"
+        );
+        others.retain(|other| other.get_content_id() != entry.get_content_id());
+        let size_bytes = entry.descriptor.size_bytes;
+        let used_bytes = self.count_used_bytes(others.iter().copied());
         ensure!(
             used_bytes + size_bytes <= self.quota_bytes,
             "it has {}, and {} of the quota of {} are used; remove files or raise --files-quota-mib",
@@ -343,17 +409,22 @@ impl FileStore {
             format_size(used_bytes),
             format_size(self.quota_bytes)
         );
-        ensure!(
-            self.iter_partials().count() < MAX_PARTIAL_COUNT,
-            "{MAX_PARTIAL_COUNT} other files are incomplete"
-        );
-        // A file's symbols are kept until all of its content is written.
-        let outstanding_bytes: u64 = (self.entries.values())
-            .filter(|entry| now - entry.packet_time < INTERRUPTION_TIMEOUT)
-            .filter_map(|entry| entry.partial.as_ref())
-            .map(|partial| 2 * partial.descriptor.size_bytes - partial.get_received_bytes())
-            .sum();
-        check_free_space(&self.directory.handle, 2 * size_bytes + outstanding_bytes)
+        others.retain(|other| other.is_on_air(now) && other.failure.is_none());
+        let sum_bytes = |entries: Vec<&Entry>, get_bytes: fn(&PartialFile) -> u64| -> u64 {
+            entries
+                .iter()
+                .flat_map(|other| &other.partial)
+                .map(get_bytes)
+                .sum()
+        };
+        let own_bytes =
+            (entry.partial.as_ref()).map_or(2 * size_bytes, PartialFile::get_outstanding_bytes);
+        let required_bytes = own_bytes + sum_bytes(others, PartialFile::get_outstanding_bytes);
+        let freed_bytes = sum_bytes(evicted, PartialFile::get_received_bytes);
+        check_free_space(
+            &self.directory.handle,
+            required_bytes.saturating_sub(freed_bytes),
+        )
     }
 
     /// Removes the candidate that has been silent longest, and returns whether there was one.
@@ -366,23 +437,25 @@ impl FileStore {
         entry.map(|mut entry| entry.discard_symbols()).is_some()
     }
 
-    fn iter_partials(&self) -> impl Iterator<Item = &PartialFile> {
-        self.entries
-            .values()
-            .filter_map(|entry| entry.partial.as_ref())
-    }
-
-    fn count_used_bytes(&self) -> u64 {
-        let partial_sizes = self
-            .iter_partials()
-            .map(|partial| partial.descriptor.size_bytes);
+    /// Returns the whole sizes of the received files, and of the incomplete ones among `entries`.
+    fn count_used_bytes<'a>(&self, entries: impl Iterator<Item = &'a Entry>) -> u64 {
+        let partial_sizes: BTreeMap<_, _> = (entries.filter(|entry| entry.partial.is_some()))
+            .map(|entry| (entry.get_content_id(), entry.descriptor.size_bytes))
+            .collect();
         let received_sizes = self.directory.files.iter().map(|file| file.size_bytes);
-        partial_sizes.chain(received_sizes).sum()
+        partial_sizes.into_values().chain(received_sizes).sum()
     }
 
     fn run_maintenance(&mut self, now: LocalTime) -> Result<()> {
-        if (self.maintenance_time.replace(now + MAINTENANCE_INTERVAL)).is_none() {
-            self.load_partial_files(now)?;
+        self.maintenance_time = Some(now + MAINTENANCE_INTERVAL);
+        let partial_directory = self.directory.create_partial_directory()?;
+        self.directory.scan_files()?;
+        if self.loaded_generation != Some(self.directory.generation) {
+            self.load_partial_files(now, &partial_directory)?;
+        }
+        // A recording that has taken the reserve of the disk needs the space more.
+        if check_free_space(&self.directory.handle, 1).is_err() {
+            self.remove_oldest_entry(|entry| entry.is_evictable(now));
         }
         self.entries
             .retain(|_, entry| entry.partial.is_some() || now - entry.packet_time < ENTRY_TIMEOUT);
@@ -390,8 +463,6 @@ impl FileStore {
             let result = entry.partial.as_mut().map(PartialFile::sync_symbols);
             entry.record_result(now, result.unwrap_or(Ok(())).map_err(Into::into));
         }
-        let partial_directory = self.directory.create_partial_directory()?;
-        self.directory.scan_files()?;
         self.resolve_failures(now, &partial_directory);
         Ok(())
     }
@@ -403,8 +474,8 @@ impl FileStore {
             let mut entry = self.entries.remove(&id).expect("the ID is a key");
             if entry.failure.is_some()
                 && !entry.is_missed
-                && now - entry.packet_time >= INTERRUPTION_TIMEOUT
-                && (self.check_capacity(now, entry.descriptor.size_bytes)).is_ok()
+                && !entry.is_on_air(now)
+                && self.check_capacity(now, &entry, |_| false).is_ok()
                 && tempfile::tempfile_in(partial_directory).is_ok()
             {
                 (entry.failure, entry.is_missed) = (Some((MISSED_ERROR.into(), now)), true);
@@ -413,21 +484,46 @@ impl FileStore {
         }
     }
 
+    /// Replaces the incomplete files of an earlier directory with those in `directory`.
+    ///
     /// Removes what cannot be resumed: unfinished output, and files of another format version.
-    fn load_partial_files(&mut self, now: LocalTime) -> Result<()> {
-        for directory_entry in self.directory.create_partial_directory()?.read_dir()? {
+    fn load_partial_files(&mut self, now: LocalTime, directory: &Path) -> Result<()> {
+        for id in Vec::from_iter(self.entries.keys().copied()) {
+            let mut entry = self.entries.remove(&id).expect("the ID is a key");
+            if let Some(old_partial) = entry.partial.take_if(|partial| !partial.is_current())
+                && entry.is_on_air(now)
+            {
+                let result = self.admit_file(now, &mut entry);
+                entry.record_result(now, result);
+                if let (Some(partial), None) = (&mut entry.partial, &entry.failure) {
+                    // The earlier disk may be gone.
+                    _ = partial.copy_symbols(&old_partial);
+                }
+            }
+            self.entries.insert(id, entry);
+        }
+        let mut is_complete = true;
+        for directory_entry in directory.read_dir()? {
             let path = directory_entry?.path();
+            let mut partials = self.entries.values().flat_map(|entry| &entry.partial);
+            if partials.any(|partial| partial.has_path(&path)) {
+                continue;
+            }
             match PartialFile::load(&path) {
                 Ok(Some(partial)) => {
-                    let mut entry =
-                        Entry::new(now - INTERRUPTION_TIMEOUT, partial.descriptor.clone());
+                    let descriptor = partial.descriptor.clone();
+                    let entry = (self.entries.entry(descriptor.get_id()))
+                        .or_insert_with(|| Entry::new(now - INTERRUPTION_TIMEOUT, descriptor));
                     entry.partial = Some(partial);
-                    self.entries.insert(entry.descriptor.get_id(), entry);
                 }
                 Ok(None) => fs::remove_file(&path)?,
-                Err(error) => tracing::warn!(%error, "cannot resume {path:?}"),
+                Err(error) => {
+                    tracing::debug!(%error, "cannot resume {path:?} yet");
+                    is_complete = false;
+                }
             }
         }
+        self.loaded_generation = is_complete.then_some(self.directory.generation);
         Ok(())
     }
 }

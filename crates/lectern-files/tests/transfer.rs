@@ -405,3 +405,131 @@ fn problem_of_a_refused_file_ends_with_its_cause() {
     receiver.receive_file("b", &[2; 10], 3);
     receiver.assert_content("b", &[2; 10]);
 }
+
+#[test]
+fn file_counts_once_against_the_quota_whatever_its_symbol_sizes() {
+    let content = generate_content(SIZE_BYTES, 1);
+    let mut spool = create_spool("a.bin", &content, 1);
+    let mut receiver = Receiver::new(SIZE_BYTES as u64 * 3 / 2);
+    receiver.receive_packets(&mut spool, 1);
+    let view = receiver.deliver_packets(spool.read_packets(100, SMALL_SYMBOL_BYTES).unwrap());
+    assert_eq!((view.used_bytes, view.problem), (SIZE_BYTES as u64, None));
+    receiver.deliver_packets(spool.read_packets(160, SMALL_SYMBOL_BYTES).unwrap());
+    receiver.assert_content("a.bin", &content);
+}
+
+#[test]
+fn file_that_can_never_fit_evicts_no_incomplete_file() {
+    let mut receiver = Receiver::new(SIZE_BYTES as u64 * 5 / 2);
+    receiver.receive_file("a.bin", &generate_content(SIZE_BYTES, 1), 1);
+    let mut spool = create_spool("b.bin", &generate_content(SIZE_BYTES, 2), 1);
+    receiver.receive_packets(&mut spool, 150);
+    receiver.now += Duration::from_secs(3600);
+    receiver.receive_file("c.bin", &generate_content(2 * SIZE_BYTES, 3), 1);
+    assert_eq!(receiver.receive_packets(&mut spool, 60).received.len(), 2);
+}
+
+/// Runs `test` in a child process with a private mount namespace.
+fn run_in_mount_namespace(test: impl FnOnce()) {
+    const VARIABLE: &str = "LECTERN_TEST_NAMESPACE";
+    if std::env::var_os(VARIABLE).is_some() {
+        return test();
+    }
+    let directory = TempDir::new().unwrap();
+    let output = std::process::Command::new("unshare")
+        .args(["--map-root-user", "--mount"])
+        .arg(std::env::current_exe().unwrap())
+        .args(["--exact", std::thread::current().name().unwrap()])
+        .env(VARIABLE, "1")
+        .env("TMPDIR", directory.path())
+        .output();
+    let output = output.unwrap();
+    let text = String::from_utf8_lossy(&output.stdout);
+    assert!(text.contains(" 1 passed"), "{text}{output:?}");
+}
+
+fn run_mount_command(command_line: &str, paths: &[&Path]) {
+    let mut words = command_line.split(' ');
+    let mut command = std::process::Command::new(words.next().unwrap());
+    assert!(command.args(words).args(paths).status().unwrap().success());
+}
+
+#[test]
+fn incomplete_file_never_takes_the_reserve_of_its_disk() {
+    const DISK_BYTES: usize = 8 * SIZE_BYTES;
+    run_in_mount_namespace(|| {
+        for silence_s in [0, 60] {
+            let directory = TempDir::new().unwrap();
+            let command_line = format!("mount -n -t tmpfs -o size={DISK_BYTES} none");
+            run_mount_command(&command_line, &[directory.path()]);
+            let mut receiver = Receiver::open(directory, QUOTA_BYTES);
+            let content = generate_content(SIZE_BYTES, 1);
+            let mut spool = create_spool("a.bin", &content, 1);
+            receiver.receive_packets(&mut spool, 10);
+            fs::write(receiver.get_path("talk.mkv"), vec![1; 7 * SIZE_BYTES]).unwrap();
+            receiver.now += Duration::from_secs(silence_s);
+            let problem = receiver.receive_packets(&mut spool, 300).problem.unwrap();
+            fs::write(receiver.get_path("more.mkv"), vec![1; DISK_BYTES / 20]).unwrap();
+            assert!(problem.contains("the disk is full"), "{problem}");
+
+            fs::remove_file(receiver.get_path("talk.mkv")).unwrap();
+            receiver.now += Duration::from_secs(5);
+            receiver.receive_packets(&mut spool, 200);
+            receiver.assert_content("a.bin", &content);
+        }
+    });
+}
+
+#[test]
+fn symbols_on_a_late_or_read_only_disk_are_kept() {
+    run_in_mount_namespace(|| {
+        for is_read_only in [false, true] {
+            let content = generate_content(SIZE_BYTES, 1);
+            let mut spool = create_spool("a.bin", &content, 1);
+            let mut receiver = Receiver::new(QUOTA_BYTES);
+            receiver.receive_packets(&mut spool, 150);
+            drop(receiver.store);
+            let (disk, directory) = (receiver.directory, TempDir::new().unwrap());
+            if is_read_only {
+                run_mount_command("mount -n -o bind,ro", &[disk.path(), directory.path()]);
+            }
+            let mut receiver = Receiver::open(directory, QUOTA_BYTES);
+            // These include a descriptor.
+            receiver.receive_packets(&mut spool, 50);
+            let path = receiver.directory.path();
+            if is_read_only {
+                run_mount_command("mount -n -o remount,bind,rw", &[path]);
+                receiver.now += Duration::from_secs(5);
+                receiver.receive_packets(&mut spool, 50);
+            } else {
+                run_mount_command("mount -n -o bind", &[disk.path(), path]);
+            }
+            receiver.receive_packets(&mut spool, 20);
+            receiver.assert_content("a.bin", &content);
+        }
+    });
+}
+
+#[test]
+fn file_completes_on_a_disk_that_was_mounted_again() {
+    run_in_mount_namespace(|| {
+        let directory = TempDir::new().unwrap();
+        run_mount_command("mount -n -t tmpfs none", &[directory.path()]);
+        let mut receiver = Receiver::open(directory, QUOTA_BYTES);
+        let content = generate_content(SIZE_BYTES, 1);
+        let mut spool = create_spool("a.bin", &content, 1);
+        receiver.receive_packets(&mut spool, 100);
+        // The descriptors of the old mount fail from now on, as those of a disconnected disk do.
+        let (path, disk) = (receiver.directory.path(), TempDir::new().unwrap());
+        run_mount_command("cp -aT", &[path, disk.path()]);
+        run_mount_command("mount -n -o remount,size=150k", &[path]);
+        receiver.receive_packets(&mut spool, 50);
+        run_mount_command(
+            "mount -n -o bind",
+            &[disk.path(), receiver.directory.path()],
+        );
+        receiver.now += Duration::from_secs(5);
+        assert_eq!(receiver.receive_packets(&mut spool, 110).problem, None);
+        receiver.assert_content("a.bin", &content);
+    });
+}
