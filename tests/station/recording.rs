@@ -307,3 +307,91 @@ fn station_starts_with_a_full_disk_and_records_once_it_has_space() {
 fn station_starts_with_a_stalled_disk_and_records_once_it_responds() {
     assert_start_with_disk_fault("stalled", 0, "too slow");
 }
+
+#[test]
+fn recording_has_the_end_of_a_turn_at_every_playout_delay_and_at_the_speaker() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let mut sender = network.start_station(0, "--audio-input generated --record own");
+    let options = format!("--record recordings --rtp-output {}", network.rtp_output);
+    let mut listener = network.start_station(1, &format!("{options} --playout-delay-ms 1000"));
+    let mut stopped = network.start_station(2, "--record stopped --playout-delay-ms 5000");
+    let start_time = read_time();
+    let grant = sender.acquire_floor();
+    let probe = network.start_probe(grant.slot, MediaKind::Audio);
+    probe.wait_for_frames(start_time, 100);
+    sender.send_command("DELETE", "/api/floor", json!({}));
+    for station in [&listener, &stopped] {
+        wait_until("the release is heard", TIMEOUT, || {
+            station.find_grant("station-0").is_none().then_some(())
+        });
+    }
+    assert!(stopped.process.terminate(TIMEOUT).unwrap().success());
+    // The playout buffer empties within the playout delay.
+    sleep(Duration::from_millis(1500));
+    for station in [&mut sender, &mut listener] {
+        assert!(station.process.terminate(TIMEOUT).unwrap().success());
+    }
+    let played_count = probe.get_frames_since(start_time).len();
+    for name in ["recordings", "own", "stopped"] {
+        let recorded_count = count_audio_frames(&network, name);
+        assert!(
+            recorded_count >= played_count,
+            "{name}: {recorded_count} of {played_count}"
+        );
+    }
+}
+
+fn count_audio_frames(network: &TestNetwork, directory_name: &str) -> usize {
+    let entries = fs::read_dir(network.get_path(directory_name)).unwrap();
+    let files = entries.map(|entry| fs::File::open(entry.unwrap().path()).unwrap());
+    let contents = files.map(|file| lectern_record::read_contents(file).unwrap());
+    (contents.map(|contents| contents.frames[MediaKind::Audio as usize].len())).sum()
+}
+
+#[test]
+fn signal_costs_no_more_at_the_longest_playout_delay() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let sender = network.start_station(0, "--audio-input generated");
+    let mut killed = network.start_station(1, "--record killed --playout-delay-ms 5000");
+    let mut stopped = network.start_station(2, "--record stopped --playout-delay-ms 5000");
+    let _listener = network.start_receiver(3);
+    let probe = network.start_probe(sender.acquire_floor().slot, MediaKind::Audio);
+    let received_count = probe.wait_for_frames(read_time(), 400).len();
+    killed.process.send_signal(Signal::SIGKILL);
+    assert!(stopped.process.terminate(TIMEOUT).unwrap().success());
+    assert!(count_audio_frames(&network, "stopped") >= received_count);
+    assert!(count_audio_frames(&network, "killed") + 200 >= received_count);
+}
+
+#[test]
+fn stalled_disk_does_not_block_the_exit() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let sender = network.start_station(0, "--audio-input generated");
+    let mut recorder = start_with_shim(&mut network, DISK_FAULT_SHIM);
+    sender.acquire_floor();
+    wait_for_recording(&network);
+    fs::write(network.get_path("stalled"), "").unwrap();
+    assert!(recorder.process.terminate(TIMEOUT).unwrap().success());
+    assert!(recorder.read_log().contains("are not recorded"));
+}
+
+#[test]
+fn release_after_the_input_has_stopped_is_no_outage() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let clip = encode_clip(&network, "testsrc2=s=320x240:r=30:d=1", "-g 10 -bf 0");
+    let input = network.allocate_address();
+    let sender = network.start_station(0, &format!("--video-input rtp://{input}"));
+    let mut recorder = network.start_station(1, "--record recordings");
+    sender.acquire_floor();
+    let source = RtpSource::start(input, 1, clip.into_iter().cycle());
+    wait_for_recording(&network);
+    drop(source);
+    sleep(Duration::from_millis(2500));
+    sender.send_command("DELETE", "/api/floor", json!({}));
+    wait_until("the release is heard", TIMEOUT, || {
+        recorder.find_grant("station-0").is_none().then_some(())
+    });
+    assert!(recorder.process.terminate(TIMEOUT).unwrap().success());
+    let summary = lectern_record::read_summary(&wait_for_recording(&network)).unwrap();
+    assert_eq!((summary.is_cut_off, summary.outages_ms), (false, vec![]));
+}

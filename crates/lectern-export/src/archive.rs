@@ -4,6 +4,7 @@
 //! of a seminar that has grown since.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use crate::error::{ExportError, Result};
@@ -29,9 +30,17 @@ pub enum VideoState {
         path: PathBuf,
         /// Its length.
         byte_count: u64,
+        /// Differs between any two videos of the seminar. See [`compute_revision`].
+        revision: u64,
         /// Its chapters and warnings.
         report: ExportReport,
     },
+}
+
+/// Identifies a video file by the time at which it was written, and by its length.
+pub fn compute_revision(metadata: &fs::Metadata) -> u64 {
+    let time_us = metadata.mtime() * 1_000_000 + metadata.mtime_nsec() / 1000;
+    (time_us as u64).wrapping_add(metadata.len())
 }
 
 /// One recording directory. Its methods wait for the disk. It has no thread unless it is exporting.
@@ -123,8 +132,10 @@ impl Archive {
     /// The report is written last, and does not parse unless it is whole.
     fn read_video(&self, seminar: &Seminar) -> Option<VideoState> {
         let path = self.get_video_path(seminar);
+        let metadata = path.metadata().ok()?;
         Some(VideoState::Ready {
-            byte_count: path.metadata().ok()?.len(),
+            byte_count: metadata.len(),
+            revision: compute_revision(&metadata),
             report: serde_json::from_slice(&fs::read(get_report_path(&path)).ok()?).ok()?,
             path,
         })

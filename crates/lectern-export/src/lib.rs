@@ -20,7 +20,7 @@ mod turn;
 mod video;
 mod worker;
 
-pub use archive::{Archive, VideoState};
+pub use archive::{Archive, VideoState, compute_revision};
 pub use catalog::{Catalog, Listing};
 pub use chapters::Chapter;
 pub use error::ExportError;

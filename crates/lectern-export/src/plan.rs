@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use crate::layout::Layout;
-use crate::seminar::{Seminar, TICK_MS, format_duration, get_length};
+use crate::seminar::{Outage, Seminar, TICK_MS, format_duration, get_length};
 use crate::turn::Turn;
 
 /// Each segment costs a keyframe, the start of a process, and the decoding of every reference chain.
@@ -74,11 +74,15 @@ impl Segment {
 
 fn format_notice(seminar: &Seminar, time_ms: u64) -> Option<String> {
     let gap = seminar.gaps_ms.iter().find(|gap| gap.contains(&time_ms))?;
-    let duration = format_duration(get_length(gap));
-    if seminar.outages.iter().any(|outage| outage.range_ms == *gap) {
-        Some(format!("An outage cost {duration}"))
+    let is_in_gap =
+        |outage: &&Outage| outage.speaker_name.is_none() && gap.contains(&outage.range_ms.start);
+    let lost_ms: u64 = (seminar.outages.iter().filter(is_in_gap))
+        .map(|outage| get_length(&outage.range_ms))
+        .sum();
+    if lost_ms > 0 {
+        Some(format!("An outage cost {}", format_duration(lost_ms)))
     } else {
         (get_length(gap) >= MIN_NOTICED_BREAK_MS)
-            .then(|| format!("Nobody was on air for {duration}"))
+            .then(|| format!("Nobody was on air for {}", format_duration(get_length(gap))))
     }
 }

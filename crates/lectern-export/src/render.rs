@@ -41,8 +41,11 @@ impl Renderer<'_> {
         let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
         let worker_count = core_count.min(MAX_WORKER_COUNT);
         let segments = plan_segments(self.seminar, &turns, worker_count);
-        let speech_ticks = mix_audio(&self.workspace, &turns, &segments, || {
-            self.add_work(AUDIO_WORK * TICK_MS)
+        let speech_ticks = retry_if_killed(|| {
+            self.completed_work.store(0, Ordering::Relaxed);
+            mix_audio(&self.workspace, &turns, &segments, || {
+                self.add_work(AUDIO_WORK * TICK_MS)
+            })
         })?;
 
         let pool = rayon::ThreadPoolBuilder::new()
@@ -59,15 +62,9 @@ impl Renderer<'_> {
                 })
                 .collect::<Result<_>>()
         })?;
-        let chapters = self.join_parts(&segments, &turns)?;
+        let chapters = retry_if_killed(|| self.join_parts(&segments, &turns))?;
 
-        let damaged_turns = turns.iter().filter(|turn| turn.damaged_byte_count > 0);
-        let file_warnings = damaged_turns.map(|turn| {
-            format!(
-                "skipped {} damaged bytes of {:?}",
-                turn.damaged_byte_count, turn.path
-            )
-        });
+        let file_warnings = turns.into_iter().filter_map(|turn| turn.warning);
         let warnings = file_warnings.chain(segment_warnings.into_iter().flatten());
         Ok((chapters, warnings.collect()))
     }
@@ -113,7 +110,6 @@ impl Renderer<'_> {
         let screen = segment.layout.screen;
         let has_thumbnails =
             screen.is_some_and(|screen| !turns[screen.turn_index].has_scene_changes());
-        let mut warning = None;
         let render_pictures = || {
             render_segment(
                 &self.workspace,
@@ -129,19 +125,19 @@ impl Renderer<'_> {
             ExportError::Ffmpeg(_) | ExportError::FfmpegKilled(_) => render_pictures(),
             _ => Err(error),
         });
-        match result {
-            // A fault of ffmpeg or of the disk recurs without the pictures.
+        let start = format_duration(self.seminar.convert_to_video_ms(segment.range_ms.start));
+        let duration = format_duration(get_length(&segment.range_ms));
+        let warning = match result {
+            // A fault of ffmpeg recurs without the pictures.
             Err(error @ ExportError::Ffmpeg(_)) => {
                 render_segment(&self.workspace, files, segment, turns, &[], false)?;
-                let start =
-                    format_duration(self.seminar.convert_to_video_ms(segment.range_ms.start));
-                let duration = format_duration(get_length(&segment.range_ms));
-                warning = Some(format!(
+                Some(format!(
                     "the video has no pictures for {duration} from {start}: {error}"
-                ));
+                ))
             }
-            result => result?,
-        }
+            has_damage => has_damage?
+                .then(|| format!("the video has damaged pictures within {duration} from {start}")),
+        };
         self.add_work(VIDEO_WORK * get_length(&segment.range_ms));
         Ok(warning)
     }
@@ -174,4 +170,11 @@ impl Renderer<'_> {
     fn add_work(&self, work: u64) {
         self.completed_work.fetch_add(work, Ordering::Relaxed);
     }
+}
+
+fn retry_if_killed<T>(run_step: impl Fn() -> Result<T>) -> Result<T> {
+    run_step().or_else(|error| match error {
+        ExportError::FfmpegKilled(_) => run_step(),
+        _ => Err(error),
+    })
 }

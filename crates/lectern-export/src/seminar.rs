@@ -1,16 +1,20 @@
 //! Groups files into seminars, and finds what their outages cost.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
-use lectern_record::{FileSummary, MIN_OUTAGE};
+use lectern_record::{FileSummary, MIN_OUTAGE, ShownTitle};
 
 /// A turn that starts this long after all earlier ones ended begins a new seminar.
 const MAX_BREAK: Duration = Duration::from_secs(20 * 60);
 /// The same, if the title changes. A hand-over may change the title within a seminar.
 const MAX_BREAK_WITH_NEW_TITLE: Duration = Duration::from_secs(30);
+/// A presenter's station announces the previous title until its user edits it, so the time of that
+/// title is divided by this.
+const PREVIOUS_TITLE_DIVISOR: u64 = 10;
 /// A longer time without any media is shortened to `SHORTENED_GAP_MS` in the video.
 const MAX_GAP_MS: u64 = 60_000;
 const SHORTENED_GAP_MS: u64 = 5000;
@@ -48,7 +52,7 @@ pub struct Seminar {
     pub start_time: SystemTime,
     /// The time until the end of the last turn.
     pub duration_ms: u64,
-    /// The first presenter's title, or else any speaker's. It may be empty.
+    /// The title that a presenter showed longest, or else any speaker. It may be empty.
     pub title: String,
     /// The files, in the order of their starts.
     pub files: Vec<SeminarFile>,
@@ -60,11 +64,11 @@ pub struct Seminar {
 
 impl Seminar {
     /// `files` are in the order of their starts, and are at least one.
-    pub(crate) fn new(files: Vec<SeminarFile>) -> Self {
+    pub(crate) fn new(files: Vec<SeminarFile>, title: String) -> Self {
         let mut seminar = Self {
             start_time: files[0].summary.start_time,
             duration_ms: 0,
-            title: select_title(&files).into(),
+            title,
             files,
             outages: Vec::new(),
             gaps_ms: Vec::new(),
@@ -160,23 +164,22 @@ impl Seminar {
 
     fn find_outages(&self) -> Vec<Outage> {
         let is_long = |length_ms| Duration::from_millis(length_ms) > MIN_OUTAGE;
-        // A gap is a break unless a speaker was lost during it.
-        let is_outage = |gap: &&Range<u64>| {
-            self.files.iter().any(|file| {
-                let is_cut_off =
-                    file.summary.is_cut_off && gap.contains(&self.get_span_ms(file).end);
-                let mut outages = self.list_outages_ms(file).into_iter();
-                is_cut_off || outages.any(|range| range.start < gap.end && gap.start < range.end)
-            })
+        // A gap is a break, except while a speaker was lost.
+        let list_lost_parts = |gap: &Range<u64>| {
+            let mut lost_ranges = Vec::new();
+            for file in &self.files {
+                let end_ms = self.get_span_ms(file).end;
+                lost_ranges.extend(self.list_outages_ms(file));
+                if file.summary.is_cut_off && gap.contains(&end_ms) {
+                    lost_ranges.push(end_ms..gap.end);
+                }
+            }
+            subtract_ranges(gap.clone(), subtract_ranges(gap.clone(), lost_ranges))
         };
-        let total_outages = self
-            .gaps_ms
-            .iter()
-            .filter(|gap| is_long(get_length(gap)))
-            .filter(is_outage);
-        let mut outages: Vec<_> = total_outages
-            .map(|gap| Outage {
-                range_ms: gap.clone(),
+        let mut outages: Vec<_> = (self.gaps_ms.iter().flat_map(list_lost_parts))
+            .filter(|range| is_long(get_length(range)))
+            .map(|range_ms| Outage {
+                range_ms,
                 speaker_name: None,
             })
             .collect();
@@ -219,10 +222,16 @@ pub(crate) fn group_files(mut files: Vec<SeminarFile>) -> Vec<Seminar> {
         let key = previous_end_time.max(file.summary.previous_seminar_end_time);
         files_by_previous_end.entry(key).or_default().push(file);
     }
-    (files_by_previous_end.into_values())
+    let mut seminars: Vec<Seminar> = Vec::new();
+    for files in files_by_previous_end
+        .into_values()
         .flat_map(split_at_breaks)
-        .map(Seminar::new)
-        .collect()
+    {
+        let previous_title = seminars.last().map_or("", |seminar| &seminar.title);
+        let title = select_title(&files, previous_title).map(|title| title.text.clone());
+        seminars.push(Seminar::new(files, title.unwrap_or_default()));
+    }
+    seminars
 }
 
 /// Finds the ends that no file records, as when the station was off, among sorted `files`.
@@ -245,9 +254,14 @@ fn split_at_breaks(files: Vec<SeminarFile>) -> Vec<Vec<SeminarFile>> {
     let mut groups: Vec<Vec<SeminarFile>> = Vec::new();
     for (preceding_break, run) in runs {
         let is_continuation = |group: &[SeminarFile]| {
-            let title = select_title(&run);
-            let has_title = |file: &SeminarFile| file.summary.title == title;
-            title.is_empty() || select_title(group).is_empty() || group.iter().any(has_title)
+            let Some(old_title) = select_title(group, "") else {
+                return true;
+            };
+            // A campus that only speaks does not change the presenter's title.
+            select_title(&run, &old_title.text).is_none_or(|title| {
+                (old_title.is_presenter && !title.is_presenter)
+                    || iter_titles(group).any(|other| other.text == title.text)
+            })
         };
         match groups.last_mut() {
             Some(group) if preceding_break < MAX_BREAK && is_continuation(group) => {
@@ -259,12 +273,26 @@ fn split_at_breaks(files: Vec<SeminarFile>) -> Vec<Vec<SeminarFile>> {
     groups
 }
 
-fn select_title(files: &[SeminarFile]) -> &str {
-    let summaries = files.iter().map(|file| &file.summary);
-    summaries
-        .filter(|summary| !summary.title.is_empty())
-        .min_by_key(|summary| !summary.was_presenter)
-        .map_or("", |summary| &summary.title)
+fn iter_titles(files: &[SeminarFile]) -> impl Iterator<Item = &ShownTitle> {
+    let titles = files.iter().flat_map(|file| &file.summary.titles);
+    titles.filter(|title| !title.text.is_empty())
+}
+
+/// Returns the title that a presenter showed longest, or else any speaker, and the first of equal ones.
+fn select_title<'a>(files: &'a [SeminarFile], previous_title: &str) -> Option<&'a ShownTitle> {
+    let mut durations_ms = BTreeMap::<_, u64>::new();
+    let get_key = |title: &'a ShownTitle| (title.is_presenter, &*title.text);
+    for title in iter_titles(files) {
+        *durations_ms.entry(get_key(title)).or_default() += get_length(&title.range_ms);
+    }
+    iter_titles(files).min_by_key(|title| {
+        let divisor = if title.text == previous_title {
+            PREVIOUS_TITLE_DIVISOR
+        } else {
+            1
+        };
+        Reverse((title.is_presenter, durations_ms[&get_key(title)] / divisor))
+    })
 }
 
 /// Returns the parts of `range` that are in none of `holes`.
@@ -307,8 +335,11 @@ mod tests {
             is_growing: false,
             summary: FileSummary {
                 speaker_name: "Namur".into(),
-                title: title.into(),
-                was_presenter: true,
+                titles: vec![ShownTitle {
+                    text: title.into(),
+                    is_presenter: true,
+                    range_ms: 0..1000 * duration_s,
+                }],
                 turn_id: None,
                 start_time: SystemTime::UNIX_EPOCH + Duration::from_secs(start_s),
                 duration_ms: 1000 * duration_s,
@@ -339,6 +370,14 @@ mod tests {
             [("Optics", 4), ("Algebra", 2), ("", 1)]
         );
         assert_eq!(seminars[0].outages, []);
+    }
+
+    #[test]
+    fn break_after_an_outage_and_a_release_is_not_lost() {
+        let mut first = build_file(0, 100, "", false);
+        first.summary.outages_ms.push(97_000..100_000);
+        let seminars = group_files(vec![first, build_file(700, 100, "", false)]);
+        assert_eq!(seminars[0].compute_lost_ms(), 3000);
     }
 
     #[test]

@@ -2,14 +2,14 @@
 
 use std::fs::File;
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use lectern_record::{Change, RecordedEvent, Speaker, StoredFrame, read_contents};
+use lectern_record::{Change, FileContents, RecordedEvent, Speaker, StoredFrame, read_contents};
 use lectern_types::{Focus, MediaKind, Pointer, SceneId};
 
 use crate::error::{ExportError, Result};
-use crate::seminar::{Seminar, SeminarFile};
+use crate::seminar::{Seminar, SeminarFile, format_duration};
 
 /// The first picture is shown from this long before its time, so that a turn starts in one layout.
 const PICTURE_LOOKAHEAD_MS: u64 = 3000;
@@ -42,7 +42,8 @@ pub(crate) struct Turn {
     pub frames: [Vec<StoredFrame>; MediaKind::ALL.len()],
     /// Each state and its start, the first at 0.
     pub states: Vec<(u64, TurnState)>,
-    pub damaged_byte_count: u64,
+    /// What the file lacks.
+    pub warning: Option<String>,
     id: Option<u64>,
 }
 
@@ -60,6 +61,7 @@ impl Turn {
         for frame in contents.frames.iter_mut().flatten() {
             frame.time_ms += span_ms.start;
         }
+        let warning = describe_damage(&file.path, &contents);
         let summary = &file.summary;
         let predecessor = earlier_turns.iter_mut().rfind(|turn| {
             (turn.id, &turn.speaker_name) == (summary.turn_id, &summary.speaker_name)
@@ -75,7 +77,7 @@ impl Turn {
             outages_ms: seminar.list_outages_ms(file),
             frames: contents.frames,
             states: replay_events(contents.events, span_ms.start),
-            damaged_byte_count: contents.damaged_byte_count,
+            warning,
             id: summary.turn_id,
             span_ms,
         })
@@ -140,6 +142,20 @@ impl Turn {
         File::open(&self.path)
             .and_then(|file| frames.iter().map(|frame| frame.read_data(&file)).collect())
             .map_err(ExportError::from_read(&self.path))
+    }
+}
+
+fn describe_damage(path: &Path, contents: &FileContents) -> Option<String> {
+    let missing_end = (contents.missing_end_ms).map(|duration_ms| {
+        format!(
+            "its end is missing or damaged, and {} are lost there",
+            format_duration(duration_ms)
+        )
+    });
+    match (contents.damaged_byte_count, missing_end) {
+        (0, missing_end) => Some(format!("{path:?} is incomplete: {}", missing_end?)),
+        (count, None) => Some(format!("skipped {count} damaged bytes of {path:?}")),
+        (count, Some(end)) => Some(format!("skipped {count} damaged bytes of {path:?}; {end}")),
     }
 }
 

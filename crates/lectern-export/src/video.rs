@@ -47,6 +47,8 @@ impl SegmentFiles {
 }
 
 /// Draws `pictures` and the overlay file. With `has_thumbnails`, it also samples the first picture.
+///
+/// Returns whether a decoder reported a damaged picture.
 pub(crate) fn render_segment(
     workspace: &Workspace<'_>,
     files: &SegmentFiles,
@@ -54,7 +56,7 @@ pub(crate) fn render_segment(
     turns: &[Turn],
     pictures: &[Picture],
     has_thumbnails: bool,
-) -> Result<()> {
+) -> Result<bool> {
     let frame_count = get_length(&segment.range_ms) * FRAMES_PER_SECOND / 1000;
     let trim = format!("trim=end_frame={frame_count}");
     let (mut inputs, mut outputs) = (String::new(), String::new());
@@ -115,7 +117,7 @@ pub(crate) fn render_segment(
     for index in 0..pictures.len() {
         workspace.remove_file(&files.get_clip_name(index));
     }
-    result
+    Ok(result?.to_lowercase().contains("error while decoding"))
 }
 
 /// Returns the filters that copy the streams `pictureN` onto the background, without an end.

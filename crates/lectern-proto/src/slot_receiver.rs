@@ -64,6 +64,12 @@ impl SlotReceiver {
         receiver.poll_late_frame()
     }
 
+    /// Returns the receiver of `grant`, if its frames are being output.
+    pub(crate) fn find_receiver(&self, grant: GrantId) -> Option<&MediaReceiver> {
+        let (current_grant, receiver) = self.current.as_ref().filter(|_| !self.is_held_down)?;
+        (*current_grant == grant).then_some(receiver)
+    }
+
     pub(crate) fn set_playout_delay(&mut self, playout_delay: Duration) {
         for (_, receiver) in self.current.iter_mut().chain(&mut self.previous) {
             receiver.set_playout_delay(playout_delay);

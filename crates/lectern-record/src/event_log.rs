@@ -8,6 +8,7 @@ use lectern_types::{
 };
 
 use crate::event::{Change, Speaker};
+use crate::reorder::MAX_REPAIR_AGE;
 
 /// A longer time without a frame or a screen confirmation is an outage.
 pub const MIN_OUTAGE: Duration = Duration::from_millis(1500);
@@ -22,12 +23,18 @@ pub(crate) struct EventLog {
     /// The value of `state` before `pending_changes`.
     previous_state: Vec<Change>,
     pending_changes: Vec<TimedChange>,
-    /// The time from the capture to the output of the newest audio frame.
+    /// The time from the capture to the output of the newest audio frame, up to [`MAX_REPAIR_AGE`].
+    ///
+    /// A frame that is later has waited for a repair in a long playout buffer.
     pub playout_delay: Duration,
     /// The time of the newest frame or screen confirmation.
     activity_time: Option<LocalTime>,
     /// Whether the speaker has switched every source off, so that silence is no outage.
     is_idle: bool,
+    /// Whether the speaker has announced the end of the turn.
+    pub is_released: bool,
+    /// Whether even the speaker's control packets have been missing since the last activity.
+    was_silent: bool,
     has_ended: bool,
 }
 
@@ -35,7 +42,8 @@ impl EventLog {
     /// Logs a frame whose capture time is on the recording's timeline.
     pub(crate) fn handle_frame(&mut self, output_time: LocalTime, frame: &OutputFrame) {
         if frame.kind == MediaKind::Audio {
-            self.playout_delay = output_time - frame.capture_time;
+            self.playout_delay = MAX_REPAIR_AGE.min(output_time - frame.capture_time);
+            return self.handle_activity(frame.capture_time);
         } else if frame.kind == MediaKind::Screen {
             self.set_state(frame.capture_time, Change::Scene(frame.scene));
         }
@@ -46,6 +54,7 @@ impl EventLog {
     /// Logs that the speaker's media was current at `time`, which ends an outage.
     pub(crate) fn handle_activity(&mut self, time: LocalTime) {
         self.log_outage(time);
+        self.was_silent = false;
         self.activity_time = self.activity_time.max(Some(time));
     }
 
@@ -62,6 +71,8 @@ impl EventLog {
             SlotState::Held(holder) if holder.grant == grant => holder,
             _ => return self.log_end(time),
         };
+        self.was_silent |=
+            Duration::from_millis(floor.silence_ms[grant.slot.index()].into()) >= MIN_OUTAGE;
         if std::mem::take(&mut self.has_ended) {
             // Repeating the state cancels the end.
             self.state.retain(|change| {
@@ -130,7 +141,10 @@ impl EventLog {
 
     fn log_end(&mut self, time: LocalTime) {
         if !std::mem::replace(&mut self.has_ended, true) {
-            let is_cut_off = self.log_outage(time);
+            // A speaker that is heard up to its release has only stopped its sources.
+            let is_outage = (self.was_silent || !self.is_released) && self.log_outage(time);
+            let is_cut_off = is_outage && !self.is_released;
+            self.activity_time = self.activity_time.max(self.is_released.then_some(time));
             self.pending_changes
                 .push((time, Change::End { is_cut_off }));
         }

@@ -17,6 +17,8 @@ use crate::muxer::{Muxer, serialize_unfinished_prefix};
 /// What is known of a file whether it is open or not.
 struct FileState {
     path: PathBuf,
+    /// The device of the directory in which the file was created.
+    device: u64,
     /// The length without the index.
     length: u64,
     start_time: LocalTime,
@@ -83,12 +85,14 @@ impl RecordingFile {
             }
             path.set_file_name(format!("{stem}_{suffix}.mkv"));
         };
-        File::open(directory)?.sync_all()?;
+        let directory = File::open(directory)?;
+        directory.sync_all()?;
         Ok(Self {
             file,
             unwritten_bytes: header,
             state: FileState {
                 path,
+                device: directory.metadata()?.dev(),
                 length: 0,
                 start_time,
                 muxer,
@@ -106,6 +110,12 @@ impl RecordingFile {
             version: read_version(&self.file)?,
             state: self.state,
         })
+    }
+
+    /// Returns whether a disk has been mounted over the file, or its disk has been detached.
+    pub(crate) fn has_disk_changed(&self) -> bool {
+        let metadata = (self.state.path.ancestors().skip(1)).find_map(|path| path.metadata().ok());
+        metadata.is_some_and(|metadata| metadata.dev() != self.state.device)
     }
 
     pub(crate) fn has_track(&self, kind: MediaKind) -> bool {

@@ -5,12 +5,14 @@
 
 mod bitstream;
 mod chain;
+mod checksum;
 mod directory;
 mod element;
 mod event;
 mod event_log;
 mod file;
 mod muxer;
+mod queue;
 mod reader;
 mod recorder;
 mod recording;
@@ -28,7 +30,7 @@ pub use event::{Change, RecordedEvent, Speaker};
 pub use event_log::MIN_OUTAGE;
 pub use muxer::serialize_clip;
 pub use reader::{
-    FileContents, FileSummary, StoredFrame, is_unfinished, read_contents, read_summary,
+    FileContents, FileSummary, ShownTitle, StoredFrame, is_unfinished, read_contents, read_summary,
 };
 pub use recorder::{RecordError, Recorder};
 pub use skip_frame::is_skip_frame;

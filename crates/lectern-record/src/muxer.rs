@@ -1,6 +1,7 @@
 //! Lays out a Matroska file that is valid after every append, and indexed once it is finished.
 //!
 //! The segment has space for a SeekHead, then Info, Tracks, and clusters alternating with events.
+//! A checksum follows Info and each cluster and batch of events.
 //! Finishing appends Cues and a summary, and only then writes the SeekHead and the segment's size.
 
 use std::io;
@@ -10,6 +11,7 @@ use lectern_rtp::{get_clock_rate, read_opus_duration};
 use lectern_types::{MediaKind, MediaSet};
 use webm_iterable::matroska_spec::{Master, MatroskaSpec as Element};
 
+use crate::checksum::serialize_checksum;
 use crate::element::{
     Block, SegmentInfo, build_cue_point, build_info, build_seek_head, build_simple_block,
     build_track_entry, element_id, serialize_ebml_header, serialize_element,
@@ -39,6 +41,8 @@ pub(crate) struct Muxer {
     cluster_ms: u64,
     duration_ms: u64,
     duration_offset: u64,
+    /// The Info element up to the value of the duration.
+    info_prefix: Vec<u8>,
     tracks_position: u64,
     /// The length of the segment's data.
     end_position: u64,
@@ -70,8 +74,13 @@ impl Muxer {
             ..Self::default()
         };
         let mut bytes = serialize_unfinished_prefix()?;
-        muxer.append_element(&build_info(info), &mut bytes)?;
-        muxer.duration_offset = (bytes.len() - size_of::<f64>()) as u64;
+        let info = build_info(info);
+        muxer.info_prefix = serialize_element(&info)?;
+        muxer
+            .info_prefix
+            .truncate(muxer.info_prefix.len() - size_of::<f64>());
+        muxer.duration_offset = (bytes.len() + muxer.info_prefix.len()) as u64;
+        muxer.append_element(&info, &mut bytes)?;
         muxer.tracks_position = muxer.end_position;
         muxer.append_element(&Element::Tracks(Master::Full(entries)), &mut bytes)?;
         Ok((muxer, bytes))
@@ -115,12 +124,11 @@ impl Muxer {
         Ok(())
     }
 
-    /// Returns the file offset and the current value of the header's duration field.
-    pub(crate) fn get_duration_field(&self) -> (u64, [u8; 8]) {
-        (
-            self.duration_offset,
-            (self.duration_ms.max(1) as f64).to_be_bytes(),
-        )
+    /// Returns the file offset and the current value of the header's duration field, with its checksum.
+    pub(crate) fn get_duration_field(&self) -> (u64, Vec<u8>) {
+        let duration = (self.duration_ms.max(1) as f64).to_be_bytes();
+        let checksum = serialize_checksum(&[&self.info_prefix[..], &duration].concat());
+        (self.duration_offset, [&duration[..], &checksum].concat())
     }
 
     /// Returns the bytes that finish the file: those to append, and those that replace its start.
@@ -131,6 +139,7 @@ impl Muxer {
             cue_points.map(|&(time_ms, kind, position)| build_cue_point(time_ms, kind, position));
         let mut trailer = serialize_element(&Element::Cues(Master::Full(cue_points.collect())))?;
         trailer.extend(serialize_element(&build_event_element(&self.summary)?)?);
+        trailer.extend(serialize_checksum(&trailer));
         let seek_head = serialize_element(&build_seek_head([
             (element_id::INFO, SEEK_HEAD_BYTES as u64),
             (element_id::TRACKS, self.tracks_position),
@@ -141,7 +150,8 @@ impl Muxer {
     }
 
     fn append_element(&mut self, element: &Element, bytes: &mut Vec<u8>) -> io::Result<()> {
-        let element_bytes = serialize_element(element)?;
+        let mut element_bytes = serialize_element(element)?;
+        element_bytes.extend(serialize_checksum(&element_bytes));
         self.end_position += element_bytes.len() as u64;
         bytes.extend(element_bytes);
         Ok(())

@@ -1,20 +1,20 @@
-//! The queue that isolates the live seminar from the disk.
+//! The interface that isolates the live seminar from the disk.
 
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::sync::mpsc::{SyncSender, sync_channel};
-use std::thread::JoinHandle;
+use std::sync::mpsc::{Receiver, RecvTimeoutError, sync_channel};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
-use lectern_types::{FloorView, LinkStats, LocalTime, OutputFrame, SlotState, StateView};
+use lectern_types::{FloorView, GrantId, LinkStats, LocalTime, OutputFrame, SlotState, StateView};
 
 use crate::directory::is_invalid_path;
+use crate::queue::{Message, Payload, Queue};
 use crate::status::{RecordingStatus, SharedStatus};
-use crate::writer::{Message, Payload, Writer};
+use crate::writer::Writer;
 
-/// Frames that may wait for the disk: about 30 s of four full senders, or 50 MB.
-const QUEUE_CAPACITY: usize = 16_384;
+/// The time without progress of the disk after which the remaining frames are given up at the exit.
+const EXIT_STALL_TIMEOUT: Duration = Duration::from_secs(8);
 /// The longest time for which a stalled disk delays the start.
 const FIRST_PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -26,9 +26,11 @@ pub struct RecordError {
     source: io::Error,
 }
 
-/// Records every frame that it is given. Dropping it writes the remaining frames.
+/// Records every frame that it is given. Dropping it writes the remaining frames, unless the disk stalls.
 pub struct Recorder {
-    writer: Option<(SyncSender<Message>, JoinHandle<()>)>,
+    queue: Arc<Queue>,
+    /// Is disconnected when the writer thread ends.
+    probe_receiver: Mutex<Receiver<io::Result<()>>>,
     status: SharedStatus,
 }
 
@@ -42,23 +44,27 @@ impl Recorder {
             directory: directory.into(),
             source,
         };
-        let (sender, receiver) = sync_channel(QUEUE_CAPACITY);
+        let queue = Arc::<Queue>::default();
+        let writer_queue = queue.clone();
         let (probe_sender, probe_receiver) = sync_channel(1);
         let status = SharedStatus::default();
         let mut writer = Writer::new(directory.into(), status.clone());
-        let thread = std::thread::Builder::new()
+        std::thread::Builder::new()
             .name("recorder".into())
             .spawn(move || {
                 _ = probe_sender.send(writer.check_directory());
-                writer.process_queue(&receiver);
+                writer.process_queue(&writer_queue);
             })
             .map_err(build_error)?;
-        match probe_receiver.recv_timeout(FIRST_PROBE_TIMEOUT) {
+        let first_probe = probe_receiver.recv_timeout(FIRST_PROBE_TIMEOUT);
+        let recorder = Self {
+            queue,
+            probe_receiver: probe_receiver.into(),
+            status,
+        };
+        match first_probe {
             Ok(Err(error)) if is_invalid_path(&error) => Err(build_error(error)),
-            _ => Ok(Self {
-                writer: Some((sender, thread)),
-                status,
-            }),
+            _ => Ok(recorder),
         }
     }
 
@@ -68,18 +74,17 @@ impl Recorder {
             speaker_name: speaker_name.clone(),
             frame: frame.clone(),
         };
-        self.enqueue_frame(now, payload);
+        self.enqueue_message(now, payload);
     }
 
     /// Queues an audio frame that was repaired at `now`, too late to be played.
     pub fn record_late_frame(&self, now: LocalTime, frame: &OutputFrame) {
-        self.enqueue_frame(now, Payload::LateFrame(frame.clone()));
+        self.enqueue_message(now, Payload::LateFrame(frame.clone()));
     }
 
-    fn enqueue_frame(&self, now: LocalTime, payload: Payload) {
-        if !self.enqueue_message(now, payload) {
-            self.status.record_failure(1, None);
-        }
+    /// Queues that the holder released `grant`. Call it before the views that lack the holder.
+    pub fn record_release(&self, now: LocalTime, grant: GrantId) {
+        self.enqueue_message(now, Payload::Release(grant));
     }
 
     /// Queues the seminar, the speakers, the pointer and the focus areas. Call it on every change.
@@ -111,25 +116,35 @@ impl Recorder {
         self.status.get_snapshot()
     }
 
-    /// Returns `false` if the queue is full.
-    fn enqueue_message(&self, now: LocalTime, payload: Payload) -> bool {
-        let message = Message {
+    fn enqueue_message(&self, now: LocalTime, payload: Payload) {
+        let dropped_frame_count = self.queue.push_message(Message {
             output_time: now,
             enqueue_time: Instant::now(),
             payload,
-        };
-        self.writer
-            .as_ref()
-            .is_some_and(|(sender, _)| sender.try_send(message).is_ok())
+        });
+        if dropped_frame_count > 0 {
+            self.status.record_failure(dropped_frame_count, None);
+        }
     }
 }
 
 impl Drop for Recorder {
     fn drop(&mut self) {
-        if let Some((sender, thread)) = self.writer.take() {
-            drop(sender);
-            if thread.join().is_err() {
-                tracing::error!("the recorder thread panicked");
+        self.queue.close_queue();
+        let receiver = (self.probe_receiver.get_mut()).unwrap_or_else(PoisonError::into_inner);
+        let mut progress = (self.status.get_operation_count(), Instant::now());
+        while !matches!(
+            receiver.recv_timeout(EXIT_STALL_TIMEOUT / 20),
+            Err(RecvTimeoutError::Disconnected)
+        ) {
+            let operation_count = self.status.get_operation_count();
+            if operation_count != progress.0 {
+                progress = (operation_count, Instant::now());
+            } else if progress.1.elapsed() >= EXIT_STALL_TIMEOUT {
+                let backlog_s = self.get_status().backlog.as_secs();
+                return tracing::error!(
+                    "the recording disk does not respond, so the last {backlog_s} s are not recorded"
+                );
             }
         }
     }

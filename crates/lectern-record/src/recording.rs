@@ -157,6 +157,13 @@ impl Recording {
         }
     }
 
+    /// Returns whether the file is closed and no frame waits for it.
+    pub(crate) fn is_idle(&self) -> bool {
+        self.open_file.is_none()
+            && self.pending_frames.is_empty()
+            && self.reorder_queue.iter_frames().next().is_none()
+    }
+
     pub(crate) fn get_pending_frame_count(&self) -> usize {
         self.pending_frames.len()
     }
@@ -232,7 +239,10 @@ impl Recording {
         }
 
         let (file, byte_count) = match self.take_file() {
-            Some(file) if new_frames.iter().all(|frame| file.has_track(frame.kind)) => {
+            Some(file)
+                if new_frames.iter().all(|frame| file.has_track(frame.kind))
+                    && !file.has_disk_changed() =>
+            {
                 file.append_batch(new_frames, changes)?
             }
             previous_file => {

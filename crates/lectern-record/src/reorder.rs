@@ -7,7 +7,7 @@ use lectern_types::{FrameIndex, LocalTime, MediaKind, OutputFrame};
 
 /// The age up to which a missing audio frame may still be repaired. With the interval between
 /// writes, it stays under the 2 s that a power cut may cost.
-const MAX_REPAIR_AGE: Duration = Duration::from_millis(1400);
+pub(crate) const MAX_REPAIR_AGE: Duration = Duration::from_millis(1400);
 
 /// The frames of one grant, with their output times. All of them wait behind a gap in the audio,
 /// so that the tracks stay interleaved. Without a gap nothing waits.
@@ -23,12 +23,15 @@ impl ReorderQueue {
         self.entries.push_back((output_time, frame));
     }
 
-    /// Inserts an audio `frame` that was not played, unless its position has left the queue.
+    /// Inserts an audio `frame` that was not played, unless it is queued or its position has left the queue.
     pub(crate) fn insert_late_frame(&mut self, output_time: LocalTime, frame: OutputFrame) {
         let is_later = |index: FrameIndex| index.0.wrapping_sub(frame.index.0) as i32 >= 0;
         if !self.last_audio_index.is_some_and(is_later) {
             let queue_index = (self.iter_frames())
                 .position(|queued| queued.kind == MediaKind::Audio && is_later(queued.index));
+            if queue_index.is_some_and(|index| self.entries[index].1.index == frame.index) {
+                return;
+            }
             self.entries.insert(
                 queue_index.unwrap_or(self.entries.len()),
                 (output_time, frame),

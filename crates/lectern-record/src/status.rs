@@ -22,6 +22,7 @@ pub struct RecordingStatus {
 struct State {
     status: RecordingStatus,
     backlog_start_time: Option<Instant>,
+    operation_count: u64,
 }
 
 /// The lock is never held during a disk operation.
@@ -52,6 +53,17 @@ impl SharedStatus {
         status.dropped_frame_count += dropped_frame_count as u64;
         status.failure_count += 1;
         status.error = error;
+    }
+
+    /// Returns a number that grows as long as the disk makes progress.
+    pub(crate) fn get_operation_count(&self) -> u64 {
+        self.lock_state().operation_count
+    }
+
+    pub(crate) fn record_operation_start(&self, backlog_start_time: Instant) {
+        let mut state = self.lock_state();
+        state.operation_count += 1;
+        state.backlog_start_time = Some(backlog_start_time);
     }
 
     pub(crate) fn set_backlog_start_time(&self, time: Option<Instant>) {

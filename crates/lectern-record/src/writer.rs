@@ -3,14 +3,13 @@
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant, SystemTime};
 
-use lectern_types::limits::SLOT_COUNT;
-use lectern_types::{FloorView, GrantId, LocalTime, OutputFrame, StateView};
+use lectern_types::{FloorView, GrantId, LocalTime, StateView};
 
 use crate::directory::probe_directory;
 use crate::event::Change;
+use crate::queue::{Message, Payload, Queue};
 use crate::recording::{MAX_FRAME_AGE, REPETITION_DELAY, Recording};
 use crate::seminar_end::{SeminarEnd, SeminarEndDetector};
 use crate::status::SharedStatus;
@@ -25,27 +24,6 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// previous one ended.
 const MAX_END_REPORT_DELAY: Duration = Duration::from_secs(5);
 
-/// An element of the queue. `output_time` and `enqueue_time` are one instant on two clocks.
-pub(crate) struct Message {
-    pub output_time: LocalTime,
-    pub enqueue_time: Instant,
-    pub payload: Payload,
-}
-
-pub(crate) enum Payload {
-    Frame {
-        speaker_name: Arc<str>,
-        frame: OutputFrame,
-    },
-    LateFrame(OutputFrame),
-    /// The newest screen frame of `grant` was still on the speaker's screen at `time`.
-    ScreenConfirmation {
-        grant: GrantId,
-        time: LocalTime,
-    },
-    Views(Box<(FloorView, StateView)>),
-}
-
 struct ScheduledRecording {
     recording: Recording,
     write_time: Instant,
@@ -56,7 +34,8 @@ struct ScheduledRecording {
 pub(crate) struct Writer {
     directory: PathBuf,
     status: SharedStatus,
-    recordings: [Option<ScheduledRecording>; SLOT_COUNT],
+    /// The newest turn of each slot, and those before it whose files are open, oldest first.
+    recordings: Vec<ScheduledRecording>,
     /// Present while the latest disk operation has failed.
     probe_time: Option<Instant>,
     /// The output time and the enqueue time of the newest message.
@@ -91,35 +70,46 @@ impl Writer {
         probe_directory(&self.directory).inspect_err(|error| self.report_failure(0, error))
     }
 
-    /// Runs until the queue is disconnected, and then writes the remaining frames.
-    pub(crate) fn process_queue(mut self, receiver: &Receiver<Message>) {
+    /// Runs until the queue is closed, and then writes the remaining frames.
+    pub(crate) fn process_queue(mut self, queue: &Queue) {
         loop {
             self.status
                 .set_backlog_start_time(self.get_backlog_start_time());
-            let first_message = match receiver.recv_timeout(self.compute_timeout()) {
-                Err(RecvTimeoutError::Disconnected) => break,
-                result => result.ok(),
+            let Some(messages) = queue.take_messages(self.compute_timeout()) else {
+                break;
             };
             // The whole backlog goes into one write, so a slow disk gets fewer and larger writes.
-            for message in first_message.into_iter().chain(receiver.try_iter()) {
+            for message in messages {
                 self.handle_message(message);
             }
             self.advance_time(self.estimate_time());
-            for slot_index in 0..SLOT_COUNT {
-                if self.recordings[slot_index]
-                    .as_ref()
-                    .is_some_and(|entry| entry.write_time <= Instant::now())
-                {
-                    self.write_recording(slot_index, REPETITION_DELAY);
+            for index in 0..self.recordings.len() {
+                if self.recordings[index].write_time <= Instant::now() {
+                    self.write_recording(index, REPETITION_DELAY);
                 }
             }
+            self.remove_replaced_recordings();
             if self.probe_time.is_some_and(|time| time <= Instant::now()) {
                 _ = self.check_directory();
             }
         }
         self.advance_time(LocalTime::from_micros(i64::MAX));
-        for slot_index in 0..SLOT_COUNT {
-            self.end_file(slot_index);
+        for index in 0..self.recordings.len() {
+            self.end_file(index);
+        }
+    }
+
+    /// Forgets each turn that has a successor in its slot, once all of it is on the disk.
+    fn remove_replaced_recordings(&mut self) {
+        for index in (0..self.recordings.len()).rev() {
+            let (entry, later_entries) = (&self.recordings[index], &self.recordings[index + 1..]);
+            let slot = entry.recording.grant.slot;
+            if entry.backlog_start_time.is_none()
+                && entry.recording.is_idle()
+                && (later_entries.iter()).any(|later| later.recording.grant.slot == slot)
+            {
+                self.recordings.remove(index);
+            }
         }
     }
 
@@ -129,7 +119,7 @@ impl Writer {
     }
 
     fn advance_time(&mut self, now: LocalTime) {
-        for entry in self.recordings.iter_mut().flatten() {
+        for entry in &mut self.recordings {
             entry.recording.release_frames(Some(now));
         }
         if let Some(end) = self.end_detector.take_due_end(now) {
@@ -147,16 +137,15 @@ impl Writer {
             .duration_since(SystemTime::UNIX_EPOCH);
         let unix_time_ms = unix_time.unwrap_or_default().as_millis() as u64;
         let previous_end = Change::PreviousSeminarEnd { unix_time_ms };
-        for slot_index in 0..SLOT_COUNT {
-            if let Some(ScheduledRecording { recording, .. }) = &mut self.recordings[slot_index]
-                && (is_commanded || time - recording.start_time > MAX_END_REPORT_DELAY)
-            {
+        for index in 0..self.recordings.len() {
+            let recording = &mut self.recordings[index].recording;
+            if is_commanded || time - recording.start_time > MAX_END_REPORT_DELAY {
                 recording.release_frames(None);
                 recording.event_log.log_seminar_end(time, unix_time_ms);
-                self.end_file(slot_index);
+                self.end_file(index);
             }
         }
-        for ScheduledRecording { recording, .. } in self.recordings.iter_mut().flatten() {
+        for ScheduledRecording { recording, .. } in &mut self.recordings {
             recording.is_suspended = is_commanded;
             recording.event_log.set_state(time, previous_end.clone());
         }
@@ -173,18 +162,18 @@ impl Writer {
         else {
             return;
         };
-        for entry in self.recordings.iter_mut().flatten() {
+        for entry in &mut self.recordings {
             entry.recording.handle_views(now, views);
         }
     }
 
     fn find_recording(&mut self, grant: GrantId) -> Option<&mut Recording> {
-        let entry = self.recordings[grant.slot.index()].as_mut()?;
-        (entry.recording.grant == grant).then_some(&mut entry.recording)
+        let mut recordings = self.recordings.iter_mut().map(|entry| &mut entry.recording);
+        recordings.find(|recording| recording.grant == grant)
     }
 
     fn compute_timeout(&self) -> Duration {
-        let entries = self.recordings.iter().flatten();
+        let entries = self.recordings.iter();
         let due_times = entries.map(|entry| entry.write_time).chain(self.probe_time);
         due_times
             .min()
@@ -192,14 +181,14 @@ impl Writer {
     }
 
     fn get_backlog_start_time(&self) -> Option<Instant> {
-        let entries = self.recordings.iter().flatten();
+        let entries = self.recordings.iter();
         entries.filter_map(|entry| entry.backlog_start_time).min()
     }
 
     /// Publishes the backlog before an operation that may block. Later frames wait in the queue.
     fn start_disk_operation(&self) {
         let start_time = self.get_backlog_start_time().unwrap_or_else(Instant::now);
-        self.status.set_backlog_start_time(Some(start_time));
+        self.status.record_operation_start(start_time);
     }
 
     fn handle_message(&mut self, message: Message) {
@@ -228,8 +217,14 @@ impl Writer {
                     recording.confirm_screen(time);
                 }
             }
+            Payload::Release(grant) => {
+                if let Some(recording) = self.find_recording(grant) {
+                    recording.release_frames(None);
+                    recording.event_log.is_released = true;
+                }
+            }
             Payload::Views(views) => {
-                let entries = self.recordings.iter().flatten();
+                let entries = self.recordings.iter();
                 let playout_delay = entries
                     .map(|entry| entry.recording.event_log.playout_delay)
                     .max();
@@ -244,57 +239,47 @@ impl Writer {
         }
     }
 
-    /// Returns the recording of `grant`, which replaces that of an earlier grant of its slot.
+    /// Returns the recording of `grant`, which is added if it is new.
     fn select_recording(
         &mut self,
         grant: GrantId,
         speaker_name: &Arc<str>,
     ) -> &mut ScheduledRecording {
-        let slot_index = grant.slot.index();
-        if self.recordings[slot_index]
-            .as_ref()
-            .is_some_and(|entry| entry.recording.grant != grant)
-        {
-            self.end_file(slot_index);
-            self.recordings[slot_index] = None;
+        let mut entries = self.recordings.iter();
+        if let Some(index) = entries.position(|entry| entry.recording.grant == grant) {
+            return &mut self.recordings[index];
         }
-        self.recordings[slot_index].get_or_insert_with(|| {
-            let mut recording = Recording::new(grant, speaker_name.clone(), self.clock_sample.0);
-            if let Some(change) = self.previous_end.clone() {
-                recording.event_log.set_state(recording.start_time, change);
-            }
-            if let Some(views) = &self.views {
-                // The state precedes the first frame.
-                recording.handle_views(self.clock_sample.0 - MAX_FRAME_AGE, views);
-            }
-            ScheduledRecording {
-                recording,
-                write_time: Instant::now() + FIRST_WRITE_DELAY,
-                backlog_start_time: None,
-            }
-        })
+        let mut recording = Recording::new(grant, speaker_name.clone(), self.clock_sample.0);
+        if let Some(change) = self.previous_end.clone() {
+            recording.event_log.set_state(recording.start_time, change);
+        }
+        if let Some(views) = &self.views {
+            // The state precedes the first frame.
+            recording.handle_views(self.clock_sample.0 - MAX_FRAME_AGE, views);
+        }
+        self.recordings.push(ScheduledRecording {
+            recording,
+            write_time: Instant::now() + FIRST_WRITE_DELAY,
+            backlog_start_time: None,
+        });
+        self.recordings.last_mut().expect("an entry was added")
     }
 
-    /// Writes all of a slot's frames, and finishes its file.
-    fn end_file(&mut self, slot_index: usize) {
-        if let Some(entry) = &mut self.recordings[slot_index] {
-            entry.recording.release_frames(None);
-        }
-        self.write_recording(slot_index, Duration::ZERO);
-        if let Some(entry) = &mut self.recordings[slot_index]
-            && let Err(error) = entry.recording.end_file()
-        {
+    /// Writes all of a turn's frames, and finishes its file.
+    fn end_file(&mut self, index: usize) {
+        self.recordings[index].recording.release_frames(None);
+        self.write_recording(index, Duration::ZERO);
+        self.start_disk_operation();
+        if let Err(error) = self.recordings[index].recording.end_file() {
             self.report_failure(0, &error);
         }
     }
 
-    /// Writes a slot's frames, and its static screen up to `repetition_delay` before the present.
-    fn write_recording(&mut self, slot_index: usize, repetition_delay: Duration) {
+    /// Writes a turn's frames, and its static screen up to `repetition_delay` before the present.
+    fn write_recording(&mut self, index: usize, repetition_delay: Duration) {
         self.start_disk_operation();
         let now = self.estimate_time();
-        let Some(entry) = &mut self.recordings[slot_index] else {
-            return;
-        };
+        let entry = &mut self.recordings[index];
         entry.write_time = Instant::now() + WRITE_INTERVAL;
         entry.backlog_start_time = None;
         let recording = &mut entry.recording;

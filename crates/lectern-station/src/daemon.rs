@@ -148,7 +148,7 @@ impl Daemon {
         let files = self.shared.access_driver(|driver| {
             driver.is_stopped = true;
             driver.check_health(driver.clock.read_time());
-            (driver.event_sink.take(), driver.recorder.take())
+            (driver.event_sink.take(), driver.take_recorder())
         });
         // This waits for the disk, so it happens outside the lock.
         drop(files);

@@ -28,6 +28,7 @@ mod persistence;
 mod presenter_loss;
 mod priority;
 mod recorded_screens;
+mod recorder_feed;
 mod rtp_output;
 mod shared;
 mod shown_pages;

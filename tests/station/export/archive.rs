@@ -116,6 +116,18 @@ fn video_of_0_2_0_is_served_until_its_seminar_grows() {
     assert_refused(&station, "GET", first_url, (409, "has grown"));
     assert_eq!(list_video_directory(&network, ".mp4").len(), 1);
 
+    // A video that is made again of equally long recordings has another URL too.
+    for name in list_video_directory(&network, ".json") {
+        fs::remove_file(network.get_path(&format!("recordings/videos/{name}"))).unwrap();
+    }
+    let (second_url, video) = (video["url"].clone(), export_seminar(&station, SEMINAR_PATH));
+    assert_refused(
+        &station,
+        "GET",
+        second_url.as_str().unwrap(),
+        (409, "exported again"),
+    );
+
     drop(station);
     let restarted_station = network.start_station(0, "--record recordings");
     assert_eq!(get_json(&restarted_station, SEMINAR_PATH)["video"], video);

@@ -10,7 +10,7 @@ use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use axum::response::Response;
 use axum::routing::{get, post};
-use lectern_export::{Archive, ExportError, Listing, Seminar, VideoState};
+use lectern_export::{Archive, ExportError, Listing, Seminar, VideoState, compute_revision};
 use lectern_station::{OutgoingFile, StationError, build_file_name};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -126,10 +126,10 @@ fn describe_seminar(seminar: &Seminar, video: &VideoState) -> Value {
             VideoState::Outdated => json!({"state": "outdated"}),
             VideoState::Exporting(progress) => json!({"state": "exporting", "progress": progress}),
             VideoState::Failed(error) => json!({"state": "failed", "error": error}),
-            VideoState::Ready { byte_count, report, .. } => json!({
+            VideoState::Ready { byte_count, revision, report, .. } => json!({
                 "state": "ready",
                 "name": format_video_name(&seminar.get_id(), &seminar.title),
-                "url": format!("/api/recordings/{}/video?revision={}", seminar.get_id(), seminar.count_bytes()),
+                "url": format!("/api/recordings/{}/video?revision={revision}", seminar.get_id()),
                 "size_bytes": byte_count,
                 "duration_ms": report.video_ms,
                 "warnings": report.warnings,
@@ -188,7 +188,18 @@ async fn download_video(
     request: DownloadRequest,
 ) -> Result<Response, ApiError> {
     let (name, path) = find_video(&context, id, query.revision).await?;
-    let open_file = move || Ok(File::open(path)?);
+    let open_file = move || {
+        let file = File::open(path)?;
+        // The video may have been made again while this request waited.
+        let revision = compute_revision(&file.metadata()?);
+        if query.revision.is_some_and(|expected| expected != revision) {
+            return Err(ApiError::new(
+                StatusCode::CONFLICT,
+                "the video has been made again",
+            ));
+        }
+        Ok(file)
+    };
     request.serve_file(&name, "video/mp4", open_file).await
 }
 
@@ -221,14 +232,15 @@ async fn find_video(
     revision: Option<u64>,
 ) -> Result<(String, PathBuf), ApiError> {
     access_seminar(context, id, move |archive, seminar| {
-        let is_current = revision.is_none_or(|revision| revision == seminar.count_bytes());
+        let is_current = |actual| revision.is_none_or(|expected| expected == actual);
         let reason = match archive.get_video_state(seminar) {
-            VideoState::Ready { path, .. } if is_current => {
+            VideoState::Ready { path, revision, .. } if is_current(revision) => {
                 return Ok((format_video_name(&seminar.get_id(), &seminar.title), path));
             }
-            VideoState::Ready { .. } | VideoState::Outdated => {
-                "has grown since that video was made"
+            VideoState::Ready { .. } => {
+                "has grown or been exported again since that video was made"
             }
+            VideoState::Outdated => "has grown since that video was made",
             VideoState::Exporting(_) => "is still being exported",
             VideoState::Missing | VideoState::Failed(_) => "has no video yet",
         };

@@ -152,3 +152,37 @@ fn job_reports_progress_and_leaves_nothing_when_cancelled() {
     assert!(matches!(job.wait_for_result(), Err(ExportError::Cancelled)));
     assert_eq!(count_entries(directory.path()), 1);
 }
+
+#[test]
+fn no_changed_byte_alters_a_frame_or_an_event_unreported() {
+    let (directory, bytes) = record_talk();
+    let path = directory.path().join("talk.mkv");
+    let read_recording = |bytes: &[u8]| {
+        fs::write(&path, bytes).unwrap();
+        let (summary, file) = (read_summary(&path).ok()?, fs::File::open(&path).unwrap());
+        let contents = read_contents(&file).unwrap();
+        let frames = contents.frames.iter().flatten();
+        let frames = frames.map(|frame| (frame.time_ms, frame.read_data(&file).unwrap()));
+        (contents.damaged_byte_count == 0 && contents.missing_end_ms.is_none()).then(|| {
+            (
+                summary.start_time,
+                Vec::from_iter(frames),
+                contents.events.clone(),
+            )
+        })
+    };
+    let expected = read_recording(&bytes).unwrap();
+    let last_indices = bytes.len() - 700..bytes.len();
+    for index in (0..700)
+        .chain((700..bytes.len()).step_by(499))
+        .chain(last_indices)
+    {
+        let mut damaged_bytes = bytes.clone();
+        damaged_bytes[index] ^= 1 << (index % 8);
+        let actual = read_recording(&damaged_bytes);
+        assert!(
+            actual.is_none_or(|actual| actual == expected),
+            "byte {index}"
+        );
+    }
+}

@@ -3,6 +3,7 @@
 #[path = "../../../lectern-record/tests/support/encoding.rs"]
 mod encoding;
 
+mod damage;
 mod directory;
 mod seminar_end;
 mod support;

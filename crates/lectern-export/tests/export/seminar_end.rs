@@ -1,9 +1,9 @@
 //! The end of a seminar separates its recordings from whatever follows.
 
 use lectern_export::Catalog;
-use lectern_types::{MediaKind, SeminarStatus};
+use lectern_types::{Holder, HolderState, MediaKind, MediaSet, SeminarStatus};
 
-use crate::support::{Script, format_beeps};
+use crate::support::{NAMES, Script, format_beeps, get_grant};
 
 fn add_speech(script: &mut Script, slot_index: usize, start_ms: u64, duration_s: u32) {
     script.add_media(
@@ -77,4 +77,54 @@ fn end_that_an_outage_hid_does_not_split_the_next_turn() {
     add_speech(&mut script, 1, 20_000, 6);
     report_end(&mut script, 21_000, false, false);
     assert_eq!(record_seminars(script), [(4, 1), (6, 1)]);
+}
+
+fn announce_title(script: &mut Script, time_ms: u64, slot_index: usize, title: &str) {
+    script.change_views(time_ms, |_, state| {
+        state.holders[slot_index] = Some(HolderState {
+            grant: get_grant(slot_index),
+            sources: MediaSet::ALL,
+            stalled_sources: MediaSet::default(),
+            is_presenter_requested: false,
+            description: title.into(),
+        })
+    });
+}
+
+fn present_title(script: &mut Script, time_ms: u64, title: &str) {
+    announce_title(script, time_ms, 0, title);
+    let (grant, name) = (get_grant(0), NAMES[0].into());
+    script.change_views(time_ms, |floor, _| {
+        floor.presenter = Some(Holder { grant, name })
+    });
+}
+
+fn record_titles(script: Script) -> Vec<String> {
+    let directory = tempfile::tempdir().unwrap();
+    script.record_to(directory.path());
+    let listing = Catalog::new(directory.path()).list_seminars().unwrap();
+    Vec::from_iter(listing.seminars.into_iter().map(|seminar| seminar.title))
+}
+
+#[test]
+fn title_of_the_previous_or_the_next_seminar_does_not_name_a_seminar() {
+    let mut script = Script::default();
+    add_speech(&mut script, 0, 0, 40);
+    present_title(&mut script, 0, "Optics");
+    report_end(&mut script, 8000, true, true);
+    report_end(&mut script, 10_000, false, false);
+    present_title(&mut script, 28_000, "Algebra");
+    present_title(&mut script, 38_000, "Next week");
+    assert_eq!(record_titles(script), ["Optics", "Algebra"]);
+}
+
+#[test]
+fn description_of_a_campus_that_does_not_present_splits_no_seminar() {
+    let mut script = Script::default();
+    add_speech(&mut script, 0, 0, 4);
+    present_title(&mut script, 0, "Optics");
+    script.end_turn(4000, 0);
+    add_speech(&mut script, 1, 40_000, 3);
+    announce_title(&mut script, 40_000, 1, "Algebra");
+    assert_eq!(record_titles(script), ["Optics"]);
 }

@@ -32,7 +32,7 @@ const MAX_BUFFERED_FRAME_COUNT: usize = 2048;
 const MAX_MISSING_FRAME_COUNT: usize = 512;
 const ARENA_BLOCK_BYTES: usize = 4 << 10;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct BufferedFrame {
     index: FrameIndex,
     capture_time: SenderTime,
@@ -202,6 +202,18 @@ impl AudioPlayout {
     pub fn poll_late_frame(&mut self, clock: &SenderClock) -> Option<OutputFrame> {
         let frame = self.late_frames.pop_front()?;
         Some(self.build_output(frame, clock))
+    }
+
+    pub fn find_buffered_frame(
+        &self,
+        previous: Option<FrameIndex>,
+        clock: &SenderClock,
+    ) -> Option<OutputFrame> {
+        let is_earlier = |frame: &BufferedFrame| {
+            previous.is_some_and(|index| get_distance(frame.index, index) <= 0)
+        };
+        let frame = self.frames.get(self.frames.partition_point(is_earlier))?;
+        Some(self.build_output(frame.clone(), clock))
     }
 
     fn build_output(&self, frame: BufferedFrame, clock: &SenderClock) -> OutputFrame {

@@ -11,7 +11,9 @@ use std::borrow::Cow;
 use std::time::Duration;
 
 use lectern_fec::{STREAM_COUNT, SymbolId, SymbolRange, WindowDecoder, encode_block_symbol};
-use lectern_types::{GrantId, LocalTime, MediaKind, MediaSet, OutputFrame, PagePosition};
+use lectern_types::{
+    FrameIndex, GrantId, LocalTime, MediaKind, MediaSet, OutputFrame, PagePosition,
+};
 use lectern_wire::media::{
     AudioEntry, AudioHeader, Codec, ObjectHeader, SYMBOL_BYTES, SYMBOL_STREAMS, SymbolBody, Window,
 };
@@ -181,6 +183,19 @@ impl MediaReceiver {
     #[inline]
     pub fn poll_late_frame(&mut self) -> Option<OutputFrame> {
         self.audio.poll_late_frame(&self.clock)
+    }
+
+    /// Returns a copy of the first decodable frame of `kind` after `previous` that waits for its playout time.
+    pub fn find_buffered_frame(
+        &self,
+        kind: MediaKind,
+        previous: Option<FrameIndex>,
+    ) -> Option<OutputFrame> {
+        match self.pictures.iter().find(|picture| picture.kind == kind) {
+            _ if self.clock.is_provisional => None,
+            Some(picture) => picture.find_buffered_frame(previous, &self.clock),
+            None => self.audio.find_buffered_frame(previous, &self.clock),
+        }
     }
 
     /// Returns when to call [`Self::poll_frame`] if no packet arrives first.

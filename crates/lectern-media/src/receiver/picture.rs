@@ -225,11 +225,12 @@ impl PicturePlayout {
     /// Removes the frames up to `position` and returns the last of them.
     fn output_frame(&mut self, position: usize, clock: &SenderClock) -> Option<OutputFrame> {
         let buffered = self.frames.drain(..=position).next_back()?;
+        let output = self.build_output(&buffered, clock);
         let AssembledFrame {
             header,
             sequences,
             page,
-            data,
+            ..
         } = buffered.frame;
         self.page = page;
         self.previous = Some((header.index, sequences.end));
@@ -244,6 +245,25 @@ impl PicturePlayout {
             self.reference_indices.truncate(MAX_WINDOW_SPAN);
         }
         self.update_frames();
+        output
+    }
+
+    pub fn find_buffered_frame(
+        &self,
+        previous: Option<FrameIndex>,
+        clock: &SenderClock,
+    ) -> Option<OutputFrame> {
+        let is_later = |index: FrameIndex| {
+            previous.is_none_or(|other| index.0.wrapping_sub(other.0) as i32 > 0)
+        };
+        let mut frames = self.frames.iter();
+        let buffered = frames
+            .find(|buffered| buffered.is_decodable && is_later(buffered.frame.header.index))?;
+        self.build_output(buffered, clock)
+    }
+
+    fn build_output(&self, buffered: &BufferedFrame, clock: &SenderClock) -> Option<OutputFrame> {
+        let header = &buffered.frame.header;
         Some(OutputFrame {
             grant: self.grant,
             kind: self.kind,
@@ -253,7 +273,7 @@ impl PicturePlayout {
             reference_distance: header.reference_distance,
             scene: header.scene,
             codec: header.codec.to_picture_codec()?,
-            data,
+            data: buffered.frame.data.clone(),
         })
     }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lectern_types::limits::PLAYOUT_DELAYS_MS;
-use lectern_types::{CommandError, Event, LocalTime};
+use lectern_types::{CommandError, Event, FrameIndex, GrantId, LocalTime, MediaKind, OutputFrame};
 
 use super::Station;
 use crate::slot_receiver::SlotReceiver;
@@ -12,6 +12,22 @@ impl Station {
     /// Returns the audio deadline of the output, counted from capture.
     pub fn get_playout_delay(&self) -> Duration {
         self.playout_delay
+    }
+
+    /// Returns a copy of the first frame of `grant` and `kind` after `previous` that waits for its playout time.
+    pub fn find_buffered_frame(
+        &self,
+        grant: GrantId,
+        kind: MediaKind,
+        previous: Option<FrameIndex>,
+    ) -> Option<OutputFrame> {
+        let receiver = self.receivers[grant.slot.index()].find_receiver(grant)?;
+        receiver.find_buffered_frame(kind, previous)
+    }
+
+    /// Returns whether the holder of a recent `grant` has released it, so that no more of its frames arrive.
+    pub fn is_grant_released(&self, grant: GrantId) -> bool {
+        self.floor.is_grant_released(grant)
     }
 
     pub(super) fn set_playout_delay(&mut self, delay: Duration) -> Result<(), CommandError> {

@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 use webm_iterable::WebmIterator;
 use webm_iterable::matroska_spec::{Master, MatroskaSpec as Element};
 
+use crate::checksum::parse_checksum;
 use crate::element::{DATE_ORIGIN, MUXING_APP, element_id, serialize_ebml_header};
 
 const MAX_HEADER_BYTES: usize = 1 << 16;
@@ -20,6 +21,8 @@ pub(super) struct Header {
     pub start_time: Option<SystemTime>,
     /// The file offset of the Cues of a finished file.
     pub cues_offset: Option<u64>,
+    /// Whether Info differs from its checksum, as it may while the file is being written.
+    pub is_damaged: bool,
 }
 
 /// Returns an error of the kind `InvalidData` unless `source` starts like a recording.
@@ -43,6 +46,7 @@ fn parse_header(bytes: &[u8]) -> Option<Header> {
     iterator.set_max_allowable_tag_size(None);
     let mut header = Header::default();
     let (mut is_recording, mut is_cues_entry, mut segment_offset) = (false, false, 0);
+    let mut info_offset = 0;
     while let Some(Ok(element)) = iterator.next() {
         match element {
             Element::Segment(Master::Start) => {
@@ -50,6 +54,13 @@ fn parse_header(bytes: &[u8]) -> Option<Header> {
             }
             Element::SeekHead(Master::Start) => {
                 segment_offset = iterator.last_emitted_tag_offset() as u64;
+            }
+            Element::Info(Master::Start) => info_offset = iterator.last_emitted_tag_offset(),
+            Element::Void(data) => {
+                if let Some(checksum) = parse_checksum(&data) {
+                    let info = bytes.get(info_offset..iterator.last_emitted_tag_offset())?;
+                    header.is_damaged = crc32fast::hash(info) != checksum;
+                }
             }
             Element::SeekID(id) => is_cues_entry = id == element_id::CUES.to_be_bytes(),
             Element::SeekPosition(position) if is_cues_entry => {

@@ -11,24 +11,39 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
+use lectern_picture::h264::renumber_keyframe;
 use lectern_types::MediaKind;
 
 use crate::bitstream::convert_from_stored_form;
 use crate::event::{Change, RecordedEvent};
 use crate::event_log::MIN_OUTAGE;
+use crate::recording::MAX_FRAME_AGE;
+use crate::skip_frame::is_skip_frame;
 
 /// A later timestamp is the result of damage. This is 30 days.
 const MAX_TIME_MS: u64 = 30 * 86_400_000;
+
+/// The most by which a power cut leaves the header's duration ahead of the frames.
+const MAX_UNWRITTEN_MS: u64 = 2000;
+
+/// A title that a speaker announced.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ShownTitle {
+    /// The first line of the description, which may be empty.
+    pub text: String,
+    /// Whether the speaker had the presenter role meanwhile.
+    pub is_presenter: bool,
+    /// The time from the start of the file until the next title.
+    pub range_ms: Range<u64>,
+}
 
 /// What a list of seminars needs to know of a file. Times in ms count from `start_time`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct FileSummary {
     /// The name of the speaker's station.
     pub speaker_name: String,
-    /// The last title that the speaker announced, which may be empty.
-    pub title: String,
-    /// Whether the speaker had the presenter role at any time.
-    pub was_presenter: bool,
+    /// The titles that the speaker announced, in order.
+    pub titles: Vec<ShownTitle>,
     /// Equal in all files of one turn. A file of 0.2.0 has none.
     pub turn_id: Option<u64>,
     /// The capture time of the first frame.
@@ -54,6 +69,10 @@ pub struct FileContents {
     pub events: Vec<RecordedEvent>,
     /// The length of the unreadable parts, except an incomplete last write.
     pub damaged_byte_count: u64,
+    /// The time that is missing at the end of a file that was truncated or overwritten there.
+    pub missing_end_ms: Option<u64>,
+    /// Whether the file was read up to its index.
+    has_index: bool,
     /// The time of the newest frame in the first cluster.
     first_cluster_end_ms: u64,
 }
@@ -72,6 +91,16 @@ pub struct StoredFrame {
     length: u32,
 }
 
+impl FileContents {
+    fn find_last_frame_ms(&self) -> Option<u64> {
+        self.frames
+            .iter()
+            .flatten()
+            .map(|frame| frame.time_ms)
+            .max()
+    }
+}
+
 impl StoredFrame {
     /// Reads the Opus packet or the encoded picture from the file that was indexed.
     pub fn read_data(&self, file: &File) -> io::Result<Vec<u8>> {
@@ -86,8 +115,18 @@ impl StoredFrame {
 }
 
 /// Indexes a whole file, skipping its damaged parts.
-pub fn read_contents(source: impl Read + Seek) -> io::Result<FileContents> {
-    scanner::scan_elements(source, 0)
+pub fn read_contents(mut source: impl Read + Seek) -> io::Result<FileContents> {
+    source.rewind()?;
+    let header = header::read_header(&mut source).unwrap_or_default();
+    let mut contents = scanner::scan_elements(source, 0)?;
+    let missing_ms =
+        (header.duration_ms).saturating_sub(contents.find_last_frame_ms().unwrap_or(0));
+    let is_finished = header.cues_offset.is_some();
+    if !contents.has_index && (is_finished || missing_ms > MAX_UNWRITTEN_MS) {
+        contents.missing_end_ms = Some(missing_ms.min(MAX_TIME_MS));
+    }
+    contents.damaged_byte_count += u64::from(is_finished && header.is_damaged);
+    Ok(contents)
 }
 
 /// Returns whether a file still lacks the index that closing it adds. Only the header is read.
@@ -103,20 +142,18 @@ pub fn read_summary(path: &Path) -> io::Result<FileSummary> {
     let file = File::open(path)?;
     let metadata = file.metadata()?;
     let header = header::read_header(&file)?;
-    let cues_offset = header.cues_offset.filter(|&offset| offset < metadata.len());
+    let cues_offset = header
+        .cues_offset
+        .filter(|&offset| offset < metadata.len() && !header.is_damaged);
     let trailer = cues_offset
         .map(|offset| scanner::scan_elements(&file, offset))
         .transpose()?;
-    let trailer = trailer.filter(|trailer| !trailer.events.is_empty());
+    let trailer = trailer.filter(|trailer| {
+        trailer.has_index && trailer.find_last_frame_ms().is_none() && !trailer.events.is_empty()
+    });
     let has_trailer = trailer.is_some();
     let contents = trailer.map_or_else(|| read_contents(&file), Ok)?;
-    let last_frame_ms = contents
-        .frames
-        .iter()
-        .flatten()
-        .map(|frame| frame.time_ms)
-        .max();
-    let media_ms = match (has_trailer, last_frame_ms) {
+    let media_ms = match (has_trailer, contents.find_last_frame_ms()) {
         (true, _) => header.duration_ms.min(MAX_TIME_MS),
         (false, Some(time_ms)) => time_ms + 1,
         (false, None) => {
@@ -128,8 +165,7 @@ pub fn read_summary(path: &Path) -> io::Result<FileSummary> {
     };
     let mut summary = FileSummary {
         speaker_name: header.speaker_name,
-        title: String::new(),
-        was_presenter: false,
+        titles: Vec::new(),
         turn_id: header.turn_id,
         start_time: header.start_time.unwrap_or_else(|| {
             let [first_write, duration] =
@@ -143,10 +179,13 @@ pub fn read_summary(path: &Path) -> io::Result<FileSummary> {
         seminar_end_time: None,
     };
     if header.turn_id.is_none() {
-        summary.outages_ms = find_gaps(&contents);
+        summary.outages_ms = find_gaps(&file, &contents)?;
     }
     for event in contents.events {
         summary.apply_event(event);
+    }
+    if let Some(title) = summary.titles.last_mut() {
+        title.range_ms.end = summary.duration_ms.max(title.range_ms.start);
     }
     Ok(summary)
 }
@@ -156,11 +195,15 @@ impl FileSummary {
         match change {
             Change::Speaker(speaker) => {
                 self.is_cut_off = true;
-                self.was_presenter |= speaker.is_presenter;
                 self.speaker_name = speaker.name;
-                if !speaker.title.is_empty() {
-                    self.title = speaker.title;
+                if let Some(title) = self.titles.last_mut() {
+                    title.range_ms.end = time_ms.max(title.range_ms.start);
                 }
+                self.titles.push(ShownTitle {
+                    text: speaker.title,
+                    is_presenter: speaker.is_presenter,
+                    range_ms: time_ms..time_ms,
+                });
             }
             Change::Outage { duration_ms } => {
                 let end_ms = time_ms + duration_ms.min(MAX_TIME_MS);
@@ -185,14 +228,47 @@ fn convert_unix_time(unix_time_ms: u64) -> Option<SystemTime> {
     SystemTime::UNIX_EPOCH.checked_add(Duration::from_millis(unix_time_ms))
 }
 
-/// Returns the gaps in the audio and the camera. A static screen is repeated during an outage.
-fn find_gaps(contents: &FileContents) -> Vec<Range<u64>> {
+/// Returns the gaps in the audio and the camera during which no new slide arrived either.
+fn find_gaps(file: &File, contents: &FileContents) -> io::Result<Vec<Range<u64>>> {
     let frames = contents.frames[..MediaKind::Screen as usize]
         .iter()
         .flatten();
     let mut times_ms: Vec<_> = frames.map(|frame| frame.time_ms).collect();
     times_ms.sort_unstable();
-    let gaps = times_ms.windows(2).map(|pair| pair[0]..pair[1]);
-    gaps.filter(|gap| Duration::from_millis(gap.end - gap.start) > MIN_OUTAGE)
-        .collect()
+    let mut gaps = Vec::new();
+    for gap in times_ms.windows(2).map(|pair| pair[0]..pair[1]) {
+        if Duration::from_millis(gap.end - gap.start) > MIN_OUTAGE
+            && !has_screen_change(file, &contents.frames[MediaKind::Screen as usize], &gap)?
+        {
+            gaps.push(gap);
+        }
+    }
+    Ok(gaps)
+}
+
+/// Returns whether a picture arrived within `gap`. A static screen is repeated during an outage.
+fn has_screen_change(file: &File, frames: &[StoredFrame], gap: &Range<u64>) -> io::Result<bool> {
+    // A slide that is turned in an outage is recorded shortly before its end.
+    let start_ms = gap.start + MIN_OUTAGE.as_millis() as u64;
+    let end_ms = (gap.end).saturating_sub((MAX_FRAME_AGE + MIN_OUTAGE).as_millis() as u64);
+    let first_index = frames.partition_point(|frame| frame.time_ms < start_ms);
+    let read_picture = |frame: &StoredFrame| {
+        let data = frame.read_data(file)?;
+        let picture = || renumber_keyframe(&data, 0).map_or_else(|| data.clone(), Vec::from);
+        io::Result::Ok((!is_skip_frame(&data)).then(picture))
+    };
+    let keyframe = frames[..first_index]
+        .iter()
+        .rfind(|frame| frame.is_keyframe);
+    let previous_picture = keyframe.map(read_picture).transpose()?.flatten();
+    for frame in frames[first_index..]
+        .iter()
+        .take_while(|frame| frame.time_ms < end_ms)
+    {
+        let picture = read_picture(frame)?;
+        if picture.is_some() && picture != previous_picture {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }

@@ -7,6 +7,7 @@ use lectern_types::{MediaKind, PictureCodec};
 
 use super::{FileContents, MAX_TIME_MS, StoredFrame};
 use crate::bitstream::{convert_from_stored_form, read_picture_format};
+use crate::checksum::parse_checksum;
 use crate::element::{element_id, get_track_number};
 use crate::event::parse_events;
 
@@ -28,7 +29,19 @@ struct Scanner<R> {
     has_chain: [bool; MediaKind::ALL.len()],
     /// The codec of each track's first keyframe.
     codecs: [Option<PictureCodec>; MediaKind::ALL.len()],
+    /// The part that the next checksum covers.
+    part: Part,
     contents: FileContents,
+}
+
+/// A run of elements, and the lengths of the contents before it.
+#[derive(Default)]
+struct Part {
+    offset: u64,
+    is_info: bool,
+    hasher: crc32fast::Hasher,
+    frame_counts: [usize; MediaKind::ALL.len()],
+    event_count: usize,
 }
 
 /// Reads from `offset`, the start of an element outside a cluster, to the end of `source`.
@@ -42,14 +55,25 @@ pub(super) fn scan_elements(source: impl Read + Seek, offset: u64) -> io::Result
         cluster_ms: None,
         has_chain: Default::default(),
         codecs: Default::default(),
+        part: Part::default(),
         contents: FileContents::default(),
     };
     scanner.source.seek(SeekFrom::Start(offset))?;
     loop {
         let element_offset = scanner.offset;
         match scanner.read_element() {
+            // The summary that follows repeats earlier events.
+            Ok(()) if scanner.contents.has_index && scanner.cluster_count > 0 => {
+                return Ok(scanner.contents);
+            }
             Ok(()) => continue,
-            Err(error) if is_damage(&error) => {}
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {}
+            // The damage may have begun inside the preceding frame.
+            Err(error) if is_damage(&error) => {
+                for frames in &mut scanner.contents.frames {
+                    frames.pop_if(|frame| frame.offset + u64::from(frame.length) == element_offset);
+                }
+            }
             Err(error) => return Err(error),
         }
         match scanner.find_cluster(element_offset + 1) {
@@ -72,8 +96,17 @@ impl<R: Read + Seek> Scanner<R> {
     /// Enters a segment or a cluster, or consumes any other element.
     fn read_element(&mut self) -> io::Result<()> {
         let is_in_cluster = self.offset < self.cluster_end;
+        let element_offset = self.offset;
         let (id, id_length) = self.read_variable_integer()?;
         let (size, size_length) = self.read_variable_integer()?;
+        if id_length == 4 {
+            self.start_part(element_offset);
+            self.part.is_info = id == u64::from(element_id::INFO);
+        }
+        let preceding_checksum = self.part.hasher.clone().finalize();
+        for (value, length) in [(id, id_length), (size, size_length)] {
+            self.part.hasher.update(&value.to_be_bytes()[8 - length..]);
+        }
         let size = size ^ (1 << (7 * size_length));
         let end_offset = self.offset + size;
         let is_valid = match (id as u32, is_in_cluster) {
@@ -95,8 +128,13 @@ impl<R: Read + Seek> Scanner<R> {
         self.data.resize(size as usize, 0);
         self.source.read_exact(&mut self.data)?;
         self.offset = end_offset;
+        self.part.hasher.update(&self.data);
         match id as u32 {
             element_id::VOID => {
+                if let Some(checksum) = parse_checksum(&self.data) {
+                    self.end_part(checksum == preceding_checksum);
+                    return Ok(());
+                }
                 let events = parse_events(&self.data).filter(|event| event.time_ms <= MAX_TIME_MS);
                 self.contents.events.extend(events);
             }
@@ -105,13 +143,36 @@ impl<R: Read + Seek> Scanner<R> {
                 self.cluster_ms = Some(bytes.fold(0, |value, &byte| value << 8 | u64::from(byte)));
             }
             element_id::SIMPLE_BLOCK => self.index_block().ok_or(io::ErrorKind::InvalidData)?,
-            // The summary that follows repeats earlier events.
-            element_id::CUES if self.cluster_count > 0 => {
-                self.source.seek(SeekFrom::End(0))?;
-            }
+            element_id::CUES => self.contents.has_index = true,
             _ => {}
         }
         Ok(())
+    }
+
+    fn start_part(&mut self, offset: u64) {
+        self.part = Part {
+            offset,
+            is_info: false,
+            hasher: crc32fast::Hasher::new(),
+            frame_counts: self.contents.frames.each_ref().map(Vec::len),
+            event_count: self.contents.events.len(),
+        };
+    }
+
+    /// Discards the frames and the events of a part that is not `is_intact`.
+    fn end_part(&mut self, is_intact: bool) {
+        if !is_intact {
+            self.contents.events.truncate(self.part.event_count);
+            for (frames, count) in self.contents.frames.iter_mut().zip(self.part.frame_counts) {
+                frames.truncate(count);
+            }
+            self.has_chain = Default::default();
+        }
+        // The Info of a growing file changes while it is read, so the header parser judges it.
+        if !is_intact && !self.part.is_info {
+            self.contents.damaged_byte_count += self.offset - self.part.offset;
+        }
+        self.start_part(self.offset);
     }
 
     /// Only the Cues follow the first cluster.
@@ -151,6 +212,10 @@ impl<R: Read + Seek> Scanner<R> {
             }
         } else {
             let codec = convert_from_stored_form(data)?;
+            // Earlier releases wrote no checksums. No NAL unit has a zeroed sector's run of zeros.
+            if codec == PictureCodec::H264 && data.as_chunks().0.contains(&[0; 128]) {
+                return None;
+            }
             let track_codec = &mut self.codecs[kind as usize];
             if track_codec.is_some_and(|expected| expected != codec) {
                 return None;

@@ -236,6 +236,11 @@ impl Floor {
         self.channel.pending_releases.pop()
     }
 
+    /// Returns whether `grant` is among the newest released grants of its slot.
+    pub fn is_grant_released(&self, grant: GrantId) -> bool {
+        self.channel.get_slot(grant.slot).is_released(grant.nonce)
+    }
+
     /// Returns what this station may send at `now`, apart from [`Self::poll_transmit`]'s packets.
     pub fn get_send_permit(&self, now: LocalTime) -> Option<SendPermit> {
         let (now, holder) = (&Timer::new(now), self.get_holder()?);

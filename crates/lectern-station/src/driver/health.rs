@@ -6,6 +6,7 @@ use super::Driver;
 use crate::clock::read_host_clock;
 use crate::diagnosis::LinkSample;
 use crate::net::DatagramSender;
+use crate::recorder_feed::RecorderFeed;
 use crate::{ProblemKind, StationStatus};
 
 impl Driver {
@@ -18,7 +19,7 @@ impl Driver {
             recording: self
                 .recorder
                 .as_ref()
-                .map(|recorder| recorder.get_status().into()),
+                .map(|feed| feed.recorder.get_status().into()),
             problems: self.diagnosis.get_problems(),
         }
     }
@@ -75,7 +76,7 @@ impl Driver {
                 self.diagnosis.report_incident(now, kind, message);
             }
         }
-        if let Some(recorder) = &self.recorder {
+        if let Some(RecorderFeed { recorder, .. }) = &self.recorder {
             recorder.confirm_screens(now, &self.views.floor, &sample.stats);
             self.diagnosis.check_recording(now, recorder.get_status());
         }

@@ -18,7 +18,6 @@ use std::sync::Weak;
 use std::time::Duration;
 
 use lectern_proto::Station;
-use lectern_record::Recorder;
 use lectern_types::limits::LIP_SYNC_LIMIT;
 use lectern_types::{Command, Event, FloorStatus, FloorView, LocalTime, MediaKind, OutputFrame};
 
@@ -34,6 +33,7 @@ use crate::input::{CaptureSink, Inputs};
 use crate::link::Link;
 use crate::presenter_loss::PresenterLoss;
 use crate::recorded_screens::RecordedScreens;
+use crate::recorder_feed::RecorderFeed;
 use crate::rtp_output::RtpOutput;
 use crate::shown_pages::ShownPages;
 use crate::transcoding::Transcoders;
@@ -61,7 +61,7 @@ pub(crate) struct Driver {
     checkpoint_memory: CheckpointMemory,
     pub rtp_output: Option<RtpOutput>,
     pub transcoders: Transcoders,
-    pub recorder: Option<Recorder>,
+    pub recorder: Option<RecorderFeed>,
     recorded_screens: RecordedScreens,
     pub event_sink: Option<Box<dyn EventSink>>,
     pub link: Link,
@@ -133,6 +133,9 @@ impl Driver {
                 self.views
                     .discard_pictures(|slot, kind| self.station.is_picture_withdrawn(slot, kind));
                 self.update_transcoders(now);
+                if let Some(feed) = &mut self.recorder {
+                    feed.record_buffered_frames(now, &self.station, false);
+                }
                 if let Some(output) = &mut self.rtp_output {
                     output.handle_timeout(now, &self.views);
                 }
@@ -179,8 +182,8 @@ impl Driver {
                 if self.views.floor.floor_status.grant() != Some(frame.grant) {
                     self.audio_loss.counts.late_frame_count += 1;
                 }
-                if let Some(recorder) = &self.recorder {
-                    recorder.record_late_frame(now, frame);
+                if let Some(feed) = &self.recorder {
+                    feed.recorder.record_late_frame(now, frame);
                 }
             }
             Event::StateChanged(_) => {}
@@ -193,12 +196,17 @@ impl Driver {
             }
             _ => None,
         };
+        let end_count = self.views.state.seminar.end_count;
         self.views.handle_event(event);
         if let Some((slot, kind)) = picture_stream {
             self.update_transcoder(now, slot, kind);
         }
-        if is_view_change && let Some(recorder) = &self.recorder {
-            recorder.record_views(now, &self.views.floor, &self.views.state);
+        if is_view_change && let Some(feed) = &mut self.recorder {
+            feed.name_speakers(&self.views.floor);
+            let has_seminar_ended = end_count != self.views.state.seminar.end_count;
+            feed.record_buffered_frames(now, &self.station, has_seminar_ended);
+            feed.recorder
+                .record_views(now, &self.views.floor, &self.views.state);
         }
         if is_floor_change {
             self.apply_encoder_rates();
@@ -230,12 +238,17 @@ impl Driver {
         }
     }
 
-    fn submit_to_recorder(&self, now: LocalTime, frame: &OutputFrame) {
-        if let Some(recorder) = &self.recorder
-            && let Some(holder) = self.views.find_holder(frame.grant)
-        {
-            recorder.record_frame(now, &holder.name, frame);
+    fn submit_to_recorder(&mut self, now: LocalTime, frame: &OutputFrame) {
+        if let Some(feed) = &mut self.recorder {
+            feed.record_frame(now, frame);
         }
+    }
+
+    /// Records the frames that wait for their playout time. Dropping the result waits for the disk.
+    pub fn take_recorder(&mut self) -> Option<RecorderFeed> {
+        let mut feed = self.recorder.take()?;
+        feed.record_buffered_frames(self.clock.read_time(), &self.station, true);
+        Some(feed)
     }
 
     pub fn execute_command(&mut self, command: Command) -> Result<(), StationError> {

@@ -16,6 +16,7 @@ use crate::disk::StateDirectory;
 use crate::input::Inputs;
 use crate::link::Link;
 use crate::net::IpHeader;
+use crate::recorder_feed::RecorderFeed;
 use crate::rtp_output::RtpOutput;
 use crate::transcoding::Transcoders;
 use crate::views::Views;
@@ -84,7 +85,7 @@ pub(crate) fn build_driver(
             rtp_output.is_some() && rtp_output_codec == OutputCodec::H264,
         )?,
         rtp_output: rtp_output.transpose()?,
-        recorder: recorder.transpose()?,
+        recorder: recorder.transpose()?.map(RecorderFeed::new),
         recorded_screens: Default::default(),
         event_sink: extensions.event_sink,
         link,

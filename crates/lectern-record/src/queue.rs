@@ -1,0 +1,177 @@
+//! The messages that wait for the disk.
+
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use lectern_types::{FloorView, GrantId, LocalTime, MediaKind, OutputFrame, StateView};
+
+/// About 30 s of four full senders, or 50 MB.
+const CAPACITY: usize = 16_384;
+/// The most messages beyond [`CAPACITY`]. They exceed the reference chains of four screens.
+const OVERFLOW_CAPACITY: usize = 4096;
+
+/// An element of the queue. `output_time` and `enqueue_time` are one instant on two clocks.
+pub(crate) struct Message {
+    pub output_time: LocalTime,
+    pub enqueue_time: Instant,
+    pub payload: Payload,
+}
+
+pub(crate) enum Payload {
+    Frame {
+        speaker_name: Arc<str>,
+        frame: OutputFrame,
+    },
+    LateFrame(OutputFrame),
+    /// The newest screen frame of `grant` was still on the speaker's screen at `time`.
+    ScreenConfirmation {
+        grant: GrantId,
+        time: LocalTime,
+    },
+    /// The holder has announced the end of this grant.
+    Release(GrantId),
+    Views(Box<(FloorView, StateView)>),
+}
+
+impl Payload {
+    fn get_frame(&self) -> Option<&OutputFrame> {
+        match self {
+            Self::Frame { frame, .. } | Self::LateFrame(frame) => Some(frame),
+            _ => None,
+        }
+    }
+
+    fn get_screen_frame(&self) -> Option<&OutputFrame> {
+        (self.get_frame()).filter(|frame| frame.kind == MediaKind::Screen)
+    }
+
+    /// Returns whether it may be output only once, so that its loss would outlast a stall.
+    fn is_state(&self) -> bool {
+        matches!(self, Self::Release(_) | Self::Views(_)) || self.get_screen_frame().is_some()
+    }
+
+    fn is_superseded_by(&self, newer: &Self) -> bool {
+        match (self.get_screen_frame(), newer.get_screen_frame()) {
+            (Some(old), Some(new)) => old.grant == new.grant && new.reference_distance == 0,
+            _ => matches!((self, newer), (Self::Views(_), Self::Views(_))),
+        }
+    }
+}
+
+#[derive(Default)]
+struct State {
+    messages: Vec<Message>,
+    /// The newest states that found `messages` full.
+    overflow: Vec<Message>,
+    is_closed: bool,
+}
+
+/// The lock is never held during a disk operation.
+#[derive(Default)]
+pub(crate) struct Queue {
+    state: Mutex<State>,
+    changes: Condvar,
+}
+
+impl Queue {
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Returns the number of frames that are dropped because the queue is full.
+    pub(crate) fn push_message(&self, message: Message) -> usize {
+        let mut state = self.lock_state();
+        if state.messages.len() < CAPACITY {
+            state.messages.push(message);
+            drop(state);
+            self.changes.notify_one();
+            return 0;
+        }
+        let count_frames = |message: &Message| usize::from(message.payload.get_frame().is_some());
+        if !message.payload.is_state() {
+            return count_frames(&message);
+        }
+        let overflow = &mut state.overflow;
+        let superseded =
+            overflow.extract_if(.., |old| old.payload.is_superseded_by(&message.payload));
+        let dropped_count = superseded.map(|old| count_frames(&old)).sum();
+        if overflow.len() == OVERFLOW_CAPACITY {
+            return count_frames(&message);
+        }
+        overflow.push(message);
+        dropped_count
+    }
+
+    pub(crate) fn close_queue(&self) {
+        self.lock_state().is_closed = true;
+        self.changes.notify_one();
+    }
+
+    /// Waits up to `timeout` for messages. Returns `None` once the queue is closed and empty.
+    pub(crate) fn take_messages(&self, timeout: Duration) -> Option<Vec<Message>> {
+        let is_idle = |state: &mut State| state.messages.is_empty() && !state.is_closed;
+        let result = (self.changes).wait_timeout_while(self.lock_state(), timeout, is_idle);
+        let (mut state, _) = result.unwrap_or_else(PoisonError::into_inner);
+        let mut messages = std::mem::take(&mut state.messages);
+        messages.append(&mut state.overflow);
+        (!messages.is_empty() || !state.is_closed).then_some(messages)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lectern_types::{FrameIndex, Slot};
+
+    use super::*;
+
+    #[test]
+    fn full_queue_keeps_the_newest_screen_chain_and_views() {
+        let queue = Queue::default();
+        let push_payload = |payload| {
+            queue.push_message(Message {
+                output_time: LocalTime::default(),
+                enqueue_time: Instant::now(),
+                payload,
+            })
+        };
+        let push_frame = |kind, index, reference_distance| {
+            let frame = OutputFrame {
+                grant: GrantId {
+                    slot: Slot::ALL[0],
+                    nonce: 1,
+                },
+                kind,
+                index: FrameIndex(index),
+                reference_distance,
+                capture_time: LocalTime::default(),
+                rtp_timestamp: 0,
+                scene: Default::default(),
+                codec: Default::default(),
+                data: Default::default(),
+            };
+            let speaker_name = "Namur".into();
+            push_payload(Payload::Frame {
+                speaker_name,
+                frame,
+            })
+        };
+        let indices = 0..CAPACITY as u32 + 3;
+        let dropped_counts = indices.map(|index| push_frame(MediaKind::Audio, index, 0));
+        assert_eq!(dropped_counts.sum::<usize>(), 3);
+        for (index, reference_distance, dropped_count) in
+            [(0, 0, 0), (1, 1, 0), (2, 0, 2), (3, 1, 0)]
+        {
+            assert_eq!(
+                push_frame(MediaKind::Screen, index, reference_distance),
+                dropped_count
+            );
+            push_payload(Payload::Views(Box::default()));
+        }
+        let messages = queue.take_messages(Duration::ZERO).unwrap();
+        let frames = messages[CAPACITY..]
+            .iter()
+            .map(|message| message.payload.get_frame());
+        let indices = Vec::from_iter(frames.map(|frame| frame.map(|frame| frame.index.0)));
+        assert_eq!(indices, [Some(2), Some(3), None]);
+    }
+}
