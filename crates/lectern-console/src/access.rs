@@ -134,12 +134,10 @@ pub(crate) fn list_cookie_values<'a>(
     headers: &'a HeaderMap,
     name: &'a str,
 ) -> impl Iterator<Item = &'a str> {
-    let cookies = headers
-        .get(header::COOKIE)
-        .and_then(|value| value.to_str().ok());
-    cookies
-        .unwrap_or_default()
-        .split(';')
+    // Another site of the host can set a cookie with any bytes.
+    (headers.get_all(header::COOKIE).iter())
+        .flat_map(|value| value.as_bytes().split(|&byte| byte == b';'))
+        .filter_map(|cookie| str::from_utf8(cookie).ok())
         .filter_map(move |cookie| cookie.trim().strip_prefix(name)?.strip_prefix('='))
 }
 

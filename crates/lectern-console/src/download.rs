@@ -2,9 +2,10 @@
 
 use std::fs::File;
 use std::io;
+use std::net::IpAddr;
 use std::ops::{Bound, Range};
 use std::os::unix::fs::FileExt;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
@@ -17,8 +18,8 @@ use headers::{ContentLength, ContentRange, HeaderMapExt, IfRange, LastModified};
 use lectern_station::StationHandle;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use tokio::sync::Semaphore;
-use tokio::time::Instant;
 
+use crate::download_pacer::DownloadPacer;
 use crate::error::ApiError;
 use crate::fanout::Fanout;
 use crate::listener::ClientAddress;
@@ -39,7 +40,7 @@ pub(crate) struct Downloads {
     readers: Semaphore,
     /// The viewers that share their network with the downloads.
     audience: Option<Arc<Fanout>>,
-    next_chunk_time: Mutex<Instant>,
+    pacer: DownloadPacer,
 }
 
 impl Downloads {
@@ -49,7 +50,7 @@ impl Downloads {
             pool: ConnectionPool::new(max_count),
             readers: Semaphore::new(MAX_READER_COUNT),
             audience,
-            next_chunk_time: Mutex::new(Instant::now()),
+            pacer: DownloadPacer::new(),
         })
     }
 
@@ -62,25 +63,20 @@ impl Downloads {
     }
 
     /// Waits until `byte_count` more bytes fit the shared rate. Downloads take turns.
-    async fn wait_for_capacity(&self, byte_count: u64) {
+    async fn wait_for_capacity(&self, address: IpAddr, byte_count: u64) {
         let Some(audience) = self.audience.as_ref().filter(|fanout| fanout.has_streams()) else {
             return;
         };
         let rate_kbps = BASE_RATE_KBPS + RATE_PER_VIEWER_KBPS * audience.viewers.get_count() as u64;
-        let start_time = {
-            let next_time = self.next_chunk_time.lock();
-            let mut next_time = next_time.unwrap_or_else(PoisonError::into_inner);
-            let start_time = Instant::now().max(*next_time);
-            *next_time = start_time + Duration::from_micros(byte_count * 8000 / rate_kbps);
-            start_time
-        };
-        tokio::time::sleep_until(start_time).await;
+        let duration = Duration::from_micros(byte_count * 8000 / rate_kbps);
+        self.pacer.wait_for_turn(address, duration).await;
     }
 }
 
 /// A request for a file, which its listener has admitted.
 pub(crate) struct DownloadRequest {
     downloads: Arc<Downloads>,
+    address: IpAddr,
     permit: Permit,
     headers: HeaderMap,
 }
@@ -101,6 +97,7 @@ where
         })?;
         Ok(Self {
             downloads,
+            address,
             permit,
             headers: parts.headers.clone(),
         })
@@ -179,7 +176,10 @@ async fn read_chunk(state: BodyState) -> io::Result<Option<(Bytes, BodyState)>> 
         ));
     }
     let (offset, byte_count) = (range.start, CHUNK_BYTES.min(range.end - range.start));
-    request.downloads.wait_for_capacity(byte_count).await;
+    (request
+        .downloads
+        .wait_for_capacity(request.address, byte_count))
+    .await;
     let (reader, mut data) = (file.clone(), vec![0; byte_count as usize]);
     let read_data = move || {
         let (file, write_time) = &*reader;

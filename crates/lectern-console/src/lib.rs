@@ -7,6 +7,7 @@ mod body;
 mod classroom;
 mod context;
 mod download;
+mod download_pacer;
 mod error;
 mod fanout;
 mod lease;

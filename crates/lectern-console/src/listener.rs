@@ -10,7 +10,7 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use socket2::{Domain, SockRef, Socket, Type};
+use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
@@ -26,6 +26,10 @@ const LISTEN_BACKLOG: i32 = 4096;
 const SEND_BUFFER_BYTES: usize = 128 * 1024;
 /// The kernel resets a connection that accepts no data for this long, even after it was closed.
 const UNACKNOWLEDGED_DATA_TIMEOUT: Duration = Duration::from_secs(10);
+/// Probes an idle connection, so that the same timeout ends one whose client has left the network.
+const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
+    .with_time(Duration::from_secs(5))
+    .with_interval(Duration::from_secs(1));
 /// How long a connection may take to start its next request.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The first byte of a TLS connection. No HTTP method starts with it.
@@ -96,6 +100,7 @@ fn bind_socket(address: SocketAddr) -> io::Result<TcpListener> {
     socket.set_tcp_nodelay(true)?;
     socket.set_send_buffer_size(SEND_BUFFER_BYTES)?;
     socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_DATA_TIMEOUT))?;
+    socket.set_tcp_keepalive(&KEEPALIVE)?;
     socket.bind(&address.into())?;
     socket.listen(LISTEN_BACKLOG)?;
     TcpListener::from_std(socket.into())
@@ -178,4 +183,35 @@ async fn serve_http(
         .serve_connection(TokioIo::new(stream), service)
         .with_upgrades();
     connection.await.map_err(io::Error::other)
+}
+
+#[cfg(test)]
+mod tests {
+    use socket2::SockFilter;
+    use tokio::io::AsyncReadExt;
+
+    use super::*;
+
+    /// The classic BPF instruction `BPF_RET | BPF_K`, which drops the packet if its constant is 0.
+    const RETURN_CONSTANT: u16 = 6;
+
+    #[tokio::test]
+    async fn idle_connection_ends_once_its_client_has_left_the_network() {
+        let listener = bind_socket("127.0.0.1:0".parse().unwrap()).unwrap();
+        let mut connections = Vec::new();
+        for _ in 0..2 {
+            let client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            connections.push((client, listener.accept().await.unwrap().0));
+        }
+        let [(lost_client, lost_stream), (idle_client, idle_stream)] = &mut connections[..] else {
+            unreachable!()
+        };
+        let filter = [SockFilter::new(RETURN_CONSTANT, 0, 0, 0)];
+        SockRef::from(&*lost_client).attach_filter(&filter).unwrap();
+        let result = timeout(IDLE_TIMEOUT, lost_stream.read_u8()).await;
+        let error = result.expect("the connection is still open").unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::TimedOut);
+        idle_client.write_all(&[1]).unwrap();
+        assert_eq!(idle_stream.read_u8().await.unwrap(), 1);
+    }
 }

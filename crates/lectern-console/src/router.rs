@@ -1,7 +1,10 @@
 //! Builds a router from a list of routes.
 
+use axum::body::to_bytes;
 use axum::extract::DefaultBodyLimit;
-use axum::http::StatusCode;
+use axum::http::{StatusCode, header};
+use axum::middleware::map_response;
+use axum::response::{IntoResponse, Response};
 use axum::routing::MethodRouter;
 use axum::{Extension, Router};
 
@@ -28,7 +31,22 @@ pub(crate) fn build_router<S: Clone + Send + Sync + 'static>(
                 "this path does not support the method",
             )
         })
+        .layer(map_response(convert_rejection))
         .layer(DefaultBodyLimit::max(max_body_bytes))
         .layer(Extension(BodyLimit(max_body_bytes)))
         .with_state(state)
+}
+
+/// Turns the plain text in which axum's extractors refuse a request into an [`ApiError`].
+async fn convert_rejection(response: Response) -> Response {
+    let (status, content_type) = (
+        response.status(),
+        response.headers().get(header::CONTENT_TYPE),
+    );
+    let is_text = content_type.is_some_and(|value| value.as_bytes().starts_with(b"text/plain"));
+    if !(status.is_client_error() && is_text) {
+        return response;
+    }
+    let text = to_bytes(response.into_body(), usize::MAX).await;
+    ApiError::new(status, String::from_utf8_lossy(&text.unwrap_or_default())).into_response()
 }

@@ -66,6 +66,7 @@ fn token_is_accepted_as_a_header_or_as_the_cookie_that_a_link_sets() {
     for credential in [
         format!("Authorization: Bearer {TOKEN}"),
         format!("Cookie: other=1; {cookie}"),
+        format!("Cookie: campus=Liège; {cookie}"),
     ] {
         assert_eq!(
             probe_routes(&station, &[host, &credential]),

@@ -158,3 +158,19 @@ fn sdp_file_lists_the_selected_media_on_the_ports_of_its_slot() {
         ["m=audio 5012 RTP/AVP 111", "m=video 5016 RTP/AVP 96"]
     );
 }
+
+#[test]
+fn invalid_path_and_query_parameters_are_refused_in_json() {
+    let station = TestStation::start(|_, _| {});
+    for path in [
+        "/api/deck/pages/first",
+        "/api/slots/x/pages/1",
+        "/api/streams/0-01/smell",
+        "/api/streams/0-01/video?codec=none",
+        "/api/capture/audio",
+    ] {
+        let response = station.send_request(&format!("GET {path}"), "");
+        assert_eq!(response.status, 400, "{path}");
+        assert!(response.parse_json()["error"].is_string(), "{path}");
+    }
+}
