@@ -1,10 +1,10 @@
-//! An encoder that panics or gets no thread is reported and restarted.
+//! An encoder that panics or gets no thread is reported and restarted, and stopped encoders do not accumulate.
 //!
 //! The thread limit applies to the whole process, so this file has a single test.
 
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, RwLock};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
@@ -24,13 +24,20 @@ const UNPRIVILEGED_USER: Uid = Uid::from_raw(65_534);
 #[derive(Clone, Default)]
 struct FaultyScreen {
     must_panic: Arc<AtomicBool>,
+    /// A source does not open while this is locked for writing.
+    open_lock: Arc<RwLock<()>>,
+    open_count: Arc<AtomicUsize>,
     offset: Duration,
 }
 
 impl SourceFactory for FaultyScreen {
     fn open_source(&self, request: &SourceRequest) -> Result<MediaSource, CodecError> {
         match request.kind {
-            MediaKind::Screen => Ok(MediaSource::Screen(Box::new(self.clone()))),
+            MediaKind::Screen => {
+                self.open_count.fetch_add(1, Ordering::Relaxed);
+                drop(self.open_lock.read());
+                Ok(MediaSource::Screen(Box::new(self.clone())))
+            }
             _ => GeneratedSources::new(1).open_source(request),
         }
     }
@@ -167,5 +174,19 @@ fn encoders_recover_from_thread_exhaustion_and_from_a_panic() {
 
     screen.must_panic.store(true, Ordering::Relaxed);
     wait_for_problem(&station, ProblemKind::ScreenInput, "injected fault");
+    counter.wait_for_keyframe(MediaKind::Screen);
+
+    let open_lock = screen.open_lock.write().unwrap();
+    screen.open_count.store(0, Ordering::Relaxed);
+    for _ in 0..20 {
+        for media in [MediaSet::default(), MediaSet::ALL] {
+            let command = Command::RequestFloor(media);
+            station.execute_command(command).unwrap();
+        }
+    }
+    counter.wait_for_keyframe(MediaKind::Audio);
+    let open_count = screen.open_count.load(Ordering::Relaxed);
+    drop(open_lock);
+    assert!(open_count <= 2, "{open_count} screen encoders exist");
     counter.wait_for_keyframe(MediaKind::Screen);
 }

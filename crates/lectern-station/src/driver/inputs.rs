@@ -64,12 +64,20 @@ impl Driver {
         let Some((source, sink)) = self.inputs.find_source(kind).zip(sink) else {
             return;
         };
+        // Without a permit, the next health check starts the encoder.
+        let Some(permit) = self.inputs.by_kind[kind as usize]
+            .encoder_permits
+            .try_acquire()
+        else {
+            return;
+        };
         let context = EncoderContext {
             sink,
             producer: self.inputs.get_producer(kind),
             clock: self.clock,
             rates: self.inputs.encoder_rates,
             codec: self.inputs.codec,
+            _permit: permit,
         };
         match EncoderThread::spawn(context, source) {
             Ok(encoder) => self.inputs.by_kind[kind as usize].encoder = Some(encoder),

@@ -16,6 +16,7 @@ use lectern_codec::{
 };
 use lectern_types::{CodecChoice, LocalTime, MediaKind, MediaRates, ScreenSettings};
 use rayon::ThreadPool;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::thread_pool::get_thread_pool;
 use crate::clock::Clock;
@@ -23,6 +24,23 @@ use crate::priority::reset_thread_policy;
 
 /// A capture that is later than this is skipped, so that a slow encoder builds no backlog.
 const MAX_CAPTURE_LATENESS: Duration = Duration::from_millis(100);
+/// A stopped encoder keeps its memory until its current frame or its start has ended, and its successor need not wait for that.
+const MAX_ENCODER_COUNT: usize = 2;
+
+/// Limits the encoders of one medium that exist at once, however often its source is switched.
+pub(crate) struct EncoderPermits(Arc<Semaphore>);
+
+impl Default for EncoderPermits {
+    fn default() -> Self {
+        Self(Arc::new(Semaphore::new(MAX_ENCODER_COUNT)))
+    }
+}
+
+impl EncoderPermits {
+    pub fn try_acquire(&self) -> Option<OwnedSemaphorePermit> {
+        self.0.clone().try_acquire_owned().ok()
+    }
+}
 
 /// Identifies one producer of a medium. The late frames of a replaced producer are dropped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,6 +68,7 @@ pub(crate) struct EncoderContext {
     pub clock: Clock,
     pub rates: MediaRates,
     pub codec: CodecChoice,
+    pub _permit: OwnedSemaphorePermit,
 }
 
 pub(crate) enum EncoderControl {

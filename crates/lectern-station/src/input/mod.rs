@@ -65,6 +65,7 @@ pub(crate) struct Input {
     /// Adds the screen's sound to this medium, which is the audio.
     pub mixer: Option<Mixer>,
     pub encoder: Option<EncoderThread>,
+    pub encoder_permits: encoder::EncoderPermits,
     /// Whether the current producer has supplied a keyframe, without which its frames are dropped.
     pub has_keyframe: bool,
     pub has_keyframe_request: bool,
@@ -316,6 +317,7 @@ impl Inputs {
         *input = Input {
             origin: std::mem::take(&mut input.origin),
             generation: input.generation + 1,
+            encoder_permits: std::mem::take(&mut input.encoder_permits),
             ..Input::default()
         };
     }
