@@ -5,6 +5,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{FromRef, State};
 use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
 use lectern_export::Archive;
 use lectern_station::{StationError, StationHandle};
 use lectern_types::{ChairCommand, Command};
@@ -67,16 +68,41 @@ pub(crate) fn execute_command(station: &StationHandle, command: Command) -> Comm
     Ok(Json(json!({})))
 }
 
-/// Responds only once the effect of `command` survives a power loss, and the state shows it.
-pub(crate) async fn execute_durably(station: &StationHandle, command: Command) -> CommandResult {
-    let response = execute_command(station, command)?;
-    station.wait_until_stored().await;
-    Ok(response)
+/// The response to a command whose effect outlasts a restart: 200, or 202 if the disk has failed to store it.
+pub(crate) struct DurableResponse {
+    /// A JSON object.
+    pub body: Value,
+    pub is_stored: bool,
+}
+
+pub(crate) type DurableResult = Result<DurableResponse, ApiError>;
+
+impl DurableResponse {
+    pub fn new(is_stored: bool) -> Self {
+        let body = json!({});
+        Self { body, is_stored }
+    }
+}
+
+impl IntoResponse for DurableResponse {
+    fn into_response(mut self) -> Response {
+        if self.is_stored {
+            return Json(self.body).into_response();
+        }
+        self.body["is_stored"] = false.into();
+        (StatusCode::ACCEPTED, Json(self.body)).into_response()
+    }
+}
+
+/// Responds only once the effect of `command` survives a power loss or the disk has failed, and the state shows it.
+pub(crate) async fn execute_durably(station: &StationHandle, command: Command) -> DurableResult {
+    station.execute_command(command)?;
+    Ok(DurableResponse::new(station.wait_until_stored().await))
 }
 
 pub(crate) async fn execute_chair_command(
     station: &StationHandle,
     command: ChairCommand,
-) -> CommandResult {
+) -> DurableResult {
     execute_durably(station, Command::Chair(command)).await
 }

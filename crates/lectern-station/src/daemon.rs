@@ -118,6 +118,7 @@ impl Daemon {
                     self.key_file.display(),
                     1 + keys.additional_keys.len()
                 );
+                driver.state_directory.add_key_aliases(&keys);
                 driver.station.set_keys(keys);
                 driver.diagnosis.clear_problem(ProblemKind::KeyFile);
             }
@@ -147,6 +148,7 @@ impl Daemon {
         }
         let files = self.shared.access_driver(|driver| {
             driver.is_stopped = true;
+            driver.station.request_write();
             driver.check_health(driver.clock.read_time());
             (driver.event_sink.take(), driver.take_recorder())
         });

@@ -45,7 +45,7 @@ pub use config::{
 };
 pub use daemon::Daemon;
 pub use deck::{DeckUpload, DeckView};
-pub use disk::{DatedContent, DatedFile, StateFile, WriteId, WriteStatus};
+pub use disk::{DatedContent, DatedFile, RestoreResult, WriteId, WriteStatus};
 pub use error::StationError;
 pub use extensions::{EventSink, Extensions, Generator};
 pub use file_name::build_file_name;

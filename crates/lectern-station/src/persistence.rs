@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lectern_types::{Command, LocalTime};
 
-use crate::{DatedFile, ProblemKind, StationError, StationHandle};
+use crate::{DatedFile, ProblemKind, StationError, StationHandle, WriteStatus};
 
 const WRITE_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
@@ -17,10 +17,15 @@ pub async fn wait_for_write(mut has_ended: impl FnMut() -> bool) {
 
 impl StationHandle {
     /// Waits until the effect of every command so far is stored and shown, or the disk has failed.
-    pub async fn wait_until_stored(&self) {
+    ///
+    /// Returns whether it is stored.
+    pub async fn wait_until_stored(&self) -> bool {
         let get_progress = || self.0.lock_driver().station.get_write_progress();
         let required_count = get_progress().required_count;
         wait_for_write(|| get_progress().finished_count >= required_count).await;
+        let get_status = || self.0.lock_driver().seminar_file.get_write_status();
+        wait_for_write(|| get_status() != WriteStatus::Pending).await;
+        get_status() == WriteStatus::Stored
     }
 
     /// Releases the floor without a user having asked for that, so that the seminar does not end.

@@ -93,8 +93,9 @@ export class ClassroomPanel {
   }
 
   async #declineListedQuestions() {
-    if (!confirm(`Decline all ${this.#items.size} waiting questions?`)) return;
-    await sendCommand("DELETE", "classroom/questions");
+    const ids = [...this.#items.keys()];
+    if (!confirm(`Decline all ${ids.length} waiting questions?`)) return;
+    await sendCommand("DELETE", "classroom/questions", { ids });
     await this.#pollStatus();
   }
 

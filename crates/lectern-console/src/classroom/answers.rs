@@ -74,10 +74,6 @@ impl BallotBox {
         false
     }
 
-    pub(super) fn is_empty(&self) -> bool {
-        self.lock().votes.is_empty()
-    }
-
     pub(super) fn clone_ballots(&self) -> Ballots {
         self.lock().clone()
     }
@@ -121,12 +117,9 @@ impl BallotBox {
         }
         let votes = &mut ballots.votes;
         if let Some(vote) = votes.iter_mut().find(|vote| vote.student.id == student.id) {
-            let status = vote.status.filter(|_| vote.option == option);
-            *vote = Vote {
-                student,
-                option,
-                status,
-            };
+            // The vote stays with the address against whose limit it was counted.
+            vote.status = vote.status.filter(|_| vote.option == option);
+            vote.option = option;
             return Ok(());
         }
         let address_count = votes
@@ -341,6 +334,23 @@ mod tests {
         let stored = serde_json::to_vec(&ballot_boxes[0].clone_ballots()).unwrap();
         ballot_boxes[1].restore_ballots(serde_json::from_slice(&stored).unwrap());
         assert_eq!(ballot_boxes[1].get_tally().unwrap().counts, [1, 2]);
+    }
+
+    #[test]
+    fn vote_that_is_repeated_from_a_second_address_still_counts_against_the_first() {
+        let ballot_box = BallotBox::default();
+        ballot_box.follow_view(&create_view(1, PollPhase::Open));
+        for cookie in 0..1000 {
+            for host in [1, 2] {
+                let student = Student {
+                    id: StudentId::Cookie(cookie),
+                    address: [127, 0, 0, host].into(),
+                };
+                _ = ballot_box.cast_vote(student, PollId(1), 0, 1);
+            }
+        }
+        let counts = ballot_box.get_tally().unwrap().counts;
+        assert_eq!(counts, [2 * MIN_VOTE_LIMIT_PER_ADDRESS as u32, 0]);
     }
 
     #[test]

@@ -102,6 +102,9 @@ pub fn start_classroom(
     let limits = ConnectionLimits::for_classroom();
     let fanout =
         Fanout::start("class", &station, limits, read_state, false).map_err(to_listen_error)?;
+    fanout.spawn_task(ClassroomRecords::follow_periodically(Arc::downgrade(
+        &records,
+    )));
     let context = StudentContext::new(station, fanout, records, limits.download_count);
     let assets =
         build_asset_router("classroom.html", None).expect("only a frame ancestor can be invalid");

@@ -259,8 +259,13 @@ impl QuestionInbox {
         self.update_waiting_question(id, |entry| entry.question.status = Status::Declined)
     }
 
-    pub fn decline_all_questions(&self) {
-        self.lock().close_waiting_questions(Status::Declined);
+    /// Declines the waiting questions that `ids` lists, or all of them.
+    pub fn decline_questions(&self, ids: Option<&[u32]>) {
+        for entry in &mut self.lock().entries {
+            if entry.is_waiting() && ids.is_none_or(|ids| ids.contains(&entry.question.id)) {
+                entry.question.status = Status::Declined;
+            }
+        }
     }
 
     /// Follows the sent questions and the end of the seminar, and returns whether any question changed.
@@ -276,17 +281,15 @@ impl QuestionInbox {
         is_changed
     }
 
-    pub(super) fn is_empty(&self) -> bool {
-        self.lock().entries.is_empty()
-    }
-
     pub(super) fn clone_entries(&self) -> Vec<InboxEntry> {
         self.lock().entries.clone()
     }
 
     /// Puts the questions from before a restart before those that have been asked since.
-    pub(super) fn restore_entries(&self, entries: Vec<InboxEntry>) {
-        self.lock().entries.splice(..0, entries);
+    pub(super) fn restore_entries(&self, mut entries: Vec<InboxEntry>) {
+        let live_entries = &mut self.lock().entries;
+        entries.retain(|old| (live_entries.iter()).all(|live| live.question.id != old.question.id));
+        live_entries.splice(..0, entries);
     }
 
     fn list_questions(&self, is_selected: impl Fn(&InboxEntry) -> bool) -> Vec<StudentQuestion> {

@@ -1,10 +1,11 @@
 //! The students' questions and votes, which follow the station's state and outlast its restart.
 
-use std::sync::{Mutex, MutexGuard, PoisonError};
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Mutex, MutexGuard, PoisonError, Weak};
+use std::time::{Duration, SystemTime};
 
 use lectern_station::{
-    DatedContent, DatedFile, StationHandle, WriteId, WriteStatus, wait_for_write,
+    DatedContent, DatedFile, RestoreResult, StationHandle, WriteId, WriteStatus, wait_for_write,
 };
 use lectern_types::{Command, StateView};
 use serde::{Deserialize, Serialize};
@@ -12,11 +13,14 @@ use serde::{Deserialize, Serialize};
 use super::answers::{BallotBox, Ballots};
 use super::questions::{InboxEntry, QuestionInbox};
 use super::student::StudentId;
+use crate::context::{DurableResponse, DurableResult};
 use crate::error::ApiError;
 
 const FILE_NAME: &str = "classroom";
 /// The lifetime of a student's cookie, without which a question or a vote is nobody's.
 const MAX_AGE: Duration = Duration::from_secs(24 * 3600);
+/// The interval at which the records follow the station while no client reads them.
+const FOLLOW_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Serialize, Deserialize)]
 struct StoredClassroom {
@@ -29,6 +33,9 @@ pub(crate) struct ClassroomRecords {
     pub answers: BallotBox,
     station: StationHandle,
     file: Mutex<DatedFile>,
+    has_written: AtomicBool,
+    /// Content that was too old, and its time of writing. A wall clock that was ahead may be corrected.
+    expired_content: Mutex<Option<(Vec<u8>, SystemTime)>>,
 }
 
 impl ClassroomRecords {
@@ -37,22 +44,36 @@ impl ClassroomRecords {
             questions: QuestionInbox::default(),
             answers: BallotBox::default(),
             file: Mutex::new(station.open_state_file(FILE_NAME)),
+            expired_content: Mutex::default(),
+            has_written: AtomicBool::new(false),
             station,
         };
         records.follow_station();
         records
     }
 
+    /// Follows the station until `records` is dropped, so that no reply and no end of a seminar passes unseen.
+    pub(super) async fn follow_periodically(records: Weak<Self>) {
+        while let Some(records) = records.upgrade() {
+            records.follow_station();
+            drop(records);
+            tokio::time::sleep(FOLLOW_INTERVAL).await;
+        }
+    }
+
     /// Brings the records up to date with the station's state, and returns that.
     pub fn follow_station(&self) -> StateView {
         // The lock also keeps an older view from being applied after a newer one.
         let mut file = self.lock_file();
-        let content = file.take_content();
-        let mut needs_write =
-            content.is_some() && !(self.questions.is_empty() && self.answers.is_empty());
-        if content
-            .is_some_and(|content| !content.is_ok_and(|content| self.restore_content(content)))
-        {
+        let result = file.restore_content(|content| self.restore_content(content));
+        let mut needs_write = result.is_some_and(|result| {
+            result == RestoreResult::Restored && self.lock_expired_content().is_some()
+                || self.has_written.load(Ordering::Relaxed)
+        });
+        let expired_content = (self.lock_expired_content())
+            .take_if(|(_, write_time)| write_time.elapsed().unwrap_or_default() < MAX_AGE);
+        needs_write |= expired_content.is_some_and(|(bytes, _)| self.merge_records(&bytes));
+        if result == Some(RestoreResult::Damaged) {
             self.station.report_damaged_file(FILE_NAME);
         }
         let view = self.station.get_state_view();
@@ -64,17 +85,18 @@ impl ClassroomRecords {
     }
 
     /// Waits until every change so far survives a power loss, or the disk has failed.
-    pub async fn store_changes(&self) {
+    pub async fn store_changes(&self) -> DurableResponse {
         let id = self.write_records(&self.lock_file());
-        wait_for_write(|| self.lock_file().get_write_status(id) != WriteStatus::Pending).await
+        let get_status = || self.lock_file().get_write_status(id);
+        wait_for_write(|| get_status() != WriteStatus::Pending).await;
+        DurableResponse::new(get_status() == WriteStatus::Stored)
     }
 
     /// Asks a waiting question on air.
-    pub async fn send_question(&self, id: u32) -> Result<(), ApiError> {
+    pub async fn send_question(&self, id: u32) -> DurableResult {
         self.follow_station();
         self.questions.send_question(&self.station, id)?;
-        self.store_with_station().await;
-        Ok(())
+        Ok(self.store_with_station().await)
     }
 
     /// Removes a question of `student`, from the presenter's queue too if it was sent.
@@ -84,7 +106,7 @@ impl ClassroomRecords {
     }
 
     /// Sends the sum of the votes as the station's answer.
-    pub async fn send_answers(&self) -> Result<(), ApiError> {
+    pub async fn send_answers(&self) -> DurableResult {
         self.follow_station();
         {
             let _file = self.lock_file();
@@ -93,23 +115,28 @@ impl ClassroomRecords {
                     .execute_command(Command::AnswerPoll { id, counts })
             })?;
         }
-        self.store_with_station().await;
-        Ok(())
+        Ok(self.store_with_station().await)
     }
 
     /// Like [`Self::store_changes`], for a change that also gave the station a command.
-    async fn store_with_station(&self) {
-        self.store_changes().await;
-        self.station.wait_until_stored().await;
+    pub(super) async fn store_with_station(&self) -> DurableResponse {
+        let is_station_stored = self.station.wait_until_stored().await;
+        DurableResponse::new(self.store_changes().await.is_stored && is_station_stored)
     }
 
     /// Returns whether `content` is valid.
-    fn restore_content(&self, content: Option<DatedContent>) -> bool {
-        let Some(content) = content.filter(|content| content.age < MAX_AGE) else {
-            return true;
-        };
-        let Ok(StoredClassroom { questions, ballots }) = serde_json::from_slice(&content.bytes)
-        else {
+    fn restore_content(&self, content: DatedContent) -> bool {
+        if content.age < MAX_AGE {
+            return self.merge_records(&content.bytes);
+        }
+        let write_time = SystemTime::now().checked_sub(content.age);
+        *self.lock_expired_content() =
+            Some((content.bytes, write_time.unwrap_or(SystemTime::UNIX_EPOCH)));
+        true
+    }
+
+    fn merge_records(&self, bytes: &[u8]) -> bool {
+        let Ok(StoredClassroom { questions, ballots }) = serde_json::from_slice(bytes) else {
             return false;
         };
         self.questions.restore_entries(questions);
@@ -118,11 +145,16 @@ impl ClassroomRecords {
     }
 
     fn write_records(&self, file: &DatedFile) -> WriteId {
+        self.has_written.store(true, Ordering::Relaxed);
         let stored = StoredClassroom {
             questions: self.questions.clone_entries(),
             ballots: self.answers.clone_ballots(),
         };
         file.write_content(&serde_json::to_vec(&stored).expect("every key is a string"))
+    }
+
+    fn lock_expired_content(&self) -> MutexGuard<'_, Option<(Vec<u8>, SystemTime)>> {
+        (self.expired_content.lock()).unwrap_or_else(PoisonError::into_inner)
     }
 
     fn lock_file(&self) -> MutexGuard<'_, DatedFile> {

@@ -15,11 +15,12 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::answers::VoteResponse;
-use super::questions::{StudentQuestion, StudentQuestionRequest, parse_question_id};
+use super::questions::{StudentQuestionRequest, parse_question_id};
 use super::records::ClassroomRecords;
 use super::student::{Student, StudentId};
 use crate::api::PollIdText;
 use crate::body::JsonBody;
+use crate::context::{DurableResponse, DurableResult};
 use crate::download::{Downloads, download_file};
 use crate::error::ApiError;
 use crate::fanout::{Fanout, ViewerRequest};
@@ -133,27 +134,28 @@ async fn ask_question(
     context: Context,
     student: Student,
     JsonBody(request): JsonBody<StudentQuestionRequest>,
-) -> Result<Json<StudentQuestion>, ApiError> {
+) -> DurableResult {
     context.check_command_rate(student)?;
     context.fanout.read_state().await?;
     let question = context.records.questions.add_question(student, request)?;
-    context.records.store_changes().await;
-    Ok(Json(question))
+    Ok(DurableResponse {
+        body: json!(question),
+        ..context.records.store_changes().await
+    })
 }
 
 async fn withdraw_question(
     context: Context,
     student: Student,
     Path(id): Path<String>,
-) -> Result<Json<Value>, ApiError> {
+) -> DurableResult {
     context.check_command_rate(student)?;
     let (records, id) = (context.records.clone(), parse_question_id(&id)?);
     context
         .fanout
         .access_station(move |_| records.withdraw_question(student.id, id))
         .await??;
-    context.records.store_changes().await;
-    Ok(Json(json!({})))
+    Ok(context.records.store_with_station().await)
 }
 
 #[derive(Deserialize)]
@@ -176,7 +178,7 @@ async fn answer_poll(
     student: Student,
     Path(id): Path<String>,
     JsonBody(VoteRequest { option }): JsonBody<VoteRequest>,
-) -> Result<Json<Value>, ApiError> {
+) -> DurableResult {
     context.check_command_rate(student)?;
     let id = context.prepare_poll(id).await?;
     let page_count = context.fanout.viewers.count_connections(student.address);
@@ -184,6 +186,5 @@ async fn answer_poll(
         .records
         .answers
         .cast_vote(student, id, option, page_count)?;
-    context.records.store_changes().await;
-    Ok(Json(json!({})))
+    Ok(context.records.store_changes().await)
 }

@@ -47,12 +47,13 @@ fn read_cookie(headers: &HeaderMap) -> Option<u128> {
     list_cookie_values(headers, COOKIE_NAME).find_map(|value| u128::from_str_radix(value, 16).ok())
 }
 
-/// Gives a random ID to each browser that loads the page without one.
+/// Gives a random ID to each browser that loads the page without one, and renews the cookie at every request.
 pub(super) async fn assign_student_id(request: Request, next: Next) -> Response {
-    let is_new = request.uri().path() == "/" && read_cookie(request.headers()).is_none();
+    let is_page = request.uri().path() == "/";
+    let id =
+        read_cookie(request.headers()).or_else(|| is_page.then(|| OsRng.unwrap_err().random()));
     let mut response = next.run(request).await;
-    if is_new {
-        let id: u128 = OsRng.unwrap_err().random();
+    if let Some(id) = id {
         let cookie = format!(
             "{COOKIE_NAME}={id:x}; Path=/; Max-Age={COOKIE_LIFETIME_S}; HttpOnly; SameSite=Lax"
         );

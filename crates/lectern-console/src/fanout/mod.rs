@@ -151,6 +151,11 @@ impl Fanout {
             .map_err(|error| ApiError::new(StatusCode::SERVICE_UNAVAILABLE, error))
     }
 
+    /// Runs `task` on the same thread of normal priority, until the fan-out is dropped.
+    pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.audio.thread.handle.spawn(task);
+    }
+
     fn describe_overload(&self) -> ApiError {
         let message = format!(
             "the station is at its limit of {} viewers; try again later",

@@ -8,7 +8,7 @@ use super::status::parse_slot;
 use crate::api::{CallRequest, SpeakerRequest};
 use crate::body::{JsonBody, NoFields};
 use crate::context::{
-    CommandResult, Context, Routes, Station, execute_chair_command, execute_command,
+    CommandResult, Context, DurableResult, Routes, Station, execute_chair_command, execute_command,
 };
 use crate::error::ApiError;
 
@@ -42,11 +42,11 @@ fn build_switch_routes(build_command: fn(bool) -> ChairCommand) -> MethodRouter<
     put(build_handler(true)).delete(build_handler(false))
 }
 
-async fn call_on(station: Station, JsonBody(request): JsonBody<CallRequest>) -> CommandResult {
+async fn call_on(station: Station, JsonBody(request): JsonBody<CallRequest>) -> DurableResult {
     execute_chair_command(&station, ChairCommand::CallOn(Some(request.question.0))).await
 }
 
-async fn cancel_call(station: Station, _: JsonBody<NoFields>) -> CommandResult {
+async fn cancel_call(station: Station, _: JsonBody<NoFields>) -> DurableResult {
     execute_chair_command(&station, ChairCommand::CallOn(None)).await
 }
 
@@ -54,7 +54,7 @@ async fn ask_speaker(
     station: Station,
     Path(index): Path<String>,
     JsonBody(request): JsonBody<SpeakerRequest>,
-) -> CommandResult {
+) -> DurableResult {
     let command = ChairCommand::AskSpeaker(parse_slot(&index)?, Some(request.action));
     execute_chair_command(&station, command).await
 }
@@ -63,7 +63,7 @@ async fn cancel_request(
     station: Station,
     Path(index): Path<String>,
     _: JsonBody<NoFields>,
-) -> CommandResult {
+) -> DurableResult {
     execute_chair_command(
         &station,
         ChairCommand::AskSpeaker(parse_slot(&index)?, None),

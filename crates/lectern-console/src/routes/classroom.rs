@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 
 use crate::body::{JsonBody, NoFields};
 use crate::classroom::{Classroom, parse_question_id};
-use crate::context::{CommandResult, Context, Routes};
+use crate::context::{Context, DurableResponse, DurableResult, Routes};
 use crate::error::ApiError;
 
 pub(super) fn list_routes() -> Routes {
@@ -100,42 +100,42 @@ async fn send_question(
     OpenClassroom(classroom): OpenClassroom,
     Path(id): Path<String>,
     _: JsonBody<NoFields>,
-) -> CommandResult {
-    classroom
-        .context
-        .records
-        .send_question(parse_question_id(&id)?)
-        .await?;
-    Ok(Json(json!({})))
+) -> DurableResult {
+    let records = &classroom.context.records;
+    records.send_question(parse_question_id(&id)?).await
 }
 
 async fn decline_question(
     OpenClassroom(classroom): OpenClassroom,
     Path(id): Path<String>,
     _: JsonBody<NoFields>,
-) -> CommandResult {
+) -> DurableResult {
     let records = &classroom.context.records;
     records
         .questions
         .decline_question(parse_question_id(&id)?)?;
-    records.store_changes().await;
-    Ok(Json(json!({})))
+    Ok(records.store_changes().await)
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct DeclineRequest {
+    /// The questions that the operator has seen. `None` selects all.
+    ids: Option<Vec<u32>>,
 }
 
 async fn decline_all_questions(
     OpenClassroom(classroom): OpenClassroom,
-    _: JsonBody<NoFields>,
-) -> Json<Value> {
+    JsonBody(request): JsonBody<DeclineRequest>,
+) -> DurableResponse {
     let records = &classroom.context.records;
-    records.questions.decline_all_questions();
-    records.store_changes().await;
-    Json(json!({}))
+    records.questions.decline_questions(request.ids.as_deref());
+    records.store_changes().await
 }
 
 async fn send_answers(
     OpenClassroom(classroom): OpenClassroom,
     _: JsonBody<NoFields>,
-) -> CommandResult {
-    classroom.context.records.send_answers().await?;
-    Ok(Json(json!({})))
+) -> DurableResult {
+    classroom.context.records.send_answers().await
 }

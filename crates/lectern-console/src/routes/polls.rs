@@ -12,7 +12,7 @@ use lectern_types::{ChairCommand, Command, CommandError, PollId, PollKind, PollR
 
 use crate::api::{AnswerRequest, PhaseRequest, PollIdText, PollRecordResponse, PollRequest};
 use crate::body::JsonBody;
-use crate::context::{CommandResult, Routes, Station, execute_chair_command, execute_durably};
+use crate::context::{DurableResult, Routes, Station, execute_chair_command, execute_durably};
 use crate::error::ApiError;
 
 /// Tells a spreadsheet that the file is UTF-8.
@@ -33,7 +33,7 @@ fn parse_poll_id(text: String) -> Result<PollId, ApiError> {
     Ok(id)
 }
 
-async fn open_poll(station: Station, JsonBody(request): JsonBody<PollRequest>) -> CommandResult {
+async fn open_poll(station: Station, JsonBody(request): JsonBody<PollRequest>) -> DurableResult {
     let options = request.options.iter().map(|option| option.trim().into());
     let command = ChairCommand::OpenPoll {
         kind: request.kind,
@@ -47,7 +47,7 @@ async fn set_phase(
     station: Station,
     Path(id): Path<String>,
     JsonBody(request): JsonBody<PhaseRequest>,
-) -> CommandResult {
+) -> DurableResult {
     let command = ChairCommand::SetPollPhase(parse_poll_id(id)?, request.phase);
     execute_chair_command(&station, command).await
 }
@@ -56,7 +56,7 @@ async fn answer_poll(
     station: Station,
     Path(id): Path<String>,
     JsonBody(request): JsonBody<AnswerRequest>,
-) -> CommandResult {
+) -> DurableResult {
     let id = parse_poll_id(id)?;
     let counts = match (request.option, request.counts) {
         (None, Some(counts)) => counts,

@@ -5,7 +5,9 @@ use lectern_types::Command;
 
 use crate::api::{Area, DescriptionRequest, FocusRequest, Position, ReleasePresenterRequest};
 use crate::body::{JsonBody, NoFields};
-use crate::context::{CommandResult, Routes, Station, execute_command, execute_durably};
+use crate::context::{
+    CommandResult, DurableResult, Routes, Station, execute_command, execute_durably,
+};
 use crate::error::ApiError;
 
 pub(super) fn list_routes() -> Routes {
@@ -76,6 +78,6 @@ async fn set_focus(station: Station, JsonBody(request): JsonBody<FocusRequest>) 
 async fn set_description(
     station: Station,
     JsonBody(request): JsonBody<DescriptionRequest>,
-) -> CommandResult {
+) -> DurableResult {
     execute_durably(&station, Command::SetDescription(request.text)).await
 }

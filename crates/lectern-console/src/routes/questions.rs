@@ -6,7 +6,7 @@ use lectern_types::{ChairCommand, Command};
 
 use crate::api::{ClearRequest, QuestionIdText, QuestionRequest, ReplyRequest};
 use crate::body::{JsonBody, NoFields};
-use crate::context::{CommandResult, Routes, Station, execute_chair_command, execute_durably};
+use crate::context::{DurableResult, Routes, Station, execute_chair_command, execute_durably};
 use crate::error::ApiError;
 
 pub(super) fn list_routes() -> Routes {
@@ -21,7 +21,7 @@ pub(super) fn list_routes() -> Routes {
 async fn ask_question(
     station: Station,
     JsonBody(request): JsonBody<QuestionRequest>,
-) -> CommandResult {
+) -> DurableResult {
     execute_durably(&station, Command::AskQuestion(request.text)).await
 }
 
@@ -29,7 +29,7 @@ async fn dismiss_question(
     station: Station,
     Path(id): Path<String>,
     _: JsonBody<NoFields>,
-) -> CommandResult {
+) -> DurableResult {
     let QuestionIdText(id) = id.try_into().map_err(ApiError::bad_request)?;
     execute_durably(&station, Command::DismissQuestion(id)).await
 }
@@ -38,7 +38,7 @@ async fn reply_to_question(
     station: Station,
     Path(id): Path<String>,
     JsonBody(request): JsonBody<ReplyRequest>,
-) -> CommandResult {
+) -> DurableResult {
     let QuestionIdText(id) = id.try_into().map_err(ApiError::bad_request)?;
     execute_chair_command(&station, ChairCommand::ReplyToQuestion(id, request.text)).await
 }
@@ -46,11 +46,11 @@ async fn reply_to_question(
 async fn clear_questions(
     station: Station,
     JsonBody(request): JsonBody<ClearRequest>,
-) -> CommandResult {
+) -> DurableResult {
     let ids = request.ids.map(|ids| ids.iter().map(|id| id.0).collect());
     execute_chair_command(&station, ChairCommand::ClearQuestions(ids)).await
 }
 
-async fn undo_dismissal(station: Station, _: JsonBody<NoFields>) -> CommandResult {
+async fn undo_dismissal(station: Station, _: JsonBody<NoFields>) -> DurableResult {
     execute_chair_command(&station, ChairCommand::UndoDismissal).await
 }

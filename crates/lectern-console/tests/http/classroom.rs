@@ -328,3 +328,26 @@ fn oversized_or_unknown_input_is_refused_with_its_cause() {
         );
     }
 }
+
+#[test]
+fn decline_all_spares_a_question_that_the_operator_has_not_seen() {
+    let hall = Hall::start();
+    let [seen_id, _] = ["Seen?", "Unseen?"]
+        .map(|text| hall.add_student(1).ask("Ada", text).parse_json()["id"].take());
+    let response =
+        hall.send_as_operator("DELETE /api/classroom/questions", json!({"ids": [seen_id]}));
+    assert_eq!(response.status, 200);
+    let questions = &hall.read_as_operator("/api/classroom")["questions"];
+    assert_eq!(list_field(questions, "text"), ["Unseen?"]);
+}
+
+#[test]
+fn student_cookie_is_renewed_while_it_is_used() {
+    let hall = Hall::start();
+    let student = hall.add_student(1);
+    for request in ["GET /", "GET /api/questions"] {
+        let response = student.send(request, json!({}));
+        let cookie = response.get_header("set-cookie").unwrap_or_default();
+        assert!(cookie.starts_with(&student.cookie) && cookie.contains("Max-Age=86400"));
+    }
+}

@@ -43,6 +43,11 @@ impl Station {
         self.propagate_changes(now);
     }
 
+    /// Makes the next [`Self::poll_write`] include the changes that nothing waits for, as a shutdown needs.
+    pub fn request_write(&mut self) {
+        self.state.request_write();
+    }
+
     /// Returns how far the writes have come.
     pub fn get_write_progress(&self) -> WriteProgress {
         self.state.get_write_progress()

@@ -93,6 +93,11 @@ impl SoftState {
         self.update_derived_state(now);
     }
 
+    /// Has the state written at once, unless the station only listens.
+    pub fn request_write(&mut self) {
+        self.storage.request_write();
+    }
+
     /// Returns how far the writes have come.
     pub fn get_write_progress(&self) -> WriteProgress {
         self.storage.get_progress()

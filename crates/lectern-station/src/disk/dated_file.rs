@@ -17,8 +17,21 @@ static BOOT_ID: LazyLock<Option<u32>> = LazyLock::new(|| {
     Some(crc32fast::hash(&text))
 });
 
-/// A [`StateFile`] that detects damage, and tells the age of its content.
+/// A file in the state directory that detects damage, and tells the age of its content.
+///
+/// Its methods never wait for the disk.
 pub struct DatedFile(StateFile);
+
+/// What [`DatedFile::restore_content`] found.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RestoreResult {
+    /// There was no file at the start.
+    Missing,
+    /// The content was merged.
+    Restored,
+    /// The content is invalid. A copy of the file is stored before any write replaces it.
+    Damaged,
+}
 
 /// What an earlier process wrote.
 #[derive(Debug, PartialEq, Eq)]
@@ -52,19 +65,30 @@ impl DatedFile {
         Self(file)
     }
 
-    /// Like [`StateFile::take_content`]. The inner `None` is a missing file, and an error a damaged one.
-    pub fn take_content(&mut self) -> Option<Result<Option<DatedContent>, ParseError>> {
-        let file = Some(self.0.take_content()?).filter(|file| !file.is_empty());
-        Some((file.map(|file| parse_file(&file, Timestamp::read_clocks()))).transpose())
+    /// Passes content that another process wrote to `restore`, which merges it and returns whether it is valid.
+    ///
+    /// Write again after each result: no earlier write is stored.
+    pub fn restore_content(
+        &mut self,
+        restore: impl FnOnce(DatedContent) -> bool,
+    ) -> Option<RestoreResult> {
+        let Some(file) = self.0.take_content()? else {
+            return Some(RestoreResult::Missing);
+        };
+        if parse_file(&file, Timestamp::read_clocks()).is_ok_and(restore) {
+            return Some(RestoreResult::Restored);
+        }
+        self.0.keep_damaged_content(file);
+        Some(RestoreResult::Damaged)
     }
 
-    /// See [`StateFile::write_content`].
+    /// Starts to replace the file atomically.
     pub fn write_content(&self, content: &[u8]) -> WriteId {
         self.0
             .write_content(encode_file(content, Timestamp::read_clocks()))
     }
 
-    /// See [`StateFile::get_write_status`].
+    /// Returns the progress of the write `id`.
     pub fn get_write_status(&self, id: WriteId) -> WriteStatus {
         self.0.get_write_status(id)
     }

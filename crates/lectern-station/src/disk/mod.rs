@@ -4,9 +4,10 @@ mod dated_file;
 mod monitor;
 mod state_directory;
 mod state_file;
+mod station_directory;
 mod writer;
 
-pub use dated_file::{DatedContent, DatedFile};
+pub use dated_file::{DatedContent, DatedFile, RestoreResult};
 pub(crate) use monitor::{
     DiskMonitor, STALL_TIMEOUT, run_until_stalled, run_with_timeout, spawn_disk_thread,
 };
@@ -14,6 +15,6 @@ pub(crate) use state_directory::{
     StateDirectory, create_private_directory, default_if_missing, lock_directory, remove_durably,
     write_atomically,
 };
-pub use state_file::StateFile;
+use state_file::StateFile;
 pub(crate) use writer::DiskWriter;
 pub use writer::{WriteId, WriteStatus};

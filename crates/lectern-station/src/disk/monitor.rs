@@ -79,6 +79,14 @@ impl DiskMonitor {
         })
     }
 
+    /// Lists `error` as a fault until the result is dropped.
+    #[must_use]
+    pub fn record_failure(&self, error: &io::Error) -> Operation {
+        let operation = self.start_operation();
+        operation.record_attempt(Some(error));
+        operation
+    }
+
     /// Runs `task` as one operation, on the calling thread.
     pub fn run_operation<T>(&self, task: impl FnOnce() -> T) -> T {
         let _operation = self.start_operation();

@@ -1,6 +1,4 @@
 //! The directory in which a station keeps what outlasts its process.
-//!
-//! Stations of one host can share it, even under one name: each locks the subdirectories that it uses.
 
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, ErrorKind, Write};
@@ -9,7 +7,10 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
+use lectern_wire::KeyRing;
+
 use super::DiskMonitor;
+use super::station_directory::{StationDirectory, hash_text};
 use crate::{ProblemKind, StationError, StationOptions, lock_mutex};
 
 /// An upload is refused if the disk takes longer to start it.
@@ -23,8 +24,11 @@ struct Inner {
     path: Option<PathBuf>,
     station_id: String,
     monitor: DiskMonitor,
-    /// The subdirectory of the station's [`super::StateFile`]s, and its lock.
-    station_directory: Mutex<Option<(PathBuf, File)>>,
+    name: String,
+    /// What else identifies the station, which outlasts a move or a replacement of its key file.
+    aliases: Mutex<Vec<String>>,
+    /// The subdirectory of the station's [`super::StateFile`]s.
+    station_directory: Mutex<StationDirectory>,
     completion_handler: OnceLock<Box<dyn Fn() + Send + Sync>>,
 }
 
@@ -38,17 +42,30 @@ impl StateDirectory {
             "cannot use the state directory{}",
             location.unwrap_or_default()
         );
+        let name = options.name.clone().unwrap_or_default();
+        let station_id = format!("{name:?} with {:?}", key_file.unwrap_or_default());
+        let key_option = (options.key_file.as_deref()).map(std::path::absolute);
+        let key_option = key_option.and_then(Result::ok).unwrap_or_default();
         Self(Arc::new(Inner {
             path,
-            station_id: format!(
-                "{:?} with {:?}",
-                options.name.as_deref().unwrap_or_default(),
-                key_file.unwrap_or_default()
-            ),
             monitor: DiskMonitor::new(ProblemKind::StateDirectory, context),
-            station_directory: Mutex::default(),
+            aliases: Mutex::new(vec![hash_text(&format!("{name:?} with {key_option:?}"))]),
+            name,
+            station_directory: Mutex::new(StationDirectory::new(&station_id)),
+            station_id,
             completion_handler: OnceLock::new(),
         }))
+    }
+
+    /// Lets a later process of the same name that has one of `keys` find this station's files.
+    pub fn add_key_aliases(&self, keys: &KeyRing) {
+        let mut aliases = lock_mutex(&self.0.aliases);
+        for key in std::iter::once(&keys.send_key).chain(&keys.additional_keys) {
+            let alias = hash_text(&format!("{:?} with key {}", self.0.name, key.to_hex()));
+            if !aliases.contains(&alias) {
+                aliases.push(alias);
+            }
+        }
     }
 
     pub fn get_path(&self) -> io::Result<&Path> {
@@ -86,27 +103,10 @@ impl StateDirectory {
         }
     }
 
-    /// Returns the first subdirectory for this station's ID that no other process has locked.
-    ///
-    /// If there is none, it is created if `may_create`, and the error is `NotFound` otherwise.
+    /// See [`StationDirectory::lock_path`].
     pub(super) fn lock_station_directory(&self, may_create: bool) -> io::Result<PathBuf> {
-        let mut directory = lock_mutex(&self.0.station_directory);
-        if let Some((path, _)) = directory.as_ref().filter(|(path, _)| path.is_dir()) {
-            return Ok(path.clone());
-        }
-        *directory = None;
-        let digest = ring::digest::digest(&ring::digest::SHA256, self.get_station_id().as_bytes());
-        let hash = u64::from_be_bytes(*digest.as_ref().first_chunk().expect("32 bytes"));
-        for number in 1.. {
-            let path = (self.get_path()?).join(format!("station-{hash:016x}-{number}"));
-            if may_create {
-                create_private_directory(&path)?;
-            }
-            if let Some(lock) = lock_directory(&path)? {
-                return Ok(directory.insert((path, lock)).0.clone());
-            }
-        }
-        unreachable!("the numbers never end")
+        let aliases = lock_mutex(&self.0.aliases).clone();
+        lock_mutex(&self.0.station_directory).lock_path(self.get_path()?, &aliases, may_create)
     }
 }
 

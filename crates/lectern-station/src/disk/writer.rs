@@ -9,6 +9,8 @@ use super::monitor::{Operation, STALL_TIMEOUT, spawn_disk_thread};
 use crate::lock_mutex;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// The same for a write that fails with [`io::ErrorKind::WouldBlock`], which stays pending until the stall timeout.
+const BLOCKED_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Identifies a write. A later write of the same file has a greater ID, and the default one is stored.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,7 +31,7 @@ type Write = Box<dyn FnMut() -> io::Result<()> + Send>;
 
 /// Its methods never wait for the disk. Its thread exists only while a write is not stored.
 pub(crate) struct DiskWriter {
-    directory: StateDirectory,
+    pub(super) directory: StateDirectory,
     queue: Arc<Mutex<Queue>>,
 }
 
@@ -61,11 +63,8 @@ impl DiskWriter {
             let result =
                 spawn_disk_thread(move || run_writes(&directory, &thread_queue, operation));
             queue.failure_time = result.is_ok().then(|| Instant::now() + STALL_TIMEOUT);
-            queue.failed_start = result.err().map(|error| {
-                let operation = self.directory.get_monitor().start_operation();
-                operation.record_attempt(Some(&error));
-                operation
-            });
+            let monitor = self.directory.get_monitor();
+            queue.failed_start = result.err().map(|error| monitor.record_failure(&error));
         }
         queue.submitted_id
     }
@@ -96,6 +95,12 @@ fn run_writes(directory: &StateDirectory, queue: &Mutex<Queue>, operation: Opera
         let id = guard.submitted_id;
         drop(guard);
         let error = write().err();
+        if (error.as_ref()).is_some_and(|error| error.kind() == io::ErrorKind::WouldBlock) {
+            failed_write = Some(write);
+            directory.signal_completion();
+            std::thread::sleep(BLOCKED_RETRY_INTERVAL);
+            continue;
+        }
         operation.record_attempt(error.as_ref());
         let mut guard = lock_mutex(queue);
         if error.is_none() {

@@ -57,7 +57,7 @@ pub(crate) struct Driver {
     pub audio_loss: AudioLossCounter,
     pub diagnosis: Diagnosis,
     pub state_directory: StateDirectory,
-    seminar_file: seminar_file::SeminarFile,
+    pub seminar_file: seminar_file::SeminarFile,
     checkpoint_memory: CheckpointMemory,
     pub rtp_output: Option<RtpOutput>,
     pub transcoders: Transcoders,

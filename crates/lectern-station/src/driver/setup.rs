@@ -33,6 +33,7 @@ pub(crate) fn build_driver(
         options.clock_offset_s.unwrap_or(0.0),
     );
     let state_directory = StateDirectory::new(options);
+    state_directory.add_key_aliases(&config.keys);
     let (checkpoint_memory, checkpoint) =
         CheckpointMemory::open(options, state_directory.get_station_id(), clock);
     let clock = checkpoint_memory.clock;
