@@ -153,13 +153,15 @@ fn x264_defaults_are_refused_and_b_frames_with_frequent_keyframes_pass() {
 }
 
 #[test]
-fn static_screen_sent_before_the_grant_is_shown() {
+fn static_screen_sent_just_before_it_goes_on_air_is_shown() {
     let mut network = TestNetwork::start(Profile::Lossy, 1);
     let clip = encode_clip(&network, SMALL_PATTERN, "-bf 0 -frames:v 3");
     let (sender, input) = start_sender(&mut network, MediaKind::Screen);
+    let probe = network.start_probe(sender.acquire_floor().slot, MediaKind::Screen);
+    sender.send_command("PATCH", "/api/floor", json!({"remove": ["screen"]}));
     let _source = RtpSource::start(input, 1, clip.clone().into_iter());
     sleep(Duration::from_millis(500));
-    let probe = network.start_probe(sender.acquire_floor().slot, MediaKind::Screen);
+    sender.send_command("PATCH", "/api/floor", json!({"add": ["screen"]}));
     let spawn_time = read_time();
     let _receiver = network.start_receiver(1);
     assert!(
@@ -169,6 +171,48 @@ fn static_screen_sent_before_the_grant_is_shown() {
             .map(|frame| &frame.data)
             .eq(&clip)
     );
+}
+
+#[test]
+#[should_panic(expected = "a restarted station output a replaced picture again")]
+fn known_issue_restarted_station_outputs_the_reference_chain_again() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let clip = encode_clip(&network, SMALL_PATTERN, "-bf 0 -frames:v 3");
+    let (sender, input) = start_sender(&mut network, MediaKind::Screen);
+    let receiver = network.start_receiver(1);
+    let slot = sender.acquire_floor().slot;
+    let probe = network.start_probe(slot, MediaKind::Screen);
+    let _source = RtpSource::start(input, 1, clip.clone().into_iter());
+    probe.wait_for_frames(Default::default(), 3);
+    drop(receiver);
+    let restart_time = read_time();
+    let _receiver = network.start_receiver(1);
+    assert!(
+        probe.wait_for_frames(restart_time, 1)[0].data != clip[0],
+        "a restarted station output a replaced picture again"
+    );
+}
+
+#[test]
+#[should_panic(expected = "a picture from long before the grant went on air")]
+fn known_issue_last_picture_of_an_rtp_screen_that_ended_goes_on_air() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let clip = encode_clip(&network, SMALL_PATTERN, "-frames:v 1");
+    let (sender, input) = start_sender(&mut network, MediaKind::Screen);
+    let _receiver = network.start_receiver(1);
+    let probes = Slot::ALL.map(|slot| network.start_probe(slot, MediaKind::Screen));
+    let _source = RtpSource::start(input, 1, clip.into_iter());
+    sleep(Duration::from_secs(3));
+    let probe = &probes[sender.acquire_floor().slot.index()];
+    let deadline = read_time() + TIMEOUT / 3;
+    while read_time() < deadline {
+        let frames = probe.get_frames_since(Default::default());
+        assert!(
+            frames.is_empty(),
+            "a picture from long before the grant went on air"
+        );
+        sleep(Duration::from_millis(20));
+    }
 }
 
 #[test]

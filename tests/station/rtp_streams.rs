@@ -209,19 +209,33 @@ fn repetitions_of_a_slide_differ_in_idr_pic_id_and_the_sdp_has_their_profile() {
     }
 }
 
+/// Returns whether a screen input releases `nal_units` as its only frame, if no packet has a marker.
+fn is_released(nal_units: &[&[u8]]) -> bool {
+    let data = [&[&[][..]], nal_units].concat().join(&[0, 0, 0, 1][..]);
+    let mut selector = SourceSelector::new(MediaKind::Screen);
+    for mut packet in Packetizer::new(MediaKind::Screen, 1, 0).packetize_frame(0, &data) {
+        packet[1] &= 0x7f;
+        selector.handle_datagram(Default::default(), &packet);
+    }
+    std::iter::from_fn(|| Some(selector.poll_frame(selector.poll_timeout()?)))
+        .any(|frame| frame.is_some())
+}
+
+#[test]
+#[should_panic(expected = "a 4:4:4 slide was released without its last slice")]
+fn known_issue_only_slide_in_444_is_sent_without_its_last_slice() {
+    let network = TestNetwork::start(Profile::Clear, 1);
+    let slide = encode_clip(&network, PATTERN, "-frames:v 1 -slices 2 -pix_fmt yuv444p").remove(0);
+    let nal_units = Vec::from_iter(split_nal_units(&slide));
+    assert!(
+        !is_released(&nal_units[..nal_units.len() - 1]),
+        "a 4:4:4 slide was released without its last slice"
+    );
+}
+
 #[test]
 fn only_slide_of_an_encoder_without_markers_is_sent_unless_it_lacks_a_slice() {
     let network = TestNetwork::start(Profile::Clear, 1);
-    let is_released = |nal_units: &[&[u8]]| {
-        let data = [&[&[][..]], nal_units].concat().join(&[0, 0, 0, 1][..]);
-        let mut selector = SourceSelector::new(MediaKind::Screen);
-        for mut packet in Packetizer::new(MediaKind::Screen, 1, 0).packetize_frame(0, &data) {
-            packet[1] &= 0x7f;
-            selector.handle_datagram(Default::default(), &packet);
-        }
-        std::iter::from_fn(|| Some(selector.poll_frame(selector.poll_timeout()?)))
-            .any(|frame| frame.is_some())
-    };
     for (options, is_decodable) in [
         ("-profile:v baseline -slices 2", true),
         ("-profile:v main -x264-params slice-max-size=600", true),

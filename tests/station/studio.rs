@@ -1,5 +1,7 @@
 //! Inputs that ffmpeg decodes and the station encodes.
 
+mod integrity;
+
 use std::time::Duration;
 
 use lectern_codec::{PictureSize, VideoDecoder};
@@ -56,12 +58,9 @@ fn decode_size(frames: &[RtpFrame]) -> Option<PictureSize> {
     pictures.last().map(|picture| picture.get_size())
 }
 
-/// Waits until the frames that arrive from now on decode to `size`, which takes a keyframe.
-fn wait_for_size(probe: &RtpProbe, size: PictureSize) {
-    let start_time = read_time();
-    wait_until(&format!("a picture of {size} is decoded"), TIMEOUT, || {
-        decode_size(&probe.get_frames_since(start_time)).filter(|&actual| actual == size)
-    });
+/// Returns the number of frames that hold a keyframe, which AV1 has at least every 3.5 s.
+fn get_keyframe_window(frame_rate: usize) -> usize {
+    (frame_rate * 7).div_ceil(2) + 1
 }
 
 fn list_children(station: &TestStation) -> Vec<Pid> {
@@ -103,8 +102,8 @@ fn one_stream_feeds_two_inputs_and_its_decoders_are_restarted_and_never_orphaned
         (Signal::SIGSTOP, "stopped decoding"),
     ] {
         wait_for_tones(&audio, [(1000.0, true)]);
-        let frames = video.wait_for_frames(read_time(), 61);
-        wait_for_size(&video, PictureSize::new(320, 240));
+        let frames = video.wait_for_frames(read_time(), get_keyframe_window(30));
+        assert_eq!(decode_size(&frames), Some(PictureSize::new(320, 240)));
         assert!(
             frames[60]
                 .rtp_timestamp
@@ -162,14 +161,14 @@ fn a_speaker_talks_over_a_clip() {
          -frame_duration 10 -sdp_file voice.sdp -f rtp {url}"
     )));
     wait_for_tones(&audio, [(1000.0, true), (3000.0, true)]);
-    wait_until("the clip has 24 frames/s", TIMEOUT, || {
-        let frames = screen.wait_for_frames(read_time(), 49);
+    let frames = wait_until("the clip has 24 frames/s", TIMEOUT, || {
+        let frames = screen.wait_for_frames(read_time(), get_keyframe_window(25));
         let ticks = frames[48]
             .rtp_timestamp
             .wrapping_sub(frames[0].rtp_timestamp);
-        (ticks <= 2 * 90_000).then_some(())
+        (ticks <= 2 * 90_000).then_some(frames)
     });
-    wait_for_size(&screen, PictureSize::new(480, 360));
+    assert_eq!(decode_size(&frames), Some(PictureSize::new(480, 360)));
 
     sender.send_command("PUT", "/api/screen", json!({"screen": "off"}));
     wait_for_tones(&audio, [(1000.0, false), (3000.0, true)]);
@@ -212,12 +211,22 @@ fn a_clip_is_heard_without_the_microphone_and_restarts_with_rising_timestamps() 
 
 #[test]
 fn a_clip_continues_where_its_decoders_were_killed() {
+    kill_clip_decoders("clip.mp4");
+}
+
+#[test]
+fn a_transport_stream_clip_continues_where_its_decoders_were_killed() {
+    kill_clip_decoders("clip.ts");
+}
+
+fn kill_clip_decoders(file_name: &str) {
     let mut network = TestNetwork::start(Profile::Clear, 1);
-    run_to_success(&mut network.create_command(
+    run_to_success(&mut network.create_command(&format!(
         "ffmpeg -f lavfi -i color=s=160x96,geq=30+10*T:128:128 \
-         -f lavfi -i aevalsrc='sin(2*PI*t*if(lt(t,6),1000,3000))/8' -t 20 -preset ultrafast clip.mp4",
-    ));
-    let sender = network.start_station(0, "--codec h264 --screen-input clip.mp4");
+         -f lavfi -i aevalsrc='sin(2*PI*t*if(lt(t,6),1000,3000))/8' -t 20 \
+         -c:v libx264 -preset ultrafast -c:a aac {file_name}",
+    )));
+    let sender = network.start_station(0, &format!("--codec h264 --screen-input {file_name}"));
     let _receiver = network.start_receiver(1);
     let slot = sender.acquire_floor().slot;
     let [audio, screen] =
@@ -264,7 +273,9 @@ fn a_display_may_start_late_and_restart_beside_a_looping_sound() {
         let mut server = spawn_process(
             &mut network.create_command(&format!("Xvfb {display} -screen 0 {size}x24")),
         );
-        wait_for_size(&video, size);
+        wait_until(&format!("a picture of {size} is output"), TIMEOUT, || {
+            decode_size(&video.wait_for_frames(read_time(), 60)).filter(|&actual| actual == size)
+        });
         assert_eq!(sender.find_problem(ProblemKind::AudioInput), None);
         server.send_signal(Signal::SIGTERM);
         wait_until("the display ends", TIMEOUT, || server.poll_exit_status());

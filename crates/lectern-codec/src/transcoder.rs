@@ -12,9 +12,16 @@ use crate::{CodecError, EncoderConfig, H264Encoder};
 /// With the screen's rate, the audio and the packet headers, a speaker stays under 8 Mbit/s.
 const VIDEO_BITS_PER_SECOND: f64 = 2_400_000.0;
 const SCREEN_BITS_PER_SECOND: f64 = 5_000_000.0;
-/// The quantizers of an empty and of a full rate buffer, which holds one second.
+/// The quantizer of an empty rate buffer, and its rise for each second in the buffer.
 const MIN_QUANTIZER: f64 = 12.0;
-const MAX_QUANTIZER: f64 = 44.0;
+const QUANTIZER_SLOPE: f64 = 32.0;
+/// Keeps dense text and noise above 28 dB. Where the rate needs more, pictures must be left out.
+const MAX_QUANTIZER: f64 = 32.0;
+const BUFFER_DURATION: Duration = Duration::from_secs(1);
+/// Limits the wait after a huge picture, so that the next one is not stale.
+const MAX_RATE_DELAY: Duration = Duration::from_millis(600);
+/// A screen whose coarsest pictures take longer than this to send is encoded in screen mode.
+const MAX_CAMERA_MODE_DURATION: Duration = Duration::from_millis(100);
 const NOMINAL_FRAME_RATE: u32 = 30;
 
 /// Decodes every frame of one stream, and encodes those that its caller has time for.
@@ -26,6 +33,8 @@ pub struct Transcoder {
     is_keyframe_due: bool,
     /// The time by which the output so far would have been sent at the stream's rate.
     buffer_empty_time: Option<LocalTime>,
+    /// Whether a screen has exceeded its rate. It may be scrolling, which only the slower mode finds.
+    is_screen_mode: bool,
 }
 
 impl Transcoder {
@@ -37,6 +46,7 @@ impl Transcoder {
             last_encoded_index: FrameIndex::default(),
             is_keyframe_due: true,
             buffer_empty_time: None,
+            is_screen_mode: false,
         })
     }
 
@@ -44,6 +54,12 @@ impl Transcoder {
     pub fn decode_frame(&mut self, frame: &OutputFrame) -> Result<Picture, CodecError> {
         self.is_keyframe_due |= frame.reference_distance == 0;
         Ok(self.decoder.decode(&frame.data)?)
+    }
+
+    /// Returns by how much `frame` is too early to be encoded within the stream's rate.
+    pub fn get_rate_delay(&self, frame: &OutputFrame) -> Duration {
+        let time = frame.capture_time + BUFFER_DURATION;
+        (self.buffer_empty_time.unwrap_or(time) - time).min(MAX_RATE_DELAY)
     }
 
     /// Returns `frame` as H.264. Unless it is a keyframe, it refers to the previous result.
@@ -77,6 +93,7 @@ impl Transcoder {
         // thread pool that OpenH264 shares with the station's own encoders.
         let config = EncoderConfig {
             has_cabac: !is_screen,
+            is_screen_mode: self.is_screen_mode,
             ..EncoderConfig::new(picture.get_size(), NOMINAL_FRAME_RATE)
         };
         let mut encoder = match self.encoder.take() {
@@ -84,9 +101,9 @@ impl Transcoder {
             _ => H264Encoder::new(config)?,
         };
         let buffer_duration =
-            (self.buffer_empty_time.unwrap_or(time) - time).min(Duration::from_secs(1));
+            (self.buffer_empty_time.unwrap_or(time) - time).min(BUFFER_DURATION + MAX_RATE_DELAY);
         let quantizer =
-            MIN_QUANTIZER + (MAX_QUANTIZER - MIN_QUANTIZER) * buffer_duration.as_secs_f64();
+            MAX_QUANTIZER.min(MIN_QUANTIZER + QUANTIZER_SLOPE * buffer_duration.as_secs_f64());
         let is_keyframe_due = std::mem::take(&mut self.is_keyframe_due);
         let unit = encoder.encode(picture, quantizer.round() as u8, is_keyframe_due)?;
         self.encoder = Some(encoder);
@@ -95,6 +112,10 @@ impl Transcoder {
             false => VIDEO_BITS_PER_SECOND,
         };
         let send_duration = Duration::from_secs_f64(unit.data.len() as f64 * 8.0 / bits_per_second);
+        self.is_screen_mode |= is_screen
+            && !unit.is_keyframe
+            && quantizer == MAX_QUANTIZER
+            && send_duration > MAX_CAMERA_MODE_DURATION;
         self.buffer_empty_time = Some(time + buffer_duration + send_duration);
         Ok(unit)
     }

@@ -20,6 +20,10 @@ const SETTLING_TIME: Duration = Duration::from_millis(900);
 /// second in a stream of 30 has five repeated ones, which differ by about 0.3.
 const MIN_SHARPENING_ERROR: f64 = 1.6;
 
+/// Noise in a sample is at most this, plus a share of the contrast within its block.
+const MAX_FLAT_NOISE: u8 = 8;
+const CONTRAST_TO_NOISE_RATIO: u8 = 8;
+
 /// Passes the pictures of a screen that differ visibly from the last one that passed.
 #[derive(Default)]
 pub(crate) struct ChangeFilter {
@@ -27,9 +31,17 @@ pub(crate) struct ChangeFilter {
     /// The times of the last three changes, newest first.
     change_times: [Option<LocalTime>; 3],
     is_settled: bool,
+    /// When a picture of a resting screen last passed without a change that was certain.
+    refinement_time: Option<LocalTime>,
 }
 
 impl ChangeFilter {
+    /// Returns whether a picture that does not pass at `now` may pass later.
+    pub fn is_deferring(&self, now: LocalTime) -> bool {
+        let time = self.change_times[0].max(self.refinement_time);
+        time.is_some_and(|time| now - time < SETTLING_TIME)
+    }
+
     /// Returns whether `picture` must be sent.
     pub fn admit_picture(&mut self, now: LocalTime, picture: &Arc<Picture>) -> bool {
         let reference = self.reference.as_ref();
@@ -46,9 +58,17 @@ impl ChangeFilter {
             Some(error) if is_recent(self.change_times[2], MOTION_WINDOW) => {
                 error > MIN_SHARPENING_ERROR
             }
-            Some(_) if is_recent(self.change_times[0], SETTLING_TIME) => false,
+            Some(_) if self.is_deferring(now) => false,
             Some(error) => {
-                !std::mem::replace(&mut self.is_settled, true) && error > MIN_SHARPENING_ERROR
+                let is_sharpened =
+                    !std::mem::replace(&mut self.is_settled, true) && error > MIN_SHARPENING_ERROR;
+                let is_admitted = is_sharpened
+                    || reference.is_some_and(|reference| {
+                        let mut planes = reference.planes.iter().zip(&picture.planes);
+                        planes.any(|(old, new)| has_faint_change(old, new))
+                    });
+                self.refinement_time = is_admitted.then_some(now);
+                is_admitted
             }
         };
         if is_admitted {
@@ -98,6 +118,32 @@ fn sum_squared_noise(old: &Plane, new: &Plane) -> Option<u64> {
         }
     }
     Some(total)
+}
+
+/// Finds a thin line or an edited character, which is no larger than the noise in a block of text.
+fn has_faint_change(old: &Plane, new: &Plane) -> bool {
+    let width = old.size.width as usize;
+    let old_bands = old.samples.chunks(width * BLOCK_SIDE);
+    let bands = old_bands.zip(new.samples.chunks(width * BLOCK_SIDE));
+    bands
+        .filter(|(old, new)| old != new)
+        .any(|(old_band, new_band)| {
+            (0..width).step_by(BLOCK_SIDE).any(|start| {
+                let columns = start..width.min(start + BLOCK_SIDE);
+                let (mut min_sample, mut max_sample, mut max_difference) = (u8::MAX, 0, 0);
+                for (old_row, new_row) in old_band.chunks(width).zip(new_band.chunks(width)) {
+                    for (&old, &new) in old_row[columns.clone()]
+                        .iter()
+                        .zip(&new_row[columns.clone()])
+                    {
+                        (min_sample, max_sample) = (old.min(min_sample), old.max(max_sample));
+                        max_difference = old.abs_diff(new).max(max_difference);
+                    }
+                }
+                max_difference
+                    > MAX_FLAT_NOISE + (max_sample - min_sample) / CONTRAST_TO_NOISE_RATIO
+            })
+        })
 }
 
 #[cfg(test)]

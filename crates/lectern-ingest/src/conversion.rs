@@ -1,4 +1,4 @@
-//! The two conversions that ffmpeg cannot apply only where a frame needs them without delaying it.
+//! The conversions that ffmpeg cannot apply only where a frame needs them without delaying it.
 
 use lectern_picture::{Picture, Plane};
 
@@ -83,5 +83,42 @@ pub(crate) fn blend_fields(plane: &mut Plane) {
         for (sample, below) in row.iter_mut().zip(next_row.iter()) {
             *sample = sample.midpoint(*below);
         }
+    }
+}
+
+/// Mixes stereo to mono. It inverts the right channel while the two would cancel each other, as they
+/// do when a balanced microphone is wired to a stereo input.
+#[derive(Default)]
+pub(crate) struct ChannelMixer {
+    /// The recent energies of the sum and of the difference of the channels.
+    energies: [f32; 2],
+    is_inverted: bool,
+}
+
+impl ChannelMixer {
+    /// The samples after which an energy has decayed to 37%.
+    const DECAY_SAMPLE_COUNT: f32 = 12_000.0;
+    /// The sum counts as cancelled when it is 10 dB under the difference.
+    const CANCELLATION_RATIO: f32 = 10.0;
+
+    pub fn mix_samples(&mut self, pairs: &[[f32; 2]]) -> Vec<f32> {
+        let mix = |sign: f32| {
+            pairs
+                .iter()
+                .map(move |[left, right]| (left + sign * right) / 2.0)
+        };
+        let decay = (-(pairs.len() as f32) / Self::DECAY_SAMPLE_COUNT).exp();
+        for (energy, sign) in self.energies.iter_mut().zip([1.0, -1.0]) {
+            let sum = *energy * decay + mix(sign).map(|sample| sample * sample).sum::<f32>();
+            *energy = if sum.is_finite() { sum } else { 0.0 };
+        }
+        let [sum, difference] = self.energies;
+        let ratio = if self.is_inverted {
+            1.0
+        } else {
+            Self::CANCELLATION_RATIO
+        };
+        self.is_inverted = difference > ratio * sum;
+        mix(if self.is_inverted { -1.0 } else { 1.0 }).collect()
     }
 }

@@ -26,6 +26,17 @@ impl Ingest {
         Ok(ingest)
     }
 
+    /// Delivers only `media` of a listener's stream from now on, and of a medium that was not being
+    /// delivered only what arrives from now on. At the start, all media are selected.
+    pub fn select_media(&self, media: MediaSet) {
+        if self.0.location.is_listener() {
+            let now = self.0.sink.read_time();
+            for kind in MediaKind::ALL {
+                (self.0.lock_selection(kind)).set_selected(now, media.contains(kind));
+            }
+        }
+    }
+
     /// Describes why `kind` is not being delivered, or a failure of the last few seconds.
     pub fn get_problem(&self, kind: MediaKind) -> Option<String> {
         self.0.get_problem(kind)

@@ -13,6 +13,7 @@ mod ffmpeg;
 mod ingest;
 mod location;
 mod output;
+mod selection;
 mod shared;
 mod sink;
 mod source;

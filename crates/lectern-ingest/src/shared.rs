@@ -9,6 +9,7 @@ use std::time::Duration;
 use lectern_types::{LocalTime, MediaKind, MediaSet};
 
 use crate::location::Location;
+use crate::selection::Selection;
 use crate::sink::Sink;
 use crate::timing::Timeline;
 use crate::track::Track;
@@ -32,6 +33,7 @@ pub(crate) struct Shared {
     start_time: LocalTime,
     status: Mutex<Status>,
     timeline: Mutex<Timeline>,
+    selections: [Mutex<Selection>; MediaKind::ALL.len()],
 }
 
 #[derive(Default)]
@@ -50,6 +52,7 @@ impl Shared {
             location,
             media,
             start_time: sink.read_time(),
+            selections: MediaKind::ALL.map(|_| Mutex::new(Selection::new(sink.read_time()))),
             sink,
             is_stopped: AtomicBool::new(false),
             status: Mutex::default(),
@@ -59,6 +62,11 @@ impl Shared {
 
     pub fn lock_timeline(&self) -> MutexGuard<'_, Timeline> {
         lock_mutex(&self.timeline)
+    }
+
+    /// A frame is delivered under this lock, so that none follows the end of its selection.
+    pub fn lock_selection(&self, kind: MediaKind) -> MutexGuard<'_, Selection> {
+        lock_mutex(&self.selections[kind as usize])
     }
 
     /// Converts a time of the source with the current offset, or returns the current time without one.

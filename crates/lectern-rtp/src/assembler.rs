@@ -118,6 +118,13 @@ impl Assembler {
             _ if !partial.can_end() || self.is_packet_missing => return None,
             _ if self.is_end_indicated() && self.has_large_slice => BURST_TIMEOUT,
             _ if self.is_end_indicated() => REORDER_TIMEOUT,
+            // Only the next packet shows whether the slices that every earlier frame had are lost.
+            _ if self.slice_offset_reliability == Reliability::Reliable
+                && !partial.is_keyframe
+                && partial.last_slice_offset < self.last_slice_offset =>
+            {
+                return None;
+            }
             // The packet with the marker is lost.
             Reliability::Reliable => return None,
             Reliability::Unknown if partial.has_marker => REORDER_TIMEOUT,

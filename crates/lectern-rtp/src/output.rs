@@ -137,6 +137,11 @@ impl OutputStream {
         self.is_source_active = is_active;
     }
 
+    /// Stops repeating the current frame, because a picture that is not yet queued has replaced it.
+    pub fn stop_repetition(&mut self) {
+        self.repetition = None;
+    }
+
     /// Returns the next datagram that is due at `now`.
     pub fn poll_packet(&mut self, now: LocalTime) -> Option<OutputPacket> {
         if now < self.poll_timeout()? {

@@ -111,6 +111,8 @@ impl RtpOutput {
     /// Returns `false` if `frame` is audio that missed its deadline since `now` and was dropped.
     pub fn send_frame(&mut self, now: LocalTime, frame: &OutputFrame) -> bool {
         if frame.codec != PictureCodec::H264 && self.codec == OutputCodec::H264 {
+            let port = &mut self.ports[frame.grant.slot.index()][frame.kind as usize];
+            port.stream.stop_repetition();
             return true;
         }
         if frame.kind != MediaKind::Audio || !self.is_audio_early {

@@ -2,11 +2,16 @@
 
 use std::time::Duration;
 
-use lectern_codec::{Picture, Pipeline, ScreenSettings};
+use lectern_codec::{
+    EncoderConfig, H264Encoder, Picture, PictureSize, Pipeline, ScreenSettings, Transcoder,
+    VideoDecoder, compute_psnr,
+};
 use lectern_generator::{ClipEntry, PsnrMeter, create_video_pipeline, record_clip};
 use lectern_picture::identify_codec;
 use lectern_types::PictureCodec::{self, Av1, H264};
-use lectern_types::{ContentClass, InputFrame, MediaRates};
+use lectern_types::{
+    ContentClass, FrameIndex, GrantId, InputFrame, MediaKind, MediaRates, OutputFrame, Slot,
+};
 
 use crate::live_screen::*;
 use crate::support::*;
@@ -254,4 +259,45 @@ fn the_smallest_slot_keeps_half_the_frames() {
             );
         }
     }
+}
+
+#[test]
+fn transcoded_noise_keeps_28_db_and_the_rate_leaves_pictures_out_instead() {
+    let size = PictureSize::new(640, 360);
+    let mut source = H264Encoder::new(EncoderConfig::new(size, 30)).unwrap();
+    let mut decoders = [(); 2].map(|_| VideoDecoder::new().unwrap());
+    let (mut transcoder, mut state, mut byte_count) = (Transcoder::new().unwrap(), 1_u32, 0);
+    for index in 0..90 {
+        let mut picture = Picture::new(size);
+        picture.planes[0].samples.fill_with(|| {
+            state = state.wrapping_mul(1_664_525).wrapping_add(1_013_904_223);
+            64 + (state >> 25) as u8
+        });
+        let unit = source.encode(&picture, 30, false).unwrap();
+        let expected = decoders[0].decode(&unit.data).unwrap();
+        let frame = OutputFrame {
+            grant: GrantId {
+                slot: Slot::ALL[0],
+                nonce: 1,
+            },
+            kind: MediaKind::Screen,
+            index: FrameIndex(index),
+            capture_time: START + Duration::from_secs(index.into()) / 30,
+            rtp_timestamp: 0,
+            reference_distance: (!unit.is_keyframe).into(),
+            scene: Default::default(),
+            codec: H264,
+            data: unit.data.into(),
+        };
+        if !transcoder.get_rate_delay(&frame).is_zero() {
+            transcoder.decode_frame(&frame).unwrap();
+            continue;
+        }
+        let data = transcoder.transcode_frame(&frame).unwrap().data;
+        let psnr_db = compute_psnr(&expected, &decoders[1].decode(&data).unwrap());
+        assert!(psnr_db >= 28.0, "{index}: {psnr_db}");
+        byte_count += data.len();
+    }
+    // Three seconds at 5 Mbit/s, a buffer of one and the last picture.
+    assert!((2_000_000..2_800_000).contains(&byte_count), "{byte_count}");
 }

@@ -81,11 +81,14 @@ impl FlvDemuxer {
         Some(Packet {
             track,
             format: format.clone(),
+            first_arrival_time: now,
             arrival_time: now,
             decoding_micros: Some(i64::from(time_ms) * 1000),
-            composition_micros: 0,
+            composition_micros: read_composition_ms(track, payload) * 1000,
             is_keyframe: track == Track::Sound || payload[0] & 0x70 == 0x10,
             follows_step: false,
+            needs_new_decoder: false,
+            is_provisional: false,
             payload: payload.into(),
         })
     }
@@ -113,6 +116,18 @@ fn identify_payload(track: Track, payload: &[u8]) -> Option<(CodecId, bool)> {
         (Track::Picture, _, H265) => Some((CodecId::FourCc(*b"hvc1"), is_configuration)),
         (Track::Picture, _, id @ (H264 | MPEG4)) => Some((CodecId::Legacy(id), is_configuration)),
         (Track::Picture, _, id) => Some((CodecId::Legacy(id), false)),
+    }
+}
+
+/// Returns the presentation time of a tag minus its decoding time.
+fn read_composition_ms(track: Track, payload: &[u8]) -> i64 {
+    match (track, payload[0] & 0x8f, &payload[1..]) {
+        // H.264, MPEG-4 and H.265, and the coded frames of Enhanced RTMP.
+        (Track::Picture, 7 | 9 | 12, &[_, high, middle, low, ..])
+        | (Track::Picture, 0x81, &[b'a' | b'h', b'v', b'c', b'1', high, middle, low, ..]) => {
+            (i32::from_be_bytes([high, middle, low, 0]) >> 8).into()
+        }
+        _ => 0,
     }
 }
 

@@ -3,10 +3,12 @@
 //! ffmpeg fixes its list of streams when it starts, and one process couples its outputs. The station
 //! therefore follows the tracks itself, and leaves every codec to one ffmpeg for each track.
 
+mod continuity;
 mod flv;
 mod packet;
 mod pes;
 mod program_tables;
+mod reference_chain;
 mod ts_reader;
 mod ts_writer;
 

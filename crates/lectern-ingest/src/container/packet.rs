@@ -32,16 +32,32 @@ pub(crate) struct TrackFormat {
 pub struct Packet {
     pub(crate) track: Track,
     pub(crate) format: Arc<TrackFormat>,
+    pub(crate) first_arrival_time: LocalTime,
     /// When its last byte arrived.
     pub(crate) arrival_time: LocalTime,
     pub(crate) decoding_micros: Option<i64>,
-    /// Presentation time minus decoding time. FLV has it in the payload instead.
+    /// Presentation time minus decoding time.
     pub(crate) composition_micros: i64,
     /// Whether a new decoder can start here.
     pub(crate) is_keyframe: bool,
     /// Whether the source's timestamps stepped just before it.
     pub(crate) follows_step: bool,
+    /// Whether a loss precedes it, and the pictures from here on may refer to what was lost.
+    pub(crate) needs_new_decoder: bool,
+    /// Whether more of this picture may follow. If it is whole in the end, it is returned again.
+    pub(crate) is_provisional: bool,
     pub(crate) payload: Arc<[u8]>,
+}
+
+impl Packet {
+    /// Returns whether this picture may be incomplete, and so must not reach the stream's decoder.
+    pub fn is_provisional(&self) -> bool {
+        self.is_provisional
+    }
+
+    pub(crate) fn get_presentation_micros(&self) -> Option<i64> {
+        Some(self.decoding_micros? + self.composition_micros)
+    }
 }
 
 /// Splits the bytes of one sender's stream into packets.
@@ -51,4 +67,9 @@ pub trait Demuxer {
 
     /// Returns whether the stream currently declares that it has no such track.
     fn lacks_track(&self, track: Track) -> bool;
+
+    /// Returns whether a loss has made it discard a picture since the last call.
+    fn take_picture_loss(&mut self) -> bool {
+        false
+    }
 }

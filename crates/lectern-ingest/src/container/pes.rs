@@ -2,41 +2,55 @@
 //!
 //! A picture's PES packet usually has no length, so only the next one marks its end for certain. A
 //! multiplexer pads the last transport packet of a picture, which reveals the end a picture sooner.
+//! Silence reveals nothing: the rest may be lost, or wait in the multiplexer for a full datagram.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use lectern_types::LocalTime;
-use mpeg2ts_reader::packet::{ContinuityCounter, Packet as TsPacket};
+use mpeg2ts_reader::packet::Packet as TsPacket;
 use mpeg2ts_reader::pes::{PesContents, PesHeader, PesLength, PtsDts, Timestamp};
 
+use super::continuity::{Continuity, ContinuityChecker};
 use super::packet::{Container, MAX_PAYLOAD_BYTES, Packet, TrackFormat};
 use super::program_tables::StreamEntry;
+use super::reference_chain::{ReferenceChain, is_truncation_detected};
 use super::ts_writer::write_header;
 use crate::track::Track;
 
 /// The start code, the stream ID and the length.
 const PES_PREFIX_BYTES: usize = 6;
-/// One picture in 184 needs no padding. It counts as complete when no more of it arrives for this long.
-pub(super) const COMPLETION_TIMEOUT: Duration = Duration::from_millis(250);
+/// One picture in 184 needs no padding. After this silence it is returned as provisional.
+const UNPADDED_TIMEOUT: Duration = Duration::from_millis(250);
+/// The same for a padded picture, while it is not known what padding means.
+const PADDED_TIMEOUT: Duration = Duration::from_millis(50);
 
 pub(super) struct PesAssembler {
     pub entry: StreamEntry,
+    /// Whether a loss has made it discard a picture.
+    pub has_picture_loss: bool,
     format: Arc<TrackFormat>,
+    is_file: bool,
     /// The incomplete PES packet, or nothing between two.
     bytes: Vec<u8>,
     is_keyframe: bool,
+    /// Whether only the start of the next PES packet can confirm that `bytes` is whole.
+    may_have_duplicates: bool,
+    first_arrival_time: LocalTime,
     arrival_time: LocalTime,
-    continuity_counter: Option<ContinuityCounter>,
-    /// Whether padding ended the previous PES packet.
+    /// When `bytes` is returned as provisional unless more arrives.
+    provisional_time: Option<LocalTime>,
+    continuity: ContinuityChecker,
+    chain: ReferenceChain,
+    /// Whether the previous transport packet was padded.
     was_padded: bool,
-    /// Whether the multiplexer also pads within PES packets.
-    has_inner_padding: bool,
+    /// Whether the multiplexer pads only at the end of a PES packet, once it has shown that.
+    is_padding_final: Option<bool>,
     previous_micros: Option<i64>,
 }
 
 impl PesAssembler {
-    pub fn new(entry: StreamEntry) -> Self {
+    pub fn new(entry: StreamEntry, is_file: bool) -> Self {
         Self {
             format: Arc::new(TrackFormat {
                 container: Container::TransportStream,
@@ -45,12 +59,18 @@ impl PesAssembler {
                 failure_hint: None,
             }),
             entry,
+            has_picture_loss: false,
+            is_file,
             bytes: Vec::new(),
             is_keyframe: false,
+            may_have_duplicates: false,
+            first_arrival_time: LocalTime::default(),
             arrival_time: LocalTime::default(),
-            continuity_counter: None,
+            provisional_time: None,
+            continuity: ContinuityChecker::default(),
+            chain: ReferenceChain::default(),
             was_padded: false,
-            has_inner_padding: false,
+            is_padding_final: None,
             previous_micros: None,
         }
     }
@@ -60,44 +80,105 @@ impl PesAssembler {
         let Some(payload) = packet.payload() else {
             return;
         };
-        let counter = packet.continuity_counter();
-        let previous_counter = self.continuity_counter.replace(counter);
-        let was_padded = std::mem::take(&mut self.was_padded);
-        if packet.payload_unit_start_indicator() {
+        match self.continuity.check_packet(now, packet, self.is_file) {
+            Continuity::Duplicate => return,
+            Continuity::Gap => self.record_loss(),
+            Continuity::Ambiguous => self.may_have_duplicates = self.entry.track == Track::Picture,
+            Continuity::Continuous => {}
+        }
+        let is_start = packet.payload_unit_start_indicator();
+        if std::mem::take(&mut self.was_padded) && !self.may_have_duplicates {
+            self.is_padding_final = Some(is_start && self.is_padding_final != Some(false));
+            if !is_start && self.bytes.is_empty() {
+                self.record_loss();
+            }
+        }
+        if is_start {
             output.extend(self.take_packet());
             let field = packet.adaptation_field();
             self.is_keyframe = field.is_some_and(|field| field.random_access_indicator());
+            (self.first_arrival_time, self.may_have_duplicates) = (now, false);
         } else if self.bytes.is_empty() {
-            let is_continuous = previous_counter.is_some_and(|previous| counter.follows(previous));
-            self.has_inner_padding |= was_padded && is_continuous;
+            self.has_picture_loss |= self.chain.is_broken();
             return;
         }
         self.bytes.extend(payload);
-        self.arrival_time = now;
+        (self.arrival_time, self.provisional_time) = (now, None);
         let length = PesHeader::from_bytes(&self.bytes).map(|header| header.pes_packet_length());
         let is_complete = match length {
             Some(PesLength::Bounded(length)) => {
                 self.bytes.len() >= PES_PREFIX_BYTES + usize::from(length.get())
             }
             _ => {
-                self.was_padded = !self.has_inner_padding && has_padding(packet, payload);
-                self.was_padded || self.bytes.len() + TsPacket::SIZE > MAX_PAYLOAD_BYTES
+                self.was_padded = has_padding(packet, payload);
+                self.provisional_time = match self.is_padding_final {
+                    None if self.was_padded => Some(now + PADDED_TIMEOUT),
+                    _ => is_truncation_detected(self.entry.stream_type)
+                        .then_some(now + UNPADDED_TIMEOUT),
+                };
+                self.was_padded && self.is_padding_final == Some(true)
             }
         };
-        if is_complete {
+        if is_complete && self.may_have_duplicates {
+            self.provisional_time = Some(now + UNPADDED_TIMEOUT);
+        } else if is_complete {
             output.extend(self.take_packet());
+        }
+        if self.bytes.len() + TsPacket::SIZE > MAX_PAYLOAD_BYTES {
+            self.record_loss();
+            self.bytes.clear();
         }
     }
 
-    /// Returns the PES packet whose [`COMPLETION_TIMEOUT`] has passed at `now`.
+    /// Returns a provisional copy of a picture of which nothing more has arrived for a while.
     pub fn poll_packet(&mut self, now: LocalTime) -> Option<Packet> {
-        let is_due = !self.bytes.is_empty() && now - self.arrival_time >= COMPLETION_TIMEOUT;
-        (is_due && self.entry.track == Track::Picture).then(|| self.take_packet())?
+        self.provisional_time
+            .take_if(|time| *time <= now && self.entry.track == Track::Picture)?;
+        let packet = Packet {
+            is_provisional: true,
+            ..self.parse_packet()?
+        };
+        (self.chain.clone()).admit_packet(self.entry.stream_type, packet)
     }
 
-    fn take_packet(&mut self) -> Option<Packet> {
-        let bytes = std::mem::take(&mut self.bytes);
-        let PesContents::Parsed(Some(contents)) = PesHeader::from_bytes(&bytes)?.contents() else {
+    /// A sound decoder finds the next frame itself, so only a picture is discarded.
+    fn record_loss(&mut self) {
+        self.was_padded = false;
+        if self.entry.track == Track::Picture {
+            self.has_picture_loss |= !self.bytes.is_empty();
+            self.bytes.clear();
+            self.chain.record_loss();
+        }
+    }
+
+    /// Ends the current PES packet.
+    pub fn take_packet(&mut self) -> Option<Packet> {
+        let packet = self.parse_packet();
+        if packet.is_none() && !self.bytes.is_empty() {
+            self.record_loss();
+        }
+        self.bytes.clear();
+        let mut packet = packet?;
+        self.check_framing(packet.decoding_micros, &packet.payload);
+        packet.format = self.format.clone();
+        if packet.track == Track::Sound {
+            return Some(packet);
+        }
+        let packet = self.chain.admit_packet(self.entry.stream_type, packet);
+        self.has_picture_loss |= self.chain.is_broken();
+        packet
+    }
+
+    /// Returns `None` if the PES packet is malformed, or is a picture that is shorter than it declares.
+    fn parse_packet(&self) -> Option<Packet> {
+        let header = PesHeader::from_bytes(&self.bytes)?;
+        if let PesLength::Bounded(length) = header.pes_packet_length()
+            && self.bytes.len() < PES_PREFIX_BYTES + usize::from(length.get())
+            && self.entry.track == Track::Picture
+        {
+            return None;
+        }
+        let PesContents::Parsed(Some(contents)) = header.contents() else {
             return None;
         };
         let timestamps = match contents.pts_dts() {
@@ -110,15 +191,17 @@ impl PesAssembler {
         };
         let decoding_micros = timestamps.map(|(_, dts)| convert_ticks(dts));
         let composition_ticks = timestamps.map_or(0, |(pts, dts)| pts.wrapping_sub(dts));
-        self.check_framing(decoding_micros, contents.payload());
         Some(Packet {
             track: self.entry.track,
             format: self.format.clone(),
+            first_arrival_time: self.first_arrival_time,
             arrival_time: self.arrival_time,
             decoding_micros,
             composition_micros: convert_ticks(composition_ticks),
             is_keyframe: self.is_keyframe || self.entry.track == Track::Sound,
             follows_step: false,
+            needs_new_decoder: false,
+            is_provisional: false,
             payload: contents.payload().into(),
         })
     }
@@ -156,59 +239,81 @@ mod tests {
 
     use super::*;
 
-    const TIMED_START: &[u8] = b"\0\0\x01\xe0\0\0\x80\x80\x05\x21\0\x01\0\x01\0\0\x01\x09";
+    const TIMED_START: &[u8] = b"\0\0\x01\xe0\0\0\x80\x80\x05\x21\0\x01\0\x01\0\0\x01\x65";
     const UNTIMED_START: &[u8] = b"\0\0\x01\xe0\0\0\x80\0\0";
 
-    fn create_assembler() -> PesAssembler {
-        PesAssembler::new(StreamEntry {
-            track: Track::Picture,
-            pid: Pid::new(0x100),
-            stream_type: 0x1b,
-            descriptors: Vec::new(),
-            program_descriptors: Vec::new(),
-        })
+    struct Stream {
+        assembler: PesAssembler,
+        counter: u8,
     }
 
-    /// Sends one transport packet, which starts a PES packet unless `start` is empty.
-    fn send_packet(assembler: &mut PesAssembler, start: &[u8], is_padded: bool) -> Vec<Packet> {
-        let counter = assembler
-            .continuity_counter
-            .map_or(0, |counter| counter.count() + 1);
-        let mut bytes = vec![0x47, u8::from(!start.is_empty()) << 6 | 1, 0];
-        bytes.push(u8::from(is_padded) << 5 | 0x10 | counter);
-        bytes.extend(is_padded.then_some(0));
-        bytes.extend(start);
-        bytes.resize(TsPacket::SIZE, 7);
-        let mut output = Vec::new();
-        assembler.read_packet(LocalTime::default(), &TsPacket::new(&bytes), &mut output);
-        output
+    impl Stream {
+        fn new() -> Self {
+            let entry = StreamEntry {
+                track: Track::Picture,
+                pid: Pid::new(0x100),
+                stream_type: 0x1b,
+                descriptors: Vec::new(),
+                program_descriptors: Vec::new(),
+            };
+            Self {
+                assembler: PesAssembler::new(entry, false),
+                counter: 0,
+            }
+        }
+
+        /// Sends one transport packet, which starts a PES packet unless `start` is empty.
+        fn send_packet(&mut self, start: &[u8], is_padded: bool) -> Vec<Packet> {
+            self.counter += 1;
+            let mut bytes = vec![0x47, u8::from(!start.is_empty()) << 6 | 1, 0];
+            bytes.push(u8::from(is_padded) << 5 | 0x10 | self.counter);
+            bytes.extend(is_padded.then_some(0));
+            bytes.extend(start);
+            bytes.resize(TsPacket::SIZE, 7);
+            let (mut output, now) = (Vec::new(), LocalTime::default());
+            (self.assembler).read_packet(now, &TsPacket::new(&bytes), &mut output);
+            output
+        }
     }
 
     #[test]
-    fn a_picture_without_padding_is_released_by_the_timeout() {
-        let mut assembler = create_assembler();
-        assert!(send_packet(&mut assembler, TIMED_START, false).is_empty());
-        assert!(assembler.poll_packet(LocalTime::default()).is_none());
-        assert!(
-            assembler
-                .poll_packet(LocalTime::default() + COMPLETION_TIMEOUT)
-                .is_some()
+    fn a_picture_without_padding_is_provisional_after_the_timeout_and_keeps_its_late_end() {
+        let (mut stream, now) = (Stream::new(), LocalTime::default());
+        assert!(stream.send_packet(TIMED_START, false).is_empty());
+        assert!(stream.assembler.poll_packet(now).is_none());
+        let packet = stream.assembler.poll_packet(now + UNPADDED_TIMEOUT);
+        assert!(packet.as_ref().unwrap().is_provisional);
+        assert!(stream.send_packet(&[], false).is_empty());
+        let packets = stream.send_packet(TIMED_START, false);
+        assert!(!packets[0].is_provisional);
+        assert_eq!(
+            packets[0].payload.len(),
+            packet.unwrap().payload.len() + 184
         );
     }
 
     #[test]
-    fn padding_ends_a_picture_until_it_is_seen_within_one() {
-        let mut assembler = create_assembler();
-        let counts = [TIMED_START, &[], TIMED_START, &[], TIMED_START]
-            .map(|start| send_packet(&mut assembler, start, true).len());
-        assert_eq!(counts, [1, 0, 0, 0, 1]);
+    fn padding_ends_a_picture_once_it_has_and_until_it_is_seen_within_one() {
+        let (start, rest) = (TIMED_START, &[][..]);
+        for (starts, expected) in [
+            ([start, rest, start, rest, start, rest], [0, 0, 1, 0, 1, 0]),
+            (
+                [start, start, start, rest, start, start],
+                [0, 2, 1, 0, 0, 1],
+            ),
+        ] {
+            let mut stream = Stream::new();
+            let counts = starts.map(|start| stream.send_packet(start, true).len());
+            assert_eq!(counts, expected);
+        }
     }
 
     #[test]
     fn a_picture_in_several_pes_packets_is_left_to_the_parser() {
-        let mut assembler = create_assembler();
-        let are_framed = [TIMED_START, UNTIMED_START]
-            .map(|start| send_packet(&mut assembler, start, true)[0].format.is_framed);
-        assert_eq!(are_framed, [true, false]);
+        let mut stream = Stream::new();
+        let packets = [TIMED_START, UNTIMED_START].map(|start| stream.send_packet(start, true));
+        let packets = packets.concat();
+        let are_framed = packets.iter().map(|packet| packet.format.is_framed);
+        assert_eq!(Vec::from_iter(are_framed), [true, false]);
     }
 }

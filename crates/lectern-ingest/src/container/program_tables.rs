@@ -32,9 +32,12 @@ pub(super) struct StreamEntry {
 pub(super) struct ProgramTables {
     association_reader: SectionReader,
     programs: Vec<Program>,
+    /// Whether a map has arrived twice, after which a missing one is no longer awaited.
+    has_repeated_map: bool,
 }
 
 struct Program {
+    number: u16,
     map_pid: Pid,
     map_reader: SectionReader,
     /// `None` until the program's map has arrived.
@@ -45,7 +48,7 @@ impl ProgramTables {
     /// Returns whether `packet` completed a program's map.
     pub fn read_packet(&mut self, packet: &TsPacket) -> bool {
         if packet.pid() == Pid::PAT {
-            if let Some(body) = self
+            if let Some((_, body)) = self
                 .association_reader
                 .read_section(packet, ASSOCIATION_TABLE_ID)
             {
@@ -53,46 +56,57 @@ impl ProgramTables {
             }
             return false;
         }
-        let mut programs = self.programs.iter_mut();
-        if let Some(program) = programs.find(|program| program.map_pid == packet.pid())
-            && let Some(body) = program.map_reader.read_section(packet, MAP_TABLE_ID)
-            && let Ok(map) = PmtSection::from_bytes(&body)
-        {
-            program.streams = Some(list_streams(&map));
-            return true;
+        // Several programs may have their maps on one PID.
+        let mut has_new_map = false;
+        for program in &mut self.programs {
+            if program.map_pid == packet.pid()
+                && let Some((number, body)) = program.map_reader.read_section(packet, MAP_TABLE_ID)
+                && number == program.number
+                && let Ok(map) = PmtSection::from_bytes(&body)
+            {
+                self.has_repeated_map |= program.streams.replace(list_streams(&map)).is_some();
+                has_new_map = true;
+            }
         }
-        false
+        has_new_map
+    }
+
+    /// Returns the streams of each program, up to the first whose map is still awaited.
+    fn iter_maps(&self) -> impl Iterator<Item = &Vec<StreamEntry>> {
+        let maps = self.programs.iter().map(|program| &program.streams);
+        maps.take_while(|map| map.is_some() || self.has_repeated_map)
+            .flatten()
     }
 
     pub fn has_map(&self) -> bool {
-        self.programs
-            .iter()
-            .any(|program| program.streams.is_some())
+        self.iter_maps().next().is_some()
     }
 
     pub fn find_stream(&self, track: Track) -> Option<&StreamEntry> {
-        let maps = self.programs.iter().flat_map(|program| &program.streams);
-        maps.flatten().find(|stream| stream.track == track)
+        let mut streams = self.iter_maps().flatten();
+        streams.find(|stream| stream.track == track)
     }
 
     fn set_programs(&mut self, body: &[u8]) {
         let table = PatSection::new(body);
-        let map_pids = Vec::from_iter(table.programs().filter_map(|entry| match entry {
-            ProgramDescriptor::Program { pid, .. } => Some(pid),
+        let entries = Vec::from_iter(table.programs().filter_map(|entry| match entry {
+            ProgramDescriptor::Program {
+                program_number,
+                pid,
+            } => Some((program_number, pid)),
             ProgramDescriptor::Network { .. } => None,
         }));
-        if self
-            .programs
-            .iter()
-            .map(|program| &program.map_pid)
-            .ne(&map_pids)
-        {
-            let create_program = |map_pid| Program {
+        let programs = self.programs.iter();
+        let old_entries = programs.map(|program| (program.number, program.map_pid));
+        if old_entries.ne(entries.iter().copied()) {
+            let create_program = |(number, map_pid)| Program {
+                number,
                 map_pid,
                 map_reader: SectionReader::default(),
                 streams: None,
             };
-            self.programs = map_pids.into_iter().map(create_program).collect();
+            self.programs = entries.into_iter().map(create_program).collect();
+            self.has_repeated_map = false;
         }
     }
 }
@@ -168,19 +182,19 @@ impl Default for SectionReader {
 }
 
 impl SectionReader {
-    /// Returns the body of the section of `table_id` that `packet` completes.
-    fn read_section(&mut self, packet: &TsPacket, table_id: u8) -> Option<Vec<u8>> {
+    /// Returns the ID extension and the body of the section of `table_id` that `packet` completes.
+    fn read_section(&mut self, packet: &TsPacket, table_id: u8) -> Option<(u16, Vec<u8>)> {
         let mut section = None;
         self.0.consume(&mut section, packet);
-        section.and_then(|(id, body)| (id == table_id).then_some(body))
+        section.and_then(|(id, extension, body)| (id == table_id).then_some((extension, body)))
     }
 }
 
 struct SectionCollector;
 
 impl WholeSectionSyntaxPayloadParser for SectionCollector {
-    /// The table ID and the body of a section.
-    type Context = Option<(u8, Vec<u8>)>;
+    /// The table ID, its extension and the body of a section.
+    type Context = Option<(u8, u16, Vec<u8>)>;
 
     fn section<'a>(
         &mut self,
@@ -192,7 +206,11 @@ impl WholeSectionSyntaxPayloadParser for SectionCollector {
         let body_range =
             SectionCommonHeader::SIZE + TableSyntaxHeader::SIZE..bytes.len() - CRC_BYTES;
         if syntax_header.section_number() == 0 {
-            *section = Some((header.table_id, bytes[body_range].to_vec()));
+            *section = Some((
+                header.table_id,
+                syntax_header.id(),
+                bytes[body_range].to_vec(),
+            ));
         }
     }
 }

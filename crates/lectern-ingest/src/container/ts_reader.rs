@@ -4,7 +4,7 @@ use lectern_types::LocalTime;
 use mpeg2ts_reader::packet::Packet as TsPacket;
 
 use super::packet::{Demuxer, Packet};
-use super::pes::{COMPLETION_TIMEOUT, PesAssembler};
+use super::pes::PesAssembler;
 use super::program_tables::ProgramTables;
 use crate::track::Track;
 
@@ -23,6 +23,7 @@ pub struct TransportStreamDemuxer {
     partial_packet: Vec<u8>,
     tables: ProgramTables,
     assemblers: [Option<PesAssembler>; 2],
+    is_file: bool,
 }
 
 impl Demuxer for TransportStreamDemuxer {
@@ -31,7 +32,9 @@ impl Demuxer for TransportStreamDemuxer {
         buffer.extend(bytes);
         let (mut packets, mut rest) = (Vec::new(), buffer.as_slice());
         while let Some((bytes, following)) = rest.split_at_checked(TsPacket::SIZE) {
-            rest = match TsPacket::try_new(bytes) {
+            // After a lost datagram that splits packets, the parts of two may have been joined.
+            let is_aligned = (following.first()).is_none_or(|&byte| TsPacket::is_sync_byte(byte));
+            rest = match TsPacket::try_new(bytes).filter(|_| is_aligned) {
                 Some(packet) => {
                     self.read_packet(now, &packet, &mut packets);
                     following
@@ -48,15 +51,31 @@ impl Demuxer for TransportStreamDemuxer {
     fn lacks_track(&self, track: Track) -> bool {
         self.tables.has_map() && self.assemblers[track as usize].is_none()
     }
+
+    fn take_picture_loss(&mut self) -> bool {
+        let assembler = self.assemblers[Track::Picture as usize].as_mut();
+        assembler.is_some_and(|assembler| std::mem::take(&mut assembler.has_picture_loss))
+    }
 }
 
 impl TransportStreamDemuxer {
-    /// Returns the incomplete packets of a stream whose last bytes arrived at `end_time`.
-    pub(crate) fn finish_stream(&mut self, end_time: LocalTime) -> Vec<Packet> {
-        self.push_bytes(end_time + COMPLETION_TIMEOUT, &[])
+    pub(crate) fn for_file() -> Self {
+        Self {
+            is_file: true,
+            ..Self::default()
+        }
+    }
+
+    /// Returns the packets that the end of a file completes.
+    pub(crate) fn finish_stream(&mut self) -> Vec<Packet> {
+        let assemblers = self.assemblers.iter_mut().flatten();
+        assemblers.filter_map(PesAssembler::take_packet).collect()
     }
 
     fn read_packet(&mut self, now: LocalTime, packet: &TsPacket, output: &mut Vec<Packet>) {
+        if packet.transport_error_indicator() {
+            return;
+        }
         if self.tables.read_packet(packet) {
             return self.select_streams();
         }
@@ -70,7 +89,7 @@ impl TransportStreamDemuxer {
         for (track, assembler) in Track::ALL.into_iter().zip(&mut self.assemblers) {
             let entry = self.tables.find_stream(track);
             if entry != assembler.as_ref().map(|assembler| &assembler.entry) {
-                *assembler = entry.cloned().map(PesAssembler::new);
+                *assembler = entry.map(|entry| PesAssembler::new(entry.clone(), self.is_file));
             }
         }
     }

@@ -1,6 +1,8 @@
 //! The command lines of ffmpeg.
 
+use std::hash::{BuildHasher, RandomState};
 use std::os::fd::RawFd;
+use std::sync::LazyLock;
 
 use lectern_types::{MediaKind, PictureSize};
 
@@ -26,15 +28,39 @@ const FILE_FORMATS: &str = "aac,ac3,aiff,amr,ape,apng,asf,au,av1,avi,bmp_pipe,ca
     nsv,nut,nuv,obu,ogg,pgm_pipe,png_pipe,ppm_pipe,rm,swf,tak,tiff_pipe,truehd,tta,vc1,voc,vvc,w64,\
     wav,webp_pipe,wtv,wv,xwma,yuv4mpegpipe";
 
-/// The center channel keeps its level, as does a sound that is equal in both stereo channels.
-const SOUND_FILTERS: &str = "aformat=channel_layouts=mono|stereo|5.1|7.1,\
-    pan=mono|c0=FC+0.5*FL+0.5*FR+0.35*SL+0.35*SR+0.35*BL+0.35*BR,\
-    aresample=48000,aformat=flt,asplit[media][index]";
+/// ffmpeg gives the first frame after a change of MPEG audio's sample rate a timestamp in the wrong
+/// unit, and repeats it until the true ones have caught up. So a frame that follows a gap is dropped.
+const MPEG_AUDIO_FILTER: &str =
+    "aselect='not(gt(t-prev_t,0.2)*(eq(samples_n,1152)+eq(samples_n,576)))'";
+/// The center channel keeps its level in the mean of the two.
+const LAYOUT_FILTERS: &str = "aformat=sample_fmts=flt:channel_layouts=mono|stereo|5.1|7.1,\
+    pan=stereo|c0=FC+FL+0.7*SL+0.7*BL|c1=FC+FR+0.7*SR+0.7*BR";
+/// The limit of the `pan` filter.
+const MAX_CHANNEL_COUNT: usize = 64;
 /// Halves any rate above 35 pictures a second.
 const RATE_FILTER: &str = "select='not(between(t-prev_selected_t,0.0001,0.028))'";
 /// The sample aspect ratio that labels the description of a scaled picture in the log. A filter's name
-/// cannot: it is missing from a message that interrupts another thread's line.
-pub(super) const SCALED_PICTURE_MARKER: &str = "701/1";
+/// cannot: it is missing from a message that interrupts another thread's line. It is random, because
+/// the log quotes a source's metadata.
+pub(super) static SCALED_PICTURE_MARKER: LazyLock<String> =
+    LazyLock::new(|| format!("{}/1", (RandomState::new().hash_one(()) >> 35) + (1 << 29)));
+
+/// What a decoder writes.
+#[derive(Clone, Copy)]
+pub(crate) struct OutputFormat {
+    pub kind: MediaKind,
+    /// Whether the channels of the sound have no names, and are taken as left and right in turn.
+    pub lacks_channel_layout: bool,
+}
+
+impl From<MediaKind> for OutputFormat {
+    fn from(kind: MediaKind) -> Self {
+        Self {
+            kind,
+            lacks_channel_layout: false,
+        }
+    }
+}
 
 /// Returns the size within which pictures of `kind` are scaled.
 pub(crate) fn get_max_size(kind: MediaKind) -> PictureSize {
@@ -53,8 +79,13 @@ pub(crate) fn get_stream_specifier(track: Track) -> &'static str {
 }
 
 /// Returns the arguments that read one track in `container` from the standard input. If it
-/// `is_framed`, they turn off the parser, which would hold each picture until the next.
-pub(crate) fn build_track_arguments(container: Container, is_framed: bool) -> Vec<String> {
+/// `is_framed`, they turn off the parser, which would hold each picture until the next. If it
+/// `is_strict`, ffmpeg fails at a damaged picture. With slice threads it does not notice a missing slice.
+pub(crate) fn build_track_arguments(
+    container: Container,
+    is_framed: bool,
+    is_strict: bool,
+) -> Vec<String> {
     let format = match container {
         Container::TransportStream => "mpegts -max_packet_size 16777216",
         Container::Flv => "flv",
@@ -64,7 +95,15 @@ pub(crate) fn build_track_arguments(container: Container, is_framed: bool) -> Ve
     } else {
         ""
     };
-    split_arguments(&format!("{LIVE_OPTIONS} {flags} -f {format} -i pipe:0")).collect()
+    let checks = if is_strict {
+        "-threads 1 -err_detect explode -xerror"
+    } else {
+        ""
+    };
+    split_arguments(&format!(
+        "{LIVE_OPTIONS} {checks} {flags} -f {format} -i pipe:0"
+    ))
+    .collect()
 }
 
 /// Returns the arguments that open `location` for `kind`, after `extra_options`. A connection is
@@ -79,10 +118,7 @@ pub(crate) fn build_input_arguments(
     let (options, url) = match location {
         Location::Udp(_) => unreachable!("the station receives UDP itself"),
         Location::Srt(address) => ("-mode listener", format!("srt://{address}")),
-        Location::Rtmp(address, path) => (
-            "-listen 1 -rw_timeout 12000000",
-            format!("rtmp://{address}/{path}"),
-        ),
+        Location::Rtmp(address, path) => ("-listen 1", format!("rtmp://{address}/{path}")),
         Location::Camera(path) => (camera_options.as_str(), path.clone()),
         Location::Alsa(name) => ("-f alsa", name.clone()),
         Location::Pulse(name) => ("-f pulse -fragment_size 1920", name.clone()),
@@ -99,11 +135,12 @@ pub(crate) fn build_input_arguments(
         .collect()
 }
 
-/// Returns the arguments that write raw `kind` media to the standard output, and one line with the
+/// Returns the arguments that write raw media to the standard output, and one line with the
 /// timestamp of each frame to `index_descriptor`.
-pub(super) fn build_output_arguments(kind: MediaKind, index_descriptor: RawFd) -> Vec<String> {
+pub(super) fn build_output_arguments(format: OutputFormat, index_descriptor: RawFd) -> Vec<String> {
+    let kind = format.kind;
     let (filters, codec) = match kind {
-        MediaKind::Audio => (SOUND_FILTERS.into(), "pcm_f32le"),
+        MediaKind::Audio => (build_sound_filters(format), "pcm_f32le"),
         _ => (
             build_picture_filters(kind),
             "rawvideo -noautoscale -fps_mode passthrough -enc_time_base 1:48000",
@@ -119,6 +156,23 @@ pub(super) fn build_output_arguments(kind: MediaKind, index_descriptor: RawFd) -
     .collect()
 }
 
+/// Mixes to stereo, since only the samples show whether the two channels would cancel each other.
+fn build_sound_filters(format: OutputFormat) -> String {
+    let sum_channels = |first_index| {
+        let indices = (first_index..MAX_CHANNEL_COUNT).step_by(2);
+        Vec::from_iter(indices.map(|index| format!("c{index}"))).join("+")
+    };
+    let mix = match format.lacks_channel_layout {
+        true => format!(
+            "aformat=flt,pan=stereo|c0={}|c1={}",
+            sum_channels(0),
+            sum_channels(1)
+        ),
+        false => LAYOUT_FILTERS.into(),
+    };
+    format!("{MPEG_AUDIO_FILTER},{mix},aresample=48000,aformat=flt,asplit[media][index]")
+}
+
 /// Scales to square pixels and limited range. ffmpeg would take untagged HD for BT.601, so
 /// `conversion` changes the color matrix instead. The index gets a corner of each picture, because
 /// its checksum of a whole one takes 2 ms.
@@ -129,11 +183,12 @@ fn build_picture_filters(kind: MediaKind) -> String {
         MediaKind::Video => RATE_FILTER,
         _ => "null",
     };
+    let marker = &*SCALED_PICTURE_MARKER;
     format!(
-        "{rate_filter},showinfo@source=checksum=0,\
+        "showinfo@source=checksum=0,{rate_filter},\
         scale=w='max(16,2*round(iw*sar*{factor}/2))':h='max(16,2*round(ih*{factor}/2))':interl=-1:\
         in_color_matrix=bt709:out_color_matrix=bt709:out_range=tv:flags=bicubic,\
-        format=yuv420p,setsar=r={SCALED_PICTURE_MARKER}:max=1000,showinfo=checksum=0,\
+        format=yuv420p,setsar=r={marker}:max=2000000000,showinfo=checksum=0,\
         split[media][whole];[whole]crop=2:2[index]"
     )
 }

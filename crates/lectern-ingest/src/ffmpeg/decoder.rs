@@ -12,7 +12,7 @@ use lectern_types::MediaKind;
 use nix::fcntl::{FcntlArg, OFlag, fcntl};
 use nix::poll::PollFlags;
 
-use super::arguments::build_output_arguments;
+use super::arguments::{OutputFormat, build_output_arguments};
 use super::frames::{Frame, FrameReader};
 use super::log::LogParser;
 use super::process::{Process, enlarge_pipe, wait_for_pipe};
@@ -25,7 +25,7 @@ const HANG_TIMEOUT: Duration = Duration::from_secs(3);
 /// The same before its first frame, which may wait for a keyframe.
 const START_TIMEOUT: Duration = Duration::from_secs(12);
 /// The packets that a working decoder may hold, by track.
-const MAX_HELD_PACKET_COUNTS: [u32; 2] = [3, 17];
+pub(crate) const MAX_HELD_PACKET_COUNTS: [u32; 2] = [3, 17];
 /// A longer time between two checks is a pause of the station, and not of the process.
 const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -86,16 +86,17 @@ pub(crate) struct Decoder {
 }
 
 impl Decoder {
-    /// Decodes `kind` from the input that `arguments` open. `handle_frame` runs on a thread of its
+    /// Decodes `format` from the input that `arguments` open. `handle_frame` runs on a thread of its
     /// own, and may block.
     pub fn spawn(
         mut arguments: Vec<String>,
         input: Stdio,
-        kind: MediaKind,
+        format: OutputFormat,
         mut handle_frame: impl FnMut(Frame) + Send + 'static,
     ) -> Result<Self, IngestError> {
+        let kind = format.kind;
         let (index, index_writer) = io::pipe()?;
-        arguments.extend(build_output_arguments(kind, index_writer.as_raw_fd()));
+        arguments.extend(build_output_arguments(format, index_writer.as_raw_fd()));
         let mut process = Process::spawn(&arguments, input, vec![index_writer.as_raw_fd()])?;
         if let Some(pipe) = &process.0.stdin {
             fcntl(pipe, FcntlArg::F_SETFL(OFlag::O_NONBLOCK)).map_err(io::Error::from)?;
@@ -169,6 +170,10 @@ impl Decoder {
         )
     }
 
+    pub fn is_delivering(&self) -> bool {
+        self.progress.is_delivering.load(Ordering::Relaxed)
+    }
+
     pub fn has_frames(&self) -> bool {
         self.checked_frame_count > 0
     }
@@ -215,7 +220,7 @@ impl Decoder {
         if std::mem::replace(&mut self.checked_frame_count, frame_count) != frame_count {
             self.held_packet_count = self.held_packet_count.map(|_| 0);
             self.idle_duration = Duration::ZERO;
-        } else if has_input && !self.progress.is_delivering.load(Ordering::Relaxed) {
+        } else if has_input && !self.is_delivering() {
             self.idle_duration += elapsed.min(MAX_CHECK_INTERVAL);
         }
         let timeout = if frame_count == 0 {

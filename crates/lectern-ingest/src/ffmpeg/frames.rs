@@ -7,7 +7,7 @@ use std::sync::mpsc::Receiver;
 use lectern_picture::{Picture, Plane};
 
 use super::log::PictureFormat;
-use crate::conversion::{blend_fields, convert_matrix};
+use crate::conversion::{ChannelMixer, blend_fields, convert_matrix};
 use crate::track::Track;
 
 /// The sample rate, and the unit of the timestamps of both tracks.
@@ -20,6 +20,8 @@ pub(crate) enum Media {
     /// Mono, at 48 kHz.
     Sound(Vec<f32>),
     Picture(Picture),
+    /// A picture that must not be shown.
+    DamagedPicture,
 }
 
 pub(crate) struct Frame {
@@ -67,6 +69,7 @@ pub(super) struct FrameReader {
     index: Lines<BufReader<PipeReader>>,
     media: ChildStdout,
     formats: Receiver<PictureFormat>,
+    mixer: ChannelMixer,
 }
 
 impl FrameReader {
@@ -81,6 +84,7 @@ impl FrameReader {
             index: BufReader::new(index).lines(),
             media,
             formats,
+            mixer: ChannelMixer::default(),
         }
     }
 
@@ -91,17 +95,13 @@ impl FrameReader {
         let media = match self.track {
             Track::Sound => {
                 let bytes = self.read_bytes(entry.byte_count)?;
+                let samples = bytes.as_chunks().0.iter().copied().map(f32::from_le_bytes);
                 Media::Sound(
-                    bytes
-                        .as_chunks()
-                        .0
-                        .iter()
-                        .copied()
-                        .map(f32::from_le_bytes)
-                        .collect(),
+                    self.mixer
+                        .mix_samples(Vec::from_iter(samples).as_chunks().0),
                 )
             }
-            Track::Picture => Media::Picture(self.read_picture()?),
+            Track::Picture => self.read_picture()?,
         };
         Some(Frame {
             time_micros: entry.time_micros,
@@ -117,7 +117,7 @@ impl FrameReader {
         (media.read_to_end(&mut bytes).ok()? == byte_count).then_some(bytes)
     }
 
-    fn read_picture(&mut self) -> Option<Picture> {
+    fn read_picture(&mut self) -> Option<Media> {
         let format = self.formats.recv().ok()?;
         let [luma, blue, red] = format.size.get_plane_sizes().map(|size| {
             let samples = self.read_bytes(size.get_pixel_count());
@@ -126,10 +126,13 @@ impl FrameReader {
         let mut picture = Picture {
             planes: [luma?, blue?, red?],
         };
+        if format.is_damaged {
+            return Some(Media::DamagedPicture);
+        }
         if format.is_interlaced {
             picture.planes.iter_mut().for_each(blend_fields);
         }
         convert_matrix(&mut picture, format.matrix);
-        Some(picture)
+        Some(Media::Picture(picture))
     }
 }

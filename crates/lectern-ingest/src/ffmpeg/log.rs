@@ -8,6 +8,14 @@ use super::arguments::SCALED_PICTURE_MARKER;
 use crate::conversion::ColorMatrix;
 
 const MAX_ERROR_LENGTH: usize = 200;
+/// What ffmpeg logs before a picture that it decoded from incomplete data.
+const DAMAGE_MESSAGES: [&str; 3] = [
+    "corrupt decoded frame",
+    "error while decoding MB",
+    "entry_point_offset table is corrupted",
+];
+/// What the demultiplexers of MP4 and Matroska log at the end of a truncated file.
+const TRUNCATION_MESSAGES: [&str; 2] = ["partial file", "File ended prematurely"];
 
 /// Describes the next picture in a decoder's output.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -16,12 +24,20 @@ pub struct PictureFormat {
     pub size: PictureSize,
     pub(crate) is_interlaced: bool,
     pub(crate) matrix: ColorMatrix,
+    /// Whether it, or a picture that it may refer to, was decoded from incomplete data.
+    pub(crate) is_damaged: bool,
 }
 
 /// The state of one ffmpeg process's log.
 #[derive(Debug, Default)]
 pub struct LogParser {
     matrix: ColorMatrix,
+    /// Whether damage has been logged since the last picture, and since the last keyframe.
+    has_new_damage: bool,
+    is_chain_damaged: bool,
+    pub(crate) is_truncated: bool,
+    /// Whether the sound has channels without names, which ffmpeg cannot mix by itself.
+    pub(crate) lacks_channel_layout: bool,
     pub(crate) last_error: Option<String>,
     /// Whether the source has no stream of the requested track.
     pub(crate) lacks_track: bool,
@@ -32,6 +48,11 @@ pub struct LogParser {
 impl LogParser {
     /// Returns the picture that `line` describes.
     pub fn parse_line(&mut self, line: &str) -> Option<PictureFormat> {
+        // ffmpeg indents the metadata that it quotes.
+        if line.starts_with("[info]  ") {
+            return None;
+        }
+        self.has_new_damage |= DAMAGE_MESSAGES.iter().any(|text| line.contains(text));
         let error = line
             .split_once("[error] ")
             .or_else(|| line.split_once("[fatal] "));
@@ -39,6 +60,10 @@ impl LogParser {
             self.record_error(prefix, message);
         }
         if line.contains("source @") {
+            if let Some(picture_type) = find_field(line, " type:") {
+                self.is_chain_damaged &= picture_type != "I" && !line.contains(" iskey:1");
+                self.is_chain_damaged |= std::mem::take(&mut self.has_new_damage);
+            }
             self.matrix = ColorMatrix::from_name(find_field(line, " color_space:")?);
         }
         self.parse_picture(line)
@@ -46,6 +71,10 @@ impl LogParser {
 
     fn record_error(&mut self, prefix: &str, message: &str) {
         self.lacks_track |= message.contains("matches no streams");
+        self.lacks_channel_layout |= message.starts_with("Rematrix is needed");
+        self.is_truncated |= TRUNCATION_MESSAGES
+            .iter()
+            .any(|text| message.contains(text));
         if message.starts_with("Format not on whitelist") {
             self.refused_format = find_field(prefix, "[").map(String::from);
         }
@@ -54,12 +83,13 @@ impl LogParser {
     }
 
     fn parse_picture(&self, line: &str) -> Option<PictureFormat> {
-        find_field(line, " sar:").filter(|&ratio| ratio == SCALED_PICTURE_MARKER)?;
+        find_field(line, " sar:").filter(|&ratio| ratio == *SCALED_PICTURE_MARKER)?;
         let size = find_field(line, " s:")?.parse::<PictureSize>().ok()?;
         let format = PictureFormat {
             size,
             is_interlaced: find_field(line, " i:")? != "P",
             matrix: self.matrix,
+            is_damaged: self.is_chain_damaged,
         };
         let fits = size.get_fit_factor(PictureSize::FULL_HD) >= 1.0;
         (fits && size == size.to_encodable()).then_some(format)

@@ -41,23 +41,28 @@ fn run_decoder(
     let arguments = build_input_arguments(&shared.location, output.kind, options);
     let (mut frames, mut steps) = (FrameSequence::default(), StepFilter::default());
     *shared.lock_timeline() = Timeline::for_device();
-    let mut decoder = Decoder::spawn(arguments, Stdio::null(), output.kind, move |mut frame| {
-        let (track, now) = (output.get_track(), output.shared.sink.read_time());
-        let timestamp = frames.append_frame(frame.time_micros, frame.duration_micros);
-        (frame.time_micros, _) = steps.convert_timestamp(track, timestamp, Some(now));
-        output
-            .shared
-            .lock_timeline()
-            .record_packet(track, frame.time_micros, now);
-        if let (Some(camera), Media::Picture(picture)) = (&camera, &frame.media) {
-            let factor = picture
-                .get_size()
-                .get_fit_factor(get_max_size(MediaKind::Video));
-            let size = picture.get_size().scale_by(factor.min(1.0)).to_encodable();
-            let media = Media::Picture(picture.resize(size));
-            camera.deliver_frame(Frame { media, ..frame });
-        }
-        output.deliver_frame(frame);
-    })?;
+    let mut decoder = Decoder::spawn(
+        arguments,
+        Stdio::null(),
+        output.kind.into(),
+        move |mut frame| {
+            let (track, now) = (output.get_track(), output.shared.sink.read_time());
+            let timestamp = frames.append_frame(frame.time_micros, frame.duration_micros);
+            (frame.time_micros, _) = steps.convert_timestamp(track, timestamp, Some(now));
+            output
+                .shared
+                .lock_timeline()
+                .record_packet(track, frame.time_micros, now);
+            if let (Some(camera), Media::Picture(picture)) = (&camera, &frame.media) {
+                let factor = picture
+                    .get_size()
+                    .get_fit_factor(get_max_size(MediaKind::Video));
+                let size = picture.get_size().scale_by(factor.min(1.0)).to_encodable();
+                let media = Media::Picture(picture.resize(size));
+                camera.deliver_frame(Frame { media, ..frame });
+            }
+            output.deliver_frame(frame);
+        },
+    )?;
     Ok((decoder.wait_for_outcome(shared), decoder.finish()))
 }

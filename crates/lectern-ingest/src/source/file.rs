@@ -9,12 +9,13 @@ use lectern_types::{LocalTime, MediaKind};
 
 use super::playback::Pass;
 use super::track_decoder::TrackDecoder;
-use crate::container::{Container, Demuxer, TransportStreamDemuxer, is_transport_stream};
+use crate::container::{Container, Demuxer, Packet, TransportStreamDemuxer, is_transport_stream};
 use crate::error::IngestError;
-use crate::ffmpeg::arguments::build_input_arguments;
-use crate::ffmpeg::decoder::Decoder;
+use crate::ffmpeg::arguments::{OutputFormat, build_input_arguments};
+use crate::ffmpeg::decoder::{Decoder, Outcome};
 use crate::ffmpeg::frames::Frame;
-use crate::output::Output;
+use crate::output::{DAMAGE_MESSAGE, Output};
+use crate::selection::ROUNDING_MICROS;
 use crate::shared::{RESTART_INTERVAL, Shared, lock_mutex, spawn_thread};
 use crate::timing::{FrameSequence, StepFilter};
 use crate::track::Track;
@@ -34,11 +35,12 @@ pub(crate) fn open_file(path: &Path) -> Result<File, IngestError> {
 pub(super) fn play_file(shared: &Shared, path: &Path, outputs: &[Output]) {
     let mut start_micros = 0;
     while shared.is_running() {
-        let pass = Pass::starting_at(start_micros);
+        let pass = Pass::starting_at(start_micros, shared.media);
         let threads = Vec::from_iter(outputs.iter().map(|output| {
             let (output, path, pass) = (output.clone(), path.to_owned(), pass.clone());
             spawn_thread(output.kind.as_str(), move || {
-                play_track(&output, &path, &pass)
+                play_track(&output, &path, &pass);
+                pass.finish_medium(output.kind);
             })
         }));
         for thread in threads {
@@ -59,37 +61,67 @@ pub(super) fn play_file(shared: &Shared, path: &Path, outputs: &[Output]) {
 fn play_track(output: &Output, path: &Path, pass: &Pass) {
     let position = Arc::default();
     let describe_error = |error| format!("cannot read the file: {error}");
+    let mut format = OutputFormat::from(output.kind);
     output
         .shared
         .retry_until_success(&[output.get_track()], || {
             let mut reader = BufReader::new(open_file(path)?);
             let start = reader.fill_buf().map_err(describe_error)?;
             // A GIF image starts with a sync byte too.
-            match start.len() >= 1024 && is_transport_stream(start) {
-                true => decode_transport_stream(output, reader, pass).map_err(describe_error),
-                false => decode_container(output, reader.into_inner(), pass, &position),
+            if start.len() >= 1024 && is_transport_stream(start) {
+                return decode_transport_stream(output, reader, pass, &position);
             }
+            let may_step = is_joinable_stream(start);
+            decode_container(output, path, pass, &position, may_step, &mut format)
         });
 }
 
-/// A recorded transport stream has the steps and the changes of tracks that a live one has.
+/// Returns whether `start` is that of an MPEG program stream, or of a transport stream with larger
+/// packets. Recordings in these formats are joined by appending one to the other.
+fn is_joinable_stream(start: &[u8]) -> bool {
+    let has_sync_bytes = |offset, packet_bytes| {
+        start.len() >= 1024
+            && (start[offset..].iter().step_by(packet_bytes)).all(|&byte| byte == 0x47)
+    };
+    start.starts_with(&[0, 0, 1, 0xba]) || has_sync_bytes(4, 192) || has_sync_bytes(0, 204)
+}
+
+/// A recorded transport stream has the steps and the changes of tracks that a live one has. After
+/// an error it is read again from its start, and decoded from the keyframe before `position`.
 fn decode_transport_stream(
     output: &Output,
     mut reader: BufReader<File>,
     pass: &Pass,
-) -> io::Result<()> {
+    position: &Arc<Mutex<Position>>,
+) -> Result<(), String> {
     let (shared, track) = (&output.shared, output.get_track());
+    let resume_micros = lock_mutex(position).played_micros;
     let (frame_output, frame_pass) = (output.clone(), pass.clone());
-    let play_frame = move |frame| frame_pass.play_frame(&frame_output, frame);
+    let frame_position = position.clone();
+    let play_frame = move |frame: Frame| {
+        if Some(frame.time_micros - ROUNDING_MICROS) > resume_micros {
+            lock_mutex(&frame_position).played_micros = Some(frame.time_micros);
+            frame_pass.play_frame(&frame_output, frame);
+        }
+    };
     let mut decoder =
         TrackDecoder::new(shared, output.kind, Container::TransportStream, play_frame);
-    let (mut demuxer, mut steps) = (TransportStreamDemuxer::default(), StepFilter::default());
+    // An error that ffmpeg finds before any new frame would recur, so that part is left out.
+    let check_failure = |failure: Option<(Outcome, String)>| match failure {
+        Some((Outcome::Exited(status), message)) if status.code().is_none() => Err(message),
+        Some((_, message)) if lock_mutex(position).played_micros != resume_micros => Err(message),
+        _ => Ok(()),
+    };
+    let (mut demuxer, mut steps) = (TransportStreamDemuxer::for_file(), StepFilter::default());
+    let mut due_packets = Vec::<Packet>::new();
+    let mut is_resuming = resume_micros.is_some();
     let mut length = usize::MAX;
     while length > 0 && shared.is_running() {
-        let bytes = reader.fill_buf()?;
+        let bytes =
+            (reader.fill_buf()).map_err(|error| format!("cannot read the file: {error}"))?;
         length = bytes.len();
         let packets = match length {
-            0 => demuxer.finish_stream(LocalTime::default()),
+            0 => demuxer.finish_stream(),
             _ => demuxer.push_bytes(LocalTime::default(), bytes),
         };
         reader.consume(length);
@@ -98,12 +130,26 @@ fn decode_transport_stream(
             if let Some(time) = &mut packet.decoding_micros {
                 (*time, _) = steps.convert_timestamp(packet.track, *time, None);
             }
-            if packet.track == track {
-                decoder.decode_packet(&packet);
+            if packet.track != track {
+                continue;
             }
+            let time_micros = packet.get_presentation_micros();
+            is_resuming &= time_micros <= resume_micros;
+            if is_resuming && packet.is_keyframe && time_micros.is_some() {
+                due_packets.clear();
+            }
+            due_packets.push(packet);
+            for packet in due_packets.extract_if(.., |_| !is_resuming) {
+                decoder.decode_packet(&packet);
+                check_failure(decoder.take_failure())?;
+            }
+        }
+        if demuxer.take_picture_loss() && track == Track::Picture && !is_resuming {
+            shared.report_failure(&[track], DAMAGE_MESSAGE);
         }
     }
     decoder.drain_frames();
+    check_failure(decoder.take_failure())?;
     shared.set_track_missing(track, !pass.has_frames(output.kind));
     Ok(())
 }
@@ -114,6 +160,8 @@ struct Position {
     frames: FrameSequence,
     /// Whether a new process is repeating frames that were already played.
     is_resuming: bool,
+    /// The time of a transport stream's newest frame.
+    played_micros: Option<i64>,
 }
 
 impl Position {
@@ -130,12 +178,14 @@ impl Position {
     }
 }
 
-/// Lets ffmpeg read `file`, from `position` if an earlier process was killed or hung.
+/// Lets ffmpeg read `path`, from `position` if an earlier process was killed or hung.
 fn decode_container(
     output: &Output,
-    file: File,
+    path: &Path,
     pass: &Pass,
     position: &Arc<Mutex<Position>>,
+    may_step: bool,
+    format: &mut OutputFormat,
 ) -> Result<(), String> {
     let (shared, track) = (&output.shared, output.get_track());
     let options = match &mut *lock_mutex(position) {
@@ -146,6 +196,7 @@ fn decode_container(
         Position {
             frames,
             is_resuming,
+            ..
         } if let Some(start) = frames.get_newest_timestamp() => {
             *is_resuming = true;
             format!("-noaccurate_seek -seek_timestamp 1 -ss {start}us")
@@ -153,15 +204,26 @@ fn decode_container(
         _ => String::new(),
     };
     let arguments = build_input_arguments(&shared.location, output.kind, &options);
-    let (frame_output, pass, position) = (output.clone(), pass.clone(), position.clone());
-    let mut decoder = Decoder::spawn(arguments, file.into(), output.kind, move |frame| {
-        let frame = lock_mutex(&position).continue_track(frame);
-        if let Some(frame) = frame {
-            pass.play_frame(&frame_output, frame);
+    let (frame_output, frame_pass) = (output.clone(), pass.clone());
+    let (frame_position, file) = (position.clone(), open_file(path)?);
+    let mut decoder = Decoder::spawn(arguments, file.into(), *format, move |frame| {
+        let frame = lock_mutex(&frame_position).continue_track(frame);
+        if let Some(mut frame) = frame {
+            if may_step {
+                frame_pass.remove_steps(&frame_output, &mut frame);
+            }
+            frame_pass.play_frame(&frame_output, frame);
         }
     })?;
     let (outcome, log) = (decoder.wait_for_outcome(shared), decoder.finish());
+    if log.lacks_channel_layout && !std::mem::replace(&mut format.lacks_channel_layout, true) {
+        return decode_container(output, path, pass, position, may_step, format);
+    }
     shared.set_track_missing(track, log.lacks_track);
+    if log.is_truncated {
+        shared.report_failure(&[track], "the file is truncated, so its end is missing");
+        return Ok(());
+    }
     if outcome.is_success() || log.lacks_track {
         return Ok(());
     }

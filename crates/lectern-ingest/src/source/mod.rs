@@ -9,6 +9,7 @@
 mod connection;
 mod device;
 mod file;
+mod held_picture;
 mod playback;
 mod splitter;
 mod track_decoder;

@@ -3,11 +3,12 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use lectern_types::MediaKind;
+use lectern_types::{MediaKind, MediaSet};
 
 use crate::ffmpeg::frames::Frame;
 use crate::output::Output;
 use crate::shared::{Shared, lock_mutex};
+use crate::timing::FileSteps;
 use crate::track::Track;
 
 /// The time by which decoding is ahead at the start, and after it fell behind.
@@ -29,14 +30,16 @@ struct PassState {
     shift_micros: Option<i64>,
     /// The end of the latest frame so far.
     end_micros: i64,
+    steps: FileSteps,
 }
 
 impl Pass {
-    pub fn starting_at(start_micros: i64) -> Self {
+    pub fn starting_at(start_micros: i64, media: MediaSet) -> Self {
         Self(Arc::new(Mutex::new(PassState {
             first_timestamps: Default::default(),
             shift_micros: None,
             end_micros: start_micros,
+            steps: FileSteps::new(media),
         })))
     }
 
@@ -46,6 +49,23 @@ impl Pass {
 
     pub fn has_frames(&self, kind: MediaKind) -> bool {
         lock_mutex(&self.0).first_timestamps[kind as usize].is_some()
+    }
+
+    pub fn finish_medium(&self, kind: MediaKind) {
+        lock_mutex(&self.0).steps.finish_medium(kind);
+    }
+
+    /// Removes the steps before `frame`. After a gap it blocks until the other media show whether it is one.
+    pub fn remove_steps(&self, output: &Output, frame: &mut Frame) {
+        while output.shared.is_running() {
+            let (timestamp, duration) = (frame.time_micros, frame.duration_micros);
+            let time =
+                (lock_mutex(&self.0).steps).convert_timestamp(output.kind, timestamp, duration);
+            match time {
+                Some(time) => return frame.time_micros = time,
+                None => std::thread::sleep(START_POLL_INTERVAL),
+            }
+        }
     }
 
     /// Blocks until `frame` is close enough to its capture time.

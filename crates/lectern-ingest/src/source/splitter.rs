@@ -5,10 +5,12 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::time::Duration;
 
-use lectern_types::LocalTime;
+use lectern_types::{LocalTime, MediaKind};
 
+use super::held_picture::HeldPictureDecoder;
 use super::track_decoder::TrackDecoder;
 use crate::container::{Container, Demuxer, FlvDemuxer, Packet, TransportStreamDemuxer};
+use crate::ffmpeg::frames::Frame;
 use crate::output::Output;
 use crate::shared::{POLL_INTERVAL, Shared, spawn_thread};
 use crate::timing::{StepFilter, Timeline};
@@ -21,12 +23,35 @@ const SENDER_TIMEOUT: Duration = Duration::from_secs(1);
 /// The time after its first frame in which a decoder catches up with the packets that waited for it.
 const CATCH_UP_DURATION: Duration = Duration::from_millis(500);
 
+const LOSS_MESSAGE: &str = "packets are lost between the encoder and this station, \
+                            so the picture stays until the next keyframe";
+
+/// The packets that wait for the decoder of one medium.
+struct Queue {
+    kind: MediaKind,
+    sender: SyncSender<Packet>,
+    /// Whether a packet was dropped since the last keyframe.
+    has_overflowed: bool,
+}
+
+impl Queue {
+    /// Returns `false` if `packet` is dropped.
+    fn push_packet(&mut self, mut packet: Packet) -> bool {
+        if self.has_overflowed && (!packet.is_keyframe || packet.is_provisional) {
+            return false;
+        }
+        packet.needs_new_decoder |= self.has_overflowed && packet.track == Track::Picture;
+        self.has_overflowed = self.sender.try_send(packet).is_err();
+        !self.has_overflowed
+    }
+}
+
 pub(super) struct Splitter {
     shared: Arc<Shared>,
     container: Container,
     demuxer: Box<dyn Demuxer + Send>,
     steps: StepFilter,
-    queues: Vec<(Track, SyncSender<Packet>)>,
+    queues: Vec<Queue>,
     reception_time: LocalTime,
 }
 
@@ -39,8 +64,12 @@ impl Splitter {
     ) -> io::Result<Self> {
         let mut queues = Vec::new();
         for output in outputs {
-            let (queue, packets) = mpsc::sync_channel(QUEUE_LENGTH);
-            queues.push((output.get_track(), queue));
+            let (sender, packets) = mpsc::sync_channel(QUEUE_LENGTH);
+            queues.push(Queue {
+                kind: output.kind,
+                sender,
+                has_overflowed: false,
+            });
             spawn_thread(output.kind.as_str(), move || {
                 decode_packets(output, container, packets)
             })?;
@@ -60,16 +89,26 @@ impl Splitter {
         self.demuxer = create_demuxer(self.container);
         self.steps = StepFilter::default();
         *self.shared.lock_timeline() = Timeline::default();
+        for queue in &self.queues {
+            self.shared.lock_selection(queue.kind).restart_stream();
+        }
     }
 
     /// Takes the bytes that have just arrived. Without any, call it every [`POLL_INTERVAL`].
     pub fn push_bytes(&mut self, bytes: &[u8]) {
-        let now = self.shared.sink.read_time();
+        self.push_stored_bytes(self.shared.sink.read_time(), bytes);
+    }
+
+    /// Takes the bytes that arrived at `now`.
+    pub fn push_stored_bytes(&mut self, now: LocalTime, bytes: &[u8]) {
         if !bytes.is_empty() {
             self.reception_time = now;
         }
         for packet in self.demuxer.push_bytes(now, bytes) {
             self.route_packet(packet);
+        }
+        if self.demuxer.take_picture_loss() {
+            self.shared.report_failure(&[Track::Picture], LOSS_MESSAGE);
         }
         let has_sender = now - self.reception_time < SENDER_TIMEOUT;
         for track in Track::ALL {
@@ -80,22 +119,26 @@ impl Splitter {
 
     fn route_packet(&mut self, mut packet: Packet) {
         let (track, arrival_time) = (packet.track, packet.arrival_time);
-        let mut queues = self
-            .queues
-            .iter()
-            .filter(|queue| queue.0 == track)
+        let queues = self.queues.iter_mut();
+        let mut queues = queues
+            .filter(|queue| Track::from(queue.kind) == track)
             .peekable();
         if let Some(timestamp) = packet.decoding_micros.filter(|_| queues.peek().is_some()) {
-            let (time, is_step) =
-                self.steps
-                    .convert_timestamp(track, timestamp, Some(arrival_time));
+            let mut steps = self.steps.clone();
+            let (time, is_step) = steps.convert_timestamp(track, timestamp, Some(arrival_time));
             (packet.decoding_micros, packet.follows_step) = (Some(time), is_step);
-            self.shared
-                .lock_timeline()
-                .record_packet(track, time, arrival_time);
+            if !packet.is_provisional {
+                self.steps = steps;
+                self.shared
+                    .lock_timeline()
+                    .record_packet(track, time, arrival_time);
+            }
         }
-        for (_, queue) in queues {
-            if queue.try_send(packet.clone()).is_err() {
+        for queue in queues {
+            self.shared
+                .lock_selection(queue.kind)
+                .record_packet(&packet);
+            if !queue.push_packet(packet.clone()) {
                 let message = format!("the {} arrives faster than it is decoded", track.get_name());
                 self.shared.report_failure(&[track], message);
             }
@@ -113,7 +156,9 @@ fn create_demuxer(container: Container) -> Box<dyn Demuxer + Send> {
 fn decode_packets(output: Output, container: Container, packets: Receiver<Packet>) {
     let (shared, kind) = (output.shared.clone(), output.kind);
     let mut first_frame_time = None;
-    let mut decoder = TrackDecoder::new(&shared, kind, container, move |frame| {
+    let mut held_pictures = HeldPictureDecoder::new(output.clone());
+    let times = held_pictures.times.clone();
+    let mut decoder = TrackDecoder::new(&shared, kind, container, move |frame: Frame| {
         let now = output.shared.sink.read_time();
         let has_caught_up = now - *first_frame_time.get_or_insert(now) > CATCH_UP_DURATION;
         if output.get_track() == Track::Sound && has_caught_up {
@@ -122,13 +167,22 @@ fn decode_packets(output: Output, container: Container, packets: Receiver<Packet
                 .lock_timeline()
                 .record_decoded_sound(frame.time_micros, now);
         }
-        output.deliver_frame(frame);
+        if times.admit_frame(frame.time_micros) {
+            output.deliver_frame(frame);
+        }
     });
     while shared.is_running() {
         decoder.supervise_processes();
         match packets.recv_timeout(POLL_INTERVAL) {
-            Ok(packet) => decoder.decode_packet(&packet),
-            Err(RecvTimeoutError::Timeout) => {}
+            Ok(packet) => {
+                if !packet.is_provisional {
+                    decoder.decode_packet(&packet);
+                }
+                held_pictures.record_packet(packet);
+            }
+            Err(RecvTimeoutError::Timeout) => {
+                held_pictures.supervise_process(decoder.is_delivering())
+            }
             Err(RecvTimeoutError::Disconnected) => return decoder.finish_stream(),
         }
     }

@@ -15,7 +15,7 @@ use crate::shared::{RESTART_INTERVAL, Shared};
 use crate::track::Track;
 
 /// The first timestamp that a process gets, so that no later one is negative.
-const FIRST_TIMESTAMP_MICROS: i64 = 100_000_000;
+pub(super) const FIRST_TIMESTAMP_MICROS: i64 = 100_000_000;
 /// A process is replaced after a day, before the 33 bits of MPEG-TS timestamps wrap.
 const MAX_TIMESTAMP_MICROS: i64 = 24 * 3600 * 1_000_000;
 /// A format's failure hint is reported when its first frame is overdue by this much.
@@ -41,7 +41,9 @@ impl Session {
         let is_expired = times.is_some_and(|(time, origin)| time - origin > MAX_TIMESTAMP_MICROS);
         // A picture decoder would keep the reordering delay of the encoder before a restart.
         let is_restart = packet.follows_step && packet.track == Track::Picture;
-        Arc::ptr_eq(format, &packet.format) && !(packet.is_keyframe && (is_expired || is_restart))
+        Arc::ptr_eq(format, &packet.format)
+            && !packet.needs_new_decoder
+            && !(packet.is_keyframe && (is_expired || is_restart))
     }
 
     fn write_packet(&mut self, shared: &Shared, packet: &Packet) -> Result<(), Outcome> {
@@ -73,6 +75,8 @@ pub(super) struct TrackDecoder<'a, Handler> {
     spare: Option<Session>,
     /// After a failure, packets are dropped until this time.
     restart_time: Option<LocalTime>,
+    /// The newest failure of a process that had packets, and its description.
+    failure: Option<(Outcome, String)>,
 }
 
 impl<'a, Handler: FnMut(Frame) + Clone + Send + 'static> TrackDecoder<'a, Handler> {
@@ -90,6 +94,7 @@ impl<'a, Handler: FnMut(Frame) + Clone + Send + 'static> TrackDecoder<'a, Handle
             session: None,
             spare: None,
             restart_time: None,
+            failure: None,
         }
     }
 
@@ -106,6 +111,15 @@ impl<'a, Handler: FnMut(Frame) + Clone + Send + 'static> TrackDecoder<'a, Handle
         {
             self.spare = self.start_session(self.kind != MediaKind::Audio);
         }
+    }
+
+    pub fn take_failure(&mut self) -> Option<(Outcome, String)> {
+        self.failure.take()
+    }
+
+    /// Returns whether the consumer of the frames holds the process up.
+    pub fn is_delivering(&self) -> bool {
+        (self.session.as_ref()).is_some_and(|session| session.decoder.is_delivering())
     }
 
     /// Blocks while the process is behind.
@@ -128,7 +142,10 @@ impl<'a, Handler: FnMut(Frame) + Clone + Send + 'static> TrackDecoder<'a, Handle
     /// Ends the process after the frames of all its packets are delivered.
     pub fn drain_frames(&mut self) {
         if let Some(mut session) = self.session.take() {
-            session.decoder.wait_for_outcome(self.shared);
+            let outcome = session.decoder.wait_for_outcome(self.shared);
+            if !outcome.is_success() {
+                self.failure = Some((outcome, outcome.describe_failure(None)));
+            }
             if !session.decoder.has_frames()
                 && let Some(hint) = session.get_failure_hint()
             {
@@ -165,7 +182,8 @@ impl<'a, Handler: FnMut(Frame) + Clone + Send + 'static> TrackDecoder<'a, Handle
     fn handle_failure(&mut self, session: Session, outcome: Outcome) {
         let hint = session.get_failure_hint();
         let message = outcome.describe_failure(hint.or(session.decoder.finish().last_error));
-        self.shared.report_failure(&[self.kind.into()], message);
+        self.shared.report_failure(&[self.kind.into()], &message);
+        self.failure = Some((outcome, message));
         self.restart_time = self
             .restart_time
             .max(Some(session.start_time + RESTART_INTERVAL));
@@ -186,11 +204,16 @@ impl<'a, Handler: FnMut(Frame) + Clone + Send + 'static> TrackDecoder<'a, Handle
     fn spawn_session(&self, is_framed: bool) -> Result<Session, IngestError> {
         let origin_micros = Arc::<OnceLock<i64>>::default();
         let (origin, mut handle_frame) = (origin_micros.clone(), self.handle_frame.clone());
-        let arguments = build_track_arguments(self.container, is_framed);
-        let decoder = Decoder::spawn(arguments, Stdio::piped(), self.kind, move |mut frame| {
-            frame.time_micros += origin.get().unwrap_or(&0);
-            handle_frame(frame);
-        })?;
+        let arguments = build_track_arguments(self.container, is_framed, false);
+        let decoder = Decoder::spawn(
+            arguments,
+            Stdio::piped(),
+            self.kind.into(),
+            move |mut frame| {
+                frame.time_micros += origin.get().unwrap_or(&0);
+                handle_frame(frame);
+            },
+        )?;
         Ok(Session {
             decoder,
             start_time: self.shared.sink.read_time(),

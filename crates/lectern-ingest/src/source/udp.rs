@@ -14,16 +14,66 @@ use crate::track::Track;
 
 const RECEIVE_BUFFER_BYTES: usize = 8 << 20;
 const MAX_SUCCESSOR_BYTES: usize = 16 << 20;
-/// Another sender takes over when the current one has been silent for this long.
-const TAKEOVER_TIMEOUT: Duration = Duration::from_millis(500);
+/// The bounds of the silence after which another sender takes over.
+const MIN_TAKEOVER_TIMEOUT: Duration = Duration::from_millis(500);
+const MAX_TAKEOVER_TIMEOUT: Duration = Duration::from_secs(30);
+/// The timeout is this many times the current sender's longest pause.
+const PAUSE_FACTOR: u32 = 3;
+/// The pause that is assumed while a sender's first picture may be all that it has sent.
+const INITIAL_PAUSE: Duration = Duration::from_secs(2);
+const FIRST_BURST_DURATION: Duration = Duration::from_millis(100);
+/// A sender's pauses are forgotten when it has had none for this long.
+const PAUSE_WINDOW: Duration = Duration::from_secs(10);
+
+struct Sender {
+    address: SocketAddr,
+    first_time: LocalTime,
+    last_time: LocalTime,
+    /// The longest recent pause, and the end of the newest.
+    pause: Option<(Duration, LocalTime)>,
+}
+
+impl Sender {
+    fn new(address: SocketAddr, now: LocalTime) -> Self {
+        Self {
+            address,
+            first_time: now,
+            last_time: now,
+            pause: None,
+        }
+    }
+
+    fn record_datagram(&mut self, now: LocalTime) {
+        let pause = now - std::mem::replace(&mut self.last_time, now);
+        if pause * PAUSE_FACTOR > MIN_TAKEOVER_TIMEOUT {
+            self.pause = Some((self.pause.map_or(pause, |old| pause.max(old.0)), now));
+        }
+        self.pause.take_if(|(_, time)| now - *time > PAUSE_WINDOW);
+    }
+
+    fn has_stopped(&self, now: LocalTime) -> bool {
+        let pause = match self.pause {
+            Some((pause, _)) => pause,
+            None if self.last_time - self.first_time < FIRST_BURST_DURATION => INITIAL_PAUSE,
+            None => Duration::ZERO,
+        };
+        now - self.last_time
+            >= (pause * PAUSE_FACTOR).clamp(MIN_TAKEOVER_TIMEOUT, MAX_TAKEOVER_TIMEOUT)
+    }
+}
+
+struct Successor {
+    address: SocketAddr,
+    /// All that it sent since the current sender's last datagram, with the arrival times. A restarted
+    /// encoder's first datagrams have its only keyframe for many seconds.
+    datagrams: Vec<(LocalTime, Vec<u8>)>,
+    byte_count: usize,
+}
 
 pub(super) struct UdpReceiver {
     socket: UdpSocket,
-    /// The current sender, and the time of its last datagram.
-    sender: Option<(SocketAddr, LocalTime)>,
-    /// Another sender, and all that it sent since that time. A restarted encoder's first datagrams
-    /// have its only keyframe for many seconds.
-    successor: Option<(SocketAddr, Vec<u8>)>,
+    sender: Option<Sender>,
+    successor: Option<Successor>,
 }
 
 impl UdpReceiver {
@@ -63,6 +113,7 @@ impl UdpReceiver {
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
                 Err(_) => splitter.push_bytes(&[]),
             }
+            self.replace_stopped_sender(shared.sink.read_time(), &mut splitter);
         }
     }
 
@@ -73,37 +124,55 @@ impl UdpReceiver {
         datagram: &[u8],
         splitter: &mut Splitter,
     ) -> Result<(), String> {
-        let is_known = self.sender.is_some_and(|sender| sender.0 == address)
-            || self
-                .successor
-                .as_ref()
-                .is_some_and(|successor| successor.0 == address);
+        let is_known = (self.sender.as_ref()).is_some_and(|sender| sender.address == address)
+            || (self.successor.as_ref()).is_some_and(|successor| successor.address == address);
         if !is_known {
             if !is_transport_stream(datagram) {
                 return Err(format!("{} sends data that is not MPEG-TS", address.ip()));
             }
             self.successor = None;
         }
-        if let Some((_, sender_time)) = self.sender.filter(|sender| sender.0 != address) {
-            let (_, bytes) = self.successor.get_or_insert((address, Vec::new()));
-            if bytes.len() < MAX_SUCCESSOR_BYTES {
-                bytes.extend(datagram);
+        let describe_second = |ip| format!("a second encoder, at {ip}, is ignored");
+        let sender = self.sender.get_or_insert(Sender::new(address, now));
+        if sender.address != address {
+            let successor = self.successor.get_or_insert(Successor {
+                address,
+                datagrams: Vec::new(),
+                byte_count: 0,
+            });
+            if successor.byte_count < MAX_SUCCESSOR_BYTES && !datagram.is_empty() {
+                successor.byte_count += datagram.len();
+                successor.datagrams.push((now, datagram.into()));
             }
-            if now - sender_time >= TAKEOVER_TIMEOUT {
-                splitter.restart_stream();
-                splitter.push_bytes(bytes);
-                (self.sender, self.successor) = (Some((address, now)), None);
-            }
-            return Ok(());
+            splitter.push_bytes(&[]);
+            return match now - sender.last_time > MIN_TAKEOVER_TIMEOUT && !sender.has_stopped(now) {
+                true => Err(describe_second(address.ip())),
+                false => Ok(()),
+            };
         }
-        self.sender = Some((address, now));
+        sender.record_datagram(now);
         splitter.push_bytes(datagram);
         match &mut self.successor {
-            Some((address, bytes)) if !bytes.is_empty() => {
-                bytes.clear();
-                Err(format!("a second encoder, at {}, is ignored", address.ip()))
+            Some(successor) if !successor.datagrams.is_empty() => {
+                (successor.datagrams, successor.byte_count) = (Vec::new(), 0);
+                Err(describe_second(successor.address.ip()))
             }
             _ => Ok(()),
         }
+    }
+
+    fn replace_stopped_sender(&mut self, now: LocalTime, splitter: &mut Splitter) {
+        let has_stopped = (self.sender.as_ref()).is_some_and(|sender| sender.has_stopped(now));
+        let is_due = |successor: &mut Successor| has_stopped && !successor.datagrams.is_empty();
+        let Some(successor) = self.successor.take_if(is_due) else {
+            return;
+        };
+        splitter.restart_stream();
+        let mut sender = Sender::new(successor.address, successor.datagrams[0].0);
+        for (arrival_time, datagram) in successor.datagrams {
+            sender.record_datagram(arrival_time);
+            splitter.push_stored_bytes(arrival_time, &datagram);
+        }
+        self.sender = Some(sender);
     }
 }

@@ -10,7 +10,7 @@ pub(super) const MAX_SKEW: i64 = 3_000_000;
 const MIN_BACKWARD_STEP: i64 = 250_000;
 const MIN_FORWARD_STEP: i64 = 250_000;
 /// A file has no arrival times, so a shorter gap in all of its tracks is a pause.
-const MIN_FILE_FORWARD_STEP: i64 = 10_000_000;
+pub(super) const MIN_FILE_FORWARD_STEP: i64 = 10_000_000;
 /// The time by which a step in one track has reached the other, however they are interleaved.
 const MAX_INTERLEAVING: i64 = 1_500_000;
 
@@ -24,7 +24,7 @@ struct Position {
     shift: i64,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct StepFilter {
     positions: [Option<Position>; 2],
     /// The shift after the newest step of either track, and the time of that step.

@@ -59,6 +59,15 @@ pub fn read_fields(nal_unit: &[u8], skipped_bits: u32) -> impl Iterator<Item = u
     std::iter::from_fn(move || is_readable.then(|| reader.read_ue("field").ok())?)
 }
 
+/// Returns the `frame_num` of `slice`, which has `bit_count` bits and follows no `colour_plane_id`.
+pub fn read_frame_number(slice: &[u8], bit_count: u32) -> Option<u32> {
+    let mut reader = BitReader::new(ByteReader::skipping_h264_header(slice));
+    for name in ["first_mb_in_slice", "slice_type", "pic_parameter_set_id"] {
+        reader.read_ue(name).ok()?;
+    }
+    reader.read_var(bit_count, "frame_num").ok()
+}
+
 /// Returns whether the access unit `data` has a recovery point SEI message.
 pub fn has_recovery_point(data: &[u8]) -> bool {
     let mut buffer = Vec::new();

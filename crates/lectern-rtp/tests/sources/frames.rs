@@ -64,6 +64,30 @@ fn last_frame_without_its_last_slice_is_never_released() {
 }
 
 #[test]
+fn last_frame_with_fewer_slices_than_every_earlier_one_is_not_released_with_any_marker_policy() {
+    let policies: [fn(usize, usize) -> bool; 2] = [|_, _| true, |_, _| false];
+    for has_marker in policies {
+        let create = |index| create_frame(index == 0, 3, 1);
+        let mut encoder = Encoder::new(1).send_frames(0..5, create, has_marker);
+        encoder.arrivals.pop();
+        Reception::run(MediaKind::Screen, [encoder]).assert_frames(4, create);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a frame was released without its second slice")]
+fn known_issue_late_second_slice_after_frames_of_one_marked_slice() {
+    let create = |index| create_frame(index == 0, if index < 5 { 1 } else { 2 }, 1);
+    let mut encoder = Encoder::new(1).send_frames(0..6, create, |_, _| true);
+    encoder.arrivals.last_mut().unwrap().0 += 100;
+    let frames = Reception::run(MediaKind::Screen, [encoder]).frames;
+    assert!(
+        (frames.get(5)).is_none_or(|frame| frame.data.len() > frames[4].data.len()),
+        "a frame was released without its second slice"
+    );
+}
+
+#[test]
 fn header_options_rtcp_and_reserved_payloads_do_not_change_the_frames() {
     let create = |index| create_frame(index == 0, 2, 1);
     let mut encoder = Encoder::new(1);

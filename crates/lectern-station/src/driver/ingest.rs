@@ -21,6 +21,7 @@ impl Driver {
                     );
                 }
             }
+            input.select_media(media_on_air);
         }
     }
 

@@ -100,8 +100,19 @@ impl IngestInput {
             let media = self.media.iter().chain(sound).collect();
             let ingest = Ingest::start(self.location.clone(), media, outputs.clone())?;
             self.run = Some((ingest, outputs));
+            self.select_media(MediaSet::default());
         }
         Ok(())
+    }
+
+    /// Keeps what a listener receives for any other medium than `media_on_air` from ever being sent.
+    pub fn select_media(&self, media_on_air: MediaSet) {
+        if let Some((ingest, outputs)) = self.run.as_ref().filter(|_| self.location.is_listener()) {
+            ingest.select_media(media_on_air);
+            if !media_on_air.contains(MediaKind::Screen) {
+                outputs.screen.clear_pictures();
+            }
+        }
     }
 
     pub fn get_ingest(&self) -> Option<&Ingest> {

@@ -46,6 +46,13 @@ impl PushedScreen {
         }
     }
 
+    /// Forgets every picture, so that the next source starts without one.
+    pub fn clear_pictures(&self) {
+        let mut state = self.lock_state();
+        (state.picture, state.skipped_time) = (None, None);
+        state.replaced_pictures.clear();
+    }
+
     /// Returns whether the encoder has found motion since the last call.
     pub fn take_motion(&self) -> bool {
         std::mem::take(&mut self.lock_state().has_motion)

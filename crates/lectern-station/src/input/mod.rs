@@ -8,6 +8,7 @@ mod live_camera;
 mod live_screen;
 mod mixer;
 mod rtp;
+mod rtp_chain;
 mod screen;
 mod sound_track;
 mod thread_pool;

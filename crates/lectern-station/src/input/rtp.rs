@@ -9,6 +9,7 @@ use lectern_types::limits::DEFAULT_RECEIVE_BUFFER_BYTES;
 use lectern_types::{GrantId, InputFrame, LocalTime, MediaKind, MediaRates};
 
 use super::admission::Admission;
+use super::rtp_chain::ChainEncoder;
 use crate::ProblemKind;
 use crate::clock::Clock;
 use crate::diagnosis::Diagnosis;
@@ -21,6 +22,8 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_FRAME_INTERVAL: Duration = Duration::from_millis(1500);
 /// How long a new grant waits for a screen keyframe before it sends the stored chain.
 const KEYFRAME_TIMEOUT: Duration = Duration::from_secs(2);
+/// A picture that left the screen longer than this before the grant is not sent.
+const MAX_REPLACED_AGE: Duration = Duration::from_secs(2);
 
 pub(crate) struct RtpInput {
     pub socket: DatagramReceiver,
@@ -41,6 +44,8 @@ pub(crate) struct RtpInput {
     grant_start_time: LocalTime,
     /// Whether that grant has had no screen keyframe yet.
     needs_keyframe: bool,
+    /// Replaces the frames of a stored chain that is too old, until the next keyframe.
+    chain_encoder: Option<ChainEncoder>,
 }
 
 impl RtpInput {
@@ -60,6 +65,7 @@ impl RtpInput {
             grant: None,
             grant_start_time: LocalTime::default(),
             needs_keyframe: false,
+            chain_encoder: None,
         })
     }
 
@@ -68,7 +74,13 @@ impl RtpInput {
     }
 
     pub fn poll_timeout(&self) -> Option<LocalTime> {
-        self.selector.poll_timeout()
+        let chain_timeout = (self.chain_encoder.as_ref()).and_then(ChainEncoder::poll_timeout);
+        (self
+            .selector
+            .poll_timeout()
+            .into_iter()
+            .chain(chain_timeout))
+        .min()
     }
 
     /// Reads the socket and returns the admitted frames for `grant`, the grant that is on air.
@@ -83,7 +95,7 @@ impl RtpInput {
         let max_lag = playout_margin.map_or(CaptureClock::DEFAULT_MAX_LAG, |margin| {
             CaptureClock::DEFAULT_MAX_LAG.min(margin / 2)
         });
-        let frames: Vec<_> = self
+        let mut frames: Vec<_> = self
             .read_socket(clock, now)
             .into_iter()
             .filter_map(|frame| self.admit_frame(frame, max_lag))
@@ -93,22 +105,41 @@ impl RtpInput {
         if is_new_grant {
             self.grant_start_time = now;
             self.needs_keyframe = self.kind == MediaKind::Screen;
+            self.chain_encoder = None;
+        }
+        if let Some(index) = frames
+            .iter()
+            .position(|frame| frame.reference_distance == 0)
+            && self.chain_encoder.take().is_some()
+        {
+            frames.drain(..index);
         }
         self.needs_keyframe &= frames.iter().all(|frame| frame.reference_distance != 0);
-        match grant {
-            None => Vec::new(),
-            Some(_) if self.is_stored_chain_due(now) => {
-                self.needs_keyframe = false;
-                let frames = self.screen_chain.iter().cloned();
-                frames
-                    .map(|frame| InputFrame {
-                        capture_time: now,
-                        ..frame
-                    })
-                    .collect()
-            }
-            Some(_) => frames,
+        let is_chain_due = self.is_stored_chain_due(now);
+        let frames = match (grant, &mut self.chain_encoder) {
+            (None, _) => return Vec::new(),
+            (_, Some(encoder)) => encoder.exchange_frames(now, frames),
+            _ if is_chain_due => self.start_stored_chain(now),
+            _ => return frames,
+        };
+        let set_time = |frame| InputFrame {
+            capture_time: now,
+            ..frame
+        };
+        frames.into_iter().map(set_time).collect()
+    }
+
+    /// Returns the stored chain, unless it has a picture older than [`MAX_REPLACED_AGE`] allows.
+    fn start_stored_chain(&mut self, now: LocalTime) -> Vec<InputFrame> {
+        let replacement_time = self.screen_chain.get(1).map(|frame| frame.capture_time);
+        if replacement_time.is_none_or(|time| self.grant_start_time - time <= MAX_REPLACED_AGE) {
+            self.needs_keyframe = false;
+            return self.screen_chain.clone();
         }
+        // If no thread can be started, the next call tries again.
+        self.chain_encoder = ChainEncoder::spawn(now, &self.screen_chain).ok();
+        self.needs_keyframe = self.chain_encoder.is_none();
+        Vec::new()
     }
 
     fn read_socket(&mut self, clock: Clock, now: LocalTime) -> Vec<SelectedFrame> {
@@ -218,6 +249,16 @@ impl RtpInput {
         }
         if let Some(fault) = self.selector.get_fault(now) {
             return Some(fault.to_string());
+        }
+        if let Some(error) = self
+            .chain_encoder
+            .as_ref()
+            .and_then(|encoder| encoder.failure.as_ref())
+        {
+            return Some(format!(
+                "the screen starts at its next keyframe, because the last one precedes the grant \
+                 and the current picture cannot be encoded again: {error}"
+            ));
         }
         let ssrcs = self.selector.list_competing_ssrcs(now);
         let names: Vec<_> = ssrcs.iter().map(|ssrc| format!("{ssrc:#010x}")).collect();

@@ -84,8 +84,10 @@ fn transcode_stream(
     let mut has_whole_chain = false;
     let mut last_output_time = Instant::now();
     while let Some(frame) = backlog.receive_frame(frames) {
-        let is_encoded = !backlog.is_too_long()
-            || last_output_time.max(backlog.start_time).elapsed() > MAX_OUTPUT_INTERVAL;
+        let is_overdue = last_output_time.max(backlog.start_time).elapsed() > MAX_OUTPUT_INTERVAL;
+        let is_encoded = is_overdue
+            || !backlog.is_too_long()
+                && !backlog.wait_for_successor(frames, transcoder.get_rate_delay(&frame));
         has_whole_chain |= frame.reference_distance == 0;
         let start_time = Instant::now();
         let output = match has_whole_chain {
@@ -118,6 +120,15 @@ struct Backlog {
 impl Backlog {
     fn is_too_long(&self) -> bool {
         self.frame_duration * self.frames.len() as u32 > MAX_BACKLOG_DURATION
+    }
+
+    /// Returns whether a later frame is there within `timeout`, unless that is zero.
+    fn wait_for_successor(&mut self, input: &Receiver<OutputFrame>, timeout: Duration) -> bool {
+        if !timeout.is_zero() && self.frames.is_empty() {
+            self.frames.extend(input.recv_timeout(timeout));
+            self.start_time = Instant::now();
+        }
+        !timeout.is_zero() && !self.frames.is_empty()
     }
 
     /// Waits for the oldest frame that no later keyframe supersedes.

@@ -1,5 +1,9 @@
 //! Real encoders and files, decoded by a real ffmpeg.
 
+mod clips;
+mod damage;
+mod streams;
+
 use std::net::{SocketAddr, TcpListener, UdpSocket};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
@@ -50,6 +54,19 @@ impl Recorder {
             let picture = self.pictures.lock().unwrap().last()?.1.clone();
             (picture.get_size() == size).then_some(picture)
         })
+    }
+
+    /// Returns the luma of the first sample of each picture.
+    fn list_levels(&self) -> Vec<u8> {
+        let pictures = self.pictures.lock().unwrap();
+        Vec::from_iter(pictures.iter().map(|entry| entry.1.get_planes()[0][0]))
+    }
+
+    #[track_caller]
+    fn wait_for_level(&self, level: u8) {
+        wait_until(&format!("a picture of level {level} arrives"), || {
+            (self.list_levels().last()?.abs_diff(level) <= 2).then_some(())
+        });
     }
 
     fn get_peak_level(&self) -> f32 {
@@ -141,6 +158,51 @@ fn encode_file(path: &Path, arguments: &str) -> Location {
     let mut encoder = Encoder::start(&format!("{arguments} file:{}", path.display()));
     assert!(encoder.0.wait().unwrap().success());
     Location::File(path.into())
+}
+
+/// Returns what ffmpeg writes with `arguments`.
+fn encode_bytes(arguments: &str) -> Vec<u8> {
+    let directory = TempDir::new().unwrap();
+    let path = directory.path().join("output");
+    encode_file(&path, arguments);
+    std::fs::read(path).unwrap()
+}
+
+/// Returns the arguments of a gray source whose luma is the expression `level`.
+fn describe_gray_source(rate: u32, level: &str) -> String {
+    format!("-f lavfi -i color=s=160x96:r={rate},geq='{level}':128:128")
+}
+
+/// Splits a transport stream of ffmpeg's before the start of each picture but the first.
+fn split_pictures(stream: &[u8]) -> Vec<Vec<u8>> {
+    let groups = (stream.as_chunks::<188>().0).chunk_by(|_, next| next[1..3] != [0x41, 0]);
+    let mut parts = Vec::from_iter(groups.map(|packets| packets.concat()));
+    let tables = parts.remove(0);
+    parts[0].splice(..0, tables);
+    parts
+}
+
+/// An encoder's socket.
+struct Sender(UdpSocket);
+
+impl Sender {
+    fn connect(address: SocketAddr) -> Self {
+        let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+        socket.connect(address).unwrap();
+        Self(socket)
+    }
+
+    fn send_bytes(&self, bytes: &[u8]) {
+        for datagram in bytes.chunks(7 * 188) {
+            self.0.send(datagram).unwrap();
+        }
+    }
+}
+
+fn start_udp_screen() -> (Ingest, Arc<Recorder>, Sender) {
+    let address = allocate_address();
+    let (ingest, recorder) = start_ingest(Location::Udp(address), &[MediaKind::Screen]);
+    (ingest, recorder, Sender::connect(address))
 }
 
 /// Returns a loopback address that is private to this process. A socket that probed for a free port
@@ -270,6 +332,7 @@ fn sound_keeps_its_level_in_every_layout() {
         ("T", "mono", 0.5),
         ("T|T", "stereo", 0.5),
         ("0|T", "stereo", 0.25),
+        ("T|-T", "stereo", 0.5),
         ("0|0|T|0|0|0", "5.1", 0.5),
         ("0|0|0|0|0|T", "5.1(side)", 0.175),
     ] {

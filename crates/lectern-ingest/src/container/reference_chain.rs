@@ -1,0 +1,98 @@
+//! Withholds the pictures of a transport stream that refer to one that is missing.
+
+use lectern_picture::h264::{self, nal_type};
+
+use super::packet::Packet;
+
+const MPEG1: u8 = 0x01;
+const MPEG2: u8 = 0x02;
+const MPEG4: u8 = 0x10;
+const H264: u8 = 0x1b;
+const H265: u8 = 0x24;
+
+/// Returns whether ffmpeg reports a picture of `stream_type` whose end is missing.
+pub(super) fn is_truncation_detected(stream_type: u8) -> bool {
+    matches!(stream_type, MPEG1 | MPEG2 | MPEG4 | H264)
+}
+
+#[derive(Clone, Default)]
+pub(super) struct ReferenceChain {
+    /// Whether every picture since a keyframe has arrived.
+    is_whole: bool,
+    /// Whether data was lost since the last picture that passed.
+    is_broken: bool,
+    /// Whether the multiplexer has marked a keyframe.
+    has_random_access_flags: bool,
+    /// The length of H.264's `frame_num`, unless the stream may skip values.
+    frame_number_bits: Option<u32>,
+    frame_number: Option<u32>,
+    was_keyframe: bool,
+}
+
+impl ReferenceChain {
+    pub fn record_loss(&mut self) {
+        (self.is_whole, self.is_broken) = (false, true);
+    }
+
+    pub fn is_broken(&self) -> bool {
+        self.is_broken
+    }
+
+    /// Returns `packet` if it can be decoded, with its keyframe flag taken from its content too.
+    pub fn admit_packet(&mut self, stream_type: u8, mut packet: Packet) -> Option<Packet> {
+        self.has_random_access_flags |= packet.is_keyframe;
+        let has_header = |is_header: fn(u8) -> bool| {
+            h264::split_nal_units(&packet.payload).any(|unit| is_header(unit[0]))
+        };
+        let is_idr = stream_type == H264
+            && has_header(|header| header & h264::NAL_TYPE_MASK == nal_type::IDR_SLICE);
+        packet.is_keyframe |= match stream_type {
+            // A sequence header, and a visual object sequence or a group of pictures.
+            MPEG1 | MPEG2 => has_header(|code| code == 0xb3),
+            MPEG4 => has_header(|code| matches!(code, 0xb0 | 0xb3)),
+            H264 => is_idr || h264::has_recovery_point(&packet.payload),
+            // The types of intra random access points.
+            H265 => has_header(|header| (16..=23).contains(&(header >> 1))),
+            _ => false,
+        };
+        if stream_type == H264 && self.has_frame_number_gap(&packet) && !is_idr && self.is_whole {
+            self.record_loss();
+        }
+        // Without a known keyframe, a new decoder finds the start itself.
+        let may_start = match stream_type {
+            MPEG1 | MPEG2 | MPEG4 | H265 => false,
+            H264 => has_header(|header| header & h264::NAL_TYPE_MASK == nal_type::SPS),
+            _ => !self.has_random_access_flags,
+        };
+        self.is_whole |= packet.is_keyframe || may_start;
+        if !self.is_whole {
+            return None;
+        }
+        packet.needs_new_decoder = std::mem::take(&mut self.is_broken) && !is_idr;
+        Some(packet)
+    }
+
+    /// The continuity counter has 4 bits, so it misses one in 16 of the longer losses.
+    fn has_frame_number_gap(&mut self, packet: &Packet) -> bool {
+        if packet.is_keyframe
+            && let Some(sps) = h264::read_sps(&packet.payload)
+        {
+            let is_consecutive = !sps.gaps_in_frame_num_value_allowed_flag
+                && !sps.chroma_info.separate_colour_plane_flag;
+            self.frame_number_bits = is_consecutive.then(|| sps.log2_max_frame_num().into());
+        }
+        let Some(bit_count) = self.frame_number_bits else {
+            return false;
+        };
+        let was_keyframe = std::mem::replace(&mut self.was_keyframe, packet.is_keyframe);
+        let slices = h264::split_nal_units(&packet.payload).filter(h264::is_slice);
+        let mut has_gap = false;
+        for number in slices.filter_map(|slice| h264::read_frame_number(slice, bit_count)) {
+            let previous_number = self.frame_number.replace(number).unwrap_or(number);
+            // A keyframe that is no IDR picture may restart the count with a memory operation.
+            has_gap |= number.wrapping_sub(previous_number) % (1 << bit_count) > 1
+                && !(was_keyframe && number == 1);
+        }
+        has_gap
+    }
+}

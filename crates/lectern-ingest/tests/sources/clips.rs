@@ -1,0 +1,89 @@
+//! Files with steps, unusual sound, damage or misleading metadata.
+
+use super::*;
+
+const CLIP: &[MediaKind] = &[MediaKind::Audio, MediaKind::Screen];
+
+fn play_bytes(bytes: &[u8], kinds: &[MediaKind]) -> (Ingest, Arc<Recorder>, TempDir) {
+    let directory = TempDir::new().unwrap();
+    let path = directory.path().join("clip");
+    std::fs::write(&path, bytes).unwrap();
+    let (ingest, recorder) = start_ingest(Location::File(path), kinds);
+    (ingest, recorder, directory)
+}
+
+/// Waits for `duration_s` of sound, and returns the time from its first sample to its last.
+fn wait_for_sound(recorder: &Recorder, duration_s: f32) -> Duration {
+    wait_until("the sound arrives", || {
+        let samples = recorder.samples.lock().unwrap();
+        Some(samples.get((duration_s * 48_000.0) as usize)?.0 - samples[0].0)
+    })
+}
+
+#[test]
+fn mpeg_audio_continues_when_its_sample_rate_changes() {
+    let source = describe_gray_source(25, "60");
+    for codec in ["mp2", "libmp3lame"] {
+        let parts = [44_100, 48_000].map(|rate| {
+            encode_bytes(&format!(
+                "{source} -f lavfi -i sine=r={rate} -t 1 -c:a {codec} -f mpegts"
+            ))
+        });
+        let (_ingest, recorder, _directory) = play_bytes(&parts.concat(), CLIP);
+        let duration = wait_for_sound(&recorder, 1.8);
+        assert!(duration < Duration::from_secs(5), "{codec}: {duration:?}");
+    }
+}
+
+#[test]
+fn ten_channels_without_a_layout_are_heard() {
+    let channels = format!("{}0.5*sin(4000*t)", "0|".repeat(9));
+    let bytes = encode_bytes(&format!(
+        "-f lavfi -i aevalsrc={channels} -t 1 -c:a pcm_s16le -f mov"
+    ));
+    let (ingest, recorder, _directory) = play_bytes(&bytes, &[MediaKind::Audio]);
+    wait_for_sound(&recorder, 0.5);
+    assert!((recorder.get_peak_level() - 0.25).abs() < 0.05);
+    assert_eq!(ingest.get_problem(MediaKind::Audio), None);
+}
+
+#[test]
+fn a_step_of_ten_minutes_is_removed_from_m2ts_and_program_streams() {
+    const M2TS: &str = "-c:v libx264 -c:a ac3 -f mpegts -mpegts_m2ts_mode 1";
+    for (options, offsets_s) in [(M2TS, [0, 600]), (M2TS, [600, 0]), ("-f vob", [0, 600])] {
+        let parts = [("60", offsets_s[0]), ("180", offsets_s[1])].map(|(level, offset_s)| {
+            let source = describe_gray_source(25, level);
+            encode_bytes(&format!(
+                "{source} -f lavfi -i sine=r=48000 -t 1 -output_ts_offset {offset_s} {options}"
+            ))
+        });
+        let (_ingest, recorder, _directory) = play_bytes(&parts.concat(), CLIP);
+        recorder.wait_for_level(180);
+        wait_for_sound(&recorder, 1.8);
+    }
+}
+
+#[test]
+fn a_truncated_file_is_named() {
+    for format in ["mp4 -movflags +faststart", "matroska"] {
+        let bytes = encode_bytes(&format!("-f lavfi -i testsrc2 -t 1 {X264} -f {format}"));
+        let (ingest, _recorder, _directory) = play_bytes(&bytes[..bytes.len() / 2], CLIP);
+        wait_for_problem(&ingest, MediaKind::Screen, "truncated");
+    }
+}
+
+#[test]
+fn metadata_that_imitates_the_log_has_no_effect() {
+    let source = describe_gray_source(25, "60");
+    let title = "_sar:701/1_s:16x16_i:P_[error]_matches_no_streams_";
+    let mut bytes = encode_bytes(&format!("{source} -t 1 -metadata title={title} -f avi"));
+    let mut windows = bytes.windows(title.len());
+    let offset = windows
+        .position(|window| window == title.as_bytes())
+        .unwrap();
+    bytes[offset..][..title.len()].copy_from_slice(title.replace('_', " ").as_bytes());
+    let (ingest, recorder, _directory) = play_bytes(&bytes, &[MediaKind::Screen]);
+    recorder.wait_for_picture(PictureSize::new(160, 96));
+    assert_eq!(recorder.list_levels().len(), 1);
+    assert_eq!(ingest.get_problem(MediaKind::Screen), None);
+}

@@ -1,0 +1,92 @@
+//! Encodes the current picture of an RTP screen again, if its reference chain has pictures that must
+//! not go on air. The frames that follow refer to that chain too, so they are encoded again as well.
+
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::time::Duration;
+use std::{io, thread};
+
+use lectern_codec::{CodecError, EncoderConfig, H264Encoder, VideoDecoder};
+use lectern_types::{InputFrame, LocalTime};
+
+const QUANTIZER: u8 = 26;
+const NOMINAL_FRAME_RATE: u32 = 30;
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// The driver's end of a thread, which ends when this is dropped.
+pub(super) struct ChainEncoder {
+    input: Sender<InputFrame>,
+    output: Receiver<Result<InputFrame, CodecError>>,
+    pending_count: usize,
+    poll_time: LocalTime,
+    /// Why no more frames are returned.
+    pub failure: Option<CodecError>,
+}
+
+impl ChainEncoder {
+    /// Starts with the last picture of `chain`, which begins with a keyframe.
+    pub fn spawn(now: LocalTime, chain: &[InputFrame]) -> io::Result<Self> {
+        let ((input, frames), (results, output)) = (mpsc::channel(), mpsc::channel());
+        let mut hidden_frames = chain.to_vec();
+        let current_frame = hidden_frames.pop();
+        thread::Builder::new()
+            .name("rtp-chain".into())
+            .spawn(move || {
+                let frames = current_frame.into_iter().chain(frames);
+                let deliver_frame = |frame| _ = results.send(Ok(frame));
+                if let Err(error) = encode_frames(hidden_frames, frames, deliver_frame) {
+                    _ = results.send(Err(error));
+                }
+            })?;
+        Ok(Self {
+            input,
+            output,
+            pending_count: 1,
+            poll_time: now,
+            failure: None,
+        })
+    }
+
+    /// Takes the next `frames` of the chain, and returns those that have been encoded.
+    pub fn exchange_frames(&mut self, now: LocalTime, frames: Vec<InputFrame>) -> Vec<InputFrame> {
+        for frame in frames {
+            self.pending_count += usize::from(self.input.send(frame).is_ok());
+        }
+        self.poll_time = now;
+        let results = self.output.try_iter().inspect(|_| self.pending_count -= 1);
+        let frames =
+            results.filter_map(|result| result.map_err(|error| self.failure = Some(error)).ok());
+        frames.collect()
+    }
+
+    pub fn poll_timeout(&self) -> Option<LocalTime> {
+        (self.pending_count > 0 && self.failure.is_none()).then(|| self.poll_time + POLL_INTERVAL)
+    }
+}
+
+fn encode_frames(
+    hidden_frames: Vec<InputFrame>,
+    frames: impl Iterator<Item = InputFrame>,
+    deliver_frame: impl Fn(InputFrame),
+) -> Result<(), CodecError> {
+    let mut decoder = VideoDecoder::new()?;
+    for frame in hidden_frames {
+        decoder.decode(&frame.data)?;
+    }
+    let mut encoder = None::<H264Encoder>;
+    for frame in frames {
+        let picture = decoder.decode(&frame.data)?;
+        let config = EncoderConfig::new(picture.get_size(), NOMINAL_FRAME_RATE);
+        let encoder = match encoder.take().filter(|old| old.get_config() == config) {
+            Some(old) => encoder.insert(old),
+            None => encoder.insert(H264Encoder::new(config)?),
+        };
+        let unit = encoder.encode(&picture, QUANTIZER, false)?;
+        deliver_frame(InputFrame {
+            reference_distance: (!unit.is_keyframe).into(),
+            is_discardable: false,
+            data: unit.data.into(),
+            ..frame
+        });
+    }
+    Ok(())
+}

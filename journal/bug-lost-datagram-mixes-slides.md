@@ -1,0 +1,25 @@
+# One lost datagram put a mixed slide on air
+
+## How it showed
+
+A model that tested release 0.4.0 found it. One datagram of a slide change was lost. A mixture of both slides was on air for 0.9 s, until the studio's next keyframe, with no problem listed.
+
+## Cause
+
+The continuity counter was not checked, and the station renumbers it before ffmpeg reads the stream. Pictures that ffmpeg reported as damaged were sent too. A full queue before a decoder dropped packets in the same way.
+
+## Fix
+
+A gap in the counter discards the picture and all up to the next keyframe, and a problem names the loss. Unless that keyframe is an IDR picture, a new decoder starts there. Duplicates are dropped.
+The counter has 4 bits, so two more checks follow: gaps in H.264's `frame_num`, and ffmpeg's own reports of damage, which also cover files.
+
+A loss now freezes the picture until the encoder's next keyframe. Reordered datagrams count as lost.
+
+## What failed
+
+Dropping every packet that equals a recent one is wrong, because filler and still pictures repeat legitimately. A duplicate that comes 16 packets late has the expected counter. Such a packet is kept,
+and its picture is released only when the next one confirms the count.
+
+## Tests
+
+In `crates/lectern-ingest/tests/sources`: `lost_duplicated_reordered_and_delayed_datagrams_yield_only_whole_reference_chains` (600 seeded runs in virtual time, at 0.2 to 30 pictures a second), `duplicates_and_delays_cost_no_picture` and `a_loss_is_named_and_the_picture_stays_until_a_keyframe`. In `tests/station`: `no_mixed_slide_is_sent_from_a_faulty_network`.

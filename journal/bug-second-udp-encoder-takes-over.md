@@ -1,0 +1,17 @@
+# A second UDP encoder replaced slow slides
+
+## How it showed
+
+A model that tested release 0.4.0 found it. A second encoder was on air for 6.6 s, although the first kept sending one picture a second.
+
+## Cause
+
+Another sender took over after a fixed 500 ms of silence.
+
+## Fix
+
+The timeout is three times the sender's longest recent pause, from 0.5 to 30 s, and 6 s while it has sent only one burst. A slow encoder that restarts on another port therefore returns later. The takeover no longer needs another datagram of the successor, whose first slide may be its only one.
+
+## Tests
+
+In `crates/lectern-ingest/tests/sources`: `a_second_encoder_does_not_replace_one_that_sends_a_picture_a_second`.

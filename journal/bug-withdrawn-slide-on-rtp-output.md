@@ -1,0 +1,19 @@
+# The RTP output repeated a withdrawn slide
+
+## How it showed
+
+A model that tested release 0.4.0 found it. A screen was withdrawn and returned as a film. The old slide was output first at 3 of 3 returns.
+
+## Cause
+
+The output repeats a still screen's keyframe. An AV1 frame made the source current again, but did not replace that keyframe until it was transcoded.
+
+## Fix
+
+A frame that is left to the transcoder ends the repetition.
+
+A restarted station still outputs the current reference chain, so a player sees those pictures again. H.264 cannot mark a frame as decoded but not shown, and waiting for a keyframe would break the promise of a late join. Encoding the chain again was not tried.
+
+## Tests
+
+In `tests/station`: `a_withdrawn_slide_is_not_output_when_the_screen_returns_as_av1`. Open: `known_issue_restarted_station_outputs_the_reference_chain_again`.
