@@ -58,10 +58,9 @@ fn decode_size(frames: &[RtpFrame]) -> Option<PictureSize> {
     pictures.last().map(|picture| picture.get_size())
 }
 
-/// Returns the number of frames that hold a keyframe, which AV1 has at least every 3.5 s.
-fn get_keyframe_window(frame_rate: usize) -> usize {
-    (frame_rate * 7).div_ceil(2) + 1
-}
+/// The frames that must have a keyframe: 3.5 s of a camera at 30 a second, and 4 s of a clip at 25.
+const CAMERA_KEYFRAME_WINDOW: usize = 106;
+const CLIP_KEYFRAME_WINDOW: usize = 101;
 
 fn list_children(station: &TestStation) -> Vec<Pid> {
     let tasks = std::fs::read_dir(format!("/proc/{}/task", station.process.id())).unwrap();
@@ -102,7 +101,7 @@ fn one_stream_feeds_two_inputs_and_its_decoders_are_restarted_and_never_orphaned
         (Signal::SIGSTOP, "stopped decoding"),
     ] {
         wait_for_tones(&audio, [(1000.0, true)]);
-        let frames = video.wait_for_frames(read_time(), get_keyframe_window(30));
+        let frames = video.wait_for_frames(read_time(), CAMERA_KEYFRAME_WINDOW);
         assert_eq!(decode_size(&frames), Some(PictureSize::new(320, 240)));
         assert!(
             frames[60]
@@ -162,7 +161,7 @@ fn a_speaker_talks_over_a_clip() {
     )));
     wait_for_tones(&audio, [(1000.0, true), (3000.0, true)]);
     let frames = wait_until("the clip has 24 frames/s", TIMEOUT, || {
-        let frames = screen.wait_for_frames(read_time(), get_keyframe_window(25));
+        let frames = screen.wait_for_frames(read_time(), CLIP_KEYFRAME_WINDOW);
         let ticks = frames[48]
             .rtp_timestamp
             .wrapping_sub(frames[0].rtp_timestamp);
