@@ -142,7 +142,7 @@ impl PesAssembler {
     }
 
     /// A sound decoder finds the next frame itself, so only a picture is discarded.
-    fn record_loss(&mut self) {
+    pub fn record_loss(&mut self) {
         self.was_padded = false;
         if self.entry.track == Track::Picture {
             self.has_picture_loss |= !self.bytes.is_empty();

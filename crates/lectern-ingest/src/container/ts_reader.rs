@@ -8,6 +8,9 @@ use super::pes::PesAssembler;
 use super::program_tables::ProgramTables;
 use crate::track::Track;
 
+/// Shows that a stream has no other bytes between its packets, as M2TS has.
+const MIN_ALIGNED_COUNT: u8 = 3;
+
 /// Returns whether `bytes` has a sync byte at the start of each whole transport packet.
 pub(crate) fn is_transport_stream(bytes: &[u8]) -> bool {
     let packets = bytes.as_chunks::<{ TsPacket::SIZE }>().0;
@@ -21,6 +24,8 @@ pub(crate) fn is_transport_stream(bytes: &[u8]) -> bool {
 #[derive(Default)]
 pub struct TransportStreamDemuxer {
     partial_packet: Vec<u8>,
+    /// The newest packets that the next one followed at once, up to [`MIN_ALIGNED_COUNT`].
+    aligned_count: u8,
     tables: ProgramTables,
     assemblers: [Option<PesAssembler>; 2],
     is_file: bool,
@@ -32,9 +37,23 @@ impl Demuxer for TransportStreamDemuxer {
         buffer.extend(bytes);
         let (mut packets, mut rest) = (Vec::new(), buffer.as_slice());
         while let Some((bytes, following)) = rest.split_at_checked(TsPacket::SIZE) {
-            // After a lost datagram that splits packets, the parts of two may have been joined.
-            let is_aligned = (following.first()).is_none_or(|&byte| TsPacket::is_sync_byte(byte));
-            rest = match TsPacket::try_new(bytes).filter(|_| is_aligned) {
+            let is_next_aligned = following.first().map(|&byte| TsPacket::is_sync_byte(byte));
+            let packet = TsPacket::try_new(bytes);
+            let is_misaligned = packet.is_none() || is_next_aligned == Some(false);
+            let has_lost_alignment = is_misaligned && self.aligned_count == MIN_ALIGNED_COUNT;
+            self.aligned_count = match is_next_aligned {
+                _ if is_misaligned => 0,
+                Some(_) => MIN_ALIGNED_COUNT.min(self.aligned_count + 1),
+                None => self.aligned_count,
+            };
+            // After a lost datagram that splits packets, `bytes` may join the parts of two.
+            if has_lost_alignment {
+                self.assemblers
+                    .iter_mut()
+                    .flatten()
+                    .for_each(PesAssembler::record_loss);
+            }
+            rest = match packet.filter(|_| !has_lost_alignment) {
                 Some(packet) => {
                     self.read_packet(now, &packet, &mut packets);
                     following

@@ -67,7 +67,7 @@ fn transmit_pictures(seed: u64, pictures: &[Vec<u8>]) -> Vec<(i64, Vec<u8>)> {
 fn lost_duplicated_reordered_and_delayed_datagrams_yield_only_whole_reference_chains() {
     for codec in [
         X264,
-        "-c:v mpeg2video -sc_threshold 1000000000",
+        "-c:v mpeg2video -threads 1 -sc_threshold 1000000000",
         &format!("{X264} -omit_video_pes_length 0"),
     ] {
         let pictures = split_pictures(&encode_bytes(&format!(
