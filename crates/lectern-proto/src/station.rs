@@ -505,8 +505,8 @@ impl Station {
         while let Some(grant) = self.floor.poll_released_grant() {
             self.opener.release_grant(grant);
         }
+        self.floor.set_policy(now, self.state.get_floor_policy());
         if let Some(view) = self.state.poll_view() {
-            self.floor.set_policy(now, view.chair.floor_policy);
             self.update_submission_bodies(now);
             self.view_events
                 .push_back(Event::StateChanged(Box::new(view)));

@@ -44,6 +44,8 @@ fn count_text_bytes(item: &Item) -> usize {
         | Item::Answers(_)
         | Item::PollSubmission(_)
         | Item::PollOffer(_)
+        | Item::ReplyChanges(_)
+        | Item::TitleOffer(_)
         | Item::Replies(_) => 0,
         Item::Labels(labels) => labels.iter().map(String::len).sum(),
         Item::Description(text) | Item::Title(text) => text.len(),

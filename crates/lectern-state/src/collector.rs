@@ -1,9 +1,11 @@
 //! Reassembles the state that one holder announces.
 
 use lectern_fec::BlockDecoder;
-use lectern_types::GrantId;
+use lectern_types::{GrantId, SeminarId};
 use lectern_wire::ParseError;
-use lectern_wire::state::{CompactionHint, Item, ItemKind, ItemSymbol, StateBody, Summary};
+use lectern_wire::state::{
+    CompactionHint, Item, ItemKind, ItemSymbol, PollOrder, StateBody, Summary,
+};
 
 /// The state of one holder.
 #[derive(Debug, Default)]
@@ -11,6 +13,8 @@ pub(crate) struct Announcement {
     pub summary: Summary,
     /// The newest whole version of each non-empty item, by [`ItemKind`].
     pub items: [Option<Item>; ItemKind::ALL.len()],
+    /// Whether the holder opened its poll after the first summary that this process heard of it.
+    pub has_heard_opening: bool,
 }
 
 impl Announcement {
@@ -118,6 +122,8 @@ impl ItemReceiver {
 pub(crate) struct Collector {
     pub grant: GrantId,
     summary: Option<(u64, Summary)>,
+    /// The bits of the poll's ID in the first summary.
+    first_poll_id_bits: Option<u32>,
     receivers: [ItemReceiver; ItemKind::ALL.len()],
     announcement: Option<Announcement>,
 }
@@ -127,6 +133,7 @@ impl Collector {
         Self {
             grant,
             summary: None,
+            first_poll_id_bits: None,
             receivers: Default::default(),
             announcement: None,
         }
@@ -168,14 +175,37 @@ impl Collector {
         {
             return false;
         }
-        let mut is_changed = self
+        let old_summary = self
             .summary
             .replace((sequence, summary))
-            .is_none_or(|(_, old)| old != summary);
+            .map(|(_, old)| old);
+        match old_summary.map(|old| get_seminar_id(&old)) {
+            None => self.first_poll_id_bits = get_poll_order(&summary).map(|order| order.id_bits),
+            Some(Some(old_id)) if Some(old_id) != get_seminar_id(&summary) => {
+                self.discard_seminar_items(sequence)
+            }
+            Some(_) => {}
+        }
+        let mut is_changed = old_summary != Some(summary);
         for (receiver, has_item) in self.receivers.iter_mut().zip(summary.has_item) {
             is_changed |= !has_item && receiver.handle_absence(sequence);
         }
         is_changed
+    }
+
+    /// Discards the items that may belong to the seminar before the summary with `sequence`.
+    fn discard_seminar_items(&mut self, sequence: u64) {
+        for kind in ItemKind::ALL
+            .into_iter()
+            .filter(|kind| kind.belongs_to_seminar())
+        {
+            let receiver = &mut self.receivers[kind as usize];
+            // A version whose symbol overtook that summary is the new seminar's.
+            let version = receiver.transfer.as_ref().map(|transfer| transfer.version);
+            if !receiver.handle_absence(sequence) && receiver.get_complete_version() != version {
+                receiver.complete = None;
+            }
+        }
     }
 
     fn build_announcement(&self, summary: Summary) -> Announcement {
@@ -187,6 +217,21 @@ impl Collector {
         if get_version(ItemKind::Labels) != get_version(ItemKind::Rectangles) {
             items[ItemKind::Labels as usize] = None;
         }
-        Announcement { summary, items }
+        let has_heard_opening = get_poll_order(&summary).is_some_and(|order| {
+            order.is_opened_by_presenter && self.first_poll_id_bits != Some(order.id_bits)
+        });
+        Announcement {
+            summary,
+            items,
+            has_heard_opening,
+        }
     }
+}
+
+fn get_seminar_id(summary: &Summary) -> Option<SeminarId> {
+    Some(summary.directives.seminar?.id)
+}
+
+fn get_poll_order(summary: &Summary) -> Option<PollOrder> {
+    summary.directives.order?.poll
 }

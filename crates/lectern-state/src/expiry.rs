@@ -8,12 +8,12 @@ use lectern_wire::state::Vacancy;
 /// The time without a presenter that ends a seminar. It outlasts a restart of a host.
 pub(crate) const PRESENTER_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 /// The time without any speaker that ends a seminar whose presenter left on purpose.
-const END_TIMEOUT: Duration = Duration::from_secs(45);
+pub(crate) const END_TIMEOUT: Duration = Duration::from_secs(45);
 
 /// Why a seminar has ended without its presenter's command having been heard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Expiry {
-    /// A user ended it. Its questions are dismissed, which reaches the stations that missed the end.
+    /// A user gave up the role, and nobody has spoken since.
     SeminarEnded,
     /// It has had no presenter for too long. Every station notices that by itself.
     PresenterTimedOut,

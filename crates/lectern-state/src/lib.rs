@@ -10,6 +10,7 @@ mod chair;
 mod collector;
 mod encoder;
 mod expiry;
+mod identity;
 mod polls;
 mod questions;
 mod relay;

@@ -1,39 +1,170 @@
-//! The presenter's newest replies, which every station keeps and a successor goes on announcing.
+//! The presenter's newest replies, which every station keeps and returns to a successor that lacks them.
+//!
+//! The presenter's list gives the order. A reply that it lacks keeps its position among its neighbors.
 
 use std::sync::Arc;
 
-use lectern_types::Reply;
-use lectern_wire::state::MAX_REPLY_COUNT;
+use lectern_types::{QuestionId, Reply};
+use lectern_wire::state::{Item, ItemKind, MAX_REPLY_COUNT, ReplyChanges};
+
+use crate::collector::Announcement;
+use crate::questions::append_ids;
+use crate::submission::{MAX_LIST_BYTES, take_bytes};
+
+/// The removals that a station remembers, so that a stale copy does not bring a reply back.
+const MAX_REMOVED_COUNT: usize = 5 * MAX_REPLY_COUNT;
 
 #[derive(Debug, Default)]
 pub(crate) struct Replies {
     pub replies: Arc<[Reply]>,
-    /// The list that was last merged.
-    announced_replies: Arc<[Reply]>,
+    /// The questions whose replies a user removed by ending their seminar, oldest first.
+    pub removed_ids: Vec<QuestionId>,
+    /// The list of another station that presents, once it is known.
+    announced_replies: Option<Arc<[Reply]>>,
+    /// The removals that this station announces as the presenter, because a station lacked them.
+    announced_removed_ids: Vec<QuestionId>,
 }
 
 impl Replies {
-    pub(crate) fn follow_presenter(&mut self, announced_replies: &Arc<[Reply]>) {
-        if !Arc::ptr_eq(&self.announced_replies, announced_replies) {
+    /// Adopts the replies of another station that presents, if they have arrived.
+    pub(crate) fn follow_presenter(&mut self, announcement: &Announcement) {
+        self.announced_removed_ids.clear();
+        if let Some(Item::ReplyChanges(changes)) = announcement.get_item(ItemKind::ReplyChanges)
+            && !changes.removed_ids.is_empty()
+        {
+            self.remove_replies(&changes.removed_ids);
+        }
+        let announced_replies = match announcement.get_item(ItemKind::Replies) {
+            Some(Item::Replies(replies)) => Some(replies.clone()),
+            _ if announcement.is_item_pending(ItemKind::Replies) => None,
+            _ => Some(Arc::default()),
+        };
+        if self.announced_replies != announced_replies {
             self.announced_replies = announced_replies.clone();
-            self.append_replies(announced_replies);
+            self.replies = self.merge_lists(&announced_replies.unwrap_or_default(), &self.replies);
         }
     }
 
-    /// Puts the replies from before a restart before those that have arrived since.
-    pub(crate) fn restore_replies(&mut self, stored_replies: Arc<[Reply]>) {
-        let live_replies = std::mem::replace(&mut self.replies, stored_replies);
-        self.append_replies(&live_replies);
+    pub(crate) fn start_presenting(&mut self) {
+        self.announced_replies = None;
     }
 
-    /// Appends `new_replies`, each in place of an earlier reply to the same question.
-    pub(crate) fn append_replies(&mut self, new_replies: &[Reply]) {
-        let is_replaced = |old: &Reply| {
-            let mut ids = new_replies.iter().map(|new| new.question.id);
-            ids.any(|id| id.is_same_question(old.question.id))
+    /// Adds replies from a disk or from an expired seminar.
+    pub(crate) fn restore_replies(&mut self, earlier_replies: &[Reply]) {
+        self.replies = self.merge_lists(&self.replies, earlier_replies);
+    }
+
+    /// Empties the list without recording a removal, and returns it.
+    pub(crate) fn take_replies(&mut self) -> Arc<[Reply]> {
+        self.announced_replies = None;
+        std::mem::take(&mut self.replies)
+    }
+
+    /// Removes every reply, because a user has ended the seminar.
+    pub(crate) fn remove_all_replies(&mut self) {
+        let ids = Vec::from_iter(self.take_replies().iter().map(|reply| reply.question.id));
+        self.remove_replies(&ids);
+    }
+
+    pub(crate) fn remove_replies(&mut self, ids: &[QuestionId]) {
+        self.removed_ids = append_ids(&self.removed_ids, ids, MAX_REMOVED_COUNT);
+        self.replies = self.merge_lists(&self.replies, &[]);
+    }
+
+    /// Appends `reply` in place of an earlier reply to the same question.
+    pub(crate) fn append_reply(&mut self, reply: Reply) {
+        let mut replies = self.replies.to_vec();
+        replies.retain(|old| !old.question.id.is_same_question(reply.question.id));
+        self.removed_ids.retain(|&id| id != reply.question.id);
+        replies.push(reply);
+        self.replies = self.merge_lists(&replies, &[]);
+    }
+
+    /// Merges a station's `changes`. Only the presenter calls this.
+    pub(crate) fn apply_changes(&mut self, changes: &ReplyChanges) {
+        self.remove_replies(&changes.removed_ids);
+        let ids = changes.replies.iter().map(|reply| reply.question.id);
+        let stale_ids = ids.filter(|id| self.removed_ids.contains(id));
+        let stale_ids = Vec::from_iter(stale_ids.chain(changes.removed_ids.iter().copied()));
+        self.announced_removed_ids =
+            append_ids(&self.announced_removed_ids, &stale_ids, MAX_REPLY_COUNT);
+        let index = match changes.next_id {
+            Some(id) => (self.replies.iter()).position(|reply| reply.question.id == id),
+            None => Some(self.replies.len()),
         };
-        let kept_replies = self.replies.iter().filter(|old| !is_replaced(old));
-        let replies: Vec<_> = kept_replies.chain(new_replies).cloned().collect();
-        self.replies = replies[replies.len().saturating_sub(MAX_REPLY_COUNT)..].into();
+        if let Some(index) = index {
+            let replies = [&self.replies[..index], &changes.replies].concat();
+            self.replies = self.merge_lists(&self.replies, &replies);
+        }
+    }
+
+    /// Returns the number of replies and removals that the presenter lacks.
+    pub(crate) fn count_orphans(&self) -> usize {
+        let orphans = self.replies.iter().filter(|reply| self.is_orphan(reply));
+        orphans.count() + self.iter_stale_ids().count()
+    }
+
+    /// Returns the removals that the presenter lacks, or else the newest consecutive replies that it lacks.
+    pub(crate) fn get_changes(&self) -> ReplyChanges {
+        let removed_ids = self.announced_removed_ids.iter().copied();
+        let removed_ids = Vec::from_iter(removed_ids.chain(self.iter_stale_ids()));
+        let last_index = self.replies.iter().rposition(|reply| self.is_orphan(reply));
+        let Some(last_index) = last_index.filter(|_| removed_ids.is_empty()) else {
+            return ReplyChanges {
+                removed_ids,
+                ..Default::default()
+            };
+        };
+        let (older_replies, newer_replies) = self.replies.split_at(last_index + 1);
+        let orphans = older_replies.iter().rev();
+        let mut orphans = orphans.take_while(|reply| self.is_orphan(reply)).peekable();
+        let chunk = take_bytes(&mut orphans, MAX_LIST_BYTES, |reply| {
+            14 + reply.question.asker.len() + reply.question.text.len() + reply.text.len()
+        });
+        ReplyChanges {
+            replies: older_replies[older_replies.len() - chunk.len().max(1)..].into(),
+            next_id: newer_replies.first().map(|reply| reply.question.id),
+            removed_ids,
+        }
+    }
+
+    fn is_orphan(&self, reply: &Reply) -> bool {
+        (self.announced_replies.as_ref()).is_some_and(|list| {
+            list.iter()
+                .all(|other| other.question.id != reply.question.id)
+        })
+    }
+
+    fn iter_stale_ids(&self) -> impl Iterator<Item = QuestionId> {
+        let replies = self.announced_replies.iter().flat_map(|list| list.iter());
+        replies
+            .map(|reply| reply.question.id)
+            .filter(|id| self.removed_ids.contains(id))
+    }
+
+    /// Returns the newest replies of both lists in the order of `base`. A reply that only `other`
+    /// has follows the one that precedes it there, or else goes first.
+    fn merge_lists(&self, base: &[Reply], other: &[Reply]) -> Arc<[Reply]> {
+        let (mut merged, mut insertion_index) = (base.to_vec(), 0);
+        for reply in other {
+            let id = reply.question.id;
+            match (merged.iter()).position(|listed| listed.question.id.is_same_question(id)) {
+                Some(index) if merged[index].question.id == id => {
+                    insertion_index = insertion_index.max(index + 1);
+                    continue;
+                }
+                // A reply after an undo replaces the earlier one.
+                Some(index) if id.is_restored_from(merged[index].question.id) => {
+                    merged.remove(index);
+                    insertion_index -= usize::from(index < insertion_index);
+                }
+                Some(_) => continue,
+                None => {}
+            }
+            merged.insert(insertion_index, reply.clone());
+            insertion_index += 1;
+        }
+        merged.retain(|reply| !self.removed_ids.contains(&reply.question.id));
+        merged[merged.len().saturating_sub(MAX_REPLY_COUNT)..].into()
     }
 }

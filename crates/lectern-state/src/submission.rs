@@ -3,11 +3,13 @@
 use std::iter::Peekable;
 
 use lectern_types::Question;
-use lectern_wire::ParseError;
-use lectern_wire::state::{AnswerList, Item, ItemKind, PollSubmission, QuestionList};
+use lectern_wire::state::{AnswerList, Item, ItemKind, PollSubmission, QuestionList, SeminarTag};
+use lectern_wire::{ParseError, Reader};
 
 /// The bytes of questions, of withdrawn IDs or of answers in one body.
 pub(crate) const MAX_LIST_BYTES: usize = 1000;
+/// In the first byte of a body, beside the item kind, if a [`SeminarTag`] follows.
+const TAG_FLAG: u8 = 0x80;
 
 /// Takes the next `entries` whose sizes add up to at most `max_bytes`.
 pub(crate) fn take_bytes<'a, T>(
@@ -70,19 +72,33 @@ pub(crate) fn split_submission(item: Item) -> Vec<Item> {
     }
 }
 
-/// Returns the body of a split `item`, which is its kind and its encoding in at most 1,100 bytes.
-pub(crate) fn encode_submission(item: Item) -> Vec<u8> {
-    [vec![item.kind() as u8], item.to_bytes()].concat()
+/// Returns the body of a split `item`, which is its kind, `tag` and its encoding in at most 1,100 bytes.
+pub(crate) fn encode_submission(tag: Option<SeminarTag>, item: Item) -> Vec<u8> {
+    let mut body = vec![item.kind() as u8];
+    if let Some(tag) = tag {
+        body[0] |= TAG_FLAG;
+        tag.write(&mut body);
+    }
+    body.extend(item.to_bytes());
+    body
 }
 
-pub(crate) fn parse_submission(body: &[u8]) -> Result<Item, ParseError> {
-    let (&kind_index, bytes) = body.split_first().ok_or(ParseError::Truncated)?;
+pub(crate) fn parse_submission(body: &[u8]) -> Result<(Option<SeminarTag>, Item), ParseError> {
+    let reader = &mut Reader::new(body);
+    let first_byte = reader.read_u8()?;
     let kind = [
         ItemKind::Submissions,
         ItemKind::PollSubmission,
         ItemKind::PollOffer,
+        ItemKind::ReplyChanges,
+        ItemKind::TitleOffer,
     ]
     .into_iter()
-    .find(|&kind| kind as u8 == kind_index);
-    Item::parse(kind.ok_or(ParseError::Unsupported("item kind"))?, bytes)
+    .find(|&kind| kind as u8 == first_byte & !TAG_FLAG)
+    .ok_or(ParseError::Unsupported("item kind"))?;
+    let tag = (first_byte & TAG_FLAG != 0).then(|| SeminarTag::read(reader));
+    Ok((
+        tag.transpose()?,
+        Item::parse(kind, reader.read_remaining())?,
+    ))
 }

@@ -3,15 +3,106 @@
 use std::sync::Arc;
 
 use lectern_types::limits::MAX_TITLE_BYTES;
-use lectern_wire::state::{Item, ItemKind};
+use lectern_wire::state::{Item, ItemKind, TitleOffer};
 
 use crate::collector::Announcement;
 
+/// The earlier titles that a station remembers, so that a stale presenter does not bring one back.
+const MAX_REPLACED_COUNT: usize = 32;
+
+#[derive(Debug, Default)]
+pub(crate) struct Title {
+    pub text: Arc<str>,
+    /// The checksums of the earlier titles of this seminar, oldest first.
+    pub replaced_checksums: Vec<u32>,
+    /// Whether this station changed the title and has presented ever since.
+    pub is_new: bool,
+    /// The first line of the own description, once it has been applied in this role and seminar.
+    applied_own_title: Option<Arc<str>>,
+    /// The checksum of the presenter's title, if that is older than `text`.
+    stale_checksum: Option<u32>,
+}
+
+impl Title {
+    /// Sets the title that the user has entered as the presenter.
+    pub(crate) fn enter_title(&mut self, own_title: Arc<str>) {
+        self.replace_text(own_title.clone());
+        (self.applied_own_title, self.is_new) = (Some(own_title), true);
+    }
+
+    /// Applies the own `description` once, and returns the title to announce beside that.
+    pub(crate) fn update_as_presenter(&mut self, description: &str) -> Arc<str> {
+        self.stale_checksum = None;
+        let own_title = extract_title(description);
+        if !description.is_empty()
+            && self.applied_own_title.replace(own_title.clone()).as_ref() != Some(&own_title)
+            && own_title != self.text
+        {
+            self.enter_title(own_title.clone());
+        }
+        match own_title == self.text {
+            true => Arc::default(),
+            false => self.text.clone(),
+        }
+    }
+
+    pub(crate) fn handle_role_loss(&mut self) {
+        (self.applied_own_title, self.is_new) = (None, false);
+    }
+
+    /// Adopts the title of another station that presents, unless it is empty or has been replaced.
+    pub(crate) fn follow_presenter(&mut self, announcement: &Announcement) {
+        self.stale_checksum = None;
+        let Some(title) = find_title(announcement).filter(|title| *title != self.text) else {
+            return;
+        };
+        let directives = &announcement.summary.directives;
+        let checksum = TitleOffer::compute_checksum(&title);
+        let is_replaced =
+            directives.lineage.is_some() && self.replaced_checksums.contains(&checksum);
+        if directives.is_title_new || !title.is_empty() && !is_replaced {
+            self.replace_text(title);
+        } else if !self.text.is_empty() {
+            self.stale_checksum = Some(checksum);
+        }
+    }
+
+    /// Returns the title if the presenter has an older one or none.
+    pub(crate) fn get_offer(&self) -> Option<TitleOffer> {
+        Some(TitleOffer {
+            replaced_checksum: self.stale_checksum?,
+            title: self.text.clone(),
+        })
+    }
+
+    /// Adopts an offered title unless the own one is known to be newer. Only the presenter calls this.
+    pub(crate) fn apply_offer(&mut self, offer: &TitleOffer) {
+        if self.is_new || offer.replaced_checksum != TitleOffer::compute_checksum(&self.text) {
+            return;
+        }
+        let checksum = TitleOffer::compute_checksum(&offer.title);
+        self.is_new = self.replaced_checksums.contains(&checksum);
+        if !self.is_new {
+            self.replace_text(offer.title.clone());
+        }
+    }
+
+    fn replace_text(&mut self, text: Arc<str>) {
+        let old_text = std::mem::replace(&mut self.text, text);
+        let [old_checksum, new_checksum] =
+            [&old_text, &self.text].map(|text| TitleOffer::compute_checksum(text));
+        let checksums = &mut self.replaced_checksums;
+        checksums.extend((!old_text.is_empty()).then_some(old_checksum));
+        checksums.retain(|&checksum| checksum != new_checksum);
+        checksums.drain(..checksums.len().saturating_sub(MAX_REPLACED_COUNT));
+    }
+}
+
 /// Returns the title that the presenter's `announcement` carries, or `None` until it has arrived.
 ///
-/// It is the first line of the presenter's description or, without one, its inherited title.
-pub(crate) fn find_title(announcement: &Announcement) -> Option<Arc<str>> {
-    let Some(kind) = [ItemKind::Description, ItemKind::Title]
+/// It is the presenter's inherited title or, without one, the first line of its description.
+fn find_title(announcement: &Announcement) -> Option<Arc<str>> {
+    let Some(kind) = [ItemKind::Title, ItemKind::Description]
         .into_iter()
         .find(|&kind| announcement.summary.has_item[kind as usize])
     else {

@@ -5,14 +5,17 @@ use std::collections::VecDeque;
 use lectern_types::limits::MAX_QUESTION_COUNT;
 use lectern_types::{CommandError, Question, QuestionId};
 
-use crate::questions::Questions;
+use crate::questions::{Questions, list_ids};
 use crate::validation::check_limit;
 
 const MAX_UNDO_DEPTH: usize = 20;
 
-/// The questions of each dismissal with their queue indices, oldest dismissal first.
+/// The IDs of the queue before one dismissal, and the dismissed questions with their indices in it.
+type Dismissal = (Vec<QuestionId>, Vec<(usize, Question)>);
+
+/// The dismissals, oldest first.
 #[derive(Debug, Default)]
-pub(crate) struct UndoHistory(VecDeque<Vec<(usize, Question)>>);
+pub(crate) struct UndoHistory(VecDeque<Dismissal>);
 
 impl UndoHistory {
     /// Records that the questions of `queue` that `is_dismissed` selects are about to be dismissed.
@@ -24,14 +27,14 @@ impl UndoHistory {
         let entries = queue.iter().cloned().enumerate();
         let entries = Vec::from_iter(entries.filter(|(_, question)| is_dismissed(question.id)));
         if !entries.is_empty() {
-            self.0.push_back(entries);
+            self.0.push_back((list_ids(queue), entries));
             self.0.drain(..self.0.len().saturating_sub(MAX_UNDO_DEPTH));
         }
     }
 
     /// Returns the number of questions that [`Self::undo_dismissal`] would restore.
     pub(crate) fn get_question_count(&self) -> usize {
-        self.0.back().map_or(0, Vec::len)
+        self.0.back().map_or(0, |(_, entries)| entries.len())
     }
 
     pub(crate) fn undo_dismissal(&mut self, questions: &mut Questions) -> Result<(), CommandError> {
@@ -41,7 +44,8 @@ impl UndoHistory {
             question_count,
             MAX_QUESTION_COUNT,
         )?;
-        questions.reinsert_questions(self.0.pop_back().ok_or(CommandError::NothingToUndo)?);
+        let (former_ids, entries) = self.0.pop_back().ok_or(CommandError::NothingToUndo)?;
+        questions.reinsert_questions(&former_ids, entries);
         Ok(())
     }
 }

@@ -139,6 +139,13 @@ pub struct HolderState {
     pub description: Arc<str>,
 }
 
+/// The random identifier of a seminar.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SeminarId(pub u32);
+
+/// The most earlier IDs under which a station remembers one seminar.
+pub const MAX_MERGED_ID_COUNT: usize = 8;
+
 /// Which seminar is on. A seminar ends with its presenter's command, 45 s without a speaker after a
 /// user gave up the presenter role, or 15 minutes without a presenter.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -147,6 +154,24 @@ pub struct SeminarStatus {
     pub end_count: u32,
     /// Whether a seminar has ended and no presenter has begun the next one.
     pub is_over: bool,
+    /// Whether the seminar is shown as ended, so that questions are refused. It lasts until the
+    /// next presenter, or for 15 minutes.
+    pub is_closed: bool,
+    /// The newest seminar, which may be over. `None` before the first presenter, and after 15
+    /// minutes without one.
+    pub id: Option<SeminarId>,
+    /// Earlier IDs of that seminar, as from before a presenter that had lost its disk.
+    pub merged_ids: [Option<SeminarId>; MAX_MERGED_ID_COUNT],
+    /// The newest seminar that a user is known to have ended. Any other end is a timer's guess,
+    /// after which the seminar may turn out to have continued.
+    pub ended_id: Option<SeminarId>,
+}
+
+impl SeminarStatus {
+    /// Returns whether the seminar with `id` is on, so that its entries are shown.
+    pub fn is_running(&self, id: SeminarId) -> bool {
+        !self.is_over && (self.id == Some(id) || self.merged_ids.contains(&Some(id)))
+    }
 }
 
 /// All soft state that one station shows.

@@ -50,6 +50,7 @@ fn every_accepted_item_has_exactly_one_encoding() {
         text: "Why?".into(),
     };
     let text = "Because.".into();
+    let replies = [Reply { question, text }];
     for item in [
         Item::Poll(Some(poll.clone())),
         Item::Answers(Some(answers.clone())),
@@ -58,7 +59,16 @@ fn every_accepted_item_has_exactly_one_encoding() {
             answer: answers.answers().first().cloned(),
             counted_answers: answers,
         })),
-        Item::Replies([Reply { question, text }].into()),
+        Item::Replies(replies.clone().into()),
+        Item::ReplyChanges(ReplyChanges {
+            replies: replies.into(),
+            next_id: Some(QuestionId(2)),
+            removed_ids: vec![QuestionId(3)],
+        }),
+        Item::TitleOffer(Some(TitleOffer {
+            title: "Optics".into(),
+            replaced_checksum: 4,
+        })),
     ] {
         let (kind, bytes) = (item.kind(), item.to_bytes());
         assert_eq!(Item::parse(kind, &bytes), Ok(item));
@@ -95,8 +105,23 @@ fn summary_with_every_field_survives_a_round_trip() {
                     id_bits: 7,
                     rank: u32::MAX,
                     is_opened_by_presenter: true,
+                    answer_checksum: Some(9),
                 }),
             }),
+            seminar: Some(SeminarTag {
+                id: SeminarId(4),
+                continued_id: Some(SeminarId(5)),
+            }),
+            lineage: Some(SeminarLineage {
+                rank: 6,
+                predecessor: Some(Predecessor {
+                    id: SeminarId(3),
+                    rank: 2,
+                    is_ended: true,
+                }),
+            }),
+            predecessor_end_time: Some(lectern_wire::WireTime(8)),
+            is_title_new: true,
             is_slot_reserved: true,
             is_ended: true,
             called_id: Some(QuestionId(1)),

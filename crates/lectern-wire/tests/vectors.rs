@@ -24,6 +24,10 @@ const SUMMARY: Summary = Summary {
     }),
     directives: Directives {
         order: None,
+        seminar: None,
+        lineage: None,
+        predecessor_end_time: None,
+        is_title_new: false,
         is_slot_reserved: false,
         is_ended: false,
         called_id: None,

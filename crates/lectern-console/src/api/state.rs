@@ -245,7 +245,7 @@ impl StateResponse {
             replies: state.replies.iter().map(Into::into).collect(),
             called_question: state.chair.called_id.map(QuestionIdText),
             slot_reserved: state.chair.floor_policy.is_slot_reserved,
-            seminar_ended: state.chair.is_ended,
+            seminar_ended: state.seminar.is_closed,
             poll: state.poll.as_deref().map(Into::into),
             poll_records: Vec::from_iter(
                 state.poll_records.iter().map(|record| (&**record).into()),

@@ -21,6 +21,7 @@ fn report_end(script: &mut Script, time_ms: u64, is_over: bool, is_commanded: bo
         state.seminar = SeminarStatus {
             end_count: 1,
             is_over,
+            ..Default::default()
         };
         state.chair.is_ended = is_commanded;
     });

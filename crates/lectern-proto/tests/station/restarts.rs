@@ -213,13 +213,8 @@ fn campus_whose_outage_hid_an_end_brings_no_question_to_the_next_seminar() {
     }
     seminar.network.is_listener_cut = false;
     seminar.advance_s(15);
-    assert_eq!(
-        seminar.get_view(LISTENER).seminar,
-        SeminarStatus {
-            end_count: 1,
-            is_over: false
-        }
-    );
+    let status = seminar.get_view(LISTENER).seminar;
+    assert_eq!((status.end_count, status.is_over), (1, false));
     assert_eq!(seminar.count_entries(LECTURER), (0, 0));
 }
 

@@ -15,6 +15,10 @@ pub(super) struct CurrentPoll {
     pub stored: StoredPoll,
     /// Whether the presenter announces the poll in its newest phase.
     pub is_announced: bool,
+    /// Whether the presenter lacks the poll or its phase, and shows something else.
+    pub is_orphan: bool,
+    /// Whether the presenter's answers to the closed poll may differ from `listed_answers`.
+    pub is_listing_stale: bool,
     /// The answers that the presenter announces, once they are known.
     listed_answers: Option<AnswerList>,
     /// The counted answers that `listed_answers` lacks.
@@ -25,6 +29,10 @@ pub(super) struct CurrentPoll {
     pub is_joined_late: bool,
     /// Whether this station opened the poll and has presented ever since.
     pub is_opened_here: bool,
+    /// Whether the poll is known to be newer than this process, so that no earlier one has answered it.
+    pub has_heard_opening: bool,
+    /// The process of the counted answer that the own one is known to follow.
+    superseded_process_id: Option<u32>,
 }
 
 pub(super) fn build_stored_poll(poll: Arc<Poll>, rank: u32) -> StoredPoll {
@@ -52,9 +60,18 @@ pub(super) fn merge_polls(stored: &mut StoredPoll, other: StoredPoll) {
     stored.own_answer = stored.own_answer.take().or(other.own_answer);
 }
 
+fn find_superseded_process(stored: &StoredPoll) -> Option<u32> {
+    let own_answer = stored.own_answer.as_ref()?;
+    Some(stored.answers.find_answer(own_answer.get_key())?.process_id)
+}
+
 impl CurrentPoll {
     pub fn new(stored: StoredPoll, is_joined_late: bool) -> Self {
         Self {
+            is_orphan: false,
+            is_listing_stale: false,
+            has_heard_opening: false,
+            superseded_process_id: find_superseded_process(&stored),
             is_announced: true,
             listed_answers: None,
             orphaned_answers: AnswerList::new(stored.poll.id),
@@ -97,6 +114,8 @@ impl CurrentPoll {
             self.listed_answers = None;
         }
         self.is_answer_restored |= self.stored.own_answer.is_none() && other.own_answer.is_some();
+        self.superseded_process_id =
+            (self.superseded_process_id).or(find_superseded_process(&other));
         merge_polls(&mut self.stored, other);
         if self.stored.is_removed {
             self.orphaned_answers = AnswerList::new(self.id());
@@ -105,11 +124,26 @@ impl CurrentPoll {
 
     pub fn set_listed_answers(&mut self, listed_answers: AnswerList) {
         if self.listed_answers.as_ref() != Some(&listed_answers) && !self.stored.is_removed {
+            let was_counted = self.is_own_answer_counted();
             self.stored.answers.merge_answers(listed_answers.answers());
+            self.resolve_name_conflict();
+            // An answer that a namesake has displaced stays counted, even if the poll has closed.
+            let own_answer = self.stored.own_answer.iter();
+            (self.stored.answers)
+                .merge_answers(own_answer.filter(|own| was_counted && own.is_name_shared));
             self.orphaned_answers = self.stored.answers.subtract_list(&listed_answers);
         }
         self.listed_answers = Some(listed_answers);
         self.resolve_name_conflict();
+    }
+
+    fn is_own_answer_counted(&self) -> bool {
+        (self.stored.own_answer.as_ref())
+            .is_some_and(|own| self.stored.answers.find_answer(own.get_key()) == Some(own))
+    }
+
+    pub fn compute_listed_checksum(&self) -> Option<u32> {
+        Some(self.listed_answers.as_ref()?.compute_checksum())
     }
 
     /// Replaces the own answer with `new_answer`, whose revision is 0.
@@ -137,21 +171,30 @@ impl CurrentPoll {
         self.resolve_name_conflict();
     }
 
-    /// Handles another process's answer under this station's name, which is from before a restart
-    /// unless it replaces this process's answer on purpose.
+    /// Handles another process's answer under this station's name. It is from before a restart,
+    /// unless it replaces this process's answer on purpose or the poll is newer than this process.
     pub fn resolve_name_conflict(&mut self) {
         let stored = &mut self.stored;
-        if let Some(own) = &mut stored.own_answer
-            && let Some(other) = stored.answers.find_answer(own.get_key())
-            && other.is_newer_than(own)
-        {
-            if self.is_answer_restored {
+        let Some(own) = &mut stored.own_answer else {
+            return;
+        };
+        let Some(other) = stored.answers.find_answer(own.get_key()) else {
+            return;
+        };
+        let is_other_process = other.process_id != own.process_id;
+        if self.is_answer_restored {
+            // Revisions order only answers of which one knew the other.
+            let is_unknown = is_other_process
+                && ![own.replaced_process_id, self.superseded_process_id]
+                    .contains(&Some(other.process_id));
+            if other.is_newer_than(own) || is_unknown {
                 (stored.own_answer, self.is_joined_late) = (None, true);
-            } else if other.process_id != own.process_id {
-                own.is_name_shared = other.replaced_process_id == Some(own.process_id);
-                own.replaced_process_id = Some(other.process_id).filter(|_| !own.is_name_shared);
-                own.revision = other.revision.saturating_add(1);
             }
+        } else if is_other_process && (other.is_newer_than(own) || self.has_heard_opening) {
+            own.is_name_shared =
+                self.has_heard_opening || other.replaced_process_id == Some(own.process_id);
+            own.replaced_process_id = Some(other.process_id).filter(|_| !own.is_name_shared);
+            own.revision = own.revision.max(other.revision.saturating_add(1));
         }
     }
 
@@ -163,7 +206,7 @@ impl CurrentPoll {
         let can_arrive = self.is_open() && listed_answers.accepts_answer(answer);
         if is_listed(listed_answers) {
             AnswerStatus::Counted
-        } else if can_arrive || is_listed(&self.orphaned_answers) {
+        } else if can_arrive || is_listed(&self.orphaned_answers) || self.is_listing_stale {
             AnswerStatus::Sending
         } else {
             AnswerStatus::Missed
@@ -173,7 +216,11 @@ impl CurrentPoll {
     /// Returns the own answer if the presenter lacks it and would count it.
     pub fn get_pending_answer(&self) -> Option<&Answer> {
         let own_answer = self.stored.own_answer.as_ref();
-        own_answer.filter(|answer| self.get_status(answer) == AnswerStatus::Sending)
+        // An answer from a disk waits for the list, which may hold a newer one.
+        let is_known = self.listed_answers.is_some() || !self.is_answer_restored;
+        own_answer.filter(|answer| {
+            is_known && !self.is_listing_stale && self.get_status(answer) == AnswerStatus::Sending
+        })
     }
 
     /// Lists the orphaned answers from the own key on, so that many stations together restore many.

@@ -14,7 +14,6 @@ use lectern_wire::state::{Answer, StoredPoll, StoredPolls};
 use self::current::{CurrentPoll, build_stored_poll, merge_polls};
 use self::records::{RecordCache, build_record, get_counts};
 pub(crate) use self::replication::AnnouncedPoll;
-use crate::expiry::Expiry;
 use crate::validation::{check_poll, check_votes};
 
 const MAX_RECORD_COUNT: usize = 100;
@@ -36,7 +35,8 @@ pub(crate) struct Polls {
     announced_id: Option<PollId>,
     current: Option<CurrentPoll>,
     earlier_polls: Arc<Vec<StoredPoll>>,
-    pending_removal_id: Option<PollId>,
+    /// The poll that was current when a timer last ended a seminar.
+    pub expired_id: Option<PollId>,
     record_cache: RecordCache,
 }
 
@@ -52,7 +52,7 @@ impl Polls {
             announced_id: None,
             current: None,
             earlier_polls: Arc::default(),
-            pending_removal_id: None,
+            expired_id: None,
             record_cache: RecordCache::default(),
         }
     }
@@ -61,19 +61,16 @@ impl Polls {
         StoredPolls {
             current_poll: self.current.as_ref().map(|current| current.stored.clone()),
             earlier_polls: self.earlier_polls.clone(),
-            pending_removal_id: self.pending_removal_id,
+            expired_id: self.expired_id,
         }
     }
 
-    /// Merges the polls from before a restart, whose seminar has ended with `expiry`, if any.
-    pub(crate) fn restore_polls(&mut self, stored: StoredPolls, expiry: Option<Expiry>) {
+    /// Merges the polls from before a restart.
+    pub(crate) fn restore_polls(&mut self, stored: StoredPolls) {
         let live_poll = self.current.take();
         let live_earlier_polls = std::mem::replace(&mut self.earlier_polls, stored.earlier_polls);
-        self.pending_removal_id = self.pending_removal_id.or(stored.pending_removal_id);
+        self.expired_id = self.expired_id.or(stored.expired_id);
         self.current = (stored.current_poll).map(|poll| CurrentPoll::new(poll, true));
-        if let Some(expiry) = expiry {
-            self.expire_poll(expiry);
-        }
         // A disk that was stalled at the start delivers its polls after those on air.
         for poll in Arc::unwrap_or_clone(live_earlier_polls) {
             let restored = self.current.take_if(|current| current.id() == poll.poll.id);
@@ -132,8 +129,8 @@ impl Polls {
             result: None,
         };
         self.next_id.0 = self.next_id.0.wrapping_add(1);
-        self.adopt_poll(Arc::new(poll), self.get_next_rank(), false)
-            .is_opened_here = true;
+        let current = self.adopt_poll(Arc::new(poll), self.get_next_rank(), false);
+        (current.is_opened_here, current.has_heard_opening) = (true, true);
         Ok(())
     }
 
@@ -162,14 +159,25 @@ impl Polls {
         }
     }
 
-    /// Sets the current poll aside. It returns if a presenter turns out to have continued it.
-    pub(crate) fn expire_poll(&mut self, expiry: Expiry) {
-        if let Some(current) = self.current.take() {
-            self.pending_removal_id = Some(current.id());
-            self.add_earlier_poll(current.stored);
+    /// Makes the current poll an earlier one, and returns its ID.
+    pub(crate) fn retire_poll(&mut self) -> Option<PollId> {
+        let current = self.current.take()?;
+        let id = current.id();
+        self.add_earlier_poll(current.stored);
+        Some(id)
+    }
+
+    /// Returns whether the expired poll is shown again, so that its seminar has continued.
+    pub(crate) fn shows_expired_poll(&self) -> bool {
+        (self.get_shown_poll()).is_some_and(|poll| Some(poll.id) == self.expired_id)
+    }
+
+    /// Makes the expired poll the current one, unless there is one.
+    pub(crate) fn reopen_expired_poll(&mut self) {
+        let id = self.expired_id.take().filter(|_| self.current.is_none());
+        if let Some(poll) = id.and_then(|id| self.take_earlier_poll(id)) {
+            self.set_current_poll(CurrentPoll::new(poll, true));
         }
-        self.pending_removal_id
-            .take_if(|_| expiry == Expiry::PresenterTimedOut);
     }
 
     pub(crate) fn answer_poll(&mut self, id: PollId, counts: &[u32]) -> Result<(), CommandError> {
@@ -217,7 +225,6 @@ impl Polls {
 
     /// Makes `poll` the current one, together with everything that was known of it before.
     fn set_current_poll(&mut self, mut poll: CurrentPoll) -> &mut CurrentPoll {
-        self.pending_removal_id = None;
         let previous = self.current.take().map(|previous| previous.stored);
         for other in previous
             .into_iter()

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lectern_types::Poll;
+use lectern_types::{Poll, PollPhase};
 use lectern_wire::state::{
     Answer, AnswerList, Item, ItemKind, PollOffer, PollOrder, PollSubmission,
 };
@@ -34,7 +34,6 @@ impl Polls {
         }
         (self.is_presenter_ranking, self.announced_id) = (seminar_order.is_some(), announced_id);
         let is_joined_late = !std::mem::replace(&mut self.has_heard_presenter, true);
-        self.apply_pending_removal();
         if let Some(poll) = announced_poll {
             self.follow_poll(poll, order, is_joined_late);
         }
@@ -42,9 +41,14 @@ impl Polls {
             return;
         };
         let (id, phase) = (current.id(), current.get_announced_poll().phase);
-        current.is_announced = announced_poll
-            .is_some_and(|poll| (poll.id, poll.phase) == (id, phase))
-            && order.is_none_or(|order| order.rank == current.stored.rank);
+        let has_phase = announced_poll.is_some_and(|poll| (poll.id, poll.phase) == (id, phase));
+        current.is_announced =
+            has_phase && order.is_none_or(|order| order.rank == current.stored.rank);
+        current.is_orphan = !has_phase
+            && seminar_order.is_some()
+            && (phase != PollPhase::Removed
+                || announced_poll.is_some_and(|poll| poll.phase != PollPhase::Removed));
+        current.has_heard_opening |= announcement.has_heard_opening && announced_id == Some(id);
         match announcement.get_item(ItemKind::Answers) {
             Some(Item::Answers(Some(list))) if list.poll_id == id => {
                 current.set_listed_answers(list.clone())
@@ -53,6 +57,11 @@ impl Polls {
                 && announcement.summary.has_item[ItemKind::Answers as usize] => {}
             _ => current.set_listed_answers(AnswerList::new(id)),
         }
+        let checksum = order.and_then(|order| order.answer_checksum);
+        current.is_listing_stale = announcement.summary.directives.lineage.is_some()
+            && phase != PollPhase::Open
+            && has_phase
+            && (checksum.is_none() || checksum != current.compute_listed_checksum());
     }
 
     /// Adopts the presenter's `poll` unless the own one is newer. A presenter of 0.3.0 has no `order`.
@@ -79,17 +88,6 @@ impl Polls {
         }
     }
 
-    /// Removes the poll of a seminar that a timer ended, unless the presenter announces it.
-    fn apply_pending_removal(&mut self) {
-        if let Some(id) = self.pending_removal_id.take()
-            && self.announced_id != Some(id)
-            && self.current.is_none()
-        {
-            self.current = (self.take_earlier_poll(id)).map(|poll| CurrentPoll::new(poll, true));
-            self.remove_poll();
-        }
-    }
-
     pub(crate) fn handle_role_loss(&mut self) {
         if let Some(current) = &mut self.current {
             current.is_opened_here = false;
@@ -100,9 +98,11 @@ impl Polls {
         (self.current.as_ref()).is_some_and(|current| current.get_pending_answer().is_some())
     }
 
-    /// Returns the number of counted answers that the presenter lacks.
+    /// Returns the number of counted answers that the presenter lacks, plus one for the poll or its phase.
     pub(crate) fn count_orphans(&self) -> usize {
-        (self.current.as_ref()).map_or(0, |current| current.orphaned_answers.answers().len())
+        (self.current.as_ref()).map_or(0, |current| {
+            current.orphaned_answers.answers().len() + usize::from(current.is_orphan)
+        })
     }
 
     fn get_unannounced_poll(&self) -> Option<Arc<Poll>> {
@@ -182,10 +182,8 @@ impl Polls {
         }
     }
 
-    /// Settles the end of the previous seminar before any submission is applied.
     pub(crate) fn start_presenting(&mut self) {
         (self.has_heard_presenter, self.announced_id) = (true, None);
-        self.apply_pending_removal();
     }
 
     /// Counts the own answer, and returns what to announce. Only the presenter calls this.
@@ -199,8 +197,14 @@ impl Polls {
             stored.answers.merge_answers(&stored.own_answer);
         }
         let answers = stored.answers.clone();
-        current.is_announced = true;
+        (
+            current.is_announced,
+            current.is_orphan,
+            current.is_listing_stale,
+        ) = (true, false, false);
         current.set_listed_answers(answers.clone());
+        let answer_checksum =
+            (!is_open && !current.stored.is_removed).then(|| answers.compute_checksum());
         Some(AnnouncedPoll {
             poll: current.get_announced_poll(),
             answers: Some(answers)
@@ -209,6 +213,7 @@ impl Polls {
                 id_bits: PollOrder::get_id_bits(current.id()),
                 rank: current.stored.rank,
                 is_opened_by_presenter: current.is_opened_here,
+                answer_checksum,
             },
         })
     }

@@ -31,8 +31,8 @@ pub(crate) struct Questions {
     shown_questions: Arc<[Question]>,
     /// Whether the queue is one that a presenter announced since the start or the last expiry.
     is_queue_live: bool,
-    /// The own questions of the last presenter's seminar, which end with it.
-    seminar_ids: Vec<QuestionId>,
+    /// The own questions that were asked without a presenter. They join the next presenter's seminar.
+    pub waiting_ids: Vec<QuestionId>,
 }
 
 impl Questions {
@@ -43,7 +43,7 @@ impl Questions {
             stored: StoredQuestions::default(),
             shown_questions: Arc::default(),
             is_queue_live: false,
-            seminar_ids: Vec::new(),
+            waiting_ids: Vec::new(),
         }
     }
 
@@ -59,7 +59,7 @@ impl Questions {
         &self.stored.own_questions
     }
 
-    pub(crate) fn ask_question(&mut self, text: String) -> Result<(), CommandError> {
+    pub(crate) fn ask_question(&mut self, text: String) -> Result<QuestionId, CommandError> {
         let own_questions = self.own_questions().iter();
         let open_count = own_questions.filter(|own| is_open(own)).count();
         check_limit(
@@ -78,8 +78,9 @@ impl Questions {
             text,
         };
         self.next_id.0 = self.next_id.0.wrapping_add(1);
+        let id = question.id;
         self.add_own_question(question);
-        Ok(())
+        Ok(id)
     }
 
     fn add_own_question(&mut self, question: Question) {
@@ -146,12 +147,20 @@ impl Questions {
             || self.find_forgotten_question(id).is_some()
     }
 
-    /// Inserts dismissed questions at their former indices, under new IDs. Only the presenter calls this.
-    pub(crate) fn reinsert_questions(&mut self, entries: Vec<(usize, Question)>) {
+    /// Inserts dismissed questions under new IDs, each after the questions that preceded its index in
+    /// `former_ids`. Only the presenter calls this.
+    pub(crate) fn reinsert_questions(
+        &mut self,
+        former_ids: &[QuestionId],
+        entries: Vec<(usize, Question)>,
+    ) {
         let mut questions = self.queue().questions.to_vec();
         for (index, mut question) in entries {
             question.id = question.id.get_restored_id();
-            questions.insert(index.min(questions.len()), question);
+            let previous_index = questions.iter().rposition(|other| {
+                (former_ids[..index].iter()).any(|id| id.is_same_question(other.id))
+            });
+            questions.insert(previous_index.map_or(0, |index| index + 1), question);
         }
         self.set_queue(QuestionList {
             questions: questions.into(),
@@ -165,14 +174,18 @@ fn is_open(own: &OwnQuestion) -> bool {
 }
 
 /// Returns the newest `max_count` of `ids` followed by `new_ids`, each once and oldest first.
-fn append_ids(ids: &[QuestionId], new_ids: &[QuestionId], max_count: usize) -> Vec<QuestionId> {
+pub(crate) fn append_ids(
+    ids: &[QuestionId],
+    new_ids: &[QuestionId],
+    max_count: usize,
+) -> Vec<QuestionId> {
     let kept_ids = ids.iter().filter(|id| !new_ids.contains(id));
     let mut ids = Vec::from_iter(kept_ids.chain(new_ids).copied());
     ids.drain(..ids.len().saturating_sub(max_count));
     ids
 }
 
-fn list_ids(questions: &[Question]) -> Vec<QuestionId> {
+pub(crate) fn list_ids(questions: &[Question]) -> Vec<QuestionId> {
     questions.iter().map(|question| question.id).collect()
 }
 

@@ -22,7 +22,6 @@ impl Questions {
         }
         let old_queue = std::mem::replace(&mut self.stored.queue, queue.clone());
         self.record_dismissals(&queue.dismissed_ids);
-        self.settle_expiry();
         self.add_orphans(&old_queue.questions);
         self.derive_statuses();
     }
@@ -131,6 +130,14 @@ impl Questions {
         (self.stored.orphaned_questions.iter())
             .filter(|question| !self.stored.withdrawn_ids.contains(&question.id))
             .take(self.count_vacancies().saturating_sub(own_count))
+    }
+
+    /// Returns the number of listed questions that this station has seen dismissed.
+    pub(crate) fn count_stale_questions(&self) -> usize {
+        self.queue()
+            .questions
+            .len()
+            .saturating_sub(self.shown_questions.len())
     }
 
     /// Merges everything that this station would submit into the queue. Only the presenter calls this.

@@ -1,7 +1,7 @@
 //! Questions, polls and the presenter's decisions: the users' commands, and what is announced or followed.
 
 use lectern_types::{
-    AnswerStatus, ChairCommand, CommandError, FloorPolicy, GrantId, LocalTime, PollId, QuestionId,
+    AnswerStatus, ChairCommand, CommandError, FloorPolicy, LocalTime, PollId, QuestionId,
     QuestionStatus, Slot,
 };
 
@@ -19,7 +19,8 @@ impl SoftState {
         if !own_questions
             .any(|own| own.status == QuestionStatus::Stored && own.question.text == text)
         {
-            self.seminar.questions.ask_question(text)?;
+            let id = self.seminar.questions.ask_question(text)?;
+            self.record_question(now, id);
         }
         self.has_used_channel = true;
         self.update_derived_state(now);
@@ -87,49 +88,13 @@ impl SoftState {
         self.view.chair.floor_policy.is_slot_reserved
     }
 
-    /// Returns the presenter's decisions that affect who gets a free slot.
+    /// Returns the presenter's decisions that affect who gets a free slot. The last slot counts as
+    /// reserved until the presenter's first summary.
     pub fn get_floor_policy(&self) -> FloorPolicy {
-        self.view.chair.floor_policy
-    }
-
-    /// Handles a release of `grant` that its user asked for, after the floor view that shows it.
-    pub fn handle_user_release(&mut self, now: LocalTime, grant: GrantId) {
-        let timers = &mut self.expiry_timers;
-        if timers.last_presenter == Some(grant) && !timers.is_role_released {
-            timers.is_role_released = self.floor.presenter.is_none();
-            self.update_derived_state(now);
-        }
-    }
-
-    /// Records that the user gives up the presenter role, before the floor view that shows it.
-    pub fn record_role_release(&mut self) {
-        if self.is_presenter() {
-            self.released_role_grant = self.floor.floor_status.grant();
-        }
-    }
-
-    /// Ends the seminar if its timers have expired.
-    pub(super) fn update_expiry(&mut self, now: LocalTime) {
-        // A presenter that gives up only the role says so in its summary. A station whose fade hid
-        // the release of a slot hears of it from the other holders.
-        let reports_release = |grant: GrantId| {
-            self.get_announcement(grant)
-                .is_some_and(|announcement| announcement.summary.report.is_role_released)
-        };
-        let mut grants = Slot::ALL
-            .into_iter()
-            .filter_map(|slot| self.get_slot_grant(slot));
-        let is_own_release = (self.released_role_grant)
-            .is_some_and(|grant| Some(grant) == self.expiry_timers.last_presenter);
-        let is_released =
-            self.get_presenter_grant().is_none() && (is_own_release || grants.any(reports_release));
-        self.released_role_grant.take_if(|_| is_released);
-        self.expiry_timers.is_role_released |= is_released;
-        self.expiry_timers
-            .set_channel_idle(now, self.is_channel_idle());
-        if let Some(expiry) = self.expiry_timers.poll_expiry(now) {
-            self.seminar.handle_expiry(expiry);
-        }
+        let mut policy = self.view.chair.floor_policy;
+        policy.is_slot_reserved |=
+            self.floor.presenter.is_some() && self.get_presenter_announcement().is_none();
+        policy
     }
 
     /// Applies the holders' submissions as the presenter, or else follows the presenter.
@@ -147,9 +112,15 @@ impl SoftState {
         let announcements = (grants.into_iter().flatten())
             .filter(|&grant| Some(grant) != own_grant)
             .filter_map(|grant| find_announcement(&self.collectors, grant));
-        // The reverse order applies an offered poll before its answers.
-        for item in announcements.flat_map(|state| state.items.iter().rev().flatten()) {
-            self.seminar.apply_submission(item);
+        for announcement in announcements {
+            let tag = announcement.summary.directives.seminar;
+            if let Some(tag) = tag {
+                self.seminar.apply_tag(tag);
+            }
+            // The reverse order applies an offered poll before its answers.
+            for item in announcement.items.iter().rev().flatten() {
+                self.seminar.apply_submission(tag, item);
+            }
         }
         self.seminar.queue_author = own_grant;
         Some(self.seminar.update_as_presenter(&self.get_reports()))
@@ -166,8 +137,12 @@ impl SoftState {
         for item in presentation.build_items() {
             self.announcer.set_items(now, [item]);
         }
+        let mut directives = presentation.directives;
+        directives.seminar = (directives.seminar).or(self.seminar.identity.get_submission_tag());
+        directives.predecessor_end_time = self.find_predecessor_end_time(now, &directives);
+        directives.is_title_new = self.seminar.title.is_new;
         self.announcer
-            .update_summary(|summary| summary.directives = presentation.directives);
+            .update_summary(|summary| summary.directives = directives);
     }
 
     pub(super) fn get_reports(&self) -> Reports {

@@ -8,7 +8,7 @@ use lectern_wire::state::{Item, ItemKind};
 
 use super::SoftState;
 use crate::collector::Announcement;
-use crate::title::{extract_title, find_title};
+use crate::title::extract_title;
 use crate::validation::check_limit;
 
 impl SoftState {
@@ -20,8 +20,9 @@ impl SoftState {
             MAX_DESCRIPTION_BYTES,
         )?;
         if self.is_presenter() {
-            self.title = extract_title(&text);
+            self.seminar.title.enter_title(extract_title(&text));
         }
+        self.checkpoint_title = None;
         self.announcer
             .set_items(now, [Item::Description(text.into())]);
         self.update_derived_state(now);
@@ -30,34 +31,32 @@ impl SoftState {
 
     /// Sets the description from before a restart, unless the user has entered one since.
     pub(super) fn restore_description(&mut self, now: LocalTime, text: Arc<str>) {
-        if get_description(self.announcer.announcement()).is_empty() {
-            self.announcer.set_items(now, [Item::Description(text)]);
+        if !get_description(self.announcer.announcement()).is_empty() {
+            return;
         }
+        // The checkpoint is newer than an old disk.
+        let text = match self.checkpoint_title.take() {
+            Some(title) if title != extract_title(&text) => {
+                let first_line_bytes = text.find('\n').unwrap_or(text.len());
+                let text = format!("{title}{}", &text[first_line_bytes..]);
+                text[..text.floor_char_boundary(MAX_DESCRIPTION_BYTES)].into()
+            }
+            _ => text,
+        };
+        self.announcer.set_items(now, [Item::Description(text)]);
     }
 
     /// A presenter without a description of its own goes on announcing its predecessor's title.
-    ///
-    /// `has_seminar_begun` is whether a seminar has just begun after the end of another.
-    pub(super) fn update_title(&mut self, now: LocalTime, has_seminar_begun: bool) {
-        let is_abandoned = self.expiry_timers.is_role_released || self.seminar.status.is_over;
-        if has_seminar_begun || is_abandoned && self.is_channel_idle() {
-            self.title = Arc::default();
+    pub(super) fn update_title(&mut self, now: LocalTime) {
+        let is_abandoned = self.expiry_timers.is_role_released || self.seminar.is_over;
+        if is_abandoned && self.is_channel_idle() {
+            self.seminar.title.text = Arc::default();
         }
-        let is_inheriting =
-            self.is_presenter() && get_description(self.announcer.announcement()).is_empty();
-        let inherited_title = is_inheriting.then(|| self.title.clone());
+        let description = get_description(self.announcer.announcement());
+        let inherited_title =
+            (self.is_presenter()).then(|| self.seminar.title.update_as_presenter(&description));
         self.announcer
             .set_items(now, [Item::Title(inherited_title.unwrap_or_default())]);
-        let presenter = self.get_presenter_announcement();
-        if let Some(title) = presenter.and_then(|(_, announcement)| find_title(announcement)) {
-            // The same station under a new grant has no title only because it has lost its disk.
-            let is_restarted =
-                Option::zip(self.floor.presenter.as_ref(), self.title_author.as_ref())
-                    .is_some_and(|(new, old)| new.name == old.name && new.grant != old.grant);
-            if !(title.is_empty() && is_restarted) {
-                (self.title, self.title_author) = (title, self.floor.presenter.clone());
-            }
-        }
     }
 }
 

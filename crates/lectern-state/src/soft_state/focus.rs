@@ -1,5 +1,7 @@
 //! The presenter's pointer and focus areas.
 
+use std::hash::{DefaultHasher, Hasher};
+
 use lectern_types::{CommandError, FocusArea, LocalTime, Pointer, SceneId};
 use lectern_wire::state::Item;
 
@@ -30,8 +32,7 @@ impl SoftState {
     ) -> Result<(), CommandError> {
         check_focus_areas(&areas)?;
         self.check_presenter()?;
-        self.announcer
-            .set_items(now, build_focus_items(areas, scene));
+        self.announce_focus(now, build_focus_items(areas, scene));
         self.update_derived_state(now);
         Ok(())
     }
@@ -39,9 +40,20 @@ impl SoftState {
     pub(super) fn clear_pointer_and_focus(&mut self, now: LocalTime) {
         self.announcer
             .update_summary(|summary| summary.pointer = None);
-        self.announcer
-            .set_items(now, build_focus_items(Vec::new(), SceneId::default()));
+        self.announce_focus(now, build_focus_items(Vec::new(), SceneId::default()));
     }
+
+    pub(super) fn announce_focus(&mut self, now: LocalTime, items: [Item; 2]) {
+        self.focus_hash = Some(hash_focus_items(&items));
+        self.announcer.set_items(now, items);
+    }
+}
+
+/// Returns a hash that is equal in all processes of one build.
+pub(super) fn hash_focus_items(items: &[Item; 2]) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    items.iter().for_each(|item| hasher.write(&item.to_bytes()));
+    hasher.finish()
 }
 
 fn build_focus_items(areas: Vec<FocusArea>, scene: SceneId) -> [Item; 2] {

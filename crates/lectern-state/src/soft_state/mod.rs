@@ -3,6 +3,7 @@
 mod chairing;
 mod description;
 mod focus;
+mod lifetime;
 mod persistence;
 mod resumption;
 mod speaking;
@@ -13,8 +14,8 @@ use std::sync::Arc;
 
 use lectern_types::limits::SLOT_COUNT;
 use lectern_types::{
-    CommandError, FloorStatus, FloorView, GrantId, Holder, LocalTime, PresenterStatus, Slot,
-    SlotState, StateView,
+    CommandError, FloorStatus, FloorView, GrantId, LocalTime, PresenterStatus, QuestionId,
+    SeminarId, Slot, SlotState, StateView,
 };
 use lectern_wire::state::StateBody;
 use lectern_wire::{Header, ParseError};
@@ -56,10 +57,20 @@ pub struct SoftState {
     ended_grant: Option<GrantId>,
     /// The local time at which the wall clock read 0.
     unix_epoch: LocalTime,
-    /// The last title that a presenter of this seminar announced.
-    title: Arc<str>,
-    /// The presenter that announced `title`.
-    title_author: Option<Holder>,
+    /// When this process first named a presenter, which may be itself.
+    first_presenter_time: Option<LocalTime>,
+    /// When this station last sent or heard a speaker's state.
+    last_speaker_time: LocalTime,
+    /// The hash of the own focus areas, once they have been set.
+    focus_hash: Option<u64>,
+    /// That of an earlier process's under a resumable grant.
+    checkpoint_focus_hash: Option<u64>,
+    /// The last seminar that a user ended, and when.
+    end_time: Option<(SeminarId, LocalTime)>,
+    /// When each own question was asked that waits for the presenter of a running seminar.
+    ask_times: Vec<(QuestionId, LocalTime)>,
+    /// The first line of the description that an earlier process announced under a resumable grant.
+    checkpoint_title: Option<Arc<str>>,
     view: StateView,
     is_view_changed: bool,
 }
@@ -87,8 +98,13 @@ impl SoftState {
             interrupted_role: None,
             ended_grant: None,
             unix_epoch: now,
-            title: Arc::default(),
-            title_author: None,
+            first_presenter_time: None,
+            last_speaker_time: now,
+            focus_hash: None,
+            checkpoint_focus_hash: None,
+            end_time: None,
+            ask_times: Vec::new(),
+            checkpoint_title: None,
             view: StateView::default(),
             is_view_changed: false,
         }
@@ -96,9 +112,6 @@ impl SoftState {
 
     /// Applies the result of arbitration. Losing the presenter role clears the pointer and the focus.
     pub fn handle_floor_view(&mut self, now: LocalTime, floor: FloorView) {
-        if self.floor.presenter.is_some() {
-            self.seminar.questions.mark_own_questions();
-        }
         let is_rate_reduced = matches!(floor.floor_status, FloorStatus::NoEcho(_));
         self.announcer
             .carousel
@@ -108,6 +121,9 @@ impl SoftState {
         self.floor = floor;
         self.expiry_timers
             .set_presenter(now, self.get_presenter_grant());
+        if self.get_presenter_grant().is_some() {
+            self.first_presenter_time.get_or_insert(now);
+        }
         let is_presenter = self.is_presenter();
         self.released_role_grant.take_if(|_| is_presenter);
         self.announcer.update_summary(|summary| {
@@ -132,6 +148,9 @@ impl SoftState {
         if self.get_slot_grant(grant.slot) != Some(grant) {
             return Ok(());
         }
+        if self.find_speaker(grant.slot).is_some() {
+            self.record_speaker(now);
+        }
         let collector = &mut self.collectors[grant.slot.index()];
         collector.take_if(|collector| collector.grant != grant);
         if collector
@@ -139,6 +158,13 @@ impl SoftState {
             .handle_body(header.sequence, body)?
         {
             self.update_derived_state(now);
+        }
+        // The last summary outlasts an outage, so only a new one shows that its seminar is on.
+        if let StateBody::Summary(summary) = body
+            && summary.is_presenter
+            && self.get_presenter_grant() == Some(grant)
+        {
+            self.handle_presenter_summary(now, header.send_time, &summary.directives);
         }
         Ok(())
     }
@@ -199,6 +225,9 @@ impl SoftState {
 
     /// Returns the body of a state packet that is due.
     pub fn poll_body(&mut self, now: LocalTime) -> Option<Vec<u8>> {
+        if !self.is_file_only {
+            self.record_speaker(now);
+        }
         self.announcer.poll_body(now)
     }
 
@@ -259,10 +288,9 @@ impl SoftState {
             u32::try_from((now - self.unix_epoch).as_secs()).unwrap_or(u32::MAX);
         self.update_expiry(now);
         self.interrupted_role.take_if(|role| role.deadline <= now);
-        let old_status = self.seminar.status;
         let presentation = self.update_seminar(now);
-        let status = self.seminar.status;
-        self.update_title(now, status != old_status && !status.is_over);
+        self.record_end_time(now);
+        self.update_title(now);
         self.update_storage(presentation);
         self.announce_presentation(now);
         self.update_speaker(now);

@@ -8,7 +8,7 @@ use lectern_wire::state::{Item, ItemKind, StoredState};
 
 use super::SoftState;
 use super::resumption::InterruptedRole;
-use crate::expiry::{Expiry, ExpiryTimers};
+use crate::expiry::{END_TIMEOUT, ExpiryTimers};
 use crate::seminar::Presentation;
 use crate::storage::{Confirmations, REFRESH_INTERVAL, Snapshot, WriteProgress};
 
@@ -27,41 +27,37 @@ impl SoftState {
     }
 
     /// Merges `content`, which [`Self::poll_write`] of an earlier process returned `age` ago.
+    ///
+    /// A second call with a smaller `age` corrects one whose age came from a wrong wall clock.
     pub fn restore_state(
         &mut self,
         now: LocalTime,
         content: &[u8],
         age: Duration,
     ) -> Result<(), ParseError> {
-        let state = StoredState::parse(content)?;
+        let mut state = StoredState::parse(content)?;
         let store_time = now - age.min(MAX_DESCRIPTION_AGE);
         let mut timers = ExpiryTimers::from_vacancy(store_time, state.vacancy, REFRESH_INTERVAL);
-        let has_seen_end = self.seminar.status.end_count > 0;
-        let expiry = timers.poll_expiry(now);
-        let expiry = expiry.or(has_seen_end.then_some(Expiry::SeminarEnded));
-        let is_first = self.expiry_timers == ExpiryTimers::default() && !has_seen_end;
-        if is_first {
+        // The timers would have stopped at the first presenter, had the state been read in time.
+        let stop_time = self.first_presenter_time.unwrap_or(now);
+        let expiry = timers.poll_expiry(stop_time);
+        if self.first_presenter_time.is_none() {
             self.expiry_timers = timers;
+            self.last_speaker_time = store_time;
         }
-        let seminar = &mut self.seminar;
-        seminar.questions.restore_questions(state.questions, expiry);
-        seminar.polls.restore_polls(state.polls, expiry);
-        if expiry.is_none() {
-            seminar.chair.directives.is_slot_reserved |= state.is_slot_reserved;
-            seminar.is_ended |= is_first && state.is_ended;
-        }
-        seminar.status.is_over |=
-            is_first && (seminar.is_ended || expiry == Some(Expiry::SeminarEnded));
+        let mut stored_seminar = state.seminar.take().unwrap_or_else(|| {
+            let unix_time_s = u32::try_from((store_time - self.unix_epoch).as_secs());
+            (self.seminar).build_migrated_seminar(&state, unix_time_s.unwrap_or(u32::MAX))
+        });
+        stored_seminar.has_idle_gap |= stop_time - store_time >= END_TIMEOUT;
+        state.seminar = Some(stored_seminar);
         let mut focus_items = Vec::new();
-        for item in state.items {
+        for item in &state.items {
             match item {
                 Item::Description(text) if age < MAX_DESCRIPTION_AGE => {
-                    self.restore_description(now, text)
+                    self.restore_description(now, text.clone())
                 }
-                _ if expiry.is_some() => {}
-                Item::Title(title) if self.title.is_empty() => self.title = title,
-                Item::Replies(replies) => self.seminar.replies.restore_replies(replies),
-                Item::Rectangles(..) | Item::Labels(_) => focus_items.push(item),
+                Item::Rectangles(..) | Item::Labels(_) => focus_items.push(item.clone()),
                 _ => {}
             }
         }
@@ -72,6 +68,7 @@ impl SoftState {
                 focus_items,
                 deadline,
             });
+        self.seminar.restore_state(state, expiry);
         if !self.storage.is_in_use() {
             let presentation = self.storage.confirmed.presentation.take();
             self.storage.confirmed = self.build_confirmations(presentation);
@@ -142,30 +139,17 @@ impl SoftState {
     }
 
     fn build_snapshot(&self) -> Snapshot {
-        let seminar = &self.seminar;
-        let shared_items = [
-            Item::Title(self.title.clone()),
-            Item::Replies(seminar.replies.replies.clone()),
-        ];
+        let mut state = self.seminar.build_stored_state();
         let interrupted_role = self.interrupted_role.as_ref();
-        let items = (self.iter_own_items())
-            .chain(
-                interrupted_role
-                    .into_iter()
-                    .flat_map(|role| &role.focus_items),
-            )
-            .chain(shared_items.iter().filter(|item| !item.is_empty()));
+        let focus_items = interrupted_role
+            .into_iter()
+            .flat_map(|role| &role.focus_items);
+        state
+            .items
+            .extend(self.iter_own_items().chain(focus_items).cloned());
         let grant = (self.floor.floor_status.grant()).filter(|_| self.is_presenter());
-        let state = StoredState {
-            questions: seminar.questions.stored.clone(),
-            polls: seminar.polls.build_stored_polls(),
-            items: items.cloned().collect(),
-            is_slot_reserved: seminar.chair.directives.is_slot_reserved,
-            is_ended: seminar.is_ended,
-            vacancy: None,
-            presenter_nonce: (grant.map(|grant| grant.nonce))
-                .or(interrupted_role.map(|role| role.nonce)),
-        };
+        state.presenter_nonce =
+            (grant.map(|grant| grant.nonce)).or(interrupted_role.map(|role| role.nonce));
         (state, self.expiry_timers)
     }
 }

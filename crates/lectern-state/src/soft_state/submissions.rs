@@ -45,7 +45,18 @@ impl SoftState {
             items.extend(answers.take(MAX_RELAYED_BODY_COUNT));
             items.extend(split_questions(questions).take(MAX_RELAYED_BODY_COUNT));
         }
-        items.into_iter().map(encode_submission).collect()
+        // A presenter of release 0.4.0 reads no tag.
+        let is_tag_read = (self.get_presenter_announcement())
+            .is_none_or(|(_, announcement)| announcement.summary.directives.lineage.is_some());
+        let tag = self
+            .seminar
+            .identity
+            .get_submission_tag()
+            .filter(|_| is_tag_read);
+        items
+            .into_iter()
+            .map(|item| encode_submission(tag, item))
+            .collect()
     }
 
     /// Returns whether those bodies may have changed without a change of the view, once.
@@ -60,7 +71,11 @@ impl SoftState {
         body: &[u8],
     ) -> Result<(), ParseError> {
         if self.is_presenter() {
-            self.seminar.apply_submission(&parse_submission(body)?);
+            let (tag, item) = parse_submission(body)?;
+            if let Some(tag) = tag {
+                self.seminar.apply_tag(tag);
+            }
+            self.seminar.apply_submission(tag, &item);
             self.update_derived_state(now);
         }
         Ok(())
@@ -78,12 +93,18 @@ impl SoftState {
         self.has_used_channel && self.floor.presenter.is_some()
     }
 
-    fn build_submissions(&self, questions: QuestionList) -> [Item; 3] {
-        let polls = &self.seminar.polls;
+    fn build_submissions(&self, questions: QuestionList) -> [Item; 5] {
+        let (seminar, polls) = (&self.seminar, &self.seminar.polls);
+        let is_returned = seminar.directives.lineage.is_some() && !seminar.is_over;
         [
             Item::Submissions(questions),
             Item::PollOffer(polls.get_offer()),
             Item::PollSubmission(polls.iter_submissions().next()),
+            Item::ReplyChanges(match is_returned {
+                true => seminar.replies.get_changes(),
+                false => Default::default(),
+            }),
+            Item::TitleOffer(seminar.title.get_offer().filter(|_| is_returned)),
         ]
     }
 

@@ -55,12 +55,12 @@ impl SoftState {
             presenter,
             // The status waits for the same write as `is_ended`. An end without that flag is a timeout.
             seminar: match is_ended == seminar.is_ended {
-                true => seminar.status,
+                true => seminar.build_status(),
                 false => self.view.seminar,
             },
             title: match self.is_channel_idle() {
                 true => Arc::default(),
-                false => self.title.clone(),
+                false => seminar.title.text.clone(),
             },
             own_description: get_description(self.announcer.announcement()),
             pointer,
@@ -72,7 +72,7 @@ impl SoftState {
             chair: ChairView {
                 called_id: seminar.directives.called_id,
                 floor_policy: FloorPolicy {
-                    is_former_presenter: self.interrupted_role.is_some() && !seminar.status.is_over,
+                    is_former_presenter: self.interrupted_role.is_some() && !seminar.is_over,
                     ..seminar.get_floor_policy()
                 },
                 is_ended,

@@ -290,3 +290,19 @@ fn questions_that_wait_for_a_full_queue_do_not_delay_an_answer() {
     network.advance_ms(1);
     assert_eq!(get_record(&network, 0).tally.counts, [1, 0]);
 }
+
+#[test]
+fn counted_answer_is_never_shown_as_missed() {
+    let (mut network, id) = open_poll_with_full_queue(2500);
+    for index in 1..=150 {
+        enter_answer(&mut network, index, id, [1, 0]);
+        deliver_bodies(&mut network, index);
+    }
+    let close = ChairCommand::SetPollPhase(id, PollPhase::Closed);
+    network.run_chair_command(0, close);
+    for _ in 0..250 {
+        network.advance_ms(100);
+        assert!((1..=150).all(|index| get_status(&network, index) != Some(AnswerStatus::Missed)));
+    }
+    assert!((1..=150).all(|index| get_status(&network, index) == Some(AnswerStatus::Counted)));
+}

@@ -6,8 +6,9 @@ use lectern_types::{
     Countdown, CountdownCause, CountdownId, CountdownStatus, PollId, QuestionId, SpeakerAction,
 };
 
+use super::seminar::{SeminarLineage, SeminarTag, read_lineage, write_lineage};
 use crate::field::write_field;
-use crate::{ParseError, Reader};
+use crate::{ParseError, Reader, WireTime};
 
 const FLAGS_FIELD: u8 = 16;
 const CALL_FIELD: u8 = 17;
@@ -15,11 +16,13 @@ const ACCEPTED_CALL_FIELD: u8 = 18;
 const REQUEST_FIELD: u8 = 19;
 const COUNTDOWN_FIELD: u8 = 20;
 const ORDER_FIELD: u8 = 21;
+const SEMINAR_FIELD: u8 = 22;
 const RESERVED_SLOT_FLAG: u8 = 1;
 const ENDED_FLAG: u8 = 2;
 const IDLE_FLAG: u8 = 4;
 const FILE_ONLY_FLAG: u8 = 8;
 const ROLE_RELEASED_FLAG: u8 = 16;
+const NEW_TITLE_FLAG: u8 = 32;
 const HAS_POLL_FLAG: u8 = 0x80;
 const OPENED_BY_PRESENTER_FLAG: u8 = 0x40;
 const END_COUNT_MASK: u8 = 0x0f;
@@ -53,6 +56,8 @@ pub struct PollOrder {
     pub rank: u32,
     /// Whether the presenter opened it and has presented ever since, so that it is new at any rank.
     pub is_opened_by_presenter: bool,
+    /// [`AnswerList::compute_checksum`](super::AnswerList::compute_checksum) of the answers, once the poll is closed.
+    pub answer_checksum: Option<u32>,
 }
 
 impl PollOrder {
@@ -73,6 +78,14 @@ pub struct Directives {
     pub called_id: Option<QuestionId>,
     /// `None` from a presenter of release 0.3.0.
     pub order: Option<SeminarOrder>,
+    /// The seminar of the holder's items. A holder that does not present sends it too.
+    pub seminar: Option<SeminarTag>,
+    /// The position of that seminar. Only a presenter sends it, and none of release 0.4.0.
+    pub lineage: Option<SeminarLineage>,
+    /// When a user ended the predecessor in `lineage`, on the clock of the presenter's send times.
+    pub predecessor_end_time: Option<WireTime>,
+    /// Whether the presenter changed the title and has presented ever since, so that it replaces any other.
+    pub is_title_new: bool,
     /// The open requests, by slot index.
     pub requests: [Option<SpeakerRequest>; SLOT_COUNT],
 }
@@ -99,6 +112,7 @@ pub(super) fn write_chair_fields(
 ) {
     let flags = (u8::from(directives.is_slot_reserved) * RESERVED_SLOT_FLAG)
         | (u8::from(directives.is_ended) * ENDED_FLAG)
+        | (u8::from(directives.is_title_new) * NEW_TITLE_FLAG)
         | (u8::from(report.is_idle) * IDLE_FLAG)
         | (u8::from(report.is_file_only) * FILE_ONLY_FLAG)
         | (u8::from(report.is_role_released) * ROLE_RELEASED_FLAG);
@@ -126,6 +140,17 @@ pub(super) fn write_chair_fields(
     if let Some(order) = directives.order {
         write_field(body, ORDER_FIELD, |value| write_order(value, order));
     }
+    if let Some(tag) = directives.seminar {
+        write_field(body, SEMINAR_FIELD, |value| {
+            tag.write(value);
+            if let Some(lineage) = directives.lineage {
+                write_lineage(value, lineage);
+                if let Some(time) = directives.predecessor_end_time {
+                    value.put_u32(time.0);
+                }
+            }
+        });
+    }
     if let Some(countdown) = report.countdown {
         write_field(body, COUNTDOWN_FIELD, |value| {
             value.put_u32(countdown.id.0);
@@ -150,11 +175,19 @@ pub(super) fn read_chair_field(
             let flags = value.read_u8()?;
             directives.is_slot_reserved = flags & RESERVED_SLOT_FLAG != 0;
             directives.is_ended = flags & ENDED_FLAG != 0;
+            directives.is_title_new = flags & NEW_TITLE_FLAG != 0;
             report.is_idle = flags & IDLE_FLAG != 0;
             report.is_file_only = flags & FILE_ONLY_FLAG != 0;
             report.is_role_released = flags & ROLE_RELEASED_FLAG != 0;
         }
         ORDER_FIELD => directives.order = Some(read_order(value)?),
+        SEMINAR_FIELD => {
+            directives.seminar = Some(SeminarTag::read(value)?);
+            directives.lineage = (!value.is_empty())
+                .then(|| read_lineage(value))
+                .transpose()?;
+            directives.predecessor_end_time = value.read_u32().ok().map(WireTime);
+        }
         CALL_FIELD => directives.called_id = Some(QuestionId(value.read_u64()?)),
         ACCEPTED_CALL_FIELD => report.accepted_call_id = Some(QuestionId(value.read_u64()?)),
         REQUEST_FIELD => {
@@ -182,6 +215,9 @@ fn write_order(value: &mut Vec<u8>, order: SeminarOrder) {
     if let Some(poll) = order.poll {
         value.put_u32(poll.id_bits);
         value.put_u32(poll.rank);
+        if let Some(checksum) = poll.answer_checksum {
+            value.put_u32(checksum);
+        }
     }
 }
 
@@ -192,6 +228,7 @@ fn read_order(value: &mut Reader<'_>) -> Result<SeminarOrder, ParseError> {
             id_bits: value.read_u32()?,
             rank: value.read_u32()?,
             is_opened_by_presenter: flags & OPENED_BY_PRESENTER_FLAG != 0,
+            answer_checksum: value.read_u32().ok(),
         })
     });
     Ok(SeminarOrder {

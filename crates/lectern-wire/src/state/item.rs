@@ -15,6 +15,10 @@ use super::poll::{
     read_poll_offer, read_poll_submission, write_answer_list, write_poll, write_poll_offer,
     write_poll_submission,
 };
+use super::seminar::{
+    ReplyChanges, TitleOffer, read_reply_changes, read_title_offer, write_reply_changes,
+    write_title_offer,
+};
 use super::{read_point, write_point};
 use crate::{ParseError, Reader};
 
@@ -47,11 +51,13 @@ pub enum ItemKind {
     PollSubmission,
     Replies,
     PollOffer,
+    ReplyChanges,
+    TitleOffer,
 }
 
 impl ItemKind {
     /// Every kind, in discriminant order.
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 13] = [
         Self::Rectangles,
         Self::Labels,
         Self::Description,
@@ -63,7 +69,14 @@ impl ItemKind {
         Self::PollSubmission,
         Self::Replies,
         Self::PollOffer,
+        Self::ReplyChanges,
+        Self::TitleOffer,
     ];
+
+    /// Returns whether an item of this kind belongs to one seminar, as opposed to its holder.
+    pub fn belongs_to_seminar(self) -> bool {
+        !matches!(self, Self::Rectangles | Self::Labels | Self::Description)
+    }
 }
 
 /// Open questions, and the IDs of questions that are no longer open.
@@ -121,7 +134,7 @@ pub enum Item {
     Queue(QuestionList),
     /// The changes that the holder asks the presenter to make to the queue.
     Submissions(QuestionList),
-    /// The title that a presenter without a description has inherited.
+    /// The title that the presenter has inherited, unless its description begins with that.
     Title(Arc<str>),
     /// The presenter's newest poll.
     Poll(Option<Arc<Poll>>),
@@ -133,6 +146,10 @@ pub enum Item {
     Replies(Arc<[Reply]>),
     /// The poll that the holder asks the presenter to adopt.
     PollOffer(Option<PollOffer>),
+    /// The changes that the holder asks the presenter to make to the replies. A presenter lists only removals.
+    ReplyChanges(ReplyChanges),
+    /// The title that the holder asks the presenter to adopt.
+    TitleOffer(Option<TitleOffer>),
 }
 
 impl Item {
@@ -150,6 +167,8 @@ impl Item {
             Self::PollSubmission(_) => ItemKind::PollSubmission,
             Self::Replies(_) => ItemKind::Replies,
             Self::PollOffer(_) => ItemKind::PollOffer,
+            Self::ReplyChanges(_) => ItemKind::ReplyChanges,
+            Self::TitleOffer(_) => ItemKind::TitleOffer,
         }
     }
 
@@ -167,6 +186,10 @@ impl Item {
             Self::PollSubmission(submission) => submission.is_none(),
             Self::Replies(replies) => replies.is_empty(),
             Self::PollOffer(offer) => offer.is_none(),
+            Self::ReplyChanges(changes) => {
+                changes.replies.is_empty() && changes.removed_ids.is_empty()
+            }
+            Self::TitleOffer(offer) => offer.is_none(),
         }
     }
 
@@ -204,14 +227,9 @@ impl Item {
                 Self::PollSubmission(Some(read_poll_submission(&mut reader)?))
             }
             ItemKind::PollOffer => Self::PollOffer(Some(read_poll_offer(&mut reader)?)),
-            ItemKind::Replies => {
-                Self::Replies(read_list(&mut reader, MAX_REPLY_COUNT, |reader| {
-                    Ok(Reply {
-                        question: read_question(reader)?,
-                        text: read_string(reader, MAX_REPLY_BYTES)?,
-                    })
-                })?)
-            }
+            ItemKind::Replies => Self::Replies(read_replies(&mut reader)?),
+            ItemKind::ReplyChanges => Self::ReplyChanges(read_reply_changes(&mut reader)?),
+            ItemKind::TitleOffer => Self::TitleOffer(Some(read_title_offer(&mut reader)?)),
         };
         reader.finish()?;
         Ok(item)
@@ -253,12 +271,12 @@ impl Item {
             Self::PollOffer(Some(offer)) => write_poll_offer(&mut bytes, offer),
             Self::Poll(None)
             | Self::PollOffer(None)
+            | Self::TitleOffer(None)
             | Self::Answers(None)
             | Self::PollSubmission(None) => {}
-            Self::Replies(replies) => write_list(&mut bytes, replies, |bytes, reply| {
-                write_question(bytes, &reply.question);
-                write_string(bytes, &reply.text);
-            }),
+            Self::Replies(replies) => write_replies(&mut bytes, replies),
+            Self::ReplyChanges(changes) => write_reply_changes(&mut bytes, changes),
+            Self::TitleOffer(Some(offer)) => write_title_offer(&mut bytes, offer),
         }
         bytes
     }
@@ -285,6 +303,22 @@ pub(super) fn write_question(bytes: &mut Vec<u8>, question: &Question) {
     bytes.put_u64(question.id.0);
     write_string(bytes, &question.asker);
     write_string(bytes, &question.text);
+}
+
+pub(super) fn write_replies(bytes: &mut Vec<u8>, replies: &[Reply]) {
+    write_list(bytes, replies, |bytes, reply| {
+        write_question(bytes, &reply.question);
+        write_string(bytes, &reply.text);
+    });
+}
+
+pub(super) fn read_replies(reader: &mut Reader<'_>) -> Result<Arc<[Reply]>, ParseError> {
+    read_list(reader, MAX_REPLY_COUNT, |reader| {
+        Ok(Reply {
+            question: read_question(reader)?,
+            text: read_string(reader, MAX_REPLY_BYTES)?,
+        })
+    })
 }
 
 pub(super) fn write_question_list(bytes: &mut Vec<u8>, list: &QuestionList) {

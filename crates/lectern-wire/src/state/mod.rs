@@ -5,6 +5,7 @@ mod compaction;
 mod item;
 mod list;
 mod poll;
+mod seminar;
 mod stored;
 
 use bytes::BufMut;
@@ -16,7 +17,10 @@ pub use item::{
     Item, ItemKind, MAX_DISMISSED_COUNT, MAX_ITEM_BYTES, MAX_REPLY_COUNT, QuestionList,
 };
 pub use poll::{Answer, AnswerList, PollOffer, PollSubmission};
-pub use stored::{StoredPoll, StoredPolls, StoredQuestions, StoredState, Vacancy};
+pub use seminar::{Predecessor, ReplyChanges, SeminarLineage, SeminarTag, TitleOffer};
+pub use stored::{
+    ExpiredSeminar, StoredPoll, StoredPolls, StoredQuestions, StoredSeminar, StoredState, Vacancy,
+};
 
 use crate::field::{write_field, write_varint};
 use crate::{ParseError, Reader};

@@ -75,6 +75,13 @@ impl AnswerList {
         &self.answers
     }
 
+    /// Returns the wrapping sum of all revisions and process IDs, which changes with each merged answer.
+    pub fn compute_checksum(&self) -> u32 {
+        self.answers.iter().fold(0, |sum: u32, answer| {
+            (sum.wrapping_add(answer.revision.into())).wrapping_add(answer.process_id)
+        })
+    }
+
     /// Returns the index of the answer with `key`, or else the index at which it would be inserted.
     pub fn find_index(&self, key: (&str, Option<u32>)) -> Result<usize, usize> {
         self.answers

@@ -6,17 +6,25 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::BufMut;
-use lectern_types::limits::MAX_QUESTION_COUNT;
-use lectern_types::{OwnQuestion, Poll, PollId, Question, QuestionId, QuestionStatus};
+use lectern_types::limits::MAX_TITLE_BYTES;
+use lectern_types::{
+    OwnQuestion, Poll, PollId, Question, QuestionId, QuestionStatus, Reply, SeminarId,
+};
 
 use super::item::{
     Item, ItemKind, MAX_DISMISSED_COUNT, QuestionList, read_ids, read_question, read_question_list,
-    write_ids, write_question, write_question_list,
+    read_replies, write_ids, write_question, write_question_list, write_replies,
 };
-use super::list::{read_flag, read_list, read_option, read_variant, write_list, write_option};
+use super::list::{
+    read_flag, read_list, read_option, read_string, read_variant, write_list, write_option,
+    write_string,
+};
 use super::poll::{
     Answer, AnswerList, read_answer, read_answer_list, read_poll, write_answer, write_answer_list,
     write_poll,
+};
+use super::seminar::{
+    SeminarLineage, SeminarTag, read_lineage, read_seminar_id, write_lineage, write_seminar_id,
 };
 use crate::field::write_field;
 use crate::{ParseError, Reader};
@@ -26,6 +34,7 @@ const POLLS_FIELD: u8 = 1;
 const FLAGS_FIELD: u8 = 2;
 const VACANCY_FIELD: u8 = 3;
 const PRESENTER_FIELD: u8 = 4;
+const SEMINAR_FIELD: u8 = 5;
 /// The type of an item's field is this plus its kind.
 const FIRST_ITEM_FIELD: u8 = 0x80;
 const RESERVED_SLOT_FLAG: u8 = 1;
@@ -49,6 +58,42 @@ pub struct StoredState {
     pub vacancy: Option<Vacancy>,
     /// The nonce of the grant under which this station presents, or did until an interruption.
     pub presenter_nonce: Option<u64>,
+    /// `None` in a file of release 0.4.0.
+    pub seminar: Option<StoredSeminar>,
+}
+
+/// Which seminar the entries belong to, and what orders them.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct StoredSeminar {
+    /// The newest seminar.
+    pub identity: Option<(SeminarTag, SeminarLineage)>,
+    /// Its earlier IDs, oldest first.
+    pub merged_ids: Vec<SeminarId>,
+    /// The newest seminar that a user is known to have ended.
+    pub ended_id: Option<SeminarId>,
+    /// Whether this station has heard no speaker for 45 s since it last heard a presenter.
+    pub has_idle_gap: bool,
+    /// The seminar that a timer ended last.
+    pub expired: ExpiredSeminar,
+    /// The own questions that were asked without a presenter, and so belong to no seminar yet.
+    pub waiting_ids: Vec<QuestionId>,
+    /// The questions whose replies a user removed by ending their seminar, oldest first.
+    pub removed_reply_ids: Vec<QuestionId>,
+    /// The checksums of the earlier titles of the seminar, oldest first.
+    pub replaced_title_checksums: Vec<u32>,
+}
+
+/// What is hidden of a seminar that may have continued, beside its questions and its poll.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ExpiredSeminar {
+    /// Every ID of the seminar.
+    pub ids: Vec<SeminarId>,
+    /// Its replies.
+    pub replies: Arc<[Reply]>,
+    /// Its title.
+    pub title: Arc<str>,
+    /// Whether this station kept a slot free in it.
+    pub is_slot_reserved: bool,
 }
 
 /// The time since the presenter role became free.
@@ -71,8 +116,6 @@ pub struct StoredQuestions {
     pub expired_questions: Arc<[Question]>,
     /// Those of `expired_questions` that this station asked.
     pub expired_own_ids: Vec<QuestionId>,
-    /// Whether `expired_questions` are dismissed unless the next presenter lists one of them.
-    pub is_dismissal_pending: bool,
     /// The questions that this station asked, oldest first.
     pub own_questions: Vec<OwnQuestion>,
     /// The own questions that the user dismissed, as opposed to the presenter, oldest first.
@@ -88,8 +131,8 @@ pub struct StoredPolls {
     pub current_poll: Option<StoredPoll>,
     /// The polls that were current before, oldest first.
     pub earlier_polls: Arc<Vec<StoredPoll>>,
-    /// The earlier poll that is removed unless the next presenter announces it.
-    pub pending_removal_id: Option<PollId>,
+    /// The earlier poll that was current when a timer last ended a seminar.
+    pub expired_id: Option<PollId>,
 }
 
 /// A poll and its answers.
@@ -134,6 +177,11 @@ impl StoredState {
         if let Some(nonce) = self.presenter_nonce {
             write_field(&mut bytes, PRESENTER_FIELD, |value| value.put_u64(nonce));
         }
+        if let Some(seminar) = &self.seminar {
+            write_field(&mut bytes, SEMINAR_FIELD, |value| {
+                write_seminar(value, seminar)
+            });
+        }
         for item in &self.items {
             write_field(&mut bytes, FIRST_ITEM_FIELD + item.kind() as u8, |value| {
                 value.extend(item.to_bytes())
@@ -162,6 +210,7 @@ impl StoredState {
                     })
                 }
                 PRESENTER_FIELD => state.presenter_nonce = Some(value.read_u64()?),
+                SEMINAR_FIELD => state.seminar = Some(read_seminar(value)?),
                 FIRST_ITEM_FIELD.. => {
                     let kind = ItemKind::ALL.get(usize::from(field_type - FIRST_ITEM_FIELD));
                     let item = kind.map(|&kind| Item::parse(kind, value.read_remaining()));
@@ -182,12 +231,55 @@ fn read_duration(reader: &mut Reader<'_>) -> Result<Duration, ParseError> {
     Ok(Duration::from_millis(reader.read_u32()?.into()))
 }
 
+fn write_seminar(bytes: &mut Vec<u8>, seminar: &StoredSeminar) {
+    write_option(bytes, seminar.identity, |bytes, (tag, lineage)| {
+        tag.write(bytes);
+        write_lineage(bytes, lineage);
+    });
+    for ids in [&seminar.merged_ids, &seminar.expired.ids] {
+        write_list(bytes, ids, |bytes, &id| write_seminar_id(bytes, id));
+    }
+    write_replies(bytes, &seminar.expired.replies);
+    write_string(bytes, &seminar.expired.title);
+    bytes.put_u8(seminar.expired.is_slot_reserved.into());
+    write_option(bytes, seminar.ended_id, write_seminar_id);
+    bytes.put_u8(seminar.has_idle_gap.into());
+    write_ids(bytes, &seminar.waiting_ids);
+    write_ids(bytes, &seminar.removed_reply_ids);
+    write_list(
+        bytes,
+        &seminar.replaced_title_checksums,
+        |bytes, &checksum| bytes.put_u32(checksum),
+    );
+}
+
+fn read_seminar(reader: &mut Reader<'_>) -> Result<StoredSeminar, ParseError> {
+    Ok(StoredSeminar {
+        identity: read_option(reader, |reader| {
+            Ok((SeminarTag::read(reader)?, read_lineage(reader)?))
+        })?,
+        merged_ids: read_list(reader, MAX_LIST_LENGTH, read_seminar_id)?,
+        expired: ExpiredSeminar {
+            ids: read_list(reader, MAX_LIST_LENGTH, read_seminar_id)?,
+            replies: read_replies(reader)?,
+            title: read_string(reader, MAX_TITLE_BYTES)?.into(),
+            is_slot_reserved: read_flag(reader)?,
+        },
+        ended_id: read_option(reader, read_seminar_id)?,
+        has_idle_gap: read_flag(reader)?,
+        waiting_ids: read_ids(reader, MAX_LIST_LENGTH)?,
+        removed_reply_ids: read_ids(reader, MAX_LIST_LENGTH)?,
+        replaced_title_checksums: read_list(reader, MAX_LIST_LENGTH, |reader| reader.read_u32())?,
+    })
+}
+
 fn write_questions(bytes: &mut Vec<u8>, questions: &StoredQuestions) {
     write_question_list(bytes, &questions.queue);
     write_list(bytes, &questions.orphaned_questions, write_question);
     write_list(bytes, &questions.expired_questions, write_question);
     write_ids(bytes, &questions.expired_own_ids);
-    bytes.put_u8(questions.is_dismissal_pending.into());
+    // Release 0.4.0 dismisses the expired questions unless this flag is 0.
+    bytes.put_u8(0);
     write_list(bytes, &questions.own_questions, |bytes, own| {
         write_question(bytes, &own.question);
         bytes.put_u8(own.status as u8);
@@ -202,8 +294,8 @@ fn read_questions(reader: &mut Reader<'_>) -> Result<StoredQuestions, ParseError
         queue: read_question_list(reader)?,
         orphaned_questions: read_list(reader, MAX_LIST_LENGTH, read_question)?,
         expired_questions: read_list(reader, MAX_LIST_LENGTH, read_question)?,
-        expired_own_ids: read_ids(reader, MAX_QUESTION_COUNT)?,
-        is_dismissal_pending: read_flag(reader)?,
+        expired_own_ids: read_ids(reader, MAX_LIST_LENGTH)
+            .and_then(|ids| read_flag(reader).and(Ok(ids)))?,
         own_questions: read_list(reader, MAX_LIST_LENGTH, |reader| {
             Ok(OwnQuestion {
                 question: read_question(reader)?,
@@ -218,16 +310,14 @@ fn read_questions(reader: &mut Reader<'_>) -> Result<StoredQuestions, ParseError
 fn write_polls(bytes: &mut Vec<u8>, polls: &StoredPolls) {
     write_option(bytes, polls.current_poll.as_ref(), write_stored_poll);
     write_list(bytes, &polls.earlier_polls, write_stored_poll);
-    write_option(bytes, polls.pending_removal_id, |bytes, id| {
-        bytes.put_u64(id.0)
-    });
+    write_option(bytes, polls.expired_id, |bytes, id| bytes.put_u64(id.0));
 }
 
 fn read_polls(reader: &mut Reader<'_>) -> Result<StoredPolls, ParseError> {
     Ok(StoredPolls {
         current_poll: read_option(reader, read_stored_poll)?,
         earlier_polls: Arc::new(read_list(reader, MAX_LIST_LENGTH, read_stored_poll)?),
-        pending_removal_id: read_option(reader, |reader| reader.read_u64().map(PollId))?,
+        expired_id: read_option(reader, |reader| reader.read_u64().map(PollId))?,
     })
 }
 

@@ -18,5 +18,6 @@ mod returns;
 pub mod screen_freshness;
 pub mod silent_receivers;
 pub mod single_sender;
+mod stale_presenters;
 pub mod state_sync;
 pub mod transcoding;

@@ -7,6 +7,7 @@ use lectern_types::{AnswerStatus, PollId, QuestionId};
 
 use super::poll_tally::PROGRESS_LIMIT;
 use super::questions::find_dismissal_deadline;
+use super::stale_presenters::find_stale_presenter_times;
 use crate::terms::find_transfer_exemptions;
 use crate::time_set::{FOREVER, Span, TimeSet, intersect_spans};
 use crate::timeline::Timeline;
@@ -72,7 +73,7 @@ pub fn find_incomplete_tally_times(truth: &Truth) -> Vec<(PollId, TimeSet)> {
 }
 
 /// Returns the time for which `presenter` had the role and its process ran.
-fn find_presenting_span(truth: &Truth, presenter: &RoleGrant) -> Span {
+pub fn find_presenting_span(truth: &Truth, presenter: &RoleGrant) -> Span {
     let holder = truth.get_holder(&truth.grants[presenter.grant]);
     intersect_spans(&presenter.period.span, &holder.lifetime)
 }
@@ -106,6 +107,11 @@ pub fn find_return_times(
     let times: TimeSet = answers
         .chain(questions)
         .chain([find_restored_times(truth, index, &window)])
+        .chain([extend_until_known(
+            truth,
+            index,
+            &find_stale_presenter_times(truth, index),
+        )])
         .collect();
     times.clip(&window)
 }

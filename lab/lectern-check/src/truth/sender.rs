@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use lectern_trace::{
-    AnswersSummary, Digest, InputRecord, LogError, LogSource, Micros, SeminarSummary, StationEvent,
-    StationLogReader,
+    AnswersSummary, Digest, InputRecord, LogError, LogSource, Micros, RepliesSummary,
+    SeminarSummary, StationEvent, StationLogReader,
 };
 use lectern_types::{
     FloorStatus, FloorView, GrantId, MediaKind, PresenterStatus, QuestionId, SpeakerAction,
@@ -42,6 +42,8 @@ pub struct Sender {
     pub restored_questions: Vec<(Micros, (QuestionId, Digest))>,
     /// The poll and the own answer that the process shows.
     pub seminar: Timeline<SeminarSummary>,
+    /// The title and the replies that the process shows.
+    pub replies: Timeline<RepliesSummary>,
     /// Each change of the answers that the process shows as a present or former presenter.
     pub answers: Vec<(Micros, AnswersSummary)>,
     /// The countdowns with which the process complied.
@@ -209,6 +211,7 @@ impl Sender {
                 self.open_own_questions.set_value(time, state.own_questions);
             }
             StationEvent::Seminar(seminar) => self.seminar.set_value(time, *seminar),
+            StationEvent::Replies(replies) => self.replies.set_value(time, *replies),
             StationEvent::Answers(answers) => self.answers.push((time, *answers)),
             StationEvent::CountdownExpired(action) => self.expired_countdowns.push((time, action)),
             _ => {}

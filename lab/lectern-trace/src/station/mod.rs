@@ -8,5 +8,5 @@ mod writer;
 
 pub use reader::*;
 pub use record::*;
-pub use seminar::{AnswersSummary, SeminarSummary, Votes, pad_votes};
+pub use seminar::{AnswersSummary, RepliesSummary, SeminarSummary, Votes, pad_votes};
 pub use writer::*;

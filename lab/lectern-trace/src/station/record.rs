@@ -7,7 +7,7 @@ use lectern_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{AnswersSummary, Digest, Micros, SeminarSummary};
+use crate::{AnswersSummary, Digest, Micros, RepliesSummary, SeminarSummary};
 
 /// One entry of a station log.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -81,6 +81,8 @@ pub enum StationEvent {
         /// Whether it is AV1.
         is_av1: bool,
     },
+    /// The shown title or replies changed.
+    Replies(Box<RepliesSummary>),
 }
 
 /// The PSNR of a frame against its source picture.

@@ -1,7 +1,7 @@
 //! What a station log records of polls and of the presenter's decisions.
 
 use lectern_types::limits::MAX_POLL_OPTION_COUNT;
-use lectern_types::{AnswerStatus, PollId, PollPhase, PollRecord, StateView, Tally};
+use lectern_types::{AnswerStatus, PollId, PollPhase, PollRecord, QuestionId, StateView, Tally};
 use serde::{Deserialize, Serialize};
 
 use crate::Digest;
@@ -35,6 +35,24 @@ impl From<&StateView> for SeminarSummary {
             result: poll.and_then(|poll| poll.result.clone()),
             own_answer: own_answer.map(|answer| (pad_votes(&answer.counts), answer.status)),
             is_ended: view.chair.is_ended,
+        }
+    }
+}
+
+/// The title and the replies that a station shows.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RepliesSummary {
+    /// The title of the seminar.
+    pub title: Digest,
+    /// The question of each reply, oldest first.
+    pub reply_ids: Vec<QuestionId>,
+}
+
+impl From<&StateView> for RepliesSummary {
+    fn from(view: &StateView) -> Self {
+        Self {
+            title: Digest::from_text(&view.title),
+            reply_ids: view.replies.iter().map(|reply| reply.question.id).collect(),
         }
     }
 }

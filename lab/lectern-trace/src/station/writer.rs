@@ -11,7 +11,7 @@ use lectern_types::{
 use super::stored::{StoredEvent, StoredRecord, StreamPositions};
 use crate::{
     Digest, HolderSummary, InputRecord, LogWriter, MILLISECOND, Micros, OutputRecord, Psnr,
-    SeminarSummary, StateSummary, StationEvent, hash_content, truncate_hash,
+    RepliesSummary, SeminarSummary, StateSummary, StationEvent, hash_content, truncate_hash,
 };
 
 /// The period at which a running station calls [`StationLogWriter::record_heartbeat`].
@@ -185,6 +185,13 @@ impl<W: Write> StationLogWriter<W> {
         let seminar = SeminarSummary::from(view);
         if seminar != SeminarSummary::from(&self.state) {
             self.append(now, StationEvent::Seminar(Box::new(seminar)));
+            self.log.write_block();
+        }
+        if view.title != self.state.title || !is_same_value(&view.replies, &self.state.replies) {
+            self.append(
+                now,
+                StationEvent::Replies(Box::new(RepliesSummary::from(view))),
+            );
             self.log.write_block();
         }
         self.state = view.clone();

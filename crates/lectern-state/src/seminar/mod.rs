@@ -1,21 +1,26 @@
 //! The state that the presenter decides and every station replicates: the queue, the replies, the
 //! poll and the directives.
 
+mod lifetime;
+mod persistence;
+
 use std::sync::Arc;
 
 use lectern_types::limits::MAX_REPLY_BYTES;
 use lectern_types::{
-    ChairCommand, CommandError, FloorPolicy, GrantId, Question, QuestionId, Reply, SeminarStatus,
-    Slot,
+    ChairCommand, CommandError, FloorPolicy, GrantId, Question, QuestionId, Reply, Slot,
 };
-use lectern_wire::state::{Directives, Item, ItemKind, QuestionList, SeminarOrder};
+use lectern_wire::state::{
+    Directives, ExpiredSeminar, Item, ItemKind, QuestionList, SeminarOrder, SeminarTag,
+};
 
 use crate::chair::{Chair, Reports};
 use crate::collector::Announcement;
-use crate::expiry::Expiry;
+use crate::identity::Identity;
 use crate::polls::{AnnouncedPoll, Polls};
 use crate::questions::Questions;
 use crate::replies::Replies;
+use crate::title::Title;
 use crate::undo::UndoHistory;
 use crate::validation::{check_limit, check_rule};
 
@@ -45,13 +50,21 @@ pub(crate) struct Seminar {
     pub questions: Questions,
     pub polls: Polls,
     pub replies: Replies,
+    pub title: Title,
+    pub identity: Identity,
+    /// The seminar that a timer ended last.
+    expired: ExpiredSeminar,
     pub chair: Chair,
     pub undo_history: UndoHistory,
     /// The directives of the current presenter, which may be this station.
     pub directives: Directives,
     /// Whether the last presenter that was heard has ended the seminar.
     pub is_ended: bool,
-    pub status: SeminarStatus,
+    /// Whether a seminar has ended and no presenter has begun the next one.
+    pub is_over: bool,
+    /// The number of times that `is_over` was set.
+    end_count: u32,
+    is_presenting: bool,
     /// The presenter whose queue `questions` holds.
     pub queue_author: Option<GrantId>,
     /// The last presenter that was heard, and the number of seminars that it had ended.
@@ -64,11 +77,19 @@ impl Seminar {
             questions: Questions::new(station_name.clone(), QuestionId(seed)),
             polls: Polls::new(station_name, seed),
             replies: Replies::default(),
+            title: Title::default(),
+            identity: Identity {
+                next_id: ((seed >> 32) as u32).reverse_bits() ^ seed as u32,
+                ..Default::default()
+            },
+            expired: ExpiredSeminar::default(),
             chair: Chair::new((seed >> 32) as u32),
             undo_history: UndoHistory::default(),
             directives: Directives::default(),
             is_ended: false,
-            status: SeminarStatus::default(),
+            is_over: false,
+            end_count: 0,
+            is_presenting: false,
             queue_author: None,
             heard_end_count: None,
         }
@@ -79,12 +100,17 @@ impl Seminar {
         self.questions.has_own_submissions() || self.polls.has_pending_answer() && !self.is_ended
     }
 
-    /// Returns the number of questions and answers that an earlier presenter had and this one lacks.
+    /// Returns the number of entries and removals that an earlier presenter had and this one lacks.
     pub(crate) fn count_orphans(&self) -> usize {
-        match self.is_ended {
-            true => 0,
-            false => self.questions.iter_orphans().count() + self.polls.count_orphans(),
+        if self.is_over {
+            return 0;
         }
+        let other_count =
+            self.replies.count_orphans() + usize::from(self.title.get_offer().is_some());
+        self.questions.iter_orphans().count()
+            + self.questions.count_stale_questions()
+            + self.polls.count_orphans()
+            + other_count * usize::from(self.directives.lineage.is_some())
     }
 
     pub(crate) fn get_floor_policy(&self) -> FloorPolicy {
@@ -99,7 +125,7 @@ impl Seminar {
     }
 
     pub(crate) fn check_not_ended(&self) -> Result<(), CommandError> {
-        (!self.directives.is_ended)
+        (!self.is_closed())
             .then_some(())
             .ok_or(CommandError::SeminarEnded)
     }
@@ -155,7 +181,7 @@ impl Seminar {
                 check_limit("the reply length in bytes", text.len(), MAX_REPLY_BYTES)?;
                 check_rule(!text.trim().is_empty(), "the reply is empty")?;
                 let question = self.find_question(id)?.clone();
-                self.replies.append_replies(&[Reply { question, text }]);
+                self.replies.append_reply(Reply { question, text });
                 self.dismiss_question(id, true)?;
             }
             ChairCommand::ClearQuestions(ids) => {
@@ -172,28 +198,26 @@ impl Seminar {
         Ok(())
     }
 
-    pub(crate) fn handle_expiry(&mut self, expiry: Expiry) {
-        self.replies = Replies::default();
-        self.set_over(true);
-        self.questions.expire_questions(expiry);
-        self.polls.expire_poll(expiry);
-        self.chair.directives.is_slot_reserved = false;
-        self.is_ended &= expiry == Expiry::SeminarEnded;
-    }
-
     /// Prepares the own copies for being the presenter's.
     pub(crate) fn start_presenting(&mut self) {
+        self.update_own_identity();
         self.questions.start_presenting();
         self.polls.start_presenting();
+        self.replies.start_presenting();
         self.questions.apply_local_submissions();
     }
 
-    /// Merges a station's submission. Only the presenter calls this.
-    pub(crate) fn apply_submission(&mut self, item: &Item) {
+    /// Merges a station's submission, unless `tag` names another seminar. Only the presenter calls this.
+    pub(crate) fn apply_submission(&mut self, tag: Option<SeminarTag>, item: &Item) {
+        if tag.is_some_and(|tag| !self.identity.includes_id(tag.id)) {
+            return;
+        }
         match item {
             Item::Submissions(list) => _ = self.questions.apply_submissions(list),
             Item::PollOffer(Some(offer)) => self.polls.apply_offer(offer),
             Item::PollSubmission(Some(submission)) => self.polls.apply_submission(submission),
+            Item::ReplyChanges(changes) => self.replies.apply_changes(changes),
+            Item::TitleOffer(Some(offer)) => self.title.apply_offer(offer),
             _ => {}
         }
     }
@@ -201,15 +225,13 @@ impl Seminar {
     /// Applies the speakers' `reports`, and returns what this station announces as presenter.
     pub(crate) fn update_as_presenter(&mut self, reports: &Reports) -> Presentation {
         if self.chair.directives.is_ended {
-            self.close_questions();
-            self.undo_history = UndoHistory::default();
-            self.polls.remove_poll();
+            self.end_seminar();
         }
+        self.follow_returned_entries();
         self.chair.update_requests(reports);
         self.update_call(reports);
         self.directives = self.chair.directives;
-        self.is_ended = self.directives.is_ended;
-        self.set_over(self.is_ended);
+        (self.directives.seminar, self.directives.lineage) = self.identity.current.unzip();
         let poll = self.polls.announce_poll();
         self.directives.order = Some(SeminarOrder {
             end_count: self.chair.end_count,
@@ -227,43 +249,32 @@ impl Seminar {
     pub(crate) fn follow_presenter(&mut self, presenter: Option<(GrantId, &Announcement)>) {
         self.chair.handle_role_loss();
         self.polls.handle_role_loss();
+        self.title.handle_role_loss();
+        self.is_presenting = false;
         self.undo_history = UndoHistory::default();
         self.directives = Directives::default();
         let Some((grant, announcement)) = presenter else {
             return;
         };
         self.directives = announcement.summary.directives;
-        self.detect_missed_end(grant);
+        self.follow_announced_identity(grant);
         // Only the change acts, since a later queue may arrive before the next summary.
-        if self.directives.is_ended && !self.is_ended {
-            self.close_questions();
-            self.polls.remove_poll();
+        match self.directives.is_ended {
+            true if self.is_ended => {}
+            true => self.end_seminar(),
+            false => self.replies.follow_presenter(announcement),
         }
-        self.is_ended = self.directives.is_ended;
-        self.set_over(self.is_ended);
+        self.title.follow_presenter(announcement);
         self.polls.follow_presenter(announcement);
-        if let Some(Item::Replies(replies)) = announcement.get_item(ItemKind::Replies)
-            && !self.is_ended
-        {
-            self.replies.follow_presenter(replies);
+        if !announcement.is_item_pending(ItemKind::Queue) {
+            self.questions
+                .set_queue(match announcement.get_item(ItemKind::Queue) {
+                    Some(Item::Queue(queue)) => queue.clone(),
+                    _ => QuestionList::default(),
+                });
+            self.queue_author = Some(grant);
         }
-        let queue = match announcement.get_item(ItemKind::Queue) {
-            Some(Item::Queue(queue)) => queue.clone(),
-            _ if announcement.is_item_pending(ItemKind::Queue) => return,
-            _ => QuestionList::default(),
-        };
-        self.questions.set_queue(queue);
-        self.queue_author = Some(grant);
-    }
-
-    /// Handles an outage that hid both the end of a seminar and the start of the presenter's next one.
-    fn detect_missed_end(&mut self, grant: GrantId) {
-        let heard = self.directives.order.map(|order| (grant, order.end_count));
-        let previous = std::mem::replace(&mut self.heard_end_count, heard);
-        let has_ended = previous != heard && previous.is_some_and(|(other, _)| other == grant);
-        if has_ended && !self.is_ended && !self.directives.is_ended {
-            self.handle_expiry(Expiry::SeminarEnded);
-        }
+        self.follow_returned_entries();
     }
 
     /// A call ends when its question leaves the queue or its station is on air, which lowers a hand.
@@ -280,16 +291,6 @@ impl Seminar {
             _ => {}
         }
         self.chair.directives.called_id = None;
-    }
-
-    fn set_over(&mut self, is_over: bool) {
-        self.status.end_count += u32::from(is_over && !self.status.is_over);
-        self.status.is_over = is_over;
-    }
-
-    fn close_questions(&mut self) {
-        self.questions.dismiss_all_questions();
-        self.replies.replies = Arc::default();
     }
 
     fn find_question(&self, id: QuestionId) -> Result<&Question, CommandError> {

@@ -1,0 +1,261 @@
+//! A guess never removes an entry, and no entry enters a later seminar.
+
+use std::time::Duration;
+
+use lectern_types::ChairCommand::{ReserveSlot, SetSeminarEnded};
+use lectern_types::*;
+
+use crate::network::*;
+
+#[test]
+fn lecturer_that_missed_a_guest_s_talk_deletes_nothing() {
+    for is_restarted in [false, true] {
+        let mut network = Network::start_with_entries();
+        network.run_command(LECTURER, Command::ReleaseFloor);
+        network.hosts[LECTURER].is_downlink_cut = true;
+        network.request_floor(SUCCESSOR);
+        network.advance_s(57);
+        network.hosts[LECTURER].is_downlink_cut = false;
+        if is_restarted {
+            network.start_station(LECTURER);
+        }
+        network.take_role(LECTURER);
+        network.advance_s(10);
+        network.assert_entries();
+        assert_eq!(network.get_tally(LECTURER), [1, 0]);
+    }
+}
+
+#[test]
+fn lecturer_that_missed_a_successor_deletes_nothing() {
+    let mut network = Network::start_with_entries();
+    network.run_command(LECTURER, Command::ReleaseFloor);
+    network.stop_station(LECTURER);
+    network.take_role(SUCCESSOR);
+    network.stop_station(SUCCESSOR);
+    network.advance_s(60);
+    network.start_station(LECTURER);
+    network.take_role(LECTURER);
+    network.advance_s(10);
+    network.assert_entries();
+}
+
+#[test]
+fn unsent_question_outlasts_an_outage_that_hid_the_next_presenter() {
+    let mut network = Network::start();
+    network.hosts[CAMPUS].is_downlink_cut = true;
+    network
+        .submit_command(CAMPUS, Command::AskQuestion("Why?".into()))
+        .unwrap();
+    network
+        .submit_command(LECTURER, Command::ReleaseFloor)
+        .unwrap();
+    network.hosts[CAMPUS].is_downlink_cut = false;
+    network.advance_s(3);
+    network.hosts[CAMPUS].is_downlink_cut = true;
+    network.take_role(SUCCESSOR);
+    network.advance_s(50);
+    assert!(network.hosts[CAMPUS].view.seminar.is_over);
+    network.hosts[CAMPUS].is_downlink_cut = false;
+    network.advance_s(10);
+    network.assert_shown(&["Why?"], &[], None);
+}
+
+#[test]
+fn question_that_waits_for_a_presenter_outlasts_a_restart_and_the_end() {
+    for downtime_s in [50, 16 * 60] {
+        let mut network = Network::start();
+        network.run_command(LECTURER, Command::ReleaseFloor);
+        network.ask_question(CAMPUS, "First?");
+        network.stop_station(CAMPUS);
+        network.advance_s(downtime_s);
+        network.start_station(CAMPUS);
+        network.take_role(LECTURER);
+        network.ask_question(CAMPUS, "Second?");
+        network.assert_shown(&["First?", "Second?"], &[], None);
+    }
+}
+
+#[test]
+fn question_from_an_outage_is_sent_unless_it_preceded_the_end() {
+    let mut network = Network::start();
+    network.request_floor(SUCCESSOR);
+    network.request_floor(WITNESS);
+    network.hosts[CAMPUS].is_downlink_cut = true;
+    network.advance_s(20);
+    network.ask_question(CAMPUS, "Too late?");
+    network.run_chair_command(LECTURER, SetSeminarEnded(true));
+    network.run_command(LECTURER, Command::ReleasePresenter);
+    network.take_role(SUCCESSOR);
+    network.advance_s(10);
+    network.ask_question(CAMPUS, "Why?");
+    network.hosts[CAMPUS].is_downlink_cut = false;
+    network.advance_s(10);
+    network.assert_shown(&["Why?"], &[], None);
+}
+
+#[test]
+fn campus_that_missed_the_end_brings_nothing_to_the_next_seminar() {
+    for (is_restarted, end_count) in [(false, 1), (true, 1), (false, 2), (true, 2)] {
+        let mut network = Network::start_with_entries();
+        network.hosts[CAMPUS].is_downlink_cut = true;
+        network.ask_question(CAMPUS, "Unsent?");
+        let mut presenter = LECTURER;
+        for successor in [SUCCESSOR, WITNESS].into_iter().take(end_count) {
+            network.run_chair_command(presenter, SetSeminarEnded(true));
+            network.run_command(presenter, Command::ReleaseFloor);
+            network.take_role(successor);
+            presenter = successor;
+        }
+        if is_restarted {
+            network.start_station(CAMPUS);
+        }
+        network.hosts[CAMPUS].is_downlink_cut = false;
+        network.advance_s(3);
+        network.run_command(presenter, Command::ReleasePresenter);
+        network.take_role(CAMPUS);
+        network.assert_shown(&[], &[], None);
+        network.assert_title("");
+    }
+}
+
+#[test]
+fn speaker_that_misses_the_end_submits_nothing_to_the_next_seminar() {
+    let mut network = Network::start();
+    network.request_floor(CAMPUS);
+    network.hosts[CAMPUS].is_downlink_cut = true;
+    for is_ended in [true, false] {
+        network
+            .submit_command(LECTURER, Command::Chair(SetSeminarEnded(is_ended)))
+            .unwrap();
+    }
+    network.ask_question(CAMPUS, "Late?");
+    network.assert_shown(&[], &[], None);
+}
+
+#[test]
+fn campus_that_missed_the_release_and_the_idle_time_brings_nothing() {
+    let mut network = Network::start_with_entries();
+    network.stop_station(CAMPUS);
+    network.run_command(LECTURER, Command::ReleaseFloor);
+    network.advance_s(50);
+    network.take_role(SUCCESSOR);
+    network.start_station(CAMPUS);
+    network.ask_question(CAMPUS, "New?");
+    network.advance_s(10);
+    network.assert_shown(&["New?"], &[], None);
+}
+
+#[test]
+fn witness_of_the_end_removes_what_a_presenter_that_missed_it_announces() {
+    let mut network = Network::start_with_entries();
+    network.stop_station(CAMPUS);
+    network.run_chair_command(LECTURER, SetSeminarEnded(true));
+    network.run_command(LECTURER, Command::ReleaseFloor);
+    network.start_station(CAMPUS);
+    network.take_role(CAMPUS);
+    network.advance_s(15);
+    network.assert_shown(&[], &[], None);
+    network.ask_question(WITNESS, "New?");
+    network.assert_shown(&["New?"], &[], None);
+}
+
+#[test]
+fn ended_seminar_refuses_questions_until_the_next_presenter_or_for_15_minutes() {
+    for is_commanded in [true, false] {
+        let mut network = Network::start();
+        network.run_chair_command(LECTURER, SetSeminarEnded(is_commanded));
+        network.run_command(LECTURER, Command::ReleaseFloor);
+        network.advance_s(45);
+        let result = network.submit_command(CAMPUS, Command::AskQuestion("Late?".into()));
+        assert_eq!(result, Err(CommandError::SeminarEnded));
+        network.advance_s(15 * 60);
+        network.ask_question(CAMPUS, "Early?");
+        network.take_role(LECTURER);
+        network.assert_shown(&["Early?"], &[], None);
+    }
+}
+
+#[test]
+fn presenter_that_restarts_after_the_end_starts_no_seminar() {
+    let mut network = Network::start();
+    network.run_chair_command(LECTURER, SetSeminarEnded(true));
+    network.stop_station(LECTURER);
+    network.advance_s(8);
+    network.start_station(LECTURER);
+    network.take_role(LECTURER);
+    assert!(network.hosts.iter().all(|host| host.view.chair.is_ended));
+    network.run_chair_command(LECTURER, SetSeminarEnded(false));
+    assert!(network.hosts.iter().all(|host| !host.view.seminar.is_over));
+}
+
+#[test]
+fn reservation_ends_with_a_seminar_that_another_presenter_ends() {
+    let mut network = Network::start();
+    network.run_chair_command(LECTURER, ReserveSlot(true));
+    network.run_command(LECTURER, Command::ReleasePresenter);
+    network.take_role(SUCCESSOR);
+    network.run_chair_command(SUCCESSOR, SetSeminarEnded(true));
+    network.run_command(SUCCESSOR, Command::ReleaseFloor);
+    network.take_role(LECTURER);
+    assert!(
+        !network.hosts[CAMPUS]
+            .view
+            .chair
+            .floor_policy
+            .is_slot_reserved
+    );
+}
+
+#[test]
+fn requester_that_has_just_started_leaves_the_reserved_slot_free() {
+    let mut network = Network::start();
+    network.request_floor(SUCCESSOR);
+    network.request_floor(WITNESS);
+    network.run_chair_command(LECTURER, ReserveSlot(true));
+    for delay_ms in (0..400).step_by(13) {
+        network.advance_ms(delay_ms);
+        network.start_station(CAMPUS);
+        network.request_floor(CAMPUS);
+        assert_eq!(network.hosts[CAMPUS].floor.floor_status.grant(), None);
+    }
+}
+
+#[test]
+fn disk_that_is_read_after_16_minutes_of_presenting_is_merged() {
+    let mut network = Network::start_with_entries();
+    (0..4).for_each(|index| network.stop_station(index));
+    let (content, time) = network.hosts[LECTURER].disk.take().unwrap();
+    network.start_station(LECTURER);
+    network.take_role(LECTURER);
+    network.advance_s(16 * 60);
+    let now = network.now;
+    network
+        .get_station(LECTURER)
+        .restore_state(now, &content, now - time)
+        .unwrap();
+    network.start_station(CAMPUS);
+    network.advance_s(5);
+    network.assert_entries();
+}
+
+#[test]
+fn corrected_age_of_a_disk_reopens_its_seminar() {
+    for is_corrected_first in [true, false] {
+        let mut network = Network::start_with_entries();
+        (0..4).for_each(|index| network.stop_station(index));
+        let (content, time) = network.hosts[LECTURER].disk.take().unwrap();
+        network.hosts[LECTURER].disk = Some((content.clone(), time - Duration::from_secs(3600)));
+        network.start_station(LECTURER);
+        if !is_corrected_first {
+            network.take_role(LECTURER);
+        }
+        let now = network.now;
+        network
+            .get_station(LECTURER)
+            .restore_state(now, &content, now - time)
+            .unwrap();
+        network.take_role(LECTURER);
+        network.assert_entries();
+    }
+}

@@ -1,0 +1,7 @@
+//! Several seminars in a row, between whole stations with disks, outages and shutdowns.
+
+mod lifetime;
+mod migration;
+mod network;
+mod ordering;
+mod random_histories;

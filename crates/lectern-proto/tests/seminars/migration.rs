@@ -1,0 +1,70 @@
+//! State files that release 0.4.0 wrote.
+
+use lectern_types::*;
+
+use crate::network::*;
+
+const PRESENTER_FILE: &[u8] =
+    include_bytes!("../../../../tests/fixtures/0.4.0/seminar-files/presenter");
+const CAMPUS_FILE: &[u8] = include_bytes!("../../../../tests/fixtures/0.4.0/seminar-files/campus");
+/// The campus's file from 48 s after the presenter's release.
+const EXPIRED_CAMPUS_FILE: &[u8] =
+    include_bytes!("../../../../tests/fixtures/0.4.0/seminar-files/expired-campus");
+const FRAME_HEADER_BYTES: usize = 24;
+const CHECKSUM_BYTES: usize = 4;
+
+fn start_from_files(files: &[(usize, &[u8])]) -> Network {
+    let mut network = Network::start();
+    (0..4).for_each(|index| network.stop_station(index));
+    network.hosts[LECTURER].disk = None;
+    for &(index, file) in files {
+        let content = &file[FRAME_HEADER_BYTES..file.len() - CHECKSUM_BYTES];
+        network.hosts[index].disk = Some((content.into(), network.now));
+    }
+    (0..4).for_each(|index| network.start_station(index));
+    network.take_role(LECTURER);
+    network
+}
+
+#[test]
+fn presenter_s_file_opens_whole() {
+    let network = start_from_files(&[(LECTURER, PRESENTER_FILE)]);
+    network.assert_shown(&["Queued?"], &["Yes."], Some(PollPhase::Open));
+    network.assert_title("Optics");
+    let view = &network.hosts[LECTURER].view;
+    let tallies = view
+        .poll_records
+        .iter()
+        .map(|record| &record.tally.counts[..]);
+    assert_eq!(Vec::from_iter(tallies), [[1, 0, 0], [0, 1, 0]]);
+    assert_eq!(&*view.own_description, "Optics\nLecture 3");
+    assert!(view.chair.floor_policy.is_slot_reserved);
+}
+
+#[test]
+fn campus_s_file_opens_whole() {
+    let mut network = start_from_files(&[(CAMPUS, CAMPUS_FILE)]);
+    network.ask_question(CAMPUS, "Unsent?");
+    network.advance_s(10);
+    network.assert_shown(&["Queued?", "Unsent?"], &["Yes."], Some(PollPhase::Open));
+    assert_eq!(network.get_tally(LECTURER), [0, 1, 0]);
+}
+
+#[test]
+fn expired_entries_return_only_if_their_seminar_continued() {
+    let mut network = start_from_files(&[(CAMPUS, EXPIRED_CAMPUS_FILE)]);
+    network.ask_question(CAMPUS, "New?");
+    network.advance_s(10);
+    network.assert_shown(&["New?"], &[], None);
+
+    let network = start_from_files(&[(LECTURER, PRESENTER_FILE), (CAMPUS, EXPIRED_CAMPUS_FILE)]);
+    let view = &network.hosts[CAMPUS].view;
+    assert_eq!(
+        view.own_questions.last().unwrap().status,
+        QuestionStatus::Queued
+    );
+    assert_eq!(
+        view.own_answer.as_ref().unwrap().status,
+        AnswerStatus::Counted
+    );
+}

@@ -1,0 +1,114 @@
+//! Which seminar a station is in, and whether another presenter's seminar continues it.
+
+use lectern_types::{MAX_MERGED_ID_COUNT, SeminarId};
+use lectern_wire::state::{Predecessor, SeminarLineage, SeminarTag};
+
+/// What a presenter's seminar with another ID means for the own, running one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Succession {
+    /// The presenter knows of no end that this station can have missed.
+    Continued,
+    /// The own seminar has probably ended.
+    Expired,
+    /// A user has ended the own seminar.
+    Ended,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Identity {
+    /// The newest seminar, which may be over.
+    pub current: Option<(SeminarTag, SeminarLineage)>,
+    /// Its earlier IDs, oldest first.
+    pub merged_ids: Vec<SeminarId>,
+    pub ended_id: Option<SeminarId>,
+    /// Whether this station has heard no speaker for 45 s since it last heard a presenter.
+    pub has_idle_gap: bool,
+    pub next_id: u32,
+}
+
+impl Identity {
+    pub(crate) fn get_id(&self) -> Option<SeminarId> {
+        self.current.map(|(tag, _)| tag.id)
+    }
+
+    /// Lists every ID of the newest seminar.
+    pub(crate) fn iter_ids(&self) -> impl Iterator<Item = SeminarId> {
+        self.merged_ids.iter().copied().chain(self.get_id())
+    }
+
+    pub(crate) fn includes_id(&self, id: SeminarId) -> bool {
+        self.iter_ids().any(|own_id| own_id == id)
+    }
+
+    /// Records that the newest seminar also had `ids`.
+    pub(crate) fn merge_ids(&mut self, ids: impl IntoIterator<Item = SeminarId>) {
+        for id in ids {
+            if !self.includes_id(id) {
+                self.merged_ids.push(id);
+            }
+        }
+        let excess_count = self.merged_ids.len().saturating_sub(MAX_MERGED_ID_COUNT);
+        self.merged_ids.drain(..excess_count);
+    }
+
+    /// Returns the tag of this station's submissions, which tells the presenter what it continues.
+    pub(crate) fn get_submission_tag(&self) -> Option<SeminarTag> {
+        Some(SeminarTag {
+            id: self.get_id()?,
+            continued_id: self.merged_ids.last().copied(),
+        })
+    }
+
+    /// Compares the own, running seminar with one that has another ID and the given `lineage`.
+    pub(crate) fn find_succession(&self, lineage: SeminarLineage) -> Succession {
+        let (Some((tag, own)), Some(predecessor)) = (self.current, lineage.predecessor) else {
+            return Succession::Continued;
+        };
+        let is_continued = match self.includes_id(predecessor.id) {
+            // This station has heard a later presenter than the other one has.
+            _ if predecessor.rank < own.rank => true,
+            true => !predecessor.is_ended && !self.has_idle_gap,
+            false => predecessor.rank == own.rank,
+        };
+        if is_continued {
+            Succession::Continued
+        } else if predecessor.is_ended && predecessor.id == tag.id {
+            Succession::Ended
+        } else {
+            Succession::Expired
+        }
+    }
+
+    /// Makes the rank that of a presenter that takes the role at `unix_time_s`.
+    pub(crate) fn raise_rank(&mut self, unix_time_s: u32) {
+        if let Some((_, lineage)) = &mut self.current {
+            lineage.rank = lineage.rank.saturating_add(1).max(unix_time_s);
+        }
+    }
+
+    /// Returns a new seminar that follows the newest one, which a user or a timer has ended.
+    pub(crate) fn build_successor(&mut self, is_ended: bool) -> (SeminarTag, SeminarLineage) {
+        self.next_id = self.next_id.wrapping_add(1);
+        let tag = SeminarTag {
+            id: SeminarId(self.next_id),
+            continued_id: None,
+        };
+        let predecessor = self.current.map(|(tag, lineage)| Predecessor {
+            id: tag.id,
+            rank: lineage.rank,
+            is_ended,
+        });
+        let rank = predecessor.map_or(0, |predecessor| predecessor.rank);
+        (tag, SeminarLineage { rank, predecessor })
+    }
+
+    /// Announces that the own seminar continues the one with `id`. Only the presenter calls this.
+    pub(crate) fn announce_continuation(&mut self, id: SeminarId) {
+        if let Some((tag, lineage)) = &mut self.current
+            && tag.id != id
+        {
+            tag.continued_id = Some(id);
+            (lineage.predecessor).take_if(|other| other.id == id && !other.is_ended);
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! The stored form of a seminar, and its merge with what a new process has heard.
+
+use lectern_types::QuestionStatus;
+use lectern_wire::state::{ExpiredSeminar, Item, StoredSeminar, StoredState};
+
+use super::Seminar;
+use crate::expiry::Expiry;
+
+impl Seminar {
+    /// Returns the part of the stored state that belongs to the seminar.
+    pub(crate) fn build_stored_state(&self) -> StoredState {
+        let items = [
+            Item::Title(self.title.text.clone()),
+            Item::Replies(self.replies.replies.clone()),
+        ];
+        StoredState {
+            questions: self.questions.stored.clone(),
+            polls: self.polls.build_stored_polls(),
+            items: items.into_iter().filter(|item| !item.is_empty()).collect(),
+            is_slot_reserved: self.chair.directives.is_slot_reserved,
+            is_ended: self.is_ended,
+            vacancy: None,
+            presenter_nonce: None,
+            seminar: Some(StoredSeminar {
+                identity: self.identity.current,
+                merged_ids: self.identity.merged_ids.clone(),
+                ended_id: self.identity.ended_id,
+                has_idle_gap: self.identity.has_idle_gap,
+                expired: self.expired.clone(),
+                waiting_ids: self.questions.waiting_ids.clone(),
+                removed_reply_ids: self.replies.removed_ids.clone(),
+                replaced_title_checksums: self.title.replaced_checksums.clone(),
+            }),
+        }
+    }
+
+    /// Returns what a file of release 0.4.0 from `unix_time_s` lacks. Its entries get an ID of their own.
+    pub(crate) fn build_migrated_seminar(
+        &mut self,
+        state: &StoredState,
+        unix_time_s: u32,
+    ) -> StoredSeminar {
+        let (tag, mut lineage) = self.identity.build_successor(false);
+        (lineage.rank, lineage.predecessor) = (unix_time_s, None);
+        let own_questions = state.questions.own_questions.iter();
+        let unsent_questions = own_questions.filter(|own| own.status == QuestionStatus::Sending);
+        StoredSeminar {
+            identity: Some((tag, lineage)),
+            waiting_ids: unsent_questions.map(|own| own.question.id).collect(),
+            ..Default::default()
+        }
+    }
+
+    /// Merges `state`, whose timers have run out with `expiry`, if any.
+    ///
+    /// The stored seminar first follows the one that this process is in, as if it had heard its presenter.
+    pub(crate) fn restore_state(&mut self, state: StoredState, expiry: Option<Expiry>) {
+        let mut stored = Self::from_stored_state(state);
+        if let Some(expiry) = expiry {
+            stored.handle_expiry(expiry);
+        } else if stored.is_running()
+            && self.end_count == 0
+            && stored
+                .identity
+                .iter_ids()
+                .any(|id| self.expired.ids.contains(&id))
+        {
+            // An earlier call took the same state for older than it is.
+            if self.is_over {
+                (self.identity.current, self.is_over) = (stored.identity.current, false);
+            }
+            self.reopen_expired_seminar();
+        }
+        match self.identity.current {
+            Some(identity) => {
+                stored.follow_identity(identity);
+                if self.is_ended {
+                    stored.end_seminar();
+                } else if self.is_over && stored.is_running() {
+                    stored.hide_seminar();
+                }
+                // The same seminar is ended on the disk, and no presenter has been heard since.
+                if stored.is_ended && self.queue_author.is_none() {
+                    (self.is_ended, self.is_over) = (true, true);
+                }
+            }
+            None if self.is_over => stored.handle_expiry(Expiry::PresenterTimedOut),
+            None => {
+                self.identity.current = stored.identity.current;
+                self.identity.has_idle_gap |= stored.identity.has_idle_gap;
+                self.is_over = stored.is_closed();
+                self.is_ended = stored.is_ended;
+            }
+        }
+        self.merge_seminar(stored);
+    }
+
+    fn from_stored_state(state: StoredState) -> Self {
+        let (mut seminar, stored) = (Self::new("".into(), 0), state.seminar.unwrap_or_default());
+        seminar.questions.restore_questions(state.questions);
+        seminar.questions.waiting_ids = stored.waiting_ids;
+        seminar.polls.restore_polls(state.polls);
+        seminar.replies.removed_ids = stored.removed_reply_ids;
+        seminar.title.replaced_checksums = stored.replaced_title_checksums;
+        for item in state.items {
+            match item {
+                Item::Title(title) => seminar.title.text = title,
+                Item::Replies(replies) => seminar.replies.replies = replies,
+                _ => {}
+            }
+        }
+        let identity = &mut seminar.identity;
+        (identity.current, identity.merged_ids) = (stored.identity, stored.merged_ids);
+        (identity.ended_id, identity.has_idle_gap) = (stored.ended_id, stored.has_idle_gap);
+        let is_expired = (identity.get_id()).is_some_and(|id| stored.expired.ids.contains(&id));
+        (seminar.is_ended, seminar.is_over) = (state.is_ended, state.is_ended || is_expired);
+        seminar.chair.directives.is_slot_reserved = state.is_slot_reserved;
+        seminar.expired = stored.expired;
+        seminar
+    }
+
+    /// Adds the entries of `stored`, which is in the same seminar.
+    fn merge_seminar(&mut self, stored: Self) {
+        self.identity.merge_ids(stored.identity.merged_ids);
+        self.identity.ended_id = self.identity.ended_id.or(stored.identity.ended_id);
+        if self.is_running() {
+            let id = self.identity.get_id();
+            self.identity
+                .ended_id
+                .take_if(|ended_id| Some(*ended_id) == id);
+        }
+        if self.expired == ExpiredSeminar::default() {
+            self.expired = stored.expired;
+        }
+        self.questions
+            .waiting_ids
+            .extend(stored.questions.waiting_ids);
+        self.questions.restore_questions(stored.questions.stored);
+        self.polls.restore_polls(stored.polls.build_stored_polls());
+        self.replies.remove_replies(&stored.replies.removed_ids);
+        self.replies.restore_replies(&stored.replies.replies);
+        if self.title.replaced_checksums.is_empty() {
+            self.title.replaced_checksums = stored.title.replaced_checksums;
+        }
+        self.restore_title(stored.title.text);
+        self.chair.directives.is_slot_reserved |= stored.chair.directives.is_slot_reserved;
+    }
+}

@@ -1,0 +1,147 @@
+//! What tells one seminar from another, and the items that return its replies and its title.
+
+use std::sync::Arc;
+
+use bytes::BufMut;
+use lectern_types::limits::MAX_TITLE_BYTES;
+use lectern_types::{QuestionId, Reply, SeminarId};
+use serde::{Deserialize, Serialize};
+
+use super::item::{MAX_REPLY_COUNT, read_replies, write_replies};
+use super::list::{read_flag, read_option, read_string, write_option, write_string};
+use crate::{ParseError, Reader};
+
+/// The seminar to which a station's items or submissions belong.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SeminarTag {
+    /// The seminar.
+    pub id: SeminarId,
+    /// An earlier ID of the same seminar, which was still running when `id` appeared.
+    pub continued_id: Option<SeminarId>,
+}
+
+impl SeminarTag {
+    /// Appends the on-air form.
+    pub fn write(&self, bytes: &mut Vec<u8>) {
+        write_seminar_id(bytes, self.id);
+        write_option(bytes, self.continued_id, write_seminar_id);
+    }
+
+    /// Reads the output of [`Self::write`].
+    pub fn read(reader: &mut Reader<'_>) -> Result<Self, ParseError> {
+        Ok(Self {
+            id: read_seminar_id(reader)?,
+            continued_id: read_option(reader, read_seminar_id)?,
+        })
+    }
+}
+
+/// The position of a presenter's seminar among all seminars.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SeminarLineage {
+    /// It rises with each presenter and with each seminar.
+    pub rank: u32,
+    /// The previous seminar, if it ended within 15 minutes before this one.
+    pub predecessor: Option<Predecessor>,
+}
+
+/// A seminar that the first presenter of the next one took for ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Predecessor {
+    /// The seminar.
+    pub id: SeminarId,
+    /// Its last rank that this presenter heard.
+    pub rank: u32,
+    /// Whether a user ended it, as opposed to the timer that follows a release.
+    pub is_ended: bool,
+}
+
+/// Replies that the presenter lacks, and replies of an ended seminar that it lists.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ReplyChanges {
+    /// Consecutive replies, oldest first.
+    pub replies: Arc<[Reply]>,
+    /// The question of the reply that follows them, or `None` if they are the newest.
+    pub next_id: Option<QuestionId>,
+    /// The questions whose replies a user removed by ending their seminar.
+    pub removed_ids: Vec<QuestionId>,
+}
+
+/// A title that is newer than the presenter's.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TitleOffer {
+    /// The title.
+    pub title: Arc<str>,
+    /// [`Self::compute_checksum`] of the title that the sender heard the presenter announce.
+    pub replaced_checksum: u32,
+}
+
+impl TitleOffer {
+    /// Returns the CRC-32 of `title`.
+    pub fn compute_checksum(title: &str) -> u32 {
+        crc32fast::hash(title.as_bytes())
+    }
+}
+
+pub(super) fn write_seminar_id(bytes: &mut Vec<u8>, id: SeminarId) {
+    bytes.put_u32(id.0);
+}
+
+pub(super) fn read_seminar_id(reader: &mut Reader<'_>) -> Result<SeminarId, ParseError> {
+    reader.read_u32().map(SeminarId)
+}
+
+pub(super) fn write_lineage(bytes: &mut Vec<u8>, lineage: SeminarLineage) {
+    bytes.put_u32(lineage.rank);
+    write_option(bytes, lineage.predecessor, |bytes, predecessor| {
+        write_seminar_id(bytes, predecessor.id);
+        bytes.put_u32(predecessor.rank);
+        bytes.put_u8(predecessor.is_ended.into());
+    });
+}
+
+pub(super) fn read_lineage(reader: &mut Reader<'_>) -> Result<SeminarLineage, ParseError> {
+    Ok(SeminarLineage {
+        rank: reader.read_u32()?,
+        predecessor: read_option(reader, |reader| {
+            Ok(Predecessor {
+                id: read_seminar_id(reader)?,
+                rank: reader.read_u32()?,
+                is_ended: read_flag(reader)?,
+            })
+        })?,
+    })
+}
+
+/// The IDs have no count, so that the largest reply fits the body of a short grant.
+pub(super) fn write_reply_changes(bytes: &mut Vec<u8>, changes: &ReplyChanges) {
+    write_replies(bytes, &changes.replies);
+    write_option(bytes, changes.next_id, |bytes, id| bytes.put_u64(id.0));
+    for id in &changes.removed_ids {
+        bytes.put_u64(id.0);
+    }
+}
+
+pub(super) fn read_reply_changes(reader: &mut Reader<'_>) -> Result<ReplyChanges, ParseError> {
+    let mut changes = ReplyChanges {
+        replies: read_replies(reader)?,
+        next_id: read_option(reader, |reader| reader.read_u64().map(QuestionId))?,
+        removed_ids: Vec::new(),
+    };
+    while !reader.is_empty() && changes.removed_ids.len() < MAX_REPLY_COUNT {
+        changes.removed_ids.push(QuestionId(reader.read_u64()?));
+    }
+    Ok(changes)
+}
+
+pub(super) fn write_title_offer(bytes: &mut Vec<u8>, offer: &TitleOffer) {
+    write_string(bytes, &offer.title);
+    bytes.put_u32(offer.replaced_checksum);
+}
+
+pub(super) fn read_title_offer(reader: &mut Reader<'_>) -> Result<TitleOffer, ParseError> {
+    Ok(TitleOffer {
+        title: read_string(reader, MAX_TITLE_BYTES)?.into(),
+        replaced_checksum: reader.read_u32()?,
+    })
+}
