@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use lectern_codec::{Picture, PictureSize, SlideFiles, load_image};
+use lectern_codec::{Picture, PictureSize, SlideFiles};
 use serde::{Deserialize, Serialize};
 
 use crate::pdf::PdfFile;
@@ -13,7 +13,7 @@ pub struct Document(Content);
 
 enum Content {
     Pdf(PathBuf, PdfFile),
-    Images(SlideFiles),
+    Images(PathBuf, SlideFiles),
 }
 
 /// What is known about a deck once it is open.
@@ -44,7 +44,7 @@ impl Document {
     /// Opens the deck of `source`.
     pub fn from_source(source: &DeckSource) -> Result<Self, DeckError> {
         let document = Self(if source.is_directory() {
-            Content::Images(SlideFiles::list(&source.path)?)
+            Content::Images(source.path.clone(), SlideFiles::list(&source.path)?)
         } else {
             Content::Pdf(source.path.clone(), PdfFile::open(source)?)
         });
@@ -58,7 +58,7 @@ impl Document {
     pub fn get_page_count(&self) -> usize {
         match &self.0 {
             Content::Pdf(_, pdf) => pdf.get_page_count(),
-            Content::Images(files) => files.paths.len(),
+            Content::Images(_, files) => files.get_page_count(),
         }
     }
 
@@ -68,7 +68,7 @@ impl Document {
             page_count: self.get_page_count(),
             warning: match &self.0 {
                 Content::Pdf(..) => None,
-                Content::Images(files) => files.describe_unsupported_files(),
+                Content::Images(_, files) => files.describe_unsupported_files(),
             },
         }
     }
@@ -83,18 +83,22 @@ impl Document {
             let number = index + 1;
             return Err(DeckError::Other(format!("the deck has no page {number}")));
         }
+        let format_page_id = |path: &Path| format!("page:{bounds}:{index}:{}", path.display());
         Ok(match &self.0 {
             Content::Pdf(path, pdf) => {
                 let (picture, warning) = pdf.render_page(index, bounds)?;
                 RenderedPage {
                     picture,
-                    content_id: format!("page:{bounds}:{index}:{}", path.display()),
+                    content_id: format_page_id(path),
                     warning,
                 }
             }
-            Content::Images(files) => RenderedPage {
-                picture: load_image(&files.paths[index], bounds)?,
-                content_id: format!("image:{bounds}:{}", files.paths[index].display()),
+            Content::Images(path, files) => RenderedPage {
+                picture: files.load_page(index, bounds)?,
+                content_id: match files.find_page_path(index) {
+                    Some(path) => format!("image:{bounds}:{}", path.display()),
+                    None => format_page_id(path),
+                },
                 warning: None,
             },
         })

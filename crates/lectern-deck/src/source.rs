@@ -6,11 +6,12 @@ use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use lectern_codec::SlideFiles;
 use nix::sys::memfd::{MFdFlags, memfd_create};
 
 use crate::{DeckError, MAX_DECK_BYTES};
 
-/// A directory of images, or a snapshot of a PDF file.
+/// A directory of images, one image, or a snapshot of a PDF file.
 ///
 /// The snapshot is in memory, so neither a later change of the file nor its disk affects the deck.
 #[derive(Clone)]
@@ -20,10 +21,10 @@ pub struct DeckSource {
 }
 
 impl DeckSource {
-    /// Copies the file at `path` without parsing it, or refers to the directory at `path`.
+    /// Copies the file at `path` without parsing it, or refers to the directory or the image at `path`.
     pub fn read(path: &Path) -> Result<Self, DeckError> {
         let (metadata, path) = (path.metadata()?, std::path::absolute(path)?);
-        if metadata.is_dir() {
+        if metadata.is_dir() || metadata.is_file() && SlideFiles::is_still_image(&path) {
             let snapshot = None;
             Ok(Self { path, snapshot })
         } else if !metadata.is_file() {
@@ -42,7 +43,7 @@ impl DeckSource {
         Ok(Self { path, snapshot })
     }
 
-    /// Returns whether the deck is a directory of images.
+    /// Returns whether the deck is a directory of images, or one image.
     pub fn is_directory(&self) -> bool {
         self.snapshot.is_none()
     }

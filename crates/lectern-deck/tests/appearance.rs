@@ -211,3 +211,64 @@ fn placeholder_names_its_page() {
     assert_eq!(first.warning, None);
     assert_ne!(first.picture, second.picture);
 }
+
+/// Renders a page that fills layer 90.
+fn render_layer(layer_entries: &str, configuration: &str) -> RenderedPage {
+    let entries = "/MediaBox[0 0 480 270]/Resources<</Properties<</L 90 0 R>>>>";
+    let content = format!("/OC/L BDC {PAGE_FILL} EMC");
+    let objects = format!(
+        "90 0 obj\n<</Type/OCG/Name(Solution){layer_entries}>>\nendobj\n91 0 obj\n<</Type/OCG/Name(Removed)>>\nendobj\ntrailer"
+    );
+    let text = String::from_utf8(write_pdf(&[(entries, "", &content)], &[]))
+        .unwrap()
+        .replace(
+            "/Catalog",
+            &format!("/Catalog/OCProperties<</OCGs[90 0 R]/D<<{configuration}>>>>"),
+        )
+        .replace("trailer", &objects);
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, text).unwrap();
+    let document = Document::open(file.path()).unwrap();
+    document.render_page(0, PictureSize::new(480, 270)).unwrap()
+}
+
+#[test]
+fn layer_is_drawn_only_if_a_viewer_shows_it() {
+    let usage = "/Usage<</View<</ViewState/OFF>>/Print<</PrintState/ON>>>>";
+    for (layer_entries, configuration, is_visible) in [
+        ("", "/OFF[91 0 R]", true),
+        ("", "/BaseState/OFF/ON[90 0 R]", true),
+        ("", "/BaseState/OFF", false),
+        ("", "/OFF[91 0 R 90 0 R]", false),
+        ("", "/OFF[99 0 R null 90 0 R]", false),
+        (
+            usage,
+            "/ON[90 0 R]/AS[<</Event/View/OCGs[90 0 R]/Category[/View]>>]",
+            false,
+        ),
+    ] {
+        let pixel_count = count_dark_pixels(&render_layer(layer_entries, configuration));
+        assert_eq!(pixel_count > 0, is_visible, "{configuration}");
+    }
+}
+
+#[test]
+fn damaged_image_has_a_warning() {
+    let image = "/Subtype/Image/Width 1/Height 1/ColorSpace/DeviceGray/BitsPerComponent 8/Filter/FlateDecode";
+    // One stored block with the byte `A`, and its checksum or another.
+    let entries = "/MediaBox[0 0 480 270]/Resources<</XObject<</X 3 0 R>>>>";
+    let mut data = write_pdf(
+        &[(entries, "", "99 0 0 99 0 0 cm/X Do")],
+        &[(image.into(), "_".repeat(12))],
+    );
+    let offset = data.iter().position(|&byte| byte == b'_').unwrap();
+    for (checksum, is_damaged) in [(0x42, false), (0x43, true)] {
+        data[offset..offset + 12]
+            .copy_from_slice(&[0x78, 1, 1, 1, 0, 0xfe, 0xff, b'A', 0, 0x42, 0, checksum]);
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, &data).unwrap();
+        let document = Document::open(file.path()).unwrap();
+        let page = document.render_page(0, PictureSize::new(480, 270)).unwrap();
+        assert_eq!(page.warning.is_some(), is_damaged, "{:?}", page.warning);
+    }
+}

@@ -1,9 +1,11 @@
 //! Finds the slides among the files of a directory, and orders them.
 
+use std::fs::File;
+use std::io::Read;
 use std::path::{Path, PathBuf};
 
-use super::image_file::check_image_header;
-use crate::CodecError;
+use super::image_file::{load_page, read_image_header};
+use crate::{CodecError, Picture, PictureSize};
 
 /// The extensions of slides. The format is read from a file's content.
 const SLIDE_EXTENSIONS: [&str; 12] = [
@@ -14,19 +16,28 @@ const UNSUPPORTED_EXTENSIONS: [&str; 10] = [
     "avif", "emf", "eps", "heic", "heif", "jp2", "jxl", "psd", "svg", "wmf",
 ];
 
-/// The image files of a directory.
+/// The chunk that makes a PNG file an animation is within this many bytes of its start.
+const PNG_HEADER_BYTES: u64 = 4096;
+
+/// The image files of a directory, or one image file.
 pub struct SlideFiles {
     /// The absolute paths of the slides, in natural order.
     pub paths: Vec<PathBuf>,
+    /// For each page, the index of its path, and its offset if it is a later page of a TIFF file.
+    pages: Vec<(usize, Option<u64>)>,
     unsupported_paths: Vec<PathBuf>,
 }
 
 impl SlideFiles {
-    /// Lists `directory`, and checks the header of each image.
+    /// Lists `directory`, which may also be one image, and checks the header of each image.
     pub fn list(directory: &Path) -> Result<Self, CodecError> {
         let mut paths: Vec<PathBuf> = std::path::absolute(directory)
-            .and_then(std::fs::read_dir)
-            .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect())
+            .and_then(
+                |path| match path.is_file() && Self::has_image_extension(&path) {
+                    true => Ok(vec![path]),
+                    false => path.read_dir()?.map(|entry| Ok(entry?.path())).collect(),
+                },
+            )
             .map_err(|cause| CodecError::UnreadableDirectory {
                 path: directory.to_owned(),
                 cause,
@@ -39,11 +50,47 @@ impl SlideFiles {
         if paths.is_empty() {
             return Err(CodecError::EmptyDirectory(directory.to_owned()));
         }
-        paths.iter().try_for_each(|path| check_image_header(path))?;
+        let mut pages = Vec::new();
+        for (index, path) in paths.iter().enumerate() {
+            let offsets = read_image_header(path)?.into_iter().map(Some);
+            pages.extend(
+                [None]
+                    .into_iter()
+                    .chain(offsets)
+                    .map(|offset| (index, offset)),
+            );
+        }
         Ok(Self {
             paths,
+            pages,
             unsupported_paths,
         })
+    }
+
+    /// Returns the number of pages. A TIFF file may have several.
+    pub fn get_page_count(&self) -> usize {
+        self.pages.len()
+    }
+
+    /// Returns the file of page `index`, if that is the file's first page.
+    pub fn find_page_path(&self, index: usize) -> Option<&Path> {
+        let (path_index, offset) = self.pages[index];
+        offset.is_none().then(|| &*self.paths[path_index])
+    }
+
+    /// Applies [`crate::load_image`] to page `index`.
+    pub fn load_page(&self, index: usize, bounds: PictureSize) -> Result<Picture, CodecError> {
+        let (path_index, offset) = self.pages[index];
+        load_page(&self.paths[path_index], offset, bounds)
+    }
+
+    /// Returns whether the regular file at `path` is a slide that cannot be played as an animation.
+    pub fn is_still_image(path: &Path) -> bool {
+        let mut header = Vec::new();
+        _ = File::open(path).and_then(|file| file.take(PNG_HEADER_BYTES).read_to_end(&mut header));
+        let is_animated_png = header.starts_with(b"\x89PNG")
+            && header.windows(8).any(|bytes| bytes == b"\0\0\0\x08acTL");
+        is_visible_file(path, &SLIDE_EXTENSIONS) && !header.starts_with(b"GIF") && !is_animated_png
     }
 
     /// Returns whether `path` is named like an image, of a supported format or not.

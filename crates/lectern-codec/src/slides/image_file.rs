@@ -2,6 +2,7 @@
 
 use std::error::Error;
 use std::fs;
+use std::io::{BufRead, BufReader, Cursor, Read, Seek};
 use std::path::Path;
 
 use image::{DynamicImage, ImageDecoder, ImageFormat, ImageReader, RgbaImage};
@@ -10,6 +11,7 @@ use zune_jpeg::JpegDecoder;
 use zune_jpeg::zune_core::bytestream::ZCursor;
 use zune_jpeg::zune_core::options::DecoderOptions;
 
+use super::tiff_pages::{list_later_pages, select_page};
 use crate::{CodecError, Picture, PictureSize};
 
 /// The limit of a file's size, and of its pixels both as stored and as RGBA.
@@ -17,11 +19,20 @@ const MAX_IMAGE_BYTES: u64 = 256 << 20;
 /// Bounds the resampling filters, whose size is proportional to a side.
 const MAX_SIDE: u32 = 32_768;
 
-type ImageResult<T> = Result<T, Box<dyn Error + Send + Sync>>;
+pub(super) type ImageResult<T> = Result<T, Box<dyn Error + Send + Sync>>;
 
 /// Loads an image upright and over white, scaled down in proportion if it exceeds `bounds`.
 pub fn load_image(path: &Path, bounds: PictureSize) -> Result<Picture, CodecError> {
-    let image = name_file(path, decode_upright(path))?;
+    load_page(path, None, bounds)
+}
+
+/// Like [`load_image`], but `page_offset` selects a later page of a TIFF file.
+pub(super) fn load_page(
+    path: &Path,
+    page_offset: Option<u64>,
+    bounds: PictureSize,
+) -> Result<Picture, CodecError> {
+    let image = name_file(path, decode_upright(path, page_offset))?;
     let original_size = PictureSize::new(image.width(), image.height());
     let size = original_size.scale_by(original_size.get_fit_factor(bounds).min(1.0));
     let mut rgba = image.into_raw();
@@ -32,9 +43,13 @@ pub fn load_image(path: &Path, bounds: PictureSize) -> Result<Picture, CodecErro
     ))
 }
 
-/// Checks the format and the size of an image without decoding it.
-pub(super) fn check_image_header(path: &Path) -> Result<(), CodecError> {
-    name_file(path, open_decoder(path).map(drop))
+/// Checks the format and the size of an image without decoding it, and returns the offsets of its later pages.
+pub(super) fn read_image_header(path: &Path) -> Result<Vec<u64>, CodecError> {
+    let read_header = || match open_decoder(path, BufReader::new(open_file(path)?))? {
+        (_, Some(ImageFormat::Tiff)) => list_later_pages(path),
+        _ => Ok(Vec::new()),
+    };
+    name_file(path, read_header())
 }
 
 fn name_file<T>(path: &Path, result: ImageResult<T>) -> Result<T, CodecError> {
@@ -44,7 +59,7 @@ fn name_file<T>(path: &Path, result: ImageResult<T>) -> Result<T, CodecError> {
     })
 }
 
-fn open_decoder(path: &Path) -> ImageResult<(impl ImageDecoder, Option<ImageFormat>)> {
+fn open_file(path: &Path) -> ImageResult<fs::File> {
     let metadata = fs::metadata(path)?;
     if !metadata.is_file() {
         return Err("it is not a regular file".into());
@@ -52,7 +67,18 @@ fn open_decoder(path: &Path) -> ImageResult<(impl ImageDecoder, Option<ImageForm
     if metadata.len() > MAX_IMAGE_BYTES {
         return Err(format!("the file is larger than {} MiB", MAX_IMAGE_BYTES >> 20).into());
     }
-    let reader = ImageReader::open(path)?.with_guessed_format()?;
+    Ok(fs::File::open(path)?)
+}
+
+fn open_decoder<'a>(
+    path: &Path,
+    input: impl BufRead + Seek + 'a,
+) -> ImageResult<(impl ImageDecoder + 'a, Option<ImageFormat>)> {
+    let mut reader = ImageReader::new(input);
+    if let Ok(format) = ImageFormat::from_path(path) {
+        reader.set_format(format);
+    }
+    let reader = reader.with_guessed_format()?;
     let format = reader.format();
     let decoder = reader.into_decoder()?;
     let (width, height) = decoder.dimensions();
@@ -70,8 +96,19 @@ fn open_decoder(path: &Path) -> ImageResult<(impl ImageDecoder, Option<ImageForm
     Ok((decoder, format))
 }
 
-fn decode_upright(path: &Path) -> ImageResult<RgbaImage> {
-    let (mut decoder, format) = open_decoder(path)?;
+fn decode_upright(path: &Path, page_offset: Option<u64>) -> ImageResult<RgbaImage> {
+    let mut file = open_file(path)?;
+    let Some(offset) = page_offset else {
+        return decode_input(path, BufReader::new(file));
+    };
+    let mut data = Vec::new();
+    file.read_to_end(&mut data)?;
+    select_page(&mut data, offset)?;
+    decode_input(path, Cursor::new(data))
+}
+
+fn decode_input(path: &Path, input: impl BufRead + Seek) -> ImageResult<RgbaImage> {
+    let (mut decoder, format) = open_decoder(path, input)?;
     let describe_damage =
         |cause: &dyn Error| format!("it is truncated or damaged ({})", cause.to_string().trim());
     if format == Some(ImageFormat::Jpeg) {

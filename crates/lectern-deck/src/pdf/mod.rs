@@ -2,6 +2,8 @@
 
 mod fonts;
 mod glyphs;
+mod images;
+mod layers;
 mod poppler;
 
 use std::collections::VecDeque;
@@ -22,6 +24,8 @@ use crate::DeckError;
 use crate::source::{DeckSource, read_memory_file};
 use fonts::find_missing_font;
 use glyphs::describe_missing_glyphs;
+use images::has_damaged_image;
+use layers::build_layer_update;
 use poppler::PageProcess;
 
 /// While pages are requested in order, this many later ones are drawn during the caller's encoding.
@@ -71,8 +75,13 @@ impl PdfFile {
                 "{page_count} of its {expected_count} pages can be read"
             )));
         }
+        let data: &[u8] = pdf.data().as_ref();
+        let source = match build_layer_update(&pdf, data) {
+            Some(update) => DeckSource::from_content(data.chain(&*update), source.path.clone())?,
+            None => source.clone(),
+        };
         Ok(Self {
-            source: source.clone(),
+            source,
             pdf,
             prefetch: Mutex::default(),
         })
@@ -101,7 +110,7 @@ impl PdfFile {
                 "the page's content cannot be read".into(),
             ));
         }
-        let warning = match is_damaged {
+        let warning = match is_damaged || has_damaged_image(page) {
             true => Some("its content is damaged, and parts may be missing".into()),
             // A fault of the check must not cost a page that poppler can draw.
             false => catch_unwind(AssertUnwindSafe(|| check_text(page)))
