@@ -8,6 +8,7 @@ import {
   clickButton,
   clickSettled,
   dragMouse,
+  holdNextRequest,
   launchBrowser,
   moveMouse,
   waitForScreenSample,
@@ -117,14 +118,13 @@ describe("a slip of a finger", () => {
     );
     await page.reload();
     await page.locator("#screen.editable").waitFor();
-    let releaseState, releaseRequest;
+    let releaseState;
     stateGate = new Promise((resolve) => (releaseState = resolve));
-    const requestGate = new Promise((resolve) => (releaseRequest = resolve));
-    await page.route("**/api/focus", (route) => requestGate.then(() => route.continue()), { times: 1 });
+    const releaseRequest = await holdNextRequest(page, "/api/focus");
     await dragMouse(page, [0.1, 0.1], [0.3, 0.3]);
     await page.keyboard.type("First\n");
     await waitForInputToSettle();
-    releaseRequest();
+    await releaseRequest();
     await waitForInputToSettle();
     await waitForLabels("First");
     await dragMouse(page, [0.5, 0.5], [0.7, 0.7]);
@@ -136,16 +136,14 @@ describe("a slip of a finger", () => {
   it("keeps a drag that starts before a new slide is on air, and refuses one that ends before then", async () => {
     const page = await lecturer.presentSlides();
     const { code: firstCode } = await page.evaluate(() => window.screenSamples.at(-1));
-    let releaseTurn;
-    const turnGate = new Promise((resolve) => (releaseTurn = resolve));
-    await page.route("**/api/deck/page", (route) => turnGate.then(() => route.continue()), { times: 1 });
+    const releaseTurn = await holdNextRequest(page, "/api/deck/page");
     await page.keyboard.press("PageDown");
     await page.locator('#screen img[alt="Slide 2"]').waitFor();
     await dragMouse(page, [0.5, 0.5], [0.7, 0.7]);
     await moveMouse(page, 0.1, 0.1);
     await page.mouse.down();
     await waitForText(page, "#messages", "Mark the area again");
-    releaseTurn();
+    await releaseTurn();
     await waitForScreenSample(page, 0, ({ code }) => code === firstCode + 1);
     await waitForInputToSettle();
     await moveMouse(page, 0.3, 0.3);

@@ -165,6 +165,26 @@ export async function openSlideFiles(page, files) {
   await response;
 }
 
+/**
+ * Delays the page's next request for `path` until the returned function is called. A request that follows
+ * `page.route` at once can miss its handler.
+ */
+export async function holdNextRequest(page, path) {
+  const gate = await page.evaluateHandle((heldPath) => {
+    const [{ fetch }, handle] = [window, {}];
+    const release = new Promise((resolve) => (handle.open = resolve));
+    window.fetch = async (url, options) => {
+      if (url === heldPath) {
+        window.fetch = fetch;
+        await release;
+      }
+      return fetch(url, options);
+    };
+    return handle;
+  }, path);
+  return () => gate.evaluate(({ open }) => open());
+}
+
 /** Moves the mouse to fractions of the shared screen's width and height. */
 export async function moveMouse(page, x, y) {
   const box = await page.locator("#screen").boundingBox();
