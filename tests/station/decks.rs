@@ -3,6 +3,8 @@
 mod disks;
 mod handout;
 mod placeholder;
+mod revisions;
+mod sources;
 
 use std::fs;
 use std::net::SocketAddr;
@@ -28,6 +30,7 @@ const EXPANDING_PAGE: (&str, &str, &str) = (
     "/Filter[/AHx/RL/RL/RL/RL/RL/RL]",
     "8181 0806040200808080808080>",
 );
+const DAMAGED_PAGE: (&str, &str, &str) = (PAGE_BOX, "/Filter/FlateDecode", "damaged");
 
 fn create_blank_deck(page_count: usize) -> Vec<u8> {
     write_pdf(&vec![(PAGE_BOX, "", ""); page_count], &[])

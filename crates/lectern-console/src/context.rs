@@ -12,6 +12,7 @@ use lectern_types::{ChairCommand, Command};
 use serde_json::{Value, json};
 
 use crate::classroom::Classroom;
+use crate::deck_work::DeckWork;
 use crate::download::Downloads;
 use crate::error::ApiError;
 use crate::fanout::Fanout;
@@ -22,6 +23,7 @@ use crate::lease::FloorLease;
 pub(crate) struct Context {
     pub station: StationHandle,
     pub lease: FloorLease,
+    pub deck_work: DeckWork,
     pub fanout: Arc<Fanout>,
     pub classroom: Option<Arc<Classroom>>,
     pub archive: Option<Arc<tokio::sync::Mutex<Archive>>>,

@@ -1,9 +1,11 @@
 //! Ties a floor request to the browser tabs that made it.
 
 use std::collections::HashMap;
+use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
+use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep_until};
 
 /// Long enough for a reloaded page to take over, and short enough that every station sees the
@@ -16,10 +18,23 @@ pub(crate) struct FloorLease(Arc<Mutex<Owners>>);
 
 #[derive(Default)]
 struct Owners {
-    /// The end of each lease, by client ID.
-    deadlines: HashMap<String, Instant>,
+    /// By the hash of the client ID, whose length the client chooses.
+    leases: HashMap<u64, Lease>,
+    id_hasher: RandomState,
     /// Whether a client without an ID, which has no lease to renew, made the request too.
     is_permanent: bool,
+}
+
+/// Dropping it ends the task that waits for its deadline.
+struct Lease {
+    deadline: Instant,
+    task: AbortHandle,
+}
+
+impl Drop for Lease {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
 }
 
 impl FloorLease {
@@ -34,28 +49,27 @@ impl FloorLease {
             owners.is_permanent = true;
             return;
         };
-        owners
-            .deadlines
-            .insert(client_id.clone(), Instant::now() + LEASE_DURATION);
-        let lease = self.clone();
-        tokio::spawn(async move {
-            while let Some(deadline) = lease.get_deadline(&client_id) {
+        let (lease, key) = (self.clone(), owners.id_hasher.hash_one(client_id.as_str()));
+        let task = tokio::spawn(async move {
+            while let Some(deadline) = lease.get_deadline(key) {
                 sleep_until(deadline).await;
                 // If this process was paused, the client had no ping to answer in the meantime.
                 tokio::time::sleep(Duration::from_secs(1)).await;
-                if lease.get_deadline(&client_id) == Some(deadline)
-                    && lease.remove_owner(&client_id)
-                {
+                if lease.get_deadline(key) == Some(deadline) && lease.remove_owner(key) {
                     return release_floor();
                 }
             }
         });
+        let (deadline, task) = (Instant::now() + LEASE_DURATION, task.abort_handle());
+        owners.leases.insert(key, Lease { deadline, task });
     }
 
     /// Extends the lease of `client_id`, if it has one.
     pub fn renew(&self, client_id: &str) {
-        if let Some(deadline) = self.lock().deadlines.get_mut(client_id) {
-            *deadline = Instant::now() + LEASE_DURATION;
+        let mut owners = self.lock();
+        let key = owners.id_hasher.hash_one(client_id);
+        if let Some(lease) = owners.leases.get_mut(&key) {
+            lease.deadline = Instant::now() + LEASE_DURATION;
         }
     }
 
@@ -64,15 +78,15 @@ impl FloorLease {
         *self.lock() = Owners::default();
     }
 
-    /// Returns whether `client_id` was the last owner.
-    fn remove_owner(&self, client_id: &str) -> bool {
+    /// Returns whether the client of `key` was the last owner.
+    fn remove_owner(&self, key: u64) -> bool {
         let mut owners = self.lock();
-        owners.deadlines.remove(client_id);
-        owners.deadlines.is_empty() && !owners.is_permanent
+        owners.leases.remove(&key);
+        owners.leases.is_empty() && !owners.is_permanent
     }
 
-    fn get_deadline(&self, client_id: &str) -> Option<Instant> {
-        self.lock().deadlines.get(client_id).copied()
+    fn get_deadline(&self, key: u64) -> Option<Instant> {
+        Some(self.lock().leases.get(&key)?.deadline)
     }
 
     fn lock(&self) -> MutexGuard<'_, Owners> {
@@ -110,6 +124,20 @@ mod tests {
             release_time.await.unwrap() - renewal_time,
             Duration::from_secs(7)
         );
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn repeated_requests_of_one_client_keep_one_task() {
+        let lease = FloorLease::default();
+        for index in 0..100 {
+            if index % 10 == 0 {
+                lease.clear();
+            }
+            lease.add_owner(Some("owner".into()), || ());
+        }
+        sleep(Duration::from_secs(1)).await;
+        let metrics = tokio::runtime::Handle::current().metrics();
+        assert_eq!(metrics.num_alive_tasks(), 1);
     }
 
     #[tokio::test(start_paused = true)]

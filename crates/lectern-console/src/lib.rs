@@ -6,6 +6,7 @@ mod assets;
 mod body;
 mod classroom;
 mod context;
+mod deck_work;
 mod download;
 mod download_pacer;
 mod error;

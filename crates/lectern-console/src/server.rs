@@ -71,6 +71,7 @@ pub fn start_console(
             .map_err(to_listen_error)?,
         station,
         lease: FloorLease::default(),
+        deck_work: Default::default(),
         allows_host_paths: config.token.is_none(),
         classroom: config.classroom,
         archive: config.archive.map(|archive| Arc::new(archive.into())),

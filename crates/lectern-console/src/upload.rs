@@ -2,24 +2,53 @@
 
 use std::future::poll_fn;
 use std::pin::Pin;
+use std::time::Duration;
 
-use axum::body::{Body, HttpBody};
+use axum::body::{Body, Bytes, HttpBody};
 use axum::extract::Request;
+use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use lectern_station::StationError;
 
 use crate::context::run_blocking;
 use crate::error::ApiError;
 
+/// An upload that sends nothing for this long is ended, and its files are removed.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Waits for `part` of a request body, for at most [`IDLE_TIMEOUT`].
+pub(crate) async fn read_part<T>(
+    part: impl Future<Output = Result<T, impl std::fmt::Display>>,
+) -> Result<T, ApiError> {
+    let result = tokio::time::timeout(IDLE_TIMEOUT, part)
+        .await
+        .map_err(|_| {
+            let message = format!(
+                "the request body has stalled for {} s",
+                IDLE_TIMEOUT.as_secs()
+            );
+            ApiError::new(StatusCode::REQUEST_TIMEOUT, message)
+        })?;
+    result.map_err(describe_body_error)
+}
+
+async fn read_data(mut body: &mut Body) -> Result<Option<Bytes>, ApiError> {
+    let frame = poll_fn(|context| {
+        Pin::new(&mut body)
+            .poll_frame(context)
+            .map(Option::transpose)
+    });
+    let frame = read_part(frame).await?;
+    Ok(frame.map(|frame| frame.into_data().unwrap_or_default()))
+}
+
 /// Passes each part of `body` to `write_data` as it arrives.
 pub(crate) async fn write_body<T: Send + 'static>(
     mut upload: T,
-    mut body: &mut Body,
+    body: &mut Body,
     write_data: fn(&mut T, &[u8]) -> Result<(), StationError>,
 ) -> Result<T, ApiError> {
-    while let Some(frame) = poll_fn(|context| Pin::new(&mut body).poll_frame(context)).await {
-        let data = frame.map_err(describe_body_error)?.into_data();
-        let data = data.unwrap_or_default();
+    while let Some(data) = read_data(body).await? {
         upload = update_upload(upload, move |upload| write_data(upload, &data)).await?;
     }
     Ok(upload)
@@ -27,7 +56,7 @@ pub(crate) async fn write_body<T: Send + 'static>(
 
 /// Reads the rest of `body`. A client that is still sending would see a reset and not the response.
 pub(crate) async fn discard_body(mut body: Body) {
-    while let Some(Ok(_)) = poll_fn(|context| Pin::new(&mut body).poll_frame(context)).await {}
+    while let Ok(Some(_)) = read_data(&mut body).await {}
 }
 
 /// Applies `operation`, which waits for the disk, to `upload` on another thread.
@@ -46,4 +75,18 @@ pub(crate) fn is_form(request: &Request) -> bool {
 
 pub(crate) fn describe_body_error(error: impl std::fmt::Display) -> ApiError {
     ApiError::bad_request(format!("cannot read the request body: {error}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn stalled_upload_is_refused() {
+        let mut body = Body::from_stream(futures_util::stream::pending::<std::io::Result<Bytes>>());
+        let upload = write_body((), &mut body, |_, _| Ok(()));
+        let result = tokio::time::timeout(2 * IDLE_TIMEOUT, upload).await;
+        let error = result.expect("the upload has no timeout").unwrap_err();
+        assert_eq!(error.status, StatusCode::REQUEST_TIMEOUT);
+    }
 }

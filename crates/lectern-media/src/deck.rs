@@ -50,6 +50,8 @@ impl EncryptedPage {
 #[derive(Debug, Default)]
 pub struct Deck {
     position: PagePosition,
+    /// The deck ID with which this deck started. Each encoding of its pages has a higher one.
+    first_deck_id: u32,
     pages: BTreeMap<usize, EncryptedPage>,
     /// A resumed grant continues it, because receivers still cache the objects before it.
     pub next_object_id: u32,
@@ -59,11 +61,23 @@ impl Deck {
     /// Replaces the deck by one of `page_count` pages, none of them added yet, at its first page.
     pub fn reset(&mut self, page_count: usize) {
         self.pages.clear();
+        self.first_deck_id = self.next_object_id;
         self.position = PagePosition {
             deck_id: self.next_object_id,
             page_index: 0,
             page_count: page_count.min(MAX_PAGE_COUNT),
         };
+    }
+
+    /// Removes the pages, so that other encodings of the same pictures can be added.
+    pub fn discard_pages(&mut self) {
+        self.pages.clear();
+        self.position.deck_id = self.next_object_id;
+    }
+
+    /// Returns whether `position` is the current page, in any of its encodings.
+    pub(crate) fn is_current_page(&self, position: PagePosition) -> bool {
+        position.deck_id >= self.first_deck_id && position.page_index == self.position.page_index
     }
 
     /// Returns whether the page can be shown.

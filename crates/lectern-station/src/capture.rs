@@ -8,19 +8,27 @@ use lectern_codec::{LivePicture, Picture};
 use lectern_picture::h264::{H264Analyzer, H264Error};
 use lectern_rtp::CaptureClock;
 use lectern_types::{InputFrame, LocalTime, MediaKind};
+use tokio::sync::watch;
 
 use crate::StationError;
 use crate::driver::Driver;
-use crate::input::{ProducerId, PushedCamera, PushedScreen};
+use crate::input::{Admission, ProducerId, PushedCamera, PushedScreen};
 use crate::shared::Shared;
 
 /// A screen's sound can wait this long behind its pictures on their connection.
 const SOUND_DELAY: Duration = Duration::from_millis(70);
 
 /// Replaces the configured input of one medium until it is dropped or another one is opened.
+///
+/// Dropping it also removes the medium from the floor request, so that the end of a client cannot
+/// put the room's microphone, camera or screen on air in place of its own.
 pub struct CaptureInput {
     shared: Arc<Shared>,
     producer: ProducerId,
+    /// Closes when the producer is replaced.
+    replacement: watch::Sender<()>,
+    keeps_source: bool,
+    admission: Admission,
     analyzer: H264Analyzer,
     capture_clock: CaptureClock,
     sound_clock: CaptureClock,
@@ -30,16 +38,24 @@ pub struct CaptureInput {
 
 impl CaptureInput {
     pub(crate) fn open(shared: Arc<Shared>, kind: MediaKind) -> Self {
-        let producer = shared.access_driver(|driver| {
+        let (replacement, guard) = watch::channel(());
+        let (producer, rates) = shared.access_driver(|driver| {
             driver.inputs.replace_producer(kind);
             driver.inputs.lifecycle.reset_source(kind);
-            driver.inputs.by_kind[kind as usize].is_captured = true;
+            let input = &mut driver.inputs.by_kind[kind as usize];
+            (input.is_captured, input.capture_guard) = (true, Some(guard));
             driver.reconcile_inputs();
-            driver.inputs.get_producer(kind)
+            (
+                driver.inputs.get_producer(kind),
+                driver.inputs.configured_rates,
+            )
         });
         Self {
             shared,
             producer,
+            replacement,
+            keeps_source: false,
+            admission: Admission::new(kind, rates),
             analyzer: H264Analyzer::default(),
             capture_clock: CaptureClock::new(kind),
             sound_clock: CaptureClock::new(MediaKind::Audio),
@@ -68,7 +84,17 @@ impl CaptureInput {
                 .analyze_frame(data)
                 .map(|unit| unit.into_frame(capture_time, rtp_timestamp))
         };
+        let is_refused = (frame.as_ref()).is_ok_and(|frame| !self.admission.check_frame(frame));
         self.access_driver(|driver| match frame {
+            _ if is_refused => {
+                let reason = self
+                    .admission
+                    .describe_refusal(capture_time)
+                    .unwrap_or_default();
+                let message = format!("the captured stream is refused: {reason}");
+                driver.report_input_incident(kind, &message);
+                Err(StationError::InvalidInput(message))
+            }
             Ok(frame) => driver
                 .submit_frame(kind, frame)
                 .map(drop)
@@ -156,9 +182,14 @@ impl CaptureInput {
         })
     }
 
-    /// Returns whether no later capture has replaced this one.
-    pub fn is_current(&self) -> bool {
-        self.shared.lock_driver().inputs.is_current(self.producer)
+    /// Completes when a later capture or an uploaded deck has replaced this one.
+    pub async fn wait_for_replacement(&self) {
+        self.replacement.closed().await
+    }
+
+    /// Ends the capture, and has the station's deck or input continue the source.
+    pub fn close_keeping_source(mut self) {
+        self.keeps_source = true;
     }
 
     /// Returns whether the station has needed a keyframe since the last call.
@@ -173,6 +204,9 @@ impl Drop for CaptureInput {
     fn drop(&mut self) {
         self.shared.access_driver(|driver| {
             if driver.inputs.is_current(self.producer) {
+                if !self.keeps_source {
+                    driver.set_source_requested(self.producer.kind, false);
+                }
                 driver.inputs.replace_producer(self.producer.kind);
                 driver.inputs.lifecycle.reset_source(self.producer.kind);
                 driver.reconcile_inputs();

@@ -52,6 +52,35 @@ impl StationHandle {
         self.0.lock_driver().inputs.lifecycle.get_requested_media()
     }
 
+    /// Requests the floor with the media that `select_media` returns for those of the current request.
+    ///
+    /// No countdown and no other client changes the request in between. Returns `false`, and changes
+    /// nothing, if `select_media` returns `None`.
+    pub fn update_floor_request(
+        &self,
+        mutes_screen_sound: bool,
+        select_media: impl FnOnce(Option<MediaSet>) -> Option<MediaSet>,
+    ) -> Result<bool, StationError> {
+        self.0.access_driver(|driver| {
+            let Some(media) = select_media(driver.inputs.lifecycle.get_requested_media()) else {
+                return Ok(false);
+            };
+            driver.inputs.lifecycle.is_screen_sound_muted |= mutes_screen_sound;
+            driver.execute_command(Command::RequestFloor(media))?;
+            Ok(true)
+        })
+    }
+
+    /// Returns whether the screen's sound is off air until the microphone is switched on.
+    pub fn is_screen_sound_muted(&self) -> bool {
+        self.0.lock_driver().inputs.lifecycle.is_screen_sound_muted
+    }
+
+    /// Returns the media whose input a client's capture replaces.
+    pub fn get_captured_media(&self) -> MediaSet {
+        self.0.lock_driver().inputs.get_captured_media()
+    }
+
     /// Returns the slots, the presenter and the state of this station's requests.
     pub fn get_floor_view(&self) -> FloorView {
         self.0.lock_driver().get_floor_view(self.get_time())
@@ -69,13 +98,14 @@ impl StationHandle {
         let (inputs, scene) = (&driver.inputs, driver.station.get_sent_scene()?);
         let is_captured = inputs.by_kind[MediaKind::Screen as usize].is_captured;
         let deck = inputs.deck.as_ref().filter(|_| !is_captured);
-        inputs
-            .lifecycle
-            .is_running(MediaKind::Screen)
-            .then(|| SentScreen {
-                scene,
-                page: deck.and_then(|deck| Some(deck.shown_index? + 1)),
-            })
+        let deck = deck.filter(|_| driver.is_sent_picture_current(MediaKind::Screen));
+        let lifecycle = &inputs.lifecycle;
+        let is_sent = lifecycle.is_running(MediaKind::Screen)
+            && !lifecycle.withheld_media.contains(MediaKind::Screen);
+        is_sent.then(|| SentScreen {
+            scene,
+            page: deck.and_then(|deck| Some(deck.shown_index? + 1)),
+        })
     }
 
     /// Returns how much of the other speakers' audio this station has lost.
@@ -152,7 +182,16 @@ impl StationHandle {
 
     /// Returns, for each slot, the pages of its holder's deck that this station has output.
     pub fn get_shown_decks(&self) -> [Option<ShownDeckView>; SLOT_COUNT] {
-        self.0.lock_driver().shown_pages.get_views()
+        let driver = self.0.lock_driver();
+        let mut views = driver.shown_pages.get_views();
+        for (slot, view) in Slot::ALL.into_iter().zip(&mut views) {
+            if let Some(view) = view
+                && driver.station.is_picture_withdrawn(slot, MediaKind::Screen)
+            {
+                view.page = None;
+            }
+        }
+        views
     }
 
     /// Returns the H.264 keyframe of one of those pages, counted from 1.

@@ -8,6 +8,7 @@ use lectern_types::limits::SLOT_COUNT;
 use lectern_types::{FloorView, GrantId, LocalTime, OutputFrame, PagePosition, Slot, SlotState};
 use serde::{Deserialize, Serialize};
 
+use crate::deck::DeckRevision;
 use crate::presenter_loss::{LOST_SILENCE_MS, RETURN_TIMEOUT};
 
 /// The memory for all slots. With the protocol's cache of pages it stays within 64 MiB.
@@ -28,6 +29,9 @@ pub struct ShownDeckView {
 
 struct ShownDeck {
     id: u64,
+    /// The `id` of the first of the decks that this one continues.
+    view_id: u64,
+    revision: Option<DeckRevision>,
     grant: GrantId,
     holder_name: Option<Arc<str>>,
     /// Whether the holder was silent for so long that its process may have ended.
@@ -48,9 +52,12 @@ impl ShownDeck {
 
     /// Returns whether this deck is `earlier` after a restart of its holder.
     ///
-    /// No ID of a deck outlasts a restart. Another deck can share one of the three signs, as a revised
-    /// deck shares its title page, so two are required.
+    /// Without a revision, three signs decide. Another deck can share one of them, as a revised deck
+    /// shares its title page, so two are required.
     fn is_continuation_of(&self, earlier: &Self) -> bool {
+        if self.revision.is_some() && earlier.revision.is_some() {
+            return self.revision == earlier.revision;
+        }
         let index = self.first_index;
         let is_same_picture = self.keyframes.get(&index) == earlier.keyframes.get(&index);
         let signs = [earlier.is_holder_lost, index > 0, is_same_picture];
@@ -85,6 +92,8 @@ impl ShownPages {
         self.deck_count += u64::from(deck.is_none());
         let deck = deck.get_or_insert(ShownDeck {
             id: self.deck_count,
+            view_id: self.deck_count,
+            revision: DeckRevision::read_label(&frame.data),
             grant: frame.grant,
             holder_name: None,
             is_holder_lost: false,
@@ -101,6 +110,7 @@ impl ShownPages {
         {
             *keyframe = frame.data.clone();
         }
+        self.restore_pages();
         self.evict_pages();
     }
 
@@ -125,6 +135,7 @@ impl ShownPages {
                     .retain(|index, _| !deck.keyframes.contains_key(index));
                 deck.inherited_indices = earlier.keyframes.keys().copied().collect();
                 deck.keyframes.append(&mut earlier.keyframes);
+                deck.view_id = earlier.view_id;
             }
         }
     }
@@ -195,7 +206,7 @@ impl ShownPages {
     pub fn get_views(&self) -> [Option<ShownDeckView>; SLOT_COUNT] {
         self.decks.each_ref().map(|deck| {
             deck.as_ref().map(|deck| ShownDeckView {
-                id: deck.id,
+                id: deck.view_id,
                 page: deck.is_on_air.then_some(deck.position.page_index + 1),
                 page_count: deck.position.page_count,
                 shown_pages: deck.keyframes.keys().map(|index| index + 1).collect(),

@@ -45,6 +45,11 @@ impl MediaSet {
         Self(bits & Self::ALL.0)
     }
 
+    /// Returns the kinds that are not in `other`.
+    pub const fn subtract(self, other: Self) -> Self {
+        Self(self.0 & !other.0)
+    }
+
     /// Returns one bit per kind, with audio in the least significant bit.
     pub const fn to_bits(self) -> u8 {
         self.0

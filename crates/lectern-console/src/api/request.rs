@@ -11,6 +11,9 @@ use super::Area;
 pub struct FloorRequest {
     /// The sources to send. `None` selects every configured input.
     pub media: Option<MediaSet>,
+    /// Takes the screen's sound off the air until the request has `audio`.
+    #[serde(default)]
+    pub mute_screen_sound: bool,
 }
 
 /// The body of `PATCH /api/floor`.
@@ -25,6 +28,9 @@ pub struct SourceChange {
     pub add: Option<MediaSet>,
     /// The sources to switch off. It takes precedence over `media` and `add`.
     pub remove: Option<MediaSet>,
+    /// See [`FloorRequest::mute_screen_sound`].
+    #[serde(default)]
+    pub mute_screen_sound: bool,
 }
 
 impl SourceChange {

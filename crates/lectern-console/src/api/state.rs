@@ -200,6 +200,12 @@ pub struct OwnStatus {
     pub can_transmit: bool,
     /// The inputs given on the command line or in the configuration file.
     pub configured_inputs: MediaSet,
+    /// The inputs that a client's capture replaces.
+    #[serde(default)]
+    pub captured_media: MediaSet,
+    /// Whether the screen's sound is off air until the floor request has `audio`.
+    #[serde(default)]
+    pub screen_sound_muted: bool,
     /// The encoded rates that fit the slot.
     pub media_rates: MediaRates,
     /// The audio deadline, counted from capture.
@@ -273,6 +279,8 @@ impl StateResponse {
                 undo_question_count: state.chair.undo_question_count,
                 can_transmit: info.can_transmit,
                 configured_inputs: info.configured_inputs,
+                captured_media: station.get_captured_media(),
+                screen_sound_muted: station.is_screen_sound_muted(),
                 media_rates: status.media_rates,
                 playout_delay_ms: station.get_playout_delay().as_millis() as u64,
             },

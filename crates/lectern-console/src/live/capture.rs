@@ -6,12 +6,13 @@
 use std::time::Duration;
 
 use axum::body::Bytes;
-use axum::extract::ws::{CloseCode, Message, WebSocket};
+use axum::extract::ws::{CloseCode, CloseFrame, Message, WebSocket};
 use axum::extract::{Path, Query, State, WebSocketUpgrade};
 use axum::response::Response;
 use lectern_station::{CaptureInput, StationHandle};
-use lectern_types::{Command, MediaKind};
+use lectern_types::MediaKind;
 use serde_json::json;
+use tokio::sync::Semaphore;
 
 use super::raw_message::{RawMessage, parse_raw_message};
 use crate::error::ApiError;
@@ -22,6 +23,13 @@ const PING_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_UNANSWERED_PING_COUNT: u32 = 4;
 /// The client's user chose the station's deck or input, which continues the source without a gap.
 const KEEP_SOURCE_CLOSE_CODE: CloseCode = 4000;
+/// Another capture or an uploaded deck has taken the source, so the client must not connect again.
+const REPLACED_CLOSE_CODE: CloseCode = 4001;
+/// How long a client may take to confirm the end of its connection.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The replaced connections that wait for a confirmation, each with the buffer of a message.
+static CLOSING_CONNECTIONS: Semaphore = Semaphore::const_new(6);
 
 #[derive(serde::Deserialize)]
 pub(super) struct CaptureQuery {
@@ -39,24 +47,38 @@ pub(super) async fn upgrade_connection(
     let mut capture = Capture {
         input: station.open_capture(kind)?,
         station,
-        kind,
         is_raw: kind == MediaKind::Screen || kind == MediaKind::Video && query.is_raw,
     };
-    Ok(upgrade
-        .max_message_size(MAX_MESSAGE_BYTES)
-        .on_upgrade(async move |mut socket| {
-            match capture.receive_frames(&mut socket).await {
-                Ok(Some(KEEP_SOURCE_CLOSE_CODE)) => return drop(capture),
-                Ok(_) => {}
-                Err(error) => tracing::debug!(%error, "a capture connection failed"),
+    Ok(upgrade.max_message_size(MAX_MESSAGE_BYTES).on_upgrade(
+        async move |mut socket| match capture.receive_frames(&mut socket).await {
+            Ok(Some(KEEP_SOURCE_CLOSE_CODE)) => capture.input.close_keeping_source(),
+            Ok(Some(REPLACED_CLOSE_CODE)) => {
+                drop(capture);
+                _ = tokio::time::timeout(CLOSE_TIMEOUT, close_replaced(socket)).await;
             }
-            capture.withdraw_source();
-        }))
+            Ok(_) => drop(capture),
+            Err(error) => {
+                drop(capture);
+                tracing::debug!(%error, "a capture connection failed");
+            }
+        },
+    ))
+}
+
+/// Reads until the client confirms, because unread frames would reset the connection before the code arrives.
+async fn close_replaced(mut socket: WebSocket) {
+    let permit = CLOSING_CONNECTIONS.try_acquire();
+    let frame = CloseFrame {
+        code: REPLACED_CLOSE_CODE,
+        reason: "another client has taken over the input".into(),
+    };
+    if permit.is_ok() && socket.send(Message::Close(Some(frame))).await.is_ok() {
+        while let Some(Ok(_)) = socket.recv().await {}
+    }
 }
 
 struct Capture {
     station: StationHandle,
-    kind: MediaKind,
     is_raw: bool,
     input: CaptureInput,
 }
@@ -64,7 +86,7 @@ struct Capture {
 impl Capture {
     /// Answers each frame with one reply, which the client uses for flow control.
     ///
-    /// Returns the client's close code.
+    /// Returns the close code: the client's, or [`REPLACED_CLOSE_CODE`].
     async fn receive_frames(
         &mut self,
         socket: &mut WebSocket,
@@ -72,9 +94,15 @@ impl Capture {
         let mut close_code = None;
         let mut unanswered_ping_count = 0;
         while unanswered_ping_count <= MAX_UNANSWERED_PING_COUNT {
-            let Ok(message) = tokio::time::timeout(PING_INTERVAL, socket.recv()).await else {
+            let message = tokio::select! {
+                biased;
+                () = self.input.wait_for_replacement() => return Ok(Some(REPLACED_CLOSE_CODE)),
+                message = tokio::time::timeout(PING_INTERVAL, socket.recv()) => message,
+            };
+            let Ok(message) = message else {
                 unanswered_ping_count += 1;
-                socket.send(Message::Ping(Bytes::new())).await?;
+                self.send_message(socket, Message::Ping(Bytes::new()))
+                    .await?;
                 continue;
             };
             unanswered_ping_count = 0;
@@ -93,9 +121,23 @@ impl Capture {
                 "needs_keyframe": self.input.take_keyframe_request(),
                 "has_motion": self.input.take_motion(),
             });
-            socket.send(Message::text(reply.to_string())).await?;
+            self.send_message(socket, Message::text(reply.to_string()))
+                .await?;
         }
         Ok(close_code)
+    }
+
+    /// Stops waiting for a client that does not read once its capture is replaced.
+    async fn send_message(
+        &self,
+        socket: &mut WebSocket,
+        message: Message,
+    ) -> Result<(), axum::Error> {
+        tokio::select! {
+            biased;
+            result = socket.send(message) => result,
+            () = self.input.wait_for_replacement() => Ok(()),
+        }
     }
 
     /// Accepts a 32-bit media timestamp followed by one Opus packet or one H.264 access unit.
@@ -123,18 +165,5 @@ impl Capture {
                 samples,
             } => self.input.push_sound(rtp_timestamp, &samples),
         }?)
-    }
-
-    /// Removes the source from the floor request, so that closing a tab cannot put the room's
-    /// configured microphone or camera on air in place of the browser's.
-    fn withdraw_source(self) {
-        if self.input.is_current()
-            && let Some(media) = self.station.get_requested_media()
-        {
-            let media = media.iter().filter(|&kind| kind != self.kind).collect();
-            if let Err(error) = self.station.execute_command(Command::RequestFloor(media)) {
-                tracing::debug!(%error, "cannot withdraw a captured source");
-            }
-        }
     }
 }

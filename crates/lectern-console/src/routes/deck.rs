@@ -11,9 +11,9 @@ use serde::Deserialize;
 use serde_json::json;
 
 use crate::body::{JsonBody, NoFields};
-use crate::context::{CommandResult, Routes, Station, run_blocking};
+use crate::context::{CommandResult, Context, Routes, Station, run_blocking};
 use crate::error::ApiError;
-use crate::upload::{describe_body_error, is_form, update_upload, write_body};
+use crate::upload::{describe_body_error, is_form, read_part, update_upload, write_body};
 
 const DEFAULT_NAME: &str = "deck.pdf";
 
@@ -49,7 +49,9 @@ async fn get_deck(station: Station) -> Json<Option<DeckView>> {
 }
 
 async fn open_deck(
-    State(station): Station,
+    State(Context {
+        station, deck_work, ..
+    }): State<Context>,
     Query(query): Query<UploadQuery>,
     request: Request,
 ) -> Result<Json<DeckView>, ApiError> {
@@ -63,7 +65,9 @@ async fn open_deck(
         receive_file(upload, name, request.into_body()).await?
     };
     Ok(Json(
-        run_blocking(move || station.open_upload(upload)).await?,
+        deck_work
+            .run_load(move || station.open_upload(upload))
+            .await?,
     ))
 }
 
@@ -80,10 +84,10 @@ async fn receive_form(mut upload: DeckUpload, request: Request) -> Result<DeckUp
     let mut form = Multipart::from_request(request, &())
         .await
         .map_err(describe_body_error)?;
-    while let Some(mut field) = form.next_field().await.map_err(describe_body_error)? {
+    while let Some(mut field) = read_part(form.next_field()).await? {
         let name = field.file_name().unwrap_or_default().to_owned();
         upload = update_upload(upload, move |upload| upload.start_file(&name)).await?;
-        while let Some(data) = field.chunk().await.map_err(describe_body_error)? {
+        while let Some(data) = read_part(field.chunk()).await? {
             upload = update_upload(upload, move |upload| upload.write_data(&data)).await?;
         }
     }
@@ -101,7 +105,9 @@ async fn turn_page(station: Station, JsonBody(request): JsonBody<PageRequest>) -
 }
 
 async fn get_preview(
-    State(station): Station,
+    State(Context {
+        station, deck_work, ..
+    }): State<Context>,
     Path(page): Path<usize>,
     Query(query): Query<PreviewQuery>,
 ) -> Result<impl IntoResponse, ApiError> {
@@ -109,6 +115,6 @@ async fn get_preview(
         move || station.render_preview(query.deck_id.as_deref(), page, query.width);
     Ok((
         [(CONTENT_TYPE, "image/jpeg")],
-        run_blocking(render_preview).await?,
+        deck_work.run_preview(render_preview).await?,
     ))
 }

@@ -10,6 +10,7 @@ use axum::routing::get;
 use lectern_station::StationHandle;
 use lectern_types::Command;
 use serde::Deserialize;
+use serde_json::json;
 
 use crate::api::{FloorRequest, SourceChange, StateResponse};
 use crate::body::{JsonBody, NoFields};
@@ -77,9 +78,9 @@ async fn request_floor(
     if station.get_requested_media().is_none() {
         lease.clear();
     }
-    let response = execute_command(&station, Command::RequestFloor(media))?;
+    station.update_floor_request(request.mute_screen_sound, |_| Some(media))?;
     add_lease_owner(station, &lease, query.client_id);
-    Ok(response)
+    Ok(Json(json!({})))
 }
 
 fn add_lease_owner(station: StationHandle, lease: &FloorLease, client_id: Option<String>) {
@@ -101,18 +102,18 @@ async fn change_sources(
     Query(query): Query<FloorQuery>,
     JsonBody(change): JsonBody<SourceChange>,
 ) -> CommandResult {
-    let current = station.get_requested_media().ok_or_else(|| {
-        ApiError::new(
+    let default_media = station.get_default_media();
+    let select_media = |current: Option<_>| Some(change.apply(current?, default_media));
+    if !station.update_floor_request(change.mute_screen_sound, select_media)? {
+        return Err(ApiError::new(
             StatusCode::CONFLICT,
             "this station has not requested the floor",
-        )
-    })?;
-    let media = change.apply(current, station.get_default_media());
-    let response = execute_command(&station, Command::RequestFloor(media))?;
+        ));
+    }
     if query.client_id.is_some() {
         add_lease_owner(station, &lease, query.client_id);
     }
-    Ok(response)
+    Ok(Json(json!({})))
 }
 
 async fn release_floor(

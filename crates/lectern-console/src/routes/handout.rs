@@ -8,7 +8,7 @@ use serde::Deserialize;
 
 use super::files::parse_repeat;
 use crate::body::JsonBody;
-use crate::context::{Routes, Station, run_blocking};
+use crate::context::{Context, Routes};
 use crate::error::ApiError;
 
 pub(super) fn list_routes() -> Routes {
@@ -23,10 +23,12 @@ struct HandoutRequest {
 }
 
 async fn send_deck(
-    State(station): Station,
+    State(Context {
+        station, deck_work, ..
+    }): State<Context>,
     JsonBody(request): JsonBody<HandoutRequest>,
 ) -> Result<Json<OutgoingFile>, ApiError> {
     let repeat = parse_repeat(request.repeat_s)?;
     let send_deck = move || station.send_deck(request.deck_id.as_deref(), repeat);
-    Ok(Json(run_blocking(send_deck).await?))
+    Ok(Json(deck_work.run_load(send_deck).await?))
 }

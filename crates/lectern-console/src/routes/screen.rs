@@ -20,17 +20,20 @@ async fn set_screen(
     State(context): State<Context>,
     JsonBody(update): JsonBody<ScreenUpdate>,
 ) -> CommandResult {
-    if !context.allows_host_paths
-        && update
-            .screen
-            .as_ref()
-            .is_some_and(|screen| matches!(screen.parse(), Ok(ScreenContent::Directory(_))))
-    {
+    let content = update.screen.as_ref().map(|screen| screen.parse());
+    let is_path = matches!(content, Some(Ok(ScreenContent::Directory(_))));
+    if is_path && !context.allows_host_paths {
         return Err(ApiError::new(
             StatusCode::FORBIDDEN,
             "a console with a token does not accept a directory as the screen; use --screen-input",
         ));
     }
-    run_blocking(move || context.station.set_screen(update)).await?;
+    // Without `screen`, the open deck is read again.
+    let reads_deck = is_path || content.is_none();
+    let set_screen = move || context.station.set_screen(update);
+    match reads_deck {
+        true => context.deck_work.run_load(set_screen).await?,
+        false => run_blocking(set_screen).await?,
+    }
     Ok(Json(json!({})))
 }

@@ -31,7 +31,7 @@ impl MediaSender {
         let capture_time = capture_time.min(now);
         let rtp_timestamp = WireTime::from(capture_time).0;
         let mut frames = deck.build_frames(capture_time, rtp_timestamp);
-        let is_turn = self.pages.get_position() != Some(turn.position);
+        let is_turn = !(self.pages.get_position()).is_some_and(|shown| deck.is_current_page(shown));
         frames[0].is_scene_change = self.update_scene(is_turn, Some(turn.position));
         let first_index = self.next_indices[MediaKind::Screen as usize].0;
         let get_index = |offset: usize| FrameIndex(first_index.wrapping_add(offset as u32));

@@ -24,6 +24,11 @@ impl Station {
         self.deck.reset(page_count);
     }
 
+    /// Has the driver add every page again. Showing the same page afterwards keeps its scene.
+    pub fn discard_pages(&mut self) {
+        self.deck.discard_pages();
+    }
+
     /// Returns the page that the driver should encode and add next, if any.
     pub fn find_missing_page(&self) -> Option<usize> {
         self.deck.find_missing_page()

@@ -191,3 +191,20 @@ fn two_decks_of_500_pages_stay_within_the_cache_limit() {
         "{allocations:?}"
     );
 }
+
+#[test]
+fn page_that_is_encoded_again_keeps_its_scene() {
+    let mut network = Network::start_deck(3, 40_000);
+    let show_page = |network: &mut Network, page_index, page_bytes| {
+        network.show_page(LECTURER, page_index, page_bytes);
+        network.advance_ms(1000);
+        let frame = network.outputs[LISTENER].frames.last().unwrap();
+        assert_eq!(frame.data.len(), page_bytes);
+        frame.scene
+    };
+    let scene = show_page(&mut network, 1, 40_000);
+    network.stations[LECTURER].discard_pages();
+    assert_eq!(show_page(&mut network, 1, 20_000), scene);
+    network.stations[LECTURER].set_deck(3);
+    assert_ne!(show_page(&mut network, 1, 20_000), scene);
+}

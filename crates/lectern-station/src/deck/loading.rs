@@ -81,9 +81,17 @@ impl Shared {
             } else if let Some(deck) = &mut driver.inputs.deck
                 && deck.spec.path == position.path
             {
-                (deck.spec.directory, deck.spec.slide_interval) = (Some(directory), None);
+                (deck.spec.directory, deck.spec.slide_interval) = (Some(directory.clone()), None);
                 let page_index = position.page_index.min(deck.pages.len() - 1);
                 driver.select_page(self.clock.read_time(), page_index);
+            }
+            if let Some(deck) = &mut driver.inputs.deck
+                && (deck.spec.directory.as_ref()).is_some_and(|own| Arc::ptr_eq(own, &directory))
+            {
+                deck.shown_index = position
+                    .shown_index
+                    .filter(|&index| index < deck.pages.len());
+                deck.wake_threads();
             }
         });
         Ok(())
@@ -196,6 +204,7 @@ impl Shared {
             id,
             pages: vec![None; summary.page_count],
             page_index: page_index.min(summary.page_count - 1),
+            chosen_index: page_index,
             pending_turn_time: None,
             preparing_turn: None,
             rendering_index: None,

@@ -8,6 +8,7 @@ mod fingerprint;
 mod handout;
 mod loading;
 mod open_deck;
+mod revision;
 mod service;
 mod store;
 mod threads;
@@ -15,5 +16,6 @@ mod upload;
 
 pub use open_deck::DeckView;
 pub(crate) use open_deck::{DeckOrigin, OpenDeck, PageRecord, Placeholder, PreparedPage};
+pub(crate) use revision::DeckRevision;
 pub(crate) use service::DeckService;
 pub use upload::DeckUpload;

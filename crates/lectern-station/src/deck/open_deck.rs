@@ -73,6 +73,8 @@ pub(crate) struct OpenDeck {
     pub fingerprint: Fingerprint,
     pub pages: Vec<Option<PageRecord>>,
     pub page_index: usize,
+    /// The page of the last turn. It is beyond `page_index` while the files lack it.
+    pub chosen_index: usize,
     /// The time of the turn to `page_index`, until that page is shown.
     pub pending_turn_time: Option<LocalTime>,
     /// The turn whose page is being prepared, until a page is shown. It is shown even if a later turn
@@ -87,7 +89,7 @@ pub(crate) struct OpenDeck {
     /// The time of the first turn since the screen last changed.
     pub stale_time: Option<LocalTime>,
     pub placeholder: Option<Placeholder>,
-    /// The page that was shown last. It stays, or returns, if the current one fails.
+    /// The page that was on air last. It stays, or returns, if the current one fails.
     pub shown_index: Option<usize>,
     /// When the next page is due, if the deck is on air and advances by itself.
     pub next_turn_time: Option<LocalTime>,
@@ -116,7 +118,8 @@ impl OpenDeck {
 
     /// Continues where `old_deck`, an earlier version of this deck, is now.
     pub fn copy_position(&mut self, old_deck: &Self) {
-        self.page_index = old_deck.page_index.min(self.pages.len() - 1);
+        self.chosen_index = old_deck.chosen_index;
+        self.page_index = self.chosen_index.min(self.pages.len() - 1);
         self.spec.slide_interval = old_deck.spec.slide_interval;
         self.spec.directory = old_deck.spec.directory.clone();
         self.is_interrupting = old_deck.is_interrupting;
@@ -138,6 +141,7 @@ impl OpenDeck {
                     path: spec.path.clone(),
                     name: spec.name.clone(),
                     page_index: self.page_index,
+                    shown_index: self.shown_index,
                     is_uploaded: spec.origin == DeckOrigin::Upload,
                 }),
             Err(error) => {

@@ -34,6 +34,8 @@ pub(super) struct SavedPosition {
     pub name: String,
     pub page_index: usize,
     pub is_uploaded: bool,
+    /// The page that was on air last, which stands in if page `page_index` fails.
+    pub shown_index: Option<usize>,
 }
 
 /// Returns this station's newest saved deck that no running station uses. It waits for the disk.

@@ -18,6 +18,8 @@ use crate::shared::Shared;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Files that lack the current page may be an unfinished export, so they are opened only after this time.
+const EXPORT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Starts the threads of the deck `deck_id`. They begin at their first wake-up.
 pub(super) fn spawn_threads(
@@ -162,6 +164,7 @@ impl DeckThread {
         let mut fingerprint = self.access_deck(|deck| deck.fingerprint.clone())?;
         let monitor = self.shared.upgrade()?.decks.monitor.clone();
         let (mut last_fingerprint, mut check_time) = (fingerprint.clone(), Instant::now());
+        let mut export_deadline = None;
         loop {
             self.wait_for_wakeup(FILE_CHECK_INTERVAL)?;
             for mut renderer in renderers.iter().flat_map(|renderer| renderer.try_lock()) {
@@ -176,25 +179,42 @@ impl DeckThread {
                 &mut last_fingerprint,
                 monitor.run_operation(|| read_fingerprint(&path)),
             );
-            if last_fingerprint != fingerprint && last_fingerprint == previous_fingerprint {
+            if last_fingerprint != previous_fingerprint {
+                continue;
+            }
+            if last_fingerprint != fingerprint {
                 fingerprint = previous_fingerprint;
-                self.reload_deck()?;
+                self.reload_deck(true)?;
+                export_deadline = Some(Instant::now() + EXPORT_TIMEOUT);
+            } else if export_deadline
+                .take_if(|time| *time <= check_time)
+                .is_some()
+            {
+                self.reload_deck(false)?;
             }
         }
     }
 
-    /// Replaces the deck by its changed files, at the same page. If they do not open, it stays.
-    fn reload_deck(&self) -> Option<()> {
+    /// Replaces the deck by its changed files, at the same page. It stays if they do not open, or if
+    /// `requires_page` and they lack that page.
+    fn reload_deck(&self, requires_page: bool) -> Option<()> {
         let shared = self.shared.upgrade()?;
-        match shared.load_deck(self.access_deck(|deck| deck.spec.clone())?, 0) {
-            Ok(mut new_deck) => self
-                .access_driver(|driver| {
-                    new_deck.copy_position(driver.inputs.deck.as_ref()?);
-                    driver.replace_deck(Some(new_deck))
-                })
-                .map(drop),
-            Err(error) => self.access_deck(|deck| deck.warning = Some(format!("{error:#}"))),
-        }
+        let mut new_deck = match shared.load_deck(self.access_deck(|deck| deck.spec.clone())?, 0) {
+            Ok(new_deck) => new_deck,
+            Err(error) => {
+                return self.access_deck(|deck| deck.warning = Some(format!("{error:#}")));
+            }
+        };
+        let unused_deck = self.access_driver(|driver| {
+            let deck = driver.inputs.deck.as_ref()?;
+            let is_turned = deck.spec.slide_interval.is_none();
+            if requires_page && is_turned && deck.page_index >= new_deck.pages.len() {
+                return Some(new_deck);
+            }
+            new_deck.copy_position(deck);
+            driver.replace_deck(Some(new_deck))
+        });
+        unused_deck.map(drop)
     }
 }
 

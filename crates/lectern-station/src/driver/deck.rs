@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use lectern_codec::LivePicture;
 use lectern_deck::DeckError;
-use lectern_types::{Command, EncodedPage, LocalTime, MediaKind};
+use lectern_types::{EncodedPage, LocalTime, MediaKind};
 
 use super::Driver;
 use crate::deck::{DeckOrigin, OpenDeck, PageRecord, PreparedPage};
@@ -16,7 +16,7 @@ use crate::{ProblemKind, StationError};
 const SCREEN: MediaKind = MediaKind::Screen;
 const MIN_SLIDE_INTERVAL: Duration = Duration::from_millis(100);
 /// A change of the screen rate by this factor has large pages encoded again. Stations then lose
-/// the pages that they have received, so small changes are ignored.
+/// the pages that they have received ahead, so small changes are ignored.
 const REENCODING_RATE_FACTOR: f64 = 2.0;
 /// A page is large if it takes this long at the lower of the two rates.
 const LARGE_PAGE_S: f64 = 0.5;
@@ -70,7 +70,7 @@ impl Driver {
         if is_captured {
             self.restart_screen();
         }
-        self.set_screen_requested(true);
+        self.set_source_requested(SCREEN, true);
         self.save_position();
         old_deck
     }
@@ -81,7 +81,7 @@ impl Driver {
         let input = &self.inputs.by_kind[SCREEN as usize];
         let uncovers_origin = !input.is_captured && !matches!(input.origin, Origin::None);
         if !self.find_upload()?.is_interrupting && uncovers_origin {
-            self.set_screen_requested(false);
+            self.set_source_requested(SCREEN, false);
         }
         self.replace_deck(None)
     }
@@ -92,18 +92,6 @@ impl Driver {
 
     pub fn is_screen_requested(&self) -> bool {
         (self.inputs.lifecycle.get_requested_media()).is_some_and(|media| media.contains(SCREEN))
-    }
-
-    /// Adds the screen to the floor request, or removes it, if there is a request.
-    fn set_screen_requested(&mut self, is_requested: bool) {
-        if let Some(media) = self.inputs.lifecycle.get_requested_media() {
-            let other_kinds = media.iter().filter(|&kind| kind != SCREEN);
-            let media = other_kinds.chain(is_requested.then_some(SCREEN)).collect();
-            self.inputs
-                .lifecycle
-                .handle_command(Command::RequestFloor(media));
-            self.reconcile_inputs();
-        }
     }
 
     /// Forgets what an upload interrupted once the screen has left the floor request.
@@ -120,7 +108,7 @@ impl Driver {
         self.reconcile_inputs();
     }
 
-    /// Discards the protocol's pages, so that they are encoded at the current screen rate.
+    /// Starts a new deck in the protocol, whose pages are encoded at the current screen rate.
     fn reset_pages(&mut self) {
         let Some(deck) = &mut self.inputs.deck else {
             return self.station.set_deck(0);
@@ -145,12 +133,12 @@ impl Driver {
         if old_kbps.max(new_kbps) >= REENCODING_RATE_FACTOR * lower_kbps
             && deck.max_page_bytes as f64 > LARGE_PAGE_S * 125.0 * lower_kbps
         {
+            self.station.discard_pages();
+            (deck.screen_kbps, deck.max_page_bytes) = (self.inputs.rates.screen_kbps, 0);
             // What is on the screen stays current in the meantime.
             let screen_state = (deck.stale_time, deck.placeholder.take());
-            self.reset_pages();
-            if let Some(deck) = &mut self.inputs.deck {
-                (deck.stale_time, deck.placeholder) = screen_state;
-            }
+            deck.restart_turn(self.clock.read_time());
+            (deck.stale_time, deck.placeholder) = screen_state;
         }
     }
 
@@ -161,6 +149,7 @@ impl Driver {
         if let Some(deck) = &mut self.inputs.deck {
             let interval = deck.spec.slide_interval.filter(|_| is_running);
             deck.next_turn_time = interval.map(|interval| now + interval.max(MIN_SLIDE_INTERVAL));
+            deck.live_screen = Default::default();
             deck.restart_turn(now);
             self.show_pending_page();
         }
@@ -189,6 +178,7 @@ impl Driver {
             return;
         };
         deck.wake_threads();
+        deck.chosen_index = index;
         if std::mem::replace(&mut deck.page_index, index) != index {
             // A page that cannot be shown leaves the previous one on air.
             let is_unchanged = deck.has_failed(index) && deck.pending_turn_time.is_none();
@@ -201,7 +191,11 @@ impl Driver {
     /// Completes the newest turn whose page is ready, unless a client's capture is the screen.
     fn show_pending_page(&mut self) {
         let is_captured = self.inputs.by_kind[SCREEN as usize].is_captured;
-        let Some(deck) = self.inputs.deck.as_mut().filter(|_| !is_captured) else {
+        let is_on_air = self.inputs.lifecycle.is_running(SCREEN);
+        let deck = self.inputs.deck.as_mut();
+        // The encoder of a live deck would start with a page that was pushed off air.
+        let Some(deck) = deck.filter(|deck| !is_captured && (is_on_air || !deck.spec.is_live))
+        else {
             return;
         };
         let pending_turn = deck.find_pending_turn();
@@ -214,7 +208,10 @@ impl Driver {
         };
         deck.pending_turn_time
             .take_if(|_| pending_turn == Some((time, index)));
-        (deck.preparing_turn, deck.shown_index) = (None, Some(index));
+        deck.preparing_turn = None;
+        if is_on_air {
+            deck.shown_index = Some(index);
+        }
         deck.stale_time = deck.pending_turn_time.map(|_| time);
         // A page replaces its placeholder when it is ready, and not as of its turn.
         let time = (deck.placeholder.take()).map_or(time, |_| self.clock.read_time());
@@ -254,6 +251,8 @@ impl Driver {
         });
         let capture_time = turn_time.unwrap_or_else(|| self.clock.read_time());
         if let Some(index) = deck.and_then(|deck| deck.shown_index)
+            && self.is_sent_picture_current(SCREEN)
+            && self.station.has_page(index)
             && let Err(error) = self.show_page(index, capture_time, None)
         {
             self.report_input_incident(SCREEN, error);

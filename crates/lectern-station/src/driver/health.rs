@@ -80,6 +80,7 @@ impl Driver {
             recorder.confirm_screens(now, &self.views.floor, &sample.stats);
             self.diagnosis.check_recording(now, recorder.get_status());
         }
+        self.reconcile_inputs();
         self.check_inputs(now);
         self.check_deck();
         self.diagnosis.check_disks(now);

@@ -22,6 +22,8 @@ impl Driver {
         let available_media = self.inputs.get_available_media();
         self.inputs.lifecycle.has_screen_sound = self.inputs.has_screen_sound();
         let grant = self.views.floor.floor_status.grant();
+        self.forget_stopped_pictures(grant);
+        self.inputs.lifecycle.withheld_media = self.find_outdated_media();
         while let Some(action) = self.inputs.lifecycle.poll_action(available_media, grant) {
             match action {
                 SourceAction::Announce(media) => self
@@ -33,6 +35,18 @@ impl Driver {
         }
         self.reconcile_ingests();
         self.reconcile_mixer();
+    }
+
+    /// Adds `kind` to the floor request, or removes it, if there is a request.
+    pub fn set_source_requested(&mut self, kind: MediaKind, is_requested: bool) {
+        if let Some(media) = self.inputs.lifecycle.get_requested_media() {
+            let other_kinds = media.iter().filter(|&other| other != kind);
+            let media = other_kinds.chain(is_requested.then_some(kind)).collect();
+            self.inputs
+                .lifecycle
+                .handle_command(Command::RequestFloor(media));
+            self.reconcile_inputs();
+        }
     }
 
     /// A capture or an RTP stream outlasts a grant. An encoder of a configured source does not.
@@ -183,6 +197,7 @@ impl Driver {
         if !input.has_keyframe {
             return Ok(());
         }
+        self.record_sent_picture(kind);
         let result = self
             .station
             .handle_frame(self.clock.read_time(), kind, frame.clone());

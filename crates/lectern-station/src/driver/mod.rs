@@ -9,6 +9,7 @@ mod pages;
 mod placeholder;
 mod rtp;
 mod seminar_file;
+mod sent_pictures;
 mod setup;
 mod transcoding;
 
@@ -19,9 +20,12 @@ use std::time::Duration;
 
 use lectern_proto::Station;
 use lectern_types::limits::LIP_SYNC_LIMIT;
-use lectern_types::{Command, Event, FloorStatus, FloorView, LocalTime, MediaKind, OutputFrame};
+use lectern_types::{
+    Command, Event, FloorStatus, FloorView, LocalTime, MediaKind, OutputFrame, SpeakerAction,
+};
 
 use batching::{BATCH_INTERVAL, DECK_BATCH_INTERVAL, MediaArrivals, UNPACED_BATCH_INTERVAL};
+pub(crate) use sent_pictures::SentPicture;
 pub(crate) use setup::build_driver;
 
 use crate::audio_loss::AudioLossCounter;
@@ -160,6 +164,7 @@ impl Driver {
             Event::KeyframeRequired(kind) => self.request_keyframe(*kind),
             Event::MediaRatesChanged(rates) => self.set_media_rates(*rates),
             Event::CountdownExpired(action) => {
+                self.inputs.lifecycle.is_screen_sound_muted |= *action == SpeakerAction::Mute;
                 if let Some(command) = self.inputs.lifecycle.build_countdown_command(*action) {
                     let result = self.execute_command(command);
                     tracing::info!(?action, ?result, "complying with a countdown that ran out");

@@ -8,6 +8,7 @@ use lectern_types::{EncodedPage, LocalTime, MediaKind};
 
 use super::Driver;
 use crate::clock::read_host_clock;
+use crate::deck::DeckRevision;
 
 impl Driver {
     /// Adds `page`, the encoding of `picture`, to the deck that is sent ahead.
@@ -17,6 +18,10 @@ impl Driver {
         page: EncodedPage,
         picture: &Arc<Picture>,
     ) -> Result<(), FrameError> {
+        let page = match &self.inputs.deck {
+            Some(deck) => DeckRevision::from_fingerprint(&deck.fingerprint).label_page(page),
+            None => page,
+        };
         self.station.add_page(page_index, &page)?;
         if let Some(sink) = &mut self.event_sink {
             sink.record_page(&page, picture);
@@ -31,6 +36,7 @@ impl Driver {
         capture_time: LocalTime,
         content_id: Option<&str>,
     ) -> Result<(), FrameError> {
+        self.record_sent_picture(MediaKind::Screen);
         let now = self.clock.read_time();
         let frames = self.station.show_page(now, page_index, capture_time)?;
         if let Some(sink) = self.event_sink.as_mut().filter(|_| !frames.is_empty()) {

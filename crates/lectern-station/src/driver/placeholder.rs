@@ -21,7 +21,11 @@ impl Driver {
         let is_on_air = self.inputs.lifecycle.is_running(SCREEN)
             && !self.inputs.by_kind[SCREEN as usize].is_captured;
         let deck = self.inputs.deck.as_mut().filter(|_| is_on_air)?;
-        let (_, index) = deck.find_pending_turn()?;
+        // A page that has failed keeps its placeholder if no page has been shown before it.
+        let index = deck
+            .find_pending_turn()
+            .map_or(deck.page_index, |(_, index)| index);
+        deck.pending_turn_time?;
         deck.stale_time.map(|_| (deck, index))
     }
 

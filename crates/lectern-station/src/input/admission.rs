@@ -14,7 +14,7 @@ const BURST_DURATION_S: f64 = 1.5;
 /// A refused stream is admitted again at the first keyframe after this time without a violation.
 const RECOVERY_TIME: Duration = Duration::from_secs(2);
 
-pub(super) struct Admission {
+pub(crate) struct Admission {
     kind: MediaKind,
     rate_kbps: u32,
     /// Level of a leaky bucket that drains at the tolerated rate.

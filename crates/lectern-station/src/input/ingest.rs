@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Result;
-use lectern_codec::{LivePicture, Picture, SourceFactory};
+use lectern_codec::{LivePicture, Picture, SlideFiles, SourceFactory};
 use lectern_ingest::{Ingest, IngestError, Location, Sink, check_location};
 use lectern_types::{LocalTime, MediaKind, MediaSet};
 
@@ -13,9 +13,10 @@ use super::live_screen::PushedScreen;
 use super::{Mixer, SoundTrack};
 use crate::clock::Clock;
 
-/// Returns the location of `path` if it is a screen's clip, and not a directory or a document.
+/// Returns the location of `path` if it is a screen's clip, and not a directory, a document or an image.
 pub(crate) fn find_clip(path: &Path) -> Option<Location> {
-    (path.is_file() && !lectern_deck::is_document_file(path)).then(|| Location::File(path.into()))
+    let is_deck = || lectern_deck::is_document_file(path) || SlideFiles::is_still_image(path);
+    (path.is_file() && !is_deck()).then(|| Location::File(path.into()))
 }
 
 /// The sources that one run of a location feeds.

@@ -19,6 +19,10 @@ pub enum SourceAction {
 pub struct SourceLifecycle {
     /// Whether the screen has sound that is sent as audio even while the microphone is off.
     pub has_screen_sound: bool,
+    /// Whether that sound is off air until the microphone is switched on or the request ends.
+    pub is_screen_sound_muted: bool,
+    /// The sources that run but are not announced, so that receivers withdraw their pictures.
+    pub withheld_media: MediaSet,
     requested_media: Option<MediaSet>,
     /// The requested media that are available, as last given to the protocol.
     announced_media: Option<MediaSet>,
@@ -32,9 +36,12 @@ impl SourceLifecycle {
         match command {
             Command::RequestFloor(media) => {
                 self.requested_media = Some(media);
+                self.is_screen_sound_muted &= !media.contains(MediaKind::Audio);
                 return None;
             }
-            Command::ReleaseFloor => self.requested_media = None,
+            Command::ReleaseFloor => {
+                (self.requested_media, self.is_screen_sound_muted) = (None, false)
+            }
             _ => {}
         }
         Some(command)
@@ -81,14 +88,17 @@ impl SourceLifecycle {
         grant: Option<GrantId>,
     ) -> Option<SourceAction> {
         let media = self.requested_media.map(|media| {
-            let has_sound = self.has_screen_sound && media.contains(MediaKind::Screen);
+            let has_sound = self.has_screen_sound
+                && !self.is_screen_sound_muted
+                && media.contains(MediaKind::Screen);
             let kinds = media.iter().chain(has_sound.then_some(MediaKind::Audio));
             kinds
                 .filter(|&kind| available_media.contains(kind))
                 .collect::<MediaSet>()
         });
-        if std::mem::replace(&mut self.announced_media, media) != media
-            && let Some(media) = media
+        let announced_media = media.map(|media| media.subtract(self.withheld_media));
+        if std::mem::replace(&mut self.announced_media, announced_media) != announced_media
+            && let Some(media) = announced_media
         {
             return Some(SourceAction::Announce(media));
         }

@@ -21,7 +21,9 @@ use lectern_ingest::{Ingest, Location};
 use lectern_types::{
     CodecChoice, LocalTime, MediaKind, MediaRates, MediaSet, ScreenContent, ScreenSettings,
 };
+use tokio::sync::watch;
 
+pub(crate) use admission::Admission;
 use encoder::SourceConfig;
 pub(crate) use encoder::{CaptureSink, EncoderContext, EncoderControl, EncoderThread, ProducerId};
 use ingest::IngestInput;
@@ -36,6 +38,7 @@ pub(crate) use sound_track::SoundTrack;
 
 use crate::clock::Clock;
 use crate::deck::OpenDeck;
+use crate::driver::SentPicture;
 use crate::net::DatagramReceiver;
 use crate::{Generator, InputSpec, StationOptions};
 
@@ -59,6 +62,8 @@ pub(crate) struct Input {
     generation: u64,
     /// Whether a client's capture replaces `origin`.
     pub is_captured: bool,
+    /// Dropped with the capture's producer, which tells the capture that it has been replaced.
+    pub capture_guard: Option<watch::Receiver<()>>,
     /// The pictures of that capture, if it supplies them raw.
     pub captured_source: Option<Arc<dyn SourceFactory>>,
     /// The sound of that capture, if it is a screen that has any.
@@ -78,9 +83,12 @@ pub(crate) struct Inputs {
     /// Replaces the screen's origin, and is itself replaced by a client's capture.
     pub deck: Option<OpenDeck>,
     pub lifecycle: SourceLifecycle,
+    pub sent_pictures: [Option<SentPicture>; MediaKind::ALL.len()],
     /// Whether the protocol announces that the screen encoder has stopped.
     pub is_stall_announced: bool,
     pub screen_settings: ScreenSettings,
+    /// The rates for the slot's full capacity.
+    pub configured_rates: MediaRates,
     pub rates: MediaRates,
     /// What the encoders were last given. It is below `rates` while the holder has no echo.
     pub encoder_rates: MediaRates,
@@ -101,7 +109,16 @@ impl Inputs {
             deck: None,
             lifecycle: SourceLifecycle::default(),
             is_stall_announced: false,
-            screen_settings: ScreenSettings::default(),
+            sent_pictures: Default::default(),
+            screen_settings: match &options.screen_input {
+                Some(InputSpec::Generated) => ScreenContent::default(),
+                Some(InputSpec::Media(Location::File(path))) => {
+                    ScreenContent::Directory(path.clone())
+                }
+                _ => ScreenContent::Off,
+            }
+            .into(),
+            configured_rates: rates,
             rates,
             encoder_rates: rates,
             codec: options.codec.unwrap_or_default(),
@@ -238,6 +255,12 @@ impl Inputs {
     /// Returns whether a capture or a deck replaces the configured origin of `kind`.
     pub fn is_origin_replaced(&self, kind: MediaKind) -> bool {
         self.by_kind[kind as usize].is_captured || self.find_deck(kind).is_some()
+    }
+
+    /// Returns the media that a client captures.
+    pub fn get_captured_media(&self) -> MediaSet {
+        let is_captured = |&kind: &MediaKind| self.by_kind[kind as usize].is_captured;
+        MediaKind::ALL.into_iter().filter(is_captured).collect()
     }
 
     /// Returns the media that are on air from their configured origin.

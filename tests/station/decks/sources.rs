@@ -1,0 +1,218 @@
+//! Only the source that a user chose is on air.
+
+use std::io::Write;
+use std::net::TcpStream;
+
+use lectern_types::MediaSet;
+use tungstenite::{Message, WebSocket};
+
+use super::*;
+
+impl DeckStation {
+    fn open_capture(&self, kind: &str) -> WebSocket<TcpStream> {
+        let stream = TcpStream::connect(self.console).unwrap();
+        stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+        let url = format!("ws://{}/api/capture/{kind}", self.console);
+        tungstenite::client(url, stream).unwrap().0
+    }
+
+    /// Waits until the holder of `slot_index` announces exactly `expected`.
+    #[track_caller]
+    fn wait_for_sources(&self, slot_index: usize, expected: &[MediaKind]) {
+        let expected = MediaSet::from_iter(expected.iter().copied());
+        wait_until(&format!("the sources are {expected:?}"), TIMEOUT, || {
+            (self.get_state().slots[slot_index].sources == Some(expected)).then_some(())
+        });
+    }
+}
+
+/// Sends one message, and returns the `error` of the station's answer.
+fn send_frame(capture: &mut WebSocket<TcpStream>, message: Vec<u8>) -> Option<String> {
+    capture.send(Message::binary(message)).unwrap();
+    let text = std::iter::repeat_with(|| capture.read().unwrap()).find(Message::is_text);
+    let reply: serde_json::Value = serde_json::from_slice(&text.unwrap().into_data()).unwrap();
+    reply["error"].as_str().map(str::to_owned)
+}
+
+fn create_picture_message() -> Vec<u8> {
+    [vec![0, 16, 0, 16, 0, 0, 0, 0], vec![200; 16 * 16 * 4]].concat()
+}
+
+#[test]
+fn closed_deck_leaves_the_air_while_the_screen_input_has_no_picture() {
+    let mut network = TestNetwork::start(Profile::Clear, 2);
+    let options = format!("--screen-input rtp://{}", network.allocate_address());
+    let lecturer = DeckStation::start(&mut network, 0, &options);
+    let viewer = DeckStation::start(&mut network, 1, "");
+    let slot_index = lecturer.acquire_floor().slot.index();
+    assert_eq!(lecturer.upload_deck(&create_blank_deck(2)).0, 200);
+    viewer.wait_for_page(1);
+    lecturer.send_command("DELETE", "/api/deck", json!({}));
+    viewer.wait_for_sources(slot_index, &[]);
+    let deck = viewer.get_state().shown_decks[slot_index].clone();
+    assert_eq!(deck.unwrap().page, None);
+    assert!(lecturer.get_state().own.screen.is_none());
+
+    let mut capture = lecturer.open_capture("screen");
+    assert_eq!(send_frame(&mut capture, create_picture_message()), None);
+    viewer.wait_for_sources(slot_index, &[MediaKind::Screen]);
+}
+
+#[test]
+fn screen_size_alone_selects_no_content() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let lecturer = DeckStation::start(&mut network, 0, "--audio-input generated");
+    lecturer.send_command("PUT", "/api/screen", json!({"size": "640x360"}));
+    lecturer.send_command("POST", "/api/floor", json!({"media": ["audio", "screen"]}));
+    let sources = wait_until("the station is heard", TIMEOUT, || {
+        let mut slots = lecturer.get_state().slots.into_iter();
+        slots.find_map(|slot| slot.sources.filter(|&media| media != MediaSet::default()))
+    });
+    assert_eq!(sources, MediaSet::from_iter([MediaKind::Audio]));
+}
+
+#[test]
+fn replaced_capture_is_closed_with_its_code() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let lecturer = DeckStation::start(&mut network, 0, "");
+    let captures = [(); 2].map(|()| lecturer.open_capture("screen"));
+    assert_eq!(lecturer.upload_deck(&create_blank_deck(1)).0, 200);
+    for mut capture in captures {
+        let message = std::iter::repeat_with(|| capture.read().unwrap())
+            .take(3)
+            .find(Message::is_close);
+        assert!(
+            matches!(message, Some(Message::Close(Some(frame))) if u16::from(frame.code) == 4001)
+        );
+    }
+}
+
+#[test]
+fn capture_that_fails_in_its_handshake_leaves_the_room_microphone_off() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let lecturer = DeckStation::start(&mut network, 0, "--audio-input generated");
+    lecturer.send_command("POST", "/api/floor", json!({"media": []}));
+    let handshake = "GET /api/capture/audio HTTP/1.1\r\nHost: localhost\r\nConnection: Upgrade\r\n\
+        Upgrade: websocket\r\nSec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n";
+    for delay_us in 0..300 {
+        let capture = lecturer.open_capture("audio");
+        lecturer.send_command("PATCH", "/api/floor", json!({"add": ["audio"]}));
+        let mut stream = TcpStream::connect(lecturer.console).unwrap();
+        // The station has admitted the connection once it has answered a request.
+        stream
+            .write_all(b"HEAD /api/deck HTTP/1.1\r\nHost: localhost\r\n\r\n")
+            .unwrap();
+        stream.peek(&mut [0]).unwrap();
+        stream.write_all(handshake.as_bytes()).unwrap();
+        let reset_time = Instant::now() + Duration::from_micros(delay_us);
+        while Instant::now() < reset_time {}
+        // The unread answer makes this a reset.
+        drop(stream);
+        lecturer.get_state();
+        drop(capture);
+        wait_until("the audio leaves the request", TIMEOUT, || {
+            (lecturer.get_state().own.requested_media == Some(MediaSet::default())).then_some(())
+        });
+    }
+}
+
+#[test]
+fn captured_camera_above_its_rate_is_refused() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let mut command = network.create_command(
+        "ffmpeg -v error -f lavfi -i color=s=320x240,noise=alls=99 -frames:v 1 -c:v libx264 -qp 10 frame.h264",
+    );
+    crate::network::run_to_success(&mut command);
+    let frame = fs::read(network.get_path("frame.h264")).unwrap();
+    let lecturer = DeckStation::start(&mut network, 0, "");
+    let mut capture = lecturer.open_capture("video");
+    let error = (0..200_u32).find_map(|index| {
+        send_frame(
+            &mut capture,
+            [&(index * 3000).to_be_bytes()[..], &frame].concat(),
+        )
+    });
+    assert!(
+        error
+            .expect("no frame is refused")
+            .contains("exceeds 1500 kbit/s")
+    );
+}
+
+#[test]
+fn mute_countdown_silences_the_screen_and_no_concurrent_change_undoes_it() {
+    let mut network = TestNetwork::start(Profile::Clear, 2);
+    let presenter = DeckStation::start(&mut network, 0, "--audio-input generated");
+    let speaker = DeckStation::start(&mut network, 1, "--audio-input generated");
+    presenter.acquire_floor();
+    presenter.send_command("POST", "/api/presenter", json!({}));
+    let slot_index = speaker.acquire_floor().slot.index();
+    let mut capture = speaker.open_capture("screen");
+    let sound_message = [vec![0, 0, 0, 0, 0, 3, 0, 0], vec![0; 4 * 480]].concat();
+    assert_eq!(send_frame(&mut capture, sound_message.clone()), None);
+    speaker.send_command("PATCH", "/api/floor", json!({"add": ["screen"]}));
+    let all_sources = [MediaKind::Audio, MediaKind::Screen];
+    presenter.wait_for_sources(slot_index, &all_sources);
+    wait_until("the request to mute is accepted", TIMEOUT, || {
+        let (path, body) = (
+            format!("/api/slots/{slot_index}/request"),
+            json!({"action": "mute"}),
+        );
+        let response = presenter.client.send_request("PUT", &path, Some(&body));
+        (response.unwrap().status == 200).then_some(())
+    });
+    let deadline = Instant::now() + Duration::from_secs(15) + TIMEOUT;
+    loop {
+        assert!(Instant::now() < deadline, "the countdown has not ended");
+        assert_eq!(send_frame(&mut capture, sound_message.clone()), None);
+        let countdown = serde_json::to_value(speaker.get_state().own.countdown).unwrap();
+        if countdown["status"] == "complied" {
+            break;
+        }
+        let path = format!("/api/countdowns/{}/shown", countdown["id"]);
+        _ = speaker.client.send_request("PUT", &path, Some(&json!({})));
+        for _ in 0..100 {
+            speaker.send_command("PATCH", "/api/floor", json!({"remove": ["video"]}));
+        }
+    }
+    presenter.wait_for_sources(slot_index, &[MediaKind::Screen]);
+    speaker.send_command("PATCH", "/api/floor", json!({"add": ["audio"]}));
+    assert!(!speaker.get_state().own.screen_sound_muted);
+}
+
+#[test]
+fn page_that_was_browsed_off_air_is_not_broadcast_in_place_of_one_that_fails() {
+    let mut network = TestNetwork::start(Profile::Clear, 2);
+    let lecturer = DeckStation::start(&mut network, 0, "");
+    let pages = [
+        (PAGE_BOX, "", ""),
+        (PAGE_BOX, "", "0 0 99 99 re f"),
+        DAMAGED_PAGE,
+    ];
+    assert_eq!(lecturer.upload_deck(&write_pdf(&pages, &[])).0, 200);
+    wait_until("every page is prepared", TIMEOUT, || {
+        (lecturer.get_deck().prepared_page_count == 3).then_some(())
+    });
+    lecturer.turn_page(2);
+    lecturer.turn_page(3);
+    let slot_index = lecturer.acquire_floor().slot.index();
+    wait_until("a picture is output", TIMEOUT, || {
+        lecturer.get_state().link.slots[slot_index].screen_age_ms
+    });
+    assert_eq!(lecturer.get_state().shown_decks[slot_index], None);
+    assert_eq!(lecturer.get_deck().placeholder_page, Some(3));
+}
+
+#[test]
+fn path_of_one_image_opens_as_a_deck() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let mut command = network.create_command(
+        "ffmpeg -v error -f lavfi -i color=red@0:s=64x64,format=rgba -frames:v 1 slide.png",
+    );
+    crate::network::run_to_success(&mut command);
+    let lecturer = DeckStation::start(&mut network, 0, "--screen-input slide.png");
+    assert_eq!(lecturer.get_deck().page_count, 1);
+    let document = Document::open(&network.get_path("slide.png")).unwrap();
+    let page = document.render_page(0, PictureSize::FULL_HD).unwrap();
+    assert!(page.picture.to_rgb().iter().all(|&value| value > 250));
+}
