@@ -57,9 +57,10 @@ const encodeCommand = (method, body) => ({ method, body: method === "GET" ? null
  * @param {string} method
  * @param {string} path The path after `/api/`.
  * @param {FormData} body
+ * @param {AbortSignal} signal
  */
-export function sendFiles(method, path, body) {
-  return sendRequest(path, { method, body });
+export function sendFiles(method, path, body, signal) {
+  return sendRequest(path, { method, body, signal });
 }
 
 /**

@@ -32,16 +32,19 @@ function explainOnAir({ state: { own, presenter }, speakers, presenterCandidates
   const isOtherScreenShown = speakers.some(
     ({ isPresenter, isOwn, sources }) => isPresenter && !isOwn && sources.includes("screen"),
   );
+  const isScreenSent = isOtherScreenShown && own.requested_media?.includes("screen");
+  const screenWarning = isScreenSent ? "Every campus can open your screen now. " : "";
   let role = "";
   if (own.presenter === "waiting") {
-    role = presenter ? `Waiting for ${presenter} to hand over.` : "Taking the presenter role…";
+    role = presenter ? `${screenWarning}Waiting for ${presenter} to hand over.` : "Taking the presenter role…";
   } else if (presenterCandidates.length > 0) {
     role = `${presenterCandidates[0].name} asks to present.`;
-  } else if (isOtherScreenShown && own.requested_media?.includes("screen")) {
-    role = `Your screen is shown once ${presenter} hands over.`;
+  } else if (isScreenSent) {
+    role = `${screenWarning}It replaces that of ${presenter} after a hand-over.`;
   } else if (!isMuted) {
     role = own.presenter === "presenting" ? "You are the presenter." : "Every campus can hear you.";
   }
+  if (own.screen_sound_muted) return `Your microphone is off, and so is any sound of your screen. ${role}`;
   return isMuted ? `Your microphone is off. ${role}` : role;
 }
 

@@ -2,6 +2,7 @@
 
 import { AudioOutput } from "./audio/output.js";
 import { FloorRequest } from "./capture/floor-request.js";
+import { discardCopiedRequest } from "./capture/saved-request.js";
 import { Sources } from "./capture/sources.js";
 import { DeckTools } from "./deck/deck-tools.js";
 import { findElement, showPlaceholder } from "./dom.js";
@@ -104,5 +105,6 @@ const missingSupport = await findMissingSupport();
 if (missingSupport) {
   showPlaceholder("This browser cannot play the seminar", missingSupport);
 } else {
+  await discardCopiedRequest();
   new Session().start(startViews);
 }

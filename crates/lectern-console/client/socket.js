@@ -3,6 +3,8 @@
 const RETRY_DELAY_MS = 250;
 const REFUSAL_RETRY_DELAY_MS = 3000;
 const UNAUTHORIZED_STATUS = 401;
+/** The station has given a capture's source to another client, from which a new connection would take it back. */
+const REPLACED_CLOSE_CODE = 4001;
 
 /**
  * Tells the other threads and tabs that the station is back. A hidden tab's timers fire only once a second, but not
@@ -29,7 +31,7 @@ export class ReconnectingSocket {
   /**
    * @param {string} path The path after `/api/`.
    * @param {{onMessage: (data: any) => void, onOpen?: () => void, onDisconnect?: () => void,
-   *   onRefusal?: (reason: string | null) => void}} handlers
+   *   onRefusal?: (reason: string | null) => void, onReplaced?: () => void}} handlers
    *   A socket with `onRefusal` is the one that counts as a viewer, and waits while the station is full.
    */
   constructor(path, handlers) {
@@ -73,7 +75,11 @@ export class ReconnectingSocket {
     socket.binaryType = "arraybuffer";
     socket.onopen = () => this.#handlers.onOpen?.();
     socket.onmessage = (event) => this.#handlers.onMessage(event.data);
-    socket.onclose = () => this.reconnect(performance.now() - startTime > RETRY_DELAY_MS);
+    socket.onclose = ({ code }) => {
+      if (code !== REPLACED_CLOSE_CODE) return this.reconnect(performance.now() - startTime > RETRY_DELAY_MS);
+      this.#socket = null;
+      this.#handlers.onReplaced?.();
+    };
     this.#socket = socket;
   }
 

@@ -179,6 +179,8 @@ interface OwnStatus {
   undo_question_count: number;
   can_transmit: boolean;
   configured_inputs: MediaKind[];
+  captured_media: MediaKind[];
+  screen_sound_muted: boolean;
   media_rates: { video_kbps: number };
   playout_delay_ms: number;
 }

@@ -7,6 +7,8 @@ import { SAMPLE_RATE } from "./timeline.js";
  * deadline keeps the console's buffer under 40 ms, including one 10 ms callback of the sound system.
  */
 const RENDER_OFFSET_MS = 2;
+/** A script is requested again after this time if the station was restarting. */
+const RETRY_DELAY_MS = 500;
 const SPEAKING_PEAK_LEVEL = 0.04;
 /** Holds the names of the speakers that are muted in this tab. A name outlasts a restart, and a grant does not. */
 const MUTED_NAMES_KEY = "muted_speakers";
@@ -24,21 +26,36 @@ export class AudioOutput {
   isSuppressed = false;
   #context = new AudioContext({ sampleRate: SAMPLE_RATE, latencyHint: "interactive" });
   #volume = new GainNode(this.#context);
-  #worker = new Worker(new URL("worker.js", import.meta.url), { type: "module" });
+  /** @type {Worker | undefined} */
+  #worker;
   #renderDelayMs = 0;
   /** @type {Set<string>} */
   #mutedNames = new Set(JSON.parse(sessionStorage.getItem(MUTED_NAMES_KEY) ?? "[]"));
 
   async start() {
-    this.#worker.onmessage = (event) => (this.reports = event.data);
     // Browsers allow sound only after a user gesture.
     for (const type of ["click", "keyup"]) addEventListener(type, () => this.#context.resume());
-    await this.#context.audioWorklet.addModule(new URL("mixer-worklet.js", import.meta.url));
+    // A worklet remembers the failure of a URL.
+    const loadMixer = () =>
+      this.#context.audioWorklet.addModule(new URL(`mixer-worklet.js?time=${Date.now()}`, import.meta.url));
+    while (await loadMixer().catch((error) => error.name === "AbortError" || Promise.reject(error))) {
+      await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS));
+    }
     const mixer = new AudioWorkletNode(this.#context, "mixer", { numberOfInputs: 0, outputChannelCount: [1] });
+    mixer.connect(this.#volume).connect(this.#context.destination);
+    this.#startWorker(mixer);
+  }
+
+  /** @param {AudioWorkletNode} mixer */
+  #startWorker(mixer) {
+    this.#worker = new Worker(new URL("worker.js", import.meta.url), { type: "module" });
+    this.#worker.onmessage = (event) => (this.reports = event.data);
+    // Only the error of a script that has not loaded lacks a message.
+    this.#worker.onerror = ({ message }) =>
+      void (message || setTimeout(() => this.#startWorker(mixer), RETRY_DELAY_MS));
     const { port1, port2 } = new MessageChannel();
     mixer.port.postMessage(port1, [port1]);
     this.#worker.postMessage(port2, [port2]);
-    mixer.connect(this.#volume).connect(this.#context.destination);
   }
 
   /** Whether the browser is waiting for a user gesture. */
@@ -82,6 +99,6 @@ export class AudioOutput {
     const grants = session.speakers.map(({ grant }) => grant);
     const mutedSpeakers = session.speakers.filter(({ isOwn, name }) => isOwn || this.isSpeakerMuted(name));
     const mutedGrants = mutedSpeakers.map(({ grant }) => grant);
-    this.#worker.postMessage({ grants, mutedGrants, delayMs: this.#renderDelayMs });
+    this.#worker?.postMessage({ grants, mutedGrants, delayMs: this.#renderDelayMs });
   }
 }

@@ -1,9 +1,13 @@
 /** @file The main thread's handle on one capture worker. */
 
-import { closeInput } from "./devices.js";
+import { closeInput, SOURCE_NAMES } from "./devices.js";
 import { openSamplePort, readTrack } from "./track-reader.js";
 
 const CLOSE_TIMEOUT_MS = 2000;
+
+/** @param {MediaKind} kind */
+export const createOutageError = (kind) =>
+  new Error(`The station is not responding, so the ${SOURCE_NAMES[kind]} stays off. Try again when it is back.`);
 
 export class Capture {
   /** Whether the station has replaced its configured input with this capture. */
@@ -14,7 +18,7 @@ export class Capture {
   motionTime = -Infinity;
   /** When a shared screen last changed. */
   changeTime = performance.now();
-  /** Resolves when `isOpen` first becomes true. */
+  /** Resolves when `isOpen` first becomes true. Rejects if the station is not there to serve the worker. */
   firstOpen;
   #videoKbps;
   #onError;
@@ -24,16 +28,20 @@ export class Capture {
   /**
    * @param {MediaKind} kind
    * @param {number} videoKbps
-   * @param {{onReconnect: () => void, onError: (message: string) => void}} handlers
+   * @param {{onReconnect: () => void, onReplaced: () => void, onError: (message: string) => void}} handlers
    */
-  constructor(kind, videoKbps, { onReconnect, onError }) {
+  constructor(kind, videoKbps, { onReconnect, onReplaced, onError }) {
     let wasOpen = false;
-    let resolveFirstOpen = () => {};
-    this.firstOpen = new Promise((resolve) => (resolveFirstOpen = () => resolve(null)));
+    let [resolveFirstOpen, rejectFirstOpen] = [() => {}, () => {}];
+    this.firstOpen = new Promise((resolve, reject) => {
+      resolveFirstOpen = () => resolve(null);
+      rejectFirstOpen = () => reject(createOutageError(kind));
+    });
     this.#worker.onmessage = ({ data }) => {
       if (data.type === "error") onError(data.message);
       if (data.type === "motion") this.motionTime = performance.now();
       if (data.type === "changed") this.changeTime = performance.now();
+      if (data.type === "replaced") onReplaced();
       if (data.type === "disconnected") this.isOpen = false;
       if (data.type === "opened") {
         if (wasOpen) onReconnect();
@@ -43,7 +51,8 @@ export class Capture {
     };
     this.#worker.onerror = (event) => {
       event.preventDefault();
-      onError(event.message ?? "the capture worker did not load");
+      if (event.message) onError(event.message);
+      else rejectFirstOpen();
     };
     this.#onError = onError;
     this.#videoKbps = videoKbps;

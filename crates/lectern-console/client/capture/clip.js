@@ -1,5 +1,7 @@
 /** @file Plays a video file in the console, as the source of a shared screen. */
 
+import { showNotice } from "../notices.js";
+
 /** The element's own capture samples 30 times a second, which misses a picture whenever its timer is late. */
 const POLL_INTERVAL_MS = 8;
 
@@ -37,6 +39,7 @@ export async function openClip(file) {
   video.setAttribute("controlslist", "nodownload nofullscreen noremoteplayback");
   video.src = URL.createObjectURL(file);
   const closePlayer = () => {
+    video.onerror = null;
     video.remove();
     URL.revokeObjectURL(video.src);
     video.removeAttribute("src");
@@ -52,10 +55,17 @@ export async function openClip(file) {
   // The track only reports the end of the clip.
   track.stop();
   video.onended = () => track.dispatchEvent(new Event("ended"));
+  video.onerror = () => {
+    showNotice(`The rest of ${file.name} cannot be played: it is truncated or damaged.`);
+    track.dispatchEvent(new Event("ended"));
+  };
+  const soundTrack = stream.getAudioTracks().at(0);
+  // The captured track ignores the player's volume.
+  video.onvolumechange = () => soundTrack && (soundTrack.enabled = !video.muted && video.volume > 0);
   return {
     track,
     player: video,
-    soundTrack: stream.getAudioTracks().at(0),
+    soundTrack,
     readPictures: pollPictures.bind(null, video),
     onClose: closePlayer,
   };

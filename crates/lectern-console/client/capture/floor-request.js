@@ -1,9 +1,10 @@
 /** @file The floor request of this tab, and its recovery after a reload or a restart of the station. */
 
 import { CLIENT_ID, sendCommand } from "../api.js";
+import { isSameDeck } from "../deck/deck.js";
 import { showNotice } from "../notices.js";
 import { canRepeatAutomatically, describeRequest, loadRequest, recordRelease, storeRequest } from "./saved-request.js";
-import { getSelection, saveSelection, selectDeck } from "./selection.js";
+import { getSelection, saveSelection } from "./selection.js";
 import { MEDIA_KINDS } from "./sources.js";
 
 /** @import { SavedRequest } from "./saved-request.js" */
@@ -54,6 +55,8 @@ export class FloorRequest {
     } else if (isFloorRequested && !this.#repetition) {
       // A request that appears while this tab's is lost belongs to another client.
       if (this.isLost) this.#forgetRequest();
+      // Focus areas end with their grant, as when the station was paused.
+      if (saved && saved.grant !== state.own.grant && this.#sources.isFloorExpected) this.#pendingFocus = saved.focus;
       this.#restoreFocus();
       this.#saveRequest();
     } else if (saved && wasRequested && !isFloorRequested) {
@@ -87,7 +90,8 @@ export class FloorRequest {
     if (!saved) return;
     // The tab that captured the microphone may be gone.
     const captured = [...saved.captured, ...saved.media.filter((kind) => kind === "audio")];
-    await this.#repeatRequest({ ...saved, captured, time: Date.now() });
+    const isPresenter = saved.isPresenter && !saved.isSeminarEnded;
+    await this.#repeatRequest({ ...saved, captured, isPresenter, time: Date.now() });
   }
 
   /** Closes the captures last, so that other tabs do not take their withdrawal for a mute. */
@@ -108,7 +112,8 @@ export class FloorRequest {
     }
     if (saved.captured.includes("screen") && getSelection("screen") === "browser") {
       const sharing = saved.isClip ? "clip" : "screen";
-      const remedy = saved.deck ? "Your slides return." : saved.isClip ? "Open it again." : "Share it again.";
+      const hasDeck = isSameDeck(saved.deck, state.deck);
+      const remedy = hasDeck ? "Your slides return." : saved.isClip ? "Open it again." : "Share it again.";
       showNotice(`The reload stopped your ${sharing}. ${remedy}`);
     }
     if (isRestarted) await this.#followRestart(saved, true);
@@ -122,7 +127,7 @@ export class FloorRequest {
     sources.isFloorExpected = true;
     const media = this.#session.state.own.requested_media?.filter((kind) => !captured.includes(kind));
     const restartSource = (/** @type {MediaKind} */ kind) =>
-      kind === "screen" ? deck && this.#session.state.deck && sources.showDeck() : sources.enable(kind);
+      kind === "screen" ? deck && sources.resumeDeck(deck) : sources.enable(kind);
     return Promise.all([
       sendCommand("POST", `floor?client_id=${CLIENT_ID}`, { media }),
       ...captured.filter((kind) => getSelection(kind) !== "off").map(restartSource),
@@ -151,7 +156,7 @@ export class FloorRequest {
 
   /** @param {SavedRequest} saved */
   #markLost(saved) {
-    [this.isLost, this.#repetition] = [true, null];
+    [this.isLost, this.#repetition, this.#sources.isDeckChosen] = [true, null, false];
     this.#saved = { ...saved, processId: this.#session.state.process_id };
     if (loadRequest()) storeRequest(this.#saved);
     this.#deselectAbsentSources(saved);
@@ -175,8 +180,8 @@ export class FloorRequest {
       const isRunning = [...sources.capturedKinds, ...sources.listReadyMedia()].includes(kind);
       if (kind !== "screen" && !isRunning && getSelection(kind) !== "off") sources.enable(kind);
     }
-    if (saved.deck && !sources.isSharing && getSelection("screen") !== "off") selectDeck(saved.deck);
-    const isDeckReady = () => !saved.deck || session.state.deck?.name === saved.deck.name;
+    if (saved.deck && !sources.isSharing && getSelection("screen") !== "off") sources.selectDeck(saved.deck);
+    const isDeckReady = () => !saved.deck || isSameDeck(saved.deck, session.state.deck);
     try {
       await session.waitUntil(() => isDeckReady() && sources.areCapturesOpen, SOURCE_TIMEOUT_MS);
       const isDeckLate = !isDeckReady();
@@ -186,8 +191,9 @@ export class FloorRequest {
         // Without its deck, the station would send its screen input.
         const isReady = (/** @type {MediaKind} */ kind) => kind !== "screen" || !isDeckLate || sources.isSharing;
         const listMedia = () => sources.listReadyMedia().filter(isReady);
-        if (isCancelled() || (await sources.sendChange({ add: listMedia() })) || isCancelled()) return;
-        await sendCommand("POST", `floor?client_id=${CLIENT_ID}`, { media: listMedia() });
+        const mute = { mute_screen_sound: saved.isScreenSoundMuted };
+        if (isCancelled() || (await sources.sendChange({ add: listMedia(), ...mute })) || isCancelled()) return;
+        await sendCommand("POST", `floor?client_id=${CLIENT_ID}`, { media: listMedia(), ...mute });
       });
       if (saved.isPresenter && !isCancelled()) await sendCommand("POST", "presenter");
       if (isDeckLate && (await session.waitUntil(isDeckReady, DECK_TIMEOUT_MS))) {
@@ -195,6 +201,7 @@ export class FloorRequest {
         if (!isCancelled() && sources.listReadyMedia().includes("screen"))
           await sources.sendChange({ add: ["screen"] });
       } else if (isDeckLate) {
+        sources.isDeckChosen = false;
         showNotice("The station no longer has your slides. Open them again.");
       }
       const isListed = () => session.isFloorRequested && (!saved.isPresenter || session.state.own.presenter !== "idle");

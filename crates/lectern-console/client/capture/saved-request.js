@@ -1,9 +1,15 @@
 /** @file What a tab remembers of its floor request, so that it can repeat it after a reload or a restart. */
 
+import { CLIENT_ID } from "../api.js";
+
 /** Holds a `SavedRequest` while this tab has a floor request. */
 const REQUEST_KEY = "floor.request";
 /** Holds the time of the user's last release in any tab. */
 const RELEASE_TIME_KEY = "floor.release_time";
+/** Holds the name of the lock that this tab's page holds. A duplicate of the tab copies it. */
+const LOCK_NAME_KEY = "floor.lock";
+/** The page before a reload has released its lock by then. */
+const LOCK_TIMEOUT_MS = 1000;
 /** After a longer outage, the user may no longer expect to be heard. */
 const AUTOMATIC_REPEAT_LIMIT_MS = 60_000;
 
@@ -16,6 +22,8 @@ const AUTOMATIC_REPEAT_LIMIT_MS = 60_000;
  * @property {MediaKind[]} captured The sources that this tab supplied.
  * @property {boolean} isClip
  * @property {boolean} isPresenter
+ * @property {boolean} isSeminarEnded Whether this station had ended the seminar. Taking the role would start another.
+ * @property {boolean} isScreenSoundMuted
  * @property {DeckState | null} deck The slides that were shown, or that a shared screen had interrupted.
  * @property {{picture: string, areas: FocusArea[]} | null} focus
  */
@@ -36,9 +44,24 @@ export function describeRequest({ state, updateWallTime }, sources) {
     captured: sources.capturedKinds.filter((kind) => kind !== "screen" || sources.isSharing),
     isClip: sources.screenMode === "clip",
     isPresenter: own.presenter !== "idle",
+    isSeminarEnded: own.presenter !== "idle" && state.seminar_ended,
+    isScreenSoundMuted: own.screen_sound_muted,
     deck: sources.isDeckShown || sources.isDeckInterrupted ? state.deck : null,
     focus: hasFocus ? { picture: sources.identifyPicture(own.screen?.page), areas: focus.areas } : null,
   };
+}
+
+/** Forgets the stored request if the page that made it is still open, as it is when its tab was duplicated. */
+export async function discardCopiedRequest() {
+  const lockName = sessionStorage.getItem(LOCK_NAME_KEY);
+  if (lockName && loadRequest()) {
+    const options = { mode: /** @type {const} */ ("shared"), signal: AbortSignal.timeout(LOCK_TIMEOUT_MS) };
+    await navigator.locks.request(lockName, options, () => {}).catch(() => storeRequest(null));
+  }
+  sessionStorage.setItem(LOCK_NAME_KEY, CLIENT_ID);
+  const controller = new AbortController();
+  addEventListener("pagehide", () => controller.abort());
+  navigator.locks.request(CLIENT_ID, () => new Promise((resolve) => (controller.signal.onabort = resolve)));
 }
 
 /** @returns {SavedRequest | null} */
@@ -59,9 +82,9 @@ export function recordRelease() {
 }
 
 /** @param {SavedRequest} request */
-export function canRepeatAutomatically({ time }) {
+export function canRepeatAutomatically({ time, isSeminarEnded }) {
   const ageMs = Date.now() - time;
   const releaseTime = Number(localStorage.getItem(RELEASE_TIME_KEY));
   const isReleased = time <= releaseTime && releaseTime <= Date.now();
-  return ageMs >= 0 && ageMs <= AUTOMATIC_REPEAT_LIMIT_MS && !isReleased;
+  return ageMs >= 0 && ageMs <= AUTOMATIC_REPEAT_LIMIT_MS && !isReleased && !isSeminarEnded;
 }

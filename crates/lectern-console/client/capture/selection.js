@@ -22,8 +22,3 @@ export function getSelection(kind) {
 export function saveSelection(kind, selection) {
   localStorage.setItem(`source.${kind}`, selection);
 }
-
-/** @param {DeckState | null} deck Becomes the choice for the screen. */
-export function selectDeck(deck) {
-  saveSelection("screen", deck?.is_uploaded ? "deck" : "station");
-}

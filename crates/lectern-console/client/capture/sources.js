@@ -5,28 +5,32 @@
  */
 
 import { CLIENT_ID, RefusalError, sendCommand } from "../api.js";
-import { uploadDeck } from "../deck/deck.js";
+import { isSameDeck, uploadDeck } from "../deck/deck.js";
 import { showNotice } from "../notices.js";
-import { Capture } from "./capture.js";
+import { Capture, createOutageError } from "./capture.js";
 import { openClip } from "./clip.js";
 import { closeInput, getSelectedDevice, openInput, SOURCE_NAMES, STATION_INPUT } from "./devices.js";
-import { getSelection, saveSelection, selectDeck } from "./selection.js";
+import { getSelection, saveSelection } from "./selection.js";
+import { endOtherCapture } from "./upload-socket.js";
 
 /** @type {MediaKind[]} */
 export const MEDIA_KINDS = ["audio", "video", "screen"];
 const HTTP_CONFLICT = 409;
 /** The presenter may still see motion this long after it has ended. */
 const MOTION_ECHO_MS = 1000;
+const STATE_TIMEOUT_MS = 2000;
 
 export class Sources {
   /** Whether this tab is an owner of the floor request, which the state may not show yet. */
   isFloorExpected = false;
+  /** Whether this tab has chosen the uploaded deck for a floor request that it is about to make. */
+  isDeckChosen = false;
   #session;
   /** @type {Map<MediaKind, Capture>} */
   #captures = new Map();
   /**
    * Identifies the unfinished start of each source. A later start or a stop cancels it.
-   * @type {Map<MediaKind, symbol>}
+   * @type {Map<MediaKind, AbortController>}
    */
   #starts = new Map();
   /** Resolves when the station has withdrawn every closed capture. */
@@ -37,8 +41,11 @@ export class Sources {
    * @type {Map<MediaKind, number>}
    */
   #reconnectionTimes = new Map();
-  /** Whether the shared screen interrupted the deck, which then returns when the sharing ends. */
-  #isDeckInterrupted = false;
+  /**
+   * The deck that the shared screen interrupted, which returns when the sharing ends.
+   * @type {DeckState | null}
+   */
+  #interruptedDeck = null;
   /**
    * The player of the captured screen, if that is a video file.
    * @type {HTMLVideoElement | undefined}
@@ -72,14 +79,14 @@ export class Sources {
     if (!this.isEnabled("screen")) return null;
     if (this.#captures.has("screen")) return this.#clipPlayer ? "clip" : "display";
     if (this.#session.state.deck?.is_uploaded) return this.isDeckShown ? "slides" : null;
-    return this.isStarting("screen") ? null : "station";
+    return this.isStarting("screen") || this.#session.state.own.captured_media.includes("screen") ? null : "station";
   }
 
   /** Whether the station's deck is its screen, now or with the next floor request. */
   get isDeckShown() {
     const { deck, own } = this.#session.state;
     const isScreen = (own.requested_media ?? this.listReadyMedia()).includes("screen");
-    return isScreen && deck !== null && !deck.is_replaced_by_capture;
+    return isScreen && deck !== null && !deck.is_replaced_by_capture && !this.isSharing;
   }
 
   /** Whether this tab captures a screen or a clip. */
@@ -89,7 +96,7 @@ export class Sources {
 
   /** Whether the deck returns when the sharing ends. */
   get isDeckInterrupted() {
-    return this.isSharing && this.#isDeckInterrupted;
+    return this.isSharing && isSameDeck(this.#interruptedDeck, this.#session.state.deck);
   }
 
   get clipPlayer() {
@@ -129,7 +136,7 @@ export class Sources {
     return MEDIA_KINDS.filter((kind) => {
       if (getSelection(kind) === "off") return false;
       // Slides that an earlier lecturer left on the station do not go on air with a question.
-      if (kind === "screen" && deck?.is_uploaded && !this.#captures.has(kind)) return getSelection(kind) === "deck";
+      if (kind === "screen" && deck?.is_uploaded && !this.#captures.has(kind)) return this.isDeckChosen;
       const isStationInput = getSelection(kind) === "station" && getSelectedDevice(kind, own) === STATION_INPUT;
       return this.#captures.get(kind)?.isOpen ?? isStationInput;
     });
@@ -138,7 +145,8 @@ export class Sources {
   /** Follows the changes that other tabs and clients make. */
   update() {
     this.#captures.get("video")?.setVideoRate(this.#session.state.own.media_rates.video_kbps);
-    const media = this.#session.state.own.requested_media;
+    const { requested_media: media, captured_media: capturedMedia } = this.#session.state.own;
+    if (media?.includes("screen")) this.isDeckChosen = false;
     // After a reconnection, a missing capture was withdrawn by the station, and adds itself again.
     const previousMedia = this.#session.isFirstState ? media : this.#previousMedia;
     this.#previousMedia = media;
@@ -146,7 +154,9 @@ export class Sources {
       if (!media) {
         if (getSelection(kind) === "off") this.#closeCapture(kind);
       } else if (media.includes(kind) && !previousMedia?.includes(kind)) {
-        if (getSelection(kind) === "off") saveSelection(kind, this.#captures.has(kind) ? "browser" : "station");
+        if (getSelection(kind) !== "off") continue;
+        const isUpload = kind === "screen" && this.#session.state.deck?.is_uploaded;
+        saveSelection(kind, capturedMedia.includes(kind) ? "browser" : isUpload ? "deck" : "station");
       } else if (!media.includes(kind) && previousMedia?.includes(kind)) {
         this.#followRemoval(kind).catch(console.debug);
       }
@@ -170,52 +180,65 @@ export class Sources {
    * @param {string} deviceId
    */
   enable(kind, deviceId = getSelectedDevice(kind, this.#session.state.own)) {
-    return this.#startSource(kind, async (isCancelled) => {
+    return this.#startSource(kind, async (signal) => {
       if (deviceId === STATION_INPUT) {
         saveSelection(kind, "station");
         // The deck closes first, or it would be on air after the capture.
         if (kind === "screen") await sendCommand("DELETE", "deck");
-        if (!isCancelled()) this.#closeCapture(kind, true);
-        await this.#withdrawals;
+        if (!signal.aborted) await this.#endCapture(kind);
         return true;
       }
-      return this.#sendInput(kind, await openInput(kind, deviceId), isCancelled());
+      return this.#sendInput(kind, await openInput(kind, deviceId), signal);
     });
   }
 
   /** @param {File} file A video that becomes the screen, with its sound. */
   playClip(file) {
-    return this.#startSource("screen", async (isCancelled) =>
-      this.#sendInput("screen", await openClip(file), isCancelled()),
-    );
+    return this.#startSource("screen", async (signal) => this.#sendInput("screen", await openClip(file), signal));
   }
 
   /**
    * Returns whether `input` became the source of `kind`.
    * @param {MediaKind} kind
    * @param {import("./devices.js").Input | null} input
-   * @param {boolean} isCancelled
+   * @param {AbortSignal} signal
    */
-  #sendInput(kind, input, isCancelled) {
-    if (!input || isCancelled) {
-      if (input) closeInput(input);
-      return false;
+  async #sendInput(kind, input, signal) {
+    if (!input) return false;
+    // The newest state is overdue after a stall of this thread too.
+    const isConnected = await this.#session.waitUntil(() => this.#session.isConnected, STATE_TIMEOUT_MS);
+    if (signal.aborted || !isConnected) {
+      closeInput(input);
+      if (signal.aborted) return false;
+      throw createOutageError(kind);
     }
     if (kind === "screen") {
       this.#clipPlayer = input.player;
-      if (!this.#captures.has(kind)) this.#isDeckInterrupted = this.isDeckShown && this.#session.isFloorRequested;
+      const isDeckOnAir = this.isDeckShown && this.#session.isFloorRequested;
+      if (!this.isSharing) this.#interruptedDeck = isDeckOnAir ? this.#session.state.deck : null;
     }
     input.track.onended = () => (kind === "screen" ? this.stopSharing() : this.disable(kind));
-    this.#openCapture(kind).sendInput(input);
+    const [previousSelection, capture] = [getSelection(kind), this.#openCapture(kind)];
+    capture.sendInput(input);
+    await capture.firstOpen.catch((error) => {
+      if (this.#captures.get(kind) === capture) {
+        this.#closeCapture(kind);
+        saveSelection(kind, previousSelection);
+      }
+      throw error;
+    });
     return true;
   }
 
-  /** @param {MediaKind} kind */
-  disable(kind) {
+  /**
+   * @param {MediaKind} kind
+   * @param {boolean} mutesScreenSound Whether the sound of a clip or a tab leaves the air too, until Mic is pressed.
+   */
+  disable(kind, mutesScreenSound = false) {
     saveSelection(kind, "off");
-    this.#starts.delete(kind);
+    this.#cancelStart(kind);
     this.#closeCapture(kind);
-    return this.sendChange({ remove: [kind] });
+    return this.sendChange({ remove: [kind], mute_screen_sound: mutesScreenSound });
   }
 
   /** @param {MediaKind} kind */
@@ -225,27 +248,54 @@ export class Sources {
 
   /** Stops this computer's devices, which does not count as muting them. */
   closeCaptures() {
-    this.#starts.clear();
-    if (getSelection("screen") === "deck") saveSelection("screen", "browser");
-    for (const kind of MEDIA_KINDS) this.#closeCapture(kind);
+    this.isDeckChosen = false;
+    for (const kind of MEDIA_KINDS) {
+      this.#cancelStart(kind);
+      this.#closeCapture(kind);
+    }
   }
 
   /** Ends the sharing of a screen, and returns to the slides that it interrupted. */
   stopSharing() {
-    return this.isDeckInterrupted && this.#session.state.deck ? this.showDeck() : this.disable("screen");
+    return this.isDeckInterrupted ? this.resumeDeck(this.#interruptedDeck) : this.disable("screen");
+  }
+
+  /** @param {DeckState | null} deck Becomes the choice for the screen. */
+  selectDeck(deck) {
+    this.isDeckChosen = Boolean(deck?.is_uploaded);
+    saveSelection("screen", this.isDeckChosen ? "deck" : "station");
   }
 
   /**
-   * Makes the station's deck the screen. A failed upload changes nothing.
-   * @param {File[]} [files] They replace the deck.
+   * Makes `deck` the screen again. If it has been closed, the screen goes off, because the station would send its input.
+   * @param {DeckState | null} deck
    */
-  showDeck(files) {
-    return this.#startSource("screen", async (isCancelled) => {
-      const deck = files && (await uploadDeck(files));
+  resumeDeck(deck) {
+    return this.#startSource("screen", async (signal) => {
+      // The pushed state can be older than a close.
+      const openDeck = await sendCommand("GET", "deck").catch(() => this.#session.state.deck);
+      if (signal.aborted) return false;
+      if (!isSameDeck(deck, /** @type {DeckState | null} */ (openDeck))) {
+        await this.disable("screen");
+        return false;
+      }
+      this.selectDeck(deck);
+      await this.#endCapture("screen");
+      return true;
+    });
+  }
+
+  /**
+   * Makes `files` the station's deck and its screen. A failed upload changes nothing.
+   * @param {File[]} files
+   */
+  openDeck(files) {
+    return this.#startSource("screen", async (signal) => {
+      const deck = await uploadDeck(files, signal).catch((error) => (signal.aborted ? null : Promise.reject(error)));
+      if (!deck || signal.aborted) return false;
       // The floor request that follows needs the deck, which the pushed state may not have yet.
-      if (deck && deck.id !== this.#session.state.deck?.id) this.#session.state.deck = deck;
-      if (isCancelled()) return false;
-      selectDeck(this.#session.state.deck);
+      if (deck.id !== this.#session.state.deck?.id) this.#session.state.deck = deck;
+      this.selectDeck(deck);
       this.#closeCapture("screen", true);
       await this.#withdrawals;
       return true;
@@ -255,20 +305,26 @@ export class Sources {
   /**
    * Returns whether the source started.
    * @param {MediaKind} kind
-   * @param {(isCancelled: () => boolean) => Promise<boolean>} startInput Resolves to false if there is no input.
+   * @param {(signal: AbortSignal) => Promise<boolean>} startInput Resolves to false if there is no input.
    */
   async #startSource(kind, startInput) {
-    const start = Symbol(kind);
-    const isCancelled = () => this.#starts.get(kind) !== start;
+    this.#cancelStart(kind);
+    const start = new AbortController();
+    const { signal } = start;
     this.#starts.set(kind, start);
     try {
-      if (!(await startInput(isCancelled))) return false;
-      await this.#captures.get(kind)?.firstOpen;
-      if (!isCancelled()) await this.sendChange({ add: [kind] });
-      return !isCancelled();
+      if (!(await startInput(signal))) return false;
+      if (!signal.aborted) await this.sendChange({ add: [kind] });
+      return !signal.aborted;
     } finally {
-      if (!isCancelled()) this.#starts.delete(kind);
+      if (!signal.aborted) this.#starts.delete(kind);
     }
+  }
+
+  /** @param {MediaKind} kind */
+  #cancelStart(kind) {
+    this.#starts.get(kind)?.abort();
+    this.#starts.delete(kind);
   }
 
   /**
@@ -288,7 +344,7 @@ export class Sources {
   /**
    * Changes the sources of the floor request, and returns whether there is one. A tab that
    * adds a source becomes an owner of the request, so that closing another tab does not end it.
-   * @param {{add?: MediaKind[], remove?: MediaKind[]}} change
+   * @param {{add?: MediaKind[], remove?: MediaKind[], mute_screen_sound?: boolean}} change
    */
   async sendChange(change) {
     if (!this.isFloorExpected && !this.#session.isFloorRequested) return false;
@@ -310,7 +366,12 @@ export class Sources {
       this.#captures.get(kind) ??
       new Capture(kind, this.#session.state.own.media_rates.video_kbps, {
         onReconnect: () => this.#reconnectionTimes.set(kind, performance.now()),
-        // An uploaded deck takes the screen over from this capture just before the capture is closed.
+        onReplaced: () => {
+          // This tab's own upload replaces its capture too.
+          if (!this.isStarting(kind))
+            showNotice(`Another source has replaced this tab's ${SOURCE_NAMES[kind]}.`, "info");
+          this.#closeCapture(kind);
+        },
         onError: (message) =>
           (kind === "screen" && this.isStarting(kind) && capture.isOpen) ||
           showNotice(`The ${SOURCE_NAMES[kind]} is not being sent: ${message}.`),
@@ -318,6 +379,16 @@ export class Sources {
     this.#captures.set(kind, capture);
     saveSelection(kind, "browser");
     return capture;
+  }
+
+  /**
+   * Ends the capture of any tab, so that the station's deck or input continues the source without a gap.
+   * @param {MediaKind} kind
+   */
+  async #endCapture(kind) {
+    const isOtherCapture = !this.#captures.has(kind) && this.#session.state.own.captured_media.includes(kind);
+    this.#closeCapture(kind, true);
+    await Promise.all([this.#withdrawals, isOtherCapture && endOtherCapture(kind)]);
   }
 
   /**

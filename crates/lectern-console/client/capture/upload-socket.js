@@ -26,9 +26,9 @@ export class UploadSocket {
   /**
    * @param {string} path The part of the URL after `capture/`.
    * @param {{onOpen: () => void, onDisconnect: () => void, onError: (message: string) => void,
-   *   onMotion: () => void}} handlers
+   *   onMotion: () => void, onReplaced: () => void}} handlers
    */
-  constructor(path, { onOpen, onDisconnect, onError, onMotion }) {
+  constructor(path, { onOpen, onDisconnect, onError, onMotion, onReplaced }) {
     this.#socket = new ReconnectingSocket(`capture/${path}`, {
       onOpen: () => {
         this.#pendingTypes = [];
@@ -37,6 +37,7 @@ export class UploadSocket {
         this.onReady();
       },
       onDisconnect,
+      onReplaced,
       onMessage: (message) => {
         const reply = JSON.parse(message);
         this.#pendingTypes.shift();
@@ -88,4 +89,14 @@ export class UploadSocket {
  */
 export function readMediaClock(clockRateKhz) {
   return (performance.timeOrigin + performance.now()) * clockRateKhz;
+}
+
+/**
+ * Ends the capture of another tab or client, so that the station's deck or input continues its source.
+ * @param {MediaKind} kind
+ */
+export async function endOtherCapture(kind) {
+  const socket = new WebSocket(`${location.origin.replace("http", "ws")}/api/capture/${kind}`);
+  socket.onopen = () => socket.close(KEEP_SOURCE_CLOSE_CODE);
+  await new Promise((resolve) => (socket.onclose = resolve));
 }

@@ -55,6 +55,7 @@ function openSocket(kind, isRaw) {
     },
     onError: (message) => socket === newSocket && postMessage({ type: "error", message }),
     onDisconnect: () => socket === newSocket && postMessage({ type: "disconnected" }),
+    onReplaced: () => socket === newSocket && postMessage({ type: "replaced" }),
     onMotion: () => postMessage({ type: "motion" }),
   });
   socket = newSocket;

@@ -41,6 +41,8 @@ export class QuestionsView {
   /** @type {StudentQuestion[]} */
   #questions = [];
   #isChanging = false;
+  /** The connection during which `#questions` were loaded. */
+  #connectionCount = 0;
 
   /** @param {import("../session.js").Session} session */
   constructor(session) {
@@ -111,8 +113,10 @@ export class QuestionsView {
     const { questions } = /** @type {{questions: StudentQuestion[]}} */ (await sendCommand("GET", "questions"));
     const unsent = this.#questions.filter((known) => isOpen(known) && known.status !== "queued");
     const lost = unsent.filter((known) => !questions.some(({ id }) => id === known.id));
-    this.#questions = questions;
-    if (lost.length === 0) return;
+    // Without a new connection, the student has withdrawn it in another tab.
+    const isReconnected = this.#connectionCount !== this.#session.connectionCount || !this.#session.isConnected;
+    [this.#questions, this.#connectionCount] = [questions, this.#session.connectionCount];
+    if (lost.length === 0 || !isReconnected) return;
     showNotice("The station restarted and no longer has your question. Please ask again.");
     if (this.#textInput.value === "") this.#setText(lost.find(({ text }) => text)?.text ?? "");
   }

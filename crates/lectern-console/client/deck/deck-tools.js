@@ -52,7 +52,9 @@ export class DeckTools {
   render() {
     const { deck } = this.#session.state;
     const { page } = this.#position;
-    const shownDeck = this.#sources.isDeckShown ? deck : null;
+    // The keys of a station that only listens belong to the speaker's slides.
+    const isListening = !this.#session.isFloorRequested && this.#stage.speaker?.isOwn === false;
+    const shownDeck = this.#sources.isDeckShown && !isListening ? deck : null;
     const hasThumbnails = shownDeck !== null && this.#hasThumbnails[this.#viewMode];
     findElement("#slide-tools").hidden = !shownDeck;
     findElement("#paused-deck").hidden = !deck?.is_uploaded || shownDeck !== null;

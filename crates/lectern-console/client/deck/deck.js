@@ -21,8 +21,9 @@ async function convertImage(file) {
 /**
  * Makes one PDF file or a set of images the station's deck. Rejects with a message for the user.
  * @param {File[]} selection Files other than images are left out of a set that has no PDF.
+ * @param {AbortSignal} signal
  */
-export async function uploadDeck(selection) {
+export async function uploadDeck(selection, signal) {
   const images = selection.filter(({ type, name }) => type.startsWith("image/") && !name.startsWith("."));
   const hasPdf = selection.some(({ type }) => type === "application/pdf");
   const files = hasPdf || images.length === 0 ? selection : images;
@@ -31,7 +32,16 @@ export async function uploadDeck(selection) {
   }
   const form = new FormData();
   for (const file of files) form.append("file", await convertImage(file));
-  return /** @type {DeckState} */ (await sendFiles("PUT", "deck", form));
+  return /** @type {DeckState} */ (await sendFiles("PUT", "deck", form, signal));
+}
+
+/**
+ * Returns whether both are the same slides. Their IDs differ after a restart or a new export.
+ * @param {DeckState | null} first
+ * @param {DeckState | null} second
+ */
+export function isSameDeck(first, second) {
+  return first !== null && first.name === second?.name && first.is_uploaded === second.is_uploaded;
 }
 
 /**

@@ -37,10 +37,12 @@ function createButton(label, title, shortcuts, onclick) {
 
 export class PageHistory {
   /**
-   * The page that covers the live picture.
+   * The picture of the selected page.
    * @type {HTMLCanvasElement | null}
    */
-  canvas = null;
+  #canvas = null;
+  /** The deck of that page, which may return after a restart of its speaker's station. */
+  #deckId = NaN;
   #onChange;
   /** @type {ShownDeck | null} */
   #deck = null;
@@ -65,13 +67,18 @@ export class PageHistory {
     findElement("#stage").append(this.#tools);
   }
 
+  /** The page that covers the live picture, while its deck is on the stage. */
+  get canvas() {
+    return this.#deck && this.#canvas;
+  }
+
   /**
    * @param {StationState} state
    * @param {import("../session.js").Speaker | undefined} speaker The speaker on the stage.
    */
   render(state, speaker) {
     const deck = speaker && !speaker.isOwn ? state.shown_decks[speaker.slot] : null;
-    if (deck?.id !== this.#deck?.id || this.#page === deck?.page) [this.#page, this.canvas] = [null, null];
+    if (deck && deck.id !== this.#deckId) [this.#page, this.#canvas, this.#deckId] = [null, null, deck.id];
     [this.#deck, this.#slot] = [deck, speaker?.slot ?? 0];
     this.#renderTools();
   }
@@ -124,7 +131,7 @@ export class PageHistory {
       throw new Error(`Slide ${page} is no longer available.`, { cause });
     }
     if (this.#page !== page) return;
-    this.canvas = canvas;
+    this.#canvas = canvas;
     this.#onChange();
   }
 }

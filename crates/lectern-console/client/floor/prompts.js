@@ -67,7 +67,7 @@ export class Prompts {
     const isMute = action === "mute";
     const request = `${this.#session.state.presenter} asks you to ${isMute ? "mute" : "release the floor"}`;
     setText("#countdown h2", cause === "idle" ? "You send nothing, and all four slots are held" : request);
-    setText("#countdown-effect", isMute ? "Your microphone goes off in" : "You go off air in");
+    setText("#countdown-effect", isMute ? "Your sound goes off in" : "You go off air in");
     setText("#countdown-time", `${Math.ceil(remainingMs / 1000)} s`);
     setText("#comply", isMute ? "Mute now" : "Release now");
     setText("#decline-countdown", isMute ? "Keep talking" : "Stay on air");
@@ -91,6 +91,6 @@ export class Prompts {
   #comply() {
     this.#openId = null;
     const isMute = this.#session.state.own.countdown?.action === "mute";
-    return isMute ? this.#sources.disable("audio") : this.#floor.release();
+    return isMute ? this.#sources.disable("audio", true) : this.#floor.release();
   }
 }

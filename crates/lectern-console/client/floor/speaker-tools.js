@@ -5,6 +5,7 @@ import { DEFAULT_DEVICE, STATION_INPUT } from "../capture/devices.js";
 import { listDroppedFiles } from "../deck/deck.js";
 import { findElement, setPressed, setText } from "../dom.js";
 import { explainFloor } from "../explanations.js";
+import { isSignalLost } from "../freshness.js";
 import { showNotice, withdrawNotice } from "../notices.js";
 
 const SLOW_UPLOAD_MS = 1000;
@@ -29,7 +30,7 @@ export class SpeakerTools {
     findElement("#camera").onclick = () => sources.toggle("video");
     findElement("#present").onclick = () =>
       session.state.own.presenter === "idle" ? floor.request(true) : sendCommand("DELETE", "presenter");
-    findElement("#resume-deck").onclick = () => this.#presentScreen(sources.showDeck());
+    findElement("#resume-deck").onclick = () => this.#presentScreen(sources.resumeDeck(session.state.deck));
     findElement("#close-deck").onclick = () => sendCommand("DELETE", "deck");
     const screenActions = {
       display: () => this.#presentScreen(sources.enable("screen", DEFAULT_DEVICE)),
@@ -103,13 +104,12 @@ export class SpeakerTools {
       clearTimeout(timer);
       withdrawNotice(SLOW_UPLOAD_NOTICE);
     };
-    await this.#presentScreen(this.#sources.showDeck(files).finally(endNotice));
+    await this.#presentScreen(this.#sources.openDeck(files).finally(endNotice));
   }
 
   /** @param {File} file */
-  async #presentClip(file) {
-    await this.#presentScreen(this.#sources.playClip(file));
-    document.getElementById("clip-player")?.focus();
+  #presentClip(file) {
+    return this.#presentScreen(this.#sources.playClip(file));
   }
 
   /**
@@ -120,6 +120,8 @@ export class SpeakerTools {
     if (!(await screenStart)) return;
     // The next key belongs to the presentation, and not to the button that would end it.
     findElement("#stage").focus();
-    await this.#floor.request(this.#session.state.presenter === null);
+    const { state, isFloorRequested } = this.#session;
+    // A speaker that receives nothing cannot tell whether the role is free.
+    await this.#floor.request(state.presenter === null && !(isFloorRequested && isSignalLost(this.#session)));
   }
 }

@@ -36,6 +36,10 @@ export class FocusAreas {
   constructor(session) {
     this.#session = session;
     this.#input.onblur = () => this.#saveLabel();
+    // This precedes the shortcuts' listener, which takes the focus from the field.
+    const discardLabel = (/** @type {KeyboardEvent} */ { key, isComposing }) =>
+      key === "Escape" && !isComposing && this.editedArea && this.#setInputText(this.editedArea.label ?? "");
+    addEventListener("keydown", discardLabel, true);
     findElement("#clear-focus").onclick = () => this.#sendAreas([]);
     this.#input.onkeydown = (event) => {
       if (event.key !== "Enter" || event.isComposing) return;

@@ -34,11 +34,13 @@ export class ScreenSelection {
     const candidates = speakers.some(hasScreen)
       ? speakers.filter((other) => hasScreen(other) || wasJustShown(other))
       : [];
+    // After an outage, another speaker can be heard before the echo of the presenter's own screen.
+    const hasOwnScreen = state.own.presenter === "presenting" && state.own.screen;
+    const otherSpeaker = candidates.find(wasJustShown) ?? candidates.at(0);
     const speaker =
       candidates.find(({ grant }) => grant === this.pinnedGrant) ??
       candidates.find(({ isPresenter }) => isPresenter) ??
-      candidates.find(wasJustShown) ??
-      candidates.at(0);
+      (hasOwnScreen ? candidates.find(({ grant }) => grant === state.own.grant) : otherSpeaker);
     [this.speaker, this.awaitedSpeaker] = speaker && hasScreen(speaker) ? [speaker, undefined] : [undefined, speaker];
     if (this.speaker) this.#lastShown = { grant: this.speaker.grant, time: performance.now() };
   }

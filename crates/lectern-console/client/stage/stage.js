@@ -56,10 +56,11 @@ export class Stage {
   constructor(session, audio) {
     this.#audio = audio;
     this.#session = session;
-    // Pointing moves the focus from the clip's player to the screen around it.
-    this.#screen.addEventListener("keydown", ({ key, target, repeat }) => {
-      if (key === " " && target === this.#screen && !repeat)
-        this.clipPlayer?.[this.clipPlayer.paused ? "play" : "pause"]();
+    addEventListener("keydown", (event) => {
+      const isControl = /** @type {Element} */ (event.target).closest("button, input, textarea, select, video, dialog");
+      if (event.key !== " " || !this.clipPlayer || isControl || event.defaultPrevented) return;
+      event.preventDefault();
+      if (!event.repeat) this.clipPlayer[this.clipPlayer.paused ? "play" : "pause"]();
     });
   }
 
