@@ -50,7 +50,7 @@ impl IndexEntry {
             } else {
                 0
             };
-            Some(ticks * 1_000_000 / TICKS_PER_SECOND)
+            Some((i128::from(ticks) * 1_000_000 / i128::from(TICKS_PER_SECOND)) as i64)
         };
         Some(Self {
             time_micros: parse_time()?,
@@ -134,5 +134,17 @@ impl FrameReader {
         }
         convert_matrix(&mut picture, format.matrix);
         Some(Media::Picture(picture))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn largest_timestamp_is_converted_without_an_overflow() {
+        let entry = IndexEntry::parse(&format!("0, 0, {}, -48000, 4, 0", MAX_TICKS - 1)).unwrap();
+        assert_eq!(entry.time_micros, 2_932_031_007_402_645);
+        assert_eq!(entry.duration_micros, -1_000_000);
     }
 }
