@@ -15,7 +15,9 @@ use crate::clock::{SECOND, read_wall_clock};
 const SEGMENT_BYTES: usize = 65_101;
 const KEY_PREFIX: u8 = b'L';
 const OWNER_MODE: i32 = 0o600;
-/// The checksum and the length of the content.
+/// Two buffers follow the first byte, which is the index of the one that has the content.
+const BUFFER_BYTES: usize = (SEGMENT_BYTES - 1) / 2;
+/// The checksum and the length of the content, at the start of a buffer.
 const HEADER_BYTES: usize = 8;
 /// The time without an attachment after which no process needs a segment.
 const ABANDONMENT_TIMEOUT_S: i64 = 10;
@@ -64,9 +66,10 @@ impl Segment {
         }
     }
 
-    /// Returns the content, unless there is none or a crash interrupted its write.
+    /// Returns the content of the last write that was completed, unless it is empty or damaged.
     pub fn read_content(&self) -> Option<Vec<u8>> {
-        let bytes = Vec::from_iter(self.bytes.iter().map(|byte| byte.load(Ordering::Relaxed)));
+        let buffer = self.get_buffer(self.read_buffer_index()).iter();
+        let bytes = Vec::from_iter(buffer.map(|byte| byte.load(Ordering::Relaxed)));
         let (checksum, rest) = bytes.split_first_chunk()?;
         let (length, rest) = rest.split_first_chunk()?;
         let content = rest.get(..u32::from_ne_bytes(*length) as usize)?;
@@ -74,15 +77,30 @@ impl Segment {
             .then(|| content.to_vec())
     }
 
-    /// Replaces the content. If `content` does not fit, none remains.
+    /// Replaces the content in one step, so a crash leaves the previous content or the new one.
+    /// If `content` does not fit, none remains.
     pub fn write_content(&mut self, content: &[u8]) {
-        let header = [crc32fast::hash(content), content.len() as u32].map(u32::to_ne_bytes);
-        for (offset, values) in [(0, header.as_flattened()), (HEADER_BYTES, content)] {
-            for (byte, &value) in self.bytes[offset..].iter().zip(values) {
-                byte.store(value, Ordering::Relaxed);
-            }
-        }
+        self.iter_stores(content)
+            .for_each(|(byte, value)| byte.store(value, Ordering::Release));
         fence(Ordering::SeqCst);
+    }
+
+    /// Lists the stores that write `content` to the unused buffer, and then the one that selects it.
+    fn iter_stores(&self, content: &[u8]) -> impl Iterator<Item = (&AtomicU8, u8)> {
+        let index = 1 - self.read_buffer_index();
+        let header = [crc32fast::hash(content), content.len() as u32].map(u32::to_ne_bytes);
+        let (header_bytes, content_bytes) = self.get_buffer(index).split_at(HEADER_BYTES);
+        (header_bytes.iter().zip(header.into_iter().flatten()))
+            .chain(content_bytes.iter().zip(content.iter().copied()))
+            .chain([(&self.bytes[0], index)])
+    }
+
+    fn read_buffer_index(&self) -> u8 {
+        self.bytes[0].load(Ordering::Acquire) % 2
+    }
+
+    fn get_buffer(&self, index: u8) -> &[AtomicU8] {
+        &self.bytes[1 + usize::from(index) * BUFFER_BYTES..][..BUFFER_BYTES]
     }
 
     /// Frees the segment. A process that has already attached it finds no content.
@@ -165,9 +183,23 @@ mod tests {
     }
 
     #[test]
-    fn interrupted_or_oversized_write_leaves_no_content() {
+    fn write_that_a_crash_interrupts_leaves_the_previous_content() {
+        let (_, segment) = create_segment(b"first");
+        for [previous, next] in [[&b"first"[..], b"second"], [b"second", b"3rd"]] {
+            for (byte, value) in segment.iter_stores(next) {
+                assert_eq!(segment.read_content().as_deref(), Some(previous));
+                byte.store(value, Ordering::Relaxed);
+            }
+            assert_eq!(segment.read_content().as_deref(), Some(next));
+        }
+        segment.remove();
+    }
+
+    #[test]
+    fn damaged_or_oversized_content_is_not_read() {
         let (_, mut segment) = create_segment(b"grant");
-        segment.bytes[HEADER_BYTES + 4].store(0, Ordering::Relaxed);
+        let buffer = segment.get_buffer(segment.read_buffer_index());
+        buffer[HEADER_BYTES + 4].store(0, Ordering::Relaxed);
         assert_eq!(segment.read_content(), None);
         segment.write_content(b"grant");
         segment.write_content(&[1; SEGMENT_BYTES]);
