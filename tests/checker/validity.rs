@@ -10,7 +10,10 @@ use crate::records::{Records, to_micros};
 
 /// Returns the idealized run as a real one, with observers that saw exactly what the stations logged.
 fn build_observed_run() -> Records {
-    let mut records = build_ideal_run();
+    add_observers(build_ideal_run())
+}
+
+fn add_observers(mut records: Records) -> Records {
     records.get_run_info().is_simulated = false;
     for (&station, log) in &records.stations {
         let mut slots = [const { ObservedSlot::Free }; 4];
@@ -25,7 +28,10 @@ fn build_observed_run() -> Records {
         )];
         for record in log {
             if let StationEvent::Output(OutputRecord {
-                grant, kind, hash, ..
+                grant,
+                kind,
+                index,
+                hash,
             }) = record.event
             {
                 events.push((
@@ -43,7 +49,7 @@ fn build_observed_run() -> Records {
                         ObserverEvent::Picture {
                             slot: grant.slot,
                             hash,
-                            pixel_hash: Some(hash),
+                            pixel_hash: Some(index.0),
                             psnr_db,
                         },
                     ));
@@ -140,6 +146,39 @@ fn repetition_must_decode_to_the_pixels_of_its_keyframe() {
         }
     }
     records.assert_violation("frame_integrity", "was repeated with other pixels");
+}
+
+/// An AV1 frame that changes nothing has the bytes of an earlier one, and other pixels.
+#[test]
+fn frames_with_equal_bytes_are_compared_each_with_its_own_pixels() {
+    let (mut records, late_time) = (build_ideal_run(), to_micros(12.4));
+    for (&station, log) in &mut records.stations {
+        for record in log {
+            match &mut record.event {
+                StationEvent::Input(input) if input.kind == MediaKind::Screen => {
+                    input.hash += u32::from(input.hash == 10);
+                }
+                StationEvent::Output(output)
+                    if (output.kind, output.hash) == (MediaKind::Screen, 10) =>
+                {
+                    output.hash = 11;
+                    if station == 1 {
+                        record.time = late_time;
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+    let mut records = add_observers(records);
+    for record in records.observers.get_mut(&1).unwrap() {
+        if let ObserverEvent::Picture { pixel_hash, .. } = &mut record.event
+            && record.time == late_time
+        {
+            *pixel_hash = Some(11);
+        }
+    }
+    records.assert_violation("frame_integrity", "frame 10 decoded to different pixels");
 }
 
 #[test]

@@ -33,6 +33,9 @@ pub struct Comparison<'a> {
     /// Takes the AV1 frames of a transcoding station, which `ports` then lacks.
     transcoding_checker: Option<TranscodingChecker<'a>>,
     screen_frame_count: usize,
+    /// The entry of each observed screen frame, by slot, time and hash, or `None` if the log lacks it.
+    /// A hash alone is ambiguous, because AV1 frames that change nothing are identical.
+    screen_entries: BTreeMap<(Slot, Micros, u32), Option<(u32, u32)>>,
     observations: Observations,
 }
 
@@ -73,15 +76,22 @@ impl<'a> Comparison<'a> {
             playout_checker: PlayoutChecker::default(),
             transcoding_checker: is_transcoding.then(|| TranscodingChecker::new(playback)),
             screen_frame_count: 0,
+            screen_entries: BTreeMap::new(),
             observations: Observations::default(),
         }
     }
 
+    /// Compares one observation. A `Picture` must follow the `Frame` that it was decoded from.
     pub fn apply_event(&mut self, time: Micros, event: ObserverEvent) {
         let receiver = &self.playback.receiver;
         match event {
             _ if !receiver.span.contains(&time) => {}
-            ObserverEvent::Frame { slot, kind, hash } => self.compare_frame(time, slot, kind, hash),
+            ObserverEvent::Frame { slot, kind, hash } => {
+                let entry = self.compare_frame(time, slot, kind, hash);
+                if kind == MediaKind::Screen {
+                    self.screen_entries.insert((slot, time, hash), entry);
+                }
+            }
             ObserverEvent::Picture {
                 slot,
                 hash,
@@ -129,7 +139,14 @@ impl<'a> Comparison<'a> {
         }
     }
 
-    fn compare_frame(&mut self, time: Micros, slot: Slot, kind: MediaKind, hash: u32) {
+    /// Returns the entry that the frame is or repeats.
+    fn compare_frame(
+        &mut self,
+        time: Micros,
+        slot: Slot,
+        kind: MediaKind,
+        hash: u32,
+    ) -> Option<(u32, u32)> {
         let (playback, id) = (self.playback, self.playback.receiver.process.id);
         let port = self.ports.entry((slot, kind)).or_default();
         let pending = port.entries[port.next_index..]
@@ -140,17 +157,20 @@ impl<'a> Comparison<'a> {
             .position(|output| output.frame.hash == hash);
         let Some(offset) = offset else {
             // The RTP output repeats the keyframe of a static screen, for players that start late.
-            let previous = port.entries[..port.next_index]
+            let repeated = port.entries[..port.next_index]
                 .last()
-                .map(|&entry| get_entry(playback, entry))
-                .filter(|(stream, _)| !is_superseded(playback, stream, time))
-                .map(|(_, output)| output.frame);
-            let is_repetition = kind == MediaKind::Screen
-                && previous
-                    .is_some_and(|frame| frame.hash == hash && frame.reference_distance == 0);
-            return self.findings.check_sample(Check::ObserverAgreement, time, is_repetition, || {
+                .copied()
+                .filter(|&entry| {
+                    let (stream, output) = get_entry(playback, entry);
+                    kind == MediaKind::Screen
+                        && output.frame.hash == hash
+                        && output.frame.reference_distance == 0
+                        && !is_superseded(playback, stream, time)
+                });
+            self.findings.check_sample(Check::ObserverAgreement, time, repeated.is_some(), || {
                 format!("{id} sent a frame with hash {hash:08x} on the {} RTP port of slot {slot}, but its log has none.", kind.as_str())
             });
+            return repeated;
         };
         let unobserved = port.entries[port.next_index..][..offset].to_vec();
         let entry = port.entries[port.next_index + offset];
@@ -178,6 +198,7 @@ impl<'a> Comparison<'a> {
                 self.findings,
             );
         }
+        Some(entry)
     }
 
     fn compare_picture(
@@ -189,19 +210,13 @@ impl<'a> Comparison<'a> {
         psnr_db: Option<f32>,
     ) {
         let (playback, id) = (self.playback, self.playback.receiver.process.id);
-        let entries = &self
-            .ports
-            .entry((slot, MediaKind::Screen))
-            .or_default()
-            .entries;
-        let count = entries
-            .partition_point(|&entry| get_entry(playback, entry).1.time <= time + TIME_TOLERANCE);
-        let mut candidates = entries[..count]
-            .iter()
-            .map(|&entry| get_entry(playback, entry));
-        // `compare_frame` reports a frame that the log lacks.
-        let Some((stream, output)) = candidates.rfind(|(_, output)| output.frame.hash == hash)
-        else {
+        let Some(&entry) = self.screen_entries.get(&(slot, time, hash)) else {
+            return self.findings.add_violation(Check::ObserverAgreement, time, || {
+                format!("The observer of {id} decoded a frame with hash {hash:08x} that it did not log.")
+            });
+        };
+        // `compare_frame` has reported a frame that the log lacks.
+        let Some((stream, output)) = entry.map(|entry| get_entry(playback, entry)) else {
             return;
         };
         let index = output.frame.index.0;

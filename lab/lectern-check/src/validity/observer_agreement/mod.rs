@@ -4,7 +4,9 @@ mod comparison;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lectern_trace::{Evidence, LogError, Micros, ObserverRecord, ProcessId, StationIndex};
+use lectern_trace::{
+    Evidence, LogError, Micros, ObserverEvent, ObserverRecord, ProcessId, StationIndex,
+};
 
 use self::comparison::Comparison;
 use crate::findings::{Check, Findings};
@@ -46,11 +48,19 @@ pub fn check_playback(
         return Ok(Observations::default());
     }
     let mut comparison = Comparison::new(truth, playback, findings);
+    let mut pictures = Vec::new();
     for (_, log) in logs {
         for record in log.read_records::<ObserverRecord>()? {
             let record = record?;
-            comparison.apply_event(record.time - truth.run.origin, record.event);
+            let time = record.time - truth.run.origin;
+            match record.event {
+                event @ ObserverEvent::Picture { .. } => pictures.push((time, event)),
+                event => comparison.apply_event(time, event),
+            }
         }
+    }
+    for (time, event) in pictures {
+        comparison.apply_event(time, event);
     }
     Ok(comparison.finish())
 }
