@@ -28,8 +28,11 @@ impl SlotRecord {
         if entry.is_certain && covers_cause {
             self.uncertainty.clear_causes();
         }
+        // The fade is no silence of the recorded grant, and the table arrives one channel delay after it.
         let live_grant = self.grant.as_ref().filter(|grant| {
-            is_before_fade_end && arrival.is_within(MEDIUM_GAP, grant.last_direct_time)
+            is_before_fade_end
+                && grant.last_direct_time.is_some()
+                && arrival.is_within(MEDIUM_RUN, grant.silence_start_time)
         });
         if let Some(relayed) = &entry.grant
             && !self.is_released(relayed.nonce)
@@ -40,12 +43,14 @@ impl SlotRecord {
         }
     }
 
-    /// Returns the record to relay. `is_receiving` tells whether a packet has just arrived.
+    /// Returns the record to relay. `is_receiving` tells whether a packet has just arrived, and
+    /// `is_lossy` whether random loss may have hidden any number of others.
     pub fn to_table_entry(
         &self,
         now: &Timer,
         slot: Slot,
         is_receiving: bool,
+        is_lossy: bool,
         last_gap_end_time: Option<LocalTime>,
     ) -> TableEntry<'_> {
         let grant = self.get_current_grant(now);
@@ -58,11 +63,11 @@ impl SlotRecord {
         let released_nonce = self.released_nonces.front().copied();
         let has_silent_reserver =
             is_receiving && now.is_before(self.get_reserver_wait_end_time(now.time - FADE_GAP));
-        let is_certain = is_receiving && self.is_certain(now) && !has_relayed_winner;
+        let is_certain = is_receiving && !is_lossy && self.is_certain(now) && !has_relayed_winner;
         // If a gap hid later packets, the age would make a new station time the grant out early.
         // A rival must learn of the grant all the same, and its packets keep the slot uncertain.
         let grant = grant.filter(|grant| {
-            let has_no_gap = last_gap_end_time <= Some(grant.last_packet_time);
+            let has_no_gap = !is_lossy && last_gap_end_time <= Some(grant.last_packet_time);
             is_certain || (is_receiving && (has_no_gap || self.has_rival(now)))
         });
         TableEntry {
