@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use lectern_media::MediaReceiver;
 use lectern_session::FollowedGrant;
+use lectern_types::limits::DEFAULT_PLAYOUT_DELAY;
 use lectern_types::{GrantId, LocalTime, MediaKind, MediaSet, OutputFrame, PagePosition};
 use lectern_wire::WireTime;
 
@@ -16,6 +17,14 @@ pub(crate) struct SlotReceiver {
     previous: Option<(GrantId, Box<MediaReceiver>)>,
     /// Whether `current` collects packets without output.
     is_held_down: bool,
+}
+
+/// Returns how long before the end of a hold-down the first audio after it may have been captured.
+///
+/// Other stations may have played a rival until then. The playout delay that suits `channel_delay`
+/// drops older audio by itself, but a longer one would play it from later copies.
+fn get_hold_down_reach(channel_delay: Duration) -> Duration {
+    DEFAULT_PLAYOUT_DELAY.max(channel_delay + Duration::from_millis(100))
 }
 
 impl SlotReceiver {
@@ -37,6 +46,9 @@ impl SlotReceiver {
             )
         });
         receiver.set_channel_delay(followed.channel_delay);
+        if let Some(time) = followed.last_hold_down_time {
+            receiver.skip_audio_before(time - get_hold_down_reach(followed.channel_delay));
+        }
         receiver
     }
 
@@ -117,13 +129,14 @@ impl SlotReceiver {
         }
     }
 
+    pub(crate) fn is_screen_changing(&self, now: LocalTime) -> bool {
+        (self.current.as_ref()).is_some_and(|(_, receiver)| receiver.is_screen_changing(now))
+    }
+
     pub(crate) fn get_urgency_time(&self) -> Option<LocalTime> {
-        let (_, receiver) = self.current.as_ref()?;
-        let wake_time = receiver.get_wake_time().filter(|_| !self.is_held_down);
-        wake_time
-            .into_iter()
-            .chain(receiver.get_urgency_time())
-            .min()
+        let (_, receiver) = self.current.as_ref().filter(|_| !self.is_held_down)?;
+        let wake_time = receiver.get_wake_time().into_iter();
+        wake_time.chain(receiver.get_urgency_time()).min()
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<LocalTime> {
@@ -139,6 +152,54 @@ mod tests {
     use lectern_wire::Header;
 
     use super::*;
+
+    #[test]
+    fn longer_playout_delay_plays_no_older_audio_after_a_hold_down() {
+        let to_time = |time_ms: i64| LocalTime::from_micros(1000 * time_ms);
+        let grant = GrantId {
+            slot: Slot::ALL[0],
+            nonce: 0,
+        };
+        let mut sender = MediaSender::new(&MediaConfig::default(), to_time(0), 0);
+        let (mut slot_receiver, mut frames) = (SlotReceiver::default(), Vec::new());
+        for time_ms in (0..2000).step_by(10) {
+            let (send_time, now) = (to_time(time_ms), to_time(time_ms + 270));
+            let frame = InputFrame {
+                capture_time: send_time,
+                data: vec![1].into(),
+                ..InputFrame::default()
+            };
+            sender
+                .handle_frame(send_time, MediaKind::Audio, frame)
+                .unwrap();
+            let followed = FollowedGrant {
+                grant,
+                channel_delay: Duration::from_millis(270),
+                is_held_down: now < to_time(905),
+                last_hold_down_time: Some(now.min(to_time(905))),
+            };
+            let receiver = slot_receiver.select_receiver(Duration::from_secs(1), followed);
+            let mut body = Vec::new();
+            while let Some(kind) = sender.poll_packet(send_time, &mut body) {
+                let header = Header {
+                    kind,
+                    grant,
+                    source_id: SourceId(0),
+                    sequence: 0,
+                    send_time: send_time.into(),
+                };
+                let body = std::mem::take(&mut body);
+                receiver.handle_packet(now, now, &header, &body).unwrap();
+            }
+            frames.extend(std::iter::from_fn(|| slot_receiver.poll_frame(now)));
+        }
+        assert_eq!(
+            (frames[0].capture_time - to_time(0))
+                .as_millis()
+                .div_ceil(10),
+            51
+        );
+    }
 
     #[test]
     fn grant_that_is_followed_again_resumes_with_a_keyframe() {
@@ -162,6 +223,7 @@ mod tests {
                 grant,
                 channel_delay: Duration::ZERO,
                 is_held_down: false,
+                last_hold_down_time: None,
             };
             let receiver = slot_receiver.select_receiver(config.playout_delay, followed);
             for sequence in 0..5 {

@@ -317,8 +317,12 @@ impl Station {
         self.receivers[slot.index()].is_picture_withdrawn(kind)
     }
 
-    /// Returns the time from which a delay in reading packets would delay a slide, or lose an audio
-    /// frame or a turn.
+    /// Returns whether a delay in reading packets would delay a slide.
+    pub fn is_any_screen_changing(&self, now: LocalTime) -> bool {
+        (self.receivers.iter()).any(|receiver| receiver.is_screen_changing(now))
+    }
+
+    /// Returns the time from which a delay in reading packets would lose an audio frame or a turn.
     pub fn get_urgency_time(&self, now: LocalTime) -> Option<LocalTime> {
         let times = self
             .receivers

@@ -21,7 +21,7 @@ mod view;
 
 use std::time::Duration;
 
-use lectern_types::GrantId;
+use lectern_types::{GrantId, LocalTime};
 use lectern_wire::PacketKind;
 
 pub use floor::{Floor, FloorCheckpoint};
@@ -48,6 +48,8 @@ pub struct FollowedGrant {
     pub channel_delay: Duration,
     /// Whether output must wait for a later packet, because the grant may have a successor.
     pub is_held_down: bool,
+    /// The end of the last hold-down, or the last arrival while it lasts.
+    pub last_hold_down_time: Option<LocalTime>,
 }
 
 /// A holder's permission to send media and state packets.

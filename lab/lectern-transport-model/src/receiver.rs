@@ -177,13 +177,15 @@ impl Reception<'_> {
     }
 
     fn get_batch_time(&self, time: Micros) -> Micros {
+        let now = self.convert_time(time);
         let urgency_times = [
+            self.receiver.is_screen_changing(now).then_some(now),
             self.receiver.get_urgency_time(),
             self.receiver.get_wake_time(),
         ]
         .into_iter()
         .flatten();
-        let delays = urgency_times.map(|urgency| (urgency - self.convert_time(time)).as_micros());
+        let delays = urgency_times.map(|urgency| (urgency - now).as_micros());
         time + delays.fold(BATCH_INTERVAL as u128, u128::min) as Micros
     }
 

@@ -48,6 +48,8 @@ pub(super) struct AudioPlayout {
     uncertainty: Duration,
     /// Time by which a frame without a missing predecessor is output earlier still.
     pub lookahead: Duration,
+    /// Older frames are not played.
+    pub min_capture_time: Option<LocalTime>,
     /// Frames in index order, all after `previous_index`.
     frames: VecDeque<BufferedFrame>,
     arena: FrameArena<ARENA_BLOCK_BYTES>,
@@ -73,6 +75,7 @@ impl AudioPlayout {
             playout_delay,
             uncertainty: Duration::ZERO,
             lookahead: Duration::ZERO,
+            min_capture_time: None,
             frames: VecDeque::new(),
             arena: FrameArena::default(),
             previous_index: None,
@@ -190,6 +193,7 @@ impl AudioPlayout {
             self.due_time = self.compute_due_time();
             let capture_time = clock.convert_time(frame.capture_time);
             if now + HANDOVER_MARGIN + clock.get_uncertainty() <= capture_time + self.playout_delay
+                && Some(capture_time) >= self.min_capture_time
             {
                 return Some(self.build_output(frame, clock));
             }

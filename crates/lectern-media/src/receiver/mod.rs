@@ -83,6 +83,12 @@ impl MediaReceiver {
         self.audio.lookahead = lookahead;
     }
 
+    /// Makes late frames of the audio that was captured before `time`, at any playout delay.
+    #[inline]
+    pub fn skip_audio_before(&mut self, time: LocalTime) {
+        self.audio.min_capture_time = Some(time);
+    }
+
     /// Makes video and the screen resume with a keyframe, still in capture order. Call it when the
     /// decoders behind the output may have been given another grant's frames.
     pub fn restart_chains(&mut self) {
@@ -208,14 +214,18 @@ impl MediaReceiver {
         Some(self.clock.convert_time(due_time) + TIMER_SLACK)
     }
 
-    /// Returns the time from which packets are worth reading without delay: the last copy of a
-    /// missing audio frame is due, or a change of a screen that was still has begun to arrive.
+    /// Returns whether a change of a screen that was still has begun to arrive, so that a delay in
+    /// reading packets delays it.
+    #[inline]
+    pub fn is_screen_changing(&self, now: LocalTime) -> bool {
+        let [_, screen] = &self.pictures;
+        screen.is_changing(now, &self.clock)
+    }
+
+    /// Returns the time from which the last copy of a missing audio frame is due, so that packets are
+    /// worth reading without delay.
     #[inline]
     pub fn get_urgency_time(&self) -> Option<LocalTime> {
-        let [_, screen] = &self.pictures;
-        if let Some(time) = screen.get_incomplete_change_time() {
-            return Some(self.clock.convert_time(time));
-        }
         let lead_time = || LAST_COPY_MARGIN + self.clock.get_uncertainty();
         (self.audio.is_after_gap())
             .then(|| self.audio_capture_time + self.playout_delay - lead_time())

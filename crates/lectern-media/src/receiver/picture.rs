@@ -173,11 +173,12 @@ impl PicturePlayout {
         self.previous.map_or(0, |(_, end)| end) < self.newest_packet.0
     }
 
-    /// Returns when a still picture began to change, if that is recent and its frame is incomplete.
-    /// A moving picture that loss has stalled has no such time.
-    pub fn get_incomplete_change_time(&self) -> Option<SenderTime> {
-        let is_recent = || self.newest_packet.1 <= self.change_time.add_duration(CHANGE_TIMEOUT);
-        (self.is_frame_incomplete() && self.is_still() && is_recent()).then_some(self.change_time)
+    /// Returns whether a still picture has recently begun to change, and its frame is incomplete.
+    /// That is false for a moving picture that loss has stalled, or whose sender has long been silent.
+    pub fn is_changing(&self, now: LocalTime, clock: &SenderClock) -> bool {
+        self.is_frame_incomplete()
+            && self.is_still()
+            && now <= clock.convert_time(self.change_time) + clock.channel_delay + CHANGE_TIMEOUT
     }
 
     /// Returns whether no recently captured frame has been output.

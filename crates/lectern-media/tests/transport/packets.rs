@@ -105,7 +105,22 @@ fn audio_resumes_after_the_sender_clock_stood_still() {
 }
 
 fn is_urgent(receiver: &MediaReceiver, now: LocalTime) -> bool {
-    receiver.get_urgency_time().is_some_and(|time| time <= now)
+    receiver.is_screen_changing(now) || receiver.get_urgency_time().is_some_and(|time| time <= now)
+}
+
+#[test]
+fn screen_change_whose_sender_falls_silent_is_urgent_for_1_s() {
+    let (mut sender, send_time) = (create_sender(), LocalTime::default());
+    let mut receiver = MediaReceiver::new(MediaConfig::default().playout_delay, GRANT);
+    receiver.set_channel_delay(Duration::from_millis(270));
+    sender
+        .handle_frame(send_time, MediaKind::Screen, create_frame(3000, 0))
+        .unwrap();
+    let (header, body) = poll_packet(&mut sender, send_time).unwrap();
+    let now = send_time + Duration::from_millis(270);
+    receiver.handle_packet(now, now, &header, &body).unwrap();
+    assert!(is_urgent(&receiver, now + Duration::from_millis(900)));
+    assert!(!is_urgent(&receiver, now + Duration::from_millis(1100)));
 }
 
 #[test]

@@ -188,6 +188,7 @@ impl Channel {
             grant: grant.holder.grant,
             channel_delay: grant.channel_delay,
             is_held_down,
+            last_hold_down_time: grant.hold_down_end_time.min(Some(arrival_time)),
         })
     }
 
@@ -207,8 +208,13 @@ impl Channel {
         let other_slots = Slot::ALL.into_iter().filter(|&slot| slot != own_slot);
         other_slots
             .map(|slot| {
-                self.get_slot(slot)
-                    .to_table_entry(now, slot, is_receiving, self.last_gap_end_time)
+                self.get_slot(slot).to_table_entry(
+                    now,
+                    slot,
+                    is_receiving,
+                    self.is_lossy,
+                    self.last_gap_end_time,
+                )
             })
             .collect()
     }

@@ -10,7 +10,7 @@ use lectern_types::limits::SLOT_COUNT;
 use lectern_types::{LocalTime, Slot};
 
 /// One audio frame, so that each batch outputs one frame per source. It also applies while video
-/// recovers from a fade.
+/// recovers from a fade, and while a slide arrives.
 pub(super) const BATCH_INTERVAL: Duration = Duration::from_millis(10);
 /// The interval of a station that feeds neither an RTP output nor a browser, so pacing is irrelevant.
 pub(super) const UNPACED_BATCH_INTERVAL: Duration = Duration::from_millis(20);
@@ -57,12 +57,14 @@ impl MediaArrivals {
             .any(|silence| silence < BATCH_INTERVAL)
     }
 
-    /// Returns whether a slot's audio is in a fade or recovering from one.
-    pub fn is_audio_recovering(&self, now: LocalTime) -> bool {
+    /// Returns whether a slot's audio is recovering from a fade, or is in one and `is_paced`.
+    ///
+    /// Waiting for the end of a slot's silence takes a wake-up for each datagram of the other slots. That
+    /// saves at most two frames, which matter only to a listener that plays them.
+    pub fn is_audio_recovering(&self, now: LocalTime, is_paced: bool) -> bool {
+        let is_fade = |silence| FADE_DURATIONS.contains(&silence);
         self.fade_end_time > Some(now - AUDIO_RECOVERY_TIME)
-            || self
-                .iter_silences(now)
-                .any(|silence| FADE_DURATIONS.contains(&silence))
+            || (is_paced && self.iter_silences(now).any(is_fade))
     }
 
     fn iter_silences(&self, now: LocalTime) -> impl Iterator<Item = Duration> {
@@ -78,7 +80,7 @@ mod tests {
     use super::*;
 
     /// Returns the steady milliseconds out of 2,000 in which one of two slots has a `gap_ms`.
-    fn list_steady_times(gap_ms: Range<i64>) -> impl Iterator<Item = i64> {
+    fn list_steady_times(gap_ms: Range<i64>, is_paced: bool) -> impl Iterator<Item = i64> {
         let mut arrivals = MediaArrivals::default();
         (0..2000).filter(move |time_ms| {
             let now = LocalTime::from_micros(1000 * time_ms);
@@ -86,13 +88,13 @@ mod tests {
             if !gap_ms.contains(time_ms) {
                 arrivals.record_arrival(Slot::ALL[1], now);
             }
-            !arrivals.is_audio_recovering(now)
+            !arrivals.is_audio_recovering(now, is_paced)
         })
     }
 
     #[test]
     fn batching_pauses_at_the_start_and_around_a_fade_of_one_slot() {
-        assert!(list_steady_times(501..700).eq((100..550).chain(800..2000)));
+        assert!(list_steady_times(501..700, true).eq((100..550).chain(800..2000)));
     }
 
     #[test]
@@ -103,7 +105,7 @@ mod tests {
             arrivals.record_arrival(slot, LocalTime::from_micros(1000 * time_ms));
         }
         arrivals.record_video_output(slot, now - BATCH_INTERVAL);
-        assert!(arrivals.is_video_recovering(now) && !arrivals.is_audio_recovering(now));
+        assert!(arrivals.is_video_recovering(now) && !arrivals.is_audio_recovering(now, true));
         assert!(
             arrivals.is_media_arriving(now) && !arrivals.is_media_arriving(now + BATCH_INTERVAL)
         );
@@ -114,6 +116,12 @@ mod tests {
 
     #[test]
     fn batching_resumes_after_a_holder_has_left() {
-        assert!(list_steady_times(501..2000).eq((100..550).chain(1500..2000)));
+        assert!(list_steady_times(501..2000, true).eq((100..550).chain(1500..2000)));
+    }
+
+    #[test]
+    fn unpaced_batching_continues_while_a_holder_is_silent() {
+        assert!(list_steady_times(501..2000, false).eq(100..2000));
+        assert!(list_steady_times(501..700, false).eq((100..700).chain(800..2000)));
     }
 }

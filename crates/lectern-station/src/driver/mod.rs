@@ -299,15 +299,19 @@ impl Driver {
     pub fn plan_wake_up(&mut self, now: LocalTime) -> bool {
         let batch_time = self.get_next_batch_time(now);
         self.wake_time = batch_time.unwrap_or_else(|| self.poll_timeout());
-        batch_time.is_some() && !self.media_arrivals.is_audio_recovering(now)
+        let is_paced = self.has_realtime_consumer();
+        batch_time.is_some() && !self.media_arrivals.is_audio_recovering(now, is_paced)
     }
 
     /// Returns the time until which the timers can wait, unless something is urgent.
     fn get_next_batch_time(&self, now: LocalTime) -> Option<LocalTime> {
+        let is_paced = self.has_realtime_consumer();
+        let is_screen_changing = self.station.is_any_screen_changing(now);
         let can_wait = self.media_arrivals.is_media_arriving(now)
-            && self.views.floor.floor_status == FloorStatus::Idle;
+            && self.views.floor.floor_status == FloorStatus::Idle
+            && !(is_paced && is_screen_changing);
         let interval =
-            if self.has_realtime_consumer() || self.media_arrivals.is_video_recovering(now) {
+            if is_paced || is_screen_changing || self.media_arrivals.is_video_recovering(now) {
                 BATCH_INTERVAL
             } else if self.station.is_any_page_shown() {
                 DECK_BATCH_INTERVAL
@@ -330,7 +334,7 @@ impl Driver {
     }
 
     /// Returns whether an RTP output or a browser depends on the pacing of the output.
-    fn has_realtime_consumer(&self) -> bool {
+    pub fn has_realtime_consumer(&self) -> bool {
         self.rtp_output.is_some() || self.views.has_subscribers()
     }
 
