@@ -46,6 +46,18 @@ fn log_level_is_a_key_that_the_command_line_overrides() {
 }
 
 #[test]
+fn playout_delay_over_1000_ms_is_refused_and_a_stored_one_is_reduced() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    assert_refusal(&network, "station", "--playout-delay-ms 1001", "50..=1000");
+    let station = start_station(&mut network, "playout_delay_ms = 5000", "");
+    station.wait_for_log("playout_delay_ms is 5000");
+    let body = serde_json::json!({"playout_delay_ms": 1001});
+    let response = (station.client).send_request("PUT", "/api/playout-delay", Some(&body));
+    assert!(!response.unwrap().is_success());
+    assert_eq!(station.get_state().own.playout_delay_ms, 1000);
+}
+
+#[test]
 fn value_that_the_host_cannot_use_is_named_by_line_and_key() {
     let mut network = TestNetwork::start(Profile::Clear, 1);
     let (downlink, console) = (network.allocate_address(), network.allocate_address());

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lectern_record::RecordingStatus;
+use lectern_types::limits::PLAYOUT_DELAYS_MS;
 use lectern_types::limits::SLOT_COUNT;
 use lectern_types::{FloorStatus, LinkStats, LocalTime, WaitReason};
 use lectern_wire::FORMAT_VERSION;
@@ -169,11 +170,19 @@ impl Diagnosis {
                 + shortfall
                     .as_millis()
                     .next_multiple_of(PLAYOUT_STEP.as_millis());
-            let message = format!(
-                "the channel's delay and jitter make audio too late to play; \
-                 raise --playout-delay-ms from {} to {recommended_ms}",
-                playout_delay.as_millis()
-            );
+            let max_delay_ms = *PLAYOUT_DELAYS_MS.end();
+            let max_playout_delay = Duration::from_millis(max_delay_ms);
+            let remedy = if max_playout_delay < lasting_delay + MIN_PLAYOUT_MARGIN {
+                format!("they exceed the longest --playout-delay-ms, {max_delay_ms}")
+            } else {
+                format!(
+                    "raise --playout-delay-ms from {} to {}",
+                    playout_delay.as_millis(),
+                    recommended_ms.min(max_delay_ms.into())
+                )
+            };
+            let message =
+                format!("the channel's delay and jitter make audio too late to play; {remedy}");
             self.report_incident(now, ProblemKind::PlayoutDelay, message);
         }
     }

@@ -14,8 +14,9 @@ pub const MIN_SLOT_RATE_KBPS: u32 = 2500;
 pub const DEFAULT_RECEIVE_BUFFER_BYTES: u32 = 2 << 20;
 /// Default audio deadline, counted from capture.
 pub const DEFAULT_PLAYOUT_DELAY: Duration = Duration::from_millis(400);
-/// The playout delays that a user may choose.
-pub const PLAYOUT_DELAYS_MS: std::ops::RangeInclusive<u64> = 50..=5000;
+/// The playout delays that a user may choose. With a longer one, a camera can miss the 3 s of a late
+/// join, and the next speaker cuts off the previous one's last words.
+pub const PLAYOUT_DELAYS_MS: std::ops::RangeInclusive<u64> = 50..=1000;
 /// Time by which the video deadline exceeds the audio deadline.
 pub const LIP_SYNC_LIMIT: Duration = Duration::from_millis(90);
 /// Maximum UTF-8 length of a station name.

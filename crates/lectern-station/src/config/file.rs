@@ -10,9 +10,13 @@ use clap::error::{ContextKind, ErrorKind};
 use clap::{ArgMatches, Args, Command, FromArgMatches, Parser};
 use lectern_ingest::Location;
 use lectern_types::describe_toml_error;
+use lectern_types::limits::PLAYOUT_DELAYS_MS;
 use toml::{Spanned, Value};
 
 use super::{InputSpec, StationOptions};
+
+/// The longest playout delay that release 0.4.0 accepted. A file that has it still opens.
+const MAX_STORED_PLAYOUT_DELAY_MS: u64 = 5000;
 
 /// The command line of a station, before it is merged with the configuration file that it names.
 #[derive(Clone, Debug)]
@@ -28,6 +32,9 @@ impl OptionSources {
         options.update_from_arg_matches(&self.0)?;
         let is_overridden = |key: &str| self.0.ids().any(|id| id == key);
         options.line_numbers.retain(|key, _| !is_overridden(key));
+        if is_overridden("playout_delay_ms") {
+            options.replaced_playout_delay_ms = None;
+        }
         Ok(options)
     }
 }
@@ -134,6 +141,15 @@ fn apply_entry(options: &mut StationOptions, key: &str, value: Value) -> Result<
         options.log_level = Some(level);
         return Ok(());
     }
+    let max_delay_ms = *PLAYOUT_DELAYS_MS.end();
+    if option_name == "playout-delay-ms"
+        && let Ok(delay_ms) = text.parse()
+        && (max_delay_ms + 1..=MAX_STORED_PLAYOUT_DELAY_MS).contains(&delay_ms)
+    {
+        options.playout_delay_ms = Some(max_delay_ms);
+        options.replaced_playout_delay_ms = Some(delay_ms);
+        return Ok(());
+    }
     let argument = format!("--{option_name}={text}");
     options
         .try_update_from(["station", &argument])
@@ -205,6 +221,7 @@ mod tests {
             ("downlink = \"modem\"", "IP:PORT"),
             ("downlink = 127.0.0.1:5000", "downlink"),
             ("slot_rate_kbps = 2499", "at least 2500"),
+            ("playout_delay_ms = 5001", "50..=1000"),
             ("uplink = \"127.0.0.1:65535\"", "65532"),
             ("record = true", "boolean"),
             ("record = \"~alice/a\"", "only ~/"),

@@ -58,7 +58,7 @@ pub struct StationOptions {
     /// Capacity of one slot, from 2500 [default: 5000]
     #[arg(long, value_name = "N", value_parser = parse_slot_rate)]
     pub slot_rate_kbps: Option<u32>,
-    /// Audio deadline from capture, channel delay included [default: 400]
+    /// Audio deadline from capture, channel delay included, from 50 to 1000 [default: 400]
     #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(lectern_types::limits::PLAYOUT_DELAYS_MS))]
     pub playout_delay_ms: Option<u64>,
     /// Receive buffer to request for the downlink [default: 2097152]
@@ -154,4 +154,7 @@ pub struct StationOptions {
     /// The line number of each value that comes from the configuration file, by key.
     #[arg(skip)]
     pub line_numbers: BTreeMap<String, usize>,
+    /// The configuration file's playout delay, if the longest permitted one has replaced it.
+    #[arg(skip)]
+    pub replaced_playout_delay_ms: Option<u64>,
 }

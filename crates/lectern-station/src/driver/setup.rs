@@ -111,6 +111,12 @@ fn build_protocol_config(options: &StationOptions) -> Result<StationConfig> {
     media.playout_delay = options
         .playout_delay_ms
         .map_or(media.playout_delay, Duration::from_millis);
+    if let Some(delay_ms) = options.replaced_playout_delay_ms {
+        tracing::warn!(
+            "playout_delay_ms is {delay_ms} in the configuration file; using the maximum, {}",
+            media.playout_delay.as_millis()
+        );
+    }
     config.source_id_bits = options.source_id_bits.unwrap_or(config.source_id_bits);
     config.source_id_seed = options.source_id_seed;
     Ok(config)

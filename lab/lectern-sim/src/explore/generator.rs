@@ -47,7 +47,7 @@ const ACTIONS: [(DrawAction, u32); 15] = [
     (Generator::draw_screen_change, 2),
     (
         |generator| Action::SetPlayoutDelay {
-            playout_delay_ms: generator.choose_uniform(&[400, 670, 1000, 2000]),
+            playout_delay_ms: generator.choose_uniform(&[400, 670, 1000, 1000]),
         },
         1,
     ),
