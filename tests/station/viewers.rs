@@ -136,6 +136,25 @@ fn stalled_viewers_are_disconnected_and_a_reading_viewer_misses_nothing() {
 }
 
 #[test]
+fn station_that_plays_to_a_browser_uses_real_time_priority_where_the_host_allows_it() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let (command, console) = network.create_station_command(0, "");
+    let station = TestStation::start(command, console, &network.get_path("0.log"));
+    let query = format!("chrt --all-tasks --pid {}", station.process.id());
+    let is_real_time = || {
+        let output = network.create_command(&query).output().unwrap();
+        String::from_utf8_lossy(&output.stdout).contains("SCHED_FIFO")
+    };
+    assert!(!is_real_time());
+    let _viewer = open_socket(console, "audio").unwrap();
+    let probe = network.create_command("chrt --fifo 1 true").output();
+    let is_allowed = probe.unwrap().status.success();
+    wait_until("the policy is set", TIMEOUT, || {
+        (is_real_time() == is_allowed).then_some(())
+    });
+}
+
+#[test]
 fn second_client_that_requests_the_floor_and_closes_leaves_the_first_on_air() {
     let mut network = TestNetwork::start(Profile::Clear, 1);
     let (command, console) = network.create_station_command(0, "--audio-input generated");

@@ -15,7 +15,6 @@ use crate::deck::DeckService;
 use crate::disk::run_with_timeout;
 use crate::driver::build_driver;
 use crate::files::{FileService, start_receiving};
-use crate::priority::{request_real_time_priority, request_short_time_slice};
 use crate::shared::Shared;
 use crate::watchdog::start_watchdog;
 use crate::{Extensions, ProblemKind, StationHandle, StationOptions};
@@ -41,16 +40,9 @@ impl Daemon {
         let (info, driver) = build_driver(options, extensions)?;
         let shared = Shared::new(info, driver, decks, FileService::new(options));
         let thread_shared = shared.clone();
-        let has_rtp_output = options.rtp_output.is_some();
         let protocol_thread = thread::Builder::new()
             .name("protocol".into())
-            .spawn(move || {
-                request_short_time_slice();
-                if has_rtp_output {
-                    request_real_time_priority();
-                }
-                thread_shared.run_protocol_loop()
-            })?;
+            .spawn(move || thread_shared.run_protocol_loop())?;
         let daemon = Self {
             shared,
             key_file: options.key_file.clone().unwrap_or_default(),

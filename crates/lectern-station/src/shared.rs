@@ -15,6 +15,7 @@ use crate::disk::StateDirectory;
 use crate::driver::Driver;
 use crate::files::FileService;
 use crate::input::{CaptureSink, ProducerId};
+use crate::priority::{request_real_time_priority, request_short_time_slice};
 use crate::transcoding::H264Requests;
 use crate::watchdog::FloorClient;
 
@@ -109,6 +110,7 @@ impl Shared {
 
     /// Runs the driver whenever a socket is readable or a timeout expires, until it is stopped.
     pub fn run_protocol_loop(&self) -> anyhow::Result<()> {
+        request_short_time_slice();
         while !self.lock_driver().is_stopped {
             self.poll_sockets()?;
         }
@@ -123,11 +125,16 @@ impl Shared {
         let mut poll_set: Vec<_> = descriptors
             .map(|fd| PollFd::new(fd, PollFlags::POLLIN))
             .collect();
+        let mut is_real_time = false;
         loop {
             let (timeout, is_batching) = {
                 let mut driver = self.lock_driver();
                 if driver.is_stopped {
                     return Ok(());
+                }
+                if !is_real_time && driver.has_realtime_consumer() {
+                    is_real_time = true;
+                    request_real_time_priority();
                 }
                 driver.run_step();
                 if std::mem::take(&mut driver.link.has_new_downlink) {

@@ -20,7 +20,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::thread_pool::get_thread_pool;
 use crate::clock::Clock;
-use crate::priority::reset_thread_policy;
+use crate::priority::{request_short_time_slice, reset_thread_policy};
 
 /// A capture that is later than this is skipped, so that a slow encoder builds no backlog.
 const MAX_CAPTURE_LATENESS: Duration = Duration::from_millis(100);
@@ -101,7 +101,10 @@ impl EncoderThread {
         let waker = Arc::new(SourceWaker(controls.clone())).into();
         let name = context.producer.kind.as_str();
         let thread = thread::Builder::new().name(name.into()).spawn(move || {
-            reset_thread_policy();
+            match context.producer.kind {
+                MediaKind::Audio => request_short_time_slice(),
+                MediaKind::Video | MediaKind::Screen => reset_thread_policy(),
+            }
             let run_encoder = || Encoder::new(&context, waker)?.run_source(source, &receiver);
             let cause = match catch_unwind(AssertUnwindSafe(run_encoder)) {
                 Ok(Ok(())) => return,
