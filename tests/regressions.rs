@@ -1,0 +1,95 @@
+//! The scenarios of `scenarios/regressions`, which random searches found to fail.
+//!
+//! Each file is named after its check and its seed, and does not depend on the generator.
+
+mod support;
+
+use std::ops::Range;
+
+use lectern_sim::explore::simulate_and_check;
+use lectern_trace::scenario::Scenario;
+use support::run::get_scenario_path;
+
+fn read_scenario_text(name: &str) -> String {
+    std::fs::read_to_string(get_scenario_path(&format!("regressions/{name}"))).unwrap()
+}
+
+/// Asserts that `text` has no violation. The panic says "known violation" only if every violation is of the
+/// check in `name`, and begins within `known_window_s`.
+fn assert_no_violation(name: &str, text: &str, known_window_s: Range<f64>) {
+    let _cores = support::reserve_cores(1);
+    let report = simulate_and_check(&Scenario::parse(text).unwrap()).unwrap();
+    for violation in &report.violations {
+        let is_recorded = name.starts_with(&format!("{}-", violation.check))
+            && known_window_s.contains(&violation.time_s);
+        assert!(is_recorded, "{name} has a new violation: {violation:#?}");
+    }
+    assert!(report.passed, "known violation: {:#?}", report.violations);
+}
+
+fn assert_passes(name: &str) {
+    assert_no_violation(name, &read_scenario_text(name), 0.0..0.0);
+}
+
+/// Asserts that the scenario's playout delay is refused, and that it passes with the longest permitted one.
+fn assert_delay_is_refused(name: &str) {
+    let text = read_scenario_text(name);
+    let error = Scenario::parse(&text).unwrap_err().to_string();
+    assert!(error.contains("playout_delay_ms"), "{error}");
+    let text = text.replace("playout_delay_ms = 2000", "playout_delay_ms = 1000");
+    assert_no_violation(name, &text, 0.0..0.0);
+}
+
+#[test]
+fn relay_with_heavy_loss_does_not_shorten_a_holders_silence() {
+    assert_passes("floor_stability-5018778");
+}
+
+#[test]
+fn table_from_before_the_end_of_a_fade_does_not_restore_a_yielded_successor() {
+    assert_passes("floor_stability-6102521");
+}
+
+/// Defines one test for each scenario that sets a playout delay of 2,000 ms.
+macro_rules! define_refused_delays {
+    ($($test_name:ident: $file_name:literal,)*) => {$(
+        #[test]
+        fn $test_name() {
+            assert_delay_is_refused($file_name);
+        }
+    )*};
+}
+
+define_refused_delays! {
+    long_delay_of_late_join_52804286_is_refused: "late_join-52804286",
+    long_delay_of_late_join_6008492_is_refused: "late_join-6008492",
+    long_delay_of_late_join_6012646_is_refused: "late_join-6012646",
+    long_delay_of_late_join_6013870_is_refused: "late_join-6013870",
+    long_delay_of_media_continuity_6001651_is_refused: "media_continuity-6001651",
+    long_delay_of_media_continuity_6004530_is_refused: "media_continuity-6004530",
+    long_delay_of_media_continuity_6008732_is_refused: "media_continuity-6008732",
+    long_delay_of_media_continuity_6014518_is_refused: "media_continuity-6014518",
+    long_delay_of_single_sender_6019186_is_refused: "single_sender-6019186",
+}
+
+/// Defines one test for each scenario that still fails, with the times at which its violations begin.
+macro_rules! define_known_issues {
+    ($($test_name:ident: $file_name:literal => $window_s:expr,)*) => {$(
+        #[test]
+        #[should_panic(expected = "known violation")]
+        fn $test_name() {
+            assert_no_violation($file_name, &read_scenario_text($file_name), $window_s);
+        }
+    )*};
+}
+
+define_known_issues! {
+    known_issue_slot_stays_free_after_a_silent_reserver: "floor_progress-5010030" => 26.0..26.1,
+    known_issue_role_stays_free_after_silent_requests: "floor_progress-5015536" => 15.5..15.6,
+    known_issue_slot_stays_free_after_a_restart: "floor_progress-52803764" => 26.1..40.7,
+    known_issue_slot_stays_free_after_a_reserver_dies: "floor_progress-6016234" => 10.0..10.1,
+    known_issue_holder_whose_return_a_fade_hid_loses_its_slot: "floor_stability-52800979" => 14.7..14.9,
+    known_issue_predecessor_that_holds_again_loses_audio: "media_continuity-41705320" => 29.9..30.0,
+    known_issue_slide_of_a_holder_without_echoes_is_late: "screen_freshness-6010210" => 18.8..18.9,
+    known_issue_old_focus_areas_return: "state_sync-52800647" => 37.7..65.3,
+}
