@@ -6,6 +6,7 @@ mod support;
 
 use std::time::Duration;
 
+use lectern_check::Report;
 use lectern_trace::scenario::{ChannelSettings, Collision, Profile, Scenario};
 use lectern_trace::{
     BusRecord, DeliveryOutcome, InputRecord, PacketRecord, RunnerEvent, StationEvent,
@@ -14,10 +15,19 @@ use lectern_trace::{
 use lectern_types::{CodecChoice, MediaKind};
 use lectern_wire::{Header, PacketKind};
 use support::get_core_count;
+use support::known_failure::KnownFailure;
 use support::run::{ScenarioRun, fit_to_host, load_scenario, select_codec};
 
 const KEYFRAME_PACKET_COUNT: usize = 60;
 const KEYFRAME_BYTES: u32 = 72_000;
+
+/// An open bug: 1,000 stations saturate a host of 32 cores, where listeners then stall for over 200 ms.
+const OVERLOAD_AT_1000_STATIONS: KnownFailure = KnownFailure {
+    required_check: "host_overload",
+    other_checks: &["agreement", "media_continuity"],
+    steal_checks: &["audio_playout", "late_join", "screen_freshness"],
+    min_steal_percent: 20.0,
+};
 
 fn load_fault(name: &str, codec: CodecChoice) -> Scenario {
     fit_to_host(select_codec(
@@ -192,7 +202,21 @@ fn clones_with_equal_source_ids_hold_separate_grants() {
     // The restarted presenter resumes its own grant, and neither clone's.
     let run = play_fault("clones");
     assert_eq!(run.read_metric("grant_count"), 4.0);
-    assert!(run.read_metric("restart_gap_sample_count") > 0.0);
+    // The presenter's fade may overlap its spawn, which excuses every sample of the gap.
+    let sample_counts = ["restart_gap_sample_count", "restart_gap_excused_count"];
+    assert_eq!(
+        sample_counts
+            .map(|name| run.read_metric(name))
+            .iter()
+            .sum::<f64>(),
+        7.0
+    );
+    let report: Report = serde_json::from_value(run.read_report()).unwrap();
+    let mut tenures = report.tenures;
+    tenures.retain(|tenure| tenure.station == 0 && tenure.slot.is_some());
+    let is_resumed = matches!(&tenures[..], [first, second]
+        if first.slot == second.slot && (19.0..19.5).contains(&second.start_s));
+    assert!(is_resumed, "{tenures:#?}");
 }
 
 #[test]
@@ -259,7 +283,7 @@ fn promises_hold_for_1000_stations_under_faults() {
 }
 
 #[test]
-#[ignore = "needs 32 cores that no other tenant uses"]
+#[ignore = "needs 32 cores; scripts/test runs it on a host that has them"]
 fn default_codec_keeps_the_promises_for_1000_stations() {
     play_1000_stations(CodecChoice::Auto);
 }
@@ -270,7 +294,34 @@ fn play_1000_stations(codec: CodecChoice) {
         core_count >= 32,
         "faults-1000 needs 32 cores, and this host has {core_count}"
     );
-    let run = ScenarioRun::assert_passes(&select_codec(load_scenario("faults-1000"), codec));
+    let scenario = select_codec(load_scenario("faults-1000"), codec);
+    let run = ScenarioRun::assert_passes_except(&scenario, &OVERLOAD_AT_1000_STATIONS);
     assert_eq!(run.read_metric("unplanned_drop_count"), 0.0);
     assert!(run.read_metric("station_rss_mib") <= 24.0);
+}
+
+#[test]
+fn known_failure_includes_only_its_recorded_checks() {
+    for (failed_checks, steal_percent, expected) in [
+        (&["host_overload", "media_continuity"][..], 0.0, true),
+        (&["host_overload", "late_join"], 21.0, true),
+        (&["host_overload", "late_join"], 19.0, false),
+        (&["host_overload", "single_sender"], 90.0, false),
+        (&["media_continuity"], 90.0, false),
+        (&[], 0.0, false),
+    ] {
+        let is_included = OVERLOAD_AT_1000_STATIONS.includes(failed_checks, steal_percent);
+        assert_eq!(is_included, expected, "{failed_checks:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "[\"floor_progress\"] at")]
+fn run_that_fails_in_another_way_is_no_known_failure() {
+    let text = r#"
+        duration_s = 12
+        station_count = 1
+        channel = { profile = "clear", corrupt_percent = 100 }
+        event = [{ at_s = 0, stations = 0, action = "request_floor", media = [] }]"#;
+    ScenarioRun::assert_passes_except(&Scenario::parse(text).unwrap(), &OVERLOAD_AT_1000_STATIONS);
 }

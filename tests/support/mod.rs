@@ -4,6 +4,7 @@
 #![allow(dead_code, unused_imports)]
 
 mod cores;
+pub mod known_failure;
 pub mod run;
 
 use std::process::Command;

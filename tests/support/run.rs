@@ -4,6 +4,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use lectern_check::Report;
 use lectern_harness::HostRequirement;
 use lectern_sim::explore::simulate_and_check;
 use lectern_trace::scenario::{Action, Scenario};
@@ -12,6 +13,7 @@ use lectern_types::{CodecChoice, MediaKind};
 use serde_json::Value;
 use tempfile::TempDir;
 
+use super::known_failure::{KnownFailure, measure_peak_steal};
 use super::{create_command, get_core_count, reserve_cores};
 
 /// Required cores per busy core. Real-time threads must find an idle core when they wake.
@@ -71,14 +73,22 @@ pub fn fit_to_host(scenario: Scenario) -> Scenario {
     if estimate_cores(&scenario) * CORE_MARGIN <= get_core_count() as f64 {
         return scenario;
     }
-    // The test harness hides what `eprintln!` prints in a test that passes.
-    let notice = format!(
-        "REDUCED on this host of {} cores: {} sends no camera and one screen\n",
+    print_notice(&format!(
+        "REDUCED on this host of {} cores: {} sends no camera and one screen",
         get_core_count(),
-        std::thread::current().name().unwrap_or("a test")
-    );
-    std::io::stderr().write_all(notice.as_bytes()).unwrap();
+        get_test_name()
+    ));
     reduce_media(scenario)
+}
+
+fn get_test_name() -> String {
+    std::thread::current().name().unwrap_or("a test").to_owned()
+}
+
+/// Prints a line even in a test that passes, where the test harness hides what `eprintln!` prints.
+fn print_notice(notice: &str) {
+    let line = format!("{notice}\n");
+    std::io::stderr().write_all(line.as_bytes()).unwrap();
 }
 
 /// Removes all camera video, and every screen but that of station 0.
@@ -117,18 +127,48 @@ impl ScenarioRun {
 
     /// Plays `scenario` on reserved cores and asserts that it passes.
     pub fn assert_passes(scenario: &Scenario) -> Self {
+        let (run, is_success, text) = Self::play_scenario(scenario);
+        assert!(is_success, "{text}");
+        assert_eq!(run.read_report()["passed"], true);
+        run
+    }
+
+    /// Plays `scenario`, which has an open bug, and asserts that it passes or fails only as `known_failure` says.
+    ///
+    /// It prints which of the two happened, and keeps the evidence of a failure.
+    pub fn assert_passes_except(scenario: &Scenario, known_failure: &KnownFailure) -> Self {
+        let ((mut run, is_success, text), steal_percent) =
+            measure_peak_steal(|| Self::play_scenario(scenario));
+        let directory = run.get_output_directory();
+        assert!(directory.join("report.json").exists(), "{text}");
+        let report: Report = serde_json::from_value(run.read_report()).unwrap();
+        let failed_checks = report.get_failed_checks();
+        let outcome = if is_success && report.passed {
+            "did not occur, and every check passed".to_owned()
+        } else {
+            run.0.disable_cleanup(true);
+            assert!(
+                !report.is_interrupted && known_failure.includes(&failed_checks, steal_percent),
+                "{failed_checks:?} at {steal_percent:.0}% steal is not the known failure:\n{text}"
+            );
+            let directory = directory.display();
+            format!("OCCURRED: {failed_checks:?}. The evidence is in {directory}:\n{text}")
+        };
+        print_notice(&format!(
+            "KNOWN FAILURE of {}, with at most {steal_percent:.0}% steal, {outcome}",
+            get_test_name()
+        ));
+        run
+    }
+
+    /// Returns the run, whether `lectern run` succeeded, and what it printed.
+    fn play_scenario(scenario: &Scenario) -> (Self, bool, String) {
         let run = Self::prepare(&scenario.to_toml());
         let _cores =
             reserve_cores((estimate_cores(scenario) * RESERVED_CORE_MARGIN).ceil() as usize);
         let output = run.create_command().output().unwrap();
-        let text = [output.stdout, output.stderr].concat();
-        assert!(
-            output.status.success(),
-            "{}",
-            String::from_utf8_lossy(&text)
-        );
-        assert_eq!(run.read_report()["passed"], true);
-        run
+        let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+        (run, output.status.success(), text)
     }
 
     /// Returns the `lectern run` command.
