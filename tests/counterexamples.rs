@@ -172,6 +172,7 @@ define_seeded_tests! {
     bid_against_confirmed_reserver_passes: "bid-against-confirmed-reserver" => 10,
     camera_after_return_passes: "camera-after-return" => 2,
     changing_queue_passes: "changing-queue" => 20,
+    contested_cold_start_passes: "contested-cold-start" => 50,
     cut_listener_and_relay_passes: "cut-listener-and-relay" => 50,
     cut_listener_and_reserver_passes: "cut-listener-and-reserver" => 50,
     early_claimants_passes: "early-claimants" => 20,

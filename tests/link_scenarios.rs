@@ -182,3 +182,8 @@ fn page_is_repeated_faster_while_a_predecessor_collides_with_it() {
 fn superseded_presenters_call_withdraws_no_hand() {
     assert_seeds_pass(load_scenario("links/superseded-call"), 1..=1);
 }
+
+#[test]
+fn speakers_without_echoes_keep_their_audio() {
+    assert_seeds_pass(load_scenario("links/blind-audio"), 1..=10);
+}

@@ -46,3 +46,16 @@ fn listeners_at_1000_ms_lose_little_audio_in_a_storm() {
         assert!(loss_percent <= 0.7, "{name}: {loss_percent}%");
     }
 }
+
+#[test]
+fn holder_that_dies_at_peak_load_is_replaced() {
+    assert_seeds_pass(load_scenario("holder-death"), 1..=1);
+}
+
+/// The simulator writes no recordings, which `tests/recordings.rs` measures.
+#[test]
+fn scenarios_of_the_recording_figures_keep_the_promises() {
+    for name in ["media/recording-deck", "media/recording-film"] {
+        assert_seeds_pass(load_scenario(name), 1..=1);
+    }
+}

@@ -66,7 +66,10 @@ fn question_after_a_release_waits_until_a_hidden_predecessor_would_be_heard() {
         let report = simulate_and_check(&scenario).unwrap();
         // The predecessor's first audio is lost in any protocol: see `limits/release-in-flight`.
         for violation in &report.violations {
-            assert_eq!(violation.check, "media_continuity", "{violation:#?}");
+            let is_first_audio = violation.check == "media_continuity"
+                && violation.message.contains("the audio of station 0 ")
+                && (21.0..21.5).contains(&violation.time_s);
+            assert!(is_first_audio, "{violation:#?}");
         }
         assert!(report.get_metric("join_max_ms") < Some(1000.0));
     }

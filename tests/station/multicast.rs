@@ -6,10 +6,11 @@ use std::time::Duration;
 use std::{env, fs, thread};
 
 use lectern_bus::{Bus, BusConfig, Delivery, StationAddress};
+use lectern_picture::identify_codec;
 use lectern_rtp::get_port_offset;
 use lectern_station::{DatagramReceiver, Interface, ProblemKind, generate_key_file};
 use lectern_trace::scenario::Profile;
-use lectern_types::MediaKind;
+use lectern_types::{MediaKind, PictureCodec};
 use serde_json::json;
 
 use crate::media::{RtpProbe, read_time};
@@ -161,11 +162,16 @@ fn stations_in_150_namespaces_play_one_group_that_tshark_reads_as_rtp() {
             .map(|index| Link::create(index, &format!("host{index}")))
             .collect();
         let _bus = start_multicast_bus(&links);
-        // A transcoder in every station would take all cores from the concurrent tests.
+        // The default output in every station would start more transcoders than the host has cores.
+        let has_default_output = |link: &Link| link.index % 40 == 1;
         let start_station = |link: &Link| {
+            let codec_option = match has_default_output(link) {
+                true => "",
+                false => "--rtp-output-codec received",
+            };
             let options = format!(
                 "--downlink {GROUP} --uplink {0}:6000 --uplink-source {1}:4000 --rtp-output {0}:7000 \
-                 --rtp-output-codec received \
+                 {codec_option} \
                  --audio-input generated --video-input generated --screen-input generated",
                 link.gateway_ip, link.host_ip
             );
@@ -185,8 +191,11 @@ fn stations_in_150_namespaces_play_one_group_that_tshark_reads_as_rtp() {
                 .iter()
                 .map(|link| RtpProbe::start((link.gateway_ip, port).into(), kind))
                 .collect();
-            for probe in probes {
-                probe.wait_for_frames(start_time, 3);
+            for (link, probe) in links.iter().zip(probes) {
+                let frames = probe.wait_for_frames(start_time, 3);
+                if kind != MediaKind::Audio && has_default_output(link) {
+                    assert_eq!(identify_codec(&frames[2].data), PictureCodec::H264);
+                }
             }
         }
         for station in &stations {
