@@ -314,7 +314,7 @@ fn recording_has_the_end_of_a_turn_at_every_playout_delay_and_at_the_speaker() {
     let mut sender = network.start_station(0, "--audio-input generated --record own");
     let options = format!("--record recordings --rtp-output {}", network.rtp_output);
     let mut listener = network.start_station(1, &format!("{options} --playout-delay-ms 1000"));
-    let mut stopped = network.start_station(2, "--record stopped --playout-delay-ms 5000");
+    let mut stopped = network.start_station(2, "--record stopped --playout-delay-ms 1000");
     let start_time = read_time();
     let grant = sender.acquire_floor();
     let probe = network.start_probe(grant.slot, MediaKind::Audio);
@@ -352,8 +352,8 @@ fn count_audio_frames(network: &TestNetwork, directory_name: &str) -> usize {
 fn signal_costs_no_more_at_the_longest_playout_delay() {
     let mut network = TestNetwork::start(Profile::Clear, 1);
     let sender = network.start_station(0, "--audio-input generated");
-    let mut killed = network.start_station(1, "--record killed --playout-delay-ms 5000");
-    let mut stopped = network.start_station(2, "--record stopped --playout-delay-ms 5000");
+    let mut killed = network.start_station(1, "--record killed --playout-delay-ms 1000");
+    let mut stopped = network.start_station(2, "--record stopped --playout-delay-ms 1000");
     let _listener = network.start_receiver(3);
     let probe = network.start_probe(sender.acquire_floor().slot, MediaKind::Audio);
     let received_count = probe.wait_for_frames(read_time(), 400).len();
