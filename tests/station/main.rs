@@ -3,6 +3,7 @@
 #[path = "../support/mod.rs"]
 mod support;
 
+mod classroom;
 mod clock_steps;
 mod configuration;
 mod decks;

@@ -6,6 +6,7 @@ mod playout;
 mod resumption;
 mod short_grants;
 mod storage;
+mod students;
 
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -32,6 +32,14 @@ impl UndoHistory {
         }
     }
 
+    /// Keeps an undo from restoring the question `id`, which its author has withdrawn.
+    pub(crate) fn forget_question(&mut self, id: QuestionId) {
+        self.0.retain_mut(|(_, entries)| {
+            entries.retain(|(_, question)| !question.id.is_same_question(id));
+            !entries.is_empty()
+        });
+    }
+
     /// Returns the number of questions that [`Self::undo_dismissal`] would restore.
     pub(crate) fn get_question_count(&self) -> usize {
         self.0.back().map_or(0, |(_, entries)| entries.len())

@@ -33,6 +33,7 @@ mod rtp_output;
 mod shared;
 mod shown_pages;
 mod status;
+mod students;
 mod transcoding;
 mod views;
 mod watchdog;

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use axum::http::StatusCode;
 use lectern_station::StationError;
-use lectern_types::{AnswerStatus, OwnAnswer, Poll, PollId, PollPhase, StateView};
+use lectern_types::{AnswerStatus, OwnAnswer, Poll, PollId, PollPhase, SeminarId, StateView};
 use serde::{Deserialize, Serialize};
 
 use super::student::{Student, StudentId};
@@ -52,8 +52,13 @@ pub(super) struct Ballots {
     /// The poll that the station shows.
     #[serde(skip)]
     poll: Option<Arc<Poll>>,
+    #[serde(skip)]
+    shown_seminar_id: Option<SeminarId>,
     /// The newest poll that got a vote. Its votes outlast any time in which it is not shown.
     poll_id: Option<PollId>,
+    /// The seminar in which that poll was last shown.
+    #[serde(default)]
+    seminar_id: Option<SeminarId>,
     votes: Vec<Vote>,
     /// The sum that was last sent as the station's answer.
     sent_counts: Vec<u32>,
@@ -64,14 +69,18 @@ impl BallotBox {
     /// of the seminar has deleted votes.
     pub(super) fn follow_view(&self, view: &StateView) -> bool {
         let mut ballots = self.lock();
-        if view.chair.is_ended {
-            return !std::mem::take(&mut *ballots).votes.is_empty();
+        let has_missed_end =
+            (ballots.seminar_id).is_some_and(|id| view.seminar.ended_id == Some(id));
+        let is_changed = (view.chair.is_ended || has_missed_end)
+            && !std::mem::take(&mut *ballots).votes.is_empty();
+        (ballots.poll, ballots.shown_seminar_id) = (view.poll.clone(), view.seminar.id);
+        if (view.poll.as_ref()).is_some_and(|poll| ballots.poll_id == Some(poll.id)) {
+            ballots.seminar_id = view.seminar.id;
         }
-        ballots.poll = view.poll.clone();
         if let Some(answer) = &view.own_answer {
             ballots.follow_answer(answer);
         }
-        false
+        is_changed
     }
 
     pub(super) fn clone_ballots(&self) -> Ballots {
@@ -86,6 +95,7 @@ impl BallotBox {
             let ids = HashSet::<_>::from_iter(ballots.votes.iter().map(|vote| vote.student.id));
             stored.votes.retain(|vote| !ids.contains(&vote.student.id));
             ballots.votes.extend(stored.votes);
+            ballots.seminar_id = ballots.seminar_id.or(stored.seminar_id);
             if ballots.sent_counts.is_empty() {
                 ballots.sent_counts = stored.sent_counts;
             }
@@ -114,6 +124,7 @@ impl BallotBox {
         }
         if ballots.poll_id.replace(id) != Some(id) {
             (ballots.votes, ballots.sent_counts) = Default::default();
+            ballots.seminar_id = ballots.shown_seminar_id;
         }
         let votes = &mut ballots.votes;
         if let Some(vote) = votes.iter_mut().find(|vote| vote.student.id == student.id) {
@@ -351,6 +362,19 @@ mod tests {
         }
         let counts = ballot_box.get_tally().unwrap().counts;
         assert_eq!(counts, [2 * MIN_VOTE_LIMIT_PER_ADDRESS as u32, 0]);
+    }
+
+    #[test]
+    fn votes_are_deleted_when_the_station_learns_of_an_end_that_it_missed() {
+        let (ballot_box, mut view) = (BallotBox::default(), create_view(1, PollPhase::Open));
+        view.seminar.id = Some(SeminarId(1));
+        ballot_box.follow_view(&view);
+        cast_vote(&ballot_box, 1, 0, 1);
+        (view.poll, view.seminar.id) = (None, Some(SeminarId(2)));
+        assert!(!ballot_box.follow_view(&view));
+        view.seminar.ended_id = Some(SeminarId(1));
+        assert!(ballot_box.follow_view(&view));
+        assert!(ballot_box.clone_ballots().votes.is_empty());
     }
 
     #[test]

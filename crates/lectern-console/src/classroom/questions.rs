@@ -5,7 +5,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use axum::http::StatusCode;
 use lectern_station::{StationError, StationHandle};
 use lectern_types::limits::{MAX_NAME_BYTES, MAX_QUESTION_BYTES};
-use lectern_types::{Command, CommandError, QuestionId, QuestionStatus, StateView};
+use lectern_types::{CommandError, QuestionId, QuestionStatus, SeminarId, StateView};
 use rand::rngs::OsRng;
 use rand::{Rng, TryRngCore};
 use serde::{Deserialize, Serialize};
@@ -63,6 +63,9 @@ pub(super) struct InboxEntry {
     student: Student,
     /// The station's own question that carries this one on air.
     sent_id: Option<QuestionId>,
+    /// The seminar of a question that waits, or that waits again if its seminar turns out to have continued.
+    #[serde(default)]
+    seminar_id: Option<SeminarId>,
 }
 
 impl InboxEntry {
@@ -80,6 +83,30 @@ impl InboxEntry {
             "" => String::new(),
             text => format!("{}: {text}", self.question.name),
         }
+    }
+
+    /// Closes a waiting question while its seminar is over, and for good once a user has ended that.
+    fn follow_seminar(&mut self, view: &StateView) -> bool {
+        let (seminar, old_state) = (&view.seminar, (self.question.status, self.seminar_id));
+        if self.sent_id.is_some() || !self.is_waiting() && self.seminar_id.is_none() {
+            return false;
+        }
+        // A station that has just started knows of no seminar yet.
+        let is_unknown = seminar.id.is_none() && !seminar.is_over && seminar.end_count == 0;
+        (self.question.status, self.seminar_id) = match self.seminar_id {
+            _ if view.chair.is_ended => (Status::Dismissed, None),
+            Some(id) if seminar.is_running(id) => (Status::Waiting, seminar.id),
+            Some(id) if seminar.ended_id == Some(id) => (Status::Dismissed, None),
+            Some(_) if is_unknown => old_state,
+            Some(id) => (Status::Dismissed, Some(id)),
+            // It was asked while nobody presented, so it belongs to the next presenter's seminar.
+            None => (Status::Waiting, find_presented_seminar(view)),
+        };
+        (self.question.status, self.seminar_id) != old_state
+    }
+
+    fn decline(&mut self) {
+        (self.question.status, self.seminar_id) = (Status::Declined, None);
     }
 
     /// Follows the delivery of a question that was sent, and returns whether anything changed.
@@ -126,18 +153,7 @@ struct Inbox {
     /// Oldest first.
     entries: Vec<InboxEntry>,
     is_seminar_ended: bool,
-    seminar_end_count: u32,
-}
-
-impl Inbox {
-    /// Gives every waiting question `status`, and returns whether there was any.
-    fn close_waiting_questions(&mut self, status: Status) -> bool {
-        let has_waiting_question = self.entries.iter().any(InboxEntry::is_waiting);
-        for entry in self.entries.iter_mut().filter(|entry| entry.is_waiting()) {
-            entry.question.status = status;
-        }
-        has_waiting_question
-    }
+    presented_seminar_id: Option<SeminarId>,
 }
 
 impl QuestionInbox {
@@ -153,7 +169,7 @@ impl QuestionInbox {
         if inbox.is_seminar_ended {
             return Err(StationError::from(CommandError::SeminarEnded).into());
         }
-        let entries = &mut inbox.entries;
+        let (seminar_id, entries) = (inbox.presented_seminar_id, &mut inbox.entries);
         let list_open = || entries.iter().filter(|entry| entry.is_open());
         let list_own = || list_open().filter(|entry| entry.student.id == student.id);
         if let Some(entry) = list_own().find(|entry| entry.question.text == text) {
@@ -196,6 +212,7 @@ impl QuestionInbox {
             question: question.clone(),
             student,
             sent_id: None,
+            seminar_id,
         });
         Ok(question)
     }
@@ -225,58 +242,57 @@ impl QuestionInbox {
         id: u32,
     ) -> Result<(), ApiError> {
         let is_selected =
-            |entry: &mut InboxEntry| entry.question.id == id && entry.student.id == student;
-        let entry = self.lock().entries.extract_if(.., is_selected).next();
+            |entry: &InboxEntry| entry.question.id == id && entry.student.id == student;
+        let entry = self
+            .lock()
+            .entries
+            .iter()
+            .find(|entry| is_selected(entry))
+            .cloned();
         let entry = entry.ok_or_else(|| {
             ApiError::new(StatusCode::NOT_FOUND, "you have no question with this ID")
         })?;
-        if let Some(sent_id) = entry.sent_id.filter(|_| entry.is_open()) {
-            discard_sent_question(station, sent_id);
+        // A closed question is withdrawn too, because the presenter's undo would restore it.
+        match entry
+            .sent_id
+            .map(|id| station.withdraw_student_question(id))
+        {
+            None | Some(Ok(()) | Err(StationError::ReceiveOnly)) => {}
+            Some(Err(error)) => return Err(error.into()),
         }
+        self.lock().entries.retain(|entry| !is_selected(entry));
         Ok(())
     }
 
-    /// Asks a waiting question on air, under the student's name.
+    /// Asks a waiting question on air, under the student's name. No withdrawal may run meanwhile.
     pub(super) fn send_question(&self, station: &StationHandle, id: u32) -> Result<(), ApiError> {
         let text = self.update_waiting_question(id, |entry| entry.format_for_air())?;
-        station.execute_command(Command::AskQuestion(text.clone()))?;
-        let own_questions = station.get_state_view().own_questions;
-        let sent_id = own_questions
-            .iter()
-            .rfind(|own| own.question.text == text)
-            .map(|own| own.question.id);
-        let result = self.update_waiting_question(id, |entry| {
+        let sent_id = Some(station.ask_student_question(text)?);
+        self.update_waiting_question(id, |entry| {
             (entry.question.status, entry.sent_id) = (Status::Sending, sent_id)
-        });
-        // The student withdrew it in the meantime.
-        if let (Err(_), Some(sent_id)) = (&result, sent_id) {
-            discard_sent_question(station, sent_id);
-        }
-        result
+        })
     }
 
     pub fn decline_question(&self, id: u32) -> Result<(), ApiError> {
-        self.update_waiting_question(id, |entry| entry.question.status = Status::Declined)
+        self.update_waiting_question(id, InboxEntry::decline)
     }
 
     /// Declines the waiting questions that `ids` lists, or all of them.
     pub fn decline_questions(&self, ids: Option<&[u32]>) {
         for entry in &mut self.lock().entries {
             if entry.is_waiting() && ids.is_none_or(|ids| ids.contains(&entry.question.id)) {
-                entry.question.status = Status::Declined;
+                entry.decline();
             }
         }
     }
 
     /// Follows the sent questions and the end of the seminar, and returns whether any question changed.
     pub(super) fn follow_view(&self, view: &StateView) -> bool {
-        let (mut inbox, end_count) = (self.lock(), view.seminar.end_count);
-        inbox.is_seminar_ended = view.chair.is_ended;
-        let has_ended = std::mem::replace(&mut inbox.seminar_end_count, end_count) != end_count;
-        let mut is_changed =
-            (has_ended || view.chair.is_ended) && inbox.close_waiting_questions(Status::Dismissed);
+        let (mut inbox, mut is_changed) = (self.lock(), false);
+        inbox.is_seminar_ended = view.chair.is_ended || view.seminar.is_closed;
+        inbox.presented_seminar_id = find_presented_seminar(view);
         for entry in &mut inbox.entries {
-            is_changed |= entry.follow_view(view);
+            is_changed |= entry.follow_seminar(view) | entry.follow_view(view);
         }
         is_changed
     }
@@ -318,10 +334,8 @@ impl QuestionInbox {
     }
 }
 
-fn discard_sent_question(station: &StationHandle, id: QuestionId) {
-    if let Err(error) = station.execute_command(Command::DismissQuestion(id)) {
-        tracing::debug!(%error, "cannot withdraw a student's question");
-    }
+fn find_presented_seminar(view: &StateView) -> Option<SeminarId> {
+    (view.seminar.id).filter(|_| view.presenter.is_some() && !view.seminar.is_over)
 }
 
 /// Returns `text` on one line, with single spaces in place of control characters and runs of white space.
@@ -348,3 +362,6 @@ pub(crate) fn parse_question_id(text: &str) -> Result<u32, ApiError> {
         )
     })
 }
+
+#[cfg(test)]
+mod tests;

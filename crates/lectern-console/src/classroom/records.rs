@@ -95,13 +95,17 @@ impl ClassroomRecords {
     /// Asks a waiting question on air.
     pub async fn send_question(&self, id: u32) -> DurableResult {
         self.follow_station();
-        self.questions.send_question(&self.station, id)?;
+        {
+            let _file = self.lock_file();
+            self.questions.send_question(&self.station, id)?;
+        }
         Ok(self.store_with_station().await)
     }
 
     /// Removes a question of `student`, from the presenter's queue too if it was sent.
     pub(super) fn withdraw_question(&self, student: StudentId, id: u32) -> Result<(), ApiError> {
         self.follow_station();
+        let _file = self.lock_file();
         self.questions.withdraw_question(&self.station, student, id)
     }
 

@@ -5,3 +5,4 @@ mod migration;
 mod network;
 mod ordering;
 mod random_histories;
+mod students;

@@ -19,8 +19,7 @@ impl SoftState {
         if !own_questions
             .any(|own| own.status == QuestionStatus::Stored && own.question.text == text)
         {
-            let id = self.seminar.questions.ask_question(text)?;
-            self.record_question(now, id);
+            return self.ask_new_question(now, text).map(drop);
         }
         self.has_used_channel = true;
         self.update_derived_state(now);

@@ -7,6 +7,7 @@ mod lifetime;
 mod persistence;
 mod resumption;
 mod speaking;
+mod students;
 mod submissions;
 mod view;
 
@@ -47,6 +48,8 @@ pub struct SoftState {
     released_role_grant: Option<GrantId>,
     /// Whether the user has used the channel since the start. Until then the station sends nothing.
     has_used_channel: bool,
+    /// The questions that students withdrew before that, whose withdrawal is the one exception.
+    student_withdrawal_ids: Vec<lectern_types::QuestionId>,
     relay_backoff: RelayBackoff,
     are_submissions_changed: bool,
     is_storage_enabled: bool,
@@ -90,6 +93,7 @@ impl SoftState {
             expiry_timers: ExpiryTimers::default(),
             released_role_grant: None,
             has_used_channel: false,
+            student_withdrawal_ids: Vec::new(),
             relay_backoff: RelayBackoff::new(seed),
             are_submissions_changed: false,
             is_storage_enabled: false,

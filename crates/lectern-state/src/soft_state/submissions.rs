@@ -13,7 +13,9 @@ const MAX_RELAYED_BODY_COUNT: usize = 4;
 impl SoftState {
     /// Returns whether the presenter lacks something that this station must send.
     pub fn has_submissions(&self) -> bool {
-        self.may_submit() && self.seminar.has_own_submissions() || self.relay_backoff.is_relaying()
+        self.may_submit() && self.seminar.has_own_submissions()
+            || self.relay_backoff.is_relaying()
+            || !self.list_student_withdrawals().is_empty()
     }
 
     /// Returns the pending submissions as bodies of at most 1,100 bytes, each of which may arrive
@@ -44,6 +46,12 @@ impl SoftState {
             let answers = answers.map(|answers| Item::PollSubmission(Some(answers)));
             items.extend(answers.take(MAX_RELAYED_BODY_COUNT));
             items.extend(split_questions(questions).take(MAX_RELAYED_BODY_COUNT));
+        }
+        if !self.has_used_channel {
+            items = vec![Item::Submissions(QuestionList {
+                questions: Default::default(),
+                dismissed_ids: self.list_student_withdrawals().into(),
+            })];
         }
         // A presenter of release 0.4.0 reads no tag.
         let is_tag_read = (self.get_presenter_announcement())

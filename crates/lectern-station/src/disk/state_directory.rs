@@ -103,6 +103,11 @@ impl StateDirectory {
         }
     }
 
+    /// See [`StationDirectory::is_waiting_for_lock`]. It waits for the disk.
+    pub(super) fn is_waiting_for_lock(&self) -> bool {
+        lock_mutex(&self.0.station_directory).is_waiting_for_lock()
+    }
+
     /// See [`StationDirectory::lock_path`].
     pub(super) fn lock_station_directory(&self, may_create: bool) -> io::Result<PathBuf> {
         let aliases = lock_mutex(&self.0.aliases).clone();

@@ -21,6 +21,8 @@ use crate::lock_mutex;
 const READ_TIMEOUT: Duration = Duration::from_millis(500);
 /// The interval at which the file is compared with what this process knows of it.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// The same while the previous process may be exiting, so that its state is shown as soon as it has.
+const LOCK_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 /// A file in the state directory. Its methods never wait for the disk, so the driver can call them.
 pub(crate) struct StateFile {
@@ -151,7 +153,11 @@ fn check_periodically(
         if has_read {
             directory.signal_completion();
         }
-        if stop_receiver.recv_timeout(CHECK_INTERVAL) != Err(mpsc::RecvTimeoutError::Timeout) {
+        let interval = match directory.is_waiting_for_lock() {
+            true => LOCK_CHECK_INTERVAL,
+            false => CHECK_INTERVAL,
+        };
+        if stop_receiver.recv_timeout(interval) != Err(mpsc::RecvTimeoutError::Timeout) {
             return;
         }
     }

@@ -23,6 +23,8 @@ pub(super) struct StationDirectory {
     /// The subdirectories with lower numbers are those of other stations with the same name.
     first_number: u32,
     lock: Option<(PathBuf, File)>,
+    /// Whether another process has had the lock of a subdirectory.
+    is_contended: bool,
     /// The aliases that are known to lead to the locked subdirectory.
     stored_aliases: Vec<String>,
 }
@@ -34,6 +36,7 @@ impl StationDirectory {
             start_time: Instant::now(),
             first_number: 1,
             lock: None,
+            is_contended: false,
             stored_aliases: Vec::new(),
         }
     }
@@ -64,6 +67,13 @@ impl StationDirectory {
         Ok(path)
     }
 
+    /// Returns whether the subdirectory may be that of a predecessor that has not exited yet.
+    pub fn is_waiting_for_lock(&self) -> bool {
+        self.is_contended
+            && self.lock.is_none()
+            && self.start_time.elapsed() <= PREDECESSOR_EXIT_TIMEOUT
+    }
+
     fn acquire_lock(
         &mut self,
         root: &Path,
@@ -80,6 +90,7 @@ impl StationDirectory {
                 self.first_number = number;
                 return Ok((path, lock));
             }
+            self.is_contended = true;
             if self.start_time.elapsed() > PREDECESSOR_EXIT_TIMEOUT {
                 self.first_number = number + 1;
             }

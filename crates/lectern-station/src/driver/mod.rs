@@ -256,6 +256,15 @@ impl Driver {
         Some(feed)
     }
 
+    /// Refuses a command that would need the uplink now or later.
+    pub fn check_can_transmit(&self) -> Result<(), StationError> {
+        match self.link.uplink {
+            None => Err(StationError::ReceiveOnly),
+            Some(_) if self.is_stopping => Err(StationError::Stopping),
+            Some(_) => Ok(()),
+        }
+    }
+
     pub fn execute_command(&mut self, command: Command) -> Result<(), StationError> {
         if let Command::SetPlayoutDelay(playout_delay) = command {
             self.station
@@ -265,12 +274,8 @@ impl Driver {
             }
             return Ok(());
         }
-        let is_release = matches!(command, Command::ReleaseFloor | Command::ReleasePresenter);
-        if !is_release && self.link.uplink.is_none() {
-            return Err(StationError::ReceiveOnly);
-        }
-        if !is_release && self.is_stopping {
-            return Err(StationError::Stopping);
+        if !matches!(command, Command::ReleaseFloor | Command::ReleasePresenter) {
+            self.check_can_transmit()?;
         }
         if let Some(command) = self.inputs.lifecycle.handle_command(command) {
             self.station

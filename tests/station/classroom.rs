@@ -1,0 +1,101 @@
+//! What a classroom keeps and deletes while no page is open.
+
+use std::fs;
+use std::net::SocketAddr;
+
+use lectern_station::ProblemKind;
+use lectern_trace::scenario::Profile;
+use nix::sys::signal::Signal;
+use serde_json::{Value, json};
+
+use crate::network::{TIMEOUT, TestNetwork, TestStation};
+use crate::support::{HttpClient, wait_until};
+
+const STUDENT_TOKEN: &str = "token-of-the-students";
+
+fn start_classroom(network: &mut TestNetwork, address: SocketAddr) -> TestStation {
+    fs::write(network.get_path("token"), STUDENT_TOKEN).unwrap();
+    let options = format!(
+        "--state-directory state --audio-input generated --classroom {address} --classroom-token-file token"
+    );
+    network.start_station(0, &options)
+}
+
+fn send_as_student(address: SocketAddr, method: &str, path: &str, body: Value) -> (u16, Value) {
+    let path = format!("{path}?token={STUDENT_TOKEN}");
+    let response = HttpClient::new(address)
+        .send_request(method, &path, Some(&body))
+        .unwrap();
+    (response.status, response.parse_json().unwrap())
+}
+
+fn find_records_path(network: &TestNetwork) -> std::path::PathBuf {
+    let entries = fs::read_dir(network.get_path("state")).unwrap();
+    let mut paths = entries.map(|entry| entry.unwrap().path().join("classroom"));
+    paths.find(|path| path.exists()).unwrap()
+}
+
+#[track_caller]
+fn wait_until_deleted(network: &TestNetwork, text: &str) {
+    wait_until(&format!("the disk lacks {text}"), TIMEOUT, || {
+        let content = fs::read(find_records_path(network)).unwrap();
+        (!String::from_utf8_lossy(&content).contains(text)).then_some(())
+    });
+}
+
+#[test]
+fn end_of_the_seminar_closes_questions_on_the_disk_and_a_shutdown_drops_no_withdrawal() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let address = network.allocate_address();
+    let mut station = start_classroom(&mut network, address);
+    station.acquire_floor();
+    station.send_command("POST", "/api/presenter", json!({}));
+    wait_until("the station presents", TIMEOUT, || {
+        station.get_state().presenter
+    });
+    let [_, sent_id] = ["Waits", "Sent"].map(|text| {
+        send_as_student(address, "POST", "/api/questions", json!({"text": text})).1["id"].take()
+    });
+    station.send_command(
+        "POST",
+        &format!("/api/classroom/questions/{sent_id}"),
+        json!({}),
+    );
+    station.send_command("PUT", "/api/seminar/end", json!({}));
+    wait_until_deleted(&network, r#""waiting""#);
+
+    station.process.send_signal(Signal::SIGTERM);
+    wait_until("the station stops", TIMEOUT, || {
+        station.get_state().is_stopping.then_some(())
+    });
+    let (status, _) = send_as_student(
+        address,
+        "DELETE",
+        &format!("/api/questions/{sent_id}"),
+        json!({}),
+    );
+    assert_eq!(status, 503);
+}
+
+#[test]
+fn start_a_day_after_the_last_write_deletes_the_students_data() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let address = network.allocate_address();
+    let station = start_classroom(&mut network, address);
+    send_as_student(
+        address,
+        "POST",
+        "/api/questions",
+        json!({"name": "Ada Lovelace"}),
+    );
+    drop(station);
+    // The file is given another boot ID and the Unix time 0, as docs/stored-state.md specifies them.
+    let mut content = fs::read(find_records_path(&network)).unwrap();
+    content[4..24].fill(0);
+    let (body, checksum) = content.split_last_chunk_mut().unwrap();
+    *checksum = crc32fast::hash(body).to_be_bytes();
+    fs::write(find_records_path(&network), content).unwrap();
+    let station = start_classroom(&mut network, address);
+    wait_until_deleted(&network, "Ada Lovelace");
+    assert_eq!(station.find_problem(ProblemKind::DamagedState), None);
+}
