@@ -79,7 +79,7 @@ fn print_files(files: &FilesView) {
     }
     if files.storing {
         let share = format_share(files.used_bytes, files.quota_bytes);
-        println!("Files:     {} received, {share} used", files.received.len());
+        println!("Files:     {} received, {share} used", files.received_count);
     }
 }
 

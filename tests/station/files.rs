@@ -241,3 +241,50 @@ fn transfer_fails_if_short_uplink_cuts_take_most_of_it() {
         "{message}"
     );
 }
+
+#[test]
+fn symbols_are_synchronized_several_times_in_a_transfer_of_4_s() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let _sender = start_station(&mut network, 0, "");
+    let (mut command, console) = network.create_station_command(1, "--files-directory files");
+    let shim = network.build_shim(include_str!("symbol_sync_shim.c"));
+    command.env("LD_PRELOAD", shim);
+    let receiver = TestStation::start(command, console, &network.get_path("station-1.log"));
+    fs::write(network.get_path("a.bin"), vec![1; 2_000_000]).unwrap();
+    let mut command = create_command("send");
+    command.args(["--no-wait", "--config=station-0.toml", "a.bin"]);
+    run_to_success(command.current_dir(network.get_path("")));
+    wait_for_file(&receiver, "a.bin");
+    let sync_count = fs::read(network.get_path("syncs")).map_or(0, |log| log.len());
+    assert!(sync_count >= 3, "{sync_count} calls of fdatasync");
+}
+
+#[test]
+fn status_counts_more_files_than_the_state_lists() {
+    use std::os::unix::fs::MetadataExt;
+
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let marker_directory = network.get_path("files/.lectern/received");
+    fs::create_dir_all(&marker_directory).unwrap();
+    for index in 0..512 {
+        let file = fs::File::create(network.get_path(&format!("files/{index}"))).unwrap();
+        let stats = file.metadata().unwrap();
+        let version = [
+            stats.ino(),
+            0,
+            stats.ctime() as u64,
+            stats.ctime_nsec() as u64,
+        ];
+        let marker = [vec![0; 32], version.map(u64::to_be_bytes).concat()].concat();
+        fs::write(marker_directory.join(index.to_string()), marker).unwrap();
+    }
+    let (station, console) = start_station(&mut network, 0, "--files-directory files");
+    wait_until("the files are listed", TIMEOUT, || {
+        station.get_state().files.received.pop()
+    });
+    let output = create_command("status")
+        .arg(format!("--console={console}"))
+        .output();
+    let text = String::from_utf8(output.unwrap().stdout).unwrap();
+    assert!(text.contains(" 512 received"), "{text}");
+}

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
 use crate::disk::{is_same_file, sync_directory};
+use crate::hashing::HashQueue;
 use crate::marker::{FileVersion, Marker, open_file};
 
 const PARTIAL_DIRECTORY: &str = ".lectern/partial";
@@ -45,9 +46,20 @@ impl ReceivedFile {
         let file = open_file(&directory.join(&self.name))?;
         match FileVersion::new(&file.metadata()?) == self.marker.version {
             true => Ok(file),
-            false => Err(io::Error::other("it has changed since it was received")),
+            false => Err(io::Error::other(
+                "it has changed, or is being compared with its hash again",
+            )),
         }
     }
+}
+
+/// The result of [`FilesDirectory::adopt_copy`].
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum CopySearch {
+    Adopted,
+    Missing,
+    /// A file of the same name and size has yet to be hashed.
+    Pending,
 }
 
 pub(crate) struct FilesDirectory {
@@ -58,6 +70,9 @@ pub(crate) struct FilesDirectory {
     pub generation: u64,
     /// The received files, newest first.
     pub files: Arc<[ReceivedFile]>,
+    /// The size of the files that have a marker, and are not in `files` until they are hashed again.
+    pub unverified_bytes: u64,
+    pub hashes: HashQueue,
 }
 
 impl FilesDirectory {
@@ -67,6 +82,8 @@ impl FilesDirectory {
             handle: lock_directory(path)?,
             generation: 0,
             files: Arc::default(),
+            unverified_bytes: 0,
+            hashes: HashQueue::default(),
         };
         directory.create_partial_directory()?;
         directory.scan_files()?;
@@ -85,6 +102,7 @@ impl FilesDirectory {
             self.generation += 1;
             // A file of the same name in this directory has its own marker.
             self.files = Arc::default();
+            self.hashes = HashQueue::default();
         }
         Ok(())
     }
@@ -102,7 +120,9 @@ impl FilesDirectory {
         Ok(path)
     }
 
-    /// Updates `files`, and removes the marker of each file that its user has removed or replaced.
+    /// Updates `files`, and queues the files that must be hashed. It reads no file's content.
+    ///
+    /// A marker outlives its file, which a restore or its user may bring back.
     pub fn scan_files(&mut self) -> io::Result<()> {
         let marker_directory = self.create_subdirectory(MARKER_DIRECTORY)?;
         let old_files = self.files.clone();
@@ -110,22 +130,40 @@ impl FilesDirectory {
             .map(|file| (&file.name, &file.marker))
             .collect();
         let mut files = Vec::new();
+        self.unverified_bytes = 0;
         for entry in marker_directory.read_dir()? {
             let entry = entry?;
             let name = entry.file_name().to_string_lossy().into_owned();
-            let marker = match markers.get(&name) {
-                Some(&marker) => Some(marker.clone()),
-                None => Marker::parse(&fs::read(entry.path())?),
-            };
-            let metadata = self.path.join(&name).symlink_metadata();
-            match metadata.and_then(|metadata| self.verify_file(name, &metadata, marker)) {
-                Ok(file) => files.push(file),
-                Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                    fs::remove_file(entry.path())?
+            // No marker has such a name, but the temporary file of a restore does.
+            if name.starts_with('.') {
+                continue;
+            }
+            let metadata = match self.path.join(&name).symlink_metadata() {
+                Ok(metadata) if metadata.is_file() => metadata,
+                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+                _ => {
+                    // An empty marker would accept any later file of this name.
+                    if entry.metadata()?.len() == 0 {
+                        fs::remove_file(entry.path())?;
+                    }
+                    continue;
                 }
-                // The file is listed again once its user makes it readable.
-                Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {}
-                Err(error) => return Err(error),
+            };
+            let expected = match markers.get(&name) {
+                Some(&marker) => Some(marker.clone()),
+                None => match fs::read(entry.path()) {
+                    // The file is listed again once its user makes the marker readable.
+                    Err(error) if error.kind() == io::ErrorKind::PermissionDenied => continue,
+                    result => Marker::parse(&result?),
+                },
+            };
+            if let Some(marker) = self.verify_file(&name, &metadata, expected) {
+                files.push(ReceivedFile {
+                    name,
+                    size_bytes: metadata.len(),
+                    time_s: metadata.mtime(),
+                    marker,
+                });
             }
         }
         files.sort_by(|left, right| (right.time_s, &left.name).cmp(&(left.time_s, &right.name)));
@@ -133,33 +171,31 @@ impl FilesDirectory {
         Ok(())
     }
 
-    /// Fails with `NotFound` unless the file `name` has the content that `expected` identifies, if any.
+    /// Returns the marker of the file `name` once it is known to have the content of `expected`, if any.
     fn verify_file(
         &mut self,
-        name: String,
+        name: &str,
         metadata: &Metadata,
         expected: Option<Marker>,
-    ) -> io::Result<ReceivedFile> {
-        let marker = match expected {
-            _ if !metadata.is_file() => return Err(io::ErrorKind::NotFound.into()),
-            Some(marker) if marker.version == FileVersion::new(metadata) => marker,
+    ) -> Option<Marker> {
+        let version = FileVersion::new(metadata);
+        match &expected {
+            Some(marker) if marker.version == version => return expected,
+            Some(marker) if !marker.version.has_size(metadata.len()) => return None,
             // A backup, another disk or new permissions change the version but not the content.
-            _ => {
-                let marker = Marker::compute(&self.path.join(&name))?;
-                if expected.is_some_and(|expected| expected.hash != marker.hash) {
-                    return Err(io::ErrorKind::NotFound.into());
-                }
-                // On a full disk the file is still served, and is hashed again after a restart.
-                _ = self.write_marker(&name, &marker);
-                marker
-            }
+            _ => {}
+        }
+        let Some(result) = self.hashes.poll_marker(&self.path.join(name), version) else {
+            self.unverified_bytes += metadata.len();
+            return None;
         };
-        Ok(ReceivedFile {
-            name,
-            size_bytes: metadata.len(),
-            time_s: metadata.mtime(),
-            marker,
-        })
+        let marker = result.as_ref().ok()?.clone();
+        if expected.is_some_and(|expected| expected.hash != marker.hash) {
+            return None;
+        }
+        // On a full disk the file is still served, and is hashed again after a restart.
+        _ = self.write_marker(name, &marker);
+        Some(marker)
     }
 
     /// Returns whether this transfer has been stored, even if its user has removed the file since.
@@ -179,21 +215,45 @@ impl FilesDirectory {
         sync_directory(&directory)
     }
 
-    /// Returns whether the directory has the file under its name or a numbered one, and marks it.
-    pub fn adopt_copy(&mut self, descriptor: &FileDescriptor) -> io::Result<bool> {
-        let paths = iter_names(&descriptor.name).map(|name| (self.path.join(&name), name));
+    /// Looks for the file under its name or a numbered one, and marks it.
+    pub fn adopt_copy(&mut self, descriptor: &FileDescriptor) -> io::Result<CopySearch> {
+        let mut search = CopySearch::Missing;
         // A user may have removed any of the received files with a lower number.
         let mut gap_count = 0;
-        for (path, name) in paths {
-            if let Some(marker) = match_content(&path, descriptor) {
-                return self.mark_file(&name, &marker, descriptor).map(|()| true);
+        for name in iter_names(&descriptor.name) {
+            let path = self.path.join(&name);
+            let Ok(metadata) = path.symlink_metadata() else {
+                gap_count += 1;
+                if gap_count > MAX_NUMBER_GAP_COUNT {
+                    break;
+                }
+                continue;
+            };
+            if !metadata.is_file() || metadata.len() != descriptor.size_bytes {
+                continue;
             }
-            gap_count += usize::from(path.symlink_metadata().is_err());
-            if gap_count > MAX_NUMBER_GAP_COUNT {
-                break;
+            let version = FileVersion::new(&metadata);
+            let mut files = self.files.iter();
+            let listed_file =
+                files.find(|file| file.name == name && file.marker.version == version);
+            let marker = match listed_file {
+                Some(file) => file.marker.clone(),
+                None => match self.hashes.poll_marker(&path, version) {
+                    Some(Ok(marker)) => marker.clone(),
+                    Some(Err(_)) => continue,
+                    None => {
+                        self.hashes.prioritize_path(&path);
+                        search = CopySearch::Pending;
+                        continue;
+                    }
+                },
+            };
+            if marker.hash == descriptor.hash {
+                self.mark_file(&name, &marker, descriptor)?;
+                return Ok(CopySearch::Adopted);
             }
         }
-        Ok(false)
+        Ok(search)
     }
 
     /// Gives the synchronized `file` the first free form of its name, and returns that.
@@ -274,11 +334,4 @@ fn iter_names(name: &str) -> impl Iterator<Item = String> {
     let (stem, extension) = name.split_at(name.rfind('.').unwrap_or(name.len()));
     let numbered_names = (2u64..).map(move |number| format!("{stem} ({number}){extension}"));
     std::iter::once(name.to_owned()).chain(numbered_names)
-}
-
-/// Returns the marker of the file at `path` if it has the content that `descriptor` names.
-fn match_content(path: &Path, descriptor: &FileDescriptor) -> Option<Marker> {
-    (path.symlink_metadata().ok())
-        .filter(|metadata| metadata.is_file() && metadata.len() == descriptor.size_bytes)?;
-    (Marker::compute(path).ok()).filter(|marker| marker.hash == descriptor.hash)
 }

@@ -1,11 +1,12 @@
 //! Turns a file into the bodies of file packets, and such bodies into verified files on a disk.
 //!
-//! Everything here waits for a disk, so it runs outside the protocol thread. It has no clock and no
+//! Everything here waits for a disk, so it runs outside the protocol thread. Its caller passes the time, and it has no
 //! randomness, so the daemon and the simulator share it. `docs/protocol-files.md` has the formats.
 
 mod code;
 mod directory;
 mod disk;
+mod hashing;
 mod marker;
 mod partial;
 mod spool;

@@ -1,11 +1,11 @@
 //! A *marker* identifies the content of a received file, so that nothing else is served under its name.
 
 use std::fs::{File, Metadata};
-use std::io::{self, BufRead, BufReader};
+use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use ring::digest::{Context, SHA256, SHA256_OUTPUT_LEN};
+use ring::digest::SHA256_OUTPUT_LEN;
 use rustix::fs::{Mode, OFlags};
 
 /// A file's inode, size and change time, which differ once it has been written or replaced.
@@ -18,6 +18,10 @@ impl FileVersion {
         let fields = [metadata.ino(), metadata.len(), seconds, nanoseconds];
         Self(fields.map(u64::to_be_bytes).concat())
     }
+
+    pub fn has_size(&self, size_bytes: u64) -> bool {
+        self.0.get(8..16) == Some(&size_bytes.to_be_bytes())
+    }
 }
 
 /// The hash of a file, and the version of the file that had it.
@@ -28,22 +32,6 @@ pub(crate) struct Marker {
 }
 
 impl Marker {
-    /// Reads all of the file at `path`.
-    pub fn compute(path: &Path) -> io::Result<Self> {
-        let file = open_file(path)?;
-        let version = FileVersion::new(&file.metadata()?);
-        let mut reader = BufReader::with_capacity(1 << 18, file);
-        let mut hasher = Context::new(&SHA256);
-        while let data @ [_, ..] = reader.fill_buf()? {
-            hasher.update(data);
-            let byte_count = data.len();
-            reader.consume(byte_count);
-        }
-        let hash = hasher.finish().as_ref().try_into();
-        let hash = hash.expect("the digest is SHA-256");
-        Ok(Self { hash, version })
-    }
-
     /// Returns `None` for the empty marker of release 0.3.0.
     pub fn parse(data: &[u8]) -> Option<Self> {
         let (&hash, version) = data.split_first_chunk()?;

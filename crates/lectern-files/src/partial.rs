@@ -7,6 +7,7 @@ use std::fs::{self, File, Permissions};
 use std::io::{self, BufReader, Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::Result;
 use lectern_wire::Reader;
@@ -131,6 +132,12 @@ impl PartialFile {
     /// Fails unless the rest of the file fits its disk.
     pub fn check_space(&self) -> Result<()> {
         check_free_space(&self.file, self.get_outstanding_bytes())
+    }
+
+    /// Returns the wall-clock time since its last symbol was written, or zero if that is unknown.
+    pub fn read_age(&self) -> Duration {
+        let write_time = self.file.metadata().and_then(|stats| stats.modified());
+        (write_time.ok().and_then(|time| time.elapsed().ok())).unwrap_or_default()
     }
 
     /// Returns whether its path still names it, which a change of the mounted disk ends.

@@ -11,7 +11,7 @@ use lectern_types::LocalTime;
 use lectern_wire::file::{FileBody, FileDescriptor, FileId, FileSymbol};
 use serde::{Deserialize, Serialize};
 
-use crate::directory::{FilesDirectory, ReceivedFile};
+use crate::directory::{CopySearch, FilesDirectory, ReceivedFile};
 use crate::disk::{check_free_space, format_size};
 use crate::partial::{Decoding, PartialFile};
 
@@ -90,6 +90,8 @@ struct Entry {
     failure: Option<(String, LocalTime)>,
     /// Whether the cause of `failure` ended only after the file had left the air.
     is_missed: bool,
+    /// Whether a file that may be a copy is being hashed. Symbols are stored meanwhile, but not decoded.
+    is_copy_pending: bool,
 }
 
 impl Entry {
@@ -101,6 +103,7 @@ impl Entry {
             stored_nonces: VecDeque::new(),
             failure: None,
             is_missed: false,
+            is_copy_pending: false,
         }
     }
 
@@ -142,6 +145,17 @@ impl Entry {
         self.stored_nonces.truncate(MAX_NONCE_COUNT);
     }
 
+    /// Marks the file as stored if `directory` has a copy of it.
+    fn adopt_copy(&mut self, directory: &mut FilesDirectory) -> Result<CopySearch> {
+        self.is_copy_pending = false;
+        let search = directory.adopt_copy(&self.descriptor)?;
+        self.is_copy_pending = search == CopySearch::Pending;
+        if search == CopySearch::Adopted {
+            self.mark_stored();
+        }
+        Ok(search)
+    }
+
     /// Returns whether a block was decoded.
     fn decode_next_block(&mut self, directory: &mut FilesDirectory) -> Result<bool> {
         let Some(partial) = &mut self.partial else {
@@ -152,11 +166,11 @@ impl Entry {
             Decoding::Advanced => {}
             Decoding::Verified(file) => {
                 // A crash may have come between naming the file and removing its symbols.
-                if !directory.adopt_copy(&self.descriptor)? {
+                if self.adopt_copy(directory)? == CopySearch::Missing {
                     let name = directory.add_file(file, &self.descriptor)?;
                     tracing::info!("received the file {name:?}");
+                    self.mark_stored();
                 }
-                self.mark_stored();
             }
             Decoding::Corrupt => {
                 self.discard_symbols();
@@ -236,9 +250,17 @@ impl FileStore {
         for body in bodies {
             self.handle_packet(now, body);
         }
+        if self.directory.hashes.run_step() {
+            // The maintenance reports an error.
+            _ = self.directory.scan_files();
+        }
         let (mut has_advanced, old_files) = (false, self.directory.files.clone());
         for entry in self.entries.values_mut() {
-            if !entry.is_suspended(now) {
+            if entry.is_copy_pending {
+                let result = entry.adopt_copy(&mut self.directory);
+                entry.record_result(now, result.map(drop));
+            }
+            if !entry.is_suspended(now) && !entry.is_copy_pending {
                 let result = entry.decode_next_block(&mut self.directory);
                 entry.record_result(now, result.map(|is_decoded| has_advanced |= is_decoded));
             }
@@ -246,7 +268,15 @@ impl FileStore {
         if !Arc::ptr_eq(&old_files, &self.directory.files) {
             self.discard_superseded_symbols();
         }
-        has_advanced
+        has_advanced || self.directory.hashes.has_jobs()
+    }
+
+    /// Makes the stored symbols survive a power loss. [`Self::run_step`] does so only every 5 s.
+    pub fn sync_symbols(&mut self, now: LocalTime) {
+        for entry in self.entries.values_mut() {
+            let result = entry.partial.as_mut().map(PartialFile::sync_symbols);
+            entry.record_result(now, result.unwrap_or(Ok(())).map_err(Into::into));
+        }
     }
 
     /// Ends each incomplete file that has been stored from symbols of another size.
@@ -256,11 +286,9 @@ impl FileStore {
             entries.filter(|entry| entry.partial.is_none() && !entry.stored_nonces.is_empty());
         let stored_hashes = Vec::from_iter(stored_entries.map(|entry| entry.descriptor.hash));
         for entry in self.entries.values_mut() {
-            if entry.partial.is_some()
-                && stored_hashes.contains(&entry.descriptor.hash)
-                && matches!(self.directory.adopt_copy(&entry.descriptor), Ok(true))
-            {
-                entry.mark_stored();
+            if entry.partial.is_some() && stored_hashes.contains(&entry.descriptor.hash) {
+                // After an error the file is still completed from its own symbols.
+                _ = entry.adopt_copy(&mut self.directory);
             }
         }
     }
@@ -268,7 +296,8 @@ impl FileStore {
     /// Returns the files and the current problem.
     pub fn get_view(&self, now: LocalTime) -> StoreView {
         let path = &self.directory.path;
-        let faulty_entries = self.entries.values().filter(|entry| !entry.is_missed);
+        let faulty_entries =
+            (self.entries.values()).filter(|entry| !entry.is_missed && !entry.is_copy_pending);
         let failures = faulty_entries.filter_map(|entry| {
             let (name, (message, _)) = (&entry.descriptor.name, entry.failure.as_ref()?);
             let problem = format!("cannot store the file {name:?} in {path:?}: {message}");
@@ -283,7 +312,8 @@ impl FileStore {
                 entries.filter_map(|(&id, entry)| entry.describe_incoming(now, id)),
             ),
             received: self.directory.files.clone(),
-            problem: directory_problem.or(failures.max().map(|(_, problem)| problem)),
+            problem: (directory_problem.or(failures.max().map(|(_, problem)| problem)))
+                .or_else(|| self.directory.hashes.describe_failure()),
         }
     }
 
@@ -353,13 +383,12 @@ impl FileStore {
     /// Starts to store the symbols of `entry`, unless the directory already has its file.
     fn admit_file(&mut self, now: LocalTime, entry: &mut Entry) -> Result<()> {
         self.directory.scan_files()?;
-        if self.directory.has_transfer(&entry.descriptor)?
-            || self.directory.adopt_copy(&entry.descriptor)?
-        {
+        if self.directory.has_transfer(&entry.descriptor)? {
             entry.mark_stored();
-            return Ok(());
+        } else if entry.adopt_copy(&mut self.directory)? != CopySearch::Adopted {
+            self.open_partial_file(now, entry)?;
         }
-        self.open_partial_file(now, entry)
+        Ok(())
     }
 
     /// Makes room for the rest of `entry`, and opens or creates the file of its symbols.
@@ -443,12 +472,17 @@ impl FileStore {
             .map(|entry| (entry.get_content_id(), entry.descriptor.size_bytes))
             .collect();
         let received_sizes = self.directory.files.iter().map(|file| file.size_bytes);
-        partial_sizes.into_values().chain(received_sizes).sum()
+        self.directory.unverified_bytes
+            + partial_sizes
+                .into_values()
+                .chain(received_sizes)
+                .sum::<u64>()
     }
 
     fn run_maintenance(&mut self, now: LocalTime) -> Result<()> {
         self.maintenance_time = Some(now + MAINTENANCE_INTERVAL);
         let partial_directory = self.directory.create_partial_directory()?;
+        self.directory.hashes.refresh_results();
         self.directory.scan_files()?;
         if self.loaded_generation != Some(self.directory.generation) {
             self.load_partial_files(now, &partial_directory)?;
@@ -459,10 +493,7 @@ impl FileStore {
         }
         self.entries
             .retain(|_, entry| entry.partial.is_some() || now - entry.packet_time < ENTRY_TIMEOUT);
-        for entry in self.entries.values_mut() {
-            let result = entry.partial.as_mut().map(PartialFile::sync_symbols);
-            entry.record_result(now, result.unwrap_or(Ok(())).map_err(Into::into));
-        }
+        self.sync_symbols(now);
         self.resolve_failures(now, &partial_directory);
         Ok(())
     }
@@ -512,8 +543,9 @@ impl FileStore {
             match PartialFile::load(&path) {
                 Ok(Some(partial)) => {
                     let descriptor = partial.descriptor.clone();
+                    let packet_time = now - partial.read_age().max(INTERRUPTION_TIMEOUT);
                     let entry = (self.entries.entry(descriptor.get_id()))
-                        .or_insert_with(|| Entry::new(now - INTERRUPTION_TIMEOUT, descriptor));
+                        .or_insert_with(|| Entry::new(packet_time, descriptor));
                     entry.partial = Some(partial);
                 }
                 Ok(None) => fs::remove_file(&path)?,

@@ -533,3 +533,83 @@ fn file_completes_on_a_disk_that_was_mounted_again() {
         receiver.assert_content("a.bin", &content);
     });
 }
+
+#[test]
+fn silence_of_an_incomplete_file_includes_the_time_before_a_restart() {
+    for (age_s, expected_count) in [(3000, 0), (3700, 1)] {
+        let mut receiver = Receiver::new(QUOTA_BYTES);
+        let content = generate_content(SIZE_BYTES, 1);
+        receiver.receive_packets(&mut create_spool("a.bin", &content, 1), 50);
+        let write_time = std::time::SystemTime::now() - Duration::from_secs(age_s);
+        let file = File::open(receiver.find_partial_path()).unwrap();
+        file.set_modified(write_time).unwrap();
+        drop(receiver.store);
+        let mut receiver = Receiver::open(receiver.directory, SIZE_BYTES as u64 * 3 / 2);
+        let view = receiver.receive_file("b.bin", &generate_content(SIZE_BYTES, 2), 1);
+        assert_eq!(view.received.len(), expected_count);
+    }
+}
+
+#[test]
+fn file_is_listed_again_after_it_was_missing_or_partly_restored() {
+    let content = generate_content(5000, 1);
+    let mut receiver = Receiver::new(QUOTA_BYTES);
+    receiver.receive_file("a.bin", &content, 1);
+    fs::remove_file(receiver.get_path("a.bin")).unwrap();
+    let mut receiver = receiver.restart();
+    for (data, expected_count) in [(&content[..100], 0), (&[0; 5000], 0), (&content, 1)] {
+        // File times advance once in each timer tick of the kernel.
+        std::thread::sleep(Duration::from_millis(20));
+        fs::write(receiver.get_path("a.bin"), data).unwrap();
+        receiver.now += Duration::from_secs(5);
+        let view = receiver.deliver_packets(Vec::new());
+        assert_eq!(view.received.len(), expected_count);
+        assert_eq!(view.used_bytes, 5000 * expected_count as u64);
+    }
+}
+
+/// Returns the bytes that the calling thread has read from any file.
+fn count_read_bytes() -> usize {
+    let text = fs::read_to_string("/proc/thread-self/io").unwrap();
+    text.split_whitespace().nth(1).unwrap().parse().unwrap()
+}
+
+#[test]
+fn large_file_is_hashed_in_short_steps_that_store_other_files() {
+    let content = vec![7; 12 << 20];
+    let mut spool = create_spool("large.bin", &content, 1);
+    let mut receiver = Receiver::new(QUOTA_BYTES);
+    fs::write(receiver.get_path("large.bin"), &content).unwrap();
+    for (name, is_backup) in [("a", false), ("b", true)] {
+        let mut bodies = create_spool(name, b"text", 1).read_packets(10, SYMBOL_BYTES);
+        if is_backup {
+            std::thread::sleep(Duration::from_millis(20));
+            fs::hard_link(receiver.get_path("large.bin"), receiver.get_path(".link")).unwrap();
+            receiver.now += Duration::from_secs(5);
+        } else {
+            let large_bodies = spool.read_packets(10, SYMBOL_BYTES).unwrap();
+            bodies.as_mut().unwrap().extend(large_bodies);
+        }
+        let start_bytes = count_read_bytes();
+        assert!(receiver.store.run_step(receiver.now, bodies.unwrap()));
+        let read_bytes = count_read_bytes() - start_bytes;
+        assert!(read_bytes < 3 << 20, "one step read {read_bytes} bytes");
+        receiver.assert_content(name, b"text");
+        assert!(receiver.store.get_view(receiver.now).used_bytes > 12 << 20);
+        let view = receiver.deliver_packets(Vec::new());
+        assert!(view.received.iter().any(|file| file.name == "large.bin"));
+        assert_eq!((view.incoming.len(), view.problem), (0, None));
+    }
+}
+
+#[test]
+fn file_is_stored_beside_a_large_one_of_the_same_name_and_size() {
+    let content = generate_content(5 << 20, 1);
+    let mut receiver = Receiver::new(QUOTA_BYTES);
+    fs::write(receiver.get_path("a.bin"), vec![0; content.len()]).unwrap();
+    assert_eq!(
+        receiver.receive_file("a.bin", &content, 1).received.len(),
+        1
+    );
+    receiver.assert_content("a (2).bin", &content);
+}

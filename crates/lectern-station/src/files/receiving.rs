@@ -15,6 +15,8 @@ use crate::{ProblemKind, lock_mutex};
 /// The interval at which packets are collected while a file is on air.
 const ACTIVE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// The time on air whose symbols a power loss can take.
+const SYNC_INTERVAL: Duration = Duration::from_millis(200);
 const OPEN_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// The longest time for which a stalled disk delays the start of the station.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
@@ -61,6 +63,7 @@ fn open_store(shared: &Shared, directory: &Path) -> Option<FileStore> {
 
 fn store_files(shared: &Shared, mut store: FileStore) {
     let mut problem = None;
+    let mut sync_time = shared.clock.read_time();
     while let Some(bodies) = take_packets(shared, problem) {
         let interval = match bodies.is_empty() {
             true => IDLE_POLL_INTERVAL,
@@ -68,6 +71,12 @@ fn store_files(shared: &Shared, mut store: FileStore) {
         };
         let run_step = || store.run_step(shared.clock.read_time(), bodies);
         let has_more_work = shared.files.monitor.run_operation(run_step);
+        let now = shared.clock.read_time();
+        if now >= sync_time {
+            (shared.files.monitor).run_operation(|| store.sync_symbols(now));
+            // The interval starts after the call, so that a slow disk keeps time for its other users.
+            sync_time = shared.clock.read_time() + SYNC_INTERVAL;
+        }
         let view = store.get_view(shared.clock.read_time());
         problem = view.problem.clone();
         *lock_mutex(&shared.files.store_view) = view;

@@ -26,6 +26,9 @@ pub struct FilesView {
     pub incoming: Vec<IncomingFile>,
     /// The newest received files, newest first.
     pub received: Vec<ReceivedFile>,
+    /// The number of received files, including those that `received` omits.
+    #[serde(default)]
+    pub received_count: usize,
 }
 
 impl StationHandle {
@@ -39,6 +42,7 @@ impl StationHandle {
             used_bytes: store.used_bytes,
             outgoing: lock_mutex(&service.outgoing).list_files(),
             incoming: store.incoming,
+            received_count: store.received.len(),
             received: Vec::from_iter(store.received.iter().take(MAX_LISTED_FILE_COUNT).cloned()),
         }
     }
