@@ -178,6 +178,24 @@ fn sender_follows_a_fall_within_2_s_and_climbs_back() {
 }
 
 #[test]
+fn estimate_recovers_while_the_sender_has_only_audio() {
+    for (seed, capacity_kbps) in (0..5).flat_map(|seed| [400, 800, 3000].map(|kbps| (seed, kbps))) {
+        let mut link = Link::start(seed, CLEAR);
+        let slow_path = Path {
+            capacity_kbps,
+            ..CLEAR
+        };
+        link.send_for(30, slow_path);
+        assert!(link.controller.get_usable_rate_kbps() < 4000);
+        for _ in 0..2500 {
+            link.send_packet(CLEAR, 340, Duration::from_millis(10));
+        }
+        let usable_kbps = link.controller.get_usable_rate_kbps();
+        assert_eq!(usable_kbps, 5000, "seed {seed}, {capacity_kbps} kbit/s");
+    }
+}
+
+#[test]
 fn loss_and_bursts_never_slow_the_sender() {
     for (seed, loss_rate, burst_ms) in
         (0..20).flat_map(|seed| [(seed, 0.5, 1), (seed, 0.9, 1), (seed, 0.05, 125)])
