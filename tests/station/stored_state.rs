@@ -197,3 +197,23 @@ fn classroom_starts_without_its_certificate_file_and_stores_it_later() {
             .contains("BEGIN CERTIFICATE")
     );
 }
+
+#[test]
+fn damaged_generated_certificate_is_reported_and_replaced() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let path = network.get_path("classroom-certificate.pem");
+    fs::write(&path, [0; 800]).unwrap();
+    fs::write(network.get_path("token"), "token-of-the-students").unwrap();
+    let address = network.allocate_address();
+    let station = network.start_station(
+        0,
+        &format!("{OPTIONS} --classroom {address} --classroom-token-file token"),
+    );
+    station.wait_for_problem(ProblemKind::Classroom);
+    wait_until("the certificate is replaced", RECOVERY_TIMEOUT, || {
+        let text = fs::read_to_string(&path).ok()?;
+        text.contains("BEGIN CERTIFICATE").then_some(())
+    });
+    let damaged_path = path.with_added_extension("damaged");
+    assert_eq!(fs::read(damaged_path).unwrap(), [0; 800]);
+}

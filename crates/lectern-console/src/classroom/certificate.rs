@@ -52,7 +52,7 @@ impl CertificateSource {
     }
 }
 
-fn build_acceptor(
+pub(super) fn build_acceptor(
     (chain_file, chain_text): (&Path, &[u8]),
     (key_file, key_text): (&Path, &[u8]),
 ) -> Result<TlsAcceptor> {

@@ -12,9 +12,13 @@ use anyhow::Result;
 use lectern_station::{ProblemKind, StationHandle};
 use rcgen::{CertificateParams, DnType, ExtendedKeyUsagePurpose, KeyPair};
 
+use super::certificate::build_acceptor;
+
 /// The longest time for which a stalled disk delays the start.
 const LOAD_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// The time for which the replacement of a damaged certificate is listed as a problem.
+const DAMAGE_REPORT_DURATION: Duration = Duration::from_secs(10);
 
 /// Returns the PEM text at `path`, or else a new certificate for `host_names`, which is stored there.
 pub(super) fn load_or_generate_certificate(
@@ -31,14 +35,19 @@ pub(super) fn load_or_generate_certificate(
         Ok(Err(error)) => error,
         Err(_) => io::Error::other("the disk does not respond"),
     };
+    let is_replaced = error.kind() == ErrorKind::InvalidData;
     let message = format!(
         "cannot keep the classroom's certificate in {path:?}: {error}; students' browsers will warn \
-         again after a restart"
+         again{}",
+        if is_replaced { "" } else { " after a restart" }
     );
     station.set_problem(ProblemKind::Classroom, Some(message));
     let station = station.clone();
     spawn_thread(move || {
         attempts.iter().find(Result::is_ok);
+        if is_replaced {
+            thread::sleep(DAMAGE_REPORT_DURATION);
+        }
         station.set_problem(ProblemKind::Classroom, None);
     })?;
     Ok(new_text)
@@ -51,12 +60,19 @@ fn spawn_thread(task: impl FnOnce() + Send + 'static) -> io::Result<()> {
         .map(drop)
 }
 
-/// Stores `new_text` unless `path` exists, and sends the result of each attempt to read it.
+/// Stores `new_text` unless `path` has a certificate, and sends the result of each attempt to read it.
 fn retry_until_stored(path: PathBuf, new_text: Vec<u8>, sender: Sender<io::Result<Vec<u8>>>) {
     loop {
         let result = match fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => {
                 write_private_file(&path, &new_text).map(|()| new_text.clone())
+            }
+            Ok(text) if build_acceptor((&path, &text), (&path, &text)).is_err() => {
+                let damaged_path = path.with_added_extension("damaged");
+                let message = format!("it was damaged, and has been moved to {damaged_path:?}");
+                fs::rename(&path, &damaged_path)
+                    .and_then(|()| write_private_file(&path, &new_text))
+                    .and(Err(io::Error::new(ErrorKind::InvalidData, message)))
             }
             result => result,
         };
@@ -80,7 +96,7 @@ fn generate_certificate(host_names: Vec<String>) -> Result<Vec<u8>> {
 }
 
 fn write_private_file(path: &Path, text: &[u8]) -> io::Result<()> {
-    // A crash must not leave a partial file, which would stop every later start.
+    // A crash must not leave a partial file.
     let temporary_path = path.with_added_extension(std::process::id().to_string());
     let mut file = OpenOptions::new()
         .write(true)
