@@ -102,3 +102,12 @@ fn value_that_the_host_cannot_use_is_named_by_line_and_key() {
         "error: --interface \"missing1\"",
     );
 }
+
+#[test]
+fn packaged_service_outlives_a_killed_child_and_has_no_device_allow_list() {
+    let lines = Vec::from_iter(include_str!("../../packaging/lectern.service").lines());
+    assert!(lines.contains(&"OOMPolicy=continue"));
+    for key in ["DeviceAllow=", "PrivateDevices=", "ProtectClock="] {
+        assert!(!lines.iter().any(|line| line.starts_with(key)), "{key}");
+    }
+}
