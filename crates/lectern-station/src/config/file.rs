@@ -102,20 +102,36 @@ impl Args for OptionSources {
 
 /// Reads a configuration file. Its relative paths are relative to its directory.
 pub fn read_config_file(path: &Path) -> Result<StationOptions> {
-    let read_options = || parse_config(&fs::read_to_string(path)?);
+    let read_options = || parse_config(decode_text(&fs::read(path)?)?);
     let mut options = read_options().with_context(|| describe_file(path))?;
     resolve_paths(&mut options, path.parent().unwrap_or(Path::new("")));
     Ok(options)
 }
 
+fn decode_text(data: &[u8]) -> Result<&str> {
+    str::from_utf8(data).map_err(|error| {
+        let lines = data[..error.valid_up_to()].split(|&byte| byte == b'\n');
+        anyhow!(
+            "line {} is not UTF-8; save the file as UTF-8",
+            lines.count()
+        )
+    })
+}
+
 fn parse_config(text: &str) -> Result<StationOptions> {
-    let entries: BTreeMap<Spanned<String>, Value> = toml::from_str(text).map_err(|error| {
-        let message = describe_toml_error(text, error.span(), error.message());
-        anyhow!(error.to_string().replace(error.message(), &message))
-    })?;
+    let entries: BTreeMap<Spanned<String>, Spanned<Value>> =
+        toml::from_str(text).map_err(|error| {
+            let message = describe_toml_error(text, error.span(), error.message());
+            anyhow!(error.to_string().replace(error.message(), &message))
+        })?;
     let mut options = StationOptions::default();
     for (key, value) in entries {
         let line_number = text[..key.span().start].split('\n').count();
+        let value = match value.get_ref() {
+            // The name 2024.10 is not the number 2024.1.
+            Value::Float(_) if key.get_ref() == "name" => text[value.span()].into(),
+            _ => value.into_inner(),
+        };
         apply_entry(&mut options, key.get_ref(), value)
             .with_context(|| describe_key(line_number, key.get_ref()))?;
         options
@@ -215,6 +231,18 @@ mod tests {
     }
 
     #[test]
+    fn unquoted_name_keeps_its_digits() {
+        let options = parse_config("name = 2024.10 # room").unwrap();
+        assert_eq!(options.name.unwrap(), "2024.10");
+    }
+
+    #[test]
+    fn error_names_the_line_that_is_not_utf_8() {
+        let error = decode_text(b"# Windows-1252\r\nname = \"Li\xe8ge\"").unwrap_err();
+        assert!(error.to_string().starts_with("line 2 is not UTF-8"));
+    }
+
+    #[test]
     fn errors_name_the_key_and_the_line() {
         for (entry, expected) in [
             ("downlnk = \"127.0.0.1:5000\"", "did you mean \"downlink\""),
@@ -226,6 +254,9 @@ mod tests {
             ("record = true", "boolean"),
             ("record = \"~alice/a\"", "only ~/"),
             ("screen_input = \"$HOME/a\"", "only ~/"),
+            ("screen_input = \"\"", "empty"),
+            ("video_input = \"\"", "empty"),
+            ("files_directory = \" \"", "empty"),
             ("log_level = \"loud\"", "debug"),
             ("name = \"again\"", "duplicate"),
             ("record\u{a0}= \"a\"", "U+00A0"),

@@ -5,10 +5,14 @@ use std::io::{ErrorKind, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use lectern_wire::{KeyRing, NetworkKey};
 
 use crate::draw_random_bytes;
+
+const KEY_DIGIT_COUNT: usize = 64;
+/// The hexadecimal digits in which a comment's last word or number can end.
+const MAX_WORD_DIGIT_COUNT: usize = 16;
 
 /// Writes a new random network key to `path` with mode 0600. An existing file is an error.
 pub fn generate_key_file(path: &Path) -> Result<()> {
@@ -36,22 +40,51 @@ pub(crate) fn read_key_file(path: &Path) -> Result<KeyRing> {
     read_keys().with_context(|| format!("cannot read key file {}", path.display()))
 }
 
+/// `text` may be several key files that `cat` has joined, each with a byte order mark or no final newline.
 fn parse_keys(text: &str) -> Result<KeyRing> {
-    let lines = text
-        .trim_start_matches('\u{feff}')
-        .lines()
-        .flat_map(|line| line.split('\r'))
-        .map(str::trim)
-        .zip(1..);
-    let mut keys = lines
-        .filter(|(line, _)| !line.is_empty() && !line.starts_with('#'))
-        .map(|(line, number)| line.parse().with_context(|| format!("line {number}")));
+    let mut keys = Vec::new();
+    for (line, number) in text.lines().flat_map(|line| line.split('\r')).zip(1..) {
+        for part in line.split('\u{feff}') {
+            keys.extend(parse_line(part).with_context(|| format!("line {number}"))?);
+        }
+    }
+    let mut keys = keys.into_iter();
     Ok(KeyRing {
-        send_key: keys
-            .next()
-            .context("it holds no key; create one with `lectern keygen`")??,
-        additional_keys: keys.collect::<Result<_>>()?,
+        send_key: (keys.next()).context("it holds no key; create one with `lectern keygen`")?,
+        additional_keys: keys.collect(),
     })
+}
+
+fn parse_line(line: &str) -> Result<Vec<NetworkKey>> {
+    let (content, comment) = line.split_once('#').unwrap_or((line, ""));
+    let mut keys = Vec::new();
+    for word in content.split_whitespace() {
+        if word.is_ascii() && word.len().is_multiple_of(KEY_DIGIT_COUNT) {
+            for start in (0..word.len()).step_by(KEY_DIGIT_COUNT) {
+                keys.push(word[start..][..KEY_DIGIT_COUNT].parse()?);
+            }
+        } else {
+            keys.push(word.parse()?);
+        }
+    }
+    if let Some(digits) = find_joined_key(comment.trim_end())? {
+        keys.push(digits.parse()?);
+    }
+    Ok(keys)
+}
+
+/// Returns the key that continues the last word of `comment`. One that follows a separator is commented out.
+fn find_joined_key(comment: &str) -> Result<Option<&str>> {
+    let prefix = comment.trim_end_matches(|character: char| character.is_ascii_hexdigit());
+    let Some(word_digit_count) = (comment.len() - prefix.len()).checked_sub(KEY_DIGIT_COUNT) else {
+        return Ok(None);
+    };
+    let (text, digits) = comment.split_at(comment.len() - KEY_DIGIT_COUNT);
+    ensure!(
+        word_digit_count <= MAX_WORD_DIGIT_COUNT && !text.ends_with(['.', '!', ')']),
+        "a key may be joined to the end of a comment; start a new line before the key, or insert a space to comment it out"
+    );
+    Ok((text.ends_with(char::is_alphanumeric) && !text.ends_with("0x")).then_some(digits))
 }
 
 #[cfg(test)]
@@ -72,6 +105,67 @@ mod tests {
         };
         assert_eq!(parse_keys(&text).unwrap(), expected);
         assert_eq!(parse_keys(&text.replace("\r\n", "\r")).unwrap(), expected);
+    }
+
+    #[test]
+    fn concatenated_files_keep_their_keys() {
+        let [first, second] = [1, 2].map(|byte| NetworkKey::from_bytes([byte; 32]));
+        let templates = [
+            "K",
+            "K\n",
+            " K ",
+            "\u{feff}K\r\n",
+            "# new\nK",
+            "\u{feff}# new\nK",
+            "K\n# of 2027",
+            "K\n# old key",
+        ];
+        for (left, right) in templates
+            .iter()
+            .flat_map(|left| templates.map(|right| (left, right)))
+        {
+            // Nothing tells this key from one that is commented out.
+            if left.contains("\n#") && right.starts_with(' ') {
+                continue;
+            }
+            let text = left.replace('K', &first.to_hex()) + &right.replace('K', &second.to_hex());
+            let keys = parse_keys(&text).unwrap();
+            assert_eq!(keys.send_key, first, "{text:?}");
+            assert_eq!(
+                keys.additional_keys,
+                std::slice::from_ref(&second),
+                "{text:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn key_that_is_commented_out_is_never_accepted() {
+        let key = NetworkKey::from_bytes([1; 32]).to_hex();
+        let parse_comment = |prefix| parse_keys(&format!("{key}\n{prefix}{key}\n"));
+        for prefix in ["#", "##", "# ", "# old: ", "#old:", "# old=", "# 0x"] {
+            assert_eq!(parse_comment(prefix).unwrap().additional_keys, []);
+        }
+        for prefix in ["# Retired.", "# (old)", &format!("# {key}")] {
+            let message = format!("{:#}", parse_comment(prefix).unwrap_err());
+            assert!(message.starts_with("line 2: a key may be joined"));
+        }
+    }
+
+    proptest::proptest! {
+        #![proptest_config(proptest::test_runner::Config {
+            rng_seed: proptest::test_runner::RngSeed::Fixed(1),
+            ..Default::default()
+        })]
+
+        #[test]
+        fn every_parsed_key_is_in_the_text(text in "([0-9a-f]{64}|[0-9a-f]{63}|[ #é.x1\r\n\u{feff}]){0,6}") {
+            if let Ok(keys) = parse_keys(&text) {
+                for key in keys.additional_keys.iter().chain([&keys.send_key]) {
+                    proptest::prop_assert!(text.contains(&key.to_hex()));
+                }
+            }
+        }
     }
 
     #[test]

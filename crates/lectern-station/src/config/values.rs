@@ -116,6 +116,11 @@ pub(super) fn create_path_parser() -> impl TypedValueParser<Value = PathBuf> {
 /// Expands a leading `~`, which no shell does in a file or after `--option=`. Other shell syntax
 /// at the start is refused, so that it does not become the name of a new directory.
 fn expand_home(path: PathBuf) -> Result<PathBuf> {
+    // Joined to the configuration file's directory, an empty path would name that directory.
+    ensure!(
+        !path.to_string_lossy().trim().is_empty(),
+        "the path is empty; remove the option to switch it off"
+    );
     if let Ok(relative_path) = path.strip_prefix("~") {
         let home = std::env::home_dir().context("the home directory is unknown")?;
         return Ok(home.join(relative_path));
