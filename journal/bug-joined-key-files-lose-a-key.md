@@ -1,0 +1,8 @@
+# The documented key change lost the new key
+
+A model that tested release 0.4.0 from outside found it.
+
+- **Symptom.** After `cat old.key new.key` with an `old.key` that had no final newline, the file was refused, or the new key became part of a comment and no problem was listed.
+- **Cause.** The parser took one key for each line, and a byte order mark only at the start.
+- **Fix.** The documented command adds the newline. The parser also reads joined keys, a byte order mark anywhere, and a key that continues a comment's last word. A key after a space or a separator stays commented out, and one after `.`, `!`, `)` or another key is an error, because it could be either. A comment that ends in a space or a separator and has no newline still hides the next key from `cat`.
+- **Test.** `concatenated_files_keep_their_keys` and `key_that_is_commented_out_is_never_accepted` in `crates/lectern-station/src/config/keys.rs`.
