@@ -3,6 +3,7 @@
 mod disks;
 mod handout;
 mod placeholder;
+mod restarts;
 mod revisions;
 mod sources;
 

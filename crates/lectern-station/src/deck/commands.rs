@@ -54,6 +54,7 @@ impl StationHandle {
         let (selection, upload) = self.0.access_driver(|driver| {
             let selection = self.0.decks.start_selection();
             let upload = driver.close_upload();
+            self.0.decks.discard_unrestored_deck();
             if upload.is_some() {
                 _ = self.0.decks.apply_selection(selection);
             }

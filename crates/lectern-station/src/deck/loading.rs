@@ -14,9 +14,9 @@ use super::service::Selection;
 use super::store::{DeckDirectory, SavedPosition, find_saved_deck};
 use super::threads::spawn_threads;
 use crate::disk::{DiskMonitor, run_until_stalled};
-use crate::draw_random_bytes;
 use crate::input::{Origin, check_clip};
 use crate::shared::Shared;
+use crate::{draw_random_bytes, lock_mutex};
 
 /// A command whose files take longer to read fails, so that they do not go on air long after it.
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
@@ -37,7 +37,9 @@ impl Shared {
             if let Some(saved) = monitor.run_operation(|| find_saved_deck(&shared.state_directory))
                 && let Err(error) = shared.restore_saved_deck(saved)
             {
-                tracing::warn!("the deck from before the restart is lost: {error:#}");
+                shared.report_screen_result(Err(
+                    error.context("cannot restore the deck from before the restart")
+                ));
             }
             Ok(())
         })
@@ -63,11 +65,11 @@ impl Shared {
     /// Changes nothing if a user has chosen the screen's content, or sent it, since the start.
     fn restore_saved_deck(self: &Arc<Self>, (directory, position): SavedDeck) -> Result<()> {
         let directory = Arc::new(directory);
-        let mut upload = None;
+        let (mut upload, mut result) = (None, Ok(()));
         if position.is_uploaded {
             let spec =
                 self.create_upload_spec(directory.clone(), position.path.clone(), position.name);
-            upload = Some(self.load_deck(spec, position.page_index)?);
+            result = (self.load_deck(spec, position.page_index)).map(|deck| upload = Some(deck));
         }
         self.access_driver(|driver| {
             let is_turned = |deck: &OpenDeck| deck.spec.directory.is_some();
@@ -84,6 +86,8 @@ impl Shared {
                 (deck.spec.directory, deck.spec.slide_interval) = (Some(directory.clone()), None);
                 let page_index = position.page_index.min(deck.pages.len() - 1);
                 driver.select_page(self.clock.read_time(), page_index);
+            } else {
+                *lock_mutex(&self.decks.unrestored_directory) = Some(directory.clone());
             }
             if let Some(deck) = &mut driver.inputs.deck
                 && (deck.spec.directory.as_ref()).is_some_and(|own| Arc::ptr_eq(own, &directory))
@@ -94,7 +98,7 @@ impl Shared {
                 deck.wake_threads();
             }
         });
-        Ok(())
+        result
     }
 
     pub(super) fn create_upload_spec(

@@ -1,11 +1,12 @@
 //! What a station needs to open decks.
 
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 
 use anyhow::{Result, ensure};
 use lectern_deck::Isolation;
 
+use super::store::DeckDirectory;
 use crate::disk::DiskMonitor;
 use crate::{ProblemKind, lock_mutex};
 
@@ -15,6 +16,8 @@ pub(crate) struct DeckService {
     pub monitor: DiskMonitor,
     selection_count: AtomicU64,
     applied_selection: Mutex<Selection>,
+    /// A saved deck that is not open. A later start can restore it, until a user chooses other content.
+    pub(super) unrestored_directory: Mutex<Option<Arc<DeckDirectory>>>,
 }
 
 /// A user's command that chooses the screen's content. A later command has a greater value.
@@ -31,6 +34,7 @@ impl DeckService {
             monitor: DiskMonitor::new(ProblemKind::ScreenInput, context),
             selection_count: AtomicU64::default(),
             applied_selection: Mutex::default(),
+            unrestored_directory: Mutex::default(),
         }
     }
 
@@ -50,6 +54,15 @@ impl DeckService {
             "a later request has changed the screen"
         );
         *applied_selection = selection;
+        if selection != Selection::default() {
+            self.discard_unrestored_deck();
+        }
         Ok(())
+    }
+
+    pub(super) fn discard_unrestored_deck(&self) {
+        if let Some(directory) = lock_mutex(&self.unrestored_directory).take() {
+            directory.discard();
+        }
     }
 }

@@ -4,16 +4,17 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::clock::read_boot_clock;
 use crate::disk::{
-    DiskWriter, StateDirectory, create_private_directory, default_if_missing, lock_directory,
-    remove_durably, write_atomically,
+    BOOT_ID, DiskWriter, StateDirectory, create_private_directory, default_if_missing,
+    lock_directory, remove_durably, write_atomically,
 };
 use crate::{draw_random_bytes, lock_mutex};
 
@@ -27,6 +28,15 @@ const MARKER_FILE_NAME: &str = "lectern.lock";
 
 /// The content of [`POSITION_FILE_NAME`].
 #[derive(Serialize, Deserialize)]
+struct PositionFile<P> {
+    #[serde(flatten)]
+    position: P,
+    /// The kernel's boot ID, and its `CLOCK_BOOTTIME` in microseconds at the write.
+    boot_time: Option<(u32, i64)>,
+}
+
+/// A deck and its page.
+#[derive(Serialize, Deserialize)]
 pub(super) struct SavedPosition {
     /// See [`StateDirectory::get_station_id`].
     pub station: String,
@@ -38,15 +48,46 @@ pub(super) struct SavedPosition {
     pub shown_index: Option<usize>,
 }
 
-/// Returns this station's newest saved deck that no running station uses. It waits for the disk.
+/// Returns this station's newest saved deck that no running station uses, and discards those that
+/// it has replaced. It waits for the disk.
 pub(super) fn find_saved_deck(state: &StateDirectory) -> Option<(DeckDirectory, SavedPosition)> {
-    list_recent_directories(state).into_iter().find_map(|path| {
-        let text = fs::read(path.join(POSITION_FILE_NAME)).ok()?;
-        let position = serde_json::from_slice::<SavedPosition>(&text).ok();
-        let position = position.filter(|position| position.station == state.get_station_id())?;
-        let lock = lock_directory(&path).ok()??;
-        Some((DeckDirectory::from_path(state, path, Some(lock)), position))
-    })
+    let mut decks = list_recent_directories(state)
+        .into_iter()
+        .filter_map(|path| {
+            let position = read_position_file(&path).map(|file| file.position);
+            let mut position =
+                position.filter(|position| position.station == state.get_station_id())?;
+            let lock = lock_directory(&path).ok()??;
+            if position.is_uploaded {
+                // The state directory may have moved since the position was saved.
+                let names = position.path.iter();
+                let inner_names = names
+                    .skip_while(|&name| Some(name) != path.file_name())
+                    .skip(1);
+                position.path = path.join(PathBuf::from_iter(inner_names));
+            }
+            Some((DeckDirectory::from_path(state, path, Some(lock)), position))
+        });
+    let newest_deck = decks.next();
+    decks.for_each(|(directory, _)| directory.discard());
+    newest_deck
+}
+
+fn read_position_file(directory: &Path) -> Option<PositionFile<SavedPosition>> {
+    serde_json::from_slice(&fs::read(directory.join(POSITION_FILE_NAME)).ok()?).ok()
+}
+
+/// Returns the time since the deck in `directory` was turned. It uses the wall clock only after a reboot.
+fn read_age(directory: &Path) -> Option<Duration> {
+    if let Some((boot_id, write_time)) =
+        read_position_file(directory).and_then(|file| file.boot_time)
+        && Some(boot_id) == *BOOT_ID
+    {
+        let age_micros = read_boot_clock().saturating_sub(write_time).max(0);
+        return Some(Duration::from_micros(age_micros as u64));
+    }
+    let write_time = directory.metadata().ok()?.modified().ok()?;
+    Some(write_time.elapsed().unwrap_or_default())
 }
 
 /// Lists the deck directories, newest first, and removes the unused ones above [`MAX_AGE`].
@@ -55,10 +96,7 @@ pub(super) fn list_recent_directories(state: &StateDirectory) -> Vec<PathBuf> {
     let mut directories: Vec<(Duration, PathBuf)> = (entries.into_iter().flatten().flatten())
         .filter(|entry| (entry.file_name().to_string_lossy()).starts_with(DIRECTORY_PREFIX))
         .filter(|entry| entry.path().join(MARKER_FILE_NAME).is_file())
-        .filter_map(|entry| {
-            let age = entry.metadata().ok()?.modified().ok()?.elapsed();
-            Some((age.unwrap_or_default(), entry.path()))
-        })
+        .filter_map(|entry| Some((read_age(&entry.path())?, entry.path())))
         .collect();
     for (_, path) in directories.extract_if(.., |(age, _)| *age > MAX_AGE) {
         if let Ok(Some(_lock)) = lock_directory(&path) {
@@ -167,7 +205,11 @@ impl Storage {
             }
             File::open(upload_path)?.sync_all()?;
         }
-        write_atomically(&path, &serde_json::to_vec(position)?)
+        let file = PositionFile {
+            position,
+            boot_time: BOOT_ID.map(|boot_id| (boot_id, read_boot_clock())),
+        };
+        write_atomically(&path, &serde_json::to_vec(&file)?)
     }
 
     fn remove_position(&self) -> io::Result<()> {

@@ -12,7 +12,7 @@ use crate::clock::{read_boot_clock, read_wall_clock};
 const MAGIC: [u8; 4] = *b"LCS1";
 
 /// Identifies the running kernel, whose `CLOCK_BOOTTIME` no step of the wall clock affects.
-static BOOT_ID: LazyLock<Option<u32>> = LazyLock::new(|| {
+pub(crate) static BOOT_ID: LazyLock<Option<u32>> = LazyLock::new(|| {
     let text = std::fs::read("/proc/sys/kernel/random/boot_id").ok()?;
     Some(crc32fast::hash(&text))
 });

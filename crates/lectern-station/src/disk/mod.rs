@@ -7,6 +7,7 @@ mod state_file;
 mod station_directory;
 mod writer;
 
+pub(crate) use dated_file::BOOT_ID;
 pub use dated_file::{DatedContent, DatedFile, RestoreResult};
 pub(crate) use monitor::{
     DiskMonitor, STALL_TIMEOUT, run_until_stalled, run_with_timeout, spawn_disk_thread,
