@@ -5,7 +5,7 @@
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, BufReader, Read, Seek, SeekFrom, Write};
-use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -27,6 +27,8 @@ const RECORD_OVERHEAD_BYTES: usize = 8;
 /// Each symbol beyond a block's source symbols makes a decoding failure about 100 times rarer.
 const EXTRA_SYMBOL_COUNT: usize = 16;
 const READ_BUFFER_BYTES: usize = 1 << 18;
+/// About 100 s of a slot of 5 Mbit/s.
+const MAX_DEFERRED_SYMBOL_COUNT: usize = 48_000;
 
 /// The result of [`PartialFile::decode_next_block`].
 pub(crate) enum Decoding {
@@ -46,12 +48,22 @@ struct Output {
     block_count: usize,
 }
 
+/// The reading of an earlier process's records, one block at a time.
+struct Loading {
+    block_count: usize,
+    /// The file's size on the disk, which stands in for the symbols that have not been counted.
+    allocated_bytes: u64,
+    /// The block index, the ID and the data of each new symbol whose block has not been read.
+    deferred_symbols: Vec<(u16, u32, Vec<u8>)>,
+}
+
 pub(crate) struct PartialFile {
     pub descriptor: FileDescriptor,
     path: PathBuf,
     file: File,
     /// The sorted IDs of each block's stored symbols.
     symbol_ids: Vec<Vec<u32>>,
+    loading: Option<Loading>,
     is_synced: bool,
     output: Option<Output>,
     /// The number of symbols with which the next block failed to decode.
@@ -82,6 +94,8 @@ impl PartialFile {
     }
 
     /// Returns `None` unless `path` is a file of this format version under its own ID.
+    ///
+    /// It reads only the first block. [`Self::decode_next_block`] reads the others.
     pub fn load(path: &Path) -> io::Result<Option<Self>> {
         let file = File::options().read(true).write(true).open(path)?;
         let mut header = Vec::new();
@@ -93,13 +107,41 @@ impl PartialFile {
             return Ok(None);
         };
         let mut partial = Self::new(descriptor, path.into(), file);
-        for block_index in 0..partial.symbol_ids.len() {
-            let mut ids = Vec::new();
-            partial.read_records(block_index, |symbol_id, _| ids.push(symbol_id))?;
-            ids.sort_unstable();
-            partial.symbol_ids[block_index] = ids;
-        }
+        partial.loading = Some(Loading {
+            block_count: 0,
+            allocated_bytes: partial.file.metadata()?.blocks() * 512,
+            deferred_symbols: Vec::new(),
+        });
+        partial.load_next_block()?;
         Ok(Some(partial))
+    }
+
+    /// Returns whether a block was left to read.
+    fn load_next_block(&mut self) -> io::Result<bool> {
+        let Some(block_index) = self.loading.as_ref().map(|loading| loading.block_count) else {
+            return Ok(false);
+        };
+        let mut ids = Vec::new();
+        self.read_records(block_index, |symbol_id, _| ids.push(symbol_id))?;
+        ids.sort_unstable();
+        self.symbol_ids[block_index] = ids;
+        let loading = self.loading.as_mut().expect("a block was left");
+        loading.block_count += 1;
+        let is_loaded = |symbol: &mut (u16, _, _)| usize::from(symbol.0) == block_index;
+        let symbols = Vec::from_iter(loading.deferred_symbols.extract_if(.., is_loaded));
+        if loading.block_count == self.symbol_ids.len() {
+            self.loading = None;
+        }
+        let file_id = self.descriptor.get_id();
+        for (block_index, symbol_id, data) in symbols {
+            self.add_symbol(&FileSymbol {
+                file_id,
+                block_index,
+                symbol_id,
+                data: &data,
+            })?;
+        }
+        Ok(true)
     }
 
     fn new(descriptor: FileDescriptor, path: PathBuf, file: File) -> Self {
@@ -108,6 +150,7 @@ impl PartialFile {
             descriptor,
             path,
             file,
+            loading: None,
             is_synced: true,
             output: None,
             failed_symbol_count: 0,
@@ -116,6 +159,9 @@ impl PartialFile {
 
     /// Returns the share of the file's size for which it has symbols.
     pub fn get_received_bytes(&self) -> u64 {
+        if let Some(loading) = &self.loading {
+            return loading.allocated_bytes.min(self.descriptor.size_bytes);
+        }
         let required_count = usize::from(self.descriptor.block_symbol_count);
         let blocks = self.symbol_ids.iter();
         let count: usize = blocks.map(|ids| ids.len().min(required_count)).sum();
@@ -152,6 +198,7 @@ impl PartialFile {
 
     /// Adds the symbols of `other`, which is the same file on another disk.
     pub fn copy_symbols(&mut self, other: &Self) -> io::Result<()> {
+        while self.load_next_block()? {}
         let file_id = self.descriptor.get_id();
         for block_index in 0..other.symbol_ids.len() {
             let mut result = Ok(());
@@ -179,6 +226,15 @@ impl PartialFile {
         }) else {
             return Ok(());
         };
+        if let Some(loading) = &mut self.loading
+            && block_index >= loading.block_count
+        {
+            if loading.deferred_symbols.len() < MAX_DEFERRED_SYMBOL_COUNT {
+                let record = (symbol.block_index, symbol.symbol_id, symbol.data.into());
+                loading.deferred_symbols.push(record);
+            }
+            return Ok(());
+        }
         let Err(insertion_index) = ids.binary_search(&symbol.symbol_id) else {
             return Ok(());
         };
@@ -199,8 +255,11 @@ impl PartialFile {
         }
     }
 
-    /// Decodes at most one block, so that the caller can go on storing symbols.
+    /// Reads or decodes at most one block, so that the caller can go on storing symbols.
     pub fn decode_next_block(&mut self) -> Result<Decoding> {
+        if self.load_next_block()? {
+            return Ok(Decoding::Advanced);
+        }
         let block_index = self.output.as_ref().map_or(0, |output| output.block_count);
         let symbol_count = self.symbol_ids[block_index].len();
         if symbol_count < self.descriptor.block_symbol_count.into()

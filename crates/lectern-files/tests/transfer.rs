@@ -613,3 +613,23 @@ fn file_is_stored_beside_a_large_one_of_the_same_name_and_size() {
     );
     receiver.assert_content("a (2).bin", &content);
 }
+
+#[test]
+fn large_incomplete_file_is_read_in_steps_that_lose_no_new_symbol() {
+    // The file has three blocks, and a step reads at most two.
+    let content = generate_content(17_000 * SYMBOL_BYTES, 1);
+    let mut spool = create_spool("a.bin", &content, 1);
+    let mut receiver = Receiver::new(QUOTA_BYTES);
+    let view = receiver.receive_packets(&mut spool, 16_500);
+    let mut receiver = receiver.restart();
+    let bodies = spool.read_packets(1000, SYMBOL_BYTES).unwrap();
+    let start_bytes = count_read_bytes();
+    receiver.store.run_step(receiver.now, bodies);
+    let read_bytes = (count_read_bytes() - start_bytes) as u64;
+    assert!(
+        read_bytes < view.incoming[0].received_bytes * 3 / 4,
+        "one step read {read_bytes} bytes"
+    );
+    receiver.deliver_packets(Vec::new());
+    receiver.assert_content("a.bin", &content);
+}
