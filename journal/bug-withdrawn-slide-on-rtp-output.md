@@ -16,4 +16,4 @@ A restarted station still outputs the current reference chain, so a player sees 
 
 ## Tests
 
-In `tests/station`: `a_withdrawn_slide_is_not_output_when_the_screen_returns_as_av1`. Open: `known_issue_restarted_station_outputs_the_reference_chain_again`.
+`a_slide_is_not_repeated_while_its_successor_is_transcoded` in `crates/lectern-station`. A test with real stations passed without the fix on a busy host, and was dropped. Open: `known_issue_restarted_station_outputs_the_reference_chain_again`.

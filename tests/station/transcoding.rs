@@ -188,21 +188,3 @@ fn starved_transcoder_is_reported_and_delays_neither_audio_nor_the_next_slide() 
     assert_eq!(last_output, last_received);
     assert!(fixture.count_transcoded_pictures() >= 2);
 }
-
-#[test]
-fn a_withdrawn_slide_is_not_output_when_the_screen_returns_as_av1() {
-    let fixture = Fixture::start("");
-    for _ in 0..2 {
-        fixture.show_screen("static", "320x180", PictureCodec::H264, 3);
-        (fixture.sender).send_command("PATCH", "/api/floor", json!({"remove": ["screen"]}));
-        let start_time = wait_until("the slide is no longer repeated", TIMEOUT, || {
-            let start_time = read_time() - std::time::Duration::from_secs(1);
-            let frames = fixture.transcoded.get_frames_since(start_time);
-            frames.is_empty().then_some(start_time)
-        });
-        fixture.show_screen("motion", "640x360", PictureCodec::Av1, 1);
-        let frame = fixture.transcoded.wait_for_frames(start_time, 1).remove(0);
-        let picture = VideoDecoder::new().unwrap().decode(&frame.data).unwrap();
-        assert_eq!(picture.get_size().width, 640);
-    }
-}

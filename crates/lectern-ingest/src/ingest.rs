@@ -26,13 +26,18 @@ impl Ingest {
         Ok(ingest)
     }
 
-    /// Delivers only `media` of a listener's stream from now on, and of a medium that was not being
+    /// Delivers only `media` of a stream or a device from now on, and of a medium that was not being
     /// delivered only what arrives from now on. At the start, all media are selected.
     pub fn select_media(&self, media: MediaSet) {
-        if self.0.location.is_listener() {
+        let location = &self.0.location;
+        if !location.is_file() {
             let now = self.0.sink.read_time();
             for kind in MediaKind::ALL {
-                (self.0.lock_selection(kind)).set_selected(now, media.contains(kind));
+                (self.0.lock_selection(kind)).set_selected(
+                    now,
+                    media.contains(kind),
+                    location.is_listener(),
+                );
             }
         }
     }

@@ -28,9 +28,11 @@ impl Selection {
         }
     }
 
-    pub fn set_selected(&mut self, now: LocalTime, is_selected: bool) {
+    /// A device has no packets, and holds no frames.
+    pub fn set_selected(&mut self, now: LocalTime, is_selected: bool, has_packets: bool) {
         if self.start_time.is_some() != is_selected {
-            (self.start_time, self.first_micros) = (is_selected.then_some(now), None);
+            self.start_time = is_selected.then_some(now);
+            self.first_micros = (is_selected && !has_packets).then_some(i64::MIN);
         }
     }
 

@@ -207,3 +207,42 @@ impl OutputPort {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::UdpSocket;
+
+    use super::*;
+    use crate::clock::read_host_clock;
+
+    #[test]
+    fn a_slide_is_not_repeated_while_its_successor_is_transcoded() {
+        let player = UdpSocket::bind("127.0.0.1:0").unwrap();
+        let (slot, kind) = (Slot::ALL[0], MediaKind::Screen);
+        let mut address = player.local_addr().unwrap();
+        address.set_port(address.port() - get_port_offset(slot, kind));
+        let ip_header = IpHeader {
+            multicast_ttl: 1,
+            dscp: 0,
+        };
+        let clock = Clock::starting_at(read_host_clock(), 0.0, 0.0);
+        let (now, delay) = (clock.read_time(), Duration::from_millis(400));
+        let mut output =
+            RtpOutput::open(address, ip_header, OutputCodec::H264, clock, delay, false).unwrap();
+        for (codec, is_repeated) in [(PictureCodec::H264, true), (PictureCodec::Av1, false)] {
+            let frame = OutputFrame {
+                grant: GrantId { slot, nonce: 1 },
+                kind,
+                index: Default::default(),
+                capture_time: now,
+                rtp_timestamp: 0,
+                reference_distance: 0,
+                scene: Default::default(),
+                codec,
+                data: vec![0, 0, 0, 1, 0x65, 0x88].into(),
+            };
+            output.send_frame(now, &frame);
+            assert_eq!(output.poll_timeout().is_some(), is_repeated);
+        }
+    }
+}

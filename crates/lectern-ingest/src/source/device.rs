@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use lectern_types::MediaKind;
 
+use super::display::DisplayMonitor;
 use crate::error::IngestError;
 use crate::ffmpeg::arguments::{MJPEG_OPTIONS, build_input_arguments, get_max_size};
 use crate::ffmpeg::decoder::{Decoder, Outcome};
@@ -12,7 +13,7 @@ use crate::ffmpeg::frames::{Frame, Media};
 use crate::ffmpeg::log::LogParser;
 use crate::location::Location;
 use crate::output::Output;
-use crate::shared::Shared;
+use crate::shared::{POLL_INTERVAL, Shared};
 use crate::timing::{FrameSequence, StepFilter, Timeline};
 use crate::track::Track;
 
@@ -25,12 +26,17 @@ pub(super) fn capture_device(shared: &Arc<Shared>, outputs: &[Output]) {
                 return Err(outcome.describe_failure(log.last_error));
             }
         }
-        let (outcome, log) = run_decoder(shared, outputs, "")?;
-        Err(outcome.describe_failure(log.last_error))
+        loop {
+            match run_decoder(shared, outputs, "")? {
+                (Outcome::Stopped, _) if shared.is_running() => {}
+                (outcome, log) => return Err(outcome.describe_failure(log.last_error)),
+            }
+        }
     });
 }
 
 /// A device can be opened only once. As both camera and screen, it is decoded for the screen.
+/// The decoder of a display is stopped when its size changes.
 fn run_decoder(
     shared: &Shared,
     outputs: &[Output],
@@ -39,6 +45,10 @@ fn run_decoder(
     let (output, other_outputs) = outputs.split_last().expect("an ingest has a medium");
     let (output, camera) = (output.clone(), other_outputs.first().cloned());
     let arguments = build_input_arguments(&shared.location, output.kind, options);
+    let mut display = matches!(shared.location, Location::X11(_)).then(DisplayMonitor::default);
+    if let Some(display) = &mut display {
+        display.measure_first_size(shared)?;
+    }
     let (mut frames, mut steps) = (FrameSequence::default(), StepFilter::default());
     *shared.lock_timeline() = Timeline::for_device();
     let mut decoder = Decoder::spawn(
@@ -64,5 +74,16 @@ fn run_decoder(
             output.deliver_frame(frame);
         },
     )?;
-    Ok((decoder.wait_for_outcome(shared), decoder.finish()))
+    let outcome = loop {
+        if let Some(display) = &mut display
+            && display.poll_size_change(shared)?
+        {
+            break Outcome::Stopped;
+        }
+        match decoder.check_health(shared) {
+            Ok(()) => std::thread::sleep(POLL_INTERVAL),
+            Err(outcome) => break outcome,
+        }
+    };
+    Ok((outcome, decoder.finish()))
 }

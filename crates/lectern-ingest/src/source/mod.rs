@@ -8,6 +8,7 @@
 
 mod connection;
 mod device;
+mod display;
 mod file;
 mod held_picture;
 mod playback;

@@ -23,6 +23,8 @@ const MAX_BASE_PACKET_COUNT: usize = 512;
 const MAX_JITTER: i64 = 3000 * MILLISECOND;
 /// The most jitter of sound that is buffered at its first occurrence, and for how long.
 const MAX_SINGLE_JITTER: i64 = 1200 * MILLISECOND;
+/// A device sends no bursts, so its larger ones are the backlog of a pause.
+const MAX_SINGLE_DEVICE_JITTER: i64 = 100 * MILLISECOND;
 const SINGLE_JITTER_WINDOW: i64 = 3000 * MILLISECOND;
 /// ffmpeg's parser holds the last frame of a packet, which is up to 24 ms of AAC or MP2 at 48 kHz.
 const SOUND_DECODING_TIME: i64 = 32 * MILLISECOND;
@@ -37,6 +39,9 @@ const MIN_ENCODING_TIME: i64 = 10 * MILLISECOND;
 pub(crate) const MAX_PICTURE_LATENESS: i64 = 50 * MILLISECOND;
 /// Needless delay up to this is removed by resampling the sound. More is skipped at once.
 const MAX_SLEW: i64 = 250 * MILLISECOND;
+/// An encoder that ends sends its lookahead at once. So an offset that has been right for this long
+/// is cut only if packets still arrive early after [`BUCKET_DURATION`].
+const STEADY_DURATION: i64 = 1000 * MILLISECOND;
 /// Resampling removes one part in this many.
 const SLEW_DIVISOR: i64 = 500;
 /// Needless delay that is kept, so that the sound is not resampled continually.
@@ -104,9 +109,9 @@ impl Arrivals {
         offsets.get(offsets.len().saturating_sub(3)).copied()
     }
 
-    fn get_single_jitter_offset(&self, now: i64) -> i64 {
+    fn get_single_jitter_offset(&self, now: i64, max_jitter: i64) -> i64 {
         let buckets = self.buckets.iter().filter(|bucket| {
-            now - bucket.start < SINGLE_JITTER_WINDOW && bucket.max_jitter <= MAX_SINGLE_JITTER
+            now - bucket.start < SINGLE_JITTER_WINDOW && bucket.max_jitter <= max_jitter
         });
         buckets.fold(self.base, |offset, bucket| {
             offset.max(self.get_bucket_offset(bucket))
@@ -127,6 +132,10 @@ pub(crate) struct Timeline {
     hold_time: Option<i64>,
     /// Until then any needless delay is skipped, because it is the rest of a backlog.
     skip_time: Option<i64>,
+    /// When the sound's offset last had to jump, or was first set.
+    jump_time: i64,
+    /// Since when it has been too large for resampling.
+    excess_time: Option<i64>,
 }
 
 impl Timeline {
@@ -174,18 +183,19 @@ impl Timeline {
     }
 
     fn update_offsets(&mut self, now: i64) {
-        let sound_delay = if self.is_decoded {
-            SOUND_MARGIN
+        let (sound_delay, max_single_jitter) = if self.is_decoded {
+            (SOUND_MARGIN, MAX_SINGLE_DEVICE_JITTER)
         } else {
-            SOUND_DECODING_TIME
+            (SOUND_DECODING_TIME, MAX_SINGLE_JITTER)
         };
         let [sound, pictures] = &self.arrivals;
         let picture_offset = pictures.find_recurring_offset();
         let picture_offset =
             picture_offset.map(|offset| (offset - MAX_PICTURE_LATENESS).max(pictures.base));
         let sound_offset = sound.find_recurring_offset();
-        let sound_offset = sound_offset
-            .map(|offset| offset.max(sound.get_single_jitter_offset(now)) + sound_delay);
+        let sound_offset = sound_offset.map(|offset| {
+            offset.max(sound.get_single_jitter_offset(now, max_single_jitter)) + sound_delay
+        });
         self.offsets = match (sound_offset, picture_offset) {
             (Some(sound), Some(picture)) if (sound - picture).abs() < MAX_SKEW => {
                 [Some(self.approach_offset(now, sound.max(picture + PICTURE_DECODING_TIME))); 2]
@@ -202,8 +212,17 @@ impl Timeline {
     /// Returns the sound's next offset, which is at least `required_offset`.
     fn approach_offset(&mut self, now: i64, required_offset: i64) -> i64 {
         let offset = self.get_offset(Track::Sound).unwrap_or(required_offset);
-        if offset - required_offset >= MAX_SLEW {
-            self.skip_time = Some(now + BUCKET_DURATION);
+        if self.get_offset(Track::Sound).is_none() || required_offset - offset >= MAX_SLEW {
+            self.jump_time = now;
+        }
+        let has_excess = offset - required_offset >= MAX_SLEW;
+        self.excess_time = has_excess.then(|| self.excess_time.unwrap_or(now));
+        if let Some(excess_time) = self.excess_time {
+            if excess_time - self.jump_time > STEADY_DURATION && now - excess_time < BUCKET_DURATION
+            {
+                return offset;
+            }
+            (self.skip_time, self.jump_time) = (Some(now + BUCKET_DURATION), now);
         }
         match offset - required_offset {
             _ if self.skip_time > Some(now) => required_offset,
@@ -281,6 +300,27 @@ mod tests {
                     "{index}: {lateness} {offset}"
                 );
             }
+        }
+    }
+
+    #[test]
+    fn the_lookahead_of_an_encoder_that_ends_is_played() {
+        let packets = play_source(|time_ms| time_ms.min(58_600 + (time_ms - 58_600) / 10));
+        assert!(packets.iter().all(|packet| packet.1 >= 25));
+    }
+
+    #[test]
+    fn the_backlog_of_a_paused_device_is_not_buffered() {
+        let mut timeline = Timeline::for_device();
+        for time_ms in (0..10_000).step_by(20) {
+            let arrival_ms = if (5000..5500).contains(&time_ms) {
+                5500
+            } else {
+                time_ms
+            };
+            let arrival_time = LocalTime::from_micros(arrival_ms * MILLISECOND);
+            timeline.record_packet(Track::Sound, time_ms * MILLISECOND, arrival_time);
+            assert_eq!(timeline.get_offset(Track::Sound), Some(SOUND_MARGIN));
         }
     }
 

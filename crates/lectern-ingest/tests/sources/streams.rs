@@ -103,3 +103,29 @@ fn an_rtmp_encoder_may_rest_and_is_replaced_only_by_another() {
         }
     });
 }
+
+#[test]
+fn a_display_that_grows_is_captured_whole() {
+    let display = format!(":{}", 60_000 + std::process::id() % 5000);
+    let mut server = Command::new("Xvfb");
+    server
+        .arg(&display)
+        .args("-screen 0 640x480x24 -nolisten unix -noreset -nolock".split(' '));
+    let _server = Encoder(server.spawn().unwrap());
+    let run_xrandr = |arguments: &str| {
+        let mut command = Command::new("xrandr");
+        command
+            .args(["-display", &display])
+            .args(arguments.split(' '));
+        wait_until(arguments, || {
+            command.output().unwrap().status.success().then_some(())
+        });
+    };
+    run_xrandr("--newmode small 60 320 330 340 350 240 250 260 270");
+    run_xrandr("--addmode screen small");
+    run_xrandr("-s 320x240");
+    let (_ingest, recorder) = start_ingest(Location::X11(display.clone()), &[MediaKind::Screen]);
+    recorder.wait_for_picture(PictureSize::new(320, 240));
+    run_xrandr("-s 640x480");
+    recorder.wait_for_picture(PictureSize::new(640, 480));
+}

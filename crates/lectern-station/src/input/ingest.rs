@@ -106,9 +106,9 @@ impl IngestInput {
         Ok(())
     }
 
-    /// Keeps what a listener receives for any other medium than `media_on_air` from ever being sent.
+    /// Keeps what a stream or a device supplies for any other medium than `media_on_air` from ever being sent.
     pub fn select_media(&self, media_on_air: MediaSet) {
-        if let Some((ingest, outputs)) = self.run.as_ref().filter(|_| self.location.is_listener()) {
+        if let Some((ingest, outputs)) = self.run.as_ref().filter(|_| !self.location.is_file()) {
             ingest.select_media(media_on_air);
             if !media_on_air.contains(MediaKind::Screen) {
                 outputs.screen.clear_pictures();
