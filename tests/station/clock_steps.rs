@@ -185,3 +185,28 @@ fn steps_in_short_pauses_lose_no_audio() {
 fn steps_in_pauses_of_most_of_the_playout_margin_lose_no_audio() {
     check_steps_without_loss([Some((SENDER, 80)); 3], false);
 }
+
+#[test]
+fn audio_returns_in_time_after_a_suspension_of_the_speakers_host() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let input = network.allocate_address();
+    let options = format!("--audio-input rtp://{input}");
+    let (mut command, console) = network.create_station_command(SENDER, &options);
+    let shim_path = network.build_shim(include_str!("suspension_shim.c"));
+    command.env("LD_PRELOAD", shim_path);
+    let mut sender = TestStation::start(command, console, &network.get_path("0.log"));
+    let _receiver = network.start_receiver(RECEIVER);
+    let probe = network.start_probe(sender.acquire_floor().slot, MediaKind::Audio);
+    let _source = start_timestamped_audio(input);
+    probe.wait_for_frames(read_time(), 100);
+
+    sender.process.send_signal(Signal::SIGSTOP);
+    sleep(Duration::from_secs(2));
+    File::create(network.get_path("suspended")).unwrap();
+    let resume_time = read_time();
+    sender.process.send_signal(Signal::SIGCONT);
+    let frames = probe.wait_for_frames(resume_time, 10);
+    let recovery_time = frames[0].last_arrival_time - resume_time;
+    assert!(recovery_time <= JOIN_LIMIT, "{recovery_time:?}");
+    check_playout(&frames);
+}

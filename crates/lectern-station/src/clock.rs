@@ -1,17 +1,17 @@
-//! The station's clock: the host's monotonic clock, optionally with an emulated drift and offset.
+//! The station's clock: the host's `CLOCK_BOOTTIME`, optionally with an emulated drift and offset.
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use lectern_types::LocalTime;
 use nix::time::ClockId;
 
-/// An instant on the host's `CLOCK_MONOTONIC`, or a duration, in microseconds.
+/// An instant on the host's `CLOCK_BOOTTIME`, or a duration, in microseconds.
 pub type Micros = i64;
 
 pub(crate) const MILLISECOND: Micros = 1000;
 pub(crate) const SECOND: Micros = 1000 * MILLISECOND;
 
-/// Converts between host time, which is `CLOCK_MONOTONIC`, and [`LocalTime`].
+/// Converts between host time, which is `CLOCK_BOOTTIME`, and [`LocalTime`].
 #[derive(Clone, Copy, Debug)]
 pub struct Clock {
     start_host_time: Micros,
@@ -56,18 +56,15 @@ impl Clock {
     }
 }
 
-/// Returns the host's `CLOCK_MONOTONIC`, which all of its processes share.
+/// Returns host time, which all of the host's processes share. It also advances while the host is
+/// suspended, so that the protocol and the other stations see a suspension as a pause.
 pub(crate) fn read_host_clock() -> Micros {
-    read_clock(ClockId::CLOCK_MONOTONIC)
+    read_boot_clock()
 }
 
-/// Returns `CLOCK_BOOTTIME`, which also advances while the host is suspended.
+/// Returns `CLOCK_BOOTTIME`.
 pub(crate) fn read_boot_clock() -> Micros {
-    read_clock(ClockId::CLOCK_BOOTTIME)
-}
-
-fn read_clock(id: ClockId) -> Micros {
-    let time = id.now().expect("Linux has this clock");
+    let time = ClockId::CLOCK_BOOTTIME.now().expect("Linux has this clock");
     Duration::from(time).as_micros() as Micros
 }
 

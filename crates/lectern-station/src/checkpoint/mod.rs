@@ -8,20 +8,19 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 
 use lectern_proto::{Checkpoint, CheckpointStore, Station};
-use lectern_types::LocalTime;
 use ring::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
 
 use self::segment::{Segment, SegmentKey, remove_abandoned_segments};
 use crate::StationOptions;
-use crate::clock::{Clock, Micros, read_boot_clock, read_host_clock};
+use crate::clock::{Clock, Micros, read_host_clock};
 
 /// The content of a segment.
 #[derive(Serialize, Deserialize)]
 struct Record {
     identity: [u8; 32],
-    /// The checkpoint's deadline on `CLOCK_BOOTTIME`, from which the next process also sets its clock.
-    boot_deadline: Micros,
+    /// The checkpoint's deadline in host time, from which the next process also sets its clock.
+    host_deadline: Micros,
     checkpoint: Checkpoint,
 }
 
@@ -30,8 +29,6 @@ pub(crate) struct CheckpointMemory {
     pub clock: Clock,
     identity: [u8; 32],
     segment: Option<Segment>,
-    /// The stored checkpoint's deadline on `clock` and on `CLOCK_BOOTTIME`.
-    deadline: Option<(LocalTime, Micros)>,
     /// Whether no segment could be opened for the held grant.
     has_failed: bool,
 }
@@ -49,7 +46,6 @@ impl CheckpointMemory {
             clock,
             identity,
             segment: Segment::open(SegmentKey::from_digest(&identity), false).ok(),
-            deadline: None,
             has_failed: false,
         };
         let checkpoint = memory.load_checkpoint();
@@ -57,28 +53,19 @@ impl CheckpointMemory {
     }
 
     /// Deletes a checkpoint that `station` can no longer resume. Call it after any input.
-    pub fn expire_checkpoint(&mut self, station: &mut Station) {
-        if self.segment.is_none() {
-            return;
+    pub fn expire_checkpoint(&mut self, station: &Station) {
+        if self.segment.is_some() {
+            station.expire_checkpoint(self.clock.read_time(), self);
         }
-        // The station's clock stands still while the host is suspended.
-        if (self.deadline).is_some_and(|(_, boot_deadline)| read_boot_clock() >= boot_deadline) {
-            station.discard_checkpoint();
-        }
-        station.expire_checkpoint(self.clock.read_time(), self);
     }
 
     fn load_checkpoint(&mut self) -> Option<Checkpoint> {
         let record: Record = postcard::from_bytes(&self.segment.as_ref()?.read_content()?).ok()?;
-        // In this order, here and in a save, a delay between two readings never sets the clock back.
-        let host_time = read_host_clock();
-        let remaining_micros = record.boot_deadline - read_boot_clock();
-        if record.identity != self.identity || remaining_micros <= 0 {
+        if record.identity != self.identity || record.host_deadline <= read_host_clock() {
             return None;
         }
         let deadline = record.checkpoint.get_deadline();
-        self.clock = (self.clock).with_reading(host_time + remaining_micros, deadline);
-        self.deadline = Some((deadline, record.boot_deadline));
+        self.clock = self.clock.with_reading(record.host_deadline, deadline);
         Some(record.checkpoint)
     }
 
@@ -99,16 +86,9 @@ impl CheckpointMemory {
 
 impl CheckpointStore for CheckpointMemory {
     fn save_checkpoint(&mut self, checkpoint: Checkpoint) {
-        // Only a new echo moves the deadline, so a suspension of the host counts as silence.
-        let deadline = checkpoint.get_deadline();
-        self.deadline.take_if(|(stored, _)| *stored != deadline);
-        let &mut (_, boot_deadline) = self.deadline.get_or_insert_with(|| {
-            let boot_offset = read_boot_clock() - read_host_clock();
-            (deadline, self.clock.to_host_time(deadline) + boot_offset)
-        });
         let record = Record {
             identity: self.identity,
-            boot_deadline,
+            host_deadline: self.clock.to_host_time(checkpoint.get_deadline()),
             checkpoint,
         };
         if let Some(segment) = self.open_segment() {

@@ -111,7 +111,7 @@ impl Driver {
 
     /// Delivers the due events and sends the due packets.
     pub fn flush_output(&mut self) {
-        self.checkpoint_memory.expire_checkpoint(&mut self.station);
+        self.checkpoint_memory.expire_checkpoint(&self.station);
         self.seminar_file.exchange_state(
             self.clock.read_time(),
             &mut self.station,
