@@ -50,6 +50,11 @@ fn table_from_before_the_end_of_a_fade_does_not_restore_a_yielded_successor() {
     assert_passes("floor_stability-6102521");
 }
 
+#[test]
+fn old_disk_does_not_restore_focus_areas_that_the_grant_has_dropped() {
+    assert_passes("state_sync-52800647");
+}
+
 /// Defines one test for each scenario that sets a playout delay of 2,000 ms.
 macro_rules! define_refused_delays {
     ($($test_name:ident: $file_name:literal,)*) => {$(
@@ -91,5 +96,4 @@ define_known_issues! {
     known_issue_holder_whose_return_a_fade_hid_loses_its_slot: "floor_stability-52800979" => 14.7..14.9,
     known_issue_predecessor_that_holds_again_loses_audio: "media_continuity-41705320" => 29.9..30.0,
     known_issue_slide_of_a_holder_without_echoes_is_late: "screen_freshness-6010210" => 18.8..18.9,
-    known_issue_old_focus_areas_return: "state_sync-52800647" => 37.7..65.3,
 }

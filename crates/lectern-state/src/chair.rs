@@ -10,6 +10,9 @@ use lectern_wire::state::{Directives, SpeakerReport, SpeakerRequest};
 /// Each slot's grant and what its holder reports.
 pub(crate) type Reports = [Option<(GrantId, SpeakerReport)>; SLOT_COUNT];
 
+/// The newest request to each slot's holder, with the status that the holder reported.
+pub(crate) type Countdowns = [Option<(GrantId, Countdown)>; SLOT_COUNT];
+
 /// What this station decides as the presenter. Only the reserved slot outlasts the role.
 #[derive(Debug, Default)]
 pub(crate) struct Chair {
@@ -17,8 +20,7 @@ pub(crate) struct Chair {
     /// The number of seminars that this station has ended, wrapping.
     pub end_count: u8,
     next_id: u32,
-    /// The newest request to each slot's holder, with the status that the holder reported.
-    countdowns: [Option<(GrantId, Countdown)>; SLOT_COUNT],
+    pub countdowns: Countdowns,
 }
 
 impl Chair {
@@ -61,7 +63,8 @@ impl Chair {
     pub(crate) fn update_requests(&mut self, reports: &Reports) {
         for (index, report) in reports.iter().enumerate() {
             let entry = &mut self.countdowns[index];
-            entry.take_if(|(grant, _)| Some(*grant) != report.map(|(grant, _)| grant));
+            // A slot has no report until a presenter that resumes has heard its holder.
+            entry.take_if(|(grant, _)| report.is_some_and(|(holder, _)| holder != *grant));
             if let Some((_, countdown)) = entry
                 && let Some(reported) = report.and_then(|(_, report)| report.countdown)
                 && reported.id == countdown.id
@@ -69,7 +72,7 @@ impl Chair {
                 countdown.status = reported.status;
             }
             self.directives.requests[index] = entry
-                .filter(|(_, countdown)| !countdown.status.is_final())
+                .filter(|(_, countdown)| report.is_some() && !countdown.status.is_final())
                 .map(|(grant, countdown)| SpeakerRequest {
                     nonce: grant.nonce,
                     id: countdown.id,

@@ -23,6 +23,8 @@ pub(crate) struct Identity {
     pub ended_id: Option<SeminarId>,
     /// Whether this station has heard no speaker for 45 s since it last heard a presenter.
     pub has_idle_gap: bool,
+    /// The Unix time at which the stored seminar expires, if only a wall clock says that it has not.
+    pub unverified_deadline_s: Option<u32>,
     pub next_id: u32,
 }
 
@@ -61,6 +63,13 @@ impl Identity {
 
     /// Compares the own, running seminar with one that has another ID and the given `lineage`.
     pub(crate) fn find_succession(&self, lineage: SeminarLineage) -> Succession {
+        // The rank is the presenter's wall clock, which is a second opinion.
+        if self
+            .unverified_deadline_s
+            .is_some_and(|deadline_s| lineage.rank > deadline_s)
+        {
+            return Succession::Expired;
+        }
         let (Some((tag, own)), Some(predecessor)) = (self.current, lineage.predecessor) else {
             return Succession::Continued;
         };

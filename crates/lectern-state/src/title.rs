@@ -19,6 +19,8 @@ pub(crate) struct Title {
     pub is_new: bool,
     /// The first line of the own description, once it has been applied in this role and seminar.
     applied_own_title: Option<Arc<str>>,
+    /// The first line of an own description that is older than `text`.
+    pub superseded_own_title: Option<Arc<str>>,
     /// The checksum of the presenter's title, if that is older than `text`.
     stale_checksum: Option<u32>,
 }
@@ -37,6 +39,7 @@ impl Title {
         if !description.is_empty()
             && self.applied_own_title.replace(own_title.clone()).as_ref() != Some(&own_title)
             && own_title != self.text
+            && self.superseded_own_title.as_ref() != Some(&own_title)
         {
             self.enter_title(own_title.clone());
         }

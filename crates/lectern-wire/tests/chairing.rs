@@ -138,6 +138,7 @@ fn summary_with_every_field_survives_a_round_trip() {
         },
         report: SpeakerReport {
             is_role_released: true,
+            released_nonce_bits: Some(10),
             is_idle: true,
             is_file_only: false,
             accepted_call_id: Some(QuestionId(3)),

@@ -35,6 +35,7 @@ const SUMMARY: Summary = Summary {
     },
     report: SpeakerReport {
         is_role_released: false,
+        released_nonce_bits: None,
         is_idle: false,
         is_file_only: false,
         accepted_call_id: None,

@@ -17,7 +17,26 @@ impl Station {
     /// `unix_time_s` is the wall clock, which may be wrong.
     pub fn enable_storage(&mut self, now: LocalTime, unix_time_s: u32) {
         self.state.enable_storage();
+        self.set_wall_clock(now, unix_time_s);
+    }
+
+    /// Sets the wall clock after a step.
+    pub fn set_wall_clock(&mut self, now: LocalTime, unix_time_s: u32) {
         self.state.set_wall_clock(now, unix_time_s);
+    }
+
+    /// Like [`Self::restore_state`] for `content` from before a reboot, written at the Unix time
+    /// `write_time_s`. Call it again after [`Self::set_wall_clock`].
+    pub fn restore_state_from_wall_time(
+        &mut self,
+        now: LocalTime,
+        content: &[u8],
+        write_time_s: u32,
+    ) -> Result<(), ParseError> {
+        self.state
+            .restore_state_from_wall_time(now, content, write_time_s)?;
+        self.propagate_changes(now);
+        Ok(())
     }
 
     /// Merges `content`, which [`Self::poll_write`] of an earlier process returned `age` ago.

@@ -1,7 +1,5 @@
 //! A guess never removes an entry, and no entry enters a later seminar.
 
-use std::time::Duration;
-
 use lectern_types::ChairCommand::{ReserveSlot, SetSeminarEnded};
 use lectern_types::*;
 
@@ -240,22 +238,40 @@ fn disk_that_is_read_after_16_minutes_of_presenting_is_merged() {
 }
 
 #[test]
-fn corrected_age_of_a_disk_reopens_its_seminar() {
-    for is_corrected_first in [true, false] {
-        let mut network = Network::start_with_entries();
-        (0..4).for_each(|index| network.stop_station(index));
-        let (content, time) = network.hosts[LECTURER].disk.take().unwrap();
-        network.hosts[LECTURER].disk = Some((content.clone(), time - Duration::from_secs(3600)));
-        network.start_station(LECTURER);
-        if !is_corrected_first {
-            network.take_role(LECTURER);
-        }
-        let now = network.now;
-        network
-            .get_station(LECTURER)
-            .restore_state(now, &content, now - time)
-            .unwrap();
-        network.take_role(LECTURER);
-        network.assert_entries();
-    }
+fn speaker_s_stale_release_flag_does_not_end_a_later_presenter_s_seminar() {
+    let mut network = Network::start_with_entries();
+    network.request_floor(WITNESS);
+    network.run_command(LECTURER, Command::ReleaseFloor);
+    network.hosts[WITNESS].is_downlink_cut = true;
+    network.take_role(SUCCESSOR);
+    network.stop_station(SUCCESSOR);
+    network.advance_s(40);
+    network.hosts[WITNESS].is_downlink_cut = false;
+    network.advance_s(5);
+    network.run_command(WITNESS, Command::ReleaseFloor);
+    network.advance_s(50);
+    assert_eq!(network.hosts[CAMPUS].view.questions.len(), 1);
+}
+
+#[test]
+fn presenter_that_is_paused_after_the_end_starts_no_seminar() {
+    let mut network = Network::start();
+    network.request_floor(WITNESS);
+    network.run_chair_command(LECTURER, SetSeminarEnded(true));
+    network.pause_station(LECTURER, |network| network.advance_s(8));
+    network.advance_s(15);
+    assert!(network.hosts[CAMPUS].view.presenter.is_some());
+    assert!(network.hosts.iter().all(|host| host.view.chair.is_ended));
+}
+
+#[test]
+fn campus_that_is_paused_while_its_seminar_times_out_brings_nothing() {
+    let mut network = Network::start_with_entries();
+    network.pause_station(CAMPUS, |network| {
+        network.stop_station(LECTURER);
+        network.advance_s(16 * 60);
+        network.take_role(SUCCESSOR);
+    });
+    network.advance_s(20);
+    network.assert_shown(&[], &[], None);
 }

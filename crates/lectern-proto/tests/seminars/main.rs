@@ -6,3 +6,4 @@ mod network;
 mod ordering;
 mod random_histories;
 mod students;
+mod wall_clocks;

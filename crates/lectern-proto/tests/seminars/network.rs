@@ -13,6 +13,11 @@ pub const SUCCESSOR: usize = 1;
 pub const CAMPUS: usize = 2;
 pub const WITNESS: usize = 3;
 
+/// Returns what a correct wall clock reads at `time`.
+pub fn convert_to_unix_time(time: LocalTime) -> u32 {
+    1_800_000_000 + (time.as_micros() / 1_000_000) as u32
+}
+
 /// The content of a state file, and when it was written.
 pub type Disk = Option<(Vec<u8>, LocalTime)>;
 
@@ -67,7 +72,7 @@ impl Network {
         let mut seed = [index as u8; 32];
         seed[..8].copy_from_slice(&now.as_micros().to_be_bytes());
         let mut station = Station::new(StationConfig::new(host.name, KEY.into()), now, seed);
-        station.enable_storage(now, (now.as_micros() / 1_000_000) as u32);
+        station.enable_storage(now, convert_to_unix_time(now));
         if let Some((content, time)) = &host.disk {
             station.restore_state(now, content, now - *time).unwrap();
         }
@@ -79,6 +84,28 @@ impl Network {
     pub fn stop_station(&mut self, index: usize) {
         self.hosts[index].station = None;
         self.advance_s(1);
+    }
+
+    /// Runs `change` while the process gets neither packets nor timeouts.
+    pub fn pause_station(&mut self, index: usize, change: impl FnOnce(&mut Self)) {
+        let station = self.hosts[index].station.take();
+        change(self);
+        self.hosts[index].station = station;
+    }
+
+    /// Replaces the process by one that finds its checkpoint, and presents.
+    pub fn resume_role(&mut self, index: usize) {
+        let (now, mut checkpoint) = (self.now, None);
+        self.get_station(index)
+            .update_checkpoint(now, &mut checkpoint);
+        self.stop_station(index);
+        let disk = self.hosts[index].disk.take();
+        self.start_station(index);
+        let (now, station) = (self.now, self.get_station(index));
+        station.restore_checkpoint(checkpoint.unwrap());
+        let (content, time) = disk.unwrap();
+        station.restore_state(now, &content, now - time).unwrap();
+        self.take_role(index);
     }
 
     pub fn get_station(&mut self, index: usize) -> &mut Station {

@@ -206,3 +206,47 @@ fn undo_restores_the_order_after_an_earlier_entry_has_left() {
     network.run_chair_command(LECTURER, ChairCommand::UndoDismissal);
     network.assert_shown(&["First?", "Second?", "Third?"], &[], None);
 }
+
+#[test]
+fn published_result_includes_answers_that_return_afterwards() {
+    let mut network = Network::start();
+    let id = network.open_poll(LECTURER);
+    network.hosts[SUCCESSOR].is_downlink_cut = true;
+    network.answer_poll(CAMPUS, [1, 0]);
+    network.stop_station(LECTURER);
+    network.hosts[SUCCESSOR].is_downlink_cut = false;
+    network.pause_station(CAMPUS, |network| {
+        network.take_role(SUCCESSOR);
+        network.run_chair_command(
+            SUCCESSOR,
+            ChairCommand::SetPollPhase(id, PollPhase::Published),
+        );
+    });
+    network.advance_s(15);
+    for index in [SUCCESSOR, CAMPUS, WITNESS] {
+        let poll = network.hosts[index].view.poll.as_ref().unwrap();
+        assert_eq!(poll.result.as_ref().unwrap().counts, [1, 0]);
+    }
+}
+
+#[test]
+fn resumed_presenter_keeps_its_call_and_its_request() {
+    let mut network = Network::start();
+    network.request_floor(SUCCESSOR);
+    network.ask_question(CAMPUS, "");
+    let id = network.hosts[LECTURER].view.questions[0].id;
+    let slot = network.hosts[SUCCESSOR]
+        .floor
+        .floor_status
+        .grant()
+        .unwrap()
+        .slot;
+    network.run_chair_command(LECTURER, ChairCommand::CallOn(Some(id)));
+    network.run_chair_command(
+        LECTURER,
+        ChairCommand::AskSpeaker(slot, Some(SpeakerAction::Release)),
+    );
+    network.resume_role(LECTURER);
+    assert_eq!(network.hosts[CAMPUS].view.chair.called_id, Some(id));
+    assert!(network.hosts[SUCCESSOR].view.chair.own_countdown.is_some());
+}

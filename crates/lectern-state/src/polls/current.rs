@@ -20,7 +20,7 @@ pub(super) struct CurrentPoll {
     /// Whether the presenter's answers to the closed poll may differ from `listed_answers`.
     pub is_listing_stale: bool,
     /// The answers that the presenter announces, once they are known.
-    listed_answers: Option<AnswerList>,
+    pub listed_answers: Option<AnswerList>,
     /// The counted answers that `listed_answers` lacks.
     pub orphaned_answers: AnswerList,
     /// Whether the own answer is from before a restart, and so yields to any newer one.
@@ -50,6 +50,8 @@ pub(super) fn build_stored_poll(poll: Arc<Poll>, rank: u32) -> StoredPoll {
 pub(super) fn merge_polls(stored: &mut StoredPoll, other: StoredPoll) {
     if stored.poll.phase < other.poll.phase && other.poll.phase != PollPhase::Removed
         || stored.poll.phase == PollPhase::Removed
+        || Option::zip(stored.poll.result.as_ref(), other.poll.result.as_ref())
+            .is_some_and(|(old, new)| old != new && old.station_count <= new.station_count)
     {
         stored.poll = other.poll;
     }

@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use lectern_types::{Poll, PollPhase};
+use lectern_types::{Poll, PollId, PollPhase};
 use lectern_wire::state::{
     Answer, AnswerList, Item, ItemKind, PollOffer, PollOrder, PollSubmission,
 };
 
 use super::Polls;
 use super::current::{CurrentPoll, build_stored_poll};
+use super::records::build_record;
 use crate::collector::Announcement;
 use crate::submission::{MAX_LIST_BYTES, take_bytes};
 
@@ -85,6 +86,23 @@ impl Polls {
             let rank = announced_rank.unwrap_or(self.unix_time_s);
             let rank = rank.max(self.get_successor_rank());
             self.adopt_poll(poll.clone(), rank, is_joined_late);
+        }
+    }
+
+    /// Returns the poll if this station opened it and has presented ever since.
+    pub(crate) fn get_opened_id(&self) -> Option<PollId> {
+        Some(
+            self.current
+                .as_ref()
+                .filter(|current| current.is_opened_here)?
+                .id(),
+        )
+    }
+
+    /// Continues the role of an earlier process, for which [`Self::get_opened_id`] returned `id`.
+    pub(crate) fn resume_opened_poll(&mut self, id: Option<PollId>) {
+        if let Some(current) = &mut self.current {
+            current.is_opened_here = Some(current.id()) == id;
         }
     }
 
@@ -195,6 +213,15 @@ impl Polls {
         stored.has_presented |= !stored.is_removed;
         if is_open {
             stored.answers.merge_answers(&stored.own_answer);
+        }
+        // Answers that an earlier presenter counted may return after the publication.
+        if let Some(result) = &stored.poll.result
+            && current.listed_answers.as_ref() != Some(&stored.answers)
+            && let tally = build_record(stored).tally
+            && tally != *result
+            && tally.station_count >= result.station_count
+        {
+            Arc::make_mut(&mut stored.poll).result = Some(tally);
         }
         let answers = stored.answers.clone();
         (

@@ -73,7 +73,10 @@ impl Seminar {
         if is_seminar_new || is_role_new {
             self.identity.raise_rank(unix_time_s);
         }
-        self.identity.has_idle_gap = false;
+        (
+            self.identity.has_idle_gap,
+            self.identity.unverified_deadline_s,
+        ) = (false, None);
         if let Some((tag, _)) = self.identity.current
             && tag.continued_id.is_none()
             && let Some(&id) = self.identity.merged_ids.last()
@@ -142,7 +145,7 @@ impl Seminar {
         let was_running = self.is_running();
         let earlier_ids = Vec::from_iter(self.identity.iter_ids());
         let is_id_new = self.identity.get_id() != Some(tag.id);
-        self.identity.current = Some(identity);
+        (self.identity.current, self.identity.unverified_deadline_s) = (Some(identity), None);
         if was_running {
             self.identity.merged_ids.clear();
             self.identity.merge_ids(earlier_ids);

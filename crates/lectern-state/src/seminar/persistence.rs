@@ -54,8 +54,14 @@ impl Seminar {
     /// Merges `state`, whose timers have run out with `expiry`, if any.
     ///
     /// The stored seminar first follows the one that this process is in, as if it had heard its presenter.
-    pub(crate) fn restore_state(&mut self, state: StoredState, expiry: Option<Expiry>) {
+    pub(crate) fn restore_state(
+        &mut self,
+        state: StoredState,
+        expiry: Option<Expiry>,
+        unverified_deadline_s: Option<u32>,
+    ) {
         let mut stored = Self::from_stored_state(state);
+        stored.identity.unverified_deadline_s = unverified_deadline_s;
         if let Some(expiry) = expiry {
             stored.handle_expiry(expiry);
         } else if stored.is_running()
@@ -88,6 +94,7 @@ impl Seminar {
             None => {
                 self.identity.current = stored.identity.current;
                 self.identity.has_idle_gap |= stored.identity.has_idle_gap;
+                self.identity.unverified_deadline_s = unverified_deadline_s;
                 self.is_over = stored.is_closed();
                 self.is_ended = stored.is_ended;
             }

@@ -22,7 +22,7 @@ impl SoftState {
         if self.is_presenter() {
             self.seminar.title.enter_title(extract_title(&text));
         }
-        self.checkpoint_title = None;
+        self.seminar.title.superseded_own_title = None;
         self.announcer
             .set_items(now, [Item::Description(text.into())]);
         self.update_derived_state(now);
@@ -34,15 +34,10 @@ impl SoftState {
         if !get_description(self.announcer.announcement()).is_empty() {
             return;
         }
-        // The checkpoint is newer than an old disk.
-        let text = match self.checkpoint_title.take() {
-            Some(title) if title != extract_title(&text) => {
-                let first_line_bytes = text.find('\n').unwrap_or(text.len());
-                let text = format!("{title}{}", &text[first_line_bytes..]);
-                text[..text.floor_char_boundary(MAX_DESCRIPTION_BYTES)].into()
-            }
-            _ => text,
-        };
+        // The title of a checkpoint is newer than that of an old disk.
+        if self.resumed_role.is_some() {
+            self.seminar.title.superseded_own_title = Some(extract_title(&text));
+        }
         self.announcer.set_items(now, [Item::Description(text)]);
     }
 

@@ -7,7 +7,10 @@ use lectern_wire::WireTime;
 use lectern_wire::state::Directives;
 
 use super::SoftState;
-use crate::expiry::{END_TIMEOUT, PRESENTER_TIMEOUT};
+use crate::expiry::{END_TIMEOUT, Expiry, PRESENTER_TIMEOUT};
+
+/// The time after a presenter's last summary within which a running station stops naming it.
+const MAX_DETECTION_DELAY: Duration = Duration::from_secs(10);
 
 impl SoftState {
     /// Handles a release of `grant` that its user asked for, after the floor view that shows it.
@@ -31,8 +34,17 @@ impl SoftState {
         // A presenter that gives up only the role says so in its summary. A station whose fade hid
         // the release of a slot hears of it from the other holders.
         let reports_release = |grant: GrantId| {
-            self.get_announcement(grant)
-                .is_some_and(|announcement| announcement.summary.report.is_role_released)
+            // A holder's outage may have hidden a later presenter.
+            let last_bits = self
+                .expiry_timers
+                .last_presenter
+                .map(|grant| grant.nonce as u32);
+            self.get_announcement(grant).is_some_and(|announcement| {
+                let report = announcement.summary.report;
+                report.is_role_released
+                    && Option::zip(report.released_nonce_bits, last_bits)
+                        .is_none_or(|(bits, last)| bits == last)
+            })
         };
         let mut grants = Slot::ALL
             .into_iter()
@@ -47,6 +59,29 @@ impl SoftState {
             .set_channel_idle(now, self.is_channel_idle());
         if let Some(expiry) = self.expiry_timers.poll_expiry(now) {
             self.seminar.handle_expiry(expiry);
+        }
+    }
+
+    /// Passes the presenter of a new floor view to the timers.
+    pub(super) fn record_presenter(&mut self, now: LocalTime) {
+        let timers = &mut self.expiry_timers;
+        // A paused station notices the loss of its presenter late.
+        timers.set_presenter(
+            now.min(self.last_presenter_time + MAX_DETECTION_DELAY),
+            None,
+        );
+        if timers.last_presenter.is_some()
+            && now - self.last_presenter_time >= PRESENTER_TIMEOUT + MAX_DETECTION_DELAY
+        {
+            (*timers, self.collectors) = Default::default();
+            self.seminar.handle_expiry(Expiry::PresenterTimedOut);
+        }
+        if let Some(grant) = self.get_presenter_grant() {
+            if self.expiry_timers.last_presenter != Some(grant) {
+                self.last_presenter_time = now;
+            }
+            self.expiry_timers.set_presenter(now, Some(grant));
+            self.first_presenter_time.get_or_insert(now);
         }
     }
 
@@ -93,6 +128,7 @@ impl SoftState {
         send_time: WireTime,
         directives: &Directives,
     ) {
+        self.last_presenter_time = now;
         let predecessor = directives.lineage.and_then(|lineage| lineage.predecessor);
         let waiting_ids = std::mem::take(&mut self.seminar.questions.waiting_ids);
         if let Some((predecessor, wire_time)) = predecessor.zip(directives.predecessor_end_time)

@@ -21,8 +21,8 @@ use lectern_types::{
 use lectern_wire::state::StateBody;
 use lectern_wire::{Header, ParseError};
 
-use self::resumption::InterruptedRole;
 pub use self::resumption::StateCheckpoint;
+use self::resumption::{InterruptedRole, RoleCheckpoint};
 use crate::announcer::Announcer;
 use crate::collector::{Announcement, Collector};
 use crate::expiry::ExpiryTimers;
@@ -54,26 +54,26 @@ pub struct SoftState {
     are_submissions_changed: bool,
     is_storage_enabled: bool,
     has_restored_state: bool,
+    /// The wall time of the stored state, if that was merged as unexpired.
+    unexpired_write_time_s: Option<u32>,
     storage: Storage,
     interrupted_role: Option<InterruptedRole>,
-    /// The grant under which an earlier process announced the end of the seminar.
-    ended_grant: Option<GrantId>,
+    /// The role that an earlier process held under a resumable grant, until this one presents.
+    resumed_role: Option<RoleCheckpoint>,
     /// The local time at which the wall clock read 0.
     unix_epoch: LocalTime,
     /// When this process first named a presenter, which may be itself.
     first_presenter_time: Option<LocalTime>,
+    /// When this station last sent or heard a presenter's summary, or named a new presenter.
+    last_presenter_time: LocalTime,
     /// When this station last sent or heard a speaker's state.
     last_speaker_time: LocalTime,
     /// The hash of the own focus areas, once they have been set.
     focus_hash: Option<u64>,
-    /// That of an earlier process's under a resumable grant.
-    checkpoint_focus_hash: Option<u64>,
     /// The last seminar that a user ended, and when.
     end_time: Option<(SeminarId, LocalTime)>,
     /// When each own question was asked that waits for the presenter of a running seminar.
     ask_times: Vec<(QuestionId, LocalTime)>,
-    /// The first line of the description that an earlier process announced under a resumable grant.
-    checkpoint_title: Option<Arc<str>>,
     view: StateView,
     is_view_changed: bool,
 }
@@ -98,17 +98,17 @@ impl SoftState {
             are_submissions_changed: false,
             is_storage_enabled: false,
             has_restored_state: false,
+            unexpired_write_time_s: None,
             storage: Storage::default(),
             interrupted_role: None,
-            ended_grant: None,
+            resumed_role: None,
             unix_epoch: now,
             first_presenter_time: None,
+            last_presenter_time: now,
             last_speaker_time: now,
             focus_hash: None,
-            checkpoint_focus_hash: None,
             end_time: None,
             ask_times: Vec::new(),
-            checkpoint_title: None,
             view: StateView::default(),
             is_view_changed: false,
         }
@@ -123,11 +123,7 @@ impl SoftState {
             .set_batched(now, is_rate_reduced);
         self.detect_interruption(now, floor.floor_status.grant());
         self.floor = floor;
-        self.expiry_timers
-            .set_presenter(now, self.get_presenter_grant());
-        if self.get_presenter_grant().is_some() {
-            self.first_presenter_time.get_or_insert(now);
-        }
+        self.record_presenter(now);
         let is_presenter = self.is_presenter();
         self.released_role_grant.take_if(|_| is_presenter);
         self.announcer.update_summary(|summary| {
@@ -231,6 +227,9 @@ impl SoftState {
     pub fn poll_body(&mut self, now: LocalTime) -> Option<Vec<u8>> {
         if !self.is_file_only {
             self.record_speaker(now);
+        }
+        if self.is_presenter() {
+            self.last_presenter_time = now;
         }
         self.announcer.poll_body(now)
     }

@@ -21,29 +21,71 @@ impl SoftState {
         self.is_storage_enabled = true;
     }
 
-    /// Sets the wall clock, in seconds since the Unix epoch. It only orders polls that nothing else orders.
+    /// Sets the wall clock, in seconds since the Unix epoch. It only orders what nothing else orders.
     pub fn set_wall_clock(&mut self, now: LocalTime, unix_time_s: u32) {
         self.unix_epoch = now - Duration::from_secs(unix_time_s.into());
     }
 
     /// Merges `content`, which [`Self::poll_write`] of an earlier process returned `age` ago.
-    ///
-    /// A second call with a smaller `age` corrects one whose age came from a wrong wall clock.
     pub fn restore_state(
         &mut self,
         now: LocalTime,
         content: &[u8],
         age: Duration,
     ) -> Result<(), ParseError> {
-        let mut state = StoredState::parse(content)?;
+        self.merge_stored_state(now, StoredState::parse(content)?, age, None);
+        Ok(())
+    }
+
+    /// Merges `content` from before a reboot, whose age follows only from the wall clock and its
+    /// reading `write_time_s`. Call it again with the same content after a step of that clock.
+    pub fn restore_state_from_wall_time(
+        &mut self,
+        now: LocalTime,
+        content: &[u8],
+        write_time_s: u32,
+    ) -> Result<(), ParseError> {
+        // A second merge could only undo what users have changed since.
+        if self.first_presenter_time.is_some() && self.unexpired_write_time_s == Some(write_time_s)
+        {
+            return Ok(());
+        }
+        let age = (now - self.unix_epoch).saturating_sub(Duration::from_secs(write_time_s.into()));
+        self.merge_stored_state(now, StoredState::parse(content)?, age, Some(write_time_s));
+        Ok(())
+    }
+
+    fn merge_stored_state(
+        &mut self,
+        now: LocalTime,
+        mut state: StoredState,
+        age: Duration,
+        write_time_s: Option<u32>,
+    ) {
         let store_time = now - age.min(MAX_DESCRIPTION_AGE);
         let mut timers = ExpiryTimers::from_vacancy(store_time, state.vacancy, REFRESH_INTERVAL);
         // The timers would have stopped at the first presenter, had the state been read in time.
         let stop_time = self.first_presenter_time.unwrap_or(now);
+        let unverified_deadline_s =
+            (write_time_s.zip(timers.poll_timeout())).map(|(time_s, deadline)| {
+                time_s.saturating_add((deadline - store_time).as_secs() as u32)
+            });
         let expiry = timers.poll_expiry(stop_time);
-        if self.first_presenter_time.is_none() {
-            self.expiry_timers = timers;
-            self.last_speaker_time = store_time;
+        self.unexpired_write_time_s = write_time_s.filter(|_| expiry.is_none());
+        let stored_id = state
+            .seminar
+            .as_ref()
+            .and_then(|seminar| Some(seminar.identity?.0.id));
+        let own_id = self.seminar.identity.get_id();
+        if self.first_presenter_time.is_none()
+            && (own_id.is_none() || own_id == stored_id || expiry.is_none())
+        {
+            (self.expiry_timers, self.last_speaker_time) = (timers, store_time);
+            // An earlier call took the same state for newer than it is.
+            if let Some(expiry) = expiry.filter(|_| own_id.is_some() && self.resumed_role.is_none())
+            {
+                self.seminar.handle_expiry(expiry);
+            }
         }
         let mut stored_seminar = state.seminar.take().unwrap_or_else(|| {
             let unix_time_s = u32::try_from((store_time - self.unix_epoch).as_secs());
@@ -68,7 +110,8 @@ impl SoftState {
                 focus_items,
                 deadline,
             });
-        self.seminar.restore_state(state, expiry);
+        self.seminar
+            .restore_state(state, expiry, unverified_deadline_s);
         if !self.storage.is_in_use() {
             let presentation = self.storage.confirmed.presentation.take();
             self.storage.confirmed = self.build_confirmations(presentation);
@@ -76,7 +119,6 @@ impl SoftState {
         self.has_restored_state = true;
         self.storage.request_write();
         self.update_derived_state(now);
-        Ok(())
     }
 
     /// Returns the content that must replace the stored one. The driver calls this after any input.

@@ -2,28 +2,35 @@
 
 use std::sync::Arc;
 
-use lectern_types::{GrantId, LocalTime};
+use lectern_types::{GrantId, LocalTime, PollId, QuestionId};
 use lectern_wire::state::{Item, SeminarLineage, SeminarTag};
 use serde::{Deserialize, Serialize};
 
 use super::SoftState;
-use super::description::get_description;
 use super::focus::hash_focus_items;
+use crate::chair::Countdowns;
 use crate::expiry::PRESENTER_TIMEOUT;
-use crate::title::extract_title;
 
 /// The values that must not go back within one grant, whichever disk the next process finds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StateCheckpoint {
     max_item_version: u32,
-    /// The seminar and its title, while this station presents.
-    seminar: Option<((SeminarTag, SeminarLineage), Arc<str>)>,
-    /// The first line of the own description, if there is one.
-    own_title: Option<Arc<str>>,
-    focus_hash: Option<u64>,
     end_count: u8,
-    /// The own grant, if it announces the end of the seminar.
-    ended_grant: Option<GrantId>,
+    role: Option<RoleCheckpoint>,
+}
+
+/// What the presenter announces under `grant`, and a disk may lack.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct RoleCheckpoint {
+    grant: GrantId,
+    identity: (SeminarTag, SeminarLineage),
+    title: Arc<str>,
+    focus_hash: Option<u64>,
+    is_ended: bool,
+    called_id: Option<QuestionId>,
+    countdowns: Countdowns,
+    /// The poll that it opened in this role.
+    opened_poll_id: Option<PollId>,
 }
 
 /// A presenter role that ended without its user's decision.
@@ -40,45 +47,60 @@ pub(super) struct InterruptedRole {
 impl SoftState {
     /// Returns the checkpoint after every state packet so far.
     pub fn build_checkpoint(&self) -> StateCheckpoint {
-        let (chair, title) = (&self.seminar.chair, &self.seminar.title);
-        // A seminar that is not stored yet has not been announced.
-        let directives = &self.announcer.announcement().summary.directives;
-        let description = get_description(self.announcer.announcement());
         StateCheckpoint {
             max_item_version: self.announcer.carousel.get_max_version(),
-            seminar: (directives.seminar.zip(directives.lineage))
-                .map(|identity| (identity, title.text.clone())),
-            own_title: (!description.is_empty()).then(|| extract_title(&description)),
-            focus_hash: self.focus_hash,
-            end_count: chair.end_count,
-            ended_grant: (self.floor.floor_status.grant()).filter(|_| chair.directives.is_ended),
+            end_count: self.seminar.chair.end_count,
+            role: self.build_role_checkpoint(),
         }
+    }
+
+    fn build_role_checkpoint(&self) -> Option<RoleCheckpoint> {
+        // A seminar that is not stored yet has not been announced.
+        let announced = &self.announcer.announcement().summary.directives;
+        let chair = &self.seminar.chair;
+        Some(RoleCheckpoint {
+            grant: self.floor.floor_status.grant()?,
+            identity: announced.seminar.zip(announced.lineage)?,
+            title: self.seminar.title.text.clone(),
+            focus_hash: self.focus_hash,
+            is_ended: chair.directives.is_ended,
+            called_id: chair.directives.called_id,
+            countdowns: chair.countdowns,
+            opened_poll_id: self.seminar.polls.get_opened_id(),
+        })
     }
 
     /// Makes empty state continue from the checkpoint of an earlier process.
     pub fn restore_checkpoint(&mut self, checkpoint: StateCheckpoint) {
         (self.announcer.carousel).skip_versions(checkpoint.max_item_version);
         self.seminar.chair.end_count = checkpoint.end_count;
-        if let Some((identity, title)) = checkpoint.seminar {
-            (self.seminar.identity.current, self.seminar.title.text) = (Some(identity), title);
+        if let Some(role) = &checkpoint.role {
+            self.seminar.identity.current = Some(role.identity);
+            self.seminar.title.text = role.title.clone();
         }
-        self.checkpoint_title = checkpoint.own_title;
-        self.checkpoint_focus_hash = checkpoint.focus_hash;
-        self.ended_grant = checkpoint.ended_grant;
+        self.resumed_role = checkpoint.role;
     }
 
-    /// Restores the end, and the focus areas if the station presents under the grant that had them.
+    /// Restores the end and, if the station presents under the grant that had them, the other
+    /// decisions and the focus areas.
     pub(super) fn resume_interrupted_role(&mut self, now: LocalTime) {
-        let Some(grant) = self.floor.floor_status.grant() else {
+        let (interrupted_role, chair) = (self.interrupted_role.take(), &mut self.seminar.chair);
+        chair.directives.is_ended |= interrupted_role.is_some() && self.seminar.is_ended;
+        let grant = self.floor.floor_status.grant();
+        let Some(role) = self
+            .resumed_role
+            .take()
+            .filter(|role| Some(role.grant) == grant)
+        else {
             return;
         };
-        self.seminar.chair.directives.is_ended |= self.ended_grant.take() == Some(grant)
-            || self.interrupted_role.is_some() && self.seminar.is_ended;
-        if let Some(role) = self.interrupted_role.take()
-            && role.nonce == grant.nonce
-            && let Ok(items) = <[Item; 2]>::try_from(role.focus_items)
-            // An old disk has other focus areas than the grant announced last.
-            && self.checkpoint_focus_hash == Some(hash_focus_items(&items))
+        chair.directives.is_ended |= role.is_ended;
+        (chair.directives.called_id, chair.countdowns) = (role.called_id, role.countdowns);
+        self.seminar.polls.resume_opened_poll(role.opened_poll_id);
+        // An old disk has other focus areas than the grant announced last.
+        if let Some(InterruptedRole { focus_items, .. }) = interrupted_role
+            && let Ok(items) = <[Item; 2]>::try_from(focus_items)
+            && role.focus_hash == Some(hash_focus_items(&items))
         {
             self.announce_focus(now, items);
         }

@@ -96,11 +96,14 @@ impl SoftState {
         };
         self.speaker.update_countdown(now, context);
         let is_accepted = grant.is_some() && self.seminar.get_floor_policy().is_called;
+        let is_on_air = matches!(self.floor.floor_status, FloorStatus::OnAir(_));
+        let released_grant = (self.expiry_timers.last_presenter)
+            .filter(|_| self.expiry_timers.is_role_released && is_on_air);
         let report = SpeakerReport {
             is_idle: self.speaker.is_idle(),
             is_file_only: self.is_file_only,
-            is_role_released: self.expiry_timers.is_role_released
-                && matches!(self.floor.floor_status, FloorStatus::OnAir(_)),
+            is_role_released: released_grant.is_some(),
+            released_nonce_bits: released_grant.map(|grant| grant.nonce as u32),
             accepted_call_id: directives.called_id.filter(|_| is_accepted),
             countdown: self.speaker.get_reported_countdown(),
         };

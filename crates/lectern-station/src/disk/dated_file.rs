@@ -40,6 +40,8 @@ pub struct DatedContent {
     pub bytes: Vec<u8>,
     /// The time since then. After a reboot it is only as right as the wall clock.
     pub age: Duration,
+    /// The Unix time of the write in seconds, if `age` follows from that.
+    pub wall_time_s: Option<u32>,
 }
 
 #[derive(Clone, Copy)]
@@ -119,6 +121,7 @@ fn parse_file(file: &[u8], now: Timestamp) -> Result<DatedContent, ParseError> {
     Ok(DatedContent {
         bytes: reader.read_remaining().into(),
         age: Duration::from_millis(age_ms),
+        wall_time_s: (now.boot_id != Some(boot_id)).then_some((unix_time_ms / 1000) as u32),
     })
 }
 
@@ -146,6 +149,7 @@ mod tests {
             let expected = DatedContent {
                 bytes: b"poll".into(),
                 age: Duration::from_secs(expected_age_s),
+                wall_time_s: (boot_id != 1).then_some(50),
             };
             assert_eq!(parse_file(&file, now), Ok(expected));
         }

@@ -13,6 +13,11 @@ use crate::disk::{DatedContent, DatedFile, RestoreResult, StateDirectory, WriteI
 const FILE_NAME: &str = "seminar";
 /// Damage is found at the start, when nobody may be looking at the console yet.
 const DAMAGE_PROBLEM_LIFETIME: Duration = Duration::from_secs(15 * 60);
+const CLOCK_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// A smaller step of the wall clock is ignored.
+const MIN_CLOCK_STEP_S: u64 = 5;
+/// The time after a reboot within which a host is assumed to have set its wall clock.
+const CLOCK_CORRECTION_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 
 pub(crate) struct SeminarFile {
     file: DatedFile,
@@ -21,16 +26,25 @@ pub(crate) struct SeminarFile {
     finished_write_id: WriteId,
     /// The content of the newest write.
     newest_content: Option<Vec<u8>>,
+    /// The wall clock less the station's, in seconds.
+    wall_clock_offset_s: i64,
+    next_clock_check_time: LocalTime,
+    /// Content from before a reboot, its Unix time, and until when a step of the wall clock corrects its age.
+    rebooted_content: Option<(Vec<u8>, u32, LocalTime)>,
 }
 
 impl SeminarFile {
     pub fn open(directory: &StateDirectory, station: &mut Station, now: LocalTime) -> Self {
-        station.enable_storage(now, (read_wall_clock() / SECOND) as u32);
+        let unix_time_s = read_wall_clock() / SECOND;
+        station.enable_storage(now, unix_time_s as u32);
         Self {
             file: DatedFile::new(directory.open_file(FILE_NAME)),
             pending_write_id: None,
             finished_write_id: WriteId::default(),
             newest_content: None,
+            wall_clock_offset_s: unix_time_s - now.as_micros() / SECOND,
+            next_clock_check_time: now,
+            rebooted_content: None,
         }
     }
 
@@ -41,8 +55,17 @@ impl SeminarFile {
         station: &mut Station,
         diagnosis: &mut Diagnosis,
     ) {
-        let restore_state =
-            |old: DatedContent| station.restore_state(now, &old.bytes, old.age).is_ok();
+        if now >= self.next_clock_check_time {
+            self.follow_wall_clock(now, station, read_wall_clock() / SECOND);
+        }
+        let restore_state = |old: DatedContent| match old.wall_time_s {
+            Some(time_s) => {
+                let result = station.restore_state_from_wall_time(now, &old.bytes, time_s);
+                self.rebooted_content = Some((old.bytes, time_s, now + CLOCK_CORRECTION_TIMEOUT));
+                result.is_ok()
+            }
+            None => station.restore_state(now, &old.bytes, old.age).is_ok(),
+        };
         if let Some(result) = self.file.restore_content(restore_state) {
             if result == RestoreResult::Damaged {
                 diagnosis.report_damaged_file(now, FILE_NAME);
@@ -73,6 +96,23 @@ impl SeminarFile {
     /// Returns the status of the write of the state that the station shows.
     pub fn get_write_status(&self) -> WriteStatus {
         self.file.get_write_status(self.finished_write_id)
+    }
+
+    /// Passes a step of the wall clock to `station`, which judges the age of the stored state again.
+    fn follow_wall_clock(&mut self, now: LocalTime, station: &mut Station, unix_time_s: i64) {
+        self.next_clock_check_time = now + CLOCK_CHECK_INTERVAL;
+        self.rebooted_content
+            .take_if(|(.., deadline)| *deadline <= now);
+        let offset_s = unix_time_s - now.as_micros() / SECOND;
+        if offset_s.abs_diff(self.wall_clock_offset_s) < MIN_CLOCK_STEP_S {
+            return;
+        }
+        self.wall_clock_offset_s = offset_s;
+        station.set_wall_clock(now, unix_time_s as u32);
+        if let Some((content, time_s, _)) = &self.rebooted_content {
+            // Damage was reported at the first attempt.
+            _ = station.restore_state_from_wall_time(now, content, *time_s);
+        }
     }
 
     fn finish_write(&mut self, now: LocalTime, station: &mut Station, id: WriteId) {

@@ -99,6 +99,8 @@ pub struct SpeakerReport {
     pub is_file_only: bool,
     /// Whether the holder knows that the last presenter's user gave up the role.
     pub is_role_released: bool,
+    /// The low half of that presenter's grant nonce. Release 0.4.0 omits it.
+    pub released_nonce_bits: Option<u32>,
     /// The call for which the holder is on air.
     pub accepted_call_id: Option<QuestionId>,
     /// The holder's countdown.
@@ -117,7 +119,12 @@ pub(super) fn write_chair_fields(
         | (u8::from(report.is_file_only) * FILE_ONLY_FLAG)
         | (u8::from(report.is_role_released) * ROLE_RELEASED_FLAG);
     if flags != 0 {
-        write_field(body, FLAGS_FIELD, |value| value.put_u8(flags));
+        write_field(body, FLAGS_FIELD, |value| {
+            value.put_u8(flags);
+            if let Some(bits) = report.released_nonce_bits {
+                value.put_u32(bits);
+            }
+        });
     }
     for (field_type, id) in [
         (CALL_FIELD, directives.called_id),
@@ -179,6 +186,7 @@ pub(super) fn read_chair_field(
             report.is_idle = flags & IDLE_FLAG != 0;
             report.is_file_only = flags & FILE_ONLY_FLAG != 0;
             report.is_role_released = flags & ROLE_RELEASED_FLAG != 0;
+            report.released_nonce_bits = value.read_u32().ok().filter(|_| report.is_role_released);
         }
         ORDER_FIELD => directives.order = Some(read_order(value)?),
         SEMINAR_FIELD => {

@@ -1,0 +1,109 @@
+//! Wall clocks that are wrong after a reboot.
+
+use lectern_types::*;
+
+use crate::network::*;
+
+const HOUR_S: i32 = 3600;
+
+/// Sets the wall clock of the station `index`, which then judges the age of `disk` by it.
+fn set_clock_error(network: &mut Network, index: usize, disk: &Disk, error_s: i32) {
+    let (now, station) = (network.now, network.get_station(index));
+    station.set_wall_clock(now, convert_to_unix_time(now).wrapping_add_signed(error_s));
+    if let Some((content, time)) = disk {
+        let write_time_s = convert_to_unix_time(*time);
+        station
+            .restore_state_from_wall_time(now, content, write_time_s)
+            .unwrap();
+    }
+    network.advance_s(1);
+}
+
+/// Returns the content of the disk.
+fn reboot_station(network: &mut Network, index: usize, error_s: i32) -> Disk {
+    let disk = network.hosts[index].disk.take();
+    network.start_station(index);
+    set_clock_error(network, index, &disk, error_s);
+    disk
+}
+
+fn stop_seminar(downtime_s: u32) -> Network {
+    let mut network = Network::start_with_entries();
+    (0..4).for_each(|index| network.stop_station(index));
+    network.advance_s(downtime_s);
+    network
+}
+
+#[test]
+fn correction_of_a_clock_that_was_ahead_reopens_the_seminar() {
+    for is_corrected_first in [true, false] {
+        let mut network = stop_seminar(0);
+        let disk = reboot_station(&mut network, LECTURER, HOUR_S);
+        if !is_corrected_first {
+            network.take_role(LECTURER);
+        }
+        set_clock_error(&mut network, LECTURER, &disk, 0);
+        network.take_role(LECTURER);
+        network.assert_entries();
+    }
+}
+
+#[test]
+fn correction_of_a_clock_that_was_behind_ends_the_seminar() {
+    let mut network = stop_seminar(1000);
+    let disk = reboot_station(&mut network, LECTURER, -HOUR_S);
+    set_clock_error(&mut network, LECTURER, &disk, 0);
+    network.take_role(LECTURER);
+    network.assert_shown(&[], &[], None);
+}
+
+#[test]
+fn campus_whose_clock_is_behind_returns_only_a_running_seminar() {
+    for downtime_s in [0, 1000] {
+        let mut network = stop_seminar(downtime_s);
+        reboot_station(&mut network, CAMPUS, -HOUR_S);
+        network.start_station(SUCCESSOR);
+        network.take_role(SUCCESSOR);
+        network.ask_question(CAMPUS, "New?");
+        network.advance_s(10);
+        let question_count = network.hosts[SUCCESSOR].view.questions.len();
+        assert_eq!(question_count, if downtime_s == 0 { 2 } else { 1 });
+    }
+}
+
+/// A successor with an empty disk and a slow clock opens a poll while the only campus is cut off.
+fn assert_newer_poll_stays(restart_successor: impl FnOnce(&mut Network)) {
+    let mut network = Network::start_with_entries();
+    network.hosts[CAMPUS].is_downlink_cut = true;
+    for index in [LECTURER, WITNESS] {
+        network.stop_station(index);
+    }
+    reboot_station(&mut network, SUCCESSOR, -HOUR_S);
+    network.take_role(SUCCESSOR);
+    let id = network.open_poll(SUCCESSOR);
+    restart_successor(&mut network);
+    network.hosts[CAMPUS].is_downlink_cut = false;
+    network.advance_s(15);
+    for index in [SUCCESSOR, CAMPUS] {
+        let poll = network.hosts[index].view.poll.as_ref();
+        assert_eq!(
+            poll.map(|poll| poll.id),
+            Some(id),
+            "the older poll is shown"
+        );
+    }
+}
+
+#[test]
+fn poll_of_a_slow_clock_stays_the_newest_when_its_presenter_resumes() {
+    assert_newer_poll_stays(|network| network.resume_role(SUCCESSOR));
+}
+
+#[test]
+#[should_panic(expected = "the older poll is shown")]
+fn known_issue_poll_of_a_slow_clock_yields_to_an_older_one_after_its_role_has_ended() {
+    assert_newer_poll_stays(|network| {
+        network.run_command(SUCCESSOR, Command::ReleasePresenter);
+        network.take_role(SUCCESSOR);
+    });
+}
