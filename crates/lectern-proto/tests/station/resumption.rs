@@ -129,3 +129,32 @@ fn precedence_follows_only_a_shutdown_and_lasts_15_minutes() {
         assert_eq!(policy.is_former_presenter, expected, "after {age_s} s");
     }
 }
+
+/// Two copies of a virtual machine's memory hold the same checkpoint.
+#[test]
+#[should_panic(expected = "two different packets have one nonce")]
+fn known_issue_copies_of_one_checkpoint_repeat_a_nonce() {
+    let (mut network, mut checkpoint) = (Network::start_lecture(), None);
+    network.stations[LECTURER].update_checkpoint(network.now, &mut checkpoint);
+    let mut packets_by_nonce = std::collections::HashMap::new();
+    for (seed, delay_ms) in [(2, 400), (3, 410)] {
+        let config = StationConfig::new("Namur", KEY.into());
+        let mut station = Station::new(config, network.now, [seed; 32]);
+        station.restore_checkpoint(checkpoint.clone().unwrap());
+        let start_time = network.now + Duration::from_millis(delay_ms);
+        let command = Command::RequestFloor(MediaSet::ALL);
+        station.handle_command(start_time, command).unwrap();
+        for now in (0..1000).map(|time_ms| start_time + Duration::from_millis(time_ms)) {
+            station.handle_timeout(now);
+            while let Some(Transmit { datagram, .. }) = station.poll_transmit(now) {
+                let header = lectern_wire::Header::parse(&datagram).unwrap();
+                let nonce = (header.grant, header.kind.payload_type(), header.sequence);
+                let first_packet = packets_by_nonce.entry(nonce).or_insert(datagram.clone());
+                assert!(
+                    *first_packet == datagram,
+                    "two different packets have one nonce"
+                );
+            }
+        }
+    }
+}
