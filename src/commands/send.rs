@@ -1,13 +1,14 @@
 //! `lectern send`.
 
-use std::fs::File;
-use std::io::{self, IsTerminal};
+use std::fs::{File, Metadata};
+use std::io::{self, IsTerminal, Read, Seek};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use lectern_station::{FilesView, OutgoingFile, OutgoingState};
+use ureq::SendBody;
 
 use super::client::{Client, ConnectionArguments, escape_controls};
 
@@ -62,15 +63,50 @@ fn upload_file(
     repeat_s: Option<f64>,
 ) -> Result<OutgoingFile> {
     let file = File::open(path)?;
+    let metadata = file.metadata()?;
     ensure!(
-        file.metadata()?.is_file(),
+        metadata.is_file(),
         "it is not a regular file; put a directory into a ZIP file first"
     );
     let own_name = path.file_name().unwrap_or_default().to_string_lossy();
     let request = (client.start_upload("/api/files"))
+        .header("content-length", metadata.len())
         .query("name", name.unwrap_or(own_name.into()))
         .query_pairs(repeat_s.map(|seconds| ("repeat_s", seconds.to_string())));
-    client.parse_response(request.send(file))
+    let mut reader = UnchangedFile {
+        file,
+        metadata,
+        has_changed: false,
+    };
+    let result = request.send(SendBody::from_reader(&mut reader));
+    ensure!(
+        !reader.has_changed,
+        "it changed while it was read; send it again when it is complete"
+    );
+    client.parse_response(result)
+}
+
+/// Fails once the file differs from `metadata`, so that the station never gets all of the request.
+struct UnchangedFile {
+    file: File,
+    metadata: Metadata,
+    has_changed: bool,
+}
+
+impl Read for UnchangedFile {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let byte_count = self.file.read(buffer)?;
+        let metadata = self.file.metadata()?;
+        // A change after the last byte was read does not affect the copy.
+        if (byte_count > 0 || self.file.stream_position()? < self.metadata.len())
+            && (metadata.len(), metadata.modified()?)
+                != (self.metadata.len(), self.metadata.modified()?)
+        {
+            self.has_changed = true;
+            return Err(io::Error::other("the file has changed"));
+        }
+        Ok(byte_count)
+    }
 }
 
 /// Shows the progress until the transfer ends. Without a terminal, it prints each phase once.

@@ -1,5 +1,6 @@
 //! `lectern status`.
 
+use std::io::{self, Write};
 use std::process::ExitCode;
 
 use anyhow::Result;
@@ -18,54 +19,68 @@ pub struct Arguments {
 
 pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
     let state: StateResponse = Client::new(arguments.connection)?.get_json("/api/state")?;
-    println!("Station:   {}", escape_controls(&state.name));
-    println!(
+    match write_state(&mut io::stdout().lock(), &state) {
+        // A reader such as `head` may leave early.
+        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
+        _ => Ok(ExitCode::SUCCESS),
+    }
+}
+
+fn write_state(output: &mut impl Write, state: &StateResponse) -> io::Result<()> {
+    writeln!(output, "Station:   {}", escape_controls(&state.name))?;
+    writeln!(
+        output,
         "Presenter: {}",
         escape_controls(state.presenter.as_deref().unwrap_or("none"))
-    );
+    )?;
     for (index, (slot, stats)) in state.slots.iter().zip(&state.link.slots).enumerate() {
-        println!(
+        writeln!(
+            output,
             "Slot {index}:    {}{}",
             describe_slot(slot),
             describe_loss(stats)
-        );
+        )?;
     }
     let link = &state.link;
-    println!(
+    writeln!(
+        output,
         "Downlink:  {} fades, {} local drops",
         link.fade_count, state.local_drop_count
-    );
+    )?;
     let delay = link
         .echo_delay_ms
         .map(|delay_ms| format!(", delay {delay_ms:.0} ms"));
-    println!(
+    writeln!(
+        output,
         "Uplink:    {} packets sent, {} echoed{}",
         link.sent_packet_count,
         link.echo_count,
         delay.unwrap_or_default()
-    );
-    print_files(&state.files);
+    )?;
+    write_files(output, &state.files)?;
     for problem in &state.problems {
-        println!(
+        writeln!(
+            output,
             "Problem:   {}: {}",
             problem.kind,
             escape_controls(&problem.message)
-        );
+        )?;
     }
     if state.problems.is_empty() {
-        println!("No problems.");
+        writeln!(output, "No problems.")?;
     }
-    Ok(ExitCode::SUCCESS)
+    Ok(())
 }
 
-fn print_files(files: &FilesView) {
+fn write_files(output: &mut impl Write, files: &FilesView) -> io::Result<()> {
     for file in &files.outgoing {
-        println!(
+        writeln!(
+            output,
             "Outgoing:  {} {:?}: {}",
             file.id,
             file.name,
             describe_progress(file)
-        );
+        )?;
     }
     for file in &files.incoming {
         let phase = match file.state {
@@ -75,12 +90,17 @@ fn print_files(files: &FilesView) {
             IncomingState::Refused => "refused",
         };
         let share = format_share(file.received_bytes, file.size_bytes);
-        println!("Incoming:  {:?}: {phase}, {share}", file.name);
+        writeln!(output, "Incoming:  {:?}: {phase}, {share}", file.name)?;
     }
     if files.storing {
         let share = format_share(files.used_bytes, files.quota_bytes);
-        println!("Files:     {} received, {share} used", files.received_count);
+        writeln!(
+            output,
+            "Files:     {} received, {share} used",
+            files.received_count
+        )?;
     }
+    Ok(())
 }
 
 fn describe_slot(slot: &SlotResponse) -> String {

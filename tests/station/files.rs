@@ -288,3 +288,41 @@ fn status_counts_more_files_than_the_state_lists() {
     let text = String::from_utf8(output.unwrap().stdout).unwrap();
     assert!(text.contains(" 512 received"), "{text}");
 }
+
+#[test]
+fn status_succeeds_if_its_output_has_no_reader() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let (_station, console) = start_station(&mut network, 0, "");
+    let (_, writer) = std::io::pipe().unwrap();
+    let mut command = create_command("status");
+    run_to_success(command.arg(format!("--console={console}")).stdout(writer));
+}
+
+#[test]
+fn file_that_changes_during_its_upload_is_not_sent() {
+    // This exceeds the buffers of a connection, so the upload lasts until the server reads it.
+    const SIZE_BYTES: u64 = 64 << 20;
+    for new_size_bytes in [SIZE_BYTES + 1, 0] {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        file.as_file().set_len(SIZE_BYTES).unwrap();
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut command = create_command("send");
+        command.arg(format!("--console={}", listener.local_addr().unwrap()));
+        command
+            .arg(file.path())
+            .stderr(std::process::Stdio::piped());
+        let child = command.spawn().unwrap();
+        let (mut stream, _) = listener.accept().unwrap();
+        stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+        stream.peek(&mut [0]).unwrap();
+        file.as_file().set_len(new_size_bytes).unwrap();
+        let byte_count = std::io::copy(
+            &mut std::io::Read::take(&mut stream, SIZE_BYTES),
+            &mut std::io::sink(),
+        );
+        drop(stream);
+        let message = String::from_utf8(child.wait_with_output().unwrap().stderr).unwrap();
+        assert!(byte_count.unwrap() < SIZE_BYTES, "the upload was completed");
+        assert!(message.contains("changed while it was read"), "{message}");
+    }
+}

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::clock::read_boot_clock;
 use crate::disk::{
     BOOT_ID, DiskWriter, StateDirectory, create_private_directory, default_if_missing,
-    lock_directory, remove_durably, write_atomically,
+    lock_directory, remove_durably, sync_parent, write_atomically,
 };
 use crate::{draw_random_bytes, lock_mutex};
 
@@ -222,7 +222,9 @@ impl Storage {
     fn remove_directory(&self) -> io::Result<()> {
         self.remove_position()?;
         match self.is_created() {
-            true => default_if_missing(fs::remove_dir_all(&self.path)),
+            true => default_if_missing(
+                fs::remove_dir_all(&self.path).and_then(|()| sync_parent(&self.path)),
+            ),
             false => Ok(()),
         }
     }

@@ -14,7 +14,7 @@ pub(crate) use monitor::{
 };
 pub(crate) use state_directory::{
     StateDirectory, create_private_directory, default_if_missing, lock_directory, remove_durably,
-    write_atomically,
+    sync_parent, write_atomically,
 };
 use state_file::StateFile;
 pub(crate) use writer::DiskWriter;

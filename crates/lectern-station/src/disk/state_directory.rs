@@ -155,6 +155,6 @@ pub(crate) fn default_if_missing<T: Default>(result: io::Result<T>) -> io::Resul
     }
 }
 
-fn sync_parent(path: &Path) -> io::Result<()> {
+pub(crate) fn sync_parent(path: &Path) -> io::Result<()> {
     File::open(path.parent().unwrap_or(path))?.sync_all()
 }
