@@ -69,8 +69,8 @@ impl BallotBox {
     /// of the seminar has deleted votes.
     pub(super) fn follow_view(&self, view: &StateView) -> bool {
         let mut ballots = self.lock();
-        let has_missed_end =
-            (ballots.seminar_id).is_some_and(|id| view.seminar.ended_id == Some(id));
+        let has_missed_end = (ballots.seminar_id)
+            .is_some_and(|id| view.seminar.ended_id == Some(id) && !view.seminar.is_running(id));
         let is_changed = (view.chair.is_ended || has_missed_end)
             && !std::mem::take(&mut *ballots).votes.is_empty();
         (ballots.poll, ballots.shown_seminar_id) = (view.poll.clone(), view.seminar.id);
@@ -370,7 +370,10 @@ mod tests {
         view.seminar.id = Some(SeminarId(1));
         ballot_box.follow_view(&view);
         cast_vote(&ballot_box, 1, 0, 1);
-        (view.poll, view.seminar.id) = (None, Some(SeminarId(2)));
+        // A presenter that missed the end continues the seminar.
+        view.seminar.ended_id = view.seminar.id;
+        assert!(!ballot_box.follow_view(&view));
+        (view.poll, view.seminar.id, view.seminar.ended_id) = (None, Some(SeminarId(2)), None);
         assert!(!ballot_box.follow_view(&view));
         view.seminar.ended_id = Some(SeminarId(1));
         assert!(ballot_box.follow_view(&view));

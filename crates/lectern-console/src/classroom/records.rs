@@ -14,7 +14,6 @@ use super::answers::{BallotBox, Ballots};
 use super::questions::{InboxEntry, QuestionInbox};
 use super::student::StudentId;
 use crate::context::{DurableResponse, DurableResult};
-use crate::error::ApiError;
 
 const FILE_NAME: &str = "classroom";
 /// The lifetime of a student's cookie, without which a question or a vote is nobody's.
@@ -103,10 +102,14 @@ impl ClassroomRecords {
     }
 
     /// Removes a question of `student`, from the presenter's queue too if it was sent.
-    pub(super) fn withdraw_question(&self, student: StudentId, id: u32) -> Result<(), ApiError> {
+    pub(super) async fn withdraw_question(&self, student: StudentId, id: u32) -> DurableResult {
         self.follow_station();
-        let _file = self.lock_file();
-        self.questions.withdraw_question(&self.station, student, id)
+        {
+            let _file = self.lock_file();
+            self.questions
+                .withdraw_question(&self.station, student, id)?;
+        }
+        Ok(self.store_with_station().await)
     }
 
     /// Sends the sum of the votes as the station's answer.
@@ -123,7 +126,7 @@ impl ClassroomRecords {
     }
 
     /// Like [`Self::store_changes`], for a change that also gave the station a command.
-    pub(super) async fn store_with_station(&self) -> DurableResponse {
+    async fn store_with_station(&self) -> DurableResponse {
         let is_station_stored = self.station.wait_until_stored().await;
         DurableResponse::new(self.store_changes().await.is_stored && is_station_stored)
     }

@@ -138,6 +138,10 @@ async fn ask_question(
     context.check_command_rate(student)?;
     context.fanout.read_state().await?;
     let question = context.records.questions.add_question(student, request)?;
+    context
+        .fanout
+        .access_station(StationHandle::keep_seminar)
+        .await?;
     Ok(DurableResponse {
         body: json!(question),
         ..context.records.store_changes().await
@@ -151,11 +155,8 @@ async fn withdraw_question(
 ) -> DurableResult {
     context.check_command_rate(student)?;
     let (records, id) = (context.records.clone(), parse_question_id(&id)?);
-    context
-        .fanout
-        .access_station(move |_| records.withdraw_question(student.id, id))
-        .await??;
-    Ok(context.records.store_with_station().await)
+    let withdrawal = async move { records.withdraw_question(student.id, id).await };
+    context.fanout.run_task(withdrawal).await?
 }
 
 #[derive(Deserialize)]

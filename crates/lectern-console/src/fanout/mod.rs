@@ -142,12 +142,15 @@ impl Fanout {
         operation: impl FnOnce(&StationHandle) -> T + Send + 'static,
     ) -> Result<T, ApiError> {
         let station = self.station.clone();
-        let task = self
-            .audio
-            .thread
-            .handle
-            .spawn(async move { operation(&station) });
-        task.await
+        self.run_task(async move { operation(&station) }).await
+    }
+
+    /// Like [`Self::access_station`], for a `task` that also waits.
+    pub async fn run_task<T: Send + 'static>(
+        &self,
+        task: impl Future<Output = T> + Send + 'static,
+    ) -> Result<T, ApiError> {
+        (self.audio.thread.handle.spawn(task).await)
             .map_err(|error| ApiError::new(StatusCode::SERVICE_UNAVAILABLE, error))
     }
 

@@ -134,7 +134,7 @@ fn precedence_follows_only_a_shutdown_and_lasts_15_minutes() {
 #[test]
 #[should_panic(expected = "two different packets have one nonce")]
 fn known_issue_copies_of_one_checkpoint_repeat_a_nonce() {
-    let (mut network, mut checkpoint) = (Network::start_lecture(), None);
+    let (network, mut checkpoint) = (Network::start_lecture(), None);
     network.stations[LECTURER].update_checkpoint(network.now, &mut checkpoint);
     let mut packets_by_nonce = std::collections::HashMap::new();
     for (seed, delay_ms) in [(2, 400), (3, 410)] {

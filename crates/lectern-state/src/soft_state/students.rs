@@ -31,6 +31,12 @@ impl SoftState {
         self.update_derived_state(now);
     }
 
+    /// Has the state stored although the station only listens, because a student's question names its seminar.
+    pub fn keep_seminar(&mut self, now: LocalTime) {
+        self.has_restored_state = true;
+        self.update_derived_state(now);
+    }
+
     /// Lists the queued questions that students have withdrawn before the station's user has used the channel.
     pub(super) fn list_student_withdrawals(&self) -> Vec<QuestionId> {
         if self.has_used_channel || self.floor.presenter.is_none() {
