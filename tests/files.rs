@@ -65,6 +65,11 @@ fn cut_under_1_s_does_not_count_as_time_on_air() {
 }
 
 #[test]
+fn repeat_beside_a_camera_covers_a_cut_of_the_fast_first_pass() {
+    simulate_transfer(&load_scenario("files/repeat-beside-camera"));
+}
+
+#[test]
 fn file_crosses_a_small_mtu() {
     simulate_transfer(&load_scenario("files/small-mtu"));
 }

@@ -589,7 +589,9 @@ impl Station {
             self.body_buffer = body;
             return Some((grant, PacketKind::State));
         }
-        sender.set_file_ready(is_file_ready);
+        let is_file_behind =
+            (self.file_sender.as_ref()).is_some_and(|files| files.outbox.is_behind());
+        sender.set_file_state(is_file_ready, is_file_behind);
         self.body_buffer.clear();
         let kind = sender.poll_packet(now, &mut self.body_buffer);
         self.has_pending_media = kind.is_some();

@@ -12,11 +12,15 @@ const SCREEN_REPAIR_DURATION: Duration = Duration::from_millis(900);
 const VIDEO_DIVISOR: u32 = 16;
 /// The same beside an unchanged screen alone, whose repair only serves stations that join.
 const SCREEN_DIVISOR: u32 = 2;
+/// Below this loss rate video needs little repair, so a file that is behind gets the larger share.
+const MAX_CLEAR_LOSS_RATE: f64 = 0.001;
 
 impl MediaSender {
     /// Tells whether a file packet is ready, so that [`Self::poll_packet`] may select it.
-    pub fn set_file_ready(&mut self, is_ready: bool) {
-        self.is_file_ready = is_ready;
+    ///
+    /// A file `is_behind` while it repeats slowly what it first sent fast.
+    pub fn set_file_state(&mut self, is_ready: bool, is_behind: bool) {
+        (self.is_file_ready, self.is_file_behind) = (is_ready, is_behind);
     }
 
     /// Returns whether a file takes this idle packet.
@@ -35,6 +39,9 @@ impl MediaSender {
             return false;
         }
         let divisor = match [VIDEO, SCREEN].map(|stream| self.streams[stream].frames.is_empty()) {
+            [false, _] if self.is_file_behind && self.link.echo_loss_rate < MAX_CLEAR_LOSS_RATE => {
+                SCREEN_DIVISOR
+            }
             [false, _] => VIDEO_DIVISOR,
             [true, false] => SCREEN_DIVISOR,
             [true, true] => 1,

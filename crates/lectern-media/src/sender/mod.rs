@@ -88,6 +88,7 @@ pub struct MediaSender {
     /// When the newest video or screen packet was sent.
     symbol_time: Option<LocalTime>,
     is_file_ready: bool,
+    is_file_behind: bool,
     /// Counts the packets of which a file gets a share.
     idle_packet_count: u32,
 }
@@ -118,6 +119,7 @@ impl MediaSender {
             repair_seed: 0,
             symbol_time: None,
             is_file_ready: false,
+            is_file_behind: false,
             idle_packet_count: 0,
         }
     }

@@ -1,6 +1,7 @@
 //! The protocol's part of file transfers: which packet is next, and when a slot is held for it.
 
 mod outbox;
+mod repeat_clock;
 mod slot_request;
 
 pub(crate) use outbox::Outbox;

@@ -6,12 +6,17 @@ use std::time::Duration;
 use lectern_types::LocalTime;
 use lectern_wire::file::{FileBody, FileId};
 
+use super::repeat_clock::RepeatClock;
+
 /// The first pass exceeds the file's size by this share, which covers the losses of a storm.
 const PASS_OVERHEAD_PERCENT: u64 = 25;
 /// Added to the first pass, for the headers and the random loss of a small file.
 const PASS_OVERHEAD_BYTES: u64 = 16 << 10;
 /// The shortest repeat time. It outlasts any fade.
 const MIN_REPEAT_DURATION: Duration = Duration::from_secs(2);
+/// No repeat time is shorter than the first pass divided by this. Its sender's echoes then confirm
+/// a large file even in a storm.
+const MIN_REPEAT_DIVISOR: u32 = 10;
 /// The default repeat time is that of the first pass, and at least this.
 const MIN_DEFAULT_REPEAT_DURATION: Duration = Duration::from_secs(30);
 /// The least repeat time for which a file that gave up its slot claims another.
@@ -89,6 +94,9 @@ impl Transfer {
             self.remaining_repeat = Some(duration.saturating_sub(air_time));
         } else {
             self.pass_duration += air_time;
+            if let Some(duration) = &mut self.remaining_repeat {
+                *duration = (*duration).max(self.pass_duration / MIN_REPEAT_DIVISOR);
+            }
         }
         self.sent_bytes += body.len() as u64;
         self.packet_time = Some(now);
@@ -101,6 +109,7 @@ pub(crate) struct Outbox {
     /// The transfer that sent last is at the back.
     transfers: VecDeque<Transfer>,
     packet_time: Option<LocalTime>,
+    repeat_clock: RepeatClock,
     /// What is left of [`MAX_OVERTIME`] since the outbox was last empty.
     remaining_overtime: Duration,
     /// The transfers that ended unconfirmed and have not been removed.
@@ -115,8 +124,9 @@ impl Outbox {
     pub fn add_transfer(&mut self, id: TransferId, size_bytes: u64, repeat: Option<Duration>) {
         if self.is_empty() {
             self.remaining_overtime = MAX_OVERTIME;
+            self.repeat_clock = RepeatClock::default();
         }
-        self.transfers.push_back(Transfer {
+        let transfer = Transfer {
             id,
             size_bytes,
             sent_bytes: 0,
@@ -126,7 +136,9 @@ impl Outbox {
             file_id: None,
             echoed_bytes: 0,
             bodies: VecDeque::new(),
-        });
+        };
+        self.repeat_clock.weighted_bytes += transfer.get_pass_bytes();
+        self.transfers.push_back(transfer);
     }
 
     pub fn remove_transfer(&mut self, id: TransferId) {
@@ -181,6 +193,11 @@ impl Outbox {
         }
     }
 
+    /// Returns whether a repeat is much slower than its file was sent before.
+    pub fn is_behind(&self) -> bool {
+        self.repeat_clock.is_behind()
+    }
+
     pub fn has_packet(&self) -> bool {
         self.find_next_index().is_some()
     }
@@ -195,7 +212,9 @@ impl Outbox {
         if transfer.is_repeat_over() {
             self.remaining_overtime = self.remaining_overtime.saturating_sub(air_time);
         }
-        transfer.record_packet(now, &body, air_time);
+        let counted_time =
+            (self.repeat_clock).record_packet(body.len() as u64, air_time, transfer.is_repeating());
+        transfer.record_packet(now, &body, counted_time);
         let needs_overtime =
             transfer.echoed_bytes < transfer.get_pass_bytes() && !self.remaining_overtime.is_zero();
         if !transfer.is_repeat_over() || needs_overtime {
@@ -230,5 +249,62 @@ impl Outbox {
             .filter(|(_, transfer)| !transfer.bodies.is_empty())
             .min_by_key(|(_, transfer)| transfer.is_repeating())
             .map(|(index, _)| index)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lectern_wire::file::FileSymbol;
+
+    use super::*;
+
+    const ID: TransferId = TransferId(1);
+
+    /// Sends packets of about 1 kB until the file ends, and returns the count of its repeated ones.
+    ///
+    /// The first pass has a packet in each ms. One echo in `loss_period` is lost.
+    fn send_file(outbox: &mut Outbox, repeat_interval: Duration, loss_period: u32) -> u32 {
+        let symbol = FileSymbol {
+            file_id: FileId(1),
+            block_index: 0,
+            symbol_id: 9000,
+            data: &[0; 1000],
+        };
+        let body = FileBody::Symbol(symbol).to_bytes();
+        let (mut now, mut packet_count, mut repeat_count) = (LocalTime::default(), 0, 0);
+        while let Some(progress) = outbox.get_progress(now, ID, 1) {
+            now = now
+                + if progress.is_repeating {
+                    repeat_interval
+                } else {
+                    Duration::from_millis(1)
+                };
+            outbox.add_packets(ID, vec![body.clone()]);
+            outbox.take_packet(now).unwrap();
+            packet_count += 1;
+            repeat_count += u32::from(progress.is_repeating);
+            if packet_count % loss_period != 0 {
+                outbox.record_echo(FileId(1), body.len());
+            }
+        }
+        repeat_count
+    }
+
+    #[test]
+    fn slow_repeat_replaces_as_many_packets_as_a_fast_one() {
+        for (interval_ms, expected) in [(1, 4990..5010), (30, 4200..4600)] {
+            let mut outbox = Outbox::default();
+            outbox.add_transfer(ID, 10_000_000, Some(Duration::from_secs(5)));
+            let count = send_file(&mut outbox, Duration::from_millis(interval_ms), u32::MAX);
+            assert!(expected.contains(&count), "{interval_ms} ms: {count}");
+        }
+    }
+
+    #[test]
+    fn large_file_with_the_shortest_repeat_is_confirmed_through_a_storm_on_the_downlink() {
+        let mut outbox = Outbox::default();
+        outbox.add_transfer(ID, 300_000_000, Some(Duration::ZERO));
+        send_file(&mut outbox, Duration::from_millis(1), 6);
+        assert!(!outbox.is_unconfirmed(ID));
     }
 }

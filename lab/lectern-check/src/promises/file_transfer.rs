@@ -22,6 +22,40 @@ const EARLY_TOLERANCE: Micros = 100 * MILLISECOND;
 /// The time by which it may end late, as it does if it starts again with smaller packets.
 const LATE_TOLERANCE: Micros = 5 * SECOND;
 
+/// Weights the repeat time by the rate, as `docs/protocol-files.md` defines it.
+#[derive(Default)]
+struct RateWeights {
+    window: (u64, Micros),
+    peak_bytes_per_s: f64,
+    credit: Micros,
+    /// The bytes that are left until the repeats equal the first passes.
+    weighted_bytes: u64,
+}
+
+impl RateWeights {
+    /// Returns the part of `air_time` that counts.
+    fn weigh_packet(&mut self, body_bytes: u64, air_time: Micros, is_repeat: bool) -> Micros {
+        const MAX_CREDIT: Micros = 250 * MILLISECOND;
+        self.window = (self.window.0 + body_bytes, self.window.1 + air_time);
+        if self.window.1 >= SECOND {
+            let (bytes, time) = std::mem::take(&mut self.window);
+            self.peak_bytes_per_s = self.peak_bytes_per_s.max(bytes as f64 * 1e6 / time as f64);
+        }
+        let is_weighted = is_repeat && self.weighted_bytes > 0 && self.peak_bytes_per_s > 0.0;
+        if is_repeat {
+            self.weighted_bytes = self.weighted_bytes.saturating_sub(body_bytes);
+        }
+        if !is_weighted {
+            self.credit = MAX_CREDIT;
+            return air_time;
+        }
+        let packet_time = body_bytes as f64 * 1e6 / (0.9 * self.peak_bytes_per_s);
+        let credit = MAX_CREDIT.min(self.credit + packet_time as Micros);
+        self.credit = (credit - air_time).max(0);
+        credit.min(air_time)
+    }
+}
+
 /// One `send_file` command.
 struct Transfer {
     sender: ProcessIndex,
@@ -63,11 +97,23 @@ fn find_pending_times(truth: &Truth, index: ProcessIndex) -> TimeSet {
     let mut times = TimeSet::default();
     let (mut pass_bytes, mut repeat_time, mut has_default_repeat) = (0, 0, false);
     let mut previous_time = -FOREVER;
+    let (mut weights, mut total_pass_time, mut min_repeat_time) =
+        (RateWeights::default(), 0, FOREVER);
     for (transfer_index, transfer) in transfers.iter().enumerate() {
         let next_time = (transfers.get(transfer_index + 1)).map_or(FOREVER, |next| next.time);
-        pass_bytes += transfer.file.bytes * 5 / 4 + (16 << 10);
+        if pass_bytes == 0
+            && repeat_time == 0
+            && transfer.time - previous_time > MAX_PACKET_INTERVAL
+        {
+            (weights, total_pass_time) = Default::default();
+        }
+        let own_pass_bytes = transfer.file.bytes * 5 / 4 + (16 << 10);
+        pass_bytes += own_pass_bytes;
+        weights.weighted_bytes += own_pass_bytes;
         let repeat = transfer.repeat.unwrap_or(Duration::from_secs(30));
-        repeat_time += repeat.max(Duration::from_secs(2)).as_micros() as Micros;
+        let own_repeat_time = repeat.max(Duration::from_secs(2)).as_micros() as Micros;
+        repeat_time += own_repeat_time;
+        min_repeat_time = min_repeat_time.min(own_repeat_time);
         has_default_repeat |= transfer.repeat.is_none();
         let (mut end, mut pass_time) = (next_time, 0);
         let period = transfer.time..next_time;
@@ -78,13 +124,17 @@ fn find_pending_times(truth: &Truth, index: ProcessIndex) -> TimeSet {
             } else {
                 0
             };
+            let air_time = weights.weigh_packet(body_bytes.into(), air_time, pass_bytes == 0);
             if pass_bytes > 0 {
                 pass_bytes = pass_bytes.saturating_sub(body_bytes.into());
                 pass_time += air_time;
+                total_pass_time += air_time;
                 continue;
             }
             repeat_time -= air_time;
             let extension = (pass_time - 30 * SECOND).max(0) * Micros::from(has_default_repeat);
+            // No repeat time is shorter than a tenth of its first pass.
+            let extension = extension.max(total_pass_time / 10 - min_repeat_time);
             if (-LATE_TOLERANCE..=EARLY_TOLERANCE).contains(&(repeat_time + extension)) {
                 end = time + 1;
             }
