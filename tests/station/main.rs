@@ -14,6 +14,7 @@ mod inputs;
 mod links;
 mod logging;
 mod media;
+mod mounts;
 mod multicast;
 mod network;
 mod operation;

@@ -19,7 +19,8 @@ use crate::hashing::HashQueue;
 use crate::marker::{FileVersion, Marker, open_file};
 
 const PARTIAL_DIRECTORY: &str = ".lectern/partial";
-const MARKER_DIRECTORY: &str = ".lectern/received";
+/// Has the marker of each received file, under its name.
+pub const MARKER_DIRECTORY: &str = ".lectern/received";
 /// Has an empty file for each transfer that has been stored.
 const TRANSFER_DIRECTORY: &str = ".lectern/transfers";
 /// 16 files of each of 150 stations can be on air at once.
@@ -330,7 +331,7 @@ fn format_transfer_id(descriptor: &FileDescriptor) -> String {
 }
 
 /// Yields `notes.pdf`, `notes (2).pdf`, `notes (3).pdf` and so on.
-fn iter_names(name: &str) -> impl Iterator<Item = String> {
+pub fn iter_names(name: &str) -> impl Iterator<Item = String> {
     let (stem, extension) = name.split_at(name.rfind('.').unwrap_or(name.len()));
     let numbered_names = (2u64..).map(move |number| format!("{stem} ({number}){extension}"));
     std::iter::once(name.to_owned()).chain(numbered_names)

@@ -12,6 +12,6 @@ mod partial;
 mod spool;
 mod store;
 
-pub use directory::ReceivedFile;
+pub use directory::{MARKER_DIRECTORY, ReceivedFile, iter_names};
 pub use spool::{Spool, SpoolWriter};
 pub use store::{DEFAULT_QUOTA_BYTES, FileStore, IncomingFile, IncomingState, StoreView};

@@ -1,6 +1,7 @@
 //! The interface that isolates the live seminar from the disk.
 
 use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, sync_channel};
 use std::sync::{Arc, Mutex, PoisonError};
@@ -48,12 +49,19 @@ impl Recorder {
         let writer_queue = queue.clone();
         let (probe_sender, probe_receiver) = sync_channel(1);
         let status = SharedStatus::default();
-        let mut writer = Writer::new(directory.into(), status.clone());
+        let (writer_directory, writer_status) = (directory.to_owned(), status.clone());
         std::thread::Builder::new()
             .name("recorder".into())
             .spawn(move || {
-                _ = probe_sender.send(writer.check_directory());
-                writer.process_queue(&writer_queue);
+                let run_writer = || {
+                    let mut writer = Writer::new(writer_directory.clone(), writer_status.clone());
+                    _ = probe_sender.try_send(writer.check_directory());
+                    writer.process_queue(&writer_queue);
+                };
+                while catch_unwind(AssertUnwindSafe(run_writer)).is_err() {
+                    let message = "the recorder failed, and continues in new files".into();
+                    writer_status.record_failure(0, Some(message));
+                }
             })
             .map_err(build_error)?;
         let first_probe = probe_receiver.recv_timeout(FIRST_PROBE_TIMEOUT);

@@ -15,6 +15,7 @@ use crate::deck::DeckService;
 use crate::disk::run_with_timeout;
 use crate::driver::build_driver;
 use crate::files::{FileService, start_receiving};
+use crate::mounts::start_watching;
 use crate::shared::Shared;
 use crate::watchdog::start_watchdog;
 use crate::{Extensions, ProblemKind, StationHandle, StationOptions};
@@ -56,6 +57,10 @@ impl Daemon {
         })?;
         start_receiving(&daemon.shared)
             .map_err(|error| options.locate_error(&["files_directory"], error))?;
+        start_watching(&daemon.shared, options).context("cannot watch the mounted disks")?;
+        if daemon.shared.info.can_transmit {
+            daemon.get_handle().restore_transfers();
+        }
         Ok(daemon)
     }
 

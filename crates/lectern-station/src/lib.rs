@@ -23,6 +23,7 @@ mod handle;
 mod input;
 mod link;
 mod metrics;
+mod mounts;
 mod net;
 mod persistence;
 mod presenter_loss;

@@ -16,6 +16,6 @@ pub(crate) use state_directory::{
     StateDirectory, create_private_directory, default_if_missing, lock_directory, remove_durably,
     sync_parent, write_atomically,
 };
-use state_file::StateFile;
+pub(crate) use state_file::StateFile;
 pub(crate) use writer::DiskWriter;
 pub use writer::{WriteId, WriteStatus};

@@ -7,8 +7,11 @@ use lectern_proto::{FileProgress, TransferId};
 use serde::{Deserialize, Serialize};
 
 use crate::StationError;
+use crate::disk::{StateFile, WriteId, WriteStatus};
 
 const MAX_ACTIVE_FILE_COUNT: usize = 16;
+const RESTART_ERROR: &str = "the station restarted before the transfer had ended; \
+     send the file again, and stations continue from what they have";
 
 /// The phase of an [`OutgoingFile`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,7 +25,7 @@ pub enum OutgoingState {
     Repeating,
     /// Its repeat time is over, and enough of it came back from the satellite.
     Finished,
-    /// Its copy could not be read or encoded, or too little of it came back from the satellite.
+    /// Its copy could not be read or encoded, too little of it came back from the satellite, or the station restarted.
     Failed,
 }
 
@@ -50,6 +53,10 @@ impl OutgoingFile {
         !matches!(self.state, OutgoingState::Finished | OutgoingState::Failed)
     }
 
+    fn is_interrupted(&self) -> bool {
+        self.error.as_deref() == Some(RESTART_ERROR)
+    }
+
     /// `progress` is `None` once the protocol has sent the file.
     pub(super) fn apply_progress(&mut self, progress: Option<FileProgress>) {
         self.state = match progress {
@@ -70,10 +77,58 @@ pub(super) struct Outgoing {
     pub files: Vec<(TransferId, OutgoingFile)>,
     /// The spools that the thread has not taken yet. It is `Some` while the thread runs.
     pub new_spools: Option<Vec<(TransferId, Spool)>>,
+    /// Has the transfers that have not ended, so that the next process reports them.
+    pub state_file: Option<StateFile>,
+    /// The IDs in `state_file`.
+    stored_ids: Vec<TransferId>,
+    write_id: WriteId,
 }
 
 impl Outgoing {
-    pub fn list_files(&self) -> Vec<OutgoingFile> {
+    /// Lists the transfers of an earlier process as failed, and stores those that have not ended.
+    pub fn exchange_state(&mut self) {
+        let Some(state_file) = &mut self.state_file else {
+            return;
+        };
+        while let Some(content) = state_file.take_content() {
+            let stored_files: Vec<(u64, OutgoingFile)> =
+                serde_json::from_slice(&content.unwrap_or_default()).unwrap_or_default();
+            self.stored_ids = Vec::from_iter(stored_files.iter().map(|(id, _)| TransferId(*id)));
+            for (id, mut file) in stored_files.into_iter().rev() {
+                if self.files.iter().all(|(other, _)| other.0 != id) {
+                    tracing::warn!("cannot send the file {:?}: {RESTART_ERROR}", file.name);
+                    (file.state, file.error) = (OutgoingState::Failed, Some(RESTART_ERROR.into()));
+                    self.files.insert(0, (TransferId(id), file));
+                }
+            }
+        }
+        let files =
+            (self.files.iter()).filter(|(_, file)| file.is_active() || file.is_interrupted());
+        let ids = Vec::from_iter(files.clone().map(|(id, _)| *id));
+        if ids != self.stored_ids {
+            let entries = Vec::from_iter(files.map(|(id, file)| (id.0, file)));
+            let content = serde_json::to_vec(&entries).expect("the entries are valid JSON");
+            (self.write_id, self.stored_ids) = (state_file.write_content(content), ids);
+        }
+    }
+
+    /// Returns whether the newest write has neither ended nor stalled.
+    pub fn is_write_pending(&self) -> bool {
+        (self.state_file.as_ref())
+            .is_some_and(|file| file.get_write_status(self.write_id) == WriteStatus::Pending)
+    }
+
+    /// Adds a transfer, in place of an earlier process's transfer of that file.
+    pub fn add_file(&mut self, id: TransferId, file: OutgoingFile) {
+        self.files.retain(|(_, old)| {
+            !old.is_interrupted() || (&old.name, old.size_bytes) != (&file.name, file.size_bytes)
+        });
+        self.files.push((id, file));
+        self.exchange_state();
+    }
+
+    pub fn list_files(&mut self) -> Vec<OutgoingFile> {
+        self.exchange_state();
         self.files.iter().map(|(_, file)| file.clone()).collect()
     }
 
@@ -91,5 +146,6 @@ impl Outgoing {
         if let Some((_, file)) = self.files.iter_mut().find(|(other, _)| *other == id) {
             update(file);
         }
+        self.exchange_state();
     }
 }

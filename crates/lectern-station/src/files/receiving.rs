@@ -78,7 +78,7 @@ fn store_files(shared: &Shared, mut store: FileStore) {
             sync_time = shared.clock.read_time() + SYNC_INTERVAL;
         }
         let view = store.get_view(shared.clock.read_time());
-        problem = view.problem.clone();
+        problem = (view.problem.clone()).or(lock_mutex(&shared.files.mount_problem).clone());
         *lock_mutex(&shared.files.store_view) = view;
         if !has_more_work {
             thread::sleep(interval);

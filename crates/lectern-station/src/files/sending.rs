@@ -63,7 +63,11 @@ impl StationHandle {
         {
             outgoing.files.remove(index);
         }
-        outgoing.files.push((id, file.clone()));
+        outgoing.add_file(id, file.clone());
+        drop(outgoing);
+        while lock_mutex(&self.0.files.outgoing).is_write_pending() {
+            thread::sleep(POLL_INTERVAL / 10);
+        }
         Ok(file)
     }
 
@@ -75,12 +79,23 @@ impl StationHandle {
             "no outgoing file has this ID".into(),
         ))?;
         remove_transfer(&self.0, outgoing.files.remove(index).0);
+        outgoing.exchange_state();
         Ok(())
     }
 
-    /// Stops sending every file.
+    /// Lists the transfers that the previous process left unfinished as failed.
+    pub(crate) fn restore_transfers(&self) {
+        let state_file = self.0.state_directory.open_file("transfers");
+        let mut outgoing = lock_mutex(&self.0.files.outgoing);
+        outgoing.state_file = Some(state_file);
+        outgoing.exchange_state();
+    }
+
+    /// Stops sending every file. The next process reports them.
     pub(crate) fn cancel_files(&self) {
-        for (id, _) in lock_mutex(&self.0.files.outgoing).files.drain(..) {
+        let mut outgoing = lock_mutex(&self.0.files.outgoing);
+        outgoing.state_file = None;
+        for (id, _) in outgoing.files.drain(..) {
             remove_transfer(&self.0, id);
         }
     }

@@ -14,6 +14,8 @@ pub(crate) struct FileService {
     pub(super) quota_bytes: u64,
     /// Watches `directory`.
     pub monitor: DiskMonitor,
+    /// Says that the disk of `directory` is not mounted.
+    pub mount_problem: Mutex<Option<String>>,
     pub(super) store_view: Mutex<StoreView>,
     pub(super) outgoing: Mutex<Outgoing>,
 }
@@ -27,6 +29,7 @@ impl FileService {
             directory,
             quota_bytes: (options.files_quota_mib).map_or(DEFAULT_QUOTA_BYTES, |mib| mib << 20),
             monitor: DiskMonitor::new(ProblemKind::Files, context),
+            mount_problem: Mutex::default(),
             store_view: Mutex::default(),
             outgoing: Mutex::default(),
         }

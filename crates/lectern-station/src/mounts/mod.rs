@@ -1,0 +1,187 @@
+//! Reports a directory whose disk is not mounted, and moves what was stored meanwhile to that disk.
+//!
+//! The station goes on writing under the empty mount point, because refusing would lose the seminar.
+
+mod hidden_files;
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
+use std::time::{Duration, SystemTime};
+use std::{io, thread};
+
+use self::hidden_files::HiddenFiles;
+use crate::disk::StateFile;
+use crate::shared::Shared;
+use crate::{ProblemKind, StationOptions, lock_mutex};
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The mount point on which each directory was last seen, unless that is the root.
+type MountPoints = BTreeMap<PathBuf, PathBuf>;
+
+struct WatchedDirectory {
+    kind: ProblemKind,
+    path: PathBuf,
+    /// The directory, while it is on a file system that a disk may be mounted over.
+    hidden_files: Option<HiddenFiles>,
+    problem: Option<String>,
+}
+
+/// Starts the thread, if the station has a recording directory or a files directory.
+pub(crate) fn start_watching(shared: &Arc<Shared>, options: &StationOptions) -> io::Result<()> {
+    let mut directories = Vec::new();
+    for (kind, path) in [
+        (ProblemKind::Recording, &options.record),
+        (ProblemKind::Files, &options.files_directory),
+    ] {
+        if let Some(path) = path {
+            directories.push(WatchedDirectory {
+                kind,
+                path: std::path::absolute(path)?,
+                hidden_files: None,
+                problem: None,
+            });
+        }
+    }
+    if !directories.is_empty() {
+        let (state_directory, shared) = (shared.state_directory.clone(), Arc::downgrade(shared));
+        let builder = thread::Builder::new().name("mounts".into());
+        builder.spawn(move || {
+            watch_directories(&shared, state_directory.open_file("mounts"), directories)
+        })?;
+    }
+    Ok(())
+}
+
+fn watch_directories(
+    shared: &Weak<Shared>,
+    mut file: StateFile,
+    mut directories: Vec<WatchedDirectory>,
+) {
+    let start_time = SystemTime::now();
+    let (mut mount_points, mut stored_mount_points) = (MountPoints::new(), MountPoints::new());
+    loop {
+        while let Some(content) = file.take_content() {
+            stored_mount_points =
+                serde_json::from_slice(&content.unwrap_or_default()).unwrap_or_default();
+            mount_points = stored_mount_points
+                .clone()
+                .into_iter()
+                .chain(mount_points)
+                .collect();
+        }
+        for directory in &mut directories {
+            let problem = directory.check_mount(&mut mount_points, start_time);
+            let Some(shared) = shared
+                .upgrade()
+                .filter(|shared| !shared.lock_driver().is_stopped)
+            else {
+                return;
+            };
+            directory.report_problem(&shared, problem);
+        }
+        if mount_points != stored_mount_points {
+            file.write_content(serde_json::to_vec(&mount_points).unwrap_or_default());
+            stored_mount_points = mount_points.clone();
+        }
+        thread::sleep(CHECK_INTERVAL);
+    }
+}
+
+impl WatchedDirectory {
+    /// Updates `mount_points`, and returns the problem. `start_time` is that of this process.
+    fn check_mount(
+        &mut self,
+        mount_points: &mut MountPoints,
+        start_time: SystemTime,
+    ) -> Option<String> {
+        let (real_path, mount_point, device) = locate_directory(&self.path)?;
+        let missing_mount_point = (mount_points.get(&self.path).cloned()).filter(|expected| {
+            *expected != mount_point
+                && expected.starts_with(&mount_point)
+                && real_path.starts_with(expected)
+        });
+        let is_root = mount_point.parent().is_none();
+        if missing_mount_point.is_some() || is_root {
+            // Holding a directory of any other file system would keep that from being unmounted.
+            if let Ok(handle) = File::open(&self.path)
+                && handle
+                    .metadata()
+                    .is_ok_and(|metadata| metadata.dev() == device)
+            {
+                let min_write_time = missing_mount_point.is_none().then_some(start_time);
+                self.hidden_files = Some(HiddenFiles {
+                    handle,
+                    min_write_time,
+                });
+            }
+            let mount_point = missing_mount_point?;
+            return Some(format!(
+                "no disk is mounted at {mount_point:?}, so {:?} is on the disk under it; mount it while \
+                 the station runs, and the new files are moved there",
+                self.path
+            ));
+        }
+        mount_points.insert(self.path.clone(), mount_point);
+        let hidden_files = self.hidden_files.as_ref()?;
+        let is_hidden =
+            (hidden_files.handle.metadata()).is_ok_and(|metadata| metadata.dev() != device);
+        match is_hidden.then(|| hidden_files.move_files(self.kind, &self.path)) {
+            Some(Err(error)) => {
+                return Some(format!(
+                    "cannot move the files under the mount point to {:?}: {error}",
+                    self.path
+                ));
+            }
+            Some(Ok(false)) => {}
+            Some(Ok(true)) | None => self.hidden_files = None,
+        }
+        None
+    }
+
+    /// A fault of the directory itself takes precedence.
+    fn report_problem(&mut self, shared: &Shared, problem: Option<String>) {
+        if self.kind == ProblemKind::Files {
+            *lock_mutex(&shared.files.mount_problem) = problem;
+            return;
+        }
+        let previous_problem = std::mem::replace(&mut self.problem, problem);
+        if previous_problem.is_none() && self.problem.is_none() {
+            return;
+        }
+        let diagnosis = &mut shared.lock_driver().diagnosis;
+        let listed = diagnosis
+            .get_problems()
+            .into_iter()
+            .find(|other| other.kind == self.kind);
+        if listed.is_none_or(|listed| Some(listed.message) == previous_problem) {
+            match self.problem.clone() {
+                Some(message) => {
+                    diagnosis.report_incident(shared.clock.read_time(), self.kind, message)
+                }
+                None => diagnosis.clear_problem(self.kind),
+            }
+        }
+    }
+}
+
+/// Returns `path` without symbolic links, and the mount point and the device of its file system.
+///
+/// The directory need not exist. A bind mount within one file system is no mount point.
+fn locate_directory(path: &Path) -> Option<(PathBuf, PathBuf, u64)> {
+    let (ancestor, real_ancestor) =
+        (path.ancestors()).find_map(|ancestor| Some((ancestor, ancestor.canonicalize().ok()?)))?;
+    let read_device = |path: &Path| path.metadata().ok().map(|metadata| metadata.dev());
+    let device = read_device(&real_ancestor)?;
+    let same_device_ancestors =
+        (real_ancestor.ancestors()).take_while(|path| read_device(path) == Some(device));
+    let mount_point = same_device_ancestors.last()?.into();
+    Some((
+        real_ancestor.join(path.strip_prefix(ancestor).ok()?),
+        mount_point,
+        device,
+    ))
+}
