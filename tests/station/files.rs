@@ -67,7 +67,10 @@ fn file_is_stored_listed_and_served_as_an_attachment() {
     let state = sender.get_state();
     assert_eq!(state.files.outgoing[0].state, OutgoingState::Finished);
     assert!(state.own.grant.is_none() && !state.files.storing && state.files.received.is_empty());
-    assert_eq!(network.get_path("state").read_dir().unwrap().count(), 0);
+    // No copy of the file remains.
+    let mut command =
+        network.create_command("find state -type f ! -name transfers* ! -name mounts*");
+    assert_eq!(run_to_success(&mut command), "");
 
     wait_for_file(&receiver, NAME);
     assert!(fs::read_to_string(network.get_path("files").join(NAME)).unwrap() == content);

@@ -273,12 +273,11 @@ mod tests {
         let body = FileBody::Symbol(symbol).to_bytes();
         let (mut now, mut packet_count, mut repeat_count) = (LocalTime::default(), 0, 0);
         while let Some(progress) = outbox.get_progress(now, ID, 1) {
-            now = now
-                + if progress.is_repeating {
-                    repeat_interval
-                } else {
-                    Duration::from_millis(1)
-                };
+            now += if progress.is_repeating {
+                repeat_interval
+            } else {
+                Duration::from_millis(1)
+            };
             outbox.add_packets(ID, vec![body.clone()]);
             outbox.take_packet(now).unwrap();
             packet_count += 1;
