@@ -58,7 +58,11 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         may_overwrite: arguments.overwrite,
     };
     let is_interrupted = Arc::new(AtomicBool::new(false));
-    for signal in [SIGHUP, SIGINT, SIGTERM] {
+    // `nohup` ignores SIGHUP, and ffmpeg inherits that unless a handler replaces it.
+    for signal in [SIGHUP, SIGINT, SIGTERM]
+        .into_iter()
+        .filter(|&signal| signal != SIGHUP || !is_hangup_ignored())
+    {
         signal_hook::flag::register(signal, is_interrupted.clone())
             .context("cannot handle signals")?;
     }
@@ -76,6 +80,13 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         output.display()
     )?;
     Ok(ExitCode::SUCCESS)
+}
+
+fn is_hangup_ignored() -> bool {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let mask = status.lines().find_map(|line| line.strip_prefix("SigIgn:"));
+    let mask = mask.and_then(|mask| u64::from_str_radix(mask.trim(), 16).ok());
+    mask.is_some_and(|mask| mask >> (SIGHUP - 1) & 1 == 1)
 }
 
 /// Shows the progress on a terminal, and passes an interruption on.

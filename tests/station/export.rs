@@ -113,7 +113,14 @@ fn key_file_configuration_and_recordings_of_0_2_0_still_open() {
 fn recording_of_0_3_0_keeps_its_title_slides_and_pointer() {
     let directory = tempfile::tempdir().unwrap();
     let mut command = create_export_command(directory.path(), "--output old.mp4");
-    run_to_success(command.arg(get_fixture_path("../0.3.0/recordings")));
+    let output = command
+        .arg(get_fixture_path("../0.3.0/recordings"))
+        .output()
+        .unwrap();
+    assert!(
+        output.status.success() && output.stderr.is_empty(),
+        "{output:?}"
+    );
     let path = directory.path().join("old.mp4");
     let info = probe_video(&path);
     assert_eq!(info["format"]["tags"]["title"], "Optics");
@@ -215,4 +222,57 @@ fn seminars_are_listed_and_selected_and_bad_arguments_change_nothing() {
                 .starts_with(date)
         );
     }
+}
+
+#[test]
+fn export_under_nohup_outlasts_a_hangup() {
+    let _cores = crate::support::reserve_cores(2);
+    let directory = tempfile::tempdir().unwrap();
+    copy_old_recordings(directory.path(), "2027-01-08");
+    let mut command = Command::new("nohup");
+    command
+        .arg(crate::support::LECTERN_PATH)
+        .args("export . --output a.mp4".split(' '));
+    let mut child = command
+        .current_dir(&directory)
+        .stdout(std::process::Stdio::null())
+        .spawn()
+        .unwrap();
+    let count_entries = || directory.path().read_dir().unwrap().count();
+    wait_until("the export has started", TIMEOUT, || {
+        (count_entries() > OLD_RECORDINGS.len()).then_some(())
+    });
+    run_to_success(Command::new("sh").args(["-c", &format!("kill -HUP {}", child.id())]));
+    assert!(child.wait().unwrap().success());
+}
+
+#[test]
+fn recording_and_files_directory_of_0_4_0_open_whole() {
+    let mut network = TestNetwork::start(Profile::Clear, 2);
+    let fixtures =
+        ["recordings", "files"].map(|name| get_fixture_path(&format!("../0.4.0/{name}")));
+    run_to_success(network.create_command("cp -r -t .").args(fixtures));
+    let output = create_export_command(&network.get_path(""), "recordings --output old.mp4")
+        .output()
+        .unwrap();
+    assert!(
+        output.status.success() && output.stderr.is_empty(),
+        "{output:?}"
+    );
+    let info = probe_video(&network.get_path("old.mp4"));
+    assert_eq!(info["format"]["tags"]["title"], "Optics");
+    assert_eq!(info["chapters"].as_array().unwrap().len(), 2, "{info}");
+
+    let station = network.start_station(0, "--files-directory files");
+    let incoming = wait_until("both files are listed", TIMEOUT, || {
+        let mut files = station.get_state().files;
+        files.received.pop().and(files.incoming.pop())
+    });
+    // The fixture has ten of the file's 745 symbols.
+    assert_eq!(
+        (&*incoming.name, incoming.received_bytes),
+        ("sevens.bin", 1_000_000 * 10 / 745)
+    );
+    let text = station.client.get_text("/api/files/received/notes.txt");
+    assert_eq!(text.unwrap(), "Read chapter 4.");
 }

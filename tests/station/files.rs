@@ -68,8 +68,8 @@ fn file_is_stored_listed_and_served_as_an_attachment() {
     assert_eq!(state.files.outgoing[0].state, OutgoingState::Finished);
     assert!(state.own.grant.is_none() && !state.files.storing && state.files.received.is_empty());
     // No copy of the file remains.
-    let mut command =
-        network.create_command("find state -type f ! -name transfers* ! -name mounts*");
+    let mut command = network
+        .create_command("find state -type f ! -name transfers* ! -name mounts* ! -name alias-*");
     assert_eq!(run_to_success(&mut command), "");
 
     wait_for_file(&receiver, NAME);

@@ -75,7 +75,22 @@ impl Archive {
             Some((id.into(), byte_count.parse().ok()?, entry.path()))
         });
         self.videos = videos.collect();
-        self.catalog.list_seminars()
+        let listing = self.catalog.list_seminars()?;
+        for seminar in &listing.seminars {
+            self.remove_replaced_videos(seminar);
+        }
+        Ok(listing)
+    }
+
+    /// An outdated video stays until one that lacks nothing replaces it.
+    fn remove_replaced_videos(&self, seminar: &Seminar) {
+        for path in self.list_outdated_videos(seminar) {
+            if matches!(self.read_video(seminar), Some(VideoState::Ready { report, .. }) if report.warnings.is_empty())
+            {
+                _ = fs::remove_file(get_report_path(path));
+                _ = fs::remove_file(path);
+            }
+        }
     }
 
     /// Returns what exists of the video of `seminar` as it is now.
@@ -94,7 +109,7 @@ impl Archive {
         }
     }
 
-    /// Starts to make the video of `seminar` in place of its outdated ones, unless it is being made,
+    /// Starts to make the video of `seminar`, unless it is being made,
     /// or exists and lacks nothing.
     pub fn start_export(&mut self, seminar: &Seminar) -> Result<()> {
         match self.get_video_state(seminar) {
@@ -109,10 +124,6 @@ impl Archive {
             && let Message::Progress(_) = worker.get_last_message()
         {
             return Err(ExportError::Busy(id.clone()));
-        }
-        for path in self.list_outdated_videos(seminar) {
-            _ = fs::remove_file(get_report_path(path));
-            _ = fs::remove_file(path);
         }
         let worker = Worker::spawn(&self.program, seminar, &self.get_video_path(seminar));
         self.export = Some((seminar.get_id(), worker.map_err(ExportError::Worker)?));

@@ -64,7 +64,7 @@ impl Renderer<'_> {
         })?;
         let chapters = retry_if_killed(|| self.join_parts(&segments, &turns))?;
 
-        let file_warnings = turns.into_iter().filter_map(|turn| turn.warning);
+        let file_warnings = turns.into_iter().flat_map(|turn| turn.warnings);
         let warnings = file_warnings.chain(segment_warnings.into_iter().flatten());
         Ok((chapters, warnings.collect()))
     }
@@ -82,7 +82,8 @@ impl Renderer<'_> {
         } else {
             path.persist_noclobber(output)
         };
-        result.map_err(|error| convert_error(error.error))
+        result.map_err(|error| convert_error(error.error))?;
+        sync_directory_entry(output).map_err(&convert_error)
     }
 
     fn load_turns(&self) -> Result<Vec<Turn>> {
@@ -170,6 +171,11 @@ impl Renderer<'_> {
     fn add_work(&self, work: u64) {
         self.completed_work.fetch_add(work, Ordering::Relaxed);
     }
+}
+
+/// Makes the name of the file at the absolute `path` survive a power cut.
+pub(crate) fn sync_directory_entry(path: &Path) -> std::io::Result<()> {
+    File::open(path.parent().unwrap_or(path))?.sync_all()
 }
 
 fn retry_if_killed<T>(run_step: impl Fn() -> Result<T>) -> Result<T> {

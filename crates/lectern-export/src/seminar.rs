@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use lectern_record::{FileSummary, MIN_OUTAGE, ShownTitle};
+use lectern_types::SeminarId;
 
 /// A turn that starts this long after all earlier ones ended begins a new seminar.
 const MAX_BREAK: Duration = Duration::from_secs(20 * 60);
@@ -203,6 +204,7 @@ impl Seminar {
 /// Returns the seminars of `files`, oldest first.
 pub(crate) fn group_files(mut files: Vec<SeminarFile>) -> Vec<Seminar> {
     files.sort_by_key(|file| file.summary.start_time);
+    unify_ids(&mut files);
     let end_times: BTreeSet<_> = (files.iter())
         .flat_map(|file| {
             [
@@ -222,16 +224,60 @@ pub(crate) fn group_files(mut files: Vec<SeminarFile>) -> Vec<Seminar> {
         let key = previous_end_time.max(file.summary.previous_seminar_end_time);
         files_by_previous_end.entry(key).or_default().push(file);
     }
-    let mut seminars: Vec<Seminar> = Vec::new();
-    for files in files_by_previous_end
+    let mut groups: Vec<Vec<SeminarFile>> = Vec::new();
+    for mut files in files_by_previous_end
         .into_values()
         .flat_map(split_at_breaks)
     {
+        // A seminar that goes on under its ID was ended only by a timer's wrong guess.
+        if let Some(index) = groups.iter().rposition(|group| find_id(group).is_some())
+            && compare_ids(&groups[index], &files) == Some(true)
+        {
+            files = groups.drain(index..).flatten().chain(files).collect();
+            files.sort_by_key(|file| file.summary.start_time);
+        }
+        groups.push(files);
+    }
+    let mut seminars: Vec<Seminar> = Vec::new();
+    for files in groups {
         let previous_title = seminars.last().map_or("", |seminar| &seminar.title);
         let title = select_title(&files, previous_title).map(|title| title.text.clone());
         seminars.push(Seminar::new(files, title.unwrap_or_default()));
     }
     seminars
+}
+
+/// Leaves each file one ID, which is equal for all IDs that any file names together.
+fn unify_ids(files: &mut [SeminarFile]) {
+    let mut parents = BTreeMap::<SeminarId, SeminarId>::new();
+    let find_root = |parents: &BTreeMap<_, _>, id: SeminarId| {
+        std::iter::successors(Some(id), |id| parents.get(id).copied())
+            .last()
+            .unwrap_or(id)
+    };
+    for pair in files
+        .iter()
+        .flat_map(|file| file.summary.seminar_ids.windows(2))
+    {
+        let [first, second] = [pair[0], pair[1]].map(|id| find_root(&parents, id));
+        if first != second {
+            parents.insert(second, first);
+        }
+    }
+    for ids in files.iter_mut().map(|file| &mut file.summary.seminar_ids) {
+        *ids = Vec::from_iter(ids.first().map(|&id| find_root(&parents, id)));
+    }
+}
+
+fn find_id(files: &[SeminarFile]) -> Option<SeminarId> {
+    files
+        .iter()
+        .find_map(|file| file.summary.seminar_ids.first().copied())
+}
+
+/// Returns whether two groups have one seminar ID, or `None` if either has none.
+fn compare_ids(first: &[SeminarFile], second: &[SeminarFile]) -> Option<bool> {
+    Some(find_id(first)? == find_id(second)?)
 }
 
 /// Finds the ends that no file records, as when the station was off, among sorted `files`.
@@ -247,7 +293,12 @@ fn split_at_breaks(files: Vec<SeminarFile>) -> Vec<Vec<SeminarFile>> {
             .unwrap_or_default();
         end_time = end_time.max(summary.start_time + Duration::from_millis(summary.duration_ms));
         match runs.last_mut() {
-            Some((_, run)) if preceding_break < MAX_BREAK_WITH_NEW_TITLE => run.push(file),
+            Some((_, run))
+                if preceding_break < MAX_BREAK_WITH_NEW_TITLE
+                    && compare_ids(run, std::slice::from_ref(&file)) != Some(false) =>
+            {
+                run.push(file)
+            }
             _ => runs.push((preceding_break, vec![file])),
         }
     }
@@ -264,7 +315,10 @@ fn split_at_breaks(files: Vec<SeminarFile>) -> Vec<Vec<SeminarFile>> {
             })
         };
         match groups.last_mut() {
-            Some(group) if preceding_break < MAX_BREAK && is_continuation(group) => {
+            Some(group)
+                if compare_ids(group, &run)
+                    .unwrap_or_else(|| preceding_break < MAX_BREAK && is_continuation(group)) =>
+            {
                 group.extend(run)
             }
             _ => groups.push(run),
@@ -345,6 +399,7 @@ mod tests {
                 duration_ms: 1000 * duration_s,
                 outages_ms: Vec::new(),
                 is_cut_off,
+                seminar_ids: Vec::new(),
                 previous_seminar_end_time: None,
                 seminar_end_time: None,
             },
@@ -370,6 +425,27 @@ mod tests {
             [("Optics", 4), ("Algebra", 2), ("", 1)]
         );
         assert_eq!(seminars[0].outages, []);
+    }
+
+    #[test]
+    fn seminar_ids_decide_before_breaks_titles_and_timers() {
+        let build_named_file = |start_s, title, ids: &[u32]| {
+            let mut file = build_file(start_s, 100, title, false);
+            file.summary.seminar_ids = ids.iter().copied().map(SeminarId).collect();
+            file
+        };
+        let mut files = vec![
+            build_named_file(0, "Optics", &[1]),
+            build_named_file(105, "Optics", &[2]),
+            build_named_file(300, "Algebra", &[3]),
+            build_named_file(900, "Algebra", &[3, 2]),
+        ];
+        files[3].summary.previous_seminar_end_time =
+            Some(SystemTime::UNIX_EPOCH + Duration::from_secs(500));
+        let file_counts = group_files(files)
+            .into_iter()
+            .map(|seminar| seminar.files.len());
+        assert_eq!(Vec::from_iter(file_counts), [1, 3]);
     }
 
     #[test]

@@ -17,6 +17,10 @@ const PICTURE_LOOKAHEAD_MS: u64 = 3000;
 const CAMERA_TIMEOUT_MS: u64 = 2000;
 /// The longest overlap of two files of one turn. It exceeds the longest playout delay.
 const MAX_FILE_OVERLAP_MS: u64 = 6000;
+/// An audio frame this near to one of another file of its turn is a second recording of it.
+const MAX_DUPLICATE_OFFSET_MS: u64 = 100;
+/// Consecutive files of one station have fewer such frames.
+const MIN_DUPLICATE_COUNT: usize = 50;
 /// The furthest that a B-frame precedes the frames on which it depends.
 const MAX_REORDER_MS: u64 = 500;
 
@@ -43,7 +47,7 @@ pub(crate) struct Turn {
     /// Each state and its start, the first at 0.
     pub states: Vec<(u64, TurnState)>,
     /// What the file lacks.
-    pub warning: Option<String>,
+    pub warnings: Vec<String>,
     id: Option<u64>,
 }
 
@@ -61,8 +65,23 @@ impl Turn {
         for frame in contents.frames.iter_mut().flatten() {
             frame.time_ms += span_ms.start;
         }
-        let warning = describe_damage(&file.path, &contents);
         let summary = &file.summary;
+        let mut warnings = Vec::from_iter(describe_damage(&file.path, &contents));
+        for turn in earlier_turns.iter() {
+            // A file with a damaged header has no turn ID.
+            let is_same_turn = match (turn.id, summary.turn_id) {
+                (Some(id), Some(other_id)) => id == other_id,
+                (id, other_id) => id != other_id && turn.speaker_name == summary.speaker_name,
+            };
+            if is_same_turn
+                && turn.remove_known_audio(&mut contents.frames[MediaKind::Audio as usize])
+            {
+                warnings.push(format!(
+                    "{:?} records the same turn as {:?}, so its sound only fills the gaps of that file",
+                    file.path, turn.path
+                ));
+            }
+        }
         let predecessor = earlier_turns.iter_mut().rfind(|turn| {
             (turn.id, &turn.speaker_name) == (summary.turn_id, &summary.speaker_name)
                 && turn.span_ms.end.abs_diff(span_ms.start) < MAX_FILE_OVERLAP_MS
@@ -77,10 +96,24 @@ impl Turn {
             outages_ms: seminar.list_outages_ms(file),
             frames: contents.frames,
             states: replay_events(contents.events, span_ms.start),
-            warning,
+            warnings,
             id: summary.turn_id,
             span_ms,
         })
+    }
+
+    /// Removes the `frames` for whose times this file has audio, and returns whether there were any.
+    fn remove_known_audio(&self, frames: &mut Vec<StoredFrame>) -> bool {
+        let own_frames = &self.frames[MediaKind::Audio as usize];
+        let is_known = |frame: &StoredFrame| {
+            let index = find_frame_index(own_frames, frame.time_ms + MAX_DUPLICATE_OFFSET_MS);
+            (own_frames.get(index))
+                .is_some_and(|own| own.time_ms.abs_diff(frame.time_ms) <= MAX_DUPLICATE_OFFSET_MS)
+        };
+        let is_duplicate =
+            frames.iter().filter(|frame| is_known(frame)).count() >= MIN_DUPLICATE_COUNT;
+        frames.retain(|frame| !(is_duplicate && is_known(frame)));
+        is_duplicate
     }
 
     /// Returns the states from the one at `time_ms` on.
@@ -184,6 +217,7 @@ fn replay_events(mut events: Vec<RecordedEvent>, start_ms: u64) -> Vec<(u64, Tur
             Change::Pointer(pointer) => state.pointer = pointer,
             Change::Focus(focus) => state.focus = focus,
             Change::Outage { .. }
+            | Change::Seminar(_)
             | Change::End { .. }
             | Change::PreviousSeminarEnd { .. }
             | Change::SeminarEnd { .. } => continue,

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::catalog::read_file;
 use crate::error::{ExportError, Result};
 use crate::ffmpeg::WORKSPACE_PREFIX;
+use crate::render::sync_directory_entry;
 use crate::{ExportJob, ExportOptions, Seminar};
 
 /// The subcommand of the station's program that calls [`run_worker`].
@@ -124,6 +125,8 @@ fn export_files(output: &Path, paths: &[PathBuf]) -> Result<()> {
     let report_path = get_report_path(output);
     (serde_json::to_vec(&report).map_err(io::Error::from))
         .and_then(|json| fs::write(&report_path, json))
+        .and_then(|()| fs::File::open(&report_path)?.sync_all())
+        .and_then(|()| sync_directory_entry(&report_path))
         .map_err(ExportError::from_write(&report_path))
 }
 

@@ -2,12 +2,12 @@
 //!
 //! Events are lines of JSON in EBML Void elements, which every player skips.
 
-use lectern_types::{Focus, MediaSet, Pointer, SceneId};
+use lectern_types::{Focus, MediaSet, Pointer, SceneId, SeminarId};
 use serde::{Deserialize, Serialize};
 use webm_iterable::matroska_spec::MatroskaSpec as Element;
 
 /// The first bytes of a Void element that holds events.
-const EVENT_SIGNATURE: &[u8] = b"Lectern events\n";
+pub(crate) const EVENT_SIGNATURE: &[u8] = b"Lectern events\n";
 
 /// A change at a time.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,7 +19,7 @@ pub struct RecordedEvent {
     pub change: Change,
 }
 
-/// A change in a turn. The first five set a state, which holds until the next of the same variant.
+/// A change in a turn. The first six set a state, which holds until the next of the same variant.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Change {
@@ -31,6 +31,8 @@ pub enum Change {
     Pointer(Option<Pointer>),
     /// The focus areas, which are empty if another speaker presents.
     Focus(Focus),
+    /// The IDs of the running seminar, which are none between seminars.
+    Seminar(Vec<SeminarId>),
     /// The file belongs to the seminar that follows this end.
     PreviousSeminarEnd {
         /// The time of that end.
@@ -105,6 +107,7 @@ mod tests {
 {"time_ms":4,"focus":{"rectangles":[{"top_left":{"x":1,"y":2},"bottom_right":{"x":3,"y":4}}],"labels":["A"],"scene":7}}
 {"time_ms":5,"outage":{"duration_ms":2000}}
 {"time_ms":6,"end":{"is_cut_off":false}}
+{"time_ms":0,"seminar":[7,8]}
 {"time_ms":0,"previous_seminar_end":{"unix_time_ms":1000}}
 {"time_ms":6,"seminar_end":{"unix_time_ms":2000}}
 "#;

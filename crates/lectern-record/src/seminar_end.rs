@@ -2,7 +2,11 @@
 
 use std::time::Duration;
 
-use lectern_types::{LocalTime, StateView};
+use lectern_types::{FloorView, GrantId, LocalTime, SlotState, StateView};
+
+/// After an outage or a start, a station may receive speakers for this long before it learns that a
+/// seminar ended.
+pub(crate) const MAX_END_REPORT_DELAY: Duration = Duration::from_secs(5);
 
 /// An end that the station has reported.
 #[derive(Clone, Copy)]
@@ -17,6 +21,12 @@ pub(crate) struct SeminarEnd {
 pub(crate) struct SeminarEndDetector {
     end_count: u32,
     pending_end: Option<SeminarEnd>,
+    /// The time at which this process first named a holder.
+    first_holder_time: Option<LocalTime>,
+    /// Whether this process has heard the presenter of a running seminar.
+    has_seen_seminar: bool,
+    /// The turns that were on air when the presenter ended the seminar, until the next one starts.
+    outlasting_grants: Vec<GrantId>,
 }
 
 impl SeminarEndDetector {
@@ -36,6 +46,38 @@ impl SeminarEndDetector {
             };
             self.pending_end = Some(SeminarEnd { time, is_commanded });
         }
+    }
+
+    /// Notes who stays on air after the presenter's end, also if that preceded this process.
+    pub(crate) fn track_grants(&mut self, now: LocalTime, floor: &FloorView, state: &StateView) {
+        let held_grants = Vec::from_iter(floor.slots.iter().filter_map(|slot| match slot {
+            SlotState::Held(holder) => Some(holder.grant),
+            _ => None,
+        }));
+        if !held_grants.is_empty() {
+            self.first_holder_time.get_or_insert(now);
+        }
+        if !state.seminar.is_over {
+            self.has_seen_seminar |= state.presenter.is_some();
+            self.outlasting_grants.clear();
+        } else if let Some(presenter) = state.presenter.filter(|_| state.chair.is_ended) {
+            let is_first_report = self.outlasting_grants.is_empty() || self.has_missed_seminar(now);
+            for grant in held_grants {
+                if (is_first_report || grant == presenter) && !self.has_outlasted_seminar(grant) {
+                    self.outlasting_grants.push(grant);
+                }
+            }
+        }
+    }
+
+    /// Returns whether this process is hearing its first speakers, and no running seminar among them.
+    pub(crate) fn has_missed_seminar(&self, now: LocalTime) -> bool {
+        !self.has_seen_seminar
+            && (self.first_holder_time).is_none_or(|time| now - time <= MAX_END_REPORT_DELAY)
+    }
+
+    pub(crate) fn has_outlasted_seminar(&self, grant: GrantId) -> bool {
+        self.outlasting_grants.contains(&grant)
     }
 
     pub(crate) fn is_end_pending(&self) -> bool {

@@ -1,9 +1,14 @@
 //! Maps the station's monotonic clock to UTC.
 
+use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use lectern_types::LocalTime;
 
+use crate::reader::find_overlap_end;
+
+/// The time from the newest recording to the present, if the system clock is behind that recording.
+const MIN_BREAK: Duration = Duration::from_secs(5);
 /// After this time without a frame, the mapping adopts the steps of the system clock.
 const SAMPLE_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -25,11 +30,25 @@ impl Default for WallClock {
 
 impl WallClock {
     /// Handles a frame, or the end of a seminar, at `output_time`, which was `age` ago.
-    pub(crate) fn handle_activity(&mut self, output_time: LocalTime, age: Duration) {
-        let previous_time = self.last_frame_time.replace(output_time);
-        if previous_time.is_none_or(|time| output_time - time > SAMPLE_TIMEOUT) {
-            self.sample = (output_time, SystemTime::now() - age);
+    ///
+    /// A clock that is behind, as after a reboot, lays nothing over the recordings in `directory`.
+    pub(crate) fn handle_activity(
+        &mut self,
+        output_time: LocalTime,
+        age: Duration,
+        directory: &Path,
+    ) {
+        if self.needs_sample(output_time) {
+            let time = SystemTime::now() - age;
+            let overlap_end = find_overlap_end(directory, time);
+            self.sample = (output_time, overlap_end.map_or(time, |end| end + MIN_BREAK));
         }
+        self.last_frame_time = Some(output_time);
+    }
+
+    /// Returns whether activity at `output_time` reads the system clock and the disk.
+    pub(crate) fn needs_sample(&self, output_time: LocalTime) -> bool {
+        (self.last_frame_time).is_none_or(|time| output_time - time > SAMPLE_TIMEOUT)
     }
 
     pub(crate) fn convert_to_system_time(&self, time: LocalTime) -> SystemTime {

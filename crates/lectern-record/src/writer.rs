@@ -11,7 +11,7 @@ use crate::directory::probe_directory;
 use crate::event::Change;
 use crate::queue::{Message, Payload, Queue};
 use crate::recording::{MAX_FRAME_AGE, REPETITION_DELAY, Recording};
-use crate::seminar_end::{SeminarEnd, SeminarEndDetector};
+use crate::seminar_end::{MAX_END_REPORT_DELAY, SeminarEnd, SeminarEndDetector};
 use crate::status::SharedStatus;
 use crate::wall_clock::WallClock;
 
@@ -20,9 +20,6 @@ const FIRST_WRITE_DELAY: Duration = Duration::from_millis(1300);
 const WRITE_INTERVAL: Duration = Duration::from_millis(500);
 /// The delay from a failure to the next probe, which keeps a fault reported while nobody speaks.
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
-/// After an outage, a station may receive the next seminar for this long before it learns that the
-/// previous one ended.
-const MAX_END_REPORT_DELAY: Duration = Duration::from_secs(5);
 
 struct ScheduledRecording {
     recording: Recording,
@@ -118,6 +115,14 @@ impl Writer {
         self.clock_sample.0 + self.clock_sample.1.elapsed()
     }
 
+    fn update_wall_clock(&mut self, output_time: LocalTime, age: Duration) {
+        if self.wall_clock.needs_sample(output_time) {
+            self.start_disk_operation();
+        }
+        self.wall_clock
+            .handle_activity(output_time, age, &self.directory);
+    }
+
     fn advance_time(&mut self, now: LocalTime) {
         for entry in &mut self.recordings {
             entry.recording.release_frames(Some(now));
@@ -129,8 +134,7 @@ impl Writer {
 
     /// Ends every file. That of a turn that has ended stays unchanged, so its video stays current.
     fn end_seminar(&mut self, SeminarEnd { time, is_commanded }: SeminarEnd) {
-        self.wall_clock
-            .handle_activity(time, self.estimate_time() - time);
+        self.update_wall_clock(time, self.estimate_time() - time);
         let unix_time = self
             .wall_clock
             .convert_to_system_time(time)
@@ -140,6 +144,8 @@ impl Writer {
         for index in 0..self.recordings.len() {
             let recording = &mut self.recordings[index].recording;
             if is_commanded || time - recording.start_time > MAX_END_REPORT_DELAY {
+                recording.is_suspended |=
+                    is_commanded && self.end_detector.has_missed_seminar(time);
                 recording.release_frames(None);
                 recording.event_log.log_seminar_end(time, unix_time_ms);
                 self.end_file(index);
@@ -199,8 +205,7 @@ impl Writer {
                 speaker_name,
                 frame,
             } => {
-                self.wall_clock
-                    .handle_activity(message.output_time, message.enqueue_time.elapsed());
+                self.update_wall_clock(message.output_time, message.enqueue_time.elapsed());
                 let entry = self.select_recording(frame.grant, &speaker_name);
                 entry.backlog_start_time.get_or_insert(message.enqueue_time);
                 entry
@@ -233,6 +238,14 @@ impl Writer {
                     &views.1,
                     playout_delay.unwrap_or_default(),
                 );
+                self.end_detector
+                    .track_grants(message.output_time, &views.0, &views.1);
+                // A station that has just started learns of an earlier end after its first frames.
+                for ScheduledRecording { recording, .. } in &mut self.recordings {
+                    recording.is_suspended |=
+                        self.end_detector.has_missed_seminar(message.output_time)
+                            && self.end_detector.has_outlasted_seminar(recording.grant);
+                }
                 self.views = Some(views);
                 self.apply_views(message.output_time);
             }
@@ -250,6 +263,7 @@ impl Writer {
             return &mut self.recordings[index];
         }
         let mut recording = Recording::new(grant, speaker_name.clone(), self.clock_sample.0);
+        recording.is_suspended = self.end_detector.has_outlasted_seminar(grant);
         if let Some(change) = self.previous_end.clone() {
             recording.event_log.set_state(recording.start_time, change);
         }

@@ -252,3 +252,19 @@ fn killed_ffmpeg_is_started_again_once_and_never_leaves_a_hole() {
     );
     assert!(!network.get_path("recordings/kill-2").exists());
 }
+
+#[test]
+fn outdated_video_outlasts_a_failed_export() {
+    let mut network = TestNetwork::start(Profile::Clear, 2);
+    let station = start_archive_with_ffmpeg(&mut network, "#!/bin/sh\nexit 1\n");
+    fs::create_dir(network.get_path("recordings/videos")).unwrap();
+    let id = SEMINAR_PATH.rsplit('/').next().unwrap();
+    let path = network.get_path(&format!("recordings/videos/{id}_1.mp4"));
+    fs::write(&path, "video").unwrap();
+    assert_eq!(
+        get_json(&station, SEMINAR_PATH)["video"]["state"],
+        "outdated"
+    );
+    assert_eq!(export_seminar(&station, SEMINAR_PATH)["state"], "failed");
+    assert!(path.exists());
+}

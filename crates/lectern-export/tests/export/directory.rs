@@ -2,6 +2,7 @@
 
 use std::ffi::OsStr;
 use std::fs;
+use std::io::{self, Cursor, Read, Seek, SeekFrom};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::time::Duration;
@@ -185,4 +186,61 @@ fn no_changed_byte_alters_a_frame_or_an_event_unreported() {
             "byte {index}"
         );
     }
+}
+
+#[test]
+fn recording_without_its_first_sector_is_exported_with_a_warning() {
+    let (directory, mut bytes) = record_talk();
+    bytes[..4096].fill(0);
+    fs::write(directory.path().join("talk.mkv"), bytes).unwrap();
+    let (video, report) = Video::export_directory(directory.path());
+    assert!(report.warnings[0].contains("damaged bytes"), "{report:?}");
+    assert_times(&video.find_onsets_s(0), &[5.0, 7.0, 9.0, 11.0, 13.0], 0.03);
+}
+
+/// Fails every read that touches the second sector.
+struct FaultyDisk(Cursor<Vec<u8>>);
+
+impl Read for FaultyDisk {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let offset = self.0.position() as usize;
+        match offset < 8192 && offset + buffer.len() > 4096 {
+            true => Err(io::Error::from_raw_os_error(libc::EIO)),
+            false => self.0.read(buffer),
+        }
+    }
+}
+
+impl Seek for FaultyDisk {
+    fn seek(&mut self, position: SeekFrom) -> io::Result<u64> {
+        self.0.seek(position)
+    }
+}
+
+#[test]
+fn unreadable_sector_is_skipped_as_damage() {
+    let contents = read_contents(FaultyDisk(Cursor::new(record_talk().1))).unwrap();
+    assert!(contents.damaged_byte_count >= 4096);
+    assert!(contents.frames[0].last().unwrap().time_ms > 13_900);
+}
+
+#[test]
+fn second_recording_of_a_turn_does_not_double_its_voice() {
+    let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let source = format!("{},apad=whole_dur=20", format_beeps(0, 2));
+    let scripts = [(); 2].map(|()| {
+        let mut script = Script::default();
+        script.add_media(0, MediaKind::Audio, 0, &source, "");
+        script
+    });
+    for (directory, script) in directories.iter().zip(scripts) {
+        script.record_to(directory.path());
+        // The campuses' clocks differ by this.
+        std::thread::sleep(Duration::from_millis(600));
+    }
+    let path = &find_only_seminar(directories[1].path()).files[0].path;
+    fs::copy(path, directories[0].path().join("other campus.mkv")).unwrap();
+    let (video, report) = Video::export_directory(directories[0].path());
+    assert!(report.warnings[0].contains("the same turn"), "{report:?}");
+    assert_eq!(video.find_onsets_s(0).len(), 1);
 }

@@ -1,7 +1,7 @@
 //! The end of a seminar separates its recordings from whatever follows.
 
 use lectern_export::Catalog;
-use lectern_types::{Holder, HolderState, MediaKind, MediaSet, SeminarStatus};
+use lectern_types::{Holder, HolderState, MediaKind, MediaSet, SeminarId, SeminarStatus};
 
 use crate::support::{NAMES, Script, format_beeps, get_grant};
 
@@ -128,4 +128,35 @@ fn description_of_a_campus_that_does_not_present_splits_no_seminar() {
     add_speech(&mut script, 1, 40_000, 3);
     announce_title(&mut script, 40_000, 1, "Algebra");
     assert_eq!(record_titles(script), ["Optics"]);
+}
+
+#[test]
+fn station_that_starts_after_the_end_does_not_record_those_who_stay_on_air() {
+    let mut script = Script::default();
+    add_speech(&mut script, 0, 0, 10);
+    report_end(&mut script, 200, true, true);
+    script.change_views(200, |_, state| state.presenter = Some(get_grant(0)));
+    add_speech(&mut script, 1, 2000, 8);
+    assert_eq!(record_seminars(script), []);
+}
+
+/// The second process starts at once, so its clock is 20 s behind the end of the first one's file.
+#[test]
+fn seminars_of_two_processes_stay_apart_even_if_the_clock_is_behind() {
+    let directory = tempfile::tempdir().unwrap();
+    for slot_index in [0, 1] {
+        let mut script = Script::default();
+        add_speech(&mut script, slot_index, 0, 20);
+        script.change_views(0, |_, state| {
+            state.seminar.id = Some(SeminarId(slot_index as u32))
+        });
+        script.record_to(directory.path());
+    }
+    let listing = Catalog::new(directory.path()).list_seminars().unwrap();
+    let [first, second] = &listing.seminars[..] else {
+        panic!("{listing:?}")
+    };
+    assert!(
+        first.start_time + std::time::Duration::from_millis(first.duration_ms) < second.start_time
+    );
 }

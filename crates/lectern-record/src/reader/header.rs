@@ -8,8 +8,11 @@ use webm_iterable::matroska_spec::{Master, MatroskaSpec as Element};
 
 use crate::checksum::parse_checksum;
 use crate::element::{DATE_ORIGIN, MUXING_APP, element_id, serialize_ebml_header};
+use crate::event::EVENT_SIGNATURE;
 
 const MAX_HEADER_BYTES: usize = 1 << 16;
+/// A recording has events within this many bytes after a damaged header.
+const MAX_EVENT_OFFSET: u64 = 4 << 20;
 
 #[derive(Default)]
 pub(super) struct Header {
@@ -23,17 +26,27 @@ pub(super) struct Header {
     pub cues_offset: Option<u64>,
     /// Whether Info differs from its checksum, as it may while the file is being written.
     pub is_damaged: bool,
+    /// Whether none of the header is readable, in a file whose events show that it is a recording.
+    pub is_lost: bool,
 }
 
 /// Returns an error of the kind `InvalidData` unless `source` starts like a recording.
 pub(super) fn read_header(source: impl Read) -> io::Result<Header> {
-    let mut bytes = Vec::new();
-    source
-        .take(MAX_HEADER_BYTES as u64)
-        .read_to_end(&mut bytes)?;
-    parse_header(&bytes).ok_or_else(|| {
+    let (mut source, mut bytes) = (source.take(MAX_HEADER_BYTES as u64), Vec::new());
+    source.read_to_end(&mut bytes)?;
+    if let Some(header) = parse_header(&bytes) {
+        return Ok(header);
+    }
+    source.set_limit(MAX_EVENT_OFFSET);
+    source.read_to_end(&mut bytes)?;
+    if memchr::memmem::find(&bytes, EVENT_SIGNATURE).is_none() {
         let message = "it is not a recording of Lectern, or its header is damaged";
-        io::Error::new(io::ErrorKind::InvalidData, message)
+        return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+    }
+    Ok(Header {
+        speaker_name: "unknown".into(),
+        is_lost: true,
+        ..Header::default()
     })
 }
 

@@ -2,18 +2,20 @@
 
 mod header;
 mod scanner;
+mod sectors;
 mod start_time;
 
 use std::fs::File;
-use std::io::{self, Read, Seek};
+use std::io::{self, Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
-use lectern_picture::h264::renumber_keyframe;
-use lectern_types::MediaKind;
+use lectern_types::{MediaKind, SeminarId};
 
+use self::sectors::SectorReader;
+pub(crate) use self::start_time::find_overlap_end;
 use crate::bitstream::convert_from_stored_form;
 use crate::event::{Change, RecordedEvent};
 use crate::event_log::MIN_OUTAGE;
@@ -54,6 +56,8 @@ pub struct FileSummary {
     pub outages_ms: Vec<Range<u64>>,
     /// Whether the file ends without the speaker's release, so that the turn may have continued.
     pub is_cut_off: bool,
+    /// The IDs of the seminar that was running at its end. Files up to release 0.4.0 have none.
+    pub seminar_ids: Vec<SeminarId>,
     /// The time at which the previous seminar ended, if the recording process saw that.
     pub previous_seminar_end_time: Option<SystemTime>,
     /// The time at which its own seminar ended, if that ended the file.
@@ -105,7 +109,11 @@ impl StoredFrame {
     /// Reads the Opus packet or the encoded picture from the file that was indexed.
     pub fn read_data(&self, file: &File) -> io::Result<Vec<u8>> {
         let mut data = vec![0; self.length as usize];
-        file.read_exact_at(&mut data, self.offset)?;
+        if file.read_exact_at(&mut data, self.offset).is_err() {
+            let mut reader = SectorReader(file);
+            reader.seek(SeekFrom::Start(self.offset))?;
+            reader.read_exact(&mut data)?;
+        }
         if self.kind != MediaKind::Audio {
             convert_from_stored_form(&mut data)
                 .ok_or_else(|| io::Error::other("the file has changed"))?;
@@ -115,7 +123,8 @@ impl StoredFrame {
 }
 
 /// Indexes a whole file, skipping its damaged parts.
-pub fn read_contents(mut source: impl Read + Seek) -> io::Result<FileContents> {
+pub fn read_contents(source: impl Read + Seek) -> io::Result<FileContents> {
+    let mut source = SectorReader(source);
     source.rewind()?;
     let header = header::read_header(&mut source).unwrap_or_default();
     let mut contents = scanner::scan_elements(source, 0)?;
@@ -125,13 +134,13 @@ pub fn read_contents(mut source: impl Read + Seek) -> io::Result<FileContents> {
     if !contents.has_index && (is_finished || missing_ms > MAX_UNWRITTEN_MS) {
         contents.missing_end_ms = Some(missing_ms.min(MAX_TIME_MS));
     }
-    contents.damaged_byte_count += u64::from(is_finished && header.is_damaged);
+    contents.damaged_byte_count += u64::from(header.is_lost || is_finished && header.is_damaged);
     Ok(contents)
 }
 
 /// Returns whether a file still lacks the index that closing it adds. Only the header is read.
 pub fn is_unfinished(path: &Path) -> io::Result<bool> {
-    let header = header::read_header(File::open(path)?)?;
+    let header = header::read_header(SectorReader(File::open(path)?))?;
     Ok(header.turn_id.is_some() && header.cues_offset.is_none())
 }
 
@@ -141,12 +150,12 @@ pub fn is_unfinished(path: &Path) -> io::Result<bool> {
 pub fn read_summary(path: &Path) -> io::Result<FileSummary> {
     let file = File::open(path)?;
     let metadata = file.metadata()?;
-    let header = header::read_header(&file)?;
+    let header = header::read_header(SectorReader(&file))?;
     let cues_offset = header
         .cues_offset
         .filter(|&offset| offset < metadata.len() && !header.is_damaged);
     let trailer = cues_offset
-        .map(|offset| scanner::scan_elements(&file, offset))
+        .map(|offset| scanner::scan_elements(SectorReader(&file), offset))
         .transpose()?;
     let trailer = trailer.filter(|trailer| {
         trailer.has_index && trailer.find_last_frame_ms().is_none() && !trailer.events.is_empty()
@@ -175,10 +184,11 @@ pub fn read_summary(path: &Path) -> io::Result<FileSummary> {
         duration_ms: media_ms,
         outages_ms: Vec::new(),
         is_cut_off: header.turn_id.is_some(),
+        seminar_ids: Vec::new(),
         previous_seminar_end_time: None,
         seminar_end_time: None,
     };
-    if header.turn_id.is_none() {
+    if header.turn_id.is_none() && !header.is_lost {
         summary.outages_ms = find_gaps(&file, &contents)?;
     }
     for event in contents.events {
@@ -205,6 +215,7 @@ impl FileSummary {
                     range_ms: time_ms..time_ms,
                 });
             }
+            Change::Seminar(ids) => self.seminar_ids = ids,
             Change::Outage { duration_ms } => {
                 let end_ms = time_ms + duration_ms.min(MAX_TIME_MS);
                 self.outages_ms.push(time_ms..end_ms);
@@ -254,8 +265,7 @@ fn has_screen_change(file: &File, frames: &[StoredFrame], gap: &Range<u64>) -> i
     let first_index = frames.partition_point(|frame| frame.time_ms < start_ms);
     let read_picture = |frame: &StoredFrame| {
         let data = frame.read_data(file)?;
-        let picture = || renumber_keyframe(&data, 0).map_or_else(|| data.clone(), Vec::from);
-        io::Result::Ok((!is_skip_frame(&data)).then(picture))
+        io::Result::Ok((!is_skip_frame(&data)).then_some(data))
     };
     let keyframe = frames[..first_index]
         .iter()

@@ -1,12 +1,40 @@
-//! Estimates the start of a file of 0.2.0, whose name has it only to the second.
+//! The times in the names of files, which have a file's start only to the second.
 
-use std::fs::Metadata;
+use std::fs::{File, Metadata};
 use std::path::Path;
 use std::time::{Duration, SystemTime};
+
+use super::header::read_header;
 
 /// The mean time from the last frame to the last write.
 const LAST_WRITE_DELAY: Duration = Duration::from_millis(250);
 const NAME_RESOLUTION: Duration = Duration::from_secs(1);
+/// The longest recording, and the most by which a clock is taken to be behind one.
+const MAX_OVERLAP: Duration = Duration::from_secs(24 * 3600);
+
+/// Returns the end of the recordings in `directory` that one starting at `time` could overlap.
+pub(crate) fn find_overlap_end(directory: &Path, time: SystemTime) -> Option<SystemTime> {
+    let paths = directory
+        .read_dir()
+        .ok()?
+        .flatten()
+        .map(|entry| entry.path());
+    let mut files = Vec::from_iter(paths.filter_map(|path| Some((parse_file_name(&path)?, path))));
+    files.sort();
+    let mut end_time = time;
+    for (name_time, path) in files {
+        if name_time + MAX_OVERLAP > time
+            && name_time < end_time + MAX_OVERLAP
+            && path.is_file()
+            && let Ok(header) = File::open(path).and_then(read_header)
+            && let Some(start_time) = header.start_time.filter(|_| !header.is_damaged)
+        {
+            end_time = end_time
+                .max(start_time + MAX_OVERLAP.min(Duration::from_millis(header.duration_ms)));
+        }
+    }
+    (end_time > time).then_some(end_time)
+}
 
 /// Refines the time in the file's name with its creation time, or else its modification time.
 ///

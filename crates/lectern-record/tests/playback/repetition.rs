@@ -145,3 +145,32 @@ fn slides_that_arrive_late_follow_the_repetitions_already_recorded() {
         );
     }
 }
+
+#[test]
+fn pause_in_the_audio_of_0_2_0_is_an_outage_only_without_a_new_slide() {
+    for (has_slides, expected_count) in [(true, 0), (false, 1)] {
+        let mut frames = encode_slides(4, 24);
+        let pause = crate::convert_to_time(6)..crate::convert_to_time(22);
+        frames.retain(|frame| match frame.kind {
+            MediaKind::Screen => has_slides || frame.index.0 == 0,
+            _ => !pause.contains(&frame.capture_time),
+        });
+        let directory = record_to_directory(&frames);
+        let path = &list_files(directory.path())[0];
+        // Release 0.2.0 wrote no SegmentUID, which becomes a Void element here, and no events.
+        let mut bytes = std::fs::read(path).unwrap();
+        let uid_offset = bytes.windows(3).position(|id| id == [0x73, 0xa4, 0x90]);
+        bytes[uid_offset.unwrap()..][..2].copy_from_slice(&[0xec, 0x91]);
+        for offset in 0..bytes.len() {
+            if bytes[offset..].starts_with(b"Lectern events") {
+                bytes[offset] = 0;
+            }
+        }
+        std::fs::write(path, bytes).unwrap();
+        let summary = lectern_record::read_summary(path).unwrap();
+        assert_eq!(
+            (summary.turn_id, summary.outages_ms.len()),
+            (None, expected_count)
+        );
+    }
+}
