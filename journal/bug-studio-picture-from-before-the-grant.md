@@ -15,4 +15,4 @@ The kept picture is forgotten off air. The cost is that a screen whose encoder s
 
 ## Tests
 
-In `tests/station`: `no_picture_of_an_encoder_that_ended_before_the_grant_goes_on_air`.
+In `tests/station`: `no_picture_of_an_encoder_that_ended_before_the_grant_goes_on_air`. In `crates/lectern-ingest`: `sound_that_arrived_before_its_selection_is_not_delivered`.

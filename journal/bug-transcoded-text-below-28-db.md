@@ -17,7 +17,7 @@ The quantizer is at most 32. While the buffer is full, a picture is skipped if a
 | Camera mode | 164 to 237 | 34 |
 | Screen mode | 6 to 12 | 34 to 35 |
 
-The limit and skipping alone left 16 pictures in 8 s, which is why the mode switches.
+The limit and skipping alone left 16 pictures in 8 s, which is why the mode switches. With both, the rate admits 200 of 218 recorded pictures of that scroll, in virtual time.
 
 ## Tests
 

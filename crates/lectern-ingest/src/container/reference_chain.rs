@@ -60,7 +60,9 @@ impl ReferenceChain {
         }
         // Without a known keyframe, a new decoder finds the start itself.
         let may_start = match stream_type {
-            MPEG1 | MPEG2 | MPEG4 | H265 => false,
+            MPEG1 | MPEG2 | MPEG4 => false,
+            // A video parameter set, which may have a PES packet of its own.
+            H265 => has_header(|header| header >> 1 == 32),
             H264 => has_header(|header| header & h264::NAL_TYPE_MASK == nal_type::SPS),
             _ => !self.has_random_access_flags,
         };

@@ -129,3 +129,27 @@ fn a_display_that_grows_is_captured_whole() {
     run_xrandr("-s 640x480");
     recorder.wait_for_picture(PictureSize::new(640, 480));
 }
+
+/// The decoder's parser holds the last frame of the tone until the silence arrives.
+#[test]
+fn sound_that_arrived_before_its_selection_is_not_delivered() {
+    let address = allocate_address();
+    let (ingest, recorder) = start_ingest(Location::Udp(address), CAMERA);
+    let [tone, silence] =
+        [("sine", 0), ("anullsrc=r=44100:cl=mono", 1)].map(|(source, offset_s)| {
+            encode_bytes(&format!(
+                "-f lavfi -i {source} -t 0.9 -output_ts_offset {offset_s} -c:a aac -f mpegts"
+            ))
+        });
+    let sender = Sender::connect(address);
+    ingest.select_media(MediaSet::default());
+    sender.send_bytes(&tone);
+    wait_for_problem(&ingest, MediaKind::Video, "no picture is arriving");
+    ingest.select_media(MediaSet::ALL);
+    sender.send_bytes(&silence);
+    wait_until("the silence arrives", || {
+        recorder.samples.lock().unwrap().get(24_000).copied()
+    });
+    let level = recorder.get_peak_level();
+    assert!(level < 0.01, "{level}");
+}
