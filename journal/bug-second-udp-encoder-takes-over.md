@@ -12,6 +12,8 @@ Another sender took over after a fixed 500 ms of silence.
 
 The timeout is three times the sender's longest recent pause, from 0.5 to 30 s, and 6 s while it has sent only one burst. A slow encoder that restarts on another port therefore returns later. The takeover no longer needs another datagram of the successor, whose first slide may be its only one.
 
+A model that tested the fix found that one long pause was never forgotten while short ones followed, so a restart took 30 s. Each pause now counts for 10 s.
+
 ## Tests
 
-In `crates/lectern-ingest/tests/sources`: `a_second_encoder_does_not_replace_one_that_sends_a_picture_a_second`.
+In `crates/lectern-ingest/tests/sources`: `a_second_encoder_does_not_replace_one_that_sends_a_picture_a_second`. In the crate itself: `an_old_pause_does_not_delay_a_takeover`.

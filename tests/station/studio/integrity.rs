@@ -91,6 +91,25 @@ fn an_rtp_screen_sends_no_picture_that_it_had_replaced_long_before_the_grant() {
 }
 
 #[test]
+fn a_stopped_rtp_screen_that_the_station_cannot_decode_is_sent_with_its_short_chain() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let clip = encode_clip(
+        &network,
+        "testsrc2=s=160x96",
+        "-pix_fmt yuv444p -bf 0 -frames:v 3",
+    );
+    let address = network.allocate_address();
+    let sender = network.start_station(0, &format!("--screen-input rtp://{address}"));
+    let _receiver = network.start_receiver(1);
+    let probes = Slot::ALL.map(|slot| network.start_probe(slot, MediaKind::Screen));
+    let _source = RtpSource::start(address, 1, clip.clone().into_iter());
+    sleep(Duration::from_secs(3));
+    let frames =
+        probes[sender.acquire_floor().slot.index()].wait_for_frames(LocalTime::default(), 3);
+    assert!(frames.iter().map(|frame| &frame.data).eq(&clip));
+}
+
+#[test]
 fn no_mixed_slide_is_sent_from_a_faulty_network() {
     const SLIDE_COUNT: usize = 40;
     let mut network = TestNetwork::start(Profile::Clear, 2);

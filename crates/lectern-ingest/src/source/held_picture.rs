@@ -4,6 +4,7 @@
 //! must not reach it at all. A second process decodes the packets since the last keyframe to their
 //! end instead. It fails if a provisional picture is incomplete.
 
+use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, Seek, Write};
 use std::sync::atomic::{AtomicI64, Ordering};
@@ -26,6 +27,7 @@ use crate::track::Track;
 
 /// The time without a packet after which a picture that has not been decoded counts as held.
 const REST_DURATION: Duration = Duration::from_millis(400);
+const MAX_HELD_COUNT: usize = MAX_HELD_PACKET_COUNTS[Track::Picture as usize] as usize;
 const MAX_CHAIN_LENGTH: usize = 1000;
 const MAX_CHAIN_BYTES: usize = 32 << 20;
 
@@ -53,8 +55,10 @@ pub(super) struct HeldPictureDecoder {
     provisional_packet: Option<Packet>,
     /// When to look for a held picture.
     check_time: Option<LocalTime>,
-    /// The second process, and its newest frame.
-    process: Option<(Decoder, Arc<Mutex<Option<Frame>>>)>,
+    /// Whether the stream has shown that a later packet may have an earlier picture.
+    is_reordered: bool,
+    /// The second process, and its newest frames.
+    process: Option<(Decoder, Arc<Mutex<VecDeque<Frame>>>)>,
 }
 
 impl HeldPictureDecoder {
@@ -69,6 +73,7 @@ impl HeldPictureDecoder {
             chain_bytes: 0,
             provisional_packet: None,
             check_time: None,
+            is_reordered: false,
             process: None,
         }
     }
@@ -80,20 +85,31 @@ impl HeldPictureDecoder {
         }
         let now = self.output.shared.sink.read_time();
         (self.process, self.provisional_packet) = (None, None);
-        let previous_format = self.chain.last().map(|previous| &previous.format);
-        let is_new_format =
-            previous_format.is_none_or(|format| !Arc::ptr_eq(format, &packet.format));
+        let previous = self.chain.last();
+        let previous = previous.filter(|previous| Arc::ptr_eq(&previous.format, &packet.format));
+        // Without reordering, a picture is decoded no earlier than the one before it is shown.
+        self.is_reordered = previous.is_some_and(|previous| {
+            let times = packet
+                .decoding_micros
+                .zip(previous.get_presentation_micros());
+            self.is_reordered || times.is_some_and(|times| times.0 + ROUNDING_MICROS < times.1)
+        });
+        let is_new_format = previous.is_none();
         if is_new_format || packet.is_keyframe && !packet.is_provisional {
             (self.chain, self.chain_bytes) = (Vec::new(), 0);
         }
         if is_new_format {
             self.times.min_micros.store(i64::MIN, Ordering::Relaxed);
         }
+        let due_time = now + self.get_reordering_delay(&packet);
         if packet.is_provisional {
-            (self.check_time, self.provisional_packet) = (Some(now), Some(packet));
+            if is_new_format {
+                self.times.newest_micros.store(i64::MIN, Ordering::Relaxed);
+            }
+            (self.check_time, self.provisional_packet) = (Some(due_time), Some(packet));
             return;
         }
-        self.check_time = Some(now + REST_DURATION);
+        self.check_time = Some(due_time + REST_DURATION);
         self.chain_bytes += packet.payload.len();
         if self.chain.len() >= MAX_CHAIN_LENGTH || self.chain_bytes > MAX_CHAIN_BYTES {
             self.chain.clear();
@@ -102,26 +118,40 @@ impl HeldPictureDecoder {
         }
     }
 
-    /// Starts the second process when it is due, and delivers its last frame when it has succeeded.
+    /// Returns for how long after `packet` another may still bring an earlier picture than a held one.
+    fn get_reordering_delay(&self, packet: &Packet) -> Duration {
+        let packets = self.chain.iter().rev().take(MAX_HELD_COUNT).chain([packet]);
+        let latest_micros = packets.filter_map(Packet::get_presentation_micros).max();
+        match latest_micros.zip(packet.decoding_micros) {
+            Some((latest_micros, decoding_micros)) if self.is_reordered => {
+                Duration::from_micros((latest_micros - decoding_micros).max(0) as u64)
+            }
+            _ => Duration::ZERO,
+        }
+    }
+
+    /// Starts the second process when it is due, and delivers the held frames when it has succeeded.
     pub fn supervise_process(&mut self, is_decoder_blocked: bool) {
         let shared = self.output.shared.clone();
         let now = shared.sink.read_time();
         if is_decoder_blocked {
-            self.check_time = self.check_time.map(|_| now + REST_DURATION);
+            self.check_time = self.check_time.map(|time| time.max(now + REST_DURATION));
         } else if self.check_time.is_some_and(|time| time <= now) {
             self.check_time = None;
             if let Err(error) = self.start_process() {
                 shared.report_failure(&[Track::Picture], error);
             }
         }
-        if let Some((decoder, newest_frame)) = &mut self.process
+        if let Some((decoder, frames)) = &mut self.process
             && let Err(outcome) = decoder.check_health(&shared)
         {
-            let frame = lock_mutex(newest_frame).take();
+            let mut frames = std::mem::take(&mut *lock_mutex(frames));
             self.process = None;
-            if let Some(frame) =
-                frame.filter(|frame| outcome.is_success() && self.is_held(frame.time_micros))
-            {
+            frames.retain(|frame| {
+                let is_new = frame.time_micros >= self.times.min_micros.load(Ordering::Relaxed);
+                outcome.is_success() && is_new && self.is_held(frame.time_micros)
+            });
+            for frame in frames {
                 // The stream's decoder delivers a provisional picture again, from its final packet.
                 let min_micros = frame.time_micros + self.get_margin_micros();
                 (self.times.min_micros).store(min_micros, Ordering::Relaxed);
@@ -147,11 +177,11 @@ impl HeldPictureDecoder {
         let times = packets
             .iter()
             .filter_map(|packet| packet.get_presentation_micros());
-        let held_count = times.filter(|&time| self.is_held(time)).count() as u32;
+        let held_count = times.filter(|&time| self.is_held(time)).count();
         let Some(first_packet) = packets.first().filter(|packet| packet.is_keyframe) else {
             return Ok(());
         };
-        if held_count > MAX_HELD_PACKET_COUNTS[Track::Picture as usize] {
+        if held_count > MAX_HELD_COUNT {
             // The stream's decoder is still at work.
             self.check_time = Some(self.output.shared.sink.read_time() + REST_DURATION);
             return Ok(());
@@ -169,13 +199,17 @@ impl HeldPictureDecoder {
         file.rewind()?;
         let is_strict = self.provisional_packet.is_some();
         let arguments = build_track_arguments(format.container, format.is_framed, is_strict);
-        let newest_frame = Arc::<Mutex<Option<Frame>>>::default();
-        let (thread_frame, kind) = (newest_frame.clone(), self.output.kind);
+        let frames = Arc::<Mutex<VecDeque<Frame>>>::default();
+        let (thread_frames, kind) = (frames.clone(), self.output.kind);
         let decoder = Decoder::spawn(arguments, file.into(), kind.into(), move |mut frame| {
             frame.time_micros += origin_micros;
-            *lock_mutex(&thread_frame) = Some(frame);
+            let mut frames = lock_mutex(&thread_frames);
+            frames.push_back(frame);
+            if frames.len() > held_count {
+                frames.pop_front();
+            }
         })?;
-        self.process = Some((decoder, newest_frame));
+        self.process = Some((decoder, frames));
         Ok(())
     }
 }

@@ -22,15 +22,15 @@ const PAUSE_FACTOR: u32 = 3;
 /// The pause that is assumed while a sender's first picture may be all that it has sent.
 const INITIAL_PAUSE: Duration = Duration::from_secs(2);
 const FIRST_BURST_DURATION: Duration = Duration::from_millis(100);
-/// A sender's pauses are forgotten when it has had none for this long.
+/// A pause is forgotten when the sender has gone on for this long after it.
 const PAUSE_WINDOW: Duration = Duration::from_secs(10);
 
 struct Sender {
     address: SocketAddr,
     first_time: LocalTime,
     last_time: LocalTime,
-    /// The longest recent pause, and the end of the newest.
-    pause: Option<(Duration, LocalTime)>,
+    /// The length and the end of each pause in the window before `last_time`.
+    pauses: Vec<(Duration, LocalTime)>,
 }
 
 impl Sender {
@@ -39,21 +39,21 @@ impl Sender {
             address,
             first_time: now,
             last_time: now,
-            pause: None,
+            pauses: Vec::new(),
         }
     }
 
     fn record_datagram(&mut self, now: LocalTime) {
         let pause = now - std::mem::replace(&mut self.last_time, now);
         if pause * PAUSE_FACTOR > MIN_TAKEOVER_TIMEOUT {
-            self.pause = Some((self.pause.map_or(pause, |old| pause.max(old.0)), now));
+            self.pauses.push((pause, now));
         }
-        self.pause.take_if(|(_, time)| now - *time > PAUSE_WINDOW);
+        self.pauses.retain(|&(_, time)| now - time <= PAUSE_WINDOW);
     }
 
     fn has_stopped(&self, now: LocalTime) -> bool {
-        let pause = match self.pause {
-            Some((pause, _)) => pause,
+        let pause = match self.pauses.iter().max() {
+            Some(&(pause, _)) => pause,
             None if self.last_time - self.first_time < FIRST_BURST_DURATION => INITIAL_PAUSE,
             None => Duration::ZERO,
         };
@@ -174,5 +174,21 @@ impl UdpReceiver {
             splitter.push_stored_bytes(arrival_time, &datagram);
         }
         self.sender = Some(sender);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_old_pause_does_not_delay_a_takeover() {
+        let get_time = |time_ms: i64| LocalTime::from_micros(time_ms * 1000);
+        let mut sender = Sender::new(([127, 0, 0, 1], 1).into(), get_time(0));
+        for time_ms in (10_000..=30_000).step_by(500) {
+            sender.record_datagram(get_time(time_ms));
+        }
+        assert!(!sender.has_stopped(get_time(31_000)));
+        assert!(sender.has_stopped(get_time(31_500)));
     }
 }

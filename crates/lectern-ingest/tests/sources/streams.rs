@@ -153,3 +153,16 @@ fn sound_that_arrived_before_its_selection_is_not_delivered() {
     let level = recorder.get_peak_level();
     assert!(level < 0.01, "{level}");
 }
+
+#[test]
+fn a_slow_stream_with_b_frames_loses_no_picture() {
+    let (_ingest, recorder, sender) = start_udp_screen();
+    let source = describe_gray_source(1, "60+20*N");
+    let options = "-frames:v 5 -c:v libx264 -sc_threshold 0 -b_strategy 0 -qp 10 -f mpegts";
+    for picture in split_pictures(&encode_bytes(&format!("{source} {options}"))) {
+        sender.send_bytes(&picture);
+        std::thread::sleep(Duration::from_secs(1));
+    }
+    recorder.wait_for_level(140);
+    assert_eq!(recorder.list_levels().len(), 5);
+}

@@ -115,9 +115,14 @@ impl RtpInput {
             frames.drain(..index);
         }
         self.needs_keyframe &= frames.iter().all(|frame| frame.reference_distance != 0);
+        let is_chain_short = self.is_chain_short();
         let is_chain_due = self.is_stored_chain_due(now);
         let frames = match (grant, &mut self.chain_encoder) {
             (None, _) => return Vec::new(),
+            (_, Some(encoder)) if encoder.has_failed_at_start() && is_chain_short => {
+                self.chain_encoder = None;
+                self.screen_chain.clone()
+            }
             (_, Some(encoder)) => encoder.exchange_frames(now, frames),
             _ if is_chain_due => self.start_stored_chain(now),
             _ => return frames,
@@ -129,10 +134,26 @@ impl RtpInput {
         frames.into_iter().map(set_time).collect()
     }
 
+    /// Returns whether no picture of the stored chain left the screen long before its newest arrived.
+    /// Such a chain is sent as it is if the station cannot decode it.
+    fn is_chain_short(&self) -> bool {
+        let ends = self.screen_chain.get(1).zip(self.screen_chain.last());
+        ends.is_some_and(|(second, last)| {
+            last.capture_time - second.capture_time <= MAX_REPLACED_AGE
+        })
+    }
+
     /// Returns the stored chain, unless it has a picture older than [`MAX_REPLACED_AGE`] allows.
     fn start_stored_chain(&mut self, now: LocalTime) -> Vec<InputFrame> {
         let replacement_time = self.screen_chain.get(1).map(|frame| frame.capture_time);
-        if replacement_time.is_none_or(|time| self.grant_start_time - time <= MAX_REPLACED_AGE) {
+        // The station's decoder does not put B-frames in order.
+        let is_reordered = self
+            .screen_chain
+            .windows(2)
+            .any(|pair| (pair[1].rtp_timestamp.wrapping_sub(pair[0].rtp_timestamp) as i32) < 0);
+        if replacement_time.is_none_or(|time| self.grant_start_time - time <= MAX_REPLACED_AGE)
+            || is_reordered && self.is_chain_short()
+        {
             self.needs_keyframe = false;
             return self.screen_chain.clone();
         }

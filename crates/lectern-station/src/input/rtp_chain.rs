@@ -17,6 +17,7 @@ pub(super) struct ChainEncoder {
     input: Sender<InputFrame>,
     output: Receiver<Result<InputFrame, CodecError>>,
     pending_count: usize,
+    has_output: bool,
     poll_time: LocalTime,
     /// Why no more frames are returned.
     pub failure: Option<CodecError>,
@@ -41,6 +42,7 @@ impl ChainEncoder {
             input,
             output,
             pending_count: 1,
+            has_output: false,
             poll_time: now,
             failure: None,
         })
@@ -48,18 +50,30 @@ impl ChainEncoder {
 
     /// Takes the next `frames` of the chain, and returns those that have been encoded.
     pub fn exchange_frames(&mut self, now: LocalTime, frames: Vec<InputFrame>) -> Vec<InputFrame> {
+        if self.failure.is_some() {
+            self.pending_count = 0;
+            return Vec::new();
+        }
         for frame in frames {
             self.pending_count += usize::from(self.input.send(frame).is_ok());
         }
         self.poll_time = now;
-        let results = self.output.try_iter().inspect(|_| self.pending_count -= 1);
+        let results = self.output.try_iter();
         let frames =
             results.filter_map(|result| result.map_err(|error| self.failure = Some(error)).ok());
-        frames.collect()
+        let frames = Vec::from_iter(frames);
+        self.pending_count -= frames.len();
+        self.has_output |= !frames.is_empty();
+        frames
     }
 
+    pub fn has_failed_at_start(&self) -> bool {
+        self.failure.is_some() && !self.has_output
+    }
+
+    /// The call that learns of a failure is followed by one more, which can act on it.
     pub fn poll_timeout(&self) -> Option<LocalTime> {
-        (self.pending_count > 0 && self.failure.is_none()).then(|| self.poll_time + POLL_INTERVAL)
+        (self.pending_count > 0).then(|| self.poll_time + POLL_INTERVAL)
     }
 }
 
