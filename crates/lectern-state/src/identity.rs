@@ -61,6 +61,11 @@ impl Identity {
         })
     }
 
+    /// Returns whether this station has heard a later presenter than that of the seminar `id` at `rank`.
+    pub(crate) fn is_later_than(&self, id: SeminarId, rank: u32) -> bool {
+        self.current.is_some_and(|(_, own)| rank < own.rank) || self.ended_id == Some(id)
+    }
+
     /// Compares the own, running seminar with one that has another ID and the given `lineage`.
     pub(crate) fn find_succession(&self, lineage: SeminarLineage) -> Succession {
         // The rank is the presenter's wall clock, which is a second opinion.
@@ -74,8 +79,7 @@ impl Identity {
             return Succession::Continued;
         };
         let is_continued = match self.includes_id(predecessor.id) {
-            // This station has heard a later presenter than the other one has.
-            _ if predecessor.rank < own.rank => true,
+            _ if self.is_later_than(predecessor.id, predecessor.rank) => true,
             true => !predecessor.is_ended && !self.has_idle_gap,
             false => predecessor.rank == own.rank,
         };

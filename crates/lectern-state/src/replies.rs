@@ -13,12 +13,15 @@ use crate::submission::{MAX_LIST_BYTES, take_bytes};
 
 /// The removals that a station remembers, so that a stale copy does not bring a reply back.
 const MAX_REMOVED_COUNT: usize = 5 * MAX_REPLY_COUNT;
+const MAX_EVICTED_COUNT: usize = 25 * MAX_REPLY_COUNT;
 
 #[derive(Debug, Default)]
 pub(crate) struct Replies {
     pub replies: Arc<[Reply]>,
     /// The questions whose replies a user removed by ending their seminar, oldest first.
     pub removed_ids: Vec<QuestionId>,
+    /// The questions whose replies have left the list for newer ones, oldest first.
+    evicted_ids: Vec<QuestionId>,
     /// The list of another station that presents, once it is known.
     announced_replies: Option<Arc<[Reply]>>,
     /// The removals that this station announces as the presenter, because a station lacked them.
@@ -41,7 +44,11 @@ impl Replies {
         };
         if self.announced_replies != announced_replies {
             self.announced_replies = announced_replies.clone();
-            self.replies = self.merge_lists(&announced_replies.unwrap_or_default(), &self.replies);
+            // A stale presenter's list starts with replies that are older than all of the own ones.
+            let announced_replies = announced_replies.unwrap_or_default();
+            let is_evicted = |reply: &&Reply| self.evicted_ids.contains(&reply.question.id);
+            let evicted_count = announced_replies.iter().take_while(is_evicted).count();
+            self.advance_list(self.merge_lists(&announced_replies[evicted_count..], &self.replies));
         }
     }
 
@@ -56,7 +63,7 @@ impl Replies {
 
     /// Empties the list without recording a removal, and returns it.
     pub(crate) fn take_replies(&mut self) -> Arc<[Reply]> {
-        self.announced_replies = None;
+        (self.announced_replies, self.evicted_ids) = Default::default();
         std::mem::take(&mut self.replies)
     }
 
@@ -77,7 +84,7 @@ impl Replies {
         replies.retain(|old| !old.question.id.is_same_question(reply.question.id));
         self.removed_ids.retain(|&id| id != reply.question.id);
         replies.push(reply);
-        self.replies = self.merge_lists(&replies, &[]);
+        self.advance_list(self.merge_lists(&replies, &[]));
     }
 
     /// Merges a station's `changes`. Only the presenter calls this.
@@ -126,6 +133,19 @@ impl Replies {
             next_id: newer_replies.first().map(|reply| reply.question.id),
             removed_ids,
         }
+    }
+
+    fn advance_list(&mut self, replies: Arc<[Reply]>) {
+        let old_replies = std::mem::replace(&mut self.replies, replies);
+        let is_listed = |id| self.replies.iter().any(|reply| reply.question.id == id);
+        let old_ids = old_replies.iter().map(|reply| reply.question.id);
+        let mut ids = append_ids(
+            &self.evicted_ids,
+            &Vec::from_iter(old_ids),
+            MAX_EVICTED_COUNT,
+        );
+        ids.retain(|&id| !is_listed(id));
+        self.evicted_ids = ids;
     }
 
     fn is_orphan(&self, reply: &Reply) -> bool {

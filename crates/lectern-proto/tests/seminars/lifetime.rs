@@ -275,3 +275,78 @@ fn campus_that_is_paused_while_its_seminar_times_out_brings_nothing() {
     network.advance_s(20);
     network.assert_shown(&[], &[], None);
 }
+
+#[test]
+fn presenter_that_returns_with_its_ended_seminar_deletes_nothing_of_the_next() {
+    let mut network = Network::start();
+    network.run_chair_command(LECTURER, SetSeminarEnded(true));
+    network.stop_station(LECTURER);
+    network.take_role(SUCCESSOR);
+    network.open_poll(SUCCESSOR);
+    network.ask_question(CAMPUS, "Why?");
+    network.stop_station(SUCCESSOR);
+    network.start_station(LECTURER);
+    network.take_role(LECTURER);
+    assert_eq!(network.hosts[CAMPUS].view.questions.len(), 1);
+    network.run_chair_command(LECTURER, SetSeminarEnded(false));
+    network.advance_s(10);
+    network.assert_shown(&["Why?"], &[], Some(PollPhase::Open));
+}
+
+#[test]
+fn former_presenter_starts_a_seminar_after_another_has_ended_its_own() {
+    let mut network = Network::start();
+    network.stop_station(LECTURER);
+    network.start_station(LECTURER);
+    network.take_role(SUCCESSOR);
+    network.run_chair_command(SUCCESSOR, SetSeminarEnded(true));
+    network.run_command(SUCCESSOR, Command::ReleaseFloor);
+    network.take_role(LECTURER);
+    assert!(!network.hosts[CAMPUS].view.seminar.is_over);
+}
+
+#[test]
+fn idle_time_counts_through_a_restart() {
+    let mut network = Network::start_with_entries();
+    network.hosts[CAMPUS].is_downlink_cut = true;
+    network.run_command(LECTURER, Command::ReleaseFloor);
+    network.hosts[CAMPUS].is_downlink_cut = false;
+    network.advance_s(25);
+    network.run_command(CAMPUS, Command::SetDescription("Stored".into()));
+    network.start_station(CAMPUS);
+    network.advance_s(12);
+    network.take_role(LECTURER);
+    network.ask_question(CAMPUS, "New?");
+    network.advance_s(10);
+    network.assert_shown(&["New?"], &[], None);
+}
+
+#[test]
+fn backup_of_an_earlier_seminar_adds_nothing_to_a_running_station() {
+    let mut network = Network::start_with_entries();
+    let (content, time) = network.hosts[CAMPUS].disk.clone().unwrap();
+    network.run_command(LECTURER, Command::ReleaseFloor);
+    network.advance_s(50);
+    network.take_role(LECTURER);
+    let now = network.now;
+    network
+        .get_station(CAMPUS)
+        .restore_state(now, &content, now - time)
+        .unwrap();
+    network.advance_s(10);
+    network.assert_shown(&[], &[], None);
+}
+
+#[test]
+fn seminar_that_a_stale_presenter_continues_is_not_reported_as_ended() {
+    let mut network = Network::start();
+    network.hosts[SUCCESSOR].is_downlink_cut = true;
+    for is_ended in [true, false] {
+        network.run_chair_command(LECTURER, SetSeminarEnded(is_ended));
+    }
+    network.stop_station(LECTURER);
+    network.hosts[SUCCESSOR].is_downlink_cut = false;
+    network.take_role(SUCCESSOR);
+    let status = network.hosts[CAMPUS].view.seminar;
+    assert!(status.ended_id.is_none_or(|id| !status.is_running(id)));
+}

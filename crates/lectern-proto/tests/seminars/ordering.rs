@@ -43,7 +43,7 @@ fn campus_returns_the_dismissal_that_a_successor_missed() {
 
 #[test]
 fn campus_returns_the_replies_that_a_successor_missed_in_order() {
-    for (known_count, missed_count) in [(0, 1), (3, 2), (20, 1), (18, 6)] {
+    for (known_count, missed_count) in [(0, 1), (3, 2), (20, 1), (18, 6), (10, 20)] {
         let texts =
             Vec::from_iter((0..=known_count + missed_count).map(|index| format!("{index:500}")));
         let mut network = Network::start();
@@ -55,7 +55,7 @@ fn campus_returns_the_replies_that_a_successor_missed_in_order() {
                 network.reply_to_question(LECTURER, CAMPUS, text);
             }
         });
-        network.advance_s(30);
+        network.advance_s(90);
         network.reply_to_question(SUCCESSOR, CAMPUS, texts.last().unwrap());
         network.advance_s(10);
         let expected = texts[texts.len().saturating_sub(20)..]

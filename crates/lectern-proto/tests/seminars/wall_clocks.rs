@@ -107,3 +107,20 @@ fn known_issue_poll_of_a_slow_clock_yields_to_an_older_one_after_its_role_has_en
         network.take_role(SUCCESSOR);
     });
 }
+
+#[test]
+fn seminar_of_a_slow_clock_continues_under_a_presenter_that_missed_it() {
+    let mut network = Network::start();
+    network.stop_station(SUCCESSOR);
+    network.run_chair_command(LECTURER, ChairCommand::SetSeminarEnded(true));
+    network.run_command(LECTURER, Command::ReleaseFloor);
+    network.stop_station(LECTURER);
+    reboot_station(&mut network, SUCCESSOR, -HOUR_S);
+    network.take_role(SUCCESSOR);
+    network.ask_question(CAMPUS, "Why?");
+    network.stop_station(SUCCESSOR);
+    network.start_station(LECTURER);
+    network.take_role(LECTURER);
+    network.advance_s(10);
+    network.assert_shown(&["Why?"], &[], None);
+}

@@ -5,8 +5,8 @@
 
 use std::sync::Arc;
 
-use lectern_types::{GrantId, SeminarStatus};
-use lectern_wire::state::{ExpiredSeminar, SeminarLineage, SeminarTag};
+use lectern_types::{GrantId, SeminarId, SeminarStatus};
+use lectern_wire::state::{Directives, ExpiredSeminar, SeminarLineage, SeminarTag};
 
 use super::Seminar;
 use crate::expiry::Expiry;
@@ -70,7 +70,7 @@ impl Seminar {
             self.identity.current = Some(self.identity.build_successor(self.is_ended));
             self.start_seminar();
         }
-        if is_seminar_new || is_role_new {
+        if is_seminar_new || is_role_new && !self.chair.directives.is_ended {
             self.identity.raise_rank(unix_time_s);
         }
         (
@@ -103,11 +103,27 @@ impl Seminar {
         }
     }
 
+    /// Returns whether `directives` announce an end that preceded the running seminar.
+    pub(super) fn is_stale_end(&self, directives: &Directives) -> bool {
+        directives.is_ended
+            && self.is_running()
+            && (directives.seminar.zip(directives.lineage))
+                .is_some_and(|(tag, lineage)| self.identity.is_later_than(tag.id, lineage.rank))
+    }
+
+    fn is_announced(&self, tag: SeminarTag) -> bool {
+        (self.identity.iter_ids()).any(|id| id == tag.id || Some(id) == tag.continued_id)
+    }
+
     /// Follows the seminar of the presenter `grant`, whose directives have been adopted.
     pub(super) fn follow_announced_identity(&mut self, grant: GrantId) {
         let heard = self.directives.order.map(|order| (grant, order.end_count));
         let previous = std::mem::replace(&mut self.heard_end_count, heard);
         if let Some(identity) = self.directives.seminar.zip(self.directives.lineage) {
+            // The end of another seminar removes nothing of the own one.
+            if self.directives.is_ended && self.is_running() && !self.is_announced(identity.0) {
+                self.hide_seminar();
+            }
             self.follow_identity(identity);
         } else {
             // A presenter of release 0.4.0 names no seminar, but counts those that it has ended.
@@ -116,8 +132,17 @@ impl Seminar {
                 self.hide_seminar();
             }
             if !(self.is_running() || self.is_ended && self.directives.is_ended) {
-                let identity = self.identity.build_successor(self.is_ended);
-                self.follow_identity(identity);
+                // Every process that hears this grant derives the same ID.
+                let end_count = heard.map_or(0, |(_, count)| count.into());
+                let tag = SeminarTag {
+                    id: SeminarId((grant.nonce as u32).wrapping_add(end_count)),
+                    continued_id: None,
+                };
+                let lineage = SeminarLineage {
+                    rank: self.polls.unix_time_s,
+                    predecessor: None,
+                };
+                self.follow_identity((tag, lineage));
             }
         }
         // The presenter missed the end.
@@ -131,7 +156,7 @@ impl Seminar {
     pub(super) fn follow_identity(&mut self, identity: (SeminarTag, SeminarLineage)) {
         let (tag, lineage) = identity;
         let is_announced = |id| id == tag.id || Some(id) == tag.continued_id;
-        if self.is_running() && !self.identity.iter_ids().any(is_announced) {
+        if self.is_running() && !self.is_announced(tag) {
             match self.identity.find_succession(lineage) {
                 Succession::Continued => {}
                 Succession::Expired => self.hide_seminar(),
@@ -159,7 +184,8 @@ impl Seminar {
             .map(|predecessor| predecessor.id)
             .filter(|&id| !self.identity.includes_id(id));
         if !self.is_ended {
-            self.identity.ended_id = ended_id.or(self.identity.ended_id);
+            self.identity.ended_id =
+                (ended_id.or(self.identity.ended_id)).filter(|&id| !self.identity.includes_id(id));
         }
         if self.is_running() && self.expired.ids.iter().copied().any(is_announced) {
             self.reopen_expired_seminar();

@@ -65,6 +65,8 @@ pub(crate) struct Seminar {
     /// The number of times that `is_over` was set.
     end_count: u32,
     is_presenting: bool,
+    /// Whether the presenter announces the end of an earlier seminar, and so takes no submission.
+    pub has_stale_presenter: bool,
     /// The presenter whose queue `questions` holds.
     pub queue_author: Option<GrantId>,
     /// The last presenter that was heard, and the number of seminars that it had ended.
@@ -90,6 +92,7 @@ impl Seminar {
             is_over: false,
             end_count: 0,
             is_presenting: false,
+            has_stale_presenter: false,
             queue_author: None,
             heard_end_count: None,
         }
@@ -252,10 +255,14 @@ impl Seminar {
         self.title.handle_role_loss();
         self.is_presenting = false;
         self.undo_history = UndoHistory::default();
-        self.directives = Directives::default();
+        (self.directives, self.has_stale_presenter) = Default::default();
         let Some((grant, announcement)) = presenter else {
             return;
         };
+        self.has_stale_presenter = self.is_stale_end(&announcement.summary.directives);
+        if self.has_stale_presenter {
+            return;
+        }
         self.directives = announcement.summary.directives;
         self.follow_announced_identity(grant);
         // Only the change acts, since a later queue may arrive before the next summary.

@@ -8,7 +8,7 @@ use crate::expiry::Expiry;
 
 impl Seminar {
     /// Returns the part of the stored state that belongs to the seminar.
-    pub(crate) fn build_stored_state(&self) -> StoredState {
+    pub(crate) fn build_stored_state(&self, has_speaker: bool) -> StoredState {
         let items = [
             Item::Title(self.title.text.clone()),
             Item::Replies(self.replies.replies.clone()),
@@ -26,6 +26,7 @@ impl Seminar {
                 merged_ids: self.identity.merged_ids.clone(),
                 ended_id: self.identity.ended_id,
                 has_idle_gap: self.identity.has_idle_gap,
+                has_speaker,
                 expired: self.expired.clone(),
                 waiting_ids: self.questions.waiting_ids.clone(),
                 removed_reply_ids: self.replies.removed_ids.clone(),
@@ -34,14 +35,10 @@ impl Seminar {
         }
     }
 
-    /// Returns what a file of release 0.4.0 from `unix_time_s` lacks. Its entries get an ID of their own.
-    pub(crate) fn build_migrated_seminar(
-        &mut self,
-        state: &StoredState,
-        unix_time_s: u32,
-    ) -> StoredSeminar {
+    /// Returns what a file of release 0.4.0 lacks. Its entries get an ID of their own.
+    pub(crate) fn build_migrated_seminar(&mut self, state: &StoredState) -> StoredSeminar {
         let (tag, mut lineage) = self.identity.build_successor(false);
-        (lineage.rank, lineage.predecessor) = (unix_time_s, None);
+        (lineage.rank, lineage.predecessor) = (0, None);
         let own_questions = state.questions.own_questions.iter();
         let unsent_questions = own_questions.filter(|own| own.status == QuestionStatus::Sending);
         StoredSeminar {
@@ -79,6 +76,14 @@ impl Seminar {
         }
         match self.identity.current {
             Some(identity) => {
+                // This process has seen a seminar end, so a stored one with another ID is over.
+                let is_own = stored
+                    .identity
+                    .iter_ids()
+                    .any(|id| self.identity.includes_id(id));
+                if self.end_count > 0 && !is_own && stored.is_running() {
+                    stored.hide_seminar();
+                }
                 stored.follow_identity(identity);
                 if self.is_ended {
                     stored.end_seminar();

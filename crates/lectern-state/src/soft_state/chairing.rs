@@ -102,6 +102,11 @@ impl SoftState {
             let grant = self.get_presenter_announcement().map(|(grant, _)| grant);
             let announcement = grant.and_then(|grant| find_announcement(&self.collectors, grant));
             self.seminar.follow_presenter(grant.zip(announcement));
+            // The role that another presenter has ended the seminar in is no longer this station's.
+            (self.interrupted_role).take_if(|role| {
+                self.seminar.directives.is_ended
+                    && grant.is_some_and(|grant| grant.nonce != role.nonce)
+            });
             return None;
         }
         self.resume_interrupted_role(now);

@@ -58,7 +58,7 @@ pub struct SoftState {
     unexpired_write_time_s: Option<u32>,
     storage: Storage,
     interrupted_role: Option<InterruptedRole>,
-    /// The role that an earlier process held under a resumable grant, until this one presents.
+    /// The role that an earlier process held under a resumable grant, until this one presents under another.
     resumed_role: Option<RoleCheckpoint>,
     /// The local time at which the wall clock read 0.
     unix_epoch: LocalTime,
@@ -66,7 +66,7 @@ pub struct SoftState {
     first_presenter_time: Option<LocalTime>,
     /// When this station last sent or heard a presenter's summary, or named a new presenter.
     last_presenter_time: LocalTime,
-    /// When this station last sent or heard a speaker's state.
+    /// When this station last heard a speaker's state, which may be its own echo.
     last_speaker_time: LocalTime,
     /// The hash of the own focus areas, once they have been set.
     focus_hash: Option<u64>,
@@ -225,9 +225,6 @@ impl SoftState {
 
     /// Returns the body of a state packet that is due.
     pub fn poll_body(&mut self, now: LocalTime) -> Option<Vec<u8>> {
-        if !self.is_file_only {
-            self.record_speaker(now);
-        }
         if self.is_presenter() {
             self.last_presenter_time = now;
         }

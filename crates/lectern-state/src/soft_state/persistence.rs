@@ -72,6 +72,12 @@ impl SoftState {
             });
         let expiry = timers.poll_expiry(stop_time);
         self.unexpired_write_time_s = write_time_s.filter(|_| expiry.is_none());
+        let has_speaker = state
+            .seminar
+            .as_ref()
+            .is_some_and(|seminar| seminar.has_speaker);
+        let vacancy = state.vacancy.filter(|_| !has_speaker).unwrap_or_default();
+        let speaker_time = store_time - vacancy.duration;
         let stored_id = state
             .seminar
             .as_ref()
@@ -80,18 +86,16 @@ impl SoftState {
         if self.first_presenter_time.is_none()
             && (own_id.is_none() || own_id == stored_id || expiry.is_none())
         {
-            (self.expiry_timers, self.last_speaker_time) = (timers, store_time);
+            (self.expiry_timers, self.last_speaker_time) = (timers, speaker_time);
             // An earlier call took the same state for newer than it is.
             if let Some(expiry) = expiry.filter(|_| own_id.is_some() && self.resumed_role.is_none())
             {
                 self.seminar.handle_expiry(expiry);
             }
         }
-        let mut stored_seminar = state.seminar.take().unwrap_or_else(|| {
-            let unix_time_s = u32::try_from((store_time - self.unix_epoch).as_secs());
-            (self.seminar).build_migrated_seminar(&state, unix_time_s.unwrap_or(u32::MAX))
-        });
-        stored_seminar.has_idle_gap |= stop_time - store_time >= END_TIMEOUT;
+        let mut stored_seminar =
+            (state.seminar.take()).unwrap_or_else(|| self.seminar.build_migrated_seminar(&state));
+        stored_seminar.has_idle_gap |= stop_time - speaker_time >= END_TIMEOUT;
         state.seminar = Some(stored_seminar);
         let mut focus_items = Vec::new();
         for item in &state.items {
@@ -181,7 +185,7 @@ impl SoftState {
     }
 
     fn build_snapshot(&self) -> Snapshot {
-        let mut state = self.seminar.build_stored_state();
+        let mut state = self.seminar.build_stored_state(!self.is_channel_idle());
         let interrupted_role = self.interrupted_role.as_ref();
         let focus_items = interrupted_role
             .into_iter()

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use lectern_types::{GrantId, LocalTime, PollId, QuestionId};
-use lectern_wire::state::{Item, SeminarLineage, SeminarTag};
+use lectern_wire::state::{Item, ItemKind, SeminarLineage, SeminarTag};
 use serde::{Deserialize, Serialize};
 
 use super::SoftState;
@@ -25,12 +25,15 @@ pub(super) struct RoleCheckpoint {
     grant: GrantId,
     identity: (SeminarTag, SeminarLineage),
     title: Arc<str>,
+    is_title_new: bool,
     focus_hash: Option<u64>,
     is_ended: bool,
     called_id: Option<QuestionId>,
     countdowns: Countdowns,
     /// The poll that it opened in this role.
     opened_poll_id: Option<PollId>,
+    /// Whether the next process has presented with it.
+    is_applied: bool,
 }
 
 /// A presenter role that ended without its user's decision.
@@ -62,11 +65,13 @@ impl SoftState {
             grant: self.floor.floor_status.grant()?,
             identity: announced.seminar.zip(announced.lineage)?,
             title: self.seminar.title.text.clone(),
+            is_title_new: self.seminar.title.is_new,
             focus_hash: self.focus_hash,
             is_ended: chair.directives.is_ended,
             called_id: chair.directives.called_id,
             countdowns: chair.countdowns,
             opened_poll_id: self.seminar.polls.get_opened_id(),
+            is_applied: false,
         })
     }
 
@@ -87,20 +92,25 @@ impl SoftState {
         let (interrupted_role, chair) = (self.interrupted_role.take(), &mut self.seminar.chair);
         chair.directives.is_ended |= interrupted_role.is_some() && self.seminar.is_ended;
         let grant = self.floor.floor_status.grant();
-        let Some(role) = self
-            .resumed_role
-            .take()
-            .filter(|role| Some(role.grant) == grant)
-        else {
+        self.resumed_role.take_if(|role| Some(role.grant) != grant);
+        let Some(role) = &mut self.resumed_role else {
             return;
         };
-        chair.directives.is_ended |= role.is_ended;
-        (chair.directives.called_id, chair.countdowns) = (role.called_id, role.countdowns);
-        self.seminar.polls.resume_opened_poll(role.opened_poll_id);
-        // An old disk has other focus areas than the grant announced last.
+        if !std::mem::replace(&mut role.is_applied, true) {
+            chair.directives.is_ended |= role.is_ended;
+            (chair.directives.called_id, chair.countdowns) = (role.called_id, role.countdowns);
+            self.seminar.title.is_new |= role.is_title_new;
+            self.seminar.polls.resume_opened_poll(role.opened_poll_id);
+        }
+        // The disk may be read later. An old one has other focus areas than the grant announced last.
         if let Some(InterruptedRole { focus_items, .. }) = interrupted_role
             && let Ok(items) = <[Item; 2]>::try_from(focus_items)
             && role.focus_hash == Some(hash_focus_items(&items))
+            && self
+                .announcer
+                .announcement()
+                .get_item(ItemKind::Rectangles)
+                .is_none()
         {
             self.announce_focus(now, items);
         }

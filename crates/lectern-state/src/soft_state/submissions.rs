@@ -98,7 +98,7 @@ impl SoftState {
     }
 
     fn may_submit(&self) -> bool {
-        self.has_used_channel && self.floor.presenter.is_some()
+        self.has_used_channel && self.floor.presenter.is_some() && !self.seminar.has_stale_presenter
     }
 
     fn build_submissions(&self, questions: QuestionList) -> [Item; 5] {

@@ -73,6 +73,8 @@ pub struct StoredSeminar {
     pub ended_id: Option<SeminarId>,
     /// Whether this station has heard no speaker for 45 s since it last heard a presenter.
     pub has_idle_gap: bool,
+    /// Whether a speaker is on air.
+    pub has_speaker: bool,
     /// The seminar that a timer ended last.
     pub expired: ExpiredSeminar,
     /// The own questions that were asked without a presenter, and so belong to no seminar yet.
@@ -244,6 +246,7 @@ fn write_seminar(bytes: &mut Vec<u8>, seminar: &StoredSeminar) {
     bytes.put_u8(seminar.expired.is_slot_reserved.into());
     write_option(bytes, seminar.ended_id, write_seminar_id);
     bytes.put_u8(seminar.has_idle_gap.into());
+    bytes.put_u8(seminar.has_speaker.into());
     write_ids(bytes, &seminar.waiting_ids);
     write_ids(bytes, &seminar.removed_reply_ids);
     write_list(
@@ -267,6 +270,7 @@ fn read_seminar(reader: &mut Reader<'_>) -> Result<StoredSeminar, ParseError> {
         },
         ended_id: read_option(reader, read_seminar_id)?,
         has_idle_gap: read_flag(reader)?,
+        has_speaker: read_flag(reader)?,
         waiting_ids: read_ids(reader, MAX_LIST_LENGTH)?,
         removed_reply_ids: read_ids(reader, MAX_LIST_LENGTH)?,
         replaced_title_checksums: read_list(reader, MAX_LIST_LENGTH, |reader| reader.read_u32())?,
