@@ -250,3 +250,22 @@ fn resumed_presenter_keeps_its_call_and_its_request() {
     assert_eq!(network.hosts[CAMPUS].view.chair.called_id, Some(id));
     assert!(network.hosts[SUCCESSOR].view.chair.own_countdown.is_some());
 }
+
+#[test]
+fn withdrawal_that_a_restart_left_unsent_is_shown_and_can_be_repeated() {
+    let mut network = Network::start();
+    network.ask_question(CAMPUS, "Why?");
+    let id = network.hosts[CAMPUS].view.questions[0].id;
+    network
+        .submit_command(CAMPUS, Command::DismissQuestion(id))
+        .unwrap();
+    network.advance_ms(1);
+    network.start_station(CAMPUS);
+    network.advance_s(3);
+    assert_eq!(
+        network.hosts[CAMPUS].view.own_questions[0].status,
+        QuestionStatus::Queued
+    );
+    network.run_command(CAMPUS, Command::DismissQuestion(id));
+    network.assert_shown(&[], &[], None);
+}

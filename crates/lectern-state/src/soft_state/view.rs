@@ -95,11 +95,24 @@ impl SoftState {
             let is_stored = stored_ids
                 .iter()
                 .any(|id| id.is_same_question(own.question.id));
+            let is_listed = self
+                .seminar
+                .questions
+                .shown_questions()
+                .contains(&own.question);
             own.status = match own.status {
                 QuestionStatus::Queued if !is_stored && self.has_used_channel => {
                     QuestionStatus::Sending
                 }
                 QuestionStatus::Sending if !self.has_used_channel => QuestionStatus::Stored,
+                // A withdrawal from before a restart is not sent until the user uses the channel.
+                QuestionStatus::Dismissed
+                    if !self.has_used_channel
+                        && is_listed
+                        && !self.student_withdrawal_ids.contains(&own.question.id) =>
+                {
+                    QuestionStatus::Queued
+                }
                 status => status,
             };
         }

@@ -306,3 +306,39 @@ fn counted_answer_is_never_shown_as_missed() {
     }
     assert!((1..=150).all(|index| get_status(&network, index) == Some(AnswerStatus::Counted)));
 }
+
+#[test]
+fn new_station_s_answer_is_acknowledged_beside_the_largest_tally_in_the_smallest_slot() {
+    let mut network = Network::new(1021);
+    network.stations[0].set_slot_rate(2500);
+    for index in 1..=1020 {
+        let seed = (index as u64) << 32;
+        network.stations[index] = SoftState::new(format!("{index:064}").into(), network.now, seed);
+    }
+    grant_slots(&mut network, &[0]);
+    network.run_chair_command(0, build_opening(&["1", "2", "3", "4", "5", "6", "7", "8"]));
+    let id = network.views[0].poll.as_ref().unwrap().id;
+    for index in 1..=1020 {
+        if network.stations[index]
+            .answer_poll(network.now, id, &[1; 8])
+            .is_ok()
+        {
+            deliver_bodies(&mut network, index);
+        }
+    }
+    network.stations.truncate(2);
+    network.advance_ms(120_000);
+    restart_station(&mut network, 1, "new station");
+    grant_slots(&mut network, &[0]);
+    network.stations[1]
+        .answer_poll(network.now, id, &[1; 8])
+        .unwrap();
+    deliver_bodies(&mut network, 1);
+    network.advance_ms(25_000);
+    let status = get_status(&network, 1);
+    assert_eq!(
+        status,
+        Some(AnswerStatus::Counted),
+        "the answer is not acknowledged within 25 s"
+    );
+}

@@ -92,10 +92,11 @@ impl Truth {
         for (index, sender) in senders.iter().enumerate().rev() {
             implied::add_stored_commands(&mut run, index, sender);
         }
+        let [reported_grants, duplicate_grants] = resumption::list_reported_grants(&run, &senders);
+        resumption::add_resumed_calls(&mut run, &reported_grants);
         for (process, sender) in run.processes.iter_mut().zip(&senders) {
             implied::add_implied_commands(process, sender);
         }
-        let [reported_grants, duplicate_grants] = resumption::list_reported_grants(&run, &senders);
         resumption::add_resumed_commands(&mut run, &senders, &reported_grants);
         let holders = (reported_grants.iter())
             .map(|report| (report.id, report.holder))

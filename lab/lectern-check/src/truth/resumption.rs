@@ -53,6 +53,19 @@ pub fn list_reported_grants(run: &Run, senders: &[Sender]) -> [Vec<ReportedGrant
     [valid, duplicates]
 }
 
+/// Repeats the last call of each process at the start of the next one that resumes its grant.
+pub fn add_resumed_calls(run: &mut Run, reports: &[ReportedGrant]) {
+    for (previous, report) in reports.iter().zip(reports.iter().skip(1)) {
+        let commands = run.processes[previous.holder].commands.iter();
+        let call = commands
+            .map(|entry| entry.command)
+            .rfind(|command| matches!(command, CommandSummary::CallOn(_)));
+        if let Some(call) = call.filter(|_| previous.id == report.id) {
+            insert_command(&mut run.processes[report.holder], report.span.start, call);
+        }
+    }
+}
+
 /// Adds what a resumed role implies: the stored focus areas, and a release if its user did not ask for it.
 pub fn add_resumed_commands(run: &mut Run, senders: &[Sender], reports: &[ReportedGrant]) {
     for chain in reports.chunk_by(|left, right| left.id == right.id) {
