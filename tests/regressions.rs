@@ -1,6 +1,6 @@
 //! The scenarios of `scenarios/regressions`, which random searches found to fail.
 //!
-//! Each file is named after its check and its seed, and does not depend on the generator.
+//! Each file is named after its check and its seed or its trigger, and does not depend on the generator.
 
 mod support;
 
@@ -55,6 +55,11 @@ fn old_disk_does_not_restore_focus_areas_that_the_grant_has_dropped() {
     assert_passes("state_sync-52800647");
 }
 
+#[test]
+fn slide_of_a_holder_without_echoes_is_fresh_after_an_uplink_cut() {
+    assert_passes("screen_freshness-6010210");
+}
+
 /// Defines one test for each scenario that sets a playout delay of 2,000 ms.
 macro_rules! define_refused_delays {
     ($($test_name:ident: $file_name:literal,)*) => {$(
@@ -95,5 +100,5 @@ define_known_issues! {
     known_issue_slot_stays_free_after_a_reserver_dies: "floor_progress-6016234" => 10.0..10.1,
     known_issue_holder_whose_return_a_fade_hid_loses_its_slot: "floor_stability-52800979" => 14.7..14.9,
     known_issue_predecessor_that_holds_again_loses_audio: "media_continuity-41705320" => 29.9..30.0,
-    known_issue_slide_of_a_holder_without_echoes_is_late: "screen_freshness-6010210" => 18.8..18.9,
+    known_issue_holder_exceeds_its_share_of_a_slot_of_800_kbps: "control_budget-capacity-fall" => 12.0..13.0,
 }

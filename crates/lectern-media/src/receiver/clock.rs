@@ -30,7 +30,7 @@ const TOLERATED_UNCERTAINTY: Duration = Duration::from_millis(2);
 const MAX_GAP_NANOS: i64 = 1_000_000_000;
 /// It exceeds the time for which an echo determines the announced channel delay.
 const SETTLING_DURATION: Duration = Duration::from_secs(2);
-/// A stalled path delivers its backlog in less than this.
+/// While a stalled path delivers its backlog, the transit time falls by `STEP_THRESHOLD_NANOS` in less than this.
 const MAX_DRAIN_DURATION: Duration = Duration::from_millis(40);
 
 /// An instant on the sender's clock, in unwrapped 90 kHz ticks.
@@ -87,7 +87,8 @@ pub(super) struct SenderClock {
     lowest: Option<Transit>,
     /// The first of an unbroken series of late packets.
     step: Option<Transit>,
-    first_arrival_time: Option<LocalTime>,
+    /// The arrival and the transit time of the first packet, or of the last that showed a draining backlog.
+    drain_sample: Option<(LocalTime, i64)>,
     /// Whether every packet so far may be of one backlog, so that the error has no bound.
     pub is_provisional: bool,
 }
@@ -108,7 +109,7 @@ impl SenderClock {
             mean_transit_nanos: 0,
             lowest: None,
             step: None,
-            first_arrival_time: None,
+            drain_sample: None,
             is_provisional: true,
         }
     }
@@ -142,9 +143,11 @@ impl SenderClock {
         let send_time = self.unwrap_time(wire_time);
         let nanos = arrival_time.as_micros() * 1000 - send_time.as_nanos();
         let sample = Transit { send_time, nanos };
-        self.is_provisional = self.is_provisional
-            && arrival_time
-                < *self.first_arrival_time.get_or_insert(arrival_time) + MAX_DRAIN_DURATION;
+        if self.is_provisional {
+            (self.drain_sample).take_if(|(_, previous)| nanos < *previous - STEP_THRESHOLD_NANOS);
+            let (drain_time, _) = *self.drain_sample.get_or_insert((arrival_time, nanos));
+            self.is_provisional = arrival_time < drain_time + MAX_DRAIN_DURATION;
+        }
 
         let lowest = self.lowest.get_or_insert(sample);
         let gap_nanos = send_time.as_nanos() - lowest.send_time.as_nanos();

@@ -250,6 +250,23 @@ fn receiver_whose_first_packets_are_a_backlog_plays_no_late_audio() {
     }
 }
 
+#[test]
+fn first_backlog_that_drains_slowly_plays_no_late_audio() {
+    for (stall_ms, interval_micros) in [(200, 1000), (600, 250), (1000, 500), (1000, 1000)] {
+        let mut receiver = MediaReceiver::new(MediaConfig::default().playout_delay, GRANT);
+        let mut now = LocalTime::default() + Duration::from_millis(270 + stall_ms);
+        let mut frame_count = 0;
+        for (send_time, header, body) in create_packets() {
+            now = (now + Duration::from_micros(interval_micros))
+                .max(send_time + Duration::from_millis(270));
+            receiver.handle_packet(now, now, &header, &body).unwrap();
+            frame_count += count_timely_audio(&mut receiver, now);
+        }
+        // The backlog drains at twice its rate or more, so within another `stall_ms`.
+        assert!(frame_count >= 585 - stall_ms as usize / 5, "{frame_count}");
+    }
+}
+
 /// Outputs the due frames of [`create_packets`], asserts that no audio frame is late, and counts those.
 fn count_timely_audio(receiver: &mut MediaReceiver, now: LocalTime) -> usize {
     iter::from_fn(|| receiver.poll_frame(now))
