@@ -1,13 +1,15 @@
 /** @file Firefox ESR, which has no MediaStreamTrackProcessor, as a speaker. */
 
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { join } from "node:path";
 import { test } from "node:test";
 
-import { launchBrowser, openConsole, waitForText } from "./support/browser.js";
+import { launchBrowser, openConsole, waitForScreenSample, waitForText } from "./support/browser.js";
 import { launchFirefox } from "./support/firefox.js";
 import { Network } from "./support/network.js";
 
-test("Firefox sends its microphone and its camera", async (context) => {
+test("Firefox sends its microphone, its camera and a rotated clip", async (context) => {
   const network = await Network.start("clear");
   context.after(() => network.stop());
   const [speakerStation, viewerStation] = [await network.startStation("Namur"), await network.startStation("Mons")];
@@ -22,5 +24,18 @@ test("Firefox sends its microphone and its camera", async (context) => {
   await speaker.locator("#camera").click();
   await waitForText(viewer, ".speaking", "Namur");
   await viewer.waitForFunction(() => window.videoSamples.length > 15);
+
+  // Upright, the clip's barcodes hold its frame number from 1. It is stored upside down.
+  const [storedPath, clipPath] = ["stored.mp4", "clip.mp4"].map((name) => join(network.directory, name));
+  const graph =
+    "color=s=44x1:r=25:d=20,format=gray,geq='255*mod(floor((N+1)/pow(2,X)),2)',scale=352:200:flags=neighbor,hflip";
+  execFileSync("ffmpeg", ["-v", "error", "-f", "lavfi", "-i", graph, "-pix_fmt", "yuv420p", storedPath]);
+  execFileSync("ffmpeg", ["-v", "error", "-i", storedPath, "-c", "copy", "-metadata:s:v", "rotate=180", clipPath]);
+  await (await speaker.$("#clip-file")).uploadFile(clipPath);
+  await waitForScreenSample(viewer, 0, ({ code }) => code === 1);
+  await speaker.$eval("#clip-player", (player) => player.play());
+  await waitForScreenSample(viewer, 0, ({ code }) => code > 100 && code <= 500);
+  const codeCount = await viewer.evaluate(() => new Set(window.screenSamples.map(({ code }) => code)).size);
+  assert.ok(codeCount > 25, `the viewer saw ${codeCount} of the first 100 pictures`);
   assert.equal(await speaker.$eval("#messages", (list) => list.textContent), "");
 });

@@ -193,6 +193,38 @@ describe("the choice of sources", () => {
     assert.deepEqual([own.requested_media, deck.is_replaced_by_capture], [["audio", "screen"], true]);
   });
 
+  it("keeps the devices through a reload beside a second tab, and closes them at that tab's release", async () => {
+    const page = await presentSlides();
+    const secondTab = await lecturer.openTab();
+    // The second tab sees the microphone leave the request before the page is back.
+    await page.goto("about:blank");
+    await lecturer.waitForMedia("screen");
+    await waitForInputToSettle();
+    await page.goto(lecturer.station.url);
+    await lecturer.waitForMedia("audio,screen");
+    await clickButton(secondTab, "Release floor");
+    await page.waitForFunction(() => window.openedTracks.every((track) => track.readyState === "ended"));
+  });
+
+  it("does not switch Room on because another browser shares its screen", async () => {
+    const page = await lecturer.openConsole(SMALL_WINDOW);
+    await clickButton(page, "Room");
+    const laptop = await openConsole(browser, lecturer.station.url);
+    await clickButton(laptop, "Share");
+    await waitForCode(isShare);
+    await clickButton(laptop, "Release floor");
+    await clickButton(page, "Request floor");
+    await lecturer.waitForState(({ own }) => own.requested_media?.includes("audio"));
+    assert.deepEqual((await lecturer.getOwnStatus()).requested_media, ["audio"]);
+    await laptop.close();
+  });
+
+  it("reads a clip while the page's timers are throttled, as those of a hidden tab are", async () => {
+    const page = await presentSlides();
+    await page.evaluate(() => (window.setInterval = () => 0));
+    await openClip(page);
+  });
+
   it("returns to the slides when a clip is truncated", async () => {
     const page = await presentSlides();
     const path = join(network.directory, "truncated.mp4");

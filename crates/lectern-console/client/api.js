@@ -18,11 +18,14 @@ export class RefusalError extends Error {
   }
 }
 
-/** @type {Promise<unknown>} */
-let previousCommand = Promise.resolve();
+/**
+ * The last command of each queue. A mute or a release must not wait behind a command that waits for the disk.
+ * @type {Record<"floor" | "other", Promise<unknown>>}
+ */
+const previousCommands = { floor: Promise.resolve(), other: Promise.resolve() };
 
 /**
- * Sends a command after all earlier ones have finished.
+ * Sends a command after all earlier ones of its queue have finished.
  * @param {string} method
  * @param {string} path The path after `/api/`.
  * @param {object} [body]
@@ -31,8 +34,9 @@ let previousCommand = Promise.resolve();
 export function sendCommand(method, path, body = {}) {
   const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
   const options = { ...encodeCommand(method, body), signal };
-  const command = previousCommand.then(() => sendRequest(path, options));
-  previousCommand = command.catch(() => {});
+  const queue = /^(floor|presenter)/.test(path) ? "floor" : "other";
+  const command = previousCommands[queue].then(() => sendRequest(path, options));
+  previousCommands[queue] = command.catch(() => {});
   return command;
 }
 

@@ -2,12 +2,21 @@
 
 import { CLIENT_ID } from "./api.js";
 import { showPlaceholder } from "./dom.js";
+import { reconnectFrameSockets } from "./media/frame-socket.js";
 import { ReconnectingSocket } from "./socket.js";
 
 /** The station sends its state five times a second. */
 const CONNECTION_TIMEOUT_MS = 1500;
 /** Ages must keep growing on the page while the station sends nothing. */
 const RENDER_INTERVAL_MS = 100;
+/**
+ * The numbers of renders without a state after which the picture connections are replaced, and then all others. They
+ * are no times, because a stall of this thread is no outage.
+ */
+const PICTURE_TIMEOUT_COUNT = 10;
+const STATE_TIMEOUT_COUNT = 30;
+/** The same for a connection that has not delivered its first state. */
+const CONNECT_TIMEOUT_COUNT = 4 * STATE_TIMEOUT_COUNT;
 /** How long a speaker stays visible, marked as frozen, once the state of its slot is unknown. */
 const SPEAKER_RETENTION_MS = 5000;
 /** A station that only sends a question is heard for less than this. */
@@ -54,6 +63,8 @@ export class Session {
   speakers = [];
   /** The number of connections so far. The station may have restarted before each. */
   connectionCount = 0;
+  /** The number of connections that fell silent without being closed. */
+  timeoutCount = 0;
   /** The number of states received on the current connection. */
   #stateCount = 0;
   /**
@@ -79,9 +90,15 @@ export class Session {
     /** @type {(() => void) | undefined} */
     let renderViews;
     const renderPage = () => renderViews?.();
-    setInterval(renderPage, RENDER_INTERVAL_MS);
+    let silentCount = 0;
+    setInterval(async () => {
+      renderPage();
+      if (++silentCount === PICTURE_TIMEOUT_COUNT) reconnectFrameSockets();
+      if (silentCount % (socket.isReceiving ? STATE_TIMEOUT_COUNT : CONNECT_TIMEOUT_COUNT) !== 0) return;
+      if (await socket.replaceIfSilent(() => silentCount >= STATE_TIMEOUT_COUNT)) this.timeoutCount++;
+    }, RENDER_INTERVAL_MS);
     for (const type of ["visibilitychange", "click"]) document.addEventListener(type, renderPage);
-    new ReconnectingSocket(`events?client_id=${CLIENT_ID}`, {
+    const socket = new ReconnectingSocket(`events?client_id=${CLIENT_ID}`, {
       onOpen: () => {
         this.#stateCount = 0;
         this.connectionCount++;
@@ -91,6 +108,7 @@ export class Session {
         if (refusal && !renderViews) showPlaceholder("You are not connected", refusal);
       },
       onMessage: (changedFields) => {
+        silentCount = 0;
         this.#stateCount++;
         this.state = this.#completeState({ ...this.state, ...JSON.parse(changedFields) });
         this.updateTime = performance.now();

@@ -2,6 +2,8 @@
 
 const RETRY_DELAY_MS = 250;
 const REFUSAL_RETRY_DELAY_MS = 3000;
+/** A request that was sent during an outage of the network is answered late or never. */
+const PROBE_TIMEOUT_MS = 4000;
 const UNAUTHORIZED_STATUS = 401;
 /** The station has given a capture's source to another client, from which a new connection would take it back. */
 const REPLACED_CLOSE_CODE = 4001;
@@ -21,17 +23,20 @@ function waitForRetry(delayMs) {
   }).finally(() => controller.abort());
 }
 
+const probeStation = () => fetch("/api/viewers", { signal: AbortSignal.timeout(PROBE_TIMEOUT_MS) }).catch(() => null);
+
 export class ReconnectingSocket {
   #path;
   #handlers;
   /** @type {WebSocket | null} */
   #socket = null;
   #isClosed = false;
+  #hasMessage = false;
 
   /**
    * @param {string} path The path after `/api/`.
    * @param {{onMessage: (data: any) => void, onOpen?: () => void, onDisconnect?: () => void,
-   *   onRefusal?: (reason: string | null) => void, onReplaced?: () => void}} handlers
+   *   onRefusal?: (reason: string | null) => void, onReplaced?: () => void, onClose?: () => void}} handlers
    *   A socket with `onRefusal` is the one that counts as a viewer, and waits while the station is full.
    */
   constructor(path, handlers) {
@@ -44,7 +49,12 @@ export class ReconnectingSocket {
     return this.#socket?.readyState === WebSocket.OPEN;
   }
 
-  /** @param {Uint8Array} message Dropped if the connection is down. */
+  /** Whether the current connection is open and has delivered a message. */
+  get isReceiving() {
+    return this.isOpen && this.#hasMessage;
+  }
+
+  /** @param {Uint8Array | string} message Dropped if the connection is down. */
   send(message) {
     if (this.isOpen) this.#socket?.send(message);
   }
@@ -61,11 +71,30 @@ export class ReconnectingSocket {
   }
 
   /**
+   * Replaces a connection that stays silent although the station answers, and resolves to whether it did. The station
+   * ends a connection during an outage of the network, which a page that only receives never learns.
+   * @param {() => boolean} isSilent
+   */
+  async replaceIfSilent(isSilent) {
+    const socket = this.#socket;
+    while (socket && socket === this.#socket && isSilent()) {
+      const response = await probeStation();
+      await waitForRetry(RETRY_DELAY_MS);
+      if (response && socket === this.#socket && isSilent()) {
+        this.reconnect();
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
    * @param {number} [code]
    * @returns {Promise<unknown>} Resolves once the station has closed its side.
    */
   close(code) {
     this.#isClosed = true;
+    this.#handlers.onClose?.();
     return this.#disconnect(code);
   }
 
@@ -74,7 +103,11 @@ export class ReconnectingSocket {
     const startTime = performance.now();
     socket.binaryType = "arraybuffer";
     socket.onopen = () => this.#handlers.onOpen?.();
-    socket.onmessage = (event) => this.#handlers.onMessage(event.data);
+    this.#hasMessage = false;
+    socket.onmessage = (event) => {
+      this.#hasMessage = true;
+      this.#handlers.onMessage(event.data);
+    };
     socket.onclose = ({ code }) => {
       if (code !== REPLACED_CLOSE_CODE) return this.reconnect(performance.now() - startTime > RETRY_DELAY_MS);
       this.#socket = null;
@@ -99,7 +132,7 @@ export class ReconnectingSocket {
   async #retry(wasDown) {
     for (let delayMs = RETRY_DELAY_MS; ;) {
       await waitForRetry(delayMs);
-      const response = await fetch("/api/viewers").catch(() => null);
+      const response = await probeStation();
       const refusal = this.#handlers.onRefusal && response ? await explainRefusal(response) : null;
       if (this.#isClosed) return;
       this.#handlers.onRefusal?.(refusal);

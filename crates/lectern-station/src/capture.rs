@@ -161,6 +161,14 @@ impl CaptureInput {
         })
     }
 
+    /// Tells receivers whether the client has stopped, so that they mark its last picture as old.
+    pub fn set_stalled(&self, is_stalled: bool) {
+        _ = self.access_driver(|driver| {
+            driver.inputs.by_kind[self.producer.kind as usize].is_capture_stalled = is_stalled;
+            Ok(())
+        });
+    }
+
     /// Returns whether the screen has shown motion since the last call.
     pub fn take_motion(&mut self) -> bool {
         self.screen.take_motion()

@@ -216,3 +216,38 @@ fn path_of_one_image_opens_as_a_deck() {
     let page = document.render_page(0, PictureSize::FULL_HD).unwrap();
     assert!(page.picture.to_rgb().iter().all(|&value| value > 250));
 }
+
+#[test]
+fn upload_whose_client_has_left_does_not_go_on_air() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let lecturer = DeckStation::start(&mut network, 0, "");
+    lecturer.send_command("POST", "/api/floor", json!({"media": []}));
+    let content = "0 0 960 540 re f ".repeat(3000);
+    let data = write_pdf(&[(PAGE_BOX, "", &content)], &[]);
+    let header = format!(
+        "PUT /api/deck HTTP/1.1\r\nHost: localhost\r\nContent-Length: {}\r\n\r\n",
+        data.len()
+    );
+    let mut stream = TcpStream::connect(lecturer.console).unwrap();
+    stream
+        .write_all(&[header.as_bytes(), &data].concat())
+        .unwrap();
+    let list_uploads = || {
+        let directories = fs::read_dir(network.get_path("state"))
+            .into_iter()
+            .flatten()
+            .flatten();
+        directories.filter_map(|entry| fs::metadata(entry.path().join("files/deck.pdf")).ok())
+    };
+    wait_until("the file is stored", TIMEOUT, || {
+        list_uploads().find(|file| file.len() == data.len() as u64)
+    });
+    drop(stream);
+    wait_until("the upload is discarded", TIMEOUT, || {
+        (list_uploads().count() == 0).then_some(())
+    });
+    assert_eq!(
+        lecturer.get_state().own.requested_media,
+        Some(MediaSet::default())
+    );
+}

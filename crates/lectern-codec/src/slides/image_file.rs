@@ -11,7 +11,7 @@ use zune_jpeg::JpegDecoder;
 use zune_jpeg::zune_core::bytestream::ZCursor;
 use zune_jpeg::zune_core::options::DecoderOptions;
 
-use super::tiff_pages::{list_later_pages, select_page};
+use super::tiff_pages::{apply_fill_order, list_later_pages, select_page};
 use crate::{CodecError, Picture, PictureSize};
 
 /// The limit of a file's size, and of its pixels both as stored and as RGBA.
@@ -97,13 +97,18 @@ fn open_decoder<'a>(
 }
 
 fn decode_upright(path: &Path, page_offset: Option<u64>) -> ImageResult<RgbaImage> {
-    let mut file = open_file(path)?;
-    let Some(offset) = page_offset else {
-        return decode_input(path, BufReader::new(file));
-    };
+    let mut file = BufReader::new(open_file(path)?);
+    if image::guess_format(file.fill_buf()?).ok() != Some(ImageFormat::Tiff)
+        && page_offset.is_none()
+    {
+        return decode_input(path, file);
+    }
     let mut data = Vec::new();
     file.read_to_end(&mut data)?;
-    select_page(&mut data, offset)?;
+    if let Some(offset) = page_offset {
+        select_page(&mut data, offset)?;
+    }
+    apply_fill_order(&mut data)?;
     decode_input(path, Cursor::new(data))
 }
 

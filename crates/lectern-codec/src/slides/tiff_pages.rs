@@ -1,7 +1,8 @@
-//! Finds the pages of a TIFF file. The `image` crate decodes only the one to which the header points.
+//! Prepares a TIFF file for the `image` crate, which decodes only its first page and ignores `FillOrder`.
 
+use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::BufReader;
+use std::io::{BufReader, Cursor};
 use std::path::Path;
 
 use tiff::decoder::Decoder;
@@ -11,6 +12,7 @@ use super::image_file::ImageResult;
 
 /// The bits of `NewSubfileType` that mark a thumbnail or a transparency mask (TIFF 6.0, section 8).
 const AUXILIARY_IMAGE_BITS: u32 = 0b101;
+const LOW_BIT_FIRST_FILL_ORDER: u16 = 2;
 const BIG_TIFF_VERSION: u8 = 43;
 
 /// Returns the offset of the directory of each page after the first.
@@ -46,6 +48,26 @@ pub(super) fn select_page(data: &mut [u8], offset: u64) -> ImageResult<()> {
     Ok(())
 }
 
+/// Reverses the bits of each byte of the first page's pixel data, if its `FillOrder` asks for that.
+pub(super) fn apply_fill_order(data: &mut [u8]) -> ImageResult<()> {
+    let mut decoder = Decoder::new(Cursor::new(&*data))?;
+    if decoder.find_tag_unsigned(Tag::FillOrder)? != Some(LOW_BIT_FIRST_FILL_ORDER) {
+        return Ok(());
+    }
+    let tags = match decoder.find_tag(Tag::StripOffsets)? {
+        Some(_) => [Tag::StripOffsets, Tag::StripByteCounts],
+        None => [Tag::TileOffsets, Tag::TileByteCounts],
+    };
+    let [offsets, lengths] = tags.map(|tag| decoder.get_tag_u64_vec(tag));
+    // Identical strips may share their bytes.
+    for (offset, length) in BTreeMap::from_iter(offsets?.into_iter().zip(lengths?)) {
+        for byte in data.iter_mut().skip(offset as usize).take(length as usize) {
+            *byte = byte.reverse_bits();
+        }
+    }
+    Ok(())
+}
+
 #[cfg(test)]
 mod tests {
     use tiff::encoder::colortype::Gray8;
@@ -64,6 +86,25 @@ mod tests {
                 .unwrap();
             image.write_data(&vec![0; 16 * width as usize]).unwrap();
         }
+    }
+
+    #[test]
+    fn fill_order_is_applied() {
+        let file = tempfile::NamedTempFile::with_suffix(".tif").unwrap();
+        let mut encoder = TiffEncoder::new(file.as_file()).unwrap();
+        let mut image = encoder.new_image::<Gray8>(16, 16).unwrap();
+        image
+            .encoder()
+            .write_tag(Tag::FillOrder, LOW_BIT_FIRST_FILL_ORDER)
+            .unwrap();
+        image.write_data(&[0x0f; 256]).unwrap();
+        let picture = crate::load_image(file.path(), PictureSize::FULL_HD).unwrap();
+        assert!(
+            picture
+                .to_rgb()
+                .iter()
+                .all(|value| value.abs_diff(0xf0) <= 2)
+        );
     }
 
     #[test]

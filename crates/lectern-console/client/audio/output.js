@@ -99,6 +99,11 @@ export class AudioOutput {
     const grants = session.speakers.map(({ grant }) => grant);
     const mutedSpeakers = session.speakers.filter(({ isOwn, name }) => isOwn || this.isSpeakerMuted(name));
     const mutedGrants = mutedSpeakers.map(({ grant }) => grant);
-    this.#worker?.postMessage({ grants, mutedGrants, delayMs: this.#renderDelayMs });
+    this.#worker?.postMessage({
+      grants,
+      mutedGrants,
+      delayMs: this.#renderDelayMs,
+      timeoutCount: session.timeoutCount,
+    });
   }
 }

@@ -1,6 +1,6 @@
 /** @file Receives, decodes and schedules all audio, so that a busy main thread cannot delay it. */
 
-import { openAudioSocket } from "../media/frame-socket.js";
+import { openAudioSocket, reconnectFrameSockets } from "../media/frame-socket.js";
 import { reconcileMap } from "../reconcile.js";
 import { SourcePlayer } from "./source-player.js";
 import { SAMPLES_PER_MS } from "./timeline.js";
@@ -25,6 +25,7 @@ const openPlayers = new Map();
 /** @type {MessagePort} */
 let mixerPort;
 /** The time from capture to rendering. */
+let timeoutCount = 0;
 let delayMs = 0;
 let renderTime = -Infinity;
 /**
@@ -81,7 +82,9 @@ function sendReports() {
 }
 
 onmessage = (
-  /** @type {MessageEvent<MessagePort | {grants: string[], mutedGrants: string[], delayMs: number}>} */ { data },
+  /** @type {MessageEvent<MessagePort | {grants: string[], mutedGrants: string[], delayMs: number, timeoutCount: number}>} */ {
+    data,
+  },
 ) => {
   if (data instanceof MessagePort) {
     mixerPort = data;
@@ -89,6 +92,8 @@ onmessage = (
     return;
   }
   delayMs = data.delayMs;
+  if (timeoutCount !== data.timeoutCount) reconnectFrameSockets();
+  timeoutCount = data.timeoutCount;
   reconcileMap(players, data.grants, openPlayer, closePlayerLater);
   for (const [grant, player] of players) player.isAudible = !data.mutedGrants.includes(grant);
 };

@@ -1,9 +1,44 @@
 /** @file Plays a video file in the console, as the source of a shared screen. */
 
 import { showNotice } from "../notices.js";
+import { SCREEN_FORMAT } from "./picture-uploader.js";
+import { fitSize } from "./scaling.js";
 
-/** The element's own capture samples 30 times a second, which misses a picture whenever its timer is late. */
-const POLL_INTERVAL_MS = 8;
+/** Firefox has no timestamps of pictures, so it samples a clip at this rate. */
+const SAMPLING_RATE_HZ = 30;
+
+/**
+ * Returns a function that returns the picture of `video` if that is new.
+ * @param {HTMLVideoElement} video
+ */
+function createFrameReader(video) {
+  let timestamp = NaN;
+  return () => {
+    const picture = new VideoFrame(video);
+    if (picture.timestamp === timestamp) return picture.close();
+    timestamp = picture.timestamp;
+    return picture;
+  };
+}
+
+/**
+ * The same for Firefox, whose frames of an element lack their rotation and the fraction of their timestamp.
+ * @param {HTMLVideoElement} video
+ */
+function createCanvasReader(video) {
+  const canvas = new OffscreenCanvas(1, 1);
+  const context = canvas.getContext("2d", { alpha: false });
+  let previousPosition = "";
+  return () => {
+    const position = `${Math.floor(video.currentTime * SAMPLING_RATE_HZ)} ${video.paused} ${video.seeking}`;
+    if (position === previousPosition || video.readyState < video.HAVE_CURRENT_DATA) return;
+    previousPosition = position;
+    const size = { displayWidth: video.videoWidth, displayHeight: video.videoHeight };
+    const { width, height } = Object.assign(canvas, fitSize(size, SCREEN_FORMAT.width, SCREEN_FORMAT.height));
+    context?.drawImage(video, 0, 0, width, height);
+    return new VideoFrame(canvas, { timestamp: Math.round(video.currentTime * 1e6) });
+  };
+}
 
 /**
  * Passes each picture of `video` to `onPicture` once, until `signal` is aborted.
@@ -12,21 +47,20 @@ const POLL_INTERVAL_MS = 8;
  * @param {AbortSignal} signal
  */
 function pollPictures(video, onPicture, signal) {
-  let timestamp = NaN;
-  const timer = setInterval(() => {
-    let picture;
+  const readPicture = "mozPaintedFrames" in video ? createCanvasReader(video) : createFrameReader(video);
+  const timer = new Worker(new URL("clip-timer.js", import.meta.url), { type: "module" });
+  timer.onmessage = () => {
+    timer.postMessage(null);
     try {
-      picture = new VideoFrame(video);
+      const picture = readPicture();
+      if (picture) onPicture(picture);
     } catch (error) {
       // The element has no picture just after loading or during a seek.
-      if (error instanceof DOMException && error.name === "InvalidStateError") return;
-      throw error;
+      if (!(error instanceof DOMException && error.name === "InvalidStateError")) throw error;
     }
-    if (picture.timestamp === timestamp) return picture.close();
-    timestamp = picture.timestamp;
-    onPicture(picture);
-  }, POLL_INTERVAL_MS);
-  signal.addEventListener("abort", () => clearInterval(timer));
+  };
+  timer.postMessage(null);
+  signal.addEventListener("abort", () => timer.terminate());
 }
 
 /**

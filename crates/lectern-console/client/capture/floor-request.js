@@ -3,7 +3,14 @@
 import { CLIENT_ID, sendCommand } from "../api.js";
 import { isSameDeck } from "../deck/deck.js";
 import { showNotice } from "../notices.js";
-import { canRepeatAutomatically, describeRequest, loadRequest, recordRelease, storeRequest } from "./saved-request.js";
+import {
+  canRepeatAutomatically,
+  describeRequest,
+  loadRequest,
+  recordRelease,
+  storeRequest,
+  watchReleases,
+} from "./saved-request.js";
 import { getSelection, saveSelection } from "./selection.js";
 import { MEDIA_KINDS } from "./sources.js";
 
@@ -43,6 +50,10 @@ export class FloorRequest {
   constructor(session, sources) {
     this.#session = session;
     this.#sources = sources;
+    watchReleases(() => {
+      this.#forgetRequest();
+      sources.closeCaptures();
+    });
   }
 
   /** Follows the changes that other clients or a restart of the station make to the request. */
@@ -62,6 +73,8 @@ export class FloorRequest {
     } else if (saved && wasRequested && !isFloorRequested) {
       if (this.#sources.isFloorExpected || isFirstState) this.#followEnd(saved);
       else this.#forgetRequest();
+      // A client has released the floor while this tab was connected.
+      if (!isFirstState && !state.is_stopping && this.isLost) this.#sources.closeCaptures();
     }
   }
 

@@ -81,6 +81,11 @@ export function recordRelease() {
   localStorage.setItem(RELEASE_TIME_KEY, String(Date.now()));
 }
 
+/** @param {() => void} onRelease Called when the user releases the floor in another tab. */
+export function watchReleases(onRelease) {
+  addEventListener("storage", ({ key }) => key === RELEASE_TIME_KEY && onRelease());
+}
+
 /** @param {SavedRequest} request */
 export function canRepeatAutomatically({ time, isSeminarEnded }) {
   const ageMs = Date.now() - time;

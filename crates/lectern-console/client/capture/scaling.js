@@ -4,7 +4,7 @@ const MIN_SIDE = 16;
 
 /**
  * Shrinks a picture in proportion to fit the bounds in either orientation, and rounds to even sides.
- * @param {VideoFrame} picture
+ * @param {Pick<VideoFrame, "displayWidth" | "displayHeight">} picture
  * @param {number} maxLongSide
  * @param {number} maxShortSide
  */

@@ -37,6 +37,11 @@ export class Sources {
   #withdrawals = Promise.resolve();
   #previousMedia;
   /**
+   * When the state last listed a capture of each kind.
+   * @type {Map<MediaKind, number>}
+   */
+  #captureTimes = new Map();
+  /**
    * When each capture reconnected, until a later state shows whether the floor request lacks it.
    * @type {Map<MediaKind, number>}
    */
@@ -147,6 +152,7 @@ export class Sources {
     this.#captures.get("video")?.setVideoRate(this.#session.state.own.media_rates.video_kbps);
     const { requested_media: media, captured_media: capturedMedia } = this.#session.state.own;
     if (media?.includes("screen")) this.isDeckChosen = false;
+    for (const kind of capturedMedia) this.#captureTimes.set(kind, this.#session.updateTime);
     // After a reconnection, a missing capture was withdrawn by the station, and adds itself again.
     const previousMedia = this.#session.isFirstState ? media : this.#previousMedia;
     this.#previousMedia = media;
@@ -154,9 +160,9 @@ export class Sources {
       if (!media) {
         if (getSelection(kind) === "off") this.#closeCapture(kind);
       } else if (media.includes(kind) && !previousMedia?.includes(kind)) {
-        if (getSelection(kind) !== "off") continue;
-        const isUpload = kind === "screen" && this.#session.state.deck?.is_uploaded;
-        saveSelection(kind, capturedMedia.includes(kind) ? "browser" : isUpload ? "deck" : "station");
+        // The capture of another browser says nothing about this one's choice.
+        if (getSelection(kind) !== "off" || capturedMedia.includes(kind)) continue;
+        saveSelection(kind, kind === "screen" && this.#session.state.deck?.is_uploaded ? "deck" : "station");
       } else if (!media.includes(kind) && previousMedia?.includes(kind)) {
         this.#followRemoval(kind).catch(console.debug);
       }
@@ -332,7 +338,9 @@ export class Sources {
    * @param {MediaKind} kind
    */
   async #followRemoval(kind) {
-    if (this.isStarting(kind)) return;
+    const wasCaptured = this.#session.updateTime - (this.#captureTimes.get(kind) ?? -Infinity) < STATE_TIMEOUT_MS;
+    // Only the tab of a capture knows whether its end is a mute or a reload.
+    if (this.isStarting(kind) || (wasCaptured && !this.#captures.has(kind))) return;
     // The pushed state can be older than this tab's last command.
     const { requested_media: media } = /** @type {OwnStatus} */ (await sendCommand("GET", "floor"));
     if (!media || media.includes(kind) || this.isStarting(kind)) return;

@@ -77,6 +77,11 @@ export class UploadSocket {
     this.sendMessage(message);
   }
 
+  /** Tells the station that this thread runs, since a still screen sends no picture. */
+  sendHeartbeat() {
+    this.#socket.send("heartbeat");
+  }
+
   /** @param {boolean} keepsSource Whether the station's deck or input continues the source. */
   close(keepsSource = false) {
     return this.#socket.close(keepsSource ? KEEP_SOURCE_CLOSE_CODE : undefined);

@@ -22,6 +22,9 @@ import { UploadSocket } from "./upload-socket.js";
  *   | {type: "close", keepsSource: boolean}} CaptureRequest
  */
 
+/** The station marks a screen as stopped after a second without a message. */
+const HEARTBEAT_INTERVAL_MS = 200;
+
 /** @type {UploadSocket} */
 let socket;
 let videoKbps = 0;
@@ -84,6 +87,7 @@ onmessage = async (/** @type {MessageEvent<CaptureRequest>} */ { data: request }
     case "open":
       videoKbps = request.videoKbps;
       openSocket(request.kind, request.kind !== "audio");
+      if (request.kind === "screen") setInterval(() => socket.sendHeartbeat(), HEARTBEAT_INTERVAL_MS);
       break;
     case "rate":
       videoKbps = request.videoKbps;

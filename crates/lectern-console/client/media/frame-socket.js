@@ -25,6 +25,17 @@ const MAX_BACKLOG_MS = 1000;
  */
 
 /**
+ * The sockets of this thread that have not been closed.
+ * @type {Set<ReconnectingSocket>}
+ */
+const sockets = new Set();
+
+/** Replaces this thread's connections, which TCP resumes late or never after an outage of the network. */
+export function reconnectFrameSockets() {
+  for (const socket of sockets) socket.reconnect();
+}
+
+/**
  * Opens a source. Every connection starts with the current reference chain.
  * @param {string} grant
  * @param {MediaKind} kind
@@ -56,6 +67,7 @@ function openSocket(path, prefixLength, onFrame) {
   let previousArrivalTime = 0;
   const socket = new ReconnectingSocket(path, {
     onOpen: () => (clockOffset = Infinity),
+    onClose: () => sockets.delete(socket),
     onMessage: (/** @type {ArrayBuffer} */ message) => {
       const header = new DataView(message, prefixLength);
       const now = performance.now();
@@ -80,5 +92,6 @@ function openSocket(path, prefixLength, onFrame) {
       );
     },
   });
+  sockets.add(socket);
   return socket;
 }

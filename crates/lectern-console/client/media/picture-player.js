@@ -74,7 +74,7 @@ export class PicturePlayer {
   /** Returns the milliseconds by which the canvas may be behind the station's output. */
   getLag() {
     const now = performance.now();
-    if (this.#socket?.isOpen && this.#decoder?.state === "configured") {
+    if (this.#socket?.isReceiving && this.#decoder?.state === "configured") {
       this.#upToDateTime = this.#pendingFrames.values().next().value?.submitTime ?? now;
     }
     return now - Math.min(this.#upToDateTime, this.#queue.oldestDueTime);

@@ -93,12 +93,20 @@ impl Capture {
     ) -> Result<Option<CloseCode>, axum::Error> {
         let mut close_code = None;
         let mut unanswered_ping_count = 0;
+        // A browser answers pings for a page that hangs, so the page sends text messages as heartbeats.
+        let (mut has_heartbeat, mut is_stalled) = (false, false);
         while unanswered_ping_count <= MAX_UNANSWERED_PING_COUNT {
             let message = tokio::select! {
                 biased;
                 () = self.input.wait_for_replacement() => return Ok(Some(REPLACED_CLOSE_CODE)),
                 message = tokio::time::timeout(PING_INTERVAL, socket.recv()) => message,
             };
+            let is_active = matches!(message, Ok(Some(Ok(Message::Text(_) | Message::Binary(_)))));
+            has_heartbeat |= matches!(message, Ok(Some(Ok(Message::Text(_)))));
+            if is_stalled && is_active || !is_stalled && has_heartbeat && message.is_err() {
+                is_stalled = !is_stalled;
+                self.input.set_stalled(is_stalled);
+            }
             let Ok(message) = message else {
                 unanswered_ping_count += 1;
                 self.send_message(socket, Message::Ping(Bytes::new()))

@@ -9,6 +9,7 @@ use axum::routing::{get, put};
 use lectern_station::{DeckUpload, DeckView};
 use serde::Deserialize;
 use serde_json::json;
+use tokio::sync::oneshot;
 
 use crate::body::{JsonBody, NoFields};
 use crate::context::{CommandResult, Context, Routes, Station, run_blocking};
@@ -64,11 +65,10 @@ async fn open_deck(
         let name = query.name.unwrap_or_else(|| DEFAULT_NAME.into());
         receive_file(upload, name, request.into_body()).await?
     };
-    Ok(Json(
-        deck_work
-            .run_load(move || station.open_upload(upload))
-            .await?,
-    ))
+    // A client that leaves drops this future, and with it the receiver.
+    let (sender, _receiver) = oneshot::channel::<()>();
+    let open_upload = move || station.open_upload(upload, || sender.is_closed());
+    Ok(Json(deck_work.run_load(open_upload).await?))
 }
 
 async fn receive_file(

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bytes::Bytes;
 use lectern_types::MediaKind;
 
@@ -45,8 +45,16 @@ impl StationHandle {
     }
 
     /// Makes `upload` the screen, at page 1, and adds the screen to a floor request. It blocks.
-    pub fn open_upload(&self, upload: DeckUpload) -> Result<DeckView, StationError> {
-        self.0.open_upload(upload).map_err(StationError::from_cause)
+    ///
+    /// It changes nothing if `is_cancelled` returns `true` once the files have been checked.
+    pub fn open_upload(
+        &self,
+        upload: DeckUpload,
+        is_cancelled: impl FnOnce() -> bool,
+    ) -> Result<DeckView, StationError> {
+        self.0
+            .open_upload(upload, is_cancelled)
+            .map_err(StationError::from_cause)
     }
 
     /// Closes an uploaded deck. The screen stays on air only if the deck interrupted it. It blocks.
@@ -104,10 +112,15 @@ impl StationHandle {
 }
 
 impl Shared {
-    fn open_upload(self: &Arc<Self>, upload: DeckUpload) -> Result<DeckView> {
+    fn open_upload(
+        self: &Arc<Self>,
+        upload: DeckUpload,
+        is_cancelled: impl FnOnce() -> bool,
+    ) -> Result<DeckView> {
         let selection = self.decks.start_selection();
         let (directory, path, name) = upload.finish()?;
         let deck = self.load_deck(self.create_upload_spec(directory.into(), path, name), 0)?;
+        ensure!(!is_cancelled(), "the upload was cancelled");
         let (view, mut deck) = (deck.get_view(false), Some(deck));
         self.access_driver(|driver| {
             (self.decks.apply_selection(selection)).map(|()| deck = driver.open_upload(deck.take()))

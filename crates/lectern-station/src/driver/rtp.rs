@@ -50,6 +50,7 @@ impl Driver {
                 .find_ingest(kind)
                 .is_some_and(|ingest| ingest.is_stalled(kind)),
         };
+        let is_stalled = is_stalled || self.inputs.by_kind[kind as usize].is_capture_stalled;
         if std::mem::replace(&mut self.inputs.is_stall_announced, is_stalled) != is_stalled {
             self.station.set_source_stalled(now, kind, is_stalled);
         }

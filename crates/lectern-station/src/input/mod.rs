@@ -64,6 +64,8 @@ pub(crate) struct Input {
     pub is_captured: bool,
     /// Dropped with the capture's producer, which tells the capture that it has been replaced.
     pub capture_guard: Option<watch::Receiver<()>>,
+    /// Whether the client of that capture has stopped.
+    pub is_capture_stalled: bool,
     /// The pictures of that capture, if it supplies them raw.
     pub captured_source: Option<Arc<dyn SourceFactory>>,
     /// The sound of that capture, if it is a screen that has any.

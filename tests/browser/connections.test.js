@@ -1,0 +1,94 @@
+/** @file A page on another computer through outages of its network, and a sharing tab that hangs. */
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { connect, createServer } from "node:net";
+import { after, before, describe, it } from "node:test";
+
+import {
+  clickButton,
+  launchBrowser,
+  openConsole,
+  readScreenSamples,
+  waitForScreenSample,
+  waitForText,
+} from "./support/browser.js";
+import { Campus, waitForInputToSettle } from "./support/campus.js";
+import { Network } from "./support/network.js";
+
+const SMALL_WINDOW = { viewport: { width: 1000, height: 600 } };
+
+/** Relays TCP connections to `url`. `stallSockets` stops the open WebSockets without closing them, as an outage does. */
+async function startRelay(url) {
+  const { hostname, port } = new URL(url);
+  const connections = [];
+  const server = createServer((client) => {
+    const station = connect(port, hostname);
+    for (const socket of [client, station]) socket.on("error", () => {});
+    client.once("data", (request) => connections.push({ path: String(request).split(" ")[1], client, station }));
+    client.pipe(station).pipe(client);
+  });
+  await once(server.listen(0, hostname).unref(), "listening");
+  return {
+    url: `http://${hostname}:${server.address().port}`,
+    /** Returns the function that resumes the connections whose path starts with `prefix`. */
+    stallSockets(prefix) {
+      const selected = connections.filter(({ path }) => path.startsWith(prefix));
+      for (const { client, station } of selected) station.unpipe(client);
+      return () => selected.forEach(({ client, station }) => station.pipe(client));
+    },
+  };
+}
+
+describe("a page's connections", () => {
+  let network, browser, lecturer, page, relay, viewer;
+
+  before(async () => {
+    network = await Network.start("clear");
+    browser = await launchBrowser(network);
+    lecturer = new Campus(await network.startStation("Namur"), browser);
+    relay = await startRelay((await network.startStation("Mons")).url);
+    viewer = await openConsole(browser, relay.url, SMALL_WINDOW.viewport);
+    page = await lecturer.presentSlides(SMALL_WINDOW);
+    await waitForScreenSample(viewer, 0, ({ code }) => code === 1);
+  });
+  after(async () => {
+    network.stop();
+    await browser?.close();
+  });
+
+  it("show no old slide as live when the state resumes before the picture", async () => {
+    relay.stallSockets("/api/streams");
+    const resumeState = relay.stallSockets("/api/events");
+    await page.keyboard.press("PageDown");
+    await waitForText(viewer, "#floor-phase", "Disconnected");
+    await waitForInputToSettle();
+    const resumeTime = Date.now();
+    resumeState();
+    await waitForScreenSample(viewer, resumeTime, ({ code, isMarkedFrozen }) => code === 2 && !isMarkedFrozen);
+    const samples = await readScreenSamples(viewer, resumeTime);
+    assert.ok(samples.every(({ code, isMarkedFrozen }) => code !== 1 || isMarkedFrozen));
+  });
+
+  it("are replaced when they end without a word", async () => {
+    for (const path of ["/api/streams", "/api/events", "/api/audio"]) relay.stallSockets(path);
+    await page.keyboard.press("PageDown");
+    await waitForText(viewer, "#history-position", "Slide 3 of 3");
+    await waitForScreenSample(viewer, Date.now(), ({ code, isMarkedFrozen }) => code === 3 && !isMarkedFrozen);
+    await viewer.waitForFunction((time) => window.countAudibleMilliseconds(time) > 0, Date.now() + 1000);
+  });
+
+  it("mark a shared screen whose tab hangs", async () => {
+    await page.evaluate(() => Object.assign(window.sharedWindow, { width: 352, height: 200 }));
+    await clickButton(page, "Share");
+    await waitForScreenSample(viewer, Date.now(), ({ age }) => age < 2000);
+    const worker = page.workers().findLast((candidate) => candidate.url().endsWith("/capture/worker.js"));
+    await Promise.all([
+      worker.evaluate(() => {
+        for (const endTime = Date.now() + 4000; Date.now() < endTime;);
+      }),
+      waitForText(viewer, "#frozen-banner", "the screen encoder of Namur has stopped"),
+    ]);
+    await viewer.locator("#frozen-banner").waitFor({ state: "hidden" });
+  });
+});
