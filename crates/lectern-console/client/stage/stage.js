@@ -156,8 +156,11 @@ export class Stage {
 
   #renderPicture() {
     const age = this.getAge();
+    // The station of a stopped source may still refine its last picture, in frames with new capture times.
+    const isStalled = this.speaker && this.#session.state.slots[this.speaker.slot].screen_stalled;
     const isStale =
-      age !== null && (age > FROZEN_SCREEN_AGE_MS || Math.min(age, this.#getSilence()) > FROZEN_SILENCE_MS);
+      age !== null &&
+      (isStalled || age > FROZEN_SCREEN_AGE_MS || Math.min(age, this.#getSilence()) > FROZEN_SILENCE_MS);
     const captureTime = this.#player?.drawnFrame?.captureTime ?? NaN;
     if (isStale) this.#lastFreeze = { time: performance.now(), captureTime };
     const cover = this.#renderCover();
