@@ -140,6 +140,44 @@ describe("the status that a classroom shows", () => {
     await lecturer.waitForState(({ questions }) => questions.map(({ text }) => text).join() === "Ada: Is this kept?");
   });
 
+  it("tells a student whose changed vote was not sent that the earlier one counts", async () => {
+    const pollPath = `polls/${(await lecturer.station.getState()).poll.id}/phase`;
+    await lecturer.station.sendRequest("PUT", pollPath, { phase: "closed" });
+    await lecturer.station.sendRequest("POST", "polls", { question: "Which?", options: ["Alpha", "Beta"] });
+    await castVote(ada, "Beta");
+    await hall.station.sendRequest("POST", "classroom/answers");
+    await waitForText(ada, "#poll-status", "Your answer is counted");
+    await castVote(ada, "Alpha");
+    const { poll } = await lecturer.station.getState();
+    await lecturer.station.sendRequest("PUT", `polls/${poll.id}/phase`, { phase: "published" });
+    await waitForText(ada, "#poll-status", "Your earlier answer is counted: Beta");
+  });
+
+  it("reports no restart when a student withdraws a question in another tab", async () => {
+    await askQuestion(bob, "Twice?");
+    const { id } = (await hall.station.sendRequest("GET", "classroom")).questions.at(-1);
+    await bob.evaluate((path) => fetch(path, { method: "DELETE" }), `/api/questions/${id}`);
+    await bob.locator("#own-questions li", { hasText: "Twice?" }).waitFor({ state: "detached" });
+    assert.doesNotMatch(await bob.locator("#messages").textContent(), /restarted/);
+  });
+
+  it("tells a called student of a campus that is on air, and keeps the hand from the operator's button", async () => {
+    await hall.station.sendRequest("POST", "floor");
+    await hall.waitForState(({ own }) => own.floor === "on_air");
+    await tapSettled(bob.locator("#hand"));
+    await waitForText(bob, "#own-questions", "You raised a handWaiting");
+    const { id: inboxId } = (await hall.station.sendRequest("GET", "classroom")).questions.at(-1);
+    await hall.station.sendRequest("POST", `classroom/questions/${inboxId}`);
+    await waitForText(bob, "#own-questions", "You raised a hand✓ The presenter has it");
+    await operator.locator('#hand[aria-pressed="false"]').waitFor({ state: "attached" });
+    const { id } = (await lecturer.station.getState()).questions.find(({ text }) => text === "");
+    await lecturer.station.sendRequest("PUT", "call", { question: id });
+    await waitForText(operator, "#messages", "The presenter calls on your student Bob");
+    await hall.waitForState(({ questions }) => questions.every((question) => question.id !== id));
+    await waitForText(bob, "#own-questions", "The presenter calls on you");
+    await hall.station.sendRequest("DELETE", "floor");
+  });
+
   it("tells students of the end while the lecturer stays on air, and keeps no question for the next", async () => {
     await askQuestion(bob, "Too late?");
     await lecturer.station.sendRequest("PUT", "seminar/end");

@@ -59,6 +59,7 @@ function startViews(session) {
   const audio = new AudioOutput();
   const app = { session, sources, floor, audio, stage: new Stage(session, audio), fileSender: new FileSender() };
   const tiles = new SpeakerTiles(app);
+  const classroom = new ClassroomPanel(session);
   const views = [
     new DeckTools(app),
     app.stage,
@@ -67,10 +68,10 @@ function startViews(session) {
     new Prompts(app),
     new SpeakerTools(app),
     new ViewTools(app),
-    new QuestionsPanel(session),
+    new QuestionsPanel(session, classroom),
     new PollPanel(session),
     new ChairTools(session),
-    new ClassroomPanel(session),
+    classroom,
     new FilesPanel(app),
     new RecordingsPanel(app),
     new SessionPanel(session),

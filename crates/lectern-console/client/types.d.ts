@@ -83,6 +83,7 @@ interface ClassroomStatus {
   student_count: number;
   student_limit: number;
   questions: StudentQuestion[];
+  sent_question_ids: string[];
   called_student: string | null;
   answers: { poll_id: string; counts: number[]; address_count: number; unsent_count: number } | null;
 }

@@ -12,16 +12,18 @@ const STATUS_TEXTS = {
   stored: "Your campus has your answer, and must send it again.",
 };
 
-/** @typedef {{option: number | null, status: AnswerStatus | null}} Vote */
+/** @typedef {{option: number | null, status: AnswerStatus | null, counted_option?: number | null}} Vote */
 
 /**
  * @param {Poll} poll
  * @param {Vote} vote
  */
-function describeVote({ phase, result }, { option, status }) {
+function describeVote({ phase, result, options }, { option, status, counted_option: countedOption }) {
   const isOpen = phase === "open";
   const prefix = isOpen ? "" : result ? "The answers of all campuses. " : "The poll is closed. ";
   if (option === null) return prefix.trim() || "Your campus sends only the totals.";
+  const isEarlierCounted = typeof countedOption === "number" && status !== "counted";
+  if (!isOpen && isEarlierCounted) return `${prefix}✓ Your earlier answer is counted: ${options[countedOption]}.`;
   if (status) return prefix + STATUS_TEXTS[status];
   return isOpen ? "Your campus has your answer, and has not sent it yet." : `${prefix}Your answer was not sent.`;
 }

@@ -2,6 +2,7 @@
 
 import { sendCommand } from "../api.js";
 import { createElement, findElement, insertChildAt, renderList, setText } from "../dom.js";
+import { showNotice } from "../notices.js";
 import { reconcileMap } from "../reconcile.js";
 import { renderTally } from "./classroom-tally.js";
 
@@ -15,6 +16,8 @@ export class ClassroomPanel {
   #items = new Map();
   #addressSelect = findElement("#classroom-address", HTMLSelectElement);
   #isPolling = false;
+  /** @type {string | null} */
+  #calledStudent = null;
   /** Whether the station has said that it has no classroom. */
   #isAbsent = false;
 
@@ -25,6 +28,11 @@ export class ClassroomPanel {
     findElement("#decline-all").onclick = () => this.#declineListedQuestions();
     setInterval(() => this.#pollStatus(), POLL_INTERVAL_MS);
     this.#pollStatus();
+  }
+
+  /** The IDs of this station's open questions and hands that are its students'. */
+  get sentQuestionIds() {
+    return this.#status?.sent_question_ids ?? [];
   }
 
   render() {
@@ -52,6 +60,11 @@ export class ClassroomPanel {
     this.#renderLink(status);
     findElement("#called-student").hidden = status.called_student === null;
     setText("#called-student bdi", status.called_student ?? "");
+    // A campus that is on air gets no prompt.
+    if (status.called_student && status.called_student !== this.#calledStudent && this.#session.isFloorRequested) {
+      showNotice(`The presenter calls on your student ${status.called_student}.`, "info");
+    }
+    this.#calledStudent = status.called_student;
   }
 
   /** @param {ClassroomStatus} status */

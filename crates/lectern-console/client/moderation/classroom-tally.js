@@ -36,7 +36,8 @@ export function renderTally({ poll, own }, answers) {
       ? ` Sending replaces the ${sentCount} votes that your campus sent before, so ask everyone to vote again first.`
       : "";
   const votes = formatCount(unsentCount, "student's vote", "students' votes");
-  setText("#unsent-votes", isOpen ? `Not sent yet: ${votes}.${warning}` : `The poll closed without ${votes}.`);
+  const closedText = `The poll closed without ${formatCount(unsentCount, "new or changed vote", "new or changed votes")}.`;
+  setText("#unsent-votes", isOpen ? `Not sent yet: ${votes}.${warning}` : closedText);
   renderResult("#student-tally", poll.options, answers.counts);
   const delivery = unsentCount > 0 ? "Not sent." : voteCount > 0 && own.answer ? DELIVERY_TEXTS[own.answer.status] : "";
   const summary = `Answers: ${voteCount}. Network addresses: ${answers.address_count}.`;

@@ -30,6 +30,7 @@ const getOriginalId = (id) => id.slice(4);
 
 export class QuestionsPanel {
   #session;
+  #classroom;
   #input = findElement("#question-text", HTMLInputElement);
   #setInputText = limitText(this.#input, MAX_QUESTION_BYTES);
   /** @type {Map<string, QueueRow>} */
@@ -46,8 +47,12 @@ export class QuestionsPanel {
   #closedQuestions = [];
   #isHandChanging = false;
 
-  /** @param {import("../session.js").Session} session */
-  constructor(session) {
+  /**
+   * @param {import("../session.js").Session} session
+   * @param {import("../moderation/classroom-panel.js").ClassroomPanel} classroom
+   */
+  constructor(session, classroom) {
+    this.#classroom = classroom;
     this.#session = session;
     findElement("#question-form").onsubmit = (event) => {
       event.preventDefault();
@@ -62,6 +67,7 @@ export class QuestionsPanel {
   render() {
     const { state, isPresenting } = this.#session;
     const openQuestions = this.#listOpenQuestions();
+    if (state.seminar_ended) this.#closedQuestions = [];
     this.#renderOpenQuestions(openQuestions);
     this.#renderClosedQuestions(openQuestions);
     this.#announceReplies();
@@ -185,9 +191,13 @@ export class QuestionsPanel {
   }
 
   #findRaisedHand() {
-    return [...this.#listOpenQuestions().values()].find(
-      (question) => isOwnQuestion(this.#session, question) && isHand(question) && question.status !== "dismissed",
-    );
+    const studentIds = this.#classroom.sentQuestionIds.map(getOriginalId);
+    const questions = [...this.#listOpenQuestions().values()];
+    return questions
+      .filter(({ id }) => !studentIds.includes(getOriginalId(id)))
+      .find(
+        (question) => isOwnQuestion(this.#session, question) && isHand(question) && question.status !== "dismissed",
+      );
   }
 }
 

@@ -34,6 +34,8 @@ pub(crate) struct VoteResponse {
     option: Option<usize>,
     /// `None` until the operator has sent it.
     status: Option<AnswerStatus>,
+    /// The option under which the presenter counts the student, which a later vote may not have replaced yet.
+    counted_option: Option<usize>,
 }
 
 #[derive(Default)]
@@ -45,6 +47,9 @@ struct Vote {
     option: usize,
     /// `None` unless the station's answer includes it.
     status: Option<AnswerStatus>,
+    /// The student's option in the sum that was last sent, and in the last one that was counted.
+    sent_option: Option<usize>,
+    counted_option: Option<usize>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -149,6 +154,8 @@ impl BallotBox {
             student,
             option,
             status: None,
+            sent_option: None,
+            counted_option: None,
         });
         Ok(())
     }
@@ -167,6 +174,7 @@ impl BallotBox {
         Ok(VoteResponse {
             option: vote.map(|vote| vote.option),
             status: vote.and_then(|vote| vote.status),
+            counted_option: vote.and_then(|vote| vote.counted_option),
         })
     }
 
@@ -229,6 +237,7 @@ impl Ballots {
         self.sent_counts = self.sum_votes();
         for vote in &mut self.votes {
             vote.status.get_or_insert(AnswerStatus::Sending);
+            vote.sent_option = Some(vote.option);
         }
     }
 
@@ -241,6 +250,11 @@ impl Ballots {
             self.mark_votes_sent();
         }
         for vote in &mut self.votes {
+            if answer.status == AnswerStatus::Counted {
+                vote.counted_option = vote
+                    .sent_option
+                    .filter(|_| answer.counts == self.sent_counts);
+            }
             vote.status = match (vote.status, answer.status) {
                 _ if answer.counts != self.sent_counts => None,
                 // The presenter has an earlier sum that includes this vote.

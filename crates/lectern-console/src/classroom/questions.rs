@@ -1,6 +1,7 @@
 //! Students' questions and hands. They stay on this station until its operator sends them.
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
 
 use axum::http::StatusCode;
 use lectern_station::{StationError, StationHandle};
@@ -22,6 +23,8 @@ const MAX_OPEN_COUNT_PER_ADDRESS: usize = 50;
 const MAX_OPEN_COUNT: usize = 600;
 /// Closed questions are forgotten, oldest first, beyond this many in all.
 const MAX_STORED_COUNT: usize = 2 * MAX_OPEN_COUNT;
+/// A campus that is on air accepts a call at once, so its student is told for this long instead.
+const CALL_DURATION: Duration = Duration::from_secs(30);
 const DEFAULT_NAME: &str = "A student";
 
 /// The body of a student's `POST /api/questions`.
@@ -152,8 +155,19 @@ pub(crate) struct QuestionInbox(Mutex<Inbox>);
 struct Inbox {
     /// Oldest first.
     entries: Vec<InboxEntry>,
+    /// The last question that was called while this station was on air, and the time of that call.
+    accepted_call: Option<(QuestionId, Instant)>,
     is_seminar_ended: bool,
     presented_seminar_id: Option<SeminarId>,
+}
+
+impl Inbox {
+    fn is_called(&self, entry: &InboxEntry) -> bool {
+        let call = self
+            .accepted_call
+            .filter(|(_, time)| time.elapsed() < CALL_DURATION);
+        entry.question.called || call.is_some_and(|(id, _)| entry.sent_id == Some(id))
+    }
 }
 
 impl QuestionInbox {
@@ -227,11 +241,23 @@ impl QuestionInbox {
 
     /// Returns the name of the student on whom the presenter calls.
     pub fn find_called_student(&self) -> Option<String> {
-        Some(
-            self.list_questions(|entry| entry.question.called)
-                .pop()?
-                .name,
-        )
+        let inbox = self.lock();
+        let entries = || inbox.entries.iter();
+        let entry = entries().find(|entry| entry.question.called);
+        let entry = entry.or_else(|| entries().find(|entry| inbox.is_called(entry)))?;
+        Some(entry.question.name.clone())
+    }
+
+    /// Records that the presenter has called on the question `id` while this station is on air.
+    pub fn record_accepted_call(&self, id: QuestionId) {
+        self.lock().accepted_call = Some((id, Instant::now()));
+    }
+
+    /// Returns the IDs under which the station has sent the students' open questions.
+    pub fn list_sent_ids(&self) -> Vec<QuestionId> {
+        let inbox = self.lock();
+        let entries = inbox.entries.iter().filter(|entry| entry.is_open());
+        entries.filter_map(|entry| entry.sent_id).collect()
     }
 
     /// Removes a question of `student`, from the presenter's queue too if it was sent.
@@ -311,7 +337,11 @@ impl QuestionInbox {
     fn list_questions(&self, is_selected: impl Fn(&InboxEntry) -> bool) -> Vec<StudentQuestion> {
         let inbox = self.lock();
         let entries = inbox.entries.iter().filter(|entry| is_selected(entry));
-        entries.map(|entry| entry.question.clone()).collect()
+        let get_question = |entry: &InboxEntry| StudentQuestion {
+            called: inbox.is_called(entry),
+            ..entry.question.clone()
+        };
+        entries.map(get_question).collect()
     }
 
     fn update_waiting_question<T>(

@@ -76,6 +76,11 @@ impl ClassroomRecords {
             self.station.report_damaged_file(FILE_NAME);
         }
         let view = self.station.get_state_view();
+        if let Some(id) = view.chair.called_id
+            && self.station.get_requested_media().is_some()
+        {
+            self.questions.record_accepted_call(id);
+        }
         needs_write |= self.questions.follow_view(&view) | self.answers.follow_view(&view);
         if needs_write {
             self.write_records(&file);

@@ -1,6 +1,6 @@
 //! The presenter's call, its requests to speakers and their countdowns, the reserved slot and the end.
 
-use axum::extract::Path;
+use axum::extract::{Path, State};
 use axum::routing::{MethodRouter, delete, put};
 use lectern_types::{ChairCommand, Command, CountdownId};
 
@@ -42,8 +42,17 @@ fn build_switch_routes(build_command: fn(bool) -> ChairCommand) -> MethodRouter<
     put(build_handler(true)).delete(build_handler(false))
 }
 
-async fn call_on(station: Station, JsonBody(request): JsonBody<CallRequest>) -> DurableResult {
-    execute_chair_command(&station, ChairCommand::CallOn(Some(request.question.0))).await
+async fn call_on(
+    State(context): State<Context>,
+    JsonBody(request): JsonBody<CallRequest>,
+) -> DurableResult {
+    let id = request.question.0;
+    let response = execute_chair_command(&context.station, ChairCommand::CallOn(Some(id))).await?;
+    // A call on the presenter's own hall ends before any view shows it.
+    if let Some(classroom) = &context.classroom {
+        classroom.context.records.questions.record_accepted_call(id);
+    }
+    Ok(response)
 }
 
 async fn cancel_call(station: Station, _: JsonBody<NoFields>) -> DurableResult {

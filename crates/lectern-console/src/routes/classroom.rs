@@ -13,6 +13,7 @@ use qrcode::render::svg;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
+use crate::api::QuestionIdText;
 use crate::body::{JsonBody, NoFields};
 use crate::classroom::{Classroom, parse_question_id};
 use crate::context::{Context, DurableResponse, DurableResult, Routes};
@@ -61,6 +62,7 @@ async fn get_classroom(State(context): State<Context>) -> Json<Value> {
         "student_count": viewers.get_count(),
         "student_limit": viewers.capacity,
         "questions": records.questions.list_waiting_questions(),
+        "sent_question_ids": Vec::from_iter(records.questions.list_sent_ids().into_iter().map(QuestionIdText)),
         "called_student": records.questions.find_called_student(),
         "answers": records.answers.get_tally(),
     }))
