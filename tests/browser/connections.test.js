@@ -18,15 +18,21 @@ import { Network } from "./support/network.js";
 
 const SMALL_WINDOW = { viewport: { width: 1000, height: 600 } };
 
-/** Relays TCP connections to `url`. `stallSockets` stops the open WebSockets without closing them, as an outage does. */
-async function startRelay(url) {
+/**
+ * Relays TCP connections to `url`. `stallSockets` stops the open WebSockets without closing them, as an outage does.
+ * `uplinkDelayMs` delays what captures send.
+ */
+async function startRelay(url, uplinkDelayMs = 0) {
   const { hostname, port } = new URL(url);
   const connections = [];
   const server = createServer((client) => {
     const station = connect(port, hostname);
     for (const socket of [client, station]) socket.on("error", () => {});
     client.once("data", (request) => connections.push({ path: String(request).split(" ")[1], client, station }));
-    client.pipe(station).pipe(client);
+    const isCapture = () => connections.some((entry) => entry.client === client && entry.path.includes("/capture/"));
+    client.on("data", (data) => setTimeout(() => station.write(data), isCapture() ? uplinkDelayMs : 0));
+    client.on("close", () => station.destroy());
+    station.pipe(client);
   });
   await once(server.listen(0, hostname).unref(), "listening");
   return {
@@ -90,5 +96,18 @@ describe("a page's connections", () => {
       waitForText(viewer, "#frozen-banner", "the screen encoder of Namur has stopped"),
     ]);
     await viewer.locator("#frozen-banner").waitFor({ state: "hidden" });
+  });
+
+  it("known issue: a shared screen that reaches its station late is shown as live", async () => {
+    await lecturer.closeConsole();
+    const slowRelay = await startRelay(lecturer.station.url, 2500);
+    const remotePage = await openConsole(browser, slowRelay.url, SMALL_WINDOW.viewport);
+    await remotePage.evaluate(() => Object.assign(window.sharedWindow, { width: 352, height: 200 }));
+    const startTime = Date.now();
+    await clickButton(remotePage, "Share");
+    await waitForScreenSample(viewer, startTime, ({ code }) => code > startTime + 5000);
+    const samples = await readScreenSamples(viewer, startTime);
+    const isOldAndLive = ({ code, age, isMarkedFrozen }) => code > startTime && age > 2000 && !isMarkedFrozen;
+    assert.throws(() => assert.ok(!samples.some(isOldAndLive), "an old picture is live"), /an old picture is live/);
   });
 });

@@ -94,6 +94,14 @@ describe("a slip of a finger", () => {
     await waitForText(page, "#messages", "Typing was ignored");
   });
 
+  it("known issue: a word that is typed at under two letters a second runs the shortcut of its first", async () => {
+    const page = await lecturer.presentSlides();
+    await page.keyboard.press("m");
+    await waitForInputToSettle();
+    await typeText(page, "ean");
+    await assert.rejects(assertStillPresenting, ({ actual }) => actual[2].join() === "screen");
+  });
+
   it("gives each of several areas its own label", async () => {
     const page = await lecturer.presentSlides();
     await dragMouse(page, [0.1, 0.1], [0.3, 0.3]);

@@ -252,23 +252,41 @@ fn layer_is_drawn_only_if_a_viewer_shows_it() {
     }
 }
 
+/// Returns the warning of a page with `content`. `/X` is an image of one byte, and `/Y` a form that draws it.
+fn render_image(content: &str, is_damaged: bool) -> Option<String> {
+    let image = "/Subtype/Image/Width 1/Height 1/ColorSpace/DeviceGray/BitsPerComponent 8/Filter/FlateDecode";
+    let resources = "/Resources<</XObject<</X 3 0 R/Y 4 0 R>>>>";
+    let streams = [
+        (image.into(), "_".repeat(12)),
+        (format!("{FORM}{resources}"), "/X Do".into()),
+    ];
+    let entries = format!("/MediaBox[0 0 480 270]{resources}");
+    let mut data = write_pdf(&[(&entries, "", content)], &streams);
+    let offset = data.iter().position(|&byte| byte == b'_').unwrap();
+    // One stored block, and its checksum.
+    let checksum = 0x42 + u8::from(is_damaged);
+    data[offset..offset + 12]
+        .copy_from_slice(&[0x78, 1, 1, 1, 0, 0xfe, 0xff, b'A', 0, 0x42, 0, checksum]);
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, &data).unwrap();
+    let document = Document::open(file.path()).unwrap();
+    document
+        .render_page(0, PictureSize::new(480, 270))
+        .unwrap()
+        .warning
+}
+
 #[test]
 fn damaged_image_has_a_warning() {
-    let image = "/Subtype/Image/Width 1/Height 1/ColorSpace/DeviceGray/BitsPerComponent 8/Filter/FlateDecode";
-    // One stored block with the byte `A`, and its checksum or another.
-    let entries = "/MediaBox[0 0 480 270]/Resources<</XObject<</X 3 0 R>>>>";
-    let mut data = write_pdf(
-        &[(entries, "", "99 0 0 99 0 0 cm/X Do")],
-        &[(image.into(), "_".repeat(12))],
+    assert_eq!(render_image("99 0 0 99 0 0 cm/X Do", false), None);
+    assert!(render_image("99 0 0 99 0 0 cm/X Do", true).is_some());
+}
+
+#[test]
+#[should_panic(expected = "the page has no warning")]
+fn known_issue_damaged_image_inside_a_form_has_no_warning() {
+    assert!(
+        render_image("99 0 0 99 0 0 cm/Y Do", true).is_some(),
+        "the page has no warning"
     );
-    let offset = data.iter().position(|&byte| byte == b'_').unwrap();
-    for (checksum, is_damaged) in [(0x42, false), (0x43, true)] {
-        data[offset..offset + 12]
-            .copy_from_slice(&[0x78, 1, 1, 1, 0, 0xfe, 0xff, b'A', 0, 0x42, 0, checksum]);
-        let file = tempfile::NamedTempFile::new().unwrap();
-        std::fs::write(&file, &data).unwrap();
-        let document = Document::open(file.path()).unwrap();
-        let page = document.render_page(0, PictureSize::new(480, 270)).unwrap();
-        assert_eq!(page.warning.is_some(), is_damaged, "{:?}", page.warning);
-    }
 }
