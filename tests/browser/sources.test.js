@@ -309,10 +309,10 @@ describe("the choice of sources", () => {
     await lecturer.waitForState(({ presenter }) => presenter === "Mons");
   });
 
-  it("sends only the chosen screen through a seeded sequence of changes", async () => {
+  it("sends only the chosen screen through a seeded sequence of changes", async (context) => {
     const page = await presentSlides();
     const secondTab = await lecturer.openTab();
-    let seed = Number(process.env.SEED ?? 28);
+    let seed = Number(process.env.SEED ?? 158);
     const drawIndex = (count) => (seed = (seed * 48_271) % 2_147_483_647) % count;
     const readCode = ({ code }) => (isShare(code) ? "share" : code);
     // `screen` is the expected code, `deck` that of the uploaded deck, and `covered` that of an interrupted deck.
@@ -344,7 +344,8 @@ describe("the choice of sources", () => {
         model.deck && model.screen !== model.deck && press(secondTab, "#close-deck", { deck: null, covered: null }),
       show: () => model.deck && model.screen !== model.deck && press(secondTab, "#resume-deck", { screen: model.deck }),
       release: async () => {
-        await press(secondTab, "#floor", { screen: null });
+        // Only Room stays selected for the next request.
+        await press(secondTab, "#floor", { screen: model.screen === ROOM_CODE ? ROOM_CODE : null });
         await lecturer.waitForState(({ own }) => own.requested_media === null);
         await clickButton(page, "Request floor");
       },
@@ -356,6 +357,7 @@ describe("the choice of sources", () => {
       const [previousScreen, startTime, step] = [model.screen, Date.now(), runStep()];
       if (!step) continue;
       history.push(name);
+      context.diagnostic(`step ${history.length}: ${name}`);
       await step;
       await lecturer.waitForState(
         ({ own }) => own.floor === "on_air" && Boolean(own.screen) === (model.screen !== null),

@@ -1,7 +1,8 @@
 //! Only the source that a user chose is on air.
 
 use std::io::Write;
-use std::net::TcpStream;
+use std::net::{Shutdown, TcpStream};
+use std::os::unix::fs::PermissionsExt;
 
 use lectern_types::MediaSet;
 use tungstenite::{Message, WebSocket};
@@ -220,10 +221,19 @@ fn path_of_one_image_opens_as_a_deck() {
 #[test]
 fn upload_whose_client_has_left_does_not_go_on_air() {
     let mut network = TestNetwork::start(Profile::Clear, 1);
-    let lecturer = DeckStation::start(&mut network, 0, "");
+    // This renderer creates `started`, and waits while that exists.
+    let script = "#!/bin/sh\ntouch started; while [ -e started ]; do sleep 0.05; done\nPATH=${PATH#*:} exec pdftoppm \"$@\"";
+    fs::write(network.get_path("pdftoppm"), script).unwrap();
+    fs::set_permissions(
+        network.get_path("pdftoppm"),
+        fs::Permissions::from_mode(0o755),
+    )
+    .unwrap();
+    let (mut command, console) = network.create_station_command(0, OPTIONS);
+    command.env("PATH", format!(".:{}", std::env::var("PATH").unwrap()));
+    let lecturer = DeckStation::from_command(&network, 0, command, console);
     lecturer.send_command("POST", "/api/floor", json!({"media": []}));
-    let content = "0 0 960 540 re f ".repeat(3000);
-    let data = write_pdf(&[(PAGE_BOX, "", &content)], &[]);
+    let data = create_blank_deck(1);
     let header = format!(
         "PUT /api/deck HTTP/1.1\r\nHost: localhost\r\nContent-Length: {}\r\n\r\n",
         data.len()
@@ -239,10 +249,18 @@ fn upload_whose_client_has_left_does_not_go_on_air() {
             .flatten();
         directories.filter_map(|entry| fs::metadata(entry.path().join("files/deck.pdf")).ok())
     };
-    wait_until("the file is stored", TIMEOUT, || {
-        list_uploads().find(|file| file.len() == data.len() as u64)
+    let marker_path = network.get_path("started");
+    wait_until("the deck is being checked", TIMEOUT, || {
+        marker_path.exists().then_some(())
     });
-    drop(stream);
+    stream.shutdown(Shutdown::Write).unwrap();
+    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+    assert_eq!(
+        stream.peek(&mut [0]).unwrap(),
+        0,
+        "the station closes the connection"
+    );
+    fs::remove_file(marker_path).unwrap();
     wait_until("the upload is discarded", TIMEOUT, || {
         (list_uploads().count() == 0).then_some(())
     });
