@@ -24,7 +24,7 @@ impl DeckSource {
     /// Copies the file at `path` without parsing it, or refers to the directory or the image at `path`.
     pub fn read(path: &Path) -> Result<Self, DeckError> {
         let (metadata, path) = (path.metadata()?, std::path::absolute(path)?);
-        if metadata.is_dir() || metadata.is_file() && SlideFiles::is_still_image(&path) {
+        if metadata.is_dir() || metadata.is_file() && SlideFiles::requires_deck(&path) {
             let snapshot = None;
             Ok(Self { path, snapshot })
         } else if !metadata.is_file() {

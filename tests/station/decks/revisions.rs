@@ -71,6 +71,12 @@ fn restart_at_a_page_that_fails_shows_the_page_that_was_on_air() {
     lecturer.kill_at_page(&network, 3);
     let lecturer = DeckStation::start(&mut network, 0, "");
     lecturer.acquire_floor();
-    lecturer.wait_for_page(2);
+    wait_until("page 2 is sent", TIMEOUT, || {
+        lecturer
+            .get_state()
+            .own
+            .screen
+            .filter(|screen| screen.page == Some(2))
+    });
     assert_eq!(lecturer.get_deck().page, 3);
 }

@@ -205,7 +205,7 @@ fn page_that_was_browsed_off_air_is_not_broadcast_in_place_of_one_that_fails() {
 }
 
 #[test]
-fn path_of_one_image_opens_as_a_deck() {
+fn path_of_one_transparent_image_opens_as_a_deck() {
     let mut network = TestNetwork::start(Profile::Clear, 1);
     let mut command = network.create_command(
         "ffmpeg -v error -f lavfi -i color=red@0:s=64x64,format=rgba -frames:v 1 slide.png",
@@ -216,6 +216,13 @@ fn path_of_one_image_opens_as_a_deck() {
     let document = Document::open(&network.get_path("slide.png")).unwrap();
     let page = document.render_page(0, PictureSize::FULL_HD).unwrap();
     assert!(page.picture.to_rgb().iter().all(|&value| value > 250));
+
+    // Only ffmpeg decodes a TIFF file with a palette.
+    let mut command =
+        network.create_command("ffmpeg -v error -i slide.png -pix_fmt pal8 slide.tif");
+    crate::network::run_to_success(&mut command);
+    lecturer.send_command("PUT", "/api/screen", json!({"screen": "slide.tif"}));
+    assert_eq!(lecturer.get_state().deck, None);
 }
 
 #[test]

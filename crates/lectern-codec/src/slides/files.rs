@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 
-use super::image_file::{load_page, read_image_header};
+use super::image_file::{has_alpha_or_pages, load_page, read_image_header};
 use crate::{CodecError, Picture, PictureSize};
 
 /// The extensions of slides. The format is read from a file's content.
@@ -84,13 +84,16 @@ impl SlideFiles {
         load_page(&self.paths[path_index], offset, bounds)
     }
 
-    /// Returns whether the regular file at `path` is a slide that cannot be played as an animation.
-    pub fn is_still_image(path: &Path) -> bool {
+    /// Returns whether the regular file at `path` is a still image whose transparency or later pages a clip would lose.
+    pub fn requires_deck(path: &Path) -> bool {
         let mut header = Vec::new();
         _ = File::open(path).and_then(|file| file.take(PNG_HEADER_BYTES).read_to_end(&mut header));
         let is_animated_png = header.starts_with(b"\x89PNG")
             && header.windows(8).any(|bytes| bytes == b"\0\0\0\x08acTL");
-        is_visible_file(path, &SLIDE_EXTENSIONS) && !header.starts_with(b"GIF") && !is_animated_png
+        is_visible_file(path, &SLIDE_EXTENSIONS)
+            && !header.starts_with(b"GIF")
+            && !is_animated_png
+            && has_alpha_or_pages(path)
     }
 
     /// Returns whether `path` is named like an image, of a supported format or not.

@@ -13,9 +13,9 @@ use super::live_screen::PushedScreen;
 use super::{Mixer, SoundTrack};
 use crate::clock::Clock;
 
-/// Returns the location of `path` if it is a screen's clip, and not a directory, a document or an image.
+/// Returns the location of `path` if it is a screen's clip, and not a deck.
 pub(crate) fn find_clip(path: &Path) -> Option<Location> {
-    let is_deck = || lectern_deck::is_document_file(path) || SlideFiles::is_still_image(path);
+    let is_deck = || lectern_deck::is_document_file(path) || SlideFiles::requires_deck(path);
     (path.is_file() && !is_deck()).then(|| Location::File(path.into()))
 }
 
