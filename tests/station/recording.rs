@@ -371,7 +371,7 @@ fn stalled_disk_does_not_block_the_exit() {
     sender.acquire_floor();
     wait_for_recording(&network);
     fs::write(network.get_path("stalled"), "").unwrap();
-    assert!(recorder.process.terminate(TIMEOUT).unwrap().success());
+    assert_eq!(recorder.process.terminate(TIMEOUT).unwrap().code(), Some(2));
     assert!(recorder.read_log().contains("are not recorded"));
 }
 

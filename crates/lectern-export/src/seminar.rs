@@ -13,9 +13,9 @@ use lectern_types::SeminarId;
 const MAX_BREAK: Duration = Duration::from_secs(20 * 60);
 /// The same, if the title changes. A hand-over may change the title within a seminar.
 const MAX_BREAK_WITH_NEW_TITLE: Duration = Duration::from_secs(30);
-/// A presenter's station announces the previous title until its user edits it, so the time of that
-/// title is divided by this.
-const PREVIOUS_TITLE_DIVISOR: u64 = 10;
+/// A presenter's station announces the previous title until its user edits it. Up to this time of
+/// that title then counts only a tenth.
+const MAX_EDIT_DELAY_MS: u64 = 300_000;
 /// A longer time without any media is shortened to `SHORTENED_GAP_MS` in the video.
 const MAX_GAP_MS: u64 = 60_000;
 const SHORTENED_GAP_MS: u64 = 5000;
@@ -309,10 +309,10 @@ fn split_at_breaks(files: Vec<SeminarFile>) -> Vec<Vec<SeminarFile>> {
                 return true;
             };
             // A campus that only speaks does not change the presenter's title.
-            select_title(&run, &old_title.text).is_none_or(|title| {
-                (old_title.is_presenter && !title.is_presenter)
-                    || iter_titles(group).any(|other| other.text == title.text)
-            })
+            let is_relevant = |title: &&ShownTitle| title.is_presenter || !old_title.is_presenter;
+            let mut titles = iter_titles(&run).filter(is_relevant).peekable();
+            titles.peek().is_none()
+                || titles.any(|title| iter_titles(group).any(|other| other.text == title.text))
         };
         match groups.last_mut() {
             Some(group)
@@ -339,13 +339,26 @@ fn select_title<'a>(files: &'a [SeminarFile], previous_title: &str) -> Option<&'
     for title in iter_titles(files) {
         *durations_ms.entry(get_key(title)).or_default() += get_length(&title.range_ms);
     }
-    iter_titles(files).min_by_key(|title| {
-        let divisor = if title.text == previous_title {
-            PREVIOUS_TITLE_DIVISOR
-        } else {
-            1
-        };
-        Reverse((title.is_presenter, durations_ms[&get_key(title)] / divisor))
+    if is_title_edited(files, previous_title) {
+        for ((_, text), duration_ms) in &mut durations_ms {
+            if *text == previous_title {
+                *duration_ms -= MAX_EDIT_DELAY_MS.min(*duration_ms) * 9 / 10;
+            }
+        }
+    }
+    iter_titles(files)
+        .min_by_key(|title| Reverse((title.is_presenter, durations_ms[&get_key(title)])))
+}
+
+/// Returns whether the first presenter began with `previous_title`, and then showed another one.
+fn is_title_edited(files: &[SeminarFile], previous_title: &str) -> bool {
+    let mut titles = files.iter().flat_map(|file| {
+        let titles = iter_titles(std::slice::from_ref(file)).filter(|title| title.is_presenter);
+        titles.map(|title| (&file.summary.speaker_name, &title.text))
+    });
+    titles.next().is_some_and(|(first_name, first_text)| {
+        first_text == previous_title
+            && titles.any(|(name, text)| name == first_name && text != first_text)
     })
 }
 
@@ -446,6 +459,19 @@ mod tests {
             .into_iter()
             .map(|seminar| seminar.files.len());
         assert_eq!(Vec::from_iter(file_counts), [1, 3]);
+    }
+
+    #[test]
+    fn short_title_of_a_guest_neither_splits_nor_names_a_seminar() {
+        let mut files = vec![
+            build_file(0, 100, "Optics", false),
+            build_file(9000, 13, "Optics", true),
+            build_file(9050, 25, "Optics", false),
+            build_file(9075, 5, "Report", false),
+        ];
+        files[3].summary.speaker_name = "Ghent".into();
+        let titles = group_files(files).into_iter().map(|seminar| seminar.title);
+        assert_eq!(Vec::from_iter(titles), ["Optics", "Optics"]);
     }
 
     #[test]

@@ -3,8 +3,8 @@
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, sync_channel};
-use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use lectern_types::{FloorView, GrantId, LinkStats, LocalTime, OutputFrame, SlotState, StateView};
@@ -15,7 +15,7 @@ use crate::status::{RecordingStatus, SharedStatus};
 use crate::writer::Writer;
 
 /// The time without progress of the disk after which the remaining frames are given up at the exit.
-const EXIT_STALL_TIMEOUT: Duration = Duration::from_secs(8);
+const EXIT_STALL_TIMEOUT: Duration = Duration::from_secs(15);
 /// The longest time for which a stalled disk delays the start.
 const FIRST_PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -31,7 +31,7 @@ pub struct RecordError {
 pub struct Recorder {
     queue: Arc<Queue>,
     /// Is disconnected when the writer thread ends.
-    probe_receiver: Mutex<Receiver<io::Result<()>>>,
+    probe_receiver: Option<Receiver<io::Result<()>>>,
     status: SharedStatus,
 }
 
@@ -67,7 +67,7 @@ impl Recorder {
         let first_probe = probe_receiver.recv_timeout(FIRST_PROBE_TIMEOUT);
         let recorder = Self {
             queue,
-            probe_receiver: probe_receiver.into(),
+            probe_receiver: Some(probe_receiver),
             status,
         };
         match first_probe {
@@ -124,6 +124,28 @@ impl Recorder {
         self.status.get_snapshot()
     }
 
+    /// Writes the remaining frames and closes the files. Fails if the disk makes no progress.
+    pub fn finish_recording(&mut self) -> io::Result<()> {
+        self.queue.close_queue();
+        let Some(receiver) = self.probe_receiver.take() else {
+            return Ok(());
+        };
+        let mut progress = (self.status.get_operation_count(), Instant::now());
+        while !matches!(
+            receiver.recv_timeout(EXIT_STALL_TIMEOUT / 30),
+            Err(RecvTimeoutError::Disconnected)
+        ) {
+            let operation_count = self.status.get_operation_count();
+            if operation_count != progress.0 {
+                progress = (operation_count, Instant::now());
+            } else if progress.1.elapsed() >= EXIT_STALL_TIMEOUT {
+                let message = "the recording disk does not respond, so the frames that waited for it are not recorded";
+                return Err(io::Error::new(io::ErrorKind::TimedOut, message));
+            }
+        }
+        Ok(())
+    }
+
     fn enqueue_message(&self, now: LocalTime, payload: Payload) {
         let dropped_frame_count = self.queue.push_message(Message {
             output_time: now,
@@ -138,22 +160,8 @@ impl Recorder {
 
 impl Drop for Recorder {
     fn drop(&mut self) {
-        self.queue.close_queue();
-        let receiver = (self.probe_receiver.get_mut()).unwrap_or_else(PoisonError::into_inner);
-        let mut progress = (self.status.get_operation_count(), Instant::now());
-        while !matches!(
-            receiver.recv_timeout(EXIT_STALL_TIMEOUT / 20),
-            Err(RecvTimeoutError::Disconnected)
-        ) {
-            let operation_count = self.status.get_operation_count();
-            if operation_count != progress.0 {
-                progress = (operation_count, Instant::now());
-            } else if progress.1.elapsed() >= EXIT_STALL_TIMEOUT {
-                let backlog_s = self.get_status().backlog.as_secs();
-                return tracing::error!(
-                    "the recording disk does not respond, so the last {backlog_s} s are not recorded"
-                );
-            }
+        if let Err(error) = self.finish_recording() {
+            tracing::error!("{error}");
         }
     }
 }

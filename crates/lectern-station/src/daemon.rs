@@ -82,17 +82,19 @@ impl Daemon {
         let signals_handle = signals.handle();
         let protocol_thread = self.protocol_thread.take();
         thread::scope(|scope| {
-            thread::Builder::new()
+            let signal_thread = thread::Builder::new()
                 .spawn_scoped(scope, || self.handle_signals(&mut signals))
                 .context("cannot start the signal thread")?;
             let result = protocol_thread.map_or(Ok(Ok(())), JoinHandle::join);
             signals_handle.close();
             // The exit status of a panic tells the service to restart the station without a delay.
-            result.unwrap_or_else(|payload| std::panic::resume_unwind(payload))
+            let [result, stop_result] = [result, signal_thread.join()]
+                .map(|result| result.unwrap_or_else(|payload| std::panic::resume_unwind(payload)));
+            result.and(stop_result)
         })
     }
 
-    fn handle_signals(&self, signals: &mut Signals) {
+    fn handle_signals(&self, signals: &mut Signals) -> Result<()> {
         for signal in signals {
             match signal {
                 SIGHUP => self.reload_keys(),
@@ -101,6 +103,7 @@ impl Daemon {
                 _ => return self.stop_driver(),
             }
         }
+        Ok(())
     }
 
     fn reload_keys(&self) {
@@ -130,7 +133,8 @@ impl Daemon {
         });
     }
 
-    fn stop_driver(&self) {
+    /// Fails if the recording could not be completed.
+    fn stop_driver(&self) -> Result<()> {
         self.shared.access_driver(|driver| {
             driver.is_stopping = true;
             driver.station.mark_release_unattended();
@@ -143,16 +147,18 @@ impl Daemon {
         while self.is_uplink_active() && Instant::now() < deadline {
             thread::sleep(RELEASE_IDLE_TIME / 10);
         }
-        let files = self.shared.access_driver(|driver| {
+        let (event_sink, feed) = self.shared.access_driver(|driver| {
             driver.is_stopped = true;
             driver.station.request_write();
             driver.check_health(driver.clock.read_time());
             (driver.event_sink.take(), driver.take_recorder())
         });
         // This waits for the disk, so it happens outside the lock.
-        drop(files);
+        let result = feed.map_or(Ok(()), |mut feed| feed.recorder.finish_recording());
+        drop(event_sink);
         let state_directory = self.shared.lock_driver().state_directory.clone();
         state_directory.get_monitor().wait_for_operations();
+        Ok(result?)
     }
 
     fn is_uplink_active(&self) -> bool {
@@ -164,7 +170,9 @@ impl Daemon {
 impl Drop for Daemon {
     fn drop(&mut self) {
         if let Some(thread) = self.protocol_thread.take_if(|thread| !thread.is_finished()) {
-            self.stop_driver();
+            if let Err(error) = self.stop_driver() {
+                tracing::error!("{error:#}");
+            }
             _ = thread.join();
         }
     }
