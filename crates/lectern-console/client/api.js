@@ -1,6 +1,9 @@
 /** @file Commands to the station. They are sent one at a time, so that they apply in order. */
 
+import { showNotice } from "./notices.js";
+
 const REQUEST_TIMEOUT_MS = 5000;
+const UNSTORED_NOTICE = "That took effect, but the station's disk has not stored it. A restart would lose it.";
 
 /** Identifies this page load, so that the station can release its floor request when it ends. */
 export const CLIENT_ID = crypto.getRandomValues(new BigUint64Array(1))[0].toString(16);
@@ -97,5 +100,6 @@ async function sendRequest(path, options) {
   });
   const result = await response.json();
   if (!response.ok) throw new RefusalError(result.error, response.status);
+  if (result?.is_stored === false) showNotice(UNSTORED_NOTICE);
   return result;
 }

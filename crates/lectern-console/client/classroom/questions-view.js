@@ -27,8 +27,12 @@ const isOpen = ({ status }) => status !== "declined" && status !== "dismissed";
  */
 const canChange = ({ status }) => status !== "declined";
 
-/** @param {StudentQuestion} question */
-function describeStatus({ status, called, reply }) {
+/**
+ * @param {StudentQuestion} question
+ * @param {boolean} hasPresenter
+ */
+function describeStatus({ status, called, reply }, hasPresenter) {
+  if (status === "sending" && !hasPresenter) return "Waiting for the next presenter";
   if (called) return "The presenter calls on you";
   return reply && status === "dismissed" ? "Answered" : STATUS_TEXTS[status];
 }
@@ -60,12 +64,14 @@ export class QuestionsView {
   }
 
   render() {
-    renderList("#own-questions", this.#questions.toReversed(), (question) =>
+    const hasPresenter = this.#session.state.presenter !== null;
+    const rows = this.#questions.map((question) => ({ question, status: describeStatus(question, hasPresenter) }));
+    renderList("#own-questions", rows.toReversed(), ({ question, status }) =>
       createElement(
         "li",
         {},
         createElement("p", { dir: "auto" }, question.text || "You raised a hand"),
-        createElement("small", {}, describeStatus(question)),
+        createElement("small", {}, status),
         ...(question.reply ? [createElement("p", { dir: "auto", className: "reply" }, question.reply)] : []),
         createElement("button", { onclick: () => this.#withdraw(question) }, isOpen(question) ? "Withdraw" : "Remove"),
       ),
