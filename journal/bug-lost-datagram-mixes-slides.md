@@ -23,6 +23,9 @@ Two lost datagrams of 1,472 bytes hold 16 packets, which the test found, so a lo
 Dropping every packet that equals a recent one is wrong, because filler and still pictures repeat legitimately. A duplicate that comes 16 packets late has the expected counter. Such a packet is kept,
 and its picture is released only when the next one confirms the count.
 
+A model that tested the fix found that H.265 with intra refresh never resumed, because it has no keyframe. It now resumes at a parameter set, and its pictures are hidden until the next one. That is not enough for x265, whose refreshed columns
+refer to the others: gray remains were there for 2.4 periods at 160x96, and for over 5 at 640x360. Nothing in the stream says when they are gone, and never resuming is worse, so that stays open as `known_issue_x265_intra_refresh_leaves_remains_of_a_loss`.
+
 ## Tests
 
-In `crates/lectern-ingest/tests/sources`: `lost_duplicated_reordered_and_delayed_datagrams_yield_only_whole_reference_chains` (600 seeded runs in virtual time, at 0.2 to 30 pictures a second), `duplicates_and_delays_cost_no_picture` and `a_loss_is_named_and_the_picture_stays_until_a_keyframe`. In `tests/station`: `no_mixed_slide_is_sent_from_a_faulty_network`.
+In `crates/lectern-ingest/tests/sources`: `lost_duplicated_reordered_and_delayed_datagrams_yield_only_whole_reference_chains` (600 seeded runs in virtual time, at 0.2 to 30 pictures a second), `duplicates_and_delays_cost_no_picture`, `h265_with_intra_refresh_resumes_one_refresh_after_a_loss` and `a_loss_is_named_and_the_picture_stays_until_a_keyframe`. In `tests/station`: `no_mixed_slide_is_sent_from_a_faulty_network`.

@@ -282,6 +282,19 @@ fn a_display_may_start_late_and_restart_beside_a_looping_sound() {
 }
 
 #[test]
+fn a_single_image_that_a_deck_cannot_read_is_played_as_a_clip() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    run_to_success(&mut network.create_command(
+        "ffmpeg -f lavfi -i color=white:s=160x96 -pix_fmt pal8 -frames:v 1 -update 1 slide.tif",
+    ));
+    let sender = network.start_station(0, "--screen-input slide.tif");
+    let _receiver = network.start_receiver(1);
+    let probe = network.start_probe(sender.acquire_floor().slot, MediaKind::Screen);
+    let frames = probe.wait_for_frames(read_time(), 1);
+    assert_eq!(decode_size(&frames), Some(PictureSize::new(160, 96)));
+}
+
+#[test]
 fn a_missing_ffmpeg_is_named() {
     let mut network = TestNetwork::start(Profile::Clear, 1);
     let options = format!("--video-input udp://{}", network.allocate_address());

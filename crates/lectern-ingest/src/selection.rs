@@ -42,7 +42,9 @@ impl Selection {
     }
 
     pub fn record_packet(&mut self, packet: &Packet) {
-        if (self.start_time).is_some_and(|time| time <= packet.first_arrival_time) {
+        if packet.is_hidden {
+            self.first_micros = None;
+        } else if (self.start_time).is_some_and(|time| time <= packet.first_arrival_time) {
             let time_micros = packet.get_presentation_micros();
             self.first_micros =
                 (self.first_micros).or(time_micros.map(|time| time - ROUNDING_MICROS));

@@ -88,6 +88,7 @@ impl FlvDemuxer {
             is_keyframe: track == Track::Sound || payload[0] & 0x70 == 0x10,
             follows_step: false,
             needs_new_decoder: false,
+            is_hidden: false,
             is_provisional: false,
             payload: payload.into(),
         })

@@ -44,6 +44,8 @@ pub struct Packet {
     pub(crate) follows_step: bool,
     /// Whether a loss precedes it, and the pictures from here on may refer to what was lost.
     pub(crate) needs_new_decoder: bool,
+    /// Whether its picture is decoded without all of its references, and must not be shown.
+    pub(crate) is_hidden: bool,
     /// Whether more of this picture may follow. If it is whole in the end, it is returned again.
     pub(crate) is_provisional: bool,
     pub(crate) payload: Arc<[u8]>,

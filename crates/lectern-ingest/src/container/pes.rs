@@ -201,6 +201,7 @@ impl PesAssembler {
             is_keyframe: self.is_keyframe || self.entry.track == Track::Sound,
             follows_step: false,
             needs_new_decoder: false,
+            is_hidden: false,
             is_provisional: false,
             payload: contents.payload().into(),
         })

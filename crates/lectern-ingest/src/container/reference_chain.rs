@@ -21,6 +21,8 @@ pub(super) struct ReferenceChain {
     is_whole: bool,
     /// Whether data was lost since the last picture that passed.
     is_broken: bool,
+    /// Whether decoding started without a keyframe, and the next start of a refresh is still awaited.
+    is_refreshing: bool,
     /// Whether the multiplexer has marked a keyframe.
     has_random_access_flags: bool,
     /// The length of H.264's `frame_num`, unless the stream may skip values.
@@ -66,6 +68,11 @@ impl ReferenceChain {
             H264 => has_header(|header| header & h264::NAL_TYPE_MASK == nal_type::SPS),
             _ => !self.has_random_access_flags,
         };
+        if packet.is_keyframe || may_start {
+            // ffmpeg awaits the end of an intra refresh in H.264, but not in H.265.
+            self.is_refreshing = stream_type == H265 && !packet.is_keyframe && !self.is_whole;
+        }
+        packet.is_hidden = self.is_refreshing;
         self.is_whole |= packet.is_keyframe || may_start;
         if !self.is_whole {
             return None;

@@ -51,6 +51,8 @@ pub(crate) struct OutputFormat {
     pub kind: MediaKind,
     /// Whether the channels of the sound have no names, and are taken as left and right in turn.
     pub lacks_channel_layout: bool,
+    /// Whether the pictures may have transparency, which is shown over white.
+    pub may_be_transparent: bool,
 }
 
 impl From<MediaKind> for OutputFormat {
@@ -58,6 +60,7 @@ impl From<MediaKind> for OutputFormat {
         Self {
             kind,
             lacks_channel_layout: false,
+            may_be_transparent: false,
         }
     }
 }
@@ -142,7 +145,7 @@ pub(super) fn build_output_arguments(format: OutputFormat, index_descriptor: Raw
     let (filters, codec) = match kind {
         MediaKind::Audio => (build_sound_filters(format), "pcm_f32le"),
         _ => (
-            build_picture_filters(kind),
+            build_picture_filters(format),
             "rawvideo -noautoscale -fps_mode passthrough -enc_time_base 1:48000",
         ),
     };
@@ -176,7 +179,12 @@ fn build_sound_filters(format: OutputFormat) -> String {
 /// Scales to square pixels and limited range. ffmpeg would take untagged HD for BT.601, so
 /// `conversion` changes the color matrix instead. The index gets a corner of each picture, because
 /// its checksum of a whole one takes 2 ms.
-fn build_picture_filters(kind: MediaKind) -> String {
+fn build_picture_filters(format: OutputFormat) -> String {
+    let kind = format.kind;
+    let composition = match format.may_be_transparent {
+        true => "format=gbrap,negate,premultiply=inplace=1,negate,setparams=colorspace=gbr",
+        false => "null",
+    };
     let PictureSize { width, height } = get_max_size(kind);
     let factor = format!("min(1,min({width}/(iw*sar),{height}/ih))");
     let rate_filter = match kind {
@@ -185,7 +193,7 @@ fn build_picture_filters(kind: MediaKind) -> String {
     };
     let marker = &*SCALED_PICTURE_MARKER;
     format!(
-        "showinfo@source=checksum=0,{rate_filter},\
+        "{composition},showinfo@source=checksum=0,{rate_filter},\
         scale=w='max(16,2*round(iw*sar*{factor}/2))':h='max(16,2*round(ih*{factor}/2))':interl=-1:\
         in_color_matrix=bt709:out_color_matrix=bt709:out_range=tv:flags=bicubic,\
         format=yuv420p,setsar=r={marker}:max=2000000000,showinfo=checksum=0,\

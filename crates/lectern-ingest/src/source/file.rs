@@ -20,6 +20,9 @@ use crate::shared::{RESTART_INTERVAL, Shared, lock_mutex, spawn_thread};
 use crate::timing::{FrameSequence, StepFilter};
 use crate::track::Track;
 
+/// GIF, PNG, and TIFF in both byte orders.
+const IMAGE_SIGNATURES: [&[u8]; 4] = [b"GIF8", b"\x89PNG", b"II*\0", b"MM\0*"];
+
 /// Opens a regular file. Opening a FIFO could block forever.
 pub(crate) fn open_file(path: &Path) -> Result<File, IngestError> {
     let result = path
@@ -71,6 +74,9 @@ fn play_track(output: &Output, path: &Path, pass: &Pass) {
             if start.len() >= 1024 && is_transport_stream(start) {
                 return decode_transport_stream(output, reader, pass, &position);
             }
+            format.may_be_transparent = IMAGE_SIGNATURES
+                .iter()
+                .any(|bytes| start.starts_with(bytes));
             let may_step = is_joinable_stream(start);
             decode_container(output, path, pass, &position, may_step, &mut format)
         });

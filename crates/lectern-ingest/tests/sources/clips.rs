@@ -87,3 +87,15 @@ fn metadata_that_imitates_the_log_has_no_effect() {
     assert_eq!(recorder.list_levels().len(), 1);
     assert_eq!(ingest.get_problem(MediaKind::Screen), None);
 }
+
+#[test]
+fn a_transparent_image_is_shown_over_white() {
+    for options in ["-pix_fmt ya8 -c:v tiff -f image2 -update 1", "-f apng"] {
+        let source = "-f lavfi -i color=s=64x48,format=rgba,geq=r=0:g=0:b=0:a='255*gt(Y,24)'";
+        let bytes = encode_bytes(&format!("{source} -frames:v 1 {options}"));
+        let (_ingest, recorder, _directory) = play_bytes(&bytes, &[MediaKind::Screen]);
+        let picture = recorder.wait_for_picture(PictureSize::new(64, 48));
+        let samples = picture.get_planes()[0];
+        assert!(samples[0] >= 233 && samples[64 * 47] <= 18, "{options}");
+    }
+}

@@ -183,3 +183,40 @@ fn a_whole_picture_without_padding_does_not_wait_for_the_next() {
     sender.send_bytes(&slides[..2].concat());
     recorder.wait_for_level(100);
 }
+
+/// Returns the lowest luma of the pictures after a loss in H.265 with intra refresh. The source has
+/// 200 there, and a decoder starts from 128.
+fn measure_level_after_intra_refresh() -> u8 {
+    let (_ingest, recorder, sender) = start_udp_screen();
+    let mut pictures = split_pictures(&encode_bytes(&format!(
+        "{} -frames:v 60 -c:v libx265 -preset ultrafast -tune zerolatency \
+         -x265-params log-level=0:keyint=10:intra-refresh=1:repeat-headers=1:scenecut=0 -f mpegts",
+        describe_gray_source(25, "if(lt(N,13),60,200)")
+    )));
+    sender.send_bytes(&pictures[..13].concat());
+    recorder.wait_for_level(60);
+    pictures.drain(..14);
+    sender.send_bytes(&pictures.concat());
+    recorder.wait_for_level(200);
+    let pictures = recorder.pictures.lock().unwrap();
+    let planes = pictures.iter().map(|entry| entry.1.get_planes()[0]);
+    *planes
+        .filter(|samples| samples[0] > 100)
+        .flatten()
+        .min()
+        .unwrap()
+}
+
+#[test]
+fn h265_with_intra_refresh_resumes_one_refresh_after_a_loss() {
+    assert!(measure_level_after_intra_refresh() > 132);
+}
+
+#[test]
+#[should_panic(expected = "a picture had gray remains after the refresh")]
+fn known_issue_x265_intra_refresh_leaves_remains_of_a_loss() {
+    assert!(
+        measure_level_after_intra_refresh() > 190,
+        "a picture had gray remains after the refresh"
+    );
+}

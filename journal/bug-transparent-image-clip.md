@@ -1,0 +1,17 @@
+# An image that was played as a clip showed its transparent pixels
+
+## How it showed
+
+A model found it while fixing single images. An animated PNG, or a gray TIFF file with alpha, is played by ffmpeg and not as a deck. Its transparent pixels were shown in their own color.
+
+## Cause
+
+The conversion to 4:2:0 drops the alpha channel.
+
+## Fix
+
+A clip that is a GIF, PNG or TIFF file is composited over white first. A film with an alpha channel is not.
+
+## Tests
+
+`a_transparent_image_is_shown_over_white` in `crates/lectern-ingest`, and `a_single_image_that_a_deck_cannot_read_is_played_as_a_clip` in `tests/station`.
