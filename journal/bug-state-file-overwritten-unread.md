@@ -10,6 +10,8 @@
 
 Waiting for the lock at the start was rejected: a namesake could not have confirmed anything during the wait. The first version failed the write that met unknown content, so one command after an overlapping restart answered 202 on a healthy disk. That write now stays pending until the merged one replaces it.
 
+A model that tested the fix pointed out that a backup restored under a running classroom would bring back a withdrawn question. The classroom now remembers the withdrawn IDs (`older_file_neither_doubles_a_question_nor_brings_back_a_withdrawn_one`).
+
 Cost: one thread and one read a second for each of the two files, and a read before each write.
 
 **Test.** `state_of_a_disk_that_appears_after_the_start_is_merged` fails on 0.4.0. The unit tests of `state_file.rs` and `station_directory.rs` cover the overlap and a disk that leaves and returns.

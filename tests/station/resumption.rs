@@ -51,9 +51,8 @@ fn killed_station_resumes_only_on_request_and_a_release_frees_its_memory() {
     assert!(!has_segment(process_id));
 }
 
-#[test]
-fn watchdog_timeout_is_short_only_while_a_client_would_resume_the_grant() {
-    let mut network = TestNetwork::start(Profile::Clear, 1);
+/// Returns a station, and the socket to which it sends what is meant for systemd.
+fn start_with_watchdog(network: &mut TestNetwork) -> (TestStation, UnixDatagram) {
     let socket_path = network.get_path("notify");
     let socket = UnixDatagram::bind(&socket_path).unwrap();
     // The service allows 3 s between two pings.
@@ -65,6 +64,13 @@ fn watchdog_timeout_is_short_only_while_a_client_would_resume_the_grant() {
         .env("NOTIFY_SOCKET", socket_path)
         .env("WATCHDOG_USEC", "3000000");
     let station = TestStation::start(command, console, &network.get_path("station.log"));
+    (station, socket)
+}
+
+#[test]
+fn watchdog_timeout_is_short_only_while_a_client_would_resume_the_grant() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let (station, socket) = start_with_watchdog(&mut network);
     let mut messages = std::iter::repeat_with(|| {
         let mut message = [0; 64];
         let length = socket.recv(&mut message).unwrap();
@@ -141,4 +147,39 @@ fn recording_stays_one_seminar_at_a_resumed_presenter_and_at_its_listener() {
             "{seminar:#?}"
         );
     }
+}
+
+/// systemd cannot tell a hung station from a stalled machine.
+#[test]
+#[should_panic(expected = "the service ends a station whose grant would have held")]
+fn known_issue_watchdog_expires_in_a_stall_that_the_grant_survives() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let (mut station, socket) = start_with_watchdog(&mut network);
+    socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let (timeout_sender, timeouts) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        let mut message = [0; 64];
+        while let Ok(length) = socket.recv(&mut message) {
+            let text = String::from_utf8_lossy(&message[..length]);
+            if let Some(micros) = text.trim().strip_prefix("WATCHDOG_USEC=") {
+                _ = timeout_sender.send(Duration::from_micros(micros.parse().unwrap()));
+            }
+        }
+    });
+    let grant = station.acquire_floor();
+    let response = (station.client).send_request("PATCH", "/api/floor?client_id=tab", None);
+    assert!(response.unwrap().is_success());
+    sleep(Duration::from_secs(1));
+    let stall_duration = Duration::from_millis(3200);
+    station.process.send_signal(Signal::SIGSTOP);
+    sleep(stall_duration);
+    let timeout = timeouts.try_iter().last().unwrap();
+    station.process.send_signal(Signal::SIGCONT);
+    wait_until("the grant is named again", TIMEOUT, || {
+        (station.find_grant("station-0") == Some(grant)).then_some(())
+    });
+    assert!(
+        timeout > stall_duration,
+        "the service ends a station whose grant would have held"
+    );
 }

@@ -1,5 +1,6 @@
 //! Students' questions and hands. They stay on this station until its operator sends them.
 
+use std::collections::VecDeque;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -157,6 +158,8 @@ struct Inbox {
     entries: Vec<InboxEntry>,
     /// The last question that was called while this station was on air, and the time of that call.
     accepted_call: Option<(QuestionId, Instant)>,
+    /// The newest withdrawn questions, which an older file that appears later must not bring back.
+    withdrawn_ids: VecDeque<u32>,
     is_seminar_ended: bool,
     presented_seminar_id: Option<SeminarId>,
 }
@@ -286,8 +289,15 @@ impl QuestionInbox {
             None | Some(Ok(()) | Err(StationError::ReceiveOnly)) => {}
             Some(Err(error)) => return Err(error.into()),
         }
-        self.lock().entries.retain(|entry| !is_selected(entry));
+        self.remove_question(id);
         Ok(())
+    }
+
+    fn remove_question(&self, id: u32) {
+        let mut inbox = self.lock();
+        inbox.entries.retain(|entry| entry.question.id != id);
+        inbox.withdrawn_ids.push_front(id);
+        inbox.withdrawn_ids.truncate(MAX_STORED_COUNT);
     }
 
     /// Asks a waiting question on air, under the student's name. No withdrawal may run meanwhile.
@@ -329,9 +339,12 @@ impl QuestionInbox {
 
     /// Puts the questions from before a restart before those that have been asked since.
     pub(super) fn restore_entries(&self, mut entries: Vec<InboxEntry>) {
-        let live_entries = &mut self.lock().entries;
-        entries.retain(|old| (live_entries.iter()).all(|live| live.question.id != old.question.id));
-        live_entries.splice(..0, entries);
+        let mut inbox = self.lock();
+        entries.retain(|InboxEntry { question, .. }| {
+            !inbox.withdrawn_ids.contains(&question.id)
+                && (inbox.entries.iter()).all(|entry| entry.question.id != question.id)
+        });
+        inbox.entries.splice(..0, entries);
     }
 
     fn list_questions(&self, is_selected: impl Fn(&InboxEntry) -> bool) -> Vec<StudentQuestion> {

@@ -71,3 +71,14 @@ fn question_that_was_asked_without_a_presenter_waits_for_the_next_one() {
     assert!(is_waiting(&inbox, &create_view(2)));
     assert!(!is_waiting(&inbox, &create_view(3)));
 }
+
+#[test]
+fn older_file_neither_doubles_a_question_nor_brings_back_a_withdrawn_one() {
+    let inbox = ask_question(&create_view(1));
+    let entries = inbox.clone_entries();
+    inbox.restore_entries(entries.clone());
+    assert_eq!(inbox.list_waiting_questions().len(), 1);
+    inbox.remove_question(entries[0].question.id);
+    inbox.restore_entries(entries);
+    assert!(inbox.list_waiting_questions().is_empty());
+}
