@@ -1,0 +1,11 @@
+# A late, read-only or reconnected disk lost an incomplete file
+
+**Found by** a model that tested 0.4.0 from outside.
+
+**How it showed.** 80% of a file were overwritten, or the file was refused until a restart.
+
+**Cause.** Incomplete files were loaded once, creating one replaced any other, and its descriptor was never opened again.
+
+**Fix.** Each step checks that the path still names the directory. After a change the files are loaded again, and symbols that went to the other disk are added. A file is created only if none exists.
+
+**Test.** `symbols_on_a_late_or_read_only_disk_are_kept`, `file_completes_on_a_disk_that_was_mounted_again`.
