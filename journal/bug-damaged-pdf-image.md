@@ -1,0 +1,13 @@
+# A damaged image in a PDF had no warning
+
+**Found by** a model that tested 0.4.0 from outside.
+
+**How it showed.** A truncated JPEG image, or a compressed one with wrong bytes, was drawn in part or in wrong colors.
+
+**Cause.** poppler checks no checksum and reports neither.
+
+**Fix.** The renderer checks the checksum or the end marker of each image that a page draws.
+
+**Still open.** Images inside forms and inline images are not checked, and poppler's own faults, which `pdf-renderer.md` lists, have no warning.
+
+**Test.** `damaged_image_has_a_warning`, and `known_issue_damaged_image_inside_a_form_has_no_warning`.

@@ -1,0 +1,11 @@
+# A muted clip was still heard
+
+**Found by** a model that tested 0.4.0 from outside.
+
+**How it showed.** Neither the loudspeaker of a clip's player nor complying with Ask to mute took the clip's sound off the air.
+
+**Cause.** `captureStream` ignores the player's volume, and a mute only removed `audio` from the request, which the screen's sound does not need.
+
+**Fix.** The player's mute disables the captured track. A mute countdown, or `mute_screen_sound` in a request, mutes the screen's sound in the station until the microphone is switched on. The page repeats that after a restart.
+
+**Test.** "starts a clip with Space after any click, and silences it with its player" in `tests/browser/sources.test.js`. "takes a clip's sound off air for a request to mute" in `tests/browser/sources.test.js`.
