@@ -132,6 +132,18 @@ describe("the choice of sources", () => {
     assert.equal((await lecturer.station.getState()).deck.is_replaced_by_capture, true);
   });
 
+  it("opens slides whose upload outlasts a clip", async () => {
+    const page = await presentSlides();
+    await openClip(page);
+    const releaseUpload = await holdNextRequest(page, "/api/deck");
+    await page.locator("#slide-files").setInputFiles(await createSlideFile(page, 60));
+    await waitForText(page, "#messages", "Opening the slides");
+    await page.locator("#clip-player").dispatchEvent("ended");
+    await page.locator("#clip-player").waitFor({ state: "detached" });
+    await releaseUpload();
+    await waitForCode((code) => code === 60);
+  });
+
   it("leaves the slides of a closed tab off air with the next request", async () => {
     const page = await presentSlides();
     await page.close();

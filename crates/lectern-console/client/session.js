@@ -63,7 +63,7 @@ export class Session {
   speakers = [];
   /** The number of connections so far. The station may have restarted before each. */
   connectionCount = 0;
-  /** The number of connections that fell silent without being closed. */
+  /** The number of outages that may have ended an idle connection unnoticed. */
   timeoutCount = 0;
   /** The number of states received on the current connection. */
   #stateCount = 0;
@@ -94,8 +94,9 @@ export class Session {
     setInterval(async () => {
       renderPage();
       if (++silentCount === PICTURE_TIMEOUT_COUNT) reconnectFrameSockets();
+      if (silentCount === STATE_TIMEOUT_COUNT) this.timeoutCount++;
       if (silentCount % (socket.isReceiving ? STATE_TIMEOUT_COUNT : CONNECT_TIMEOUT_COUNT) !== 0) return;
-      if (await socket.replaceIfSilent(() => silentCount >= STATE_TIMEOUT_COUNT)) this.timeoutCount++;
+      await socket.replaceIfSilent(() => silentCount >= STATE_TIMEOUT_COUNT);
     }, RENDER_INTERVAL_MS);
     for (const type of ["visibilitychange", "click"]) document.addEventListener(type, renderPage);
     const socket = new ReconnectingSocket(`events?client_id=${CLIENT_ID}`, {

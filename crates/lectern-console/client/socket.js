@@ -71,7 +71,7 @@ export class ReconnectingSocket {
   }
 
   /**
-   * Replaces a connection that stays silent although the station answers, and resolves to whether it did. The station
+   * Replaces a connection that stays silent although the station answers. The station
    * ends a connection during an outage of the network, which a page that only receives never learns.
    * @param {() => boolean} isSilent
    */
@@ -80,12 +80,8 @@ export class ReconnectingSocket {
     while (socket && socket === this.#socket && isSilent()) {
       const response = await probeStation();
       await waitForRetry(RETRY_DELAY_MS);
-      if (response && socket === this.#socket && isSilent()) {
-        this.reconnect();
-        return true;
-      }
+      if (response && socket === this.#socket && isSilent()) this.reconnect();
     }
-    return false;
   }
 
   /**

@@ -33,6 +33,11 @@ export class Sources {
    * @type {Map<MediaKind, AbortController>}
    */
   #starts = new Map();
+  /**
+   * The signal of the newest start that uploads a deck.
+   * @type {AbortSignal | undefined}
+   */
+  #uploadSignal;
   /** Resolves when the station has withdrawn every closed capture. */
   #withdrawals = Promise.resolve();
   #previousMedia;
@@ -223,7 +228,7 @@ export class Sources {
       const isDeckOnAir = this.isDeckShown && this.#session.isFloorRequested;
       if (!this.isSharing) this.#interruptedDeck = isDeckOnAir ? this.#session.state.deck : null;
     }
-    input.track.onended = () => (kind === "screen" ? this.stopSharing() : this.disable(kind));
+    input.track.onended = () => (kind === "screen" ? this.#followScreenEnd() : this.disable(kind));
     const [previousSelection, capture] = [getSelection(kind), this.#openCapture(kind)];
     capture.sendInput(input);
     await capture.firstOpen.catch((error) => {
@@ -266,6 +271,12 @@ export class Sources {
     return this.isDeckInterrupted ? this.resumeDeck(this.#interruptedDeck) : this.disable("screen");
   }
 
+  /** The end of a clip is no choice of the user, so it does not cancel the upload of the next slides. */
+  #followScreenEnd() {
+    const isUploading = this.#uploadSignal && this.#uploadSignal === this.#starts.get("screen")?.signal;
+    return isUploading ? this.#closeCapture("screen") : this.stopSharing();
+  }
+
   /** @param {DeckState | null} deck Becomes the choice for the screen. */
   selectDeck(deck) {
     this.isDeckChosen = Boolean(deck?.is_uploaded);
@@ -297,6 +308,7 @@ export class Sources {
    */
   openDeck(files) {
     return this.#startSource("screen", async (signal) => {
+      this.#uploadSignal = signal;
       const deck = await uploadDeck(files, signal).catch((error) => (signal.aborted ? null : Promise.reject(error)));
       if (!deck || signal.aborted) return false;
       // The floor request that follows needs the deck, which the pushed state may not have yet.
