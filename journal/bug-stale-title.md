@@ -1,0 +1,13 @@
+# An empty or old title replaced the current one
+
+A model that wrote none of the code found this on real stations of 0.4.0.
+
+**How it showed.** A new presenter without a description erased the title. An old disk brought back the old title and focus areas.
+
+**Cause.** Stations took any presenter's title, and never returned one. A resumed presenter announced whatever its disk held.
+
+**Fix.** A presenter flags a title that it changed. Without the flag, a station refuses an empty title or one that it saw replaced, and returns its own. The checkpoint holds the title and a hash of the focus areas.
+
+**Tests.** `presenter_that_knows_no_title_erases_none`, `campus_returns_the_title_that_a_successor_missed` and `old_disk_replaces_neither_the_title_nor_the_focus_areas` failed before the fix, as did the scenario `regressions/state_sync-52800647`.
+
+**What failed.** Replacing the first line of the old description made a text that no user had entered, which the checker rejected. A count of focus changes missed a restart with an empty disk between two others.

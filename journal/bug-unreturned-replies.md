@@ -1,0 +1,13 @@
+# A successor never got the replies, the phase or the dismissals that it missed
+
+A model that wrote none of the code found this on real stations of 0.4.0.
+
+**How it showed.** A reply was lost everywhere, or stations differed for good. An older disk pushed the newest reply out of the list. A published poll was open again and counted new answers. A dismissed question returned. A result that a successor published early lacked counted answers.
+
+**Cause.** No submission carried replies, and each announced list moved to the end of the own one. A phase or a dismissal only accompanied other submissions. A result was frozen at its publication.
+
+**Fix.** Replies merge by their neighbors, so they need no rank and keep their encoding. They, the phase and dismissals are reasons to transmit after the relay's backoff. A result follows the tally. The checker's `silent_receivers` allows these returns.
+
+**Tests.** `campus_returns_the_replies_that_a_successor_missed_in_order`, `campus_returns_the_phase_that_a_successor_missed` and `campus_returns_the_dismissal_that_a_successor_missed`, in `crates/lectern-proto/tests/seminars`, failed before the fix. `published_result_includes_answers_that_return_afterwards` was not run without it.
+
+**What failed.** Two lists without a common reply have no order by neighbors, so a successor that had missed 20 replaced the newest. A station now remembers which replies newer ones displaced, until it restarts.
