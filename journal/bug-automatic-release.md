@@ -8,6 +8,6 @@ A model that wrote none of the code found this on real stations of 0.4.0.
 
 **Fix.** Only `ReleaseFloor` and `ReleasePresenter` count, and every other release is marked as unattended. The implied release is deleted. The flag carries half of the released grant's nonce.
 
-**Tests.** `pause_of_the_presenter_is_no_release` and `role_that_lapses_is_no_release_unlike_one_that_the_user_gives_up` failed before the fix. `speaker_s_stale_release_flag_does_not_end_a_later_presenter_s_seminar` was not run without it.
+**Tests.** `pause_of_the_presenter_is_no_release` and `role_that_lapses_is_no_release_unlike_one_that_the_user_gives_up` failed before the fix, as did `speaker_s_stale_release_flag_does_not_end_a_later_presenter_s_seminar`.
 
 **Cost.** A presenter of 0.3.0 that gives up only the role sends no flag, so its seminar ends after 15 minutes instead of 45 s.

@@ -8,11 +8,11 @@ A model that wrote none of the code found this on real stations of 0.4.0.
 
 **Fix.** Each seminar has an ID, a rank and a predecessor ([protocol](../docs/protocol-seminars.md)), and each submission names its seminar. The presenter also announces when the predecessor ended, so a question from an outage goes to the seminar in which it was asked. The 15 minutes count from the last summary.
 
-**Tests.** Those of `lifetime.rs` in `crates/lectern-proto/tests/seminars`. The ones for a missed end, the refusal, the restart and the reservation failed before the fix; the two for pauses were not run without it. `random_histories.rs` checks series of seminars against the users' commands. `migration.rs` opens state files that 0.4.0 wrote.
+**Tests.** Those of `lifetime.rs` in `crates/lectern-proto/tests/seminars`. The ones for a missed end, the refusal, the restart, the pauses and the reservation failed before the fix. `random_histories.rs` checks series of seminars against the users' commands, and failed before it too. `migration.rs` opens state files that 0.4.0 wrote.
 
 **Options.** A first design had five relations between seminars, four snapshots, 16 remembered IDs and a report of the end from witnesses. One snapshot and two relations suffice: a timeout needs no announcement, because every station has its own. A report of the end would have made a stale presenter drop what was entered since, so a witness returns the single removals instead.
 
-**What failed.** A second model tested the first version on real stations, and found these faults in it. All are fixed.
+**What failed.** A second model tested the first version on real stations, and found these faults in it.
 
 | Fault | Fix |
 |---|---|
@@ -22,5 +22,7 @@ A model that wrote none of the code found this on real stations of 0.4.0.
 | A seminar under a slow clock ranked before its predecessor. | The last known end orders them too. |
 | Under a presenter of 0.4.0, each process drew its own ID. | The ID follows from the grant. |
 | A backup, an upgraded file or a speaker without echoes reopened an expired seminar. | None of them counts as having heard the seminar go on. |
+
+**Open.** A station of 0.4.0 names no seminar, so one that missed a timer's end reopens that seminar when it submits. Refusing it would lose the entries of a seminar that did go on: `known_issue_station_of_0_4_0_that_missed_a_timer_s_end_brings_its_question_back`.
 
 **Cost.** A presenter's summary grows by 12 to 29 bytes, another holder's by 7 to 11, and a submission by 5 to 9.

@@ -8,4 +8,4 @@ A model that wrote none of the code found this on real stations of 0.4.0.
 
 **Fix.** The checkpoint holds both. A request outlasts the moment in which the new process has not yet heard its speaker, whose countdown may start again. The checker follows a call through a resumption.
 
-**Tests.** `resumed_presenter_keeps_its_call_and_its_request`. Its request failed with half of the fix; it was not run without all of it.
+**Tests.** `resumed_presenter_keeps_its_call_and_its_request` failed before the fix.

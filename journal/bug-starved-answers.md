@@ -8,6 +8,6 @@ A model that wrote none of the code found this on real stations of 0.4.0.
 
 **Fix.** The answers reserve a cycle of 18 s, up to a third of the items' rate, and the replies up to a sixth. A closed poll's summary carries a checksum of its answers, and `missed` needs a list that matches. Bodies with questions go last.
 
-**Tests.** `full_queue_and_moving_pointer_starve_neither_answers_nor_replies` (150 names of 64 bytes, at 5,000 and 2,500 kbit/s) and `questions_that_wait_for_a_full_queue_do_not_delay_an_answer` failed before the fix. `counted_answer_is_never_shown_as_missed` also passed without the checksum, so no test isolates that.
+**Tests.** `full_queue_and_moving_pointer_starve_neither_answers_nor_replies` (150 names of 64 bytes, at 5,000 and 2,500 kbit/s) and `questions_that_wait_for_a_full_queue_do_not_delay_an_answer` failed before the fix. `counted_answer_is_never_shown_as_missed` failed with the reserved rate alone.
 
 **Cost.** Where the queue and the description need the whole rate, a large tally and many long replies can take up to half of it from them.

@@ -8,6 +8,6 @@ A model that wrote none of the code found this on real stations of 0.4.0.
 
 **Fix.** Replies merge by their neighbors, so they need no rank and keep their encoding. They, the phase and dismissals are reasons to transmit after the relay's backoff. A result follows the tally. The checker's `silent_receivers` allows these returns.
 
-**Tests.** `campus_returns_the_replies_that_a_successor_missed_in_order`, `campus_returns_the_phase_that_a_successor_missed` and `campus_returns_the_dismissal_that_a_successor_missed`, in `crates/lectern-proto/tests/seminars`, failed before the fix. `published_result_includes_answers_that_return_afterwards` was not run without it.
+**Tests.** `campus_returns_the_replies_that_a_successor_missed_in_order`, `campus_returns_the_phase_that_a_successor_missed` and `campus_returns_the_dismissal_that_a_successor_missed`, in `crates/lectern-proto/tests/seminars`, failed before the fix. So did `published_result_includes_answers_that_return_afterwards`.
 
 **What failed.** Two lists without a common reply have no order by neighbors, so a successor that had missed 20 replaced the newest. A station now remembers which replies newer ones displaced, until it restarts.

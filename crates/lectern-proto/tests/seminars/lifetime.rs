@@ -245,9 +245,9 @@ fn speaker_s_stale_release_flag_does_not_end_a_later_presenter_s_seminar() {
     network.hosts[WITNESS].is_downlink_cut = true;
     network.take_role(SUCCESSOR);
     network.stop_station(SUCCESSOR);
-    network.advance_s(40);
+    network.advance_s(8);
     network.hosts[WITNESS].is_downlink_cut = false;
-    network.advance_s(5);
+    network.advance_s(15);
     network.run_command(WITNESS, Command::ReleaseFloor);
     network.advance_s(50);
     assert_eq!(network.hosts[CAMPUS].view.questions.len(), 1);
@@ -310,8 +310,9 @@ fn idle_time_counts_through_a_restart() {
     let mut network = Network::start_with_entries();
     network.hosts[CAMPUS].is_downlink_cut = true;
     network.run_command(LECTURER, Command::ReleaseFloor);
+    network.advance_s(10);
     network.hosts[CAMPUS].is_downlink_cut = false;
-    network.advance_s(25);
+    network.advance_s(15);
     network.run_command(CAMPUS, Command::SetDescription("Stored".into()));
     network.start_station(CAMPUS);
     network.advance_s(12);
