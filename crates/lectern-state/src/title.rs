@@ -63,9 +63,9 @@ impl Title {
         let checksum = TitleOffer::compute_checksum(&title);
         let is_replaced =
             directives.lineage.is_some() && self.replaced_checksums.contains(&checksum);
-        if directives.is_title_new || !title.is_empty() && !is_replaced {
+        if directives.is_title_new || self.text.is_empty() || !title.is_empty() && !is_replaced {
             self.replace_text(title);
-        } else if !self.text.is_empty() {
+        } else {
             self.stale_checksum = Some(checksum);
         }
     }

@@ -315,7 +315,7 @@ fn idle_time_counts_through_a_restart() {
     network.advance_s(15);
     network.run_command(CAMPUS, Command::SetDescription("Stored".into()));
     network.start_station(CAMPUS);
-    network.advance_s(12);
+    network.advance_s(22);
     network.take_role(LECTURER);
     network.ask_question(CAMPUS, "New?");
     network.advance_s(10);

@@ -277,6 +277,11 @@ fn run_history(seed: u64) {
 }
 
 #[test]
+fn station_without_a_title_adopts_one_that_it_saw_replaced() {
+    [1003, 3075].into_iter().for_each(run_history);
+}
+
+#[test]
 fn random_histories_lose_no_entry_and_bring_none_back() {
     let seeds = std::env::var("LECTERN_SEEDS").map_or(DEFAULT_SEEDS, |text| {
         let (first, end) = text.split_once("..").expect("LECTERN_SEEDS is FIRST..END");
