@@ -119,19 +119,13 @@ fn decode_text(data: &[u8]) -> Result<&str> {
 }
 
 fn parse_config(text: &str) -> Result<StationOptions> {
-    let entries: BTreeMap<Spanned<String>, Spanned<Value>> =
-        toml::from_str(text).map_err(|error| {
-            let message = describe_toml_error(text, error.span(), error.message());
-            anyhow!(error.to_string().replace(error.message(), &message))
-        })?;
+    let entries: BTreeMap<Spanned<String>, Value> = toml::from_str(text).map_err(|error| {
+        let message = describe_toml_error(text, error.span(), error.message());
+        anyhow!(error.to_string().replace(error.message(), &message))
+    })?;
     let mut options = StationOptions::default();
     for (key, value) in entries {
         let line_number = text[..key.span().start].split('\n').count();
-        let value = match value.get_ref() {
-            // The name 2024.10 is not the number 2024.1.
-            Value::Float(_) if key.get_ref() == "name" => text[value.span()].into(),
-            _ => value.into_inner(),
-        };
         apply_entry(&mut options, key.get_ref(), value)
             .with_context(|| describe_key(line_number, key.get_ref()))?;
         options
@@ -231,9 +225,9 @@ mod tests {
     }
 
     #[test]
-    fn unquoted_name_keeps_its_digits() {
+    fn unquoted_name_is_the_one_under_which_earlier_releases_stored_their_state() {
         let options = parse_config("name = 2024.10 # room").unwrap();
-        assert_eq!(options.name.unwrap(), "2024.10");
+        assert_eq!(options.name.unwrap(), "2024.1");
     }
 
     #[test]

@@ -5,14 +5,12 @@ use std::io::{ErrorKind, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use lectern_wire::{KeyRing, NetworkKey};
 
 use crate::draw_random_bytes;
 
 const KEY_DIGIT_COUNT: usize = 64;
-/// The hexadecimal digits in which a comment's last word or number can end.
-const MAX_WORD_DIGIT_COUNT: usize = 16;
 
 /// Writes a new random network key to `path` with mode 0600. An existing file is an error.
 pub fn generate_key_file(path: &Path) -> Result<()> {
@@ -56,7 +54,7 @@ fn parse_keys(text: &str) -> Result<KeyRing> {
 }
 
 fn parse_line(line: &str) -> Result<Vec<NetworkKey>> {
-    let (content, comment) = line.split_once('#').unwrap_or((line, ""));
+    let content = line.split_once('#').map_or(line, |(content, _)| content);
     let mut keys = Vec::new();
     for word in content.split_whitespace() {
         if word.is_ascii() && word.len().is_multiple_of(KEY_DIGIT_COUNT) {
@@ -67,24 +65,7 @@ fn parse_line(line: &str) -> Result<Vec<NetworkKey>> {
             keys.push(word.parse()?);
         }
     }
-    if let Some(digits) = find_joined_key(comment.trim_end())? {
-        keys.push(digits.parse()?);
-    }
     Ok(keys)
-}
-
-/// Returns the key that continues the last word of `comment`. One that follows a separator is commented out.
-fn find_joined_key(comment: &str) -> Result<Option<&str>> {
-    let prefix = comment.trim_end_matches(|character: char| character.is_ascii_hexdigit());
-    let Some(word_digit_count) = (comment.len() - prefix.len()).checked_sub(KEY_DIGIT_COUNT) else {
-        return Ok(None);
-    };
-    let (text, digits) = comment.split_at(comment.len() - KEY_DIGIT_COUNT);
-    ensure!(
-        word_digit_count <= MAX_WORD_DIGIT_COUNT && !text.ends_with(['.', '!', ')']),
-        "a key may be joined to the end of a comment; start a new line before the key, or insert a space to comment it out"
-    );
-    Ok((text.ends_with(char::is_alphanumeric) && !text.ends_with("0x")).then_some(digits))
 }
 
 #[cfg(test)]
@@ -125,7 +106,7 @@ mod tests {
             .flat_map(|left| templates.map(|right| (left, right)))
         {
             // Nothing tells this key from one that is commented out.
-            if left.contains("\n#") && right.starts_with(' ') {
+            if left.contains("\n#") && right.trim_start().starts_with('K') {
                 continue;
             }
             let text = left.replace('K', &first.to_hex()) + &right.replace('K', &second.to_hex());
@@ -143,12 +124,16 @@ mod tests {
     fn key_that_is_commented_out_is_never_accepted() {
         let key = NetworkKey::from_bytes([1; 32]).to_hex();
         let parse_comment = |prefix| parse_keys(&format!("{key}\n{prefix}{key}\n"));
-        for prefix in ["#", "##", "# ", "# old: ", "#old:", "# old=", "# 0x"] {
+        for prefix in [
+            "#",
+            "# old: ",
+            "#old",
+            "# 0x",
+            "# Retired.",
+            "# (old)",
+            &format!("# {key}"),
+        ] {
             assert_eq!(parse_comment(prefix).unwrap().additional_keys, []);
-        }
-        for prefix in ["# Retired.", "# (old)", &format!("# {key}")] {
-            let message = format!("{:#}", parse_comment(prefix).unwrap_err());
-            assert!(message.starts_with("line 2: a key may be joined"));
         }
     }
 
