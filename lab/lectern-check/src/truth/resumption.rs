@@ -74,7 +74,20 @@ pub fn add_resumed_commands(run: &mut Run, senders: &[Sender], reports: &[Report
             let Some(period) = find_presenter_period(sender, report, time) else {
                 continue;
             };
-            let candidates = list_stored_focus(run, senders, &chain[..index], report);
+            let mut candidates = list_stored_focus(run, senders, &chain[..index], report);
+            // Focus areas that the grant has replaced since the disk was written do not return.
+            let previous_commands = run.processes[chain[index - 1].holder].commands.iter();
+            let last_focus = previous_commands
+                .rev()
+                .find_map(|entry| match entry.command {
+                    CommandSummary::SetFocus { rectangles, labels } => Some((rectangles, labels)),
+                    _ => None,
+                });
+            for focus in &mut candidates {
+                if Some(*focus) != last_focus {
+                    *focus = Default::default();
+                }
+            }
             let shown = sender
                 .first_focus
                 .filter(|focus| candidates.contains(focus));
