@@ -44,7 +44,8 @@ function explainOnAir({ state: { own, presenter }, speakers, presenterCandidates
   } else if (!isMuted) {
     role = own.presenter === "presenting" ? "You are the presenter." : "Every campus can hear you.";
   }
-  if (own.screen_sound_muted) return `Your microphone is off, and so is any sound of your screen. ${role}`;
+  if (own.screen_sound_muted)
+    return `Your microphone is off, and so is any sound of your screen until you press Mic. ${role}`;
   return isMuted ? `Your microphone is off. ${role}` : role;
 }
 

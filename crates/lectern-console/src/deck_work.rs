@@ -12,21 +12,22 @@ use tokio::sync::Semaphore;
 use crate::context::run_blocking;
 use crate::error::ApiError;
 
-/// Previews beyond this many wait without a thread, and leave the queue with their clients.
+/// Previews of one size beyond this many wait without a thread, and leave the queue with their clients.
 const MAX_PREVIEW_COUNT: usize = 4;
 /// Opening or packing a deck takes a renderer, which may use 1 GiB.
 const MAX_LOAD_COUNT: usize = 4;
 
 #[derive(Clone)]
 pub(crate) struct DeckWork {
-    previews: Arc<Semaphore>,
+    /// For full pages and for thumbnails, which have a renderer each.
+    previews: [Arc<Semaphore>; 2],
     loads: Arc<Semaphore>,
 }
 
 impl Default for DeckWork {
     fn default() -> Self {
         Self {
-            previews: Semaphore::new(MAX_PREVIEW_COUNT).into(),
+            previews: [(); 2].map(|()| Semaphore::new(MAX_PREVIEW_COUNT).into()),
             loads: Semaphore::new(MAX_LOAD_COUNT).into(),
         }
     }
@@ -36,9 +37,13 @@ impl DeckWork {
     /// Runs `operation` after the previews that were requested earlier.
     pub async fn run_preview<T: Send + 'static>(
         &self,
+        is_thumbnail: bool,
         operation: impl FnOnce() -> Result<T, StationError> + Send + 'static,
     ) -> Result<T, ApiError> {
-        let permit = self.previews.clone().acquire_owned().await;
+        let permit = self.previews[usize::from(is_thumbnail)]
+            .clone()
+            .acquire_owned()
+            .await;
         run_blocking(move || (operation(), drop(permit)).0).await
     }
 
@@ -82,16 +87,22 @@ mod tests {
             let _closed_gate = gate.write();
             let abandon_requests = |_: &usize| {
                 assert!(
-                    work.run_preview(create_operation())
+                    work.run_preview(true, create_operation())
                         .now_or_never()
                         .is_none()
                 );
                 work.run_load(create_operation()).now_or_never().is_some()
             };
-            (0..100).filter(abandon_requests).count()
+            let refusal_count = (0..100).filter(abandon_requests).count();
+            assert_eq!(work.previews[0].available_permits(), MAX_PREVIEW_COUNT);
+            refusal_count
         };
         assert_eq!(refusal_count, 100 - MAX_LOAD_COUNT);
-        drop(work.previews.acquire_many(MAX_PREVIEW_COUNT as u32).await);
+        drop(
+            work.previews[1]
+                .acquire_many(MAX_PREVIEW_COUNT as u32)
+                .await,
+        );
         drop(work.loads.acquire_many(MAX_LOAD_COUNT as u32).await);
         assert!(start_count.load(Ordering::SeqCst) <= MAX_PREVIEW_COUNT + MAX_LOAD_COUNT);
     }

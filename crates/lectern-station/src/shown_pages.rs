@@ -13,6 +13,8 @@ use crate::presenter_loss::{LOST_SILENCE_MS, RETURN_TIMEOUT};
 
 /// The memory for all slots. With the protocol's cache of pages it stays within 64 MiB.
 const MAX_BYTES: usize = 12 << 20;
+/// JavaScript reads integers below this exactly.
+const MAX_VIEW_ID: u64 = 1 << 53;
 
 /// The deck of one slot's holder, as far as this station has output it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,7 +31,7 @@ pub struct ShownDeckView {
 
 struct ShownDeck {
     id: u64,
-    /// The `id` of the first of the decks that this one continues.
+    /// Taken from the first of the decks that this one continues. A page may keep it beyond this process.
     view_id: u64,
     revision: Option<DeckRevision>,
     grant: GrantId,
@@ -92,7 +94,9 @@ impl ShownPages {
         self.deck_count += u64::from(deck.is_none());
         let deck = deck.get_or_insert(ShownDeck {
             id: self.deck_count,
-            view_id: self.deck_count,
+            view_id: (frame.grant.nonce ^ u64::from(position.deck_id) << 16)
+                .wrapping_add(self.deck_count)
+                % MAX_VIEW_ID,
             revision: DeckRevision::read_label(&frame.data),
             grant: frame.grant,
             holder_name: None,
@@ -264,6 +268,20 @@ mod tests {
             );
         }
         shown.record_floor(now, &floor);
+    }
+
+    #[test]
+    fn decks_of_two_grants_have_different_ids_in_two_processes() {
+        let get_id = |nonce| {
+            let (mut shown, slot) = (ShownPages::default(), Slot::ALL[0]);
+            let holder = Holder {
+                grant: GrantId { slot, nonce },
+                name: "Namur".into(),
+            };
+            show_pages(&mut shown, &holder, 0, &[(0, "a")], 0);
+            shown.get_views()[0].clone().unwrap().id
+        };
+        assert_ne!(get_id(100), get_id(200));
     }
 
     #[test]

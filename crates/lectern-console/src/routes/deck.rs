@@ -111,10 +111,11 @@ async fn get_preview(
     Path(page): Path<usize>,
     Query(query): Query<PreviewQuery>,
 ) -> Result<impl IntoResponse, ApiError> {
+    let is_thumbnail = query.width.is_some();
     let render_preview =
         move || station.render_preview(query.deck_id.as_deref(), page, query.width);
     Ok((
         [(CONTENT_TYPE, "image/jpeg")],
-        deck_work.run_preview(render_preview).await?,
+        deck_work.run_preview(is_thumbnail, render_preview).await?,
     ))
 }
