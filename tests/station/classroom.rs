@@ -1,7 +1,8 @@
-//! What a classroom keeps and deletes while no page is open.
+//! What a classroom keeps and deletes while no page is open, and its limit on downloads.
 
 use std::fs;
-use std::net::SocketAddr;
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream};
 
 use lectern_station::ProblemKind;
 use lectern_trace::scenario::Profile;
@@ -16,7 +17,7 @@ const STUDENT_TOKEN: &str = "token-of-the-students";
 fn start_classroom(network: &mut TestNetwork, address: SocketAddr) -> TestStation {
     fs::write(network.get_path("token"), STUDENT_TOKEN).unwrap();
     let options = format!(
-        "--state-directory state --audio-input generated --classroom {address} --classroom-token-file token"
+        "--state-directory state --files-directory files --audio-input generated --classroom {address} --classroom-token-file token"
     );
     network.start_station(0, &options)
 }
@@ -98,4 +99,44 @@ fn start_a_day_after_the_last_write_deletes_the_students_data() {
     let station = start_classroom(&mut network, address);
     wait_until_deleted(&network, "Ada Lovelace");
     assert_eq!(station.find_problem(ProblemKind::DamagedState), None);
+}
+
+#[test]
+fn student_cannot_fill_all_connections_of_a_browser_with_downloads() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let address = network.allocate_address();
+    let sender = network.start_station(1, "--state-directory state");
+    let station = start_classroom(&mut network, address);
+    let path = "/api/files?name=notes.bin&repeat_s=0";
+    assert!(
+        sender
+            .client
+            .post_bytes(path, &vec![0; 1 << 20])
+            .unwrap()
+            .is_success()
+    );
+    wait_until("the file arrives", TIMEOUT, || {
+        station.get_state().files.received.first().map(drop)
+    });
+    let start_download = |cookie: u32| {
+        let socket =
+            socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
+        socket.set_recv_buffer_size(4096).unwrap();
+        socket.connect(&address.into()).unwrap();
+        let (mut stream, mut status_line) = (TcpStream::from(socket), [0; 12]);
+        let request = format!(
+            "GET /api/files/received/notes.bin?token={STUDENT_TOKEN} HTTP/1.1\r\nHost: hall\r\nCookie: lectern_student={cookie}\r\n\r\n"
+        );
+        stream.write_all(request.as_bytes()).unwrap();
+        stream.read_exact(&mut status_line).unwrap();
+        (
+            String::from_utf8_lossy(&status_line[9..]).into_owned(),
+            stream,
+        )
+    };
+    let downloads = [1, 1, 1, 1, 1, 2].map(start_download);
+    assert_eq!(
+        downloads.map(|(status, _)| status),
+        ["200", "200", "200", "200", "429", "200"]
+    );
 }

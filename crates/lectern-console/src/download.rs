@@ -19,11 +19,13 @@ use lectern_station::StationHandle;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use tokio::sync::Semaphore;
 
+use crate::classroom::read_cookie;
 use crate::download_pacer::DownloadPacer;
 use crate::error::ApiError;
 use crate::fanout::Fanout;
 use crate::listener::ClientAddress;
 use crate::pool::{ConnectionPool, Permit};
+use crate::shared_values::SharedValues;
 
 const CHUNK_BYTES: u64 = 32 * 1024;
 /// The number of threads that read the disk for one listener.
@@ -31,6 +33,8 @@ const MAX_READER_COUNT: usize = 2;
 /// What a hall's downloads share while it watches: about a tenth of its live traffic.
 const BASE_RATE_KBPS: u64 = 10_000;
 const RATE_PER_VIEWER_KBPS: u64 = 200;
+/// A browser opens six connections to a host, and a student's vote needs one that no slow download occupies.
+const MAX_COUNT_PER_STUDENT: usize = 4;
 const ESCAPED_NAME_BYTES: &AsciiSet = &NON_ALPHANUMERIC.remove(b'.').remove(b'-').remove(b'_');
 
 /// The downloads of one listener.
@@ -41,6 +45,8 @@ pub(crate) struct Downloads {
     /// The viewers that share their network with the downloads.
     audience: Option<Arc<Fanout>>,
     pacer: DownloadPacer,
+    /// Each download holds a reference to the value of its student's cookie.
+    students: SharedValues<u128, ()>,
 }
 
 impl Downloads {
@@ -51,6 +57,7 @@ impl Downloads {
             readers: Semaphore::new(MAX_READER_COUNT),
             audience,
             pacer: DownloadPacer::new(),
+            students: SharedValues::new(),
         })
     }
 
@@ -78,6 +85,7 @@ pub(crate) struct DownloadRequest {
     downloads: Arc<Downloads>,
     address: IpAddr,
     permit: Permit,
+    _student: Option<Arc<()>>,
     headers: HeaderMap,
 }
 
@@ -90,6 +98,13 @@ where
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, ApiError> {
         let downloads = Arc::<Downloads>::from_ref(state);
         let address = ClientAddress::read(parts);
+        let cookie = read_cookie(&parts.headers).filter(|_| downloads.audience.is_some());
+        let student = cookie.map(|cookie| downloads.students.acquire_value(cookie));
+        if student.as_ref().map_or(0, Arc::strong_count) > MAX_COUNT_PER_STUDENT {
+            let message =
+                format!("you have {MAX_COUNT_PER_STUDENT} downloads running; wait for one to end");
+            return Err(ApiError::new(StatusCode::TOO_MANY_REQUESTS, message));
+        }
         let permit = downloads.pool.acquire_permit(address).ok_or_else(|| {
             let limit = downloads.pool.capacity;
             let message = format!("{limit} downloads are running; try again in a minute");
@@ -99,6 +114,7 @@ where
             downloads,
             address,
             permit,
+            _student: student,
             headers: parts.headers.clone(),
         })
     }

@@ -1,11 +1,11 @@
 //! Shares one rate among downloads, in equal parts for each client address.
 
-use std::collections::HashMap;
 use std::net::IpAddr;
-use std::sync::{Arc, Mutex, PoisonError, Weak};
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep_until};
+
+use crate::shared_values::SharedValues;
 
 /// The timer's granularity, which a chunk that waited for it makes up for.
 const MAX_TIMER_LATENESS: Duration = Duration::from_millis(5);
@@ -14,41 +14,32 @@ const MAX_TIMER_LATENESS: Duration = Duration::from_millis(5);
 type FairMutex<T> = tokio::sync::Mutex<T>;
 
 pub(crate) struct DownloadPacer {
-    address_queues: Mutex<HashMap<IpAddr, Weak<FairMutex<()>>>>,
+    address_queues: SharedValues<IpAddr, FairMutex<()>>,
     next_chunk_time: FairMutex<Instant>,
 }
 
 impl DownloadPacer {
     pub fn new() -> Self {
         Self {
-            address_queues: Mutex::default(),
+            address_queues: SharedValues::new(),
             next_chunk_time: FairMutex::new(Instant::now()),
         }
     }
 
     /// Waits until `address` may send a chunk that takes `duration` at the shared rate. A cancelled wait costs nothing.
     pub async fn wait_for_turn(&self, address: IpAddr, duration: Duration) {
-        let queue = self.get_address_queue(address);
+        let queue = self.address_queues.acquire_value(address);
         let _turn = queue.lock().await;
         let mut next_chunk_time = self.next_chunk_time.lock().await;
         sleep_until(*next_chunk_time).await;
         *next_chunk_time = (Instant::now() - MAX_TIMER_LATENESS).max(*next_chunk_time) + duration;
     }
-
-    fn get_address_queue(&self, address: IpAddr) -> Arc<FairMutex<()>> {
-        let mut queues = (self.address_queues.lock()).unwrap_or_else(PoisonError::into_inner);
-        let queue = queues.get(&address).and_then(Weak::upgrade);
-        queue.unwrap_or_else(|| {
-            let queue = Arc::default();
-            queues.retain(|_, queue| queue.strong_count() > 0);
-            queues.insert(address, Arc::downgrade(&queue));
-            queue
-        })
-    }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use futures_util::FutureExt;
 
     use super::*;

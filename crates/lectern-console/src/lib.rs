@@ -23,6 +23,7 @@ mod router;
 mod routes;
 mod runtime;
 mod server;
+mod shared_values;
 mod upload;
 
 pub use access::AccessGuard;

@@ -21,6 +21,7 @@ use self::links::Links;
 pub(crate) use self::questions::parse_question_id;
 use self::records::ClassroomRecords;
 use self::routes::{MAX_BODY_BYTES, StudentContext};
+pub(crate) use self::student::read_cookie;
 use crate::access::AccessGuard;
 use crate::api::StateResponse;
 use crate::assets::build_asset_router;

@@ -43,7 +43,7 @@ impl<S: Sync> FromRequestParts<S> for Student {
     }
 }
 
-fn read_cookie(headers: &HeaderMap) -> Option<u128> {
+pub(crate) fn read_cookie(headers: &HeaderMap) -> Option<u128> {
     list_cookie_values(headers, COOKIE_NAME).find_map(|value| u128::from_str_radix(value, 16).ok())
 }
 
