@@ -8,7 +8,8 @@ use std::ops::Range;
 
 use lectern_sim::explore::simulate_and_check;
 use lectern_trace::scenario::Scenario;
-use support::run::get_scenario_path;
+use lectern_trace::{Digest, SECOND, StationEvent, StationLogReader};
+use support::run::{get_scenario_path, load_scenario};
 
 fn read_scenario_text(name: &str) -> String {
     std::fs::read_to_string(get_scenario_path(&format!("regressions/{name}"))).unwrap()
@@ -100,5 +101,41 @@ define_known_issues! {
     known_issue_slot_stays_free_after_a_reserver_dies: "floor_progress-6016234" => 10.0..10.1,
     known_issue_holder_whose_return_a_fade_hid_loses_its_slot: "floor_stability-52800979" => 14.7..14.9,
     known_issue_predecessor_that_holds_again_loses_audio: "media_continuity-41705320" => 29.9..30.0,
+    known_issue_quickly_changing_h264_slides_are_stale: "screen_freshness-quick-slides" => 35.4..35.5,
     known_issue_holder_exceeds_its_share_of_a_slot_of_800_kbps: "control_budget-capacity-fall" => 12.0..13.0,
+}
+
+/// The checker gives each replacement a new timer, so it reports nothing here.
+#[test]
+#[should_panic(expected = "the new station showed no description")]
+fn known_issue_description_that_keeps_being_replaced_reaches_no_new_station() {
+    // The start, and `state_sync`'s limit for 64 kB.
+    const DEADLINE_S: i64 = 20 + 3 + 17;
+    let scenario = load_scenario("regressions/state_sync-replaced-description");
+    let mut evidence = lectern_sim::simulate_scenario(&scenario, Default::default(), drop).unwrap();
+    let (_, log) = evidence.station_logs.pop_last().unwrap();
+    let mut descriptions = Vec::new();
+    for record in StationLogReader::new(log.open().unwrap())
+        .unwrap()
+        .map(Result::unwrap)
+    {
+        if let StationEvent::State(state) = record.event
+            && record.time <= DEADLINE_S * SECOND
+        {
+            descriptions.extend(
+                state
+                    .holders
+                    .iter()
+                    .flatten()
+                    .map(|holder| holder.description),
+            );
+        }
+    }
+    assert!(!descriptions.is_empty(), "the new station named no holder");
+    assert!(
+        descriptions
+            .iter()
+            .any(|&description| description != Digest::default()),
+        "the new station showed no description"
+    );
 }

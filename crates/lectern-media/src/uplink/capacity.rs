@@ -46,11 +46,6 @@ const MAX_PROBE_DURATION: Duration = Duration::from_millis(500);
 const MIN_PROBE_RISE: Duration = Duration::from_millis(4);
 /// The time from a probe that reached the capacity to the next one.
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
-/// An estimate that no queue has confirmed for this long returns to the configured rate, because a
-/// sender that does not fill the slot cannot probe it.
-const ESTIMATE_LIFETIME: Duration = Duration::from_secs(20);
-/// The share of the estimate below which a probe had too little to send to confirm it.
-const MIN_PROBE_SHARE: f64 = 0.9;
 /// The share of the slot that is left idle while a queue drains.
 const DRAIN_SHARE: f64 = 0.25;
 const MAX_DRAINED_DELAY: Duration = Duration::from_millis(500);
@@ -141,8 +136,6 @@ pub(super) struct CapacityEstimator {
     /// When the sender leaves a part of the slot idle. No window starts before its end.
     drain_period: Range<LocalTime>,
     next_probe_time: LocalTime,
-    /// When a queue last showed that the slot carries no more than the estimate.
-    confirmation_time: LocalTime,
     /// Whether the newest probe stayed below the capacity.
     pub is_rising: bool,
 }
@@ -162,7 +155,6 @@ impl CapacityEstimator {
             backoff: None,
             drain_period: now..now,
             next_probe_time: now,
-            confirmation_time: now,
             is_rising: false,
         }
     }
@@ -184,9 +176,6 @@ impl CapacityEstimator {
     pub fn record_echo(&mut self, now: LocalTime, echo: Echo) {
         self.base_delay = self.base_delay.min(echo.delay);
         self.update_probe(now, echo);
-        if now - self.confirmation_time >= ESTIMATE_LIFETIME {
-            self.capacity_kbps = self.configured_kbps;
-        }
         let is_continued =
             |window: &&mut Window| echo.send_time - window.end.send_time <= MAX_ECHO_GAP;
         let Some(window) = self.window.as_mut().filter(is_continued) else {
@@ -262,7 +251,6 @@ impl CapacityEstimator {
     }
 
     fn handle_queue(&mut self, now: LocalTime, queue_delay: Duration, measured_kbps: f64) {
-        self.confirmation_time = now;
         let is_unchanged =
             |backoff: &Backoff| queue_delay + self.noise > backoff.queue_delay.mul_f64(0.8);
         let (retry_count, previous_kbps) = match self.backoff.take().filter(is_unchanged) {
@@ -336,10 +324,6 @@ impl CapacityEstimator {
         let mut rate_kbps = bit_count as f64 / duration.saturating_add(rise).as_secs_f64() / 1000.0;
         self.is_rising = rise < MIN_PROBE_RISE;
         if !self.is_rising {
-            let sent_kbps = bit_count as f64 / duration.as_secs_f64() / 1000.0;
-            if sent_kbps >= MIN_PROBE_SHARE * self.capacity_kbps {
-                self.confirmation_time = now;
-            }
             rate_kbps *= UTILIZATION;
             self.next_probe_time = now + PROBE_INTERVAL;
         } else if rate_kbps > self.configured_kbps * UTILIZATION {
