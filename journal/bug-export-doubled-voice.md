@@ -6,6 +6,6 @@
 
 **Cause.** A copy needed an equal start time.
 
-**Fix.** The later file's sound only fills the gaps of the earlier one, with a warning. Its pictures are still shown as those of another speaker.
+**Fix.** The later file's sound only fills the gaps of the earlier one, with a warning. The picture shows the latest file of the turn that has no outage.
 
-**Test.** `second_recording_of_a_turn_does_not_double_its_voice`.
+**Test.** `second_recording_of_a_turn_doubles_neither_its_voice_nor_its_camera`.

@@ -9,3 +9,5 @@
 **Fix.** Each step checks that the path still names the directory. After a change the files are loaded again, and symbols that went to the other disk are added. A file is created only if none exists.
 
 **Test.** `symbols_on_a_late_or_read_only_disk_are_kept`, `file_completes_on_a_disk_that_was_mounted_again`.
+
+Another model found that a file that was completed under the mount point was not received again after the mount. The stored transfers are now forgotten when a mount hides the directory, but not when a user removes it (`file_that_a_mount_hides_is_stored_again`).

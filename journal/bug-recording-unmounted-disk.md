@@ -6,6 +6,6 @@
 
 **Cause.** Nothing knew that a disk belonged there.
 
-**Fix.** The state directory has the last mount point of each directory. While that is missing the station lists a problem, and still records, because a refusal would lose the seminar. It holds the directory open, and after the mount moves the hidden files onto the disk. A disk that has never been seen cannot be missed: then only a directory on the root file system is held, since any other could no longer be unmounted, and its new files are copied.
+**Fix.** The state directory has the last mount point of each directory. While that is missing the station lists a problem, and still records, because a refusal would lose the seminar. It holds the directory open, and after the mount moves the hidden files onto the disk. A disk that has never been seen cannot be missed: then only the new files are copied, and a recording directory is held only on the root file system, since any other could no longer be unmounted.
 
 **Test.** `missing_disk_is_reported_and_gets_what_was_stored_under_its_mount_point`.

@@ -68,6 +68,24 @@ fn sending_past_the_repeat_time_violates_silent_receivers() {
 }
 
 #[test]
+fn neither_a_camera_nor_a_long_first_pass_excuses_sending_past_the_repeat_time() {
+    for (duration_s, bytes, release_s) in [(55, 5_000_000, 25), (90, 20_000_000, 22)] {
+        assert_repeat_is_too_long(Records::simulate_control(&format!(
+            r#"
+            duration_s = {duration_s}
+            station_count = 2
+            channel.profile = "clear"
+            event = [
+              {{ at_s = 0, stations = 0, action = "send_file", bytes = {bytes}, repeat_s = 22 }},
+              {{ at_s = 18, stations = 0, action = "request_floor", media = ["video"] }},
+              {{ at_s = 20, stations = 1, action = "request_floor", media = ["audio"] }},
+              {{ at_s = {release_s}, stations = 0, action = "release_floor" }},
+            ]"#
+        )));
+    }
+}
+
+#[test]
 fn outages_do_not_excuse_sending_past_the_repeat_time() {
     for (first_cut_s, cut_duration_s) in [(0, 1.2), (23, 0.6), (55, 1.2)] {
         let cuts = String::from_iter((0..6).map(|index| {

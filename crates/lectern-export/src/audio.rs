@@ -80,7 +80,12 @@ pub(crate) fn mix_audio(
         for mut voice in std::mem::take(&mut voices) {
             let (power, has_ended) = voice.add_tick(time_ms, &mut mix)?;
             if power > MIN_SPEECH_POWER {
-                speech_ticks.insert((voice.turn_index, time_ms));
+                // Another file of the turn may be the one that is shown.
+                for (index, turn) in turns.iter().enumerate() {
+                    if index == voice.turn_index || turn.is_same_turn(&turns[voice.turn_index]) {
+                        speech_ticks.insert((index, time_ms));
+                    }
+                }
             }
             if has_ended {
                 workspace.wait_for_exit(voice.decoder)?;

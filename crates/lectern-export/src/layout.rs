@@ -87,9 +87,16 @@ pub(crate) struct Layout {
 impl Layout {
     /// Shows the presenter's screen, or else that of the earliest turn, and every speaker.
     pub(crate) fn new(turns: &[Turn], time_ms: u64) -> Self {
-        let mut indices: Vec<_> = (0..turns.len())
-            .filter(|&index| turns[index].span_ms.contains(&time_ms))
-            .collect();
+        let candidates = (0..turns.len()).filter(|&index| turns[index].span_ms.contains(&time_ms));
+        // Of several campuses' files of one turn, the latest one without an outage is shown.
+        let get_rank = |index: usize| (!turns[index].is_in_outage(time_ms), index);
+        let candidates = Vec::from_iter(candidates);
+        let mut indices = candidates.clone();
+        indices.retain(|&index| {
+            !candidates.iter().any(|&other| {
+                turns[other].is_same_turn(&turns[index]) && get_rank(other) > get_rank(index)
+            })
+        });
         // A lost speaker's turn may overlap that of its successor in the slot.
         indices.sort_by_key(|&index| turns[index].is_in_outage(time_ms));
         indices.truncate(SLOT_COUNT);

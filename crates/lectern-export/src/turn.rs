@@ -82,6 +82,11 @@ impl Turn {
                 ));
             }
         }
+        // A file that overlaps an earlier one of its turn is shown in its place.
+        let overlapped_turn = earlier_turns.iter().find(|turn| {
+            turn.id.is_some() && turn.id == summary.turn_id && turn.span_ms.contains(&span_ms.start)
+        });
+        let first_start_ms = overlapped_turn.map_or(span_ms.start, |turn| turn.first_start_ms);
         let predecessor = earlier_turns.iter_mut().rfind(|turn| {
             (turn.id, &turn.speaker_name) == (summary.turn_id, &summary.speaker_name)
                 && turn.span_ms.end.abs_diff(span_ms.start) < MAX_FILE_OVERLAP_MS
@@ -89,7 +94,7 @@ impl Turn {
         Ok(Self {
             path: file.path.clone(),
             speaker_name: summary.speaker_name.clone(),
-            first_start_ms: predecessor.map_or(span_ms.start, |turn| {
+            first_start_ms: predecessor.map_or(first_start_ms, |turn| {
                 turn.span_ms.end = span_ms.start;
                 turn.first_start_ms
             }),
@@ -114,6 +119,11 @@ impl Turn {
             frames.iter().filter(|frame| is_known(frame)).count() >= MIN_DUPLICATE_COUNT;
         frames.retain(|frame| !(is_duplicate && is_known(frame)));
         is_duplicate
+    }
+
+    /// Returns whether both files are known to record one turn.
+    pub(crate) fn is_same_turn(&self, other: &Self) -> bool {
+        self.id.is_some() && self.id == other.id
     }
 
     /// Returns the states from the one at `time_ms` on.

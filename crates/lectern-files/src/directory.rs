@@ -6,6 +6,7 @@
 use std::collections::HashMap;
 use std::fs::{self, File, Metadata, TryLockError};
 use std::io::{self, Write};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -69,6 +70,8 @@ pub(crate) struct FilesDirectory {
     pub handle: File,
     /// The number of times that `handle` has been replaced.
     pub generation: u64,
+    /// The number of those times at which a mount hid the directory.
+    pub mount_count: u64,
     /// The received files, newest first.
     pub files: Arc<[ReceivedFile]>,
     /// The size of the files that have a marker, and are not in `files` until they are hashed again.
@@ -82,6 +85,7 @@ impl FilesDirectory {
             path: std::path::absolute(path)?,
             handle: lock_directory(path)?,
             generation: 0,
+            mount_count: 0,
             files: Arc::default(),
             unverified_bytes: 0,
             hashes: HashQueue::default(),
@@ -99,7 +103,9 @@ impl FilesDirectory {
     /// Locks the files directory again if it has been removed, replaced or mounted over.
     pub fn follow_path(&mut self) -> io::Result<()> {
         if !is_same_file(&self.path, &self.handle) {
+            let is_hidden = is_hidden_by_mount(&self.path, &self.handle);
             self.handle = lock_directory(&self.path)?;
+            self.mount_count += u64::from(is_hidden);
             self.generation += 1;
             // A file of the same name in this directory has its own marker.
             self.files = Arc::default();
@@ -313,6 +319,13 @@ impl Drop for FilesDirectory {
         // A child process that is being spawned shares the handle, and would keep the lock.
         self.handle.unlock().ok();
     }
+}
+
+/// Returns whether the open `directory`, which `path` no longer names, was neither moved nor removed.
+fn is_hidden_by_mount(path: &Path, directory: &File) -> bool {
+    let link = format!("/proc/self/fd/{}", directory.as_raw_fd());
+    let real_path = fs::create_dir_all(path).and_then(|()| path.canonicalize());
+    matches!((fs::read_link(link), real_path), (Ok(own_path), Ok(path)) if own_path == path)
 }
 
 fn lock_directory(path: &Path) -> io::Result<File> {

@@ -26,6 +26,8 @@ const HEADER_BYTES: u64 = 512;
 const RECORD_OVERHEAD_BYTES: usize = 8;
 /// Each symbol beyond a block's source symbols makes a decoding failure about 100 times rarer.
 const EXTRA_SYMBOL_COUNT: usize = 16;
+/// The unit in which a file system allocates space.
+const PAGE_BYTES: usize = 4096;
 const READ_BUFFER_BYTES: usize = 1 << 18;
 /// About 100 s of a slot of 5 Mbit/s.
 const MAX_DEFERRED_SYMBOL_COUNT: usize = 48_000;
@@ -172,7 +174,11 @@ impl PartialFile {
     pub fn get_outstanding_bytes(&self) -> u64 {
         let block_count = self.output.as_ref().map_or(0, |output| output.block_count);
         let decoded_bytes = block_count as u64 * self.descriptor.get_block_bytes();
-        2 * self.descriptor.size_bytes - self.get_received_bytes() - decoded_bytes
+        // All that the symbols take is deducted, so that they never make their own file too large.
+        let record_count: usize = self.symbol_ids.iter().map(Vec::len).sum();
+        let padding_bytes = 2 * (self.symbol_ids.len() + 1) * PAGE_BYTES;
+        let symbol_bytes = (record_count * self.get_record_bytes() + padding_bytes) as u64;
+        (2 * self.descriptor.size_bytes).saturating_sub(symbol_bytes + decoded_bytes)
     }
 
     /// Fails unless the rest of the file fits its disk.

@@ -209,6 +209,8 @@ pub struct FileStore {
     maintenance_time: Option<LocalTime>,
     /// The generation of the directory whose incomplete files have all been loaded.
     loaded_generation: Option<u64>,
+    /// The directory's mount count for which the entries have their `stored_nonces`.
+    mount_count: u64,
     directory_error: Option<String>,
 }
 
@@ -222,6 +224,7 @@ impl FileStore {
             early_symbols: VecDeque::new(),
             maintenance_time: None,
             loaded_generation: None,
+            mount_count: 0,
             directory_error: None,
         })
     }
@@ -237,6 +240,13 @@ impl FileStore {
         {
             let result = self.run_maintenance(now);
             self.directory_error = result.err().map(|error| format!("{error:#}"));
+        }
+        // A file that was stored under the mount point is not on the mounted disk.
+        if std::mem::replace(&mut self.mount_count, self.directory.mount_count) != self.mount_count
+        {
+            for entry in self.entries.values_mut() {
+                entry.stored_nonces.clear();
+            }
         }
         // Anything else on the disk may have taken the space since a file was admitted.
         for entry in self.entries.values_mut() {

@@ -633,3 +633,43 @@ fn large_incomplete_file_is_read_in_steps_that_lose_no_new_symbol() {
     receiver.deliver_packets(Vec::new());
     receiver.assert_content("a.bin", &content);
 }
+
+#[test]
+fn file_that_a_mount_hides_is_stored_again() {
+    run_in_mount_namespace(|| {
+        let mut receiver = Receiver::new(QUOTA_BYTES);
+        receiver.receive_file("a.bin", b"notes", 1);
+        run_mount_command("mount -n -t tmpfs none", &[receiver.directory.path()]);
+        receiver.receive_file("a.bin", b"notes", 1);
+        receiver.assert_content("a.bin", b"notes");
+        // A directory that its user removes is another matter.
+        let mut receiver = Receiver::new(QUOTA_BYTES);
+        receiver.receive_file("a.bin", b"notes", 1);
+        fs::remove_dir_all(&receiver.directory).unwrap();
+        assert_eq!(
+            receiver.receive_file("a.bin", b"notes", 1).received.len(),
+            0
+        );
+    });
+}
+
+#[test]
+fn file_that_just_fits_beside_the_reserve_of_its_disk_is_stored() {
+    const FILE_BYTES: usize = 20 * SIZE_BYTES;
+    run_in_mount_namespace(|| {
+        let (directory, disk_bytes) =
+            (TempDir::new().unwrap(), (2 * FILE_BYTES + 10_000) * 20 / 19);
+        let command_line = format!("mount -n -t tmpfs -o size={disk_bytes} none");
+        run_mount_command(&command_line, &[directory.path()]);
+        let mut receiver = Receiver::open(directory, QUOTA_BYTES);
+        let content = generate_content(FILE_BYTES, 1);
+        let mut spool = create_spool("a.bin", &content, 1);
+        for _ in 0..21 {
+            assert_eq!(
+                receiver.receive_packets(&mut spool, SYMBOL_COUNT).problem,
+                None
+            );
+        }
+        receiver.assert_content("a.bin", &content);
+    });
+}

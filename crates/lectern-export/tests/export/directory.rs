@@ -225,12 +225,19 @@ fn unreadable_sector_is_skipped_as_damage() {
 }
 
 #[test]
-fn second_recording_of_a_turn_does_not_double_its_voice() {
+fn second_recording_of_a_turn_doubles_neither_its_voice_nor_its_camera() {
     let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let source = format!("{},apad=whole_dur=20", format_beeps(0, 2));
     let scripts = [(); 2].map(|()| {
         let mut script = Script::default();
         script.add_media(0, MediaKind::Audio, 0, &source, "");
+        script.add_media(
+            0,
+            MediaKind::Video,
+            0,
+            "color=lime:s=64x36:r=2:d=20",
+            "-g 4",
+        );
         script
     });
     for (directory, script) in directories.iter().zip(scripts) {
@@ -243,4 +250,6 @@ fn second_recording_of_a_turn_does_not_double_its_voice() {
     let (video, report) = Video::export_directory(directories[0].path());
     assert!(report.warnings[0].contains("the same turn"), "{report:?}");
     assert_eq!(video.find_onsets_s(0).len(), 1);
+    // Two tiles would have their margins in the center.
+    assert_eq!(video.read_color(15.0, (960, 540)), "lime");
 }

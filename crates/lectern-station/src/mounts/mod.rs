@@ -104,42 +104,52 @@ impl WatchedDirectory {
                 && expected.starts_with(&mount_point)
                 && real_path.starts_with(expected)
         });
-        let is_root = mount_point.parent().is_none();
-        if missing_mount_point.is_some() || is_root {
-            // Holding a directory of any other file system would keep that from being unmounted.
-            if let Ok(handle) = File::open(&self.path)
-                && handle
-                    .metadata()
-                    .is_ok_and(|metadata| metadata.dev() == device)
-            {
-                let min_write_time = missing_mount_point.is_none().then_some(start_time);
-                self.hidden_files = Some(HiddenFiles {
-                    handle,
-                    min_write_time,
-                });
-            }
-            let mount_point = missing_mount_point?;
+        if let Some(mount_point) = missing_mount_point {
+            self.hold_directory(device, None);
             return Some(format!(
                 "no disk is mounted at {mount_point:?}, so {:?} is on the disk under it; mount it while \
                  the station runs, and the new files are moved there",
                 self.path
             ));
         }
-        mount_points.insert(self.path.clone(), mount_point);
-        let hidden_files = self.hidden_files.as_ref()?;
-        let is_hidden =
-            (hidden_files.handle.metadata()).is_ok_and(|metadata| metadata.dev() != device);
-        match is_hidden.then(|| hidden_files.move_files(self.kind, &self.path)) {
-            Some(Err(error)) => {
-                return Some(format!(
-                    "cannot move the files under the mount point to {:?}: {error}",
-                    self.path
-                ));
+        let is_root = mount_point.parent().is_none();
+        if !is_root {
+            mount_points.insert(self.path.clone(), mount_point);
+        }
+        if let Some(hidden_files) = &self.hidden_files
+            && (hidden_files.handle.metadata()).is_ok_and(|metadata| metadata.dev() != device)
+        {
+            match hidden_files.move_files(self.kind, &self.path) {
+                Ok(true) => {}
+                Ok(false) => return None,
+                Err(error) => {
+                    let path = &self.path;
+                    return Some(format!(
+                        "cannot move the files under the mount point to {path:?}: {error}"
+                    ));
+                }
             }
-            Some(Ok(false)) => {}
-            Some(Ok(true)) | None => self.hidden_files = None,
+        }
+        // An open directory keeps its disk from being unmounted. The files directory is open anyway.
+        match is_root || self.kind == ProblemKind::Files {
+            true => self.hold_directory(device, Some(start_time)),
+            false => self.hidden_files = None,
         }
         None
+    }
+
+    /// Opens the directory, if it exists and is still on `device`.
+    fn hold_directory(&mut self, device: u64, min_write_time: Option<SystemTime>) {
+        if let Ok(handle) = File::open(&self.path)
+            && handle
+                .metadata()
+                .is_ok_and(|metadata| metadata.dev() == device)
+        {
+            self.hidden_files = Some(HiddenFiles {
+                handle,
+                min_write_time,
+            });
+        }
     }
 
     /// A fault of the directory itself takes precedence.
