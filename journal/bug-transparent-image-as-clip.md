@@ -6,6 +6,6 @@
 
 **Cause.** Every file but a PDF was a clip, and the conversion for ffmpeg drops alpha.
 
-**Fix.** A still image with an alpha channel or several pages opens as a deck. The first version opened every still image so, and a tester found that a TIFF file with a palette then kept the station from starting. Animations, and images that only ffmpeg decodes, are still clips and still lose their alpha.
+**Fix.** A still image with an alpha channel or several pages opens as a deck. The first version opened every still image so, and a tester found that a TIFF file with a palette then kept the station from starting. Animations, and images that only ffmpeg decodes, remain clips, and ffmpeg now composites them over white.
 
-**Test.** `path_of_one_transparent_image_opens_as_a_deck`.
+**Test.** `path_of_one_transparent_image_opens_as_a_deck` and `a_transparent_image_is_shown_over_white`.

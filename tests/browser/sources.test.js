@@ -154,6 +154,22 @@ describe("the choice of sources", () => {
     assert.deepEqual((await lecturer.getOwnStatus()).requested_media, ["audio"]);
   });
 
+  it("does not go on air again with another upload of the same name", async () => {
+    const page = await presentSlides();
+    await lecturer.station.sendRequest("DELETE", "floor");
+    await waitForText(page, "#floor-lost", "You are off air");
+    const form = new FormData();
+    for (const code of [71, 72, 73]) {
+      const { name, buffer } = await createSlideFile(page, code);
+      form.append("file", new Blob([buffer]), name);
+    }
+    const deck = await (await fetch(`${lecturer.station.url}/api/deck`, { method: "PUT", body: form })).json();
+    assert.equal(deck.name, "3 images");
+    await clickButton(page, "Go on air again");
+    await lecturer.waitForState(({ own }) => own.presenter === "presenting");
+    assert.deepEqual((await lecturer.getOwnStatus()).requested_media, ["audio"]);
+  });
+
   it("starts a clip with Space after any click, and silences it with its player", async () => {
     const page = await presentSlides();
     await openClip(page);

@@ -210,6 +210,7 @@ interface DeckState {
   page_count: number;
   placeholder_page: number | null;
   is_uploaded: boolean;
+  upload_id: string | null;
   is_advancing: boolean;
   is_replaced_by_capture: boolean;
   problems: string[];

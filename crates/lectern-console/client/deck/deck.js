@@ -36,12 +36,12 @@ export async function uploadDeck(selection, signal) {
 }
 
 /**
- * Returns whether both are the same slides. Their IDs differ after a restart or a new export.
+ * Returns whether both are the same slides. Their `id` differs after a restart or a new export.
  * @param {DeckState | null} first
  * @param {DeckState | null} second
  */
 export function isSameDeck(first, second) {
-  return first !== null && first.name === second?.name && first.is_uploaded === second.is_uploaded;
+  return first !== null && first.name === second?.name && first.upload_id === second.upload_id;
 }
 
 /**

@@ -207,6 +207,8 @@ impl OpenDeck {
     }
 
     pub fn get_view(&self, is_replaced_by_capture: bool) -> DeckView {
+        let is_uploaded = self.spec.origin == DeckOrigin::Upload;
+        let upload_directory = self.spec.directory.as_ref().filter(|_| is_uploaded);
         DeckView {
             id: self.format_id(),
             is_replaced_by_capture,
@@ -216,7 +218,8 @@ impl OpenDeck {
             prepared_page_count: self.pages.iter().flatten().count(),
             placeholder_page: (self.placeholder.as_ref())
                 .map(|placeholder| placeholder.page_index + 1),
-            is_uploaded: self.spec.origin == DeckOrigin::Upload,
+            is_uploaded,
+            upload_id: upload_directory.map(|directory| directory.get_id()),
             is_advancing: self.spec.slide_interval.is_some(),
             problems: self.list_problems(),
         }
@@ -255,6 +258,8 @@ pub struct DeckView {
     pub placeholder_page: Option<usize>,
     /// Whether a client uploaded the deck, as opposed to naming a path.
     pub is_uploaded: bool,
+    /// Identifies an upload. Unlike `id`, it outlasts a restart.
+    pub upload_id: Option<String>,
     /// Whether the pages turn by themselves.
     pub is_advancing: bool,
     /// Whether a client's shared screen is sent in place of the deck.

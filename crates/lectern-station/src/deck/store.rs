@@ -149,6 +149,12 @@ impl DeckDirectory {
         fs::create_dir(self.get_upload_path())
     }
 
+    /// Returns the random part of the directory's name, which outlasts a restart.
+    pub(super) fn get_id(&self) -> String {
+        let name = self.storage.path.file_name().unwrap_or_default();
+        name.to_string_lossy().replace(DIRECTORY_PREFIX, "")
+    }
+
     /// Returns the directory of the uploaded files.
     pub(super) fn get_upload_path(&self) -> PathBuf {
         self.storage.path.join(UPLOAD_DIRECTORY_NAME)
