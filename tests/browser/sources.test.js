@@ -146,6 +146,9 @@ describe("the choice of sources", () => {
 
   it("leaves the slides of a closed tab off air with the next request", async () => {
     const page = await presentSlides();
+    // Chromium sometimes ends a tab's devices before the tab, which is no mute.
+    await page.evaluate(() => window.openedTracks.forEach((track) => track.dispatchEvent(new Event("ended"))));
+    await lecturer.waitForMedia("screen");
     await page.close();
     await lecturer.station.sendRequest("DELETE", "floor");
     const nextTab = await lecturer.openTab();

@@ -221,7 +221,7 @@ fn path_of_one_transparent_image_opens_as_a_deck() {
     let mut command =
         network.create_command("ffmpeg -v error -i slide.png -pix_fmt pal8 slide.tif");
     crate::network::run_to_success(&mut command);
-    lecturer.send_command("PUT", "/api/screen", json!({"screen": "slide.tif"}));
+    lecturer.send_command("PUT", "/api/screen", json!({"screen": "./slide.tif"}));
     assert_eq!(lecturer.get_state().deck, None);
 }
 

@@ -228,7 +228,7 @@ export class Sources {
       const isDeckOnAir = this.isDeckShown && this.#session.isFloorRequested;
       if (!this.isSharing) this.#interruptedDeck = isDeckOnAir ? this.#session.state.deck : null;
     }
-    input.track.onended = () => (kind === "screen" ? this.#followScreenEnd() : this.disable(kind));
+    input.track.onended = () => (kind === "screen" ? this.#followScreenEnd() : this.#stopSource(kind));
     const [previousSelection, capture] = [getSelection(kind), this.#openCapture(kind)];
     capture.sendInput(input);
     await capture.firstOpen.catch((error) => {
@@ -247,6 +247,15 @@ export class Sources {
    */
   disable(kind, mutesScreenSound = false) {
     saveSelection(kind, "off");
+    return this.#stopSource(kind, mutesScreenSound);
+  }
+
+  /**
+   * Takes a source off the air without saving a mute. A device also ends when its tab is closed.
+   * @param {MediaKind} kind
+   * @param {boolean} mutesScreenSound
+   */
+  #stopSource(kind, mutesScreenSound = false) {
     this.#cancelStart(kind);
     this.#closeCapture(kind);
     return this.sendChange({ remove: [kind], mute_screen_sound: mutesScreenSound });
