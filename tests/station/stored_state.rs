@@ -152,7 +152,7 @@ fn command_that_the_disk_did_not_store_is_not_confirmed_as_stored() {
         let response = response.unwrap();
         (response.status, response.parse_json::<Value>().unwrap())
     };
-    assert_eq!(describe("Optics"), (202, json!({"is_stored": false})));
+    assert_eq!(describe("Optics"), (200, json!({"is_stored": false})));
     assert_eq!(&*station.get_state().own.description, "Optics");
     station.wait_for_problem(ProblemKind::StateDirectory);
     fs::remove_file(network.get_path("state")).unwrap();

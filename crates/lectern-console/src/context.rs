@@ -70,7 +70,7 @@ pub(crate) fn execute_command(station: &StationHandle, command: Command) -> Comm
     Ok(Json(json!({})))
 }
 
-/// The response to a command whose effect outlasts a restart: 200, or 202 if the disk has failed to store it.
+/// The response to a command whose effect outlasts a restart. It has `"is_stored": false` if the disk has failed.
 pub(crate) struct DurableResponse {
     /// A JSON object.
     pub body: Value,
@@ -88,11 +88,10 @@ impl DurableResponse {
 
 impl IntoResponse for DurableResponse {
     fn into_response(mut self) -> Response {
-        if self.is_stored {
-            return Json(self.body).into_response();
+        if !self.is_stored {
+            self.body["is_stored"] = false.into();
         }
-        self.body["is_stored"] = false.into();
-        (StatusCode::ACCEPTED, Json(self.body)).into_response()
+        Json(self.body).into_response()
     }
 }
 
