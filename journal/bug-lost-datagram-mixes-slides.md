@@ -11,7 +11,7 @@ The continuity counter was not checked, and the station renumbers it before ffmp
 ## Fix
 
 A gap in the counter discards the picture and all up to the next keyframe, and a problem names the loss. Unless that keyframe is an IDR picture, a new decoder starts there. Duplicates are dropped.
-The counter has 4 bits, so two more checks follow: gaps in H.264's `frame_num`, and ffmpeg's own reports of damage, which also cover files.
+The counter has 4 bits, so two more checks follow: gaps in H.264's `frame_num`, and ffmpeg's own reports of damage, which also cover files and last until a keyframe. An I-picture ended them at first, but later pictures may refer past one (`damage_lasts_until_a_keyframe_and_not_just_an_i_picture`).
 
 A loss now freezes the picture until the encoder's next keyframe. Reordered datagrams count as lost.
 

@@ -10,7 +10,7 @@ The conversion to 4:2:0 drops the alpha channel.
 
 ## Fix
 
-A clip that is a GIF, PNG or TIFF file is composited over white first. A film with an alpha channel is not.
+When a file's pictures turn out to have an alpha channel, its decoder is started again before the first one, and composites over white. Other files do not pay for that. Choosing by the file's signature came first, and missed films such as ProRes 4444.
 
 ## Tests
 

@@ -45,14 +45,23 @@ const RATE_FILTER: &str = "select='not(between(t-prev_selected_t,0.0001,0.028))'
 pub(super) static SCALED_PICTURE_MARKER: LazyLock<String> =
     LazyLock::new(|| format!("{}/1", (RandomState::new().hash_one(()) >> 35) + (1 << 29)));
 
+/// What a decoder does with pictures that have an alpha channel.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum AlphaHandling {
+    /// A device's fourth channel need not mean anything.
+    Discard,
+    /// It ends before the first such picture, so that only those files pay for the composition.
+    Stop,
+    CompositeOverWhite,
+}
+
 /// What a decoder writes.
 #[derive(Clone, Copy)]
 pub(crate) struct OutputFormat {
     pub kind: MediaKind,
     /// Whether the channels of the sound have no names, and are taken as left and right in turn.
     pub lacks_channel_layout: bool,
-    /// Whether the pictures may have transparency, which is shown over white.
-    pub may_be_transparent: bool,
+    pub alpha: AlphaHandling,
 }
 
 impl From<MediaKind> for OutputFormat {
@@ -60,7 +69,7 @@ impl From<MediaKind> for OutputFormat {
         Self {
             kind,
             lacks_channel_layout: false,
-            may_be_transparent: false,
+            alpha: AlphaHandling::Discard,
         }
     }
 }
@@ -181,7 +190,7 @@ fn build_sound_filters(format: OutputFormat) -> String {
 /// its checksum of a whole one takes 2 ms.
 fn build_picture_filters(format: OutputFormat) -> String {
     let kind = format.kind;
-    let composition = match format.may_be_transparent {
+    let composition = match format.alpha == AlphaHandling::CompositeOverWhite {
         true => "format=gbrap,negate,premultiply=inplace=1,negate,setparams=colorspace=gbr",
         false => "null",
     };

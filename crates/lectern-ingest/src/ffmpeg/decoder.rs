@@ -12,7 +12,7 @@ use lectern_types::MediaKind;
 use nix::fcntl::{FcntlArg, OFlag, fcntl};
 use nix::poll::PollFlags;
 
-use super::arguments::{OutputFormat, build_output_arguments};
+use super::arguments::{AlphaHandling, OutputFormat, build_output_arguments};
 use super::frames::{Frame, FrameReader};
 use super::log::LogParser;
 use super::process::{Process, enlarge_pipe, wait_for_pipe};
@@ -108,8 +108,15 @@ impl Decoder {
         let (lines, (format_sender, formats)) = (process.take_log(), mpsc::channel());
         let log_thread = spawn_thread("log", move || {
             let mut log = LogParser::default();
-            for format in lines.filter_map(|line| log.parse_line(&line)) {
-                _ = format_sender.send(format);
+            for line in lines {
+                let picture_format = log.parse_line(&line);
+                if log.has_alpha && format.alpha == AlphaHandling::Stop {
+                    // The frame reader ends without a format, and ffmpeg when its pipes close.
+                    break;
+                }
+                if let Some(picture_format) = picture_format {
+                    _ = format_sender.send(picture_format);
+                }
             }
             log
         })?;

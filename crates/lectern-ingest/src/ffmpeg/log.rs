@@ -14,6 +14,10 @@ const DAMAGE_MESSAGES: [&str; 3] = [
     "error while decoding MB",
     "entry_point_offset table is corrupted",
 ];
+/// The starts of the names of ffmpeg's pixel formats that may be transparent.
+const ALPHA_FORMATS: [&str; 9] = [
+    "yuva", "ayuv", "gbrap", "ya", "rgba", "bgra", "argb", "abgr", "pal8",
+];
 /// What the demultiplexers of MP4 and Matroska log at the end of a truncated file.
 const TRUNCATION_MESSAGES: [&str; 2] = ["partial file", "File ended prematurely"];
 
@@ -35,6 +39,8 @@ pub struct LogParser {
     /// Whether damage has been logged since the last picture, and since the last keyframe.
     has_new_damage: bool,
     is_chain_damaged: bool,
+    has_keyframes: bool,
+    pub(crate) has_alpha: bool,
     pub(crate) is_truncated: bool,
     /// Whether the sound has channels without names, which ffmpeg cannot mix by itself.
     pub(crate) lacks_channel_layout: bool,
@@ -61,7 +67,13 @@ impl LogParser {
         }
         if line.contains("source @") {
             if let Some(picture_type) = find_field(line, " type:") {
-                self.is_chain_damaged &= picture_type != "I" && !line.contains(" iskey:1");
+                self.has_alpha |= find_field(line, " fmt:")
+                    .is_some_and(|name| ALPHA_FORMATS.iter().any(|start| name.starts_with(start)));
+                // Later pictures may refer past an I-picture that is no keyframe, but some streams have no other.
+                let is_keyframe = line.contains(" iskey:1");
+                self.has_keyframes |= is_keyframe;
+                let starts_chain = is_keyframe || picture_type == "I" && !self.has_keyframes;
+                self.is_chain_damaged &= !starts_chain;
                 self.is_chain_damaged |= std::mem::take(&mut self.has_new_damage);
             }
             self.matrix = ColorMatrix::from_name(find_field(line, " color_space:")?);
@@ -98,4 +110,33 @@ impl LogParser {
 
 fn find_field<'a>(text: &'a str, label: &str) -> Option<&'a str> {
     text.split_once(label)?.1.split_whitespace().next()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn damage_lasts_until_a_keyframe_and_not_just_an_i_picture() {
+        let mut log = LogParser::default();
+        let marker = &*SCALED_PICTURE_MARKER;
+        for (fields, follows_error, expected) in [
+            ("iskey:1 type:I", false, false),
+            ("iskey:0 type:P", true, true),
+            ("iskey:0 type:I", false, true),
+            ("iskey:1 type:I", true, true),
+            ("iskey:1 type:I", false, false),
+        ] {
+            if follows_error {
+                log.parse_line("[h264 @ 0x1] [error] error while decoding MB 3 4");
+            }
+            log.parse_line(&format!("[source @ 0x1] [info] n: 0 i:P {fields} "));
+            let line = format!("[showinfo @ 0x1] [info] n: 0 sar:{marker} s:64x48 i:P");
+            assert_eq!(
+                log.parse_line(&line).unwrap().is_damaged,
+                expected,
+                "{fields}"
+            );
+        }
+    }
 }

@@ -11,7 +11,7 @@ use super::playback::Pass;
 use super::track_decoder::TrackDecoder;
 use crate::container::{Container, Demuxer, Packet, TransportStreamDemuxer, is_transport_stream};
 use crate::error::IngestError;
-use crate::ffmpeg::arguments::{OutputFormat, build_input_arguments};
+use crate::ffmpeg::arguments::{AlphaHandling, OutputFormat, build_input_arguments};
 use crate::ffmpeg::decoder::{Decoder, Outcome};
 use crate::ffmpeg::frames::Frame;
 use crate::output::{DAMAGE_MESSAGE, Output};
@@ -19,9 +19,6 @@ use crate::selection::ROUNDING_MICROS;
 use crate::shared::{RESTART_INTERVAL, Shared, lock_mutex, spawn_thread};
 use crate::timing::{FrameSequence, StepFilter};
 use crate::track::Track;
-
-/// GIF, PNG, and TIFF in both byte orders.
-const IMAGE_SIGNATURES: [&[u8]; 4] = [b"GIF8", b"\x89PNG", b"II*\0", b"MM\0*"];
 
 /// Opens a regular file. Opening a FIFO could block forever.
 pub(crate) fn open_file(path: &Path) -> Result<File, IngestError> {
@@ -64,7 +61,10 @@ pub(super) fn play_file(shared: &Shared, path: &Path, outputs: &[Output]) {
 fn play_track(output: &Output, path: &Path, pass: &Pass) {
     let position = Arc::default();
     let describe_error = |error| format!("cannot read the file: {error}");
-    let mut format = OutputFormat::from(output.kind);
+    let mut format = OutputFormat {
+        alpha: AlphaHandling::Stop,
+        ..output.kind.into()
+    };
     output
         .shared
         .retry_until_success(&[output.get_track()], || {
@@ -74,9 +74,6 @@ fn play_track(output: &Output, path: &Path, pass: &Pass) {
             if start.len() >= 1024 && is_transport_stream(start) {
                 return decode_transport_stream(output, reader, pass, &position);
             }
-            format.may_be_transparent = IMAGE_SIGNATURES
-                .iter()
-                .any(|bytes| start.starts_with(bytes));
             let may_step = is_joinable_stream(start);
             decode_container(output, path, pass, &position, may_step, &mut format)
         });
@@ -223,6 +220,10 @@ fn decode_container(
     })?;
     let (outcome, log) = (decoder.wait_for_outcome(shared), decoder.finish());
     if log.lacks_channel_layout && !std::mem::replace(&mut format.lacks_channel_layout, true) {
+        return decode_container(output, path, pass, position, may_step, format);
+    }
+    if log.has_alpha && format.alpha == AlphaHandling::Stop {
+        format.alpha = AlphaHandling::CompositeOverWhite;
         return decode_container(output, path, pass, position, may_step, format);
     }
     shared.set_track_missing(track, log.lacks_track);

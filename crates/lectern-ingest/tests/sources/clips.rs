@@ -90,7 +90,12 @@ fn metadata_that_imitates_the_log_has_no_effect() {
 
 #[test]
 fn a_transparent_image_is_shown_over_white() {
-    for options in ["-pix_fmt ya8 -c:v tiff -f image2 -update 1", "-f apng"] {
+    for options in [
+        "-pix_fmt ya8 -c:v tiff -f image2 -update 1",
+        "-f apng",
+        "-c:v qtrle -f mov",
+        "-c:v prores_ks -pix_fmt yuva444p10 -f mov",
+    ] {
         let source = "-f lavfi -i color=s=64x48,format=rgba,geq=r=0:g=0:b=0:a='255*gt(Y,24)'";
         let bytes = encode_bytes(&format!("{source} -frames:v 1 {options}"));
         let (_ingest, recorder, _directory) = play_bytes(&bytes, &[MediaKind::Screen]);
@@ -98,4 +103,19 @@ fn a_transparent_image_is_shown_over_white() {
         let samples = picture.get_planes()[0];
         assert!(samples[0] >= 233 && samples[64 * 47] <= 18, "{options}");
     }
+}
+
+#[test]
+#[should_panic(expected = "a transparent pixel of VP9 was shown")]
+fn known_issue_alpha_channel_of_vp9_is_ignored() {
+    let source = "-f lavfi -i color=s=64x48,format=rgba,geq=r=0:g=0:b=0:a=0";
+    let bytes = encode_bytes(&format!(
+        "{source} -frames:v 1 -c:v libvpx-vp9 -pix_fmt yuva420p -f webm"
+    ));
+    let (_ingest, recorder, _directory) = play_bytes(&bytes, &[MediaKind::Screen]);
+    let picture = recorder.wait_for_picture(PictureSize::new(64, 48));
+    assert!(
+        picture.get_planes()[0][0] >= 233,
+        "a transparent pixel of VP9 was shown"
+    );
 }
