@@ -5,6 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
 use lectern_types::LocalTime;
+use mpeg2ts_reader::packet::Packet as TsPacket;
 use socket2::{Domain, Socket, Type};
 
 use super::splitter::Splitter;
@@ -29,6 +30,8 @@ struct Sender {
     address: SocketAddr,
     first_time: LocalTime,
     last_time: LocalTime,
+    /// Whether it has sent too little for the tables and a picture.
+    is_stray: bool,
     /// The length and the end of each pause in the window before `last_time`.
     pauses: Vec<(Duration, LocalTime)>,
 }
@@ -39,11 +42,13 @@ impl Sender {
             address,
             first_time: now,
             last_time: now,
+            is_stray: true,
             pauses: Vec::new(),
         }
     }
 
-    fn record_datagram(&mut self, now: LocalTime) {
+    fn record_datagram(&mut self, now: LocalTime, byte_count: usize) {
+        self.is_stray &= now == self.first_time && byte_count <= TsPacket::SIZE;
         let pause = now - std::mem::replace(&mut self.last_time, now);
         if pause * PAUSE_FACTOR > MIN_TAKEOVER_TIMEOUT {
             self.pauses.push((pause, now));
@@ -54,6 +59,7 @@ impl Sender {
     fn has_stopped(&self, now: LocalTime) -> bool {
         let pause = match self.pauses.iter().max() {
             Some(&(pause, _)) => pause,
+            None if self.is_stray => Duration::ZERO,
             None if self.last_time - self.first_time < FIRST_BURST_DURATION => INITIAL_PAUSE,
             None => Duration::ZERO,
         };
@@ -150,7 +156,7 @@ impl UdpReceiver {
                 false => Ok(()),
             };
         }
-        sender.record_datagram(now);
+        sender.record_datagram(now, datagram.len());
         splitter.push_bytes(datagram);
         match &mut self.successor {
             Some(successor) if !successor.datagrams.is_empty() => {
@@ -170,7 +176,7 @@ impl UdpReceiver {
         splitter.restart_stream();
         let mut sender = Sender::new(successor.address, successor.datagrams[0].0);
         for (arrival_time, datagram) in successor.datagrams {
-            sender.record_datagram(arrival_time);
+            sender.record_datagram(arrival_time, datagram.len());
             splitter.push_stored_bytes(arrival_time, &datagram);
         }
         self.sender = Some(sender);
@@ -182,11 +188,21 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_stray_packet_does_not_delay_a_takeover_as_a_first_picture_does() {
+        for (byte_count, expected) in [(188, true), (1316, false)] {
+            let now = LocalTime::default();
+            let mut sender = Sender::new(([127, 0, 0, 1], 1).into(), now);
+            sender.record_datagram(now, byte_count);
+            assert_eq!(sender.has_stopped(now + MIN_TAKEOVER_TIMEOUT), expected);
+        }
+    }
+
+    #[test]
     fn an_old_pause_does_not_delay_a_takeover() {
         let get_time = |time_ms: i64| LocalTime::from_micros(time_ms * 1000);
         let mut sender = Sender::new(([127, 0, 0, 1], 1).into(), get_time(0));
         for time_ms in (10_000..=30_000).step_by(500) {
-            sender.record_datagram(get_time(time_ms));
+            sender.record_datagram(get_time(time_ms), 1316);
         }
         assert!(!sender.has_stopped(get_time(31_000)));
         assert!(sender.has_stopped(get_time(31_500)));
