@@ -8,7 +8,7 @@
 
 **Fix.** A write reads the file first, and replaces only content that this process wrote or has merged. A thread makes the same comparison every second, so a late disk is merged without a write, and a disk that lacks the newest content gets it. The lock is checked by device and inode. A lock that is still held 15 s after the start is a namesake's, and is never taken over.
 
-Waiting for the lock at the start was rejected: a namesake could not have confirmed anything during the wait. The first version failed the write that met unknown content, so one command after an overlapping restart answered 202 on a healthy disk. That write now stays pending until the merged one replaces it.
+Waiting for the lock at the start was rejected: a namesake could not have confirmed anything during the wait. The first version failed the write that met unknown content, so one command after an overlapping restart was reported as not stored on a healthy disk. That write now stays pending until the merged one replaces it.
 
 A model that tested the fix pointed out that a backup restored under a running classroom would bring back a withdrawn question. The classroom now remembers the withdrawn IDs (`older_file_neither_doubles_a_question_nor_brings_back_a_withdrawn_one`).
 
