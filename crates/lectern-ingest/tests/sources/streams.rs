@@ -130,7 +130,7 @@ fn a_display_that_grows_is_captured_whole() {
     recorder.wait_for_picture(PictureSize::new(640, 480));
 }
 
-/// The decoder's parser holds the last frame of the tone until the silence arrives.
+/// The last PES packet of the tone is incomplete at the selection, so it is decoded after it.
 #[test]
 fn sound_that_arrived_before_its_selection_is_not_delivered() {
     let address = allocate_address();
@@ -143,10 +143,11 @@ fn sound_that_arrived_before_its_selection_is_not_delivered() {
         });
     let sender = Sender::connect(address);
     ingest.select_media(MediaSet::default());
-    sender.send_bytes(&tone);
+    let (start, end) = tone.split_at(tone.len() - 188);
+    sender.send_bytes(start);
     wait_for_problem(&ingest, MediaKind::Video, "no picture is arriving");
     ingest.select_media(MediaSet::ALL);
-    sender.send_bytes(&silence);
+    sender.send_bytes(&[end, &silence].concat());
     wait_until("the silence arrives", || {
         recorder.samples.lock().unwrap().get(24_000).copied()
     });
