@@ -17,12 +17,15 @@ A model that wrote none of the code found this on real stations of 0.4.0.
 | Fault | Fix |
 |---|---|
 | A presenter that returned with its own ended seminar deleted the next one. | An end that precedes the running seminar is ignored, and that of another ID only hides. |
+| A presenter that was shut down after the end started no seminar at its user's next request. | Only a crash, a pause or a cut link keeps the end. |
 | A former presenter announced another's end. | That end cancels its interrupted role. |
 | A seminar that a stale presenter continued stayed marked as ended, so a classroom deleted each vote. | The mark is cleared. |
 | A seminar under a slow clock ranked before its predecessor. | The last known end orders them too. |
 | Under a presenter of 0.4.0, each process drew its own ID. | The ID follows from the grant. |
 | A backup, an upgraded file or a speaker without echoes reopened an expired seminar. | None of them counts as having heard the seminar go on. |
 
+**A limit.** If the next presenter and a campus both missed the end, their disks and packets are the same as after a crash, so the entries stay: `end_that_everyone_missed_looks_like_a_lost_disk` plays the pair.
+
 **Open.** A station of 0.4.0 names no seminar, so one that missed a timer's end reopens that seminar when it submits. Refusing it would lose the entries of a seminar that did go on: `known_issue_station_of_0_4_0_that_missed_a_timer_s_end_brings_its_question_back`.
 
-**Cost.** A presenter's summary grows by 12 to 29 bytes, another holder's by 7 to 11, and a submission by 5 to 9.
+**Cost.** A presenter's summary grows by 12 to 33 bytes, another holder's by 7 to 11, and a submission by 5 to 9.

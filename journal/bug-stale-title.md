@@ -10,4 +10,4 @@ A model that wrote none of the code found this on real stations of 0.4.0.
 
 **Tests.** `presenter_that_knows_no_title_erases_none`, `campus_returns_the_title_that_a_successor_missed` and `old_disk_replaces_neither_the_title_nor_the_focus_areas` failed before the fix, as did the scenario `regressions/state_sync-52800647`.
 
-**What failed.** Replacing the first line of the old description made a text that no user had entered, which the checker rejected. A count of focus changes missed a restart with an empty disk between two others. A station whose title a release had cleared refused a replaced one and had none to offer, so stations differed: 2 of 280 random histories found that, and it now adopts the title.
+**What failed.** Replacing the first line of the old description made a text that no user had entered, which the checker rejected. A count of focus changes missed a restart with an empty disk between two others. A station whose title a release had cleared refused a replaced one and had none to offer, so stations differed: 2 of 280 random histories found that, and it now adopts the title. A second model found that a title that was changed back counted as replaced at a campus that missed the change. A revision now overrides that: `title_that_was_changed_back_outlasts_a_hand_over`.

@@ -8,6 +8,6 @@ A model that wrote none of the code found this on real stations of 0.4.0.
 
 **Fix.** The station follows each step of the clock, and judges the stored state again for 15 minutes. A rebooted campus also compares its deadline with the presenter's rank, which is another clock. The checkpoint names the poll that the presenter opened.
 
-**Tests.** Those of `wall_clocks.rs` in `crates/lectern-proto/tests/seminars`. They call functions that the fix added, so only an earlier form of the first was seen to fail.
+**Tests.** Those of `wall_clocks.rs` in `crates/lectern-proto/tests/seminars`. They failed with the second judgement, the comparison with the rank and the resumed poll taken out.
 
 **Open.** If a presenter's clock stays behind, it never heard the previous poll, and its role ends before a campus returns that poll, the older one wins: `known_issue_poll_of_a_slow_clock_yields_to_an_older_one_after_its_role_has_ended`. Announcing a poll's age instead of a time should fix it, and was not tried.

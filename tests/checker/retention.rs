@@ -84,6 +84,32 @@ fn witness_transmits_only_after_that_use_and_only_while_the_presenter_lacks_an_e
     }
 }
 
+#[test]
+fn witness_that_only_lacks_an_inherited_poll_may_not_transmit() {
+    let mut records = ACTIVE_RUN.clone();
+    records.add_station_event(WITNESS, 70 * SECOND, StationEvent::Seminar(Box::default()));
+    let packet = build_packet(WITNESS, PacketKind::Claim, to_micros(75.0), 80);
+    records.bus.push(packet);
+    records.assert_violation("silent_receivers", "station 3 transmitted");
+}
+
+#[test]
+fn witness_may_transmit_a_reply_only_if_the_presenter_lacks_it() {
+    for (indices, is_violated) in [(&[WITNESS][..], false), (&[SUCCESSOR, WITNESS], true)] {
+        let mut records = ACTIVE_RUN.clone();
+        for &index in indices {
+            let replies = RepliesSummary {
+                reply_ids: vec![QuestionId(1)],
+                ..Default::default()
+            };
+            records.add_station_event(index, 70 * SECOND, StationEvent::Replies(Box::new(replies)));
+        }
+        let packet = build_packet(WITNESS, PacketKind::Claim, to_micros(75.0), 80);
+        records.bus.push(packet);
+        assert_eq!(records.is_violated("silent_receivers"), is_violated);
+    }
+}
+
 /// Makes the witness show again, at 70 s, the first of its events that `is_selected`.
 fn repeat_event(is_selected: impl Fn(&StationEvent) -> bool) -> Records {
     let mut records = ACTIVE_RUN.clone();

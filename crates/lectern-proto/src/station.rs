@@ -179,11 +179,12 @@ impl Station {
                 self.end_file_request(now);
                 self.defer_presenter_request(now, false);
                 self.set_requested_sources(now, None);
-                if !std::mem::take(&mut self.is_release_unattended) {
+                let is_attended = !std::mem::take(&mut self.is_release_unattended);
+                if is_attended {
                     self.user_released_grant = grant.or(self.user_released_grant);
-                    self.apply_floor_view(now);
-                    self.state.forget_interrupted_role(now);
                 }
+                self.apply_floor_view(now);
+                self.state.forget_interrupted_role(now, is_attended);
             }
             Command::RequestPresenter if self.is_file_only() => {
                 self.defer_presenter_request(now, true);

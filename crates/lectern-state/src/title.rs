@@ -15,6 +15,8 @@ pub(crate) struct Title {
     pub text: Arc<str>,
     /// The checksums of the earlier titles of this seminar, oldest first.
     pub replaced_checksums: Vec<u32>,
+    /// The number of times that a title of this seminar has replaced another.
+    pub revision: u16,
     /// Whether this station changed the title and has presented ever since.
     pub is_new: bool,
     /// The first line of the own description, once it has been applied in this role and seminar.
@@ -56,15 +58,21 @@ impl Title {
     /// Adopts the title of another station that presents, unless it is empty or has been replaced.
     pub(crate) fn follow_presenter(&mut self, announcement: &Announcement) {
         self.stale_checksum = None;
-        let Some(title) = find_title(announcement).filter(|title| *title != self.text) else {
+        let Some(title) = find_title(announcement) else {
             return;
         };
         let directives = &announcement.summary.directives;
+        if title == self.text {
+            self.revision = self.revision.max(directives.title_revision);
+            return;
+        }
         let checksum = TitleOffer::compute_checksum(&title);
-        let is_replaced =
-            directives.lineage.is_some() && self.replaced_checksums.contains(&checksum);
+        let is_replaced = directives.lineage.is_some()
+            && directives.title_revision <= self.revision
+            && self.replaced_checksums.contains(&checksum);
         if directives.is_title_new || self.text.is_empty() || !title.is_empty() && !is_replaced {
             self.replace_text(title);
+            self.revision = directives.title_revision;
         } else {
             self.stale_checksum = Some(checksum);
         }
@@ -94,6 +102,8 @@ impl Title {
         let old_text = std::mem::replace(&mut self.text, text);
         let [old_checksum, new_checksum] =
             [&old_text, &self.text].map(|text| TitleOffer::compute_checksum(text));
+        let is_replacement = !old_text.is_empty() && old_text != self.text;
+        self.revision = self.revision.saturating_add(is_replacement.into());
         let checksums = &mut self.replaced_checksums;
         checksums.extend((!old_text.is_empty()).then_some(old_checksum));
         checksums.retain(|&checksum| checksum != new_checksum);

@@ -122,6 +122,7 @@ fn summary_with_every_field_survives_a_round_trip() {
             }),
             predecessor_end_time: Some(lectern_wire::WireTime(8)),
             is_title_new: true,
+            title_revision: 11,
             is_slot_reserved: true,
             is_ended: true,
             called_id: Some(QuestionId(1)),

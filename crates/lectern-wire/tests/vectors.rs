@@ -28,6 +28,7 @@ const SUMMARY: Summary = Summary {
         lineage: None,
         predecessor_end_time: None,
         is_title_new: false,
+        title_revision: 0,
         is_slot_reserved: false,
         is_ended: false,
         called_id: None,

@@ -351,3 +351,57 @@ fn seminar_that_a_stale_presenter_continues_is_not_reported_as_ended() {
     let status = network.hosts[CAMPUS].view.seminar;
     assert!(status.ended_id.is_none_or(|id| !status.is_running(id)));
 }
+
+#[test]
+fn presenter_that_shuts_down_after_the_end_starts_the_next_seminar() {
+    let mut network = Network::start();
+    network.run_chair_command(LECTURER, SetSeminarEnded(true));
+    network.get_station(LECTURER).mark_release_unattended();
+    network.run_command(LECTURER, Command::ReleaseFloor);
+    network.start_station(LECTURER);
+    network.take_role(LECTURER);
+    assert!(!network.hosts[CAMPUS].view.seminar.is_over);
+}
+
+#[test]
+fn speaker_without_a_link_does_not_count_as_having_heard_the_seminar_go_on() {
+    let mut network = Network::start_with_entries();
+    network.request_floor(CAMPUS);
+    (
+        network.hosts[CAMPUS].is_downlink_cut,
+        network.hosts[CAMPUS].is_uplink_cut,
+    ) = (true, true);
+    network.run_command(LECTURER, Command::ReleaseFloor);
+    network.advance_s(60);
+    network.run_command(CAMPUS, Command::ReleaseFloor);
+    (
+        network.hosts[CAMPUS].is_downlink_cut,
+        network.hosts[CAMPUS].is_uplink_cut,
+    ) = (false, false);
+    network.take_role(LECTURER);
+    network.advance_s(15);
+    network.assert_shown(&[], &[], None);
+}
+
+/// The two runs differ only in a command that neither remaining station heard, so the entries stay in both.
+#[test]
+fn end_that_everyone_missed_looks_like_a_lost_disk() {
+    let [ended, crashed] = [true, false].map(|is_ended| {
+        let mut network = Network::start_with_entries();
+        [SUCCESSOR, CAMPUS, WITNESS]
+            .into_iter()
+            .for_each(|index| network.stop_station(index));
+        network.run_chair_command(LECTURER, SetSeminarEnded(is_ended));
+        network.stop_station(LECTURER);
+        network.packets.clear();
+        [SUCCESSOR, CAMPUS]
+            .into_iter()
+            .for_each(|index| network.start_station(index));
+        network.take_role(SUCCESSOR);
+        network.request_floor(CAMPUS);
+        network.advance_s(10);
+        network.assert_entries();
+        (network.hosts[CAMPUS].disk.take(), network.packets)
+    });
+    assert!(ended == crashed, "the disks or the packets differ");
+}

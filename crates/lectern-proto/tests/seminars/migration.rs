@@ -68,3 +68,18 @@ fn expired_entries_return_only_if_their_seminar_continued() {
         AnswerStatus::Counted
     );
 }
+
+#[test]
+fn file_from_before_a_timer_s_end_brings_no_delivered_entry_to_the_next_seminar() {
+    let mut network = Network::start();
+    network.stop_station(CAMPUS);
+    let content = &CAMPUS_FILE[FRAME_HEADER_BYTES..CAMPUS_FILE.len() - CHECKSUM_BYTES];
+    network.hosts[CAMPUS].disk = Some((content.into(), network.now));
+    network.run_command(LECTURER, Command::ReleaseFloor);
+    network.advance_s(50);
+    network.take_role(LECTURER);
+    network.start_station(CAMPUS);
+    network.ask_question(CAMPUS, "Unsent?");
+    network.advance_s(10);
+    network.assert_shown(&["Unsent?"], &[], None);
+}

@@ -28,12 +28,15 @@ pub struct Host {
     pub view: StateView,
     pub disk: Disk,
     pub is_downlink_cut: bool,
+    pub is_uplink_cut: bool,
     pub floor: FloorView,
 }
 
 pub struct Network {
     pub now: LocalTime,
     pub hosts: [Host; 4],
+    /// Every packet that the channel has carried.
+    pub packets: Vec<Vec<u8>>,
     in_flight: VecDeque<(LocalTime, Vec<u8>)>,
 }
 
@@ -46,6 +49,7 @@ impl Network {
                 name,
                 ..Default::default()
             }),
+            packets: Vec::new(),
             in_flight: VecDeque::new(),
         };
         (0..4).for_each(|index| network.start_station(index));
@@ -244,6 +248,10 @@ impl Network {
             station.finish_write(now);
         }
         while let Some(Transmit { datagram, .. }) = station.poll_transmit(now) {
+            if host.is_uplink_cut {
+                continue;
+            }
+            self.packets.push(datagram.clone());
             self.in_flight
                 .push_back((now + Duration::from_millis(270), datagram));
         }

@@ -269,3 +269,62 @@ fn withdrawal_that_a_restart_left_unsent_is_shown_and_can_be_repeated() {
     network.run_command(CAMPUS, Command::DismissQuestion(id));
     network.assert_shown(&[], &[], None);
 }
+
+#[test]
+fn title_that_was_changed_back_outlasts_a_hand_over() {
+    let mut network = Network::start_with_entries();
+    network.run_command(LECTURER, Command::SetDescription("Wrong".into()));
+    network.hosts[CAMPUS].is_downlink_cut = true;
+    network.run_command(LECTURER, Command::SetDescription("Optics".into()));
+    network.start_station(SUCCESSOR);
+    network.request_floor(SUCCESSOR);
+    network.run_command(LECTURER, Command::ReleasePresenter);
+    network.take_role(SUCCESSOR);
+    network.hosts[CAMPUS].is_downlink_cut = false;
+    network.advance_s(15);
+    network.assert_title("Optics");
+}
+
+/// A successor can learn of a reply and a close only from a campus, which nothing of its own obliges to transmit.
+#[test]
+fn successor_cannot_tell_what_it_missed_unless_a_campus_transmits() {
+    let [changed, unchanged] = [true, false].map(|is_changed| {
+        let mut network = Network::start_with_entries();
+        network.request_floor(SUCCESSOR);
+        network.answer_poll(SUCCESSOR, [0, 1]);
+        network.stop_station(SUCCESSOR);
+        let view = network.hosts[LECTURER].view.clone();
+        for command in [
+            ChairCommand::SetPollPhase(view.poll.unwrap().id, PollPhase::Closed),
+            ChairCommand::ReplyToQuestion(view.questions[0].id, "Because.".into()),
+        ] {
+            match is_changed {
+                true => network.run_chair_command(LECTURER, command),
+                false => network.advance_s(3),
+            }
+        }
+        [LECTURER, WITNESS]
+            .into_iter()
+            .for_each(|index| network.stop_station(index));
+        network.hosts[CAMPUS].is_uplink_cut = true;
+        network.packets.clear();
+        network.start_station(SUCCESSOR);
+        network.take_role(SUCCESSOR);
+        network.advance_s(30);
+        let silent_run = (
+            network.hosts[SUCCESSOR].view.clone(),
+            network.packets.clone(),
+        );
+        network.hosts[CAMPUS].is_uplink_cut = false;
+        network.advance_s(30);
+        match is_changed {
+            true => network.assert_shown(&[], &["Yes.", "Because."], Some(PollPhase::Closed)),
+            false => network.assert_entries(),
+        }
+        silent_run
+    });
+    assert!(
+        changed == unchanged,
+        "the successor's view or the packets differ"
+    );
+}

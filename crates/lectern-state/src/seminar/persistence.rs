@@ -31,6 +31,7 @@ impl Seminar {
                 waiting_ids: self.questions.waiting_ids.clone(),
                 removed_reply_ids: self.replies.removed_ids.clone(),
                 replaced_title_checksums: self.title.replaced_checksums.clone(),
+                title_revision: self.title.revision,
             }),
         }
     }
@@ -114,6 +115,7 @@ impl Seminar {
         seminar.polls.restore_polls(state.polls);
         seminar.replies.removed_ids = stored.removed_reply_ids;
         seminar.title.replaced_checksums = stored.replaced_title_checksums;
+        seminar.title.revision = stored.title_revision;
         for item in state.items {
             match item {
                 Item::Title(title) => seminar.title.text = title,
@@ -154,6 +156,7 @@ impl Seminar {
         if self.title.replaced_checksums.is_empty() {
             self.title.replaced_checksums = stored.title.replaced_checksums;
         }
+        self.title.revision = self.title.revision.max(stored.title.revision);
         self.restore_title(stored.title.text);
         self.chair.directives.is_slot_reserved |= stored.chair.directives.is_slot_reserved;
     }

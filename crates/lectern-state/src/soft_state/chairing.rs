@@ -144,6 +144,7 @@ impl SoftState {
         let mut directives = presentation.directives;
         directives.seminar = (directives.seminar).or(self.seminar.identity.get_submission_tag());
         directives.predecessor_end_time = self.find_predecessor_end_time(now, &directives);
+        directives.title_revision = self.seminar.title.revision * u16::from(self.is_presenter());
         directives.is_title_new = self.seminar.title.is_new;
         self.announcer
             .update_summary(|summary| summary.directives = directives);

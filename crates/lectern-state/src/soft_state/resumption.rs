@@ -130,9 +130,10 @@ impl SoftState {
         }
     }
 
-    /// Ends the precedence of a former presenter, because its user has released a slot.
-    pub fn forget_interrupted_role(&mut self, now: LocalTime) {
-        if self.interrupted_role.take().is_some() {
+    /// Ends a former presenter's role at the release of its floor request, if a user released that
+    /// (`is_attended`) or the seminar has ended.
+    pub fn forget_interrupted_role(&mut self, now: LocalTime, is_attended: bool) {
+        if (is_attended || self.seminar.is_ended) && self.interrupted_role.take().is_some() {
             self.update_derived_state(now);
         }
     }

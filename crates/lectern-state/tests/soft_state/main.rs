@@ -2,6 +2,7 @@
 
 mod announcements;
 mod chairing;
+mod mixed_releases;
 mod network;
 mod polls;
 mod questions;

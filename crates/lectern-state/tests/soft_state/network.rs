@@ -17,6 +17,8 @@ pub struct Network {
     pub views: Vec<StateView>,
     /// The send time and the size on the wire of each packet of station 0.
     sent_packets: Vec<(LocalTime, usize)>,
+    /// The station whose summaries name no seminar, like those of release 0.4.0.
+    pub old_release_index: Option<usize>,
     holder_indices: Vec<usize>,
     in_flight: BTreeMap<(LocalTime, u64), (Header, Vec<u8>)>,
     sequence: u64,
@@ -44,6 +46,7 @@ impl Network {
                 .collect(),
             views: vec![StateView::default(); station_count as usize],
             sent_packets: Vec::new(),
+            old_release_index: None,
             holder_indices: Vec::new(),
             in_flight: BTreeMap::new(),
             sequence: 0,
@@ -121,7 +124,13 @@ impl Network {
 
     fn send_packets(&mut self) {
         for &index in &self.holder_indices {
-            while let Some(body) = self.stations[index].poll_body(self.now) {
+            while let Some(mut body) = self.stations[index].poll_body(self.now) {
+                if self.old_release_index == Some(index)
+                    && let Ok(StateBody::Summary(mut summary)) = StateBody::parse(&body)
+                {
+                    (summary.directives.seminar, summary.directives.lineage) = (None, None);
+                    body = StateBody::Summary(summary).to_bytes();
+                }
                 self.sequence += 1;
                 let header = Header {
                     kind: PacketKind::State,

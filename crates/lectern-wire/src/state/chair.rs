@@ -17,6 +17,7 @@ const REQUEST_FIELD: u8 = 19;
 const COUNTDOWN_FIELD: u8 = 20;
 const ORDER_FIELD: u8 = 21;
 const SEMINAR_FIELD: u8 = 22;
+const TITLE_REVISION_FIELD: u8 = 23;
 const RESERVED_SLOT_FLAG: u8 = 1;
 const ENDED_FLAG: u8 = 2;
 const IDLE_FLAG: u8 = 4;
@@ -86,6 +87,8 @@ pub struct Directives {
     pub predecessor_end_time: Option<WireTime>,
     /// Whether the presenter changed the title and has presented ever since, so that it replaces any other.
     pub is_title_new: bool,
+    /// The number of times that a title of the seminar has replaced another.
+    pub title_revision: u16,
     /// The open requests, by slot index.
     pub requests: [Option<SpeakerRequest>; SLOT_COUNT],
 }
@@ -158,6 +161,11 @@ pub(super) fn write_chair_fields(
             }
         });
     }
+    if directives.title_revision > 0 {
+        write_field(body, TITLE_REVISION_FIELD, |value| {
+            value.put_u16(directives.title_revision)
+        });
+    }
     if let Some(countdown) = report.countdown {
         write_field(body, COUNTDOWN_FIELD, |value| {
             value.put_u32(countdown.id.0);
@@ -196,6 +204,7 @@ pub(super) fn read_chair_field(
                 .transpose()?;
             directives.predecessor_end_time = value.read_u32().ok().map(WireTime);
         }
+        TITLE_REVISION_FIELD => directives.title_revision = value.read_u16()?,
         CALL_FIELD => directives.called_id = Some(QuestionId(value.read_u64()?)),
         ACCEPTED_CALL_FIELD => report.accepted_call_id = Some(QuestionId(value.read_u64()?)),
         REQUEST_FIELD => {

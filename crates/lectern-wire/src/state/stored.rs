@@ -83,6 +83,8 @@ pub struct StoredSeminar {
     pub removed_reply_ids: Vec<QuestionId>,
     /// The checksums of the earlier titles of the seminar, oldest first.
     pub replaced_title_checksums: Vec<u32>,
+    /// The number of times that a title of the seminar has replaced another.
+    pub title_revision: u16,
 }
 
 /// What is hidden of a seminar that may have continued, beside its questions and its poll.
@@ -254,6 +256,7 @@ fn write_seminar(bytes: &mut Vec<u8>, seminar: &StoredSeminar) {
         &seminar.replaced_title_checksums,
         |bytes, &checksum| bytes.put_u32(checksum),
     );
+    bytes.put_u16(seminar.title_revision);
 }
 
 fn read_seminar(reader: &mut Reader<'_>) -> Result<StoredSeminar, ParseError> {
@@ -274,6 +277,7 @@ fn read_seminar(reader: &mut Reader<'_>) -> Result<StoredSeminar, ParseError> {
         waiting_ids: read_ids(reader, MAX_LIST_LENGTH)?,
         removed_reply_ids: read_ids(reader, MAX_LIST_LENGTH)?,
         replaced_title_checksums: read_list(reader, MAX_LIST_LENGTH, |reader| reader.read_u32())?,
+        title_revision: reader.read_u16()?,
     })
 }
 

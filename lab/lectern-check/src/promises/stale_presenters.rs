@@ -4,7 +4,7 @@ use lectern_trace::Digest;
 use lectern_types::{PollId, PollPhase, QuestionId};
 
 use super::returns::find_presenting_span;
-use crate::time_set::{Span, TimeSet};
+use crate::time_set::{FOREVER, Span, TimeSet};
 use crate::truth::{EntryHistory, ProcessIndex, Role, Sender, Truth};
 
 /// Something that a process shows.
@@ -70,7 +70,7 @@ fn list_values(sender: &Sender, window: &Span) -> Vec<Value> {
 }
 
 /// Returns the instants at which the process `index` shows a reply, a title or a poll that the
-/// presenter has yet to show, or hides an entry that the presenter has inherited.
+/// presenter has yet to show, or hides a removed entry that the presenter has inherited.
 pub fn find_stale_presenter_times(truth: &Truth, index: ProcessIndex) -> TimeSet {
     let mut times = Vec::new();
     for presenter in truth.iter_role_grants(Role::Presenter) {
@@ -88,13 +88,22 @@ pub fn find_stale_presenter_times(truth: &Truth, index: ProcessIndex) -> TimeSet
             }
         }
         for value in list_values(holder, span) {
-            if value.find_history(truth).is_some_and(|history| {
+            let Some(history) = value.find_history(truth).filter(|history| {
                 history.start_time < span.start || history.process_index != holder_index
-            }) {
-                times.push(
-                    &value.find_shown_times(holder, span) - &value.find_shown_times(own, span),
-                );
-            }
+            }) else {
+                continue;
+            };
+            // Only the end of its seminar removes a reply.
+            let removal_time = match value {
+                Value::Reply(_) => (truth.entries.end_times)
+                    .find_overlapping(&(history.start_time..FOREVER))
+                    .next()
+                    .map_or(FOREVER, |end| end.start),
+                _ => history.end_time,
+            };
+            let differences =
+                &value.find_shown_times(holder, span) - &value.find_shown_times(own, span);
+            times.push(differences.clip(&(removal_time..FOREVER)));
         }
     }
     times.into_iter().collect()

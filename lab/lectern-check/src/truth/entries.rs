@@ -31,6 +31,8 @@ pub struct EntryHistory {
 pub struct Entries {
     pub questions: BTreeMap<QuestionId, EntryHistory>,
     pub polls: BTreeMap<PollId, EntryHistory>,
+    /// The instants at which a seminar has ended and the next one has not begun.
+    pub end_times: TimeSet,
 }
 
 impl Entries {
@@ -64,6 +66,7 @@ impl Entries {
             history.end_time =
                 removal_times.fold(end.map_or(FOREVER, |span| span.start), Micros::min);
         }
+        entries.end_times = end_times;
         entries
     }
 
