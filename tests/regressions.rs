@@ -101,6 +101,8 @@ define_known_issues! {
     known_issue_slot_stays_free_after_a_reserver_dies: "floor_progress-6016234" => 10.0..10.1,
     known_issue_holder_whose_return_a_fade_hid_loses_its_slot: "floor_stability-52800979" => 14.7..14.9,
     known_issue_predecessor_that_holds_again_loses_audio: "media_continuity-41705320" => 29.9..30.0,
+    known_issue_restarted_station_shows_a_held_slot_as_free: "agreement-7405231" => 20.6..20.7,
+    known_issue_file_sender_transmits_after_its_release: "silent_receivers-7300832" => 27.7..27.8,
     known_issue_quickly_changing_h264_slides_are_stale: "screen_freshness-quick-slides" => 35.4..35.5,
     known_issue_holder_exceeds_its_share_of_a_slot_of_800_kbps: "control_budget-capacity-fall" => 12.0..13.0,
 }
