@@ -23,9 +23,7 @@ Each build ran once, on a busy host. A thousand listeners saturate 21 cores at 2
 
 **Cost,** by reasoning: at such a station a slide is complete up to 10 ms later, and up to two more audio frames are late after an uplink fade. A recording has those frames.
 
-**Tests.** `unpaced_batching_continues_while_a_holder_is_silent` and `screen_change_whose_sender_falls_silent_is_urgent_for_1_s`. The two tests with 1,000 stations pass, or fail only as
-`OVERLOAD_AT_1000_STATIONS` in `tests/faults.rs` records.
+**Tests.** `unpaced_batching_continues_while_a_holder_is_silent` and `screen_change_whose_sender_falls_silent_is_urgent_for_1_s`. The [stalls that remain](bug-stalls-at-1000-stations.md) have other causes.
 
-**With 1,000 stations,** on commit 3556991, four runs broke no promise. Three passed, at 6%, 7% and 11% steal over the worst 5 s. The fourth (default codec, seed 91001) had 20% and failed `host_overload` 8 times, so the bug
-stays open and the tests keep their mark. While a run fails `host_overload`, that mark also admits `agreement` and `media_continuity`, so it could hide a new bug in those two at this scale.
+**With 1,000 stations,** on commit 3556991, four runs broke no promise. Three passed, at 6%, 7% and 11% steal over the worst 5 s. The fourth (default codec, seed 91001) had 20% and failed `host_overload` 8 times.
 0.4.0 failed every run with heavy steal, with up to 17,435 violations of `media_continuity`, and two of three H.264 runs at 16% and 19%.

@@ -7,6 +7,7 @@ mod support;
 use std::time::Duration;
 
 use lectern_check::Report;
+use lectern_check::Violation;
 use lectern_trace::scenario::{ChannelSettings, Collision, Profile, Scenario};
 use lectern_trace::{
     BusRecord, DeliveryOutcome, InputRecord, PacketRecord, RunnerEvent, StationEvent,
@@ -15,19 +16,11 @@ use lectern_trace::{
 use lectern_types::{CodecChoice, MediaKind};
 use lectern_wire::{Header, PacketKind};
 use support::get_core_count;
-use support::known_failure::KnownFailure;
+use support::known_failure::list_new_violations;
 use support::run::{ScenarioRun, fit_to_host, load_scenario, select_codec};
 
 const KEYFRAME_PACKET_COUNT: usize = 60;
 const KEYFRAME_BYTES: u32 = 72_000;
-
-/// An open bug: 1,000 stations saturate a host of 32 cores, where listeners then stall for over 200 ms.
-const OVERLOAD_AT_1000_STATIONS: KnownFailure = KnownFailure {
-    required_check: "host_overload",
-    other_checks: &["agreement", "media_continuity"],
-    steal_checks: &["audio_playout", "late_join", "screen_freshness"],
-    min_steal_percent: 20.0,
-};
 
 fn load_fault(name: &str, codec: CodecChoice) -> Scenario {
     fit_to_host(select_codec(
@@ -295,33 +288,63 @@ fn play_1000_stations(codec: CodecChoice) {
         "faults-1000 needs 32 cores, and this host has {core_count}"
     );
     let scenario = select_codec(load_scenario("faults-1000"), codec);
-    let run = ScenarioRun::assert_passes_except(&scenario, &OVERLOAD_AT_1000_STATIONS);
+    let run = ScenarioRun::assert_passes_except_in_stalls(&scenario);
     assert_eq!(run.read_metric("unplanned_drop_count"), 0.0);
     assert!(run.read_metric("station_rss_mib") <= 24.0);
 }
 
 #[test]
-fn known_failure_includes_only_its_recorded_checks() {
-    for (failed_checks, steal_percent, expected) in [
-        (&["host_overload", "media_continuity"][..], 0.0, true),
-        (&["host_overload", "late_join"], 21.0, true),
-        (&["host_overload", "late_join"], 19.0, false),
-        (&["host_overload", "single_sender"], 90.0, false),
-        (&["media_continuity"], 90.0, false),
-        (&[], 0.0, false),
+fn stall_explains_only_the_recorded_checks_at_its_own_time() {
+    for (check, overload_time_s, steal_time_s, expected_count) in [
+        ("media_continuity", 22.0, 60.0, 0),
+        ("media_continuity", 60.0, 22.0, 0),
+        ("media_continuity", 60.0, 25.0, 1),
+        ("agreement", 15.0, 60.0, 1),
+        ("late_join", 60.0, 17.0, 0),
+        ("late_join", 20.0, 60.0, 1),
+        ("single_sender", 20.0, 20.0, 1),
+        ("frame_integrity", 20.0, 20.0, 1),
     ] {
-        let is_included = OVERLOAD_AT_1000_STATIONS.includes(failed_checks, steal_percent);
-        assert_eq!(is_included, expected, "{failed_checks:?}");
+        let violations = [(check, 20.0), ("host_overload", overload_time_s)]
+            .map(|(check, time_s)| create_violation(check, time_s, ""));
+        let count = list_new_violations(&violations, &[steal_time_s]).len();
+        assert_eq!(count, expected_count, "{violations:?} {steal_time_s}");
     }
 }
 
 #[test]
-#[should_panic(expected = "[\"floor_progress\"] at")]
+fn late_record_of_a_silence_is_a_known_failure_and_a_wrong_silence_is_not() {
+    for (end_s, reason, expected_count) in [
+        (81.874, "that holder had been silent for 1870 ms", 0),
+        (81.990, "that holder had been silent for 1870 ms", 1),
+        (81.874, "that holder had been silent for 1400 ms", 1),
+        (81.874, "that holder had been silent for 8 s", 1),
+        (81.874, "that station had not won it", 1),
+    ] {
+        let message = format!(
+            "From 81.871 to {end_s} s, station 130 showed slot 2 as \"station-3\" (grant 2-223788345692d90d, silence_ms 1003), but {reason}."
+        );
+        let violations = [create_violation("agreement", 81.871, &message)];
+        let count = list_new_violations(&violations, &[]).len();
+        assert_eq!(count, expected_count, "{message}");
+    }
+}
+
+fn create_violation(check: &str, time_s: f64, message: &str) -> Violation {
+    Violation {
+        check: check.to_owned(),
+        time_s,
+        message: message.to_owned(),
+    }
+}
+
+#[test]
+#[should_panic(expected = "no stall explains [Violation { check: \"floor_progress\"")]
 fn run_that_fails_in_another_way_is_no_known_failure() {
     let text = r#"
         duration_s = 12
         station_count = 1
         channel = { profile = "clear", corrupt_percent = 100 }
         event = [{ at_s = 0, stations = 0, action = "request_floor", media = [] }]"#;
-    ScenarioRun::assert_passes_except(&Scenario::parse(text).unwrap(), &OVERLOAD_AT_1000_STATIONS);
+    ScenarioRun::assert_passes_except_in_stalls(&Scenario::parse(text).unwrap());
 }

@@ -8,12 +8,12 @@ use lectern_check::Report;
 use lectern_harness::HostRequirement;
 use lectern_sim::explore::simulate_and_check;
 use lectern_trace::scenario::{Action, Scenario};
-use lectern_trace::{Evidence, RunnerRecord};
+use lectern_trace::{Evidence, RunnerEvent, RunnerRecord, SECOND};
 use lectern_types::{CodecChoice, MediaKind};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use super::known_failure::{KnownFailure, measure_peak_steal};
+use super::known_failure::{list_new_violations, record_steal_times};
 use super::{create_command, get_core_count, reserve_cores};
 
 /// Required cores per busy core. Real-time threads must find an idle core when they wake.
@@ -133,30 +133,38 @@ impl ScenarioRun {
         run
     }
 
-    /// Plays `scenario`, which has an open bug, and asserts that it passes or fails only as `known_failure` says.
+    /// Plays `scenario`, and asserts that it passes or has only violations that a stall of the host explains.
     ///
     /// It prints which of the two happened, and keeps the evidence of a failure.
-    pub fn assert_passes_except(scenario: &Scenario, known_failure: &KnownFailure) -> Self {
-        let ((mut run, is_success, text), steal_percent) =
-            measure_peak_steal(|| Self::play_scenario(scenario));
+    pub fn assert_passes_except_in_stalls(scenario: &Scenario) -> Self {
+        let ((mut run, is_success, text), steal_times) =
+            record_steal_times(|| Self::play_scenario(scenario));
         let directory = run.get_output_directory();
         assert!(directory.join("report.json").exists(), "{text}");
         let report: Report = serde_json::from_value(run.read_report()).unwrap();
-        let failed_checks = report.get_failed_checks();
+        let start = run
+            .read_runner_log()
+            .into_iter()
+            .find(|record| matches!(record.event, RunnerEvent::Start(_)))
+            .unwrap();
+        let to_scenario_time = |time| (time - start.time) as f64 / SECOND as f64;
+        let steal_times_s = Vec::from_iter(steal_times.into_iter().map(to_scenario_time));
         let outcome = if is_success && report.passed {
             "did not occur, and every check passed".to_owned()
         } else {
             run.0.disable_cleanup(true);
+            let new_violations = list_new_violations(&report.violations, &steal_times_s);
             assert!(
-                !report.is_interrupted && known_failure.includes(&failed_checks, steal_percent),
-                "{failed_checks:?} at {steal_percent:.0}% steal is not the known failure:\n{text}"
+                !report.is_interrupted && !report.passed && new_violations.is_empty(),
+                "no stall explains {new_violations:?}. The hypervisor stalled a core at {steal_times_s:.1?} s:\n{text}"
             );
-            let directory = directory.display();
+            let (failed_checks, directory) = (report.get_failed_checks(), directory.display());
             format!("OCCURRED: {failed_checks:?}. The evidence is in {directory}:\n{text}")
         };
         print_notice(&format!(
-            "KNOWN FAILURE of {}, with at most {steal_percent:.0}% steal, {outcome}",
-            get_test_name()
+            "KNOWN FAILURE of {}, with {} stalls of the hypervisor, {outcome}",
+            get_test_name(),
+            steal_times_s.len()
         ));
         run
     }

@@ -1,0 +1,25 @@
+# A host does not run each of 1,000 stations in time
+
+**Found by** CI, and traced by a model. Open.
+
+**How it showed.** `default_codec_keeps_the_promises_for_1000_stations` failed on commit 49abdd8, at 11% steal, with one violation of `agreement` that lasted 3 ms and with no `host_overload`: station 130 had logged
+`silence_ms` 1003, and the holder had been silent for 1,870 ms.
+
+**Cause.** A station logs each step of 500 ms, and the checker allows that record to be 100 ms late. This one was 104 ms late. `/api/state` computes `silence_ms` when it is asked, so the value was not wrong: the station did not run.
+`host_overload` starts at 200 ms, so a stall between the two limits fails `agreement` alone. The run's evidence was not kept, so this follows from the message and the code.
+
+Two more runs measured the stalls, as the lateness of about 204,000 heartbeats each, beside each core's steal in samples of 250 ms:
+
+| Seed | Worst steal over 5 s | Lateness in ms: median | 99.9% | 99.99% | Maximum | Over 80 ms | Verdict |
+|---|--:|--:|--:|--:|--:|--:|---|
+| 92001 | 17% | 7 | 25 | 52 | 179 | 4 | Passed |
+| 92002 | 33% | 7 | 42 | 94 | 225 | 39 | Failed `host_overload` once, `audio_playout` once and `media_continuity` three times |
+
+- 19 of those 43, and all five violations, fell in samples in which the hypervisor took at least 100 ms from one core.
+- The other 24 had less steal. Four were processes that had just been started, with 200 others, while at least eight of the listeners' cores were never idle. The rest came in three bursts and one single case, and were not traced.
+- The listeners' cores were idle for about 40% of the time, so the cause is no longer the [loss of batching](bug-listeners-stop-batching.md). Each has 48 stations, which all get the same packet at once.
+
+**No fix.** A station cannot log while it does not run, and the checker's limits must stay. On a campus each station has its own computer.
+
+**Test.** The two tests with 1,000 stations run unchanged, and may fail only as `tests/support/known_failure.rs` records. Their earlier mark admitted every violation of `agreement` and `media_continuity` once `host_overload` had failed anywhere in
+the run, and did not admit this one. Now each listed violation needs its own stall: a `host_overload` or a stolen core within 4 s, or the exact signature of a late record. A report lists 50 violations of each check, so further ones of that check are not judged.
