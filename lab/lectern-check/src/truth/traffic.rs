@@ -63,6 +63,8 @@ struct Burst {
     span: Span,
     /// The stations that received none of the packets, or `None` if all packets collided.
     missed_by: Option<Vec<StationIndex>>,
+    /// The delivery time of the first packet that was broadcast.
+    first_delivery_time: Option<Micros>,
     /// The delivery time of the first packet that a station received, if it lost an earlier one.
     late_receipts: BTreeMap<StationIndex, Micros>,
 }
@@ -81,11 +83,9 @@ impl Burst {
             true => !missed_by.is_empty(),
             false => missed_by.contains(&station),
         };
-        (!is_missed).then(|| {
-            self.late_receipts
-                .get(&station)
-                .map_or(self.span.start, |time| time - channel_delay)
-        })
+        let delivery_time =
+            (self.late_receipts.get(&station).copied()).or(self.first_delivery_time)?;
+        (!is_missed).then_some(delivery_time - channel_delay)
     }
 }
 
@@ -119,6 +119,9 @@ impl GrantTraffic {
                         .push_span(echo_time..echo_time + 1, MAX_PACKET_GAP);
                 }
                 let burst = self.extend_burst(instant);
+                burst
+                    .first_delivery_time
+                    .get_or_insert(packet.send_time + packet.delivery_delay);
                 let missed_by = burst
                     .missed_by
                     .get_or_insert_with(|| packet.lost_by.clone());
@@ -218,11 +221,45 @@ impl GrantTraffic {
             self.bursts.push(Burst {
                 span: instant.clone(),
                 missed_by: None,
+                first_delivery_time: None,
                 late_receipts: BTreeMap::new(),
             });
         }
         let burst = self.bursts.last_mut().expect("`bursts` is not empty");
         burst.span.end = burst.span.end.max(instant.end);
         burst
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lectern_types::Slot;
+
+    use super::*;
+
+    #[test]
+    fn expiry_ends_at_the_delivery_of_the_next_packet_with_its_jitter() {
+        const CHANNEL_DELAY: Micros = 270 * MILLISECOND;
+        const JITTER: Micros = 2 * MILLISECOND;
+        let mut traffic = GrantTraffic::default();
+        for send_time in [0, 6 * SECOND, 6 * SECOND + 20 * MILLISECOND] {
+            let packet = PacketRecord {
+                sender: Some(0),
+                slot: Slot::ALL[0],
+                send_time,
+                queue_delay: 0,
+                delivery_delay: CHANNEL_DELAY + JITTER,
+                byte_count: 100,
+                outcome: DeliveryOutcome::Broadcast,
+                bytes: Vec::new(),
+                lost_by: Vec::new(),
+            };
+            traffic.add_packet(&packet, PacketKind::Control);
+        }
+        let expiries = traffic.find_expiries(1, 0, CHANNEL_DELAY);
+        assert_eq!(
+            expiries.iter().next(),
+            Some(5 * SECOND + 1..6 * SECOND + JITTER)
+        );
     }
 }
