@@ -65,6 +65,11 @@ fn cut_under_1_s_does_not_count_as_time_on_air() {
 }
 
 #[test]
+fn file_whose_echoes_end_in_its_overtime_releases_its_slot() {
+    simulate_transfer(&load_scenario("files/cut-in-overtime"));
+}
+
+#[test]
 fn repeat_beside_a_camera_covers_a_cut_of_the_fast_first_pass() {
     simulate_transfer(&load_scenario("files/repeat-beside-camera"));
 }

@@ -19,7 +19,7 @@ const MIN_REPEAT_DURATION: Duration = Duration::from_secs(2);
 const MIN_REPEAT_DIVISOR: u32 = 10;
 /// The default repeat time is that of the first pass, and at least this.
 const MIN_DEFAULT_REPEAT_DURATION: Duration = Duration::from_secs(30);
-/// The least repeat time for which a file that gave up its slot claims another.
+/// The least repeat time for which a file waits for a slot or for echoes.
 const MIN_RESUMED_DURATION: Duration = Duration::from_millis(200);
 /// A longer time between two file packets is a pause, and does not count as time on air.
 const MAX_PACKET_INTERVAL: Duration = Duration::from_secs(1);
@@ -146,7 +146,7 @@ impl Outbox {
         self.unconfirmed_ids.retain(|&other| other != id);
     }
 
-    /// Ends the transfers that have too little repeat time left to claim a slot for it again.
+    /// Ends the transfers that have too little repeat time left to wait for a slot or for echoes.
     pub fn end_spent_transfers(&mut self) {
         self.transfers.retain(|transfer| {
             let is_spent = transfer.is_repeating()

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use lectern_types::{Event, LocalTime, PresenterStatus, Slot, SlotState};
+use lectern_types::{Event, FloorStatus, LocalTime, PresenterStatus, Slot, SlotState};
 use lectern_wire::file::FileBody;
 use lectern_wire::media::{SMALL_SYMBOL_BYTES, SYMBOL_BYTES};
 use lectern_wire::{ParseError, SMALL_BODY_BYTES};
@@ -143,6 +143,11 @@ impl Station {
         let Some(sender) = &mut self.file_sender else {
             return;
         };
+        let is_sending = matches!(self.floor_view.floor_status, FloorStatus::OnAir(grant)
+            if self.floor_view.silence_ms[grant.slot.index()] < MAX_ECHO_SILENCE_MS);
+        if !is_sending {
+            sender.outbox.end_spent_transfers();
+        }
         let has_file = !sender.outbox.is_empty();
         let is_reserved = self.state.is_slot_reserved();
         if self.requested_sources.is_some()
@@ -157,7 +162,6 @@ impl Station {
             self.floor.request_floor(now);
         } else {
             self.floor.release_floor(now);
-            sender.outbox.end_spent_transfers();
         }
         self.state.set_file_only(now, sender.request.is_active);
         self.apply_floor_view(now);
