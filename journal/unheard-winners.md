@@ -59,8 +59,8 @@ Seeds 5000000 to 5019999 failed 16 times on commit 95d8497, six of them in `floo
 | 5005578 | A rival took its own bid to displace a confirmed reserver, which ignores bids. Two winners collided for 5.4 s. | Only a reservation displaces it. `bid-against-confirmed-reserver` failed 7 of 10 seeds, and fails none. |
 | 5007850 | A holder whose cut hid the start of a silence could not win the role for 4 s, and outranked one that could. | It does not request yet. |
 | 3010931, 5013063 | An end and a start of a seminar were stored in one write, so the checker never saw the end. | It reads both commands. |
-| 5015536 | A fade hid the start of a second silent request. | The limit `silent-request` |
-| 5010030 | A reserver and all holders died at once, which looks like a fade that hid a win. | Unchanged; compare `dead-reservers`. |
+| 5015536 | A fade hid the start of a second silent request. | We took it for the limit `silent-request`. See `bug-rare-search-failures.md`. |
+| 5010030 | A reserver and all holders died at once, which looks like a fade that hid a win. | See `bug-rare-search-failures.md`. |
 | 5018778 | Both relays had 99% loss, and gave a new station an old time of the last packet. | Random loss |
 
 The next 20,000 seeds failed `floor_progress` once. A comparison of both builds on the same seeds was lost with its machines.

@@ -61,6 +61,31 @@ fn slide_of_a_holder_without_echoes_is_fresh_after_an_uplink_cut() {
     assert_passes("screen_freshness-6010210");
 }
 
+#[test]
+fn restart_of_all_holders_during_ineligible_reservations_hides_no_win() {
+    assert_passes("floor_progress-5010030");
+}
+
+#[test]
+fn presenter_request_whose_start_a_fade_hid_is_not_owed_5_s() {
+    assert_passes("floor_progress-5015536");
+}
+
+#[test]
+fn reserver_in_a_fade_wins_the_last_slot_of_a_cold_start() {
+    assert_passes("floor_progress-6016234");
+}
+
+#[test]
+fn slot_of_an_expired_grant_may_be_shown_as_free_until_its_packet_arrives() {
+    assert_passes("agreement-7405231");
+}
+
+#[test]
+fn spent_file_claims_no_slot_after_its_users_release() {
+    assert_passes("silent_receivers-7300832");
+}
+
 /// Defines one test for each scenario that sets a playout delay of 2,000 ms.
 macro_rules! define_refused_delays {
     ($($test_name:ident: $file_name:literal,)*) => {$(
@@ -95,14 +120,12 @@ macro_rules! define_known_issues {
 }
 
 define_known_issues! {
-    known_issue_slot_stays_free_after_a_silent_reserver: "floor_progress-5010030" => 26.0..26.1,
-    known_issue_role_stays_free_after_silent_requests: "floor_progress-5015536" => 15.5..15.6,
-    known_issue_slot_stays_free_after_a_restart: "floor_progress-52803764" => 26.1..40.7,
-    known_issue_slot_stays_free_after_a_reserver_dies: "floor_progress-6016234" => 10.0..10.1,
+    known_issue_slot_stays_free_after_all_senders_die_in_its_wait: "floor_progress-52803764" => 40.5..40.7,
+    known_issue_slots_stay_free_after_all_reservers_pause: "floor_progress-7404129" => 30.6..30.7,
+    known_issue_slot_stays_free_while_storm_fades_delay_three_reservers: "floor_progress-7203514" => 10.0..10.1,
+    known_issue_role_stays_free_after_a_request_falls_silent_at_its_win: "floor_progress-7400904" => 21.1..21.2,
     known_issue_holder_whose_return_a_fade_hid_loses_its_slot: "floor_stability-52800979" => 14.7..14.9,
     known_issue_predecessor_that_holds_again_loses_audio: "media_continuity-41705320" => 29.9..30.0,
-    known_issue_restarted_station_shows_a_held_slot_as_free: "agreement-7405231" => 20.6..20.7,
-    known_issue_file_sender_transmits_after_its_release: "silent_receivers-7300832" => 27.7..27.8,
     known_issue_quickly_changing_h264_slides_are_stale: "screen_freshness-quick-slides" => 35.4..35.5,
     known_issue_holder_exceeds_its_share_of_a_slot_of_800_kbps: "control_budget-capacity-fall" => 12.0..13.0,
 }

@@ -320,6 +320,7 @@ pub fn add_announcement(records: &mut Records, grant: GrantId, time_s: f64, phas
     let body = Control::Announcement(Announcement {
         phase,
         description,
+        request_age: None,
         table: Vec::new(),
     })
     .to_bytes();

@@ -3,6 +3,8 @@
 //! A holder announces a request, waits until echoes show that the request was broadcast, and
 //! takes the role once every other holder is known to neither have nor request it.
 
+use std::time::Duration;
+
 use lectern_types::{GrantId, LocalTime, PresenterStatus, Slot};
 use lectern_wire::control::PresenterState;
 use serde::{Deserialize, Serialize};
@@ -38,6 +40,9 @@ pub struct Presenter {
     role: Role,
     /// A wrapping count of the changes of `role`.
     pub version: u16,
+    /// The first update of the current `version`, if that is a request. No request is resumed.
+    #[serde(skip)]
+    request_start_time: Option<LocalTime>,
     /// The echoes of announcements with the current `version`.
     run: EchoRun,
     /// When this station last verified that no other station has the role.
@@ -130,6 +135,11 @@ impl Presenter {
         }
     }
 
+    /// Returns for how long the announced state has been the current request.
+    pub fn get_request_age(&self, now: LocalTime) -> Option<Duration> {
+        self.request_start_time.map(|time| now - time)
+    }
+
     /// Handles the echo of an own announcement that carried `version`.
     pub fn handle_echo(
         &mut self,
@@ -168,6 +178,7 @@ impl Presenter {
             }
             let priority = priority.filter(|_| holder.has_fresh_lease(now));
             self.set_role(priority.map_or(Role::Idle, |priority| Role::Requesting { priority }));
+            self.request_start_time = priority.and(self.request_start_time.or(Some(now.time)));
             return;
         };
         let rival = channel.find_presenter(now, Some(holder.grant));
@@ -265,6 +276,7 @@ impl Presenter {
             self.role = role;
             self.version = self.version.wrapping_add(1);
             self.run = EchoRun::default();
+            self.request_start_time = None;
         }
     }
 }
@@ -294,9 +306,10 @@ fn has_announced_since_gap(grant: &GrantRecord, channel: &Channel) -> bool {
 fn get_effective_state(now: &Timer, grant: &GrantRecord, is_overdue: bool) -> PresenterState {
     let min_duration = MIN_WINNING_REQUEST + grant.channel_delay * u32::from(is_overdue);
     let is_too_short = |time| grant.silence_start_time - time < min_duration;
+    let start_time = grant.earliest_version_time.max(grant.request_start_time);
     match grant.presenter_state {
         PresenterState::Requesting { .. }
-            if grant.earliest_version_time.is_some_and(is_too_short) && is_silent(now, grant) =>
+            if start_time.is_some_and(is_too_short) && is_silent(now, grant) =>
         {
             PresenterState::Idle
         }

@@ -281,9 +281,12 @@ impl Request {
             }
         };
         let grant = self.get_grant()?;
-        let is_ineligible = stage == ClaimStage::Reservation
-            && channel.get_slot(grant.slot).get_available_time()
-                > Some(now.time + channel.get_echo_timeout());
+        let (record, echo_time) = (
+            channel.get_slot(grant.slot),
+            now.time + channel.get_echo_timeout(),
+        );
+        let is_ineligible =
+            stage == ClaimStage::Reservation && !record.may_be_available_by(now, echo_time);
         Some(ControlPacket {
             grant,
             kind: PacketKind::Claim,

@@ -362,6 +362,7 @@ impl Floor {
         let announcement = Announcement {
             phase,
             description: self.describe_grant(now.time, self.get_holder()?),
+            request_age: self.presenter.get_request_age(now.time),
             table: table.unwrap_or_default(),
         };
         Some(ControlPacket {

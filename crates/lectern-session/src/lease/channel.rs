@@ -84,8 +84,9 @@ impl Channel {
         let gap = arrival_time - start_time;
         if gap >= SHORT_GAP {
             let (start, echo_timeout) = (Timer::new(start_time), self.get_echo_timeout());
+            let delay = self.delay.filter(|_| !self.is_lossy);
             for record in &mut self.slots {
-                record.handle_gap(&start, arrival_time, echo_timeout);
+                record.handle_gap(&start, arrival_time, echo_timeout, delay);
             }
         }
         if self.is_lossy {

@@ -24,6 +24,9 @@ pub struct GrantRecord {
     pub presenter_verified_time: Option<LocalTime>,
     /// No announcement of `presenter_version` was broadcast before this time.
     pub earliest_version_time: Option<LocalTime>,
+    /// The same, by the request age of the last announcement. Release 0.4.0 sends and stores none.
+    #[serde(skip)]
+    pub request_start_time: Option<LocalTime>,
     /// When the last packet arrived, here or at a relaying holder.
     pub last_packet_time: LocalTime,
     /// `last_packet_time`, or the end of a reception gap that directly followed it.
@@ -59,6 +62,7 @@ impl GrantRecord {
             presenter_state: PresenterState::Idle,
             presenter_verified_time: None,
             earliest_version_time: None,
+            request_start_time: None,
             last_packet_time,
             silence_start_time: last_packet_time,
             last_direct_time: None,

@@ -126,6 +126,15 @@ impl Reservers {
             .retain(|other| other.nonce == nonce || other.rank.tie_breaker != rank.tie_breaker);
     }
 
+    /// Accounts for eligible reservations in the gap from `start`, which have echoed by `win_deadline`.
+    pub fn add_hidden_reservation(&mut self, start: &Timer, win_deadline: LocalTime) {
+        for reserver in &mut self.reservers {
+            if start.is_within(SHORT_GAP, reserver.last_time) {
+                reserver.win_deadline = Some(win_deadline);
+            }
+        }
+    }
+
     /// Records that the attempt with `nonce` has won any slot.
     pub fn handle_win(&mut self, nonce: u64) {
         self.requesters.retain(|requester| requester.nonce != nonce);

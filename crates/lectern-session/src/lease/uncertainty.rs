@@ -7,7 +7,7 @@ use lectern_wire::control::{Claim, ClaimStage};
 use serde::{Deserialize, Serialize};
 
 use crate::timer::Timer;
-use crate::timing::{LONG_GAP, LONG_WAIT, MEDIUM_GAP, MEDIUM_WAIT, SHORT_GAP, SHORT_RUN};
+use crate::timing::*;
 
 /// The priority of a claim whose sender must still wait out a long gap.
 pub const EARLY_PRIORITY: u16 = 1;
@@ -32,6 +32,9 @@ pub struct Uncertainty {
     /// The last of those with a priority above [`EARLY_PRIORITY`].
     pub last_regular_claim_time: Option<LocalTime>,
     pub last_reservation_time: Option<LocalTime>,
+    /// The first of the ineligible reservations that have arrived since the last eligible one or gap.
+    #[serde(skip)]
+    ineligible_start_time: Option<LocalTime>,
 }
 
 impl Uncertainty {
@@ -65,8 +68,31 @@ impl Uncertainty {
         self.hidden_win_time = None;
     }
 
-    /// Accounts for an interval of at least [`SHORT_GAP`] with no packet in any slot.
+    /// Returns whether a short gap interrupts ineligible reservations, and ends before a win can be
+    /// announced. That takes an eligible reservation, and `delay` more for its echo.
+    pub fn is_gap_before_any_win(
+        &self,
+        start: &Timer,
+        end_time: LocalTime,
+        delay: Duration,
+    ) -> bool {
+        let times = self.ineligible_start_time.zip(self.last_reservation_time);
+        times.is_some_and(|(first_time, last_time)| {
+            start.is_within(SHORT_GAP, last_time)
+                && last_time - first_time >= delay + DELIVERY_JITTER
+                && end_time - last_time + DELIVERY_JITTER < delay.min(MEDIUM_GAP)
+        })
+    }
+
+    /// Accounts for an eligible reservation that such a gap may have hidden.
+    pub fn add_hidden_reservation(&mut self, end_time: LocalTime) {
+        self.last_reservation_time = Some(end_time);
+        self.ineligible_start_time = None;
+    }
+
+    /// Accounts for any other interval of at least [`SHORT_GAP`] with no packet in any slot.
     pub fn handle_gap(&mut self, start: &Timer, end_time: LocalTime, echo_timeout: Duration) {
+        self.ineligible_start_time = None;
         let gap = end_time - start.time;
         if start.is_within(SHORT_GAP, self.last_reservation_time)
             || (gap >= MEDIUM_GAP
@@ -103,6 +129,11 @@ impl Uncertainty {
         self.last_reserver = None;
         if claim.stage == ClaimStage::Reservation {
             self.last_reserver = claimant;
+            let is_continued = arrival.is_within(SHORT_GAP, self.last_reservation_time);
+            let start_time = self.ineligible_start_time.filter(|_| is_continued);
+            self.ineligible_start_time = claim
+                .is_ineligible
+                .then(|| start_time.unwrap_or(arrival.time));
             self.last_reservation_time = Some(arrival.time);
             // The sender would have withdrawn if it had heard a winner.
             self.hidden_win_time

@@ -248,6 +248,7 @@ fn build_valid_bodies() -> [(PacketKind, Vec<u8>); 4] {
     let announcement = Announcement {
         phase: HolderPhase::OnAir,
         description,
+        request_age: None,
         table: vec![entry],
     };
     [

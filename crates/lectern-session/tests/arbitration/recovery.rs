@@ -406,6 +406,33 @@ fn reserver_that_falls_silent_before_it_could_win_delays_no_rival() {
 }
 
 #[test]
+fn reserver_whose_fade_hid_its_winning_echo_wins_with_the_next_certain_table() {
+    for mut network in build_networks(4, 3) {
+        network.request_floors(3..4);
+        let win_ms = (network.clone()).wait_until(2200, |network| network.is_on_air(3));
+        network.run_for(win_ms - 50);
+        network.start_fault(3, CutDownlink, 400);
+        network.run_for(400);
+        // A table that is sent `SHORT_GAP` after the fade arrives within 575 ms of its end.
+        network.wait_until(600, |network| network.is_on_air(3));
+    }
+}
+
+#[test]
+fn gap_of_under_a_channel_delay_after_ineligible_reservations_hides_no_win() {
+    for mut network in build_networks(5, 0) {
+        network.request_floors(0..4);
+        network.run_for(3500);
+        network.request_floors(4..5);
+        network.start_fault(0, CutBoth, 20_000);
+        network.run_for(260);
+        (1..5).for_each(|index| network.start_fault(index, CutDownlink, 110));
+        // The wait for a hidden win would last until 5.25 s after the gap.
+        network.wait_until(5100, |network| network.is_on_air(4));
+    }
+}
+
+#[test]
 fn holder_whose_cut_hid_the_start_of_a_silence_does_not_block_the_presenter_role() {
     for mut network in build_networks(4, 4) {
         network.start_fault(3, CutDownlink, 1700);

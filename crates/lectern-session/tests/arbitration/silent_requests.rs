@@ -66,3 +66,17 @@ fn role_is_taken_within_10_s_although_two_requests_fall_silent_before_their_wins
     network.start_fault(1, Pause, 20_000);
     network.wait_until(9700 - win_ms, |network| network.is_presenting(0));
 }
+
+#[test]
+fn fade_before_the_start_of_a_request_does_not_lengthen_it() {
+    let mut network = Network::new(2, 1).with_holders(2);
+    network.run_command(1, Floor::request_presenter);
+    network.run_for(90);
+    // The fade ends as the request begins to arrive.
+    network.start_fault(0, CutDownlink, 200);
+    network.run_for(160);
+    network.start_fault(1, Pause, 4000);
+    network.run_for(300);
+    network.run_command(0, Floor::request_presenter);
+    network.wait_until(1500, |network| network.is_presenting(0));
+}

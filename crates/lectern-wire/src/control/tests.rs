@@ -36,6 +36,7 @@ fn build_full_announcement(name: &str) -> Control<'_> {
     Control::Announcement(Announcement {
         phase: HolderPhase::Confirming,
         description,
+        request_age: None,
         table: Slot::ALL[1..].iter().map(build_entry).collect(),
     })
 }
@@ -120,6 +121,21 @@ fn load_test_vector(name: &str) -> Vec<u8> {
     let lines = text.lines().take_while(|line| line.starts_with(' '));
     let columns = lines.map(|line| line.split_once(';').unwrap().0.replace(' ', ""));
     hex::decode(String::from_iter(columns)).unwrap()
+}
+
+#[test]
+fn request_age_matches_its_test_vector_and_saturates() {
+    let bytes = load_test_vector("presenter request");
+    let Ok(Control::Announcement(mut announcement)) = Control::parse(&bytes) else {
+        panic!("the test vector is no announcement");
+    };
+    assert_eq!(announcement.request_age, Some(Duration::from_millis(300)));
+    announcement.request_age = Some(Duration::from_secs(66));
+    let saturated_bytes = [&bytes[..bytes.len() - 2], &[0xff, 0xff]].concat();
+    assert_eq!(
+        Control::Announcement(announcement).to_bytes(),
+        saturated_bytes
+    );
 }
 
 #[test]

@@ -45,6 +45,9 @@ pub struct SlotRecord {
     relayed_win_time: Option<LocalTime>,
     /// The last table with a silent reserver that this station could have missed.
     relayed_reserver_time: Option<LocalTime>,
+    /// The last table whose sender was certain of the slot.
+    #[serde(skip)]
+    certain_table_time: Option<LocalTime>,
 }
 
 impl SlotRecord {
@@ -73,6 +76,16 @@ impl SlotRecord {
     pub fn get_available_time(&self) -> Option<LocalTime> {
         let takeover_time = self.grant.as_ref().map(GrantRecord::get_takeover_time);
         takeover_time.max(self.uncertainty.get_end_time())
+    }
+
+    /// Returns whether the slot may be available by `time`. The next table of a relay that was
+    /// certain before a storm fade ends the uncertainty from that fade.
+    pub fn may_be_available_by(&self, now: &Timer, time: LocalTime) -> bool {
+        let available_time = match now.is_within(MEDIUM_WAIT, self.certain_table_time) {
+            true => self.grant.as_ref().map(GrantRecord::get_takeover_time),
+            false => self.get_available_time(),
+        };
+        available_time <= Some(time)
     }
 
     /// Returns the earliest time at which a claimant may win the slot, if anything delays that.
@@ -134,8 +147,24 @@ impl SlotRecord {
     }
 
     /// Accounts for an interval of at least [`SHORT_GAP`] with no packet in any slot.
-    pub fn handle_gap(&mut self, start: &Timer, end_time: LocalTime, echo_timeout: Duration) {
-        self.uncertainty.handle_gap(start, end_time, echo_timeout);
+    /// `delay` is the channel delay, if it is known and random loss is too low to hide a reserver.
+    pub fn handle_gap(
+        &mut self,
+        start: &Timer,
+        end_time: LocalTime,
+        echo_timeout: Duration,
+        delay: Option<Duration>,
+    ) {
+        if delay.is_some_and(|delay| {
+            self.uncertainty
+                .is_gap_before_any_win(start, end_time, delay)
+        }) {
+            self.uncertainty.add_hidden_reservation(end_time);
+            self.reservers
+                .add_hidden_reservation(start, end_time + echo_timeout);
+        } else {
+            self.uncertainty.handle_gap(start, end_time, echo_timeout);
+        }
         if let Some(grant) = &mut self.grant {
             // Short gaps may recur without end, so only medium ones add up.
             let activity_time = if end_time - start.time >= MEDIUM_GAP {
@@ -209,6 +238,9 @@ impl SlotRecord {
                 grant.earliest_version_time =
                     grant.last_announcement_time.max(earliest_missed_time);
             }
+            // The added interval allows for one more lost announcement at the end of the request.
+            grant.request_start_time =
+                (announcement.request_age).map(|age| arrival.time - age - ANNOUNCEMENT_INTERVAL);
             grant.set_description(description, send_time);
             grant.last_announcement_time = Some(arrival.time);
         }

@@ -24,6 +24,9 @@ impl SlotRecord {
         if entry.has_silent_reserver && arrival.is_within(LONG_WAIT, cause_time) {
             self.relayed_reserver_time = Some(arrival.time);
         }
+        if entry.is_certain {
+            self.certain_table_time = Some(arrival.time);
+        }
         let covers_cause = cause_time.is_none_or(|time| send_time - time >= SHORT_GAP);
         if entry.is_certain && covers_cause {
             self.uncertainty.clear_causes();
