@@ -8,4 +8,4 @@
 
 **Fix.** It does both under one lock. The same reproduction then had 0 of 12.
 
-**Test.** `mute_countdown_silences_the_screen_and_no_concurrent_change_undoes_it`. It meets the race only in some runs.
+**Test.** `mute_countdown_silences_the_screen_and_no_concurrent_change_undoes_it`. It meets the race only in some runs, so `change_of_sources_undoes_no_concurrent_mute` switches the microphone from another thread during 2,000 requests.

@@ -5,7 +5,6 @@
 
 use std::sync::Arc;
 
-use axum::http::StatusCode;
 use lectern_station::StationError;
 use tokio::sync::Semaphore;
 
@@ -52,12 +51,8 @@ impl DeckWork {
         &self,
         operation: impl FnOnce() -> Result<T, StationError> + Send + 'static,
     ) -> Result<T, ApiError> {
-        let permit = self.loads.clone().try_acquire_owned().map_err(|_| {
-            let message = format!(
-                "the station is reading {MAX_LOAD_COUNT} decks, which is the limit; try again"
-            );
-            ApiError::new(StatusCode::SERVICE_UNAVAILABLE, message)
-        })?;
+        let permit = (self.loads.clone().try_acquire_owned())
+            .map_err(|_| ApiError::from_limit(format!("reading {MAX_LOAD_COUNT} decks")))?;
         run_blocking(move || (operation(), drop(permit)).0).await
     }
 }

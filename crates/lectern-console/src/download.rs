@@ -6,7 +6,7 @@ use std::net::IpAddr;
 use std::ops::{Bound, Range};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use axum::body::Body;
 use axum::extract::{FromRef, FromRequestParts, Path, State};
@@ -17,6 +17,7 @@ use bytes::Bytes;
 use headers::{ContentLength, ContentRange, HeaderMapExt, IfRange, LastModified};
 use lectern_station::StationHandle;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
 use crate::classroom::read_cookie;
@@ -41,7 +42,7 @@ const ESCAPED_NAME_BYTES: &AsciiSet = &NON_ALPHANUMERIC.remove(b'.').remove(b'-'
 pub(crate) struct Downloads {
     /// Each download holds a file descriptor.
     pool: ConnectionPool,
-    readers: Semaphore,
+    readers: Arc<Semaphore>,
     /// The viewers that share their network with the downloads.
     audience: Option<Arc<Fanout>>,
     pacer: DownloadPacer,
@@ -54,19 +55,20 @@ impl Downloads {
     pub fn new(max_count: usize, audience: Option<Arc<Fanout>>) -> Arc<Self> {
         Arc::new(Self {
             pool: ConnectionPool::new(max_count),
-            readers: Semaphore::new(MAX_READER_COUNT),
+            readers: Semaphore::new(MAX_READER_COUNT).into(),
             audience,
             pacer: DownloadPacer::new(),
             students: SharedValues::new(),
         })
     }
 
+    /// The permit lasts until `operation` ends, even if the client has left.
     async fn access_disk<T: Send + 'static>(
         &self,
         operation: impl FnOnce() -> T + Send + 'static,
     ) -> io::Result<T> {
-        let _permit = self.readers.acquire().await;
-        Ok(tokio::task::spawn_blocking(operation).await?)
+        let permit = self.readers.clone().acquire_owned().await;
+        Ok(tokio::task::spawn_blocking(move || (operation(), drop(permit)).0).await?)
     }
 
     /// Waits until `byte_count` more bytes fit the shared rate. Downloads take turns.
@@ -128,13 +130,20 @@ impl DownloadRequest {
         content_type: &'static str,
         open_file: impl FnOnce() -> Result<File, ApiError> + Send + 'static,
     ) -> Result<Response, ApiError> {
+        let (downloads, runtime) = (self.downloads.clone(), Handle::current());
         let read_metadata = || {
             let file = open_file()?;
             let metadata = file.metadata()?;
-            Ok::<_, ApiError>((file, metadata.len(), metadata.modified()?))
+            let file = OpenFile {
+                write_time: metadata.modified()?,
+                file: Some(file),
+                downloads,
+                runtime,
+            };
+            Ok::<_, ApiError>((Arc::new(file), metadata.len()))
         };
-        let (file, length, write_time) = self.downloads.access_disk(read_metadata).await??;
-        let last_modified = LastModified::from(write_time.max(std::time::UNIX_EPOCH));
+        let (file, length) = self.downloads.access_disk(read_metadata).await??;
+        let last_modified = LastModified::from(file.write_time.max(std::time::UNIX_EPOCH));
         let mut headers = build_headers(name, content_type);
         headers.typed_insert(last_modified);
         let (status, range) = match self.find_range(length, &last_modified) {
@@ -150,10 +159,7 @@ impl DownloadRequest {
             }
         };
         headers.typed_insert(ContentLength(range.end - range.start));
-        let chunks = futures_util::stream::try_unfold(
-            (self, Arc::new((file, write_time)), range),
-            read_chunk,
-        );
+        let chunks = futures_util::stream::try_unfold((self, file, range), read_chunk);
         Ok((status, headers, Body::from_stream(chunks)).into_response())
     }
 
@@ -174,12 +180,23 @@ impl DownloadRequest {
     }
 }
 
-/// The file comes with its modification time at the start of the download.
-type BodyState = (
-    DownloadRequest,
-    Arc<(File, std::time::SystemTime)>,
-    Range<u64>,
-);
+/// Closing a file can wait for its disk, so dropping this leaves that to a reader's thread.
+struct OpenFile {
+    file: Option<File>,
+    /// The modification time at the start of the download.
+    write_time: SystemTime,
+    downloads: Arc<Downloads>,
+    runtime: Handle,
+}
+
+impl Drop for OpenFile {
+    fn drop(&mut self) {
+        let (file, downloads) = (self.file.take(), self.downloads.clone());
+        (self.runtime).spawn(async move { downloads.access_disk(|| drop(file)).await });
+    }
+}
+
+type BodyState = (DownloadRequest, Arc<OpenFile>, Range<u64>);
 
 async fn read_chunk(state: BodyState) -> io::Result<Option<(Bytes, BodyState)>> {
     let (mut request, file, range) = state;
@@ -198,9 +215,9 @@ async fn read_chunk(state: BodyState) -> io::Result<Option<(Bytes, BodyState)>> 
     .await;
     let (reader, mut data) = (file.clone(), vec![0; byte_count as usize]);
     let read_data = move || {
-        let (file, write_time) = &*reader;
+        let file = reader.file.as_ref().expect("the file is open");
         file.read_exact_at(&mut data, offset)?;
-        match file.metadata()?.modified()? == *write_time {
+        match file.metadata()?.modified()? == reader.write_time {
             true => Ok(data),
             false => Err(io::Error::other(
                 "the file was overwritten during its download",

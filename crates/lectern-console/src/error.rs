@@ -82,6 +82,12 @@ impl ApiError {
     pub fn bad_request(message: impl Display) -> Self {
         Self::new(StatusCode::BAD_REQUEST, message)
     }
+
+    /// `activity` completes "the station is", and names the value of the limit.
+    pub fn from_limit(activity: impl Display) -> Self {
+        let message = format!("the station is {activity}, which is the limit; try again");
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, message)
+    }
 }
 
 impl From<io::Error> for ApiError {

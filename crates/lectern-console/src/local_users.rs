@@ -10,9 +10,13 @@ use axum::middleware::{self, Next};
 use axum::response::Response;
 use axum::{Extension, Router};
 use nix::unistd::{Gid, Group, Uid, User, getgrouplist};
+use tokio::sync::Semaphore;
 
 use crate::error::ApiError;
 use crate::peer::{Connection, Endpoints, find_peer_uid};
+
+/// The checks that are running, each on a thread. A burst of new connections waits without threads.
+static USER_CHECKS: Semaphore = Semaphore::const_new(16);
 
 /// Root, the user `uid` and the members of the group `gid`.
 #[derive(Clone, Copy)]
@@ -66,8 +70,11 @@ async fn check_request(
     next: Next,
 ) -> Result<Response, ([(&'static str, &'static str); 1], ApiError)> {
     let endpoints = connection.endpoints;
-    let check_user =
-        async || tokio::task::spawn_blocking(move || users.check_connection(endpoints)).await?;
+    let check_user = async || {
+        let permit = USER_CHECKS.acquire().await;
+        tokio::task::spawn_blocking(move || (users.check_connection(endpoints), drop(permit)).0)
+            .await?
+    };
     match connection.admission.get_or_init(check_user).await {
         Ok(()) => Ok(next.run(request).await),
         // A reload after the remedy must not reuse the refused connection.

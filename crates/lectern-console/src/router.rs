@@ -1,7 +1,6 @@
 //! Builds a router from a list of routes.
 
 use axum::body::to_bytes;
-use axum::extract::DefaultBodyLimit;
 use axum::http::{StatusCode, header};
 use axum::middleware::map_response;
 use axum::response::{IntoResponse, Response};
@@ -32,7 +31,6 @@ pub(crate) fn build_router<S: Clone + Send + Sync + 'static>(
             )
         })
         .layer(map_response(convert_rejection))
-        .layer(DefaultBodyLimit::max(max_body_bytes))
         .layer(Extension(BodyLimit(max_body_bytes)))
         .with_state(state)
 }

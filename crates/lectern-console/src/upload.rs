@@ -2,6 +2,7 @@
 
 use std::future::poll_fn;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::{Body, Bytes, HttpBody};
@@ -9,12 +10,43 @@ use axum::extract::Request;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use lectern_station::StationError;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::context::run_blocking;
 use crate::error::ApiError;
 
 /// An upload that sends nothing for this long is ended, and its files are removed.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// As many files as a station sends at once, and as many decks as it opens.
+const MAX_UPLOAD_COUNT: usize = 20;
+
+static UPLOADS: Semaphore = Semaphore::const_new(MAX_UPLOAD_COUNT);
+
+/// The right to copy one file or deck to the disk, which takes a thread, descriptors and buffers.
+#[derive(Clone)]
+pub(crate) struct UploadPermit {
+    _permit: Arc<SemaphorePermit<'static>>,
+}
+
+impl UploadPermit {
+    pub fn acquire() -> Result<Self, ApiError> {
+        let permit = UPLOADS.try_acquire().map_err(|_| {
+            ApiError::from_limit(format!("copying {MAX_UPLOAD_COUNT} files or decks"))
+        })?;
+        Ok(Self {
+            _permit: permit.into(),
+        })
+    }
+
+    /// Like [`run_blocking`]. The permit lasts until `operation` ends, even if the client has left.
+    pub async fn run_blocking<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce() -> Result<T, StationError> + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let permit = self.clone();
+        run_blocking(move || (operation(), drop(permit)).0).await
+    }
+}
 
 /// Waits for `part` of a request body, for at most [`IDLE_TIMEOUT`].
 pub(crate) async fn read_part<T>(
@@ -44,12 +76,13 @@ async fn read_data(mut body: &mut Body) -> Result<Option<Bytes>, ApiError> {
 
 /// Passes each part of `body` to `write_data` as it arrives.
 pub(crate) async fn write_body<T: Send + 'static>(
+    permit: &UploadPermit,
     mut upload: T,
     body: &mut Body,
     write_data: fn(&mut T, &[u8]) -> Result<(), StationError>,
 ) -> Result<T, ApiError> {
     while let Some(data) = read_data(body).await? {
-        upload = update_upload(upload, move |upload| write_data(upload, &data)).await?;
+        upload = update_upload(permit, upload, move |upload| write_data(upload, &data)).await?;
     }
     Ok(upload)
 }
@@ -61,10 +94,13 @@ pub(crate) async fn discard_body(mut body: Body) {
 
 /// Applies `operation`, which waits for the disk, to `upload` on another thread.
 pub(crate) async fn update_upload<T: Send + 'static>(
+    permit: &UploadPermit,
     mut upload: T,
     operation: impl FnOnce(&mut T) -> Result<(), StationError> + Send + 'static,
 ) -> Result<T, ApiError> {
-    run_blocking(move || operation(&mut upload).map(|()| upload)).await
+    permit
+        .run_blocking(move || operation(&mut upload).map(|()| upload))
+        .await
 }
 
 /// Returns whether the body of `request` is an HTML form with files.
@@ -84,7 +120,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn stalled_upload_is_refused() {
         let mut body = Body::from_stream(futures_util::stream::pending::<std::io::Result<Bytes>>());
-        let upload = write_body((), &mut body, |_, _| Ok(()));
+        let permit = UploadPermit::acquire().unwrap();
+        let upload = write_body(&permit, (), &mut body, |_, _| Ok(()));
         let result = tokio::time::timeout(2 * IDLE_TIMEOUT, upload).await;
         let error = result.expect("the upload has no timeout").unwrap_err();
         assert_eq!(error.status, StatusCode::REQUEST_TIMEOUT);

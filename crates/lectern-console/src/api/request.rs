@@ -36,7 +36,7 @@ pub struct SourceChange {
 impl SourceChange {
     /// Returns the sources that a request for `current` has after this change.
     pub(crate) fn apply(self, current: MediaSet, configured: MediaSet) -> MediaSet {
-        let is_relative = self.add.or(self.remove).is_some();
+        let is_relative = self.add.or(self.remove).is_some() || self.mute_screen_sound;
         let base = self
             .media
             .unwrap_or(if is_relative { current } else { configured });

@@ -14,10 +14,10 @@ use serde::Deserialize;
 use serde_json::json;
 
 use crate::body::{JsonBody, NoFields};
-use crate::context::{CommandResult, Routes, Station, run_blocking};
+use crate::context::{CommandResult, Routes, Station};
 use crate::download::download_file;
 use crate::error::ApiError;
-use crate::upload::{discard_body, is_form, write_body};
+use crate::upload::{UploadPermit, discard_body, is_form, write_body};
 
 const MAX_REPEAT_S: f64 = 7.0 * 24.0 * 3600.0;
 
@@ -74,15 +74,17 @@ async fn send_file(
                 "the body is a multipart form, expected the file itself (curl --upload-file)",
             ));
         }
-        let upload_station = station.clone();
-        let upload = run_blocking(move || {
+        let (permit, upload_station) = (UploadPermit::acquire()?, station.clone());
+        let upload = permit.run_blocking(move || {
             let upload = upload_station.start_file_upload(&query.name)?;
             upload.check_space(size_bytes).map(|()| upload)
         });
         let upload = upload.await?;
         is_client_sending = true;
-        let upload = write_body(upload, &mut body, FileUpload::write_data).await?;
-        run_blocking(move || station.send_file_upload(upload, repeat)).await
+        let upload = write_body(&permit, upload, &mut body, FileUpload::write_data).await?;
+        permit
+            .run_blocking(move || station.send_file_upload(upload, repeat))
+            .await
     };
     let result = receive_file.await;
     let is_too_large = |error: &ApiError| error.status == StatusCode::PAYLOAD_TOO_LARGE;

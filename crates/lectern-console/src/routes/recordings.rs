@@ -17,9 +17,10 @@ use serde_json::{Value, json};
 
 use super::files::parse_repeat;
 use crate::body::{JsonBody, NoFields};
-use crate::context::{CommandResult, Context, Routes, run_blocking};
+use crate::context::{CommandResult, Context, Routes};
 use crate::download::DownloadRequest;
 use crate::error::ApiError;
+use crate::upload::UploadPermit;
 
 /// The first listing reads every file without an index whole, and yields to the station meanwhile.
 const LISTING_NICE_INCREMENT: i32 = 10;
@@ -222,7 +223,9 @@ async fn send_video(
             "cannot open {path:?}: {error}"
         ))),
     };
-    Ok(Json(run_blocking(send_file).await?))
+    Ok(Json(
+        UploadPermit::acquire()?.run_blocking(send_file).await?,
+    ))
 }
 
 /// Returns the name for users and the path of the video, if it covers the whole seminar.

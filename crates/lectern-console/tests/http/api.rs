@@ -1,7 +1,12 @@
 //! Requests as scripts send them.
 
+use std::sync::mpsc::{self, TryRecvError};
+use std::thread;
+use std::time::Duration;
+
 use lectern_console::api::StateResponse;
 use lectern_station::InputSpec;
+use lectern_types::{MediaKind, MediaSet};
 use serde_json::json;
 
 use crate::support::TestStation;
@@ -173,4 +178,46 @@ fn invalid_path_and_query_parameters_are_refused_in_json() {
         assert_eq!(response.status, 400, "{path}");
         assert!(response.parse_json()["error"].is_string(), "{path}");
     }
+}
+
+/// The handle stands for a countdown, which changes the request on another thread than the console's.
+#[test]
+fn change_of_sources_undoes_no_concurrent_mute() {
+    let station = TestStation::start(|_, _| ());
+    let handle = station.daemon.get_handle();
+    let response = station.send_request("POST /api/floor", r#"{"media": []}"#);
+    assert_eq!(response.status, 200);
+    let (stop_sender, stop_receiver) = mpsc::channel::<()>();
+    let switch_thread = thread::spawn(move || {
+        let mut expected = MediaSet::default();
+        while stop_receiver.try_recv() == Err(TryRecvError::Empty) {
+            let switch_microphone = |current| {
+                assert_eq!(current, Some(expected), "a change was undone");
+                let is_muted = !expected.contains(MediaKind::Audio);
+                expected = MediaSet::from_iter(is_muted.then_some(MediaKind::Audio));
+                Some(expected)
+            };
+            assert!(
+                handle
+                    .update_floor_request(false, switch_microphone)
+                    .unwrap()
+            );
+            thread::sleep(Duration::from_micros(20));
+        }
+    });
+    for _ in 0..2000 {
+        station.send_request("PATCH /api/floor", r#"{"remove": ["video"]}"#);
+    }
+    drop(stop_sender);
+    switch_thread.join().unwrap();
+}
+
+#[test]
+fn mute_of_the_screens_sound_switches_no_input_on() {
+    let station = TestStation::start(|options, _| options.audio_input = Some(InputSpec::Generated));
+    station.send_request("POST /api/floor", r#"{"media": []}"#);
+    station.send_request("PATCH /api/floor", r#"{"mute_screen_sound": true}"#);
+    let own = station.send_request("GET /api/floor", "").parse_json();
+    assert_eq!(own["requested_media"], json!([]));
+    assert_eq!(own["screen_sound_muted"], true);
 }

@@ -25,7 +25,7 @@ pub const WEBSOCKET_HEADERS: [&str; 4] = [
 pub struct TestStation {
     pub console: Console,
     pub classroom: Option<Arc<Classroom>>,
-    _daemon: Daemon,
+    pub daemon: Daemon,
     _uplink: UdpSocket,
 }
 
@@ -88,7 +88,7 @@ impl TestStation {
         Self {
             classroom,
             console: start_console(daemon.get_handle(), config).unwrap(),
-            _daemon: daemon,
+            daemon,
             _uplink: uplink,
         }
     }

@@ -12,6 +12,8 @@ use crate::{ProblemKind, lock_mutex};
 pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The health checks that span [`STALL_TIMEOUT`]. Unlike a clock, they stop while the process is paused.
 const STALL_CHECK_COUNT: u32 = 5;
+/// A task that has timed out keeps its thread until the disk responds, so none starts beside this many.
+const MAX_OPERATION_COUNT: usize = 64;
 const STALL_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const STALL_MESSAGE: &str = "the disk is too slow or does not respond";
 
@@ -99,8 +101,11 @@ impl DiskMonitor {
         timeout: Duration,
         task: impl FnOnce() -> T + Send + 'static,
     ) -> io::Result<T> {
-        let monitor = self.clone();
-        run_with_timeout(timeout, move || monitor.run_operation(task))
+        if lock_mutex(&self.0.operations).by_id.len() >= MAX_OPERATION_COUNT {
+            return Err(io::Error::new(io::ErrorKind::TimedOut, STALL_MESSAGE));
+        }
+        let operation = self.start_operation();
+        run_with_timeout(timeout, move || (task(), drop(operation)).0)
     }
 
     /// Returns the current problem, if any. Call it once in each health check.
@@ -192,4 +197,24 @@ pub(crate) fn spawn_disk_thread(task: impl FnOnce() + Send + 'static) -> io::Res
         task();
     });
     thread.map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::RwLock;
+
+    use super::*;
+
+    #[test]
+    fn tasks_that_have_timed_out_occupy_a_bounded_number_of_threads() {
+        let monitor = DiskMonitor::new(ProblemKind::StateDirectory, String::new());
+        let disk = Arc::new(RwLock::new(()));
+        let _stall = disk.write();
+        for _ in 0..3 * MAX_OPERATION_COUNT {
+            let disk = disk.clone();
+            let result = monitor.run_with_timeout(Duration::ZERO, move || drop(disk.read()));
+            assert_eq!(result.unwrap_err().kind(), io::ErrorKind::TimedOut);
+        }
+        assert_eq!(Arc::strong_count(&disk), 1 + MAX_OPERATION_COUNT);
+    }
 }
