@@ -9,3 +9,6 @@
 **Fix.** A finished file must reach its index, and an unfinished one must come within 2 s of its header's duration. Each part has a CRC-32, at 14 bytes a part. It is in a `Void` element, because 0.4.0 takes Matroska's CRC-32 element for damage. In older files a run of zeros in H.264, or an error of the decoder, gives the warning. The first version kept the frame in which the damage began, and that frame was garbled.
 
 **Test.** `randomly_damaged_recording_is_exported_whole_or_with_a_warning`, `no_changed_byte_alters_a_frame_or_an_event_unreported`.
+
+A model that tested this fix found that an intact copy from a backup was skipped beside its damaged original, because the shorter name won. Of two copies of one size, the catalog now takes the one that is whole
+(`intact_copy_is_used_in_place_of_its_damaged_original`).

@@ -8,4 +8,4 @@
 
 **Fix.** An ignored SIGHUP stays ignored, and the directory and the console's report are synchronized.
 
-**Test.** `export_under_nohup_outlasts_a_hangup`. The power cut was checked on an ext4 image, and has no test.
+**Test.** `export_under_nohup_outlasts_a_hangup`. The power cut was checked on an ext4 image, and `video_is_synchronized_before_it_is_named_and_its_directory_afterwards` checks the order of the calls.

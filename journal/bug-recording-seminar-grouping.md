@@ -9,3 +9,17 @@
 **Fix.** Each file stores the seminar's IDs, which decide before breaks, titles and timers. A process that first hears an ended seminar does not record those who stay on air. Only a presenter changes a presenter's title.
 
 **Test.** `seminar_ids_decide_before_breaks_titles_and_timers`, `station_that_starts_after_the_end_does_not_record_those_who_stay_on_air`, `description_of_a_campus_that_does_not_present_splits_no_seminar`.
+
+## An end by a user was taken for a timer's guess
+
+A model that tested this fix found two seminars listed as one, although the recorder had heard **End seminar**: a campus that missed the end carried the old ID into the next seminar, and files of one ID
+were joined across any end. An end now stores whether a user commanded it, and nothing is joined across such an end. The test is `seminar_continues_under_its_id_after_a_timer_but_not_after_a_users_end`.
+
+## A missed end, and a clock that is days off
+
+The same model found two more.
+
+- A recorder that missed **End seminar** took the next ID for another one of its seminar, so the two were listed as one, although 0.4.0 told them apart by the break and the title. IDs that are only related no longer
+  outweigh those. The test is `related_ids_do_not_outweigh_a_break_with_a_new_title`.
+- A recorder that booted in mid-turn with its clock three days off listed the seminar twice. It now dates the turn just after that turn's earlier file (`turn_continues_after_its_earlier_file_although_the_clock_is_days_off`).
+  If the turn changed during the reboot, the seminar is still split: the ID is not known at the first frame, and joining the files afterwards cannot tell their order. That is `known_issue_clock_that_is_days_off_between_two_turns_splits_their_seminar`.

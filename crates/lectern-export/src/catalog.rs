@@ -2,11 +2,12 @@
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
+use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use lectern_record::{is_unfinished, read_summary};
+use lectern_record::{is_unfinished, read_contents, read_summary};
 
 use crate::ExportError;
 use crate::seminar::{Seminar, SeminarFile, group_files};
@@ -27,6 +28,8 @@ pub struct Listing {
 pub struct Catalog {
     directory: PathBuf,
     files: HashMap<PathBuf, SeminarFile>,
+    /// For each file that has a copy: the time of its last change, and whether it was damaged then.
+    damage: HashMap<PathBuf, (SystemTime, bool)>,
 }
 
 impl Catalog {
@@ -35,6 +38,7 @@ impl Catalog {
         Self {
             directory: directory.into(),
             files: HashMap::new(),
+            damage: HashMap::new(),
         }
     }
 
@@ -66,19 +70,41 @@ impl Catalog {
         // A copy may lack the end of its original, and usually has a longer name.
         candidates.sort_by_key(|file| (Reverse(file.byte_count), file.path.as_os_str().len()));
         let mut files: Vec<SeminarFile> = Vec::new();
-        for file in candidates {
-            match files.iter().find(|original| is_copy(&file, original)) {
-                Some(original) => warnings.push(format!(
-                    "skipped {:?}: it is a copy of {:?}",
-                    file.path, original.path
-                )),
-                None => files.push(file),
+        for mut file in candidates {
+            let Some(original) = files.iter_mut().find(|original| is_copy(&file, original)) else {
+                files.push(file);
+                continue;
+            };
+            if file.byte_count == original.byte_count
+                && self.is_damaged(original)
+                && !self.is_damaged(&file)
+            {
+                std::mem::swap(original, &mut file);
             }
+            warnings.push(format!(
+                "skipped {:?}: it is a copy of {:?}",
+                file.path, original.path
+            ));
         }
+        self.damage.retain(|path, _| self.files.contains_key(path));
         Ok(Listing {
             seminars: group_files(files),
             warnings,
         })
+    }
+
+    /// Reads `file` whole, unless it is unchanged since the last call.
+    fn is_damaged(&mut self, file: &SeminarFile) -> bool {
+        if let Some(&(write_time, is_damaged)) = self.damage.get(&file.path)
+            && write_time == file.write_time
+        {
+            return is_damaged;
+        }
+        let is_whole = (File::open(&file.path).and_then(read_contents)).is_ok_and(|contents| {
+            contents.damaged_byte_count == 0 && contents.missing_end_ms.is_none()
+        });
+        (self.damage).insert(file.path.clone(), (file.write_time, !is_whole));
+        !is_whole
     }
 }
 

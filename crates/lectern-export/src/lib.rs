@@ -4,6 +4,7 @@
 //! in the background. The job plans the layout and mixes the voices; ffmpeg decodes, draws and encodes.
 //! An [`Archive`] keeps a station's videos beside its recordings, and makes them in a worker process.
 
+mod alignment;
 mod archive;
 mod audio;
 mod catalog;

@@ -64,7 +64,7 @@ impl Renderer<'_> {
         })?;
         let chapters = retry_if_killed(|| self.join_parts(&segments, &turns))?;
 
-        let file_warnings = turns.into_iter().flat_map(|turn| turn.warnings);
+        let file_warnings = turns.into_iter().flat_map(Turn::into_warnings);
         let warnings = file_warnings.chain(segment_warnings.into_iter().flatten());
         Ok((chapters, warnings.collect()))
     }

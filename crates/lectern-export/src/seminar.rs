@@ -214,6 +214,9 @@ pub(crate) fn group_files(mut files: Vec<SeminarFile>) -> Vec<Seminar> {
         })
         .flatten()
         .collect();
+    let commanded_end_times: BTreeSet<_> = (files.iter())
+        .flat_map(|file| file.summary.commanded_end_times.iter().copied())
+        .collect();
     let mut files_by_previous_end = BTreeMap::<_, Vec<_>>::new();
     for file in files {
         // A file's first frames may have been captured before the end that it follows.
@@ -225,18 +228,24 @@ pub(crate) fn group_files(mut files: Vec<SeminarFile>) -> Vec<Seminar> {
         files_by_previous_end.entry(key).or_default().push(file);
     }
     let mut groups: Vec<Vec<SeminarFile>> = Vec::new();
-    for mut files in files_by_previous_end
-        .into_values()
-        .flat_map(split_at_breaks)
-    {
-        // A seminar that goes on under its ID was ended only by a timer's wrong guess.
-        if let Some(index) = groups.iter().rposition(|group| find_id(group).is_some())
-            && compare_ids(&groups[index], &files) == Some(true)
-        {
-            files = groups.drain(index..).flatten().chain(files).collect();
-            files.sort_by_key(|file| file.summary.start_time);
+    // The groups before this index precede an end that a user commanded.
+    let mut first_open_index = 0;
+    let mut commanded_end_times = commanded_end_times.into_iter().peekable();
+    for (previous_end_time, files) in files_by_previous_end {
+        while (commanded_end_times.next_if(|&time| Some(time) <= previous_end_time)).is_some() {
+            first_open_index = groups.len();
         }
-        groups.push(files);
+        for mut files in split_at_breaks(files) {
+            // A seminar that goes on under its ID was ended only by a timer's wrong guess.
+            if let Some(index) = groups.iter().rposition(|group| find_id(group).is_some())
+                && index >= first_open_index
+                && compare_ids(&groups[index], &files) == Some(true)
+            {
+                files = groups.drain(index..).flatten().chain(files).collect();
+                files.sort_by_key(|file| file.summary.start_time);
+            }
+            groups.push(files);
+        }
     }
     let mut seminars: Vec<Seminar> = Vec::new();
     for files in groups {
@@ -247,7 +256,7 @@ pub(crate) fn group_files(mut files: Vec<SeminarFile>) -> Vec<Seminar> {
     seminars
 }
 
-/// Leaves each file one ID, which is equal for all IDs that any file names together.
+/// Leaves each file two IDs: its own, and one that is equal for all IDs that any file names together.
 fn unify_ids(files: &mut [SeminarFile]) {
     let mut parents = BTreeMap::<SeminarId, SeminarId>::new();
     let find_root = |parents: &BTreeMap<_, _>, id: SeminarId| {
@@ -265,19 +274,52 @@ fn unify_ids(files: &mut [SeminarFile]) {
         }
     }
     for ids in files.iter_mut().map(|file| &mut file.summary.seminar_ids) {
-        *ids = Vec::from_iter(ids.first().map(|&id| find_root(&parents, id)));
+        *ids = (ids.first()).map_or_else(Vec::new, |&id| vec![id, find_root(&parents, id)]);
     }
 }
 
+/// Returns the ID that [`unify_ids`] has given to all related files.
 fn find_id(files: &[SeminarFile]) -> Option<SeminarId> {
     files
         .iter()
-        .find_map(|file| file.summary.seminar_ids.first().copied())
+        .find_map(|file| file.summary.seminar_ids.last().copied())
 }
 
-/// Returns whether two groups have one seminar ID, or `None` if either has none.
+/// Returns whether two groups are one seminar by their IDs, or `None` if either has none.
+///
+/// A station that missed an end takes the next ID for another one of its seminar. So IDs that are
+/// only related do not outweigh a break with a new title.
 fn compare_ids(first: &[SeminarFile], second: &[SeminarFile]) -> Option<bool> {
-    Some(find_id(first)? == find_id(second)?)
+    let collect_own_ids = |files: &[SeminarFile]| {
+        BTreeSet::from_iter(
+            files
+                .iter()
+                .filter_map(|file| file.summary.seminar_ids.first().copied()),
+        )
+    };
+    let end_time = first.iter().map(|file| get_end_time(&file.summary)).max()?;
+    Some(
+        find_id(first)? == find_id(second)?
+            && (!collect_own_ids(first).is_disjoint(&collect_own_ids(second))
+                || second[0].summary.start_time < end_time + MAX_BREAK_WITH_NEW_TITLE
+                || is_title_continued(first, second)),
+    )
+}
+
+fn get_end_time(summary: &FileSummary) -> SystemTime {
+    summary.start_time + Duration::from_millis(summary.duration_ms)
+}
+
+/// Returns whether the files of `run` show no title, or one of `group`.
+fn is_title_continued(group: &[SeminarFile], run: &[SeminarFile]) -> bool {
+    let Some(old_title) = select_title(group, "") else {
+        return true;
+    };
+    // A campus that only speaks does not change the presenter's title.
+    let is_relevant = |title: &&ShownTitle| title.is_presenter || !old_title.is_presenter;
+    let mut titles = iter_titles(run).filter(is_relevant).peekable();
+    titles.peek().is_none()
+        || titles.any(|title| iter_titles(group).any(|other| other.text == title.text))
 }
 
 /// Finds the ends that no file records, as when the station was off, among sorted `files`.
@@ -291,7 +333,7 @@ fn split_at_breaks(files: Vec<SeminarFile>) -> Vec<Vec<SeminarFile>> {
             .start_time
             .duration_since(end_time)
             .unwrap_or_default();
-        end_time = end_time.max(summary.start_time + Duration::from_millis(summary.duration_ms));
+        end_time = end_time.max(get_end_time(summary));
         match runs.last_mut() {
             Some((_, run))
                 if preceding_break < MAX_BREAK_WITH_NEW_TITLE
@@ -304,20 +346,11 @@ fn split_at_breaks(files: Vec<SeminarFile>) -> Vec<Vec<SeminarFile>> {
     }
     let mut groups: Vec<Vec<SeminarFile>> = Vec::new();
     for (preceding_break, run) in runs {
-        let is_continuation = |group: &[SeminarFile]| {
-            let Some(old_title) = select_title(group, "") else {
-                return true;
-            };
-            // A campus that only speaks does not change the presenter's title.
-            let is_relevant = |title: &&ShownTitle| title.is_presenter || !old_title.is_presenter;
-            let mut titles = iter_titles(&run).filter(is_relevant).peekable();
-            titles.peek().is_none()
-                || titles.any(|title| iter_titles(group).any(|other| other.text == title.text))
-        };
         match groups.last_mut() {
             Some(group)
-                if compare_ids(group, &run)
-                    .unwrap_or_else(|| preceding_break < MAX_BREAK && is_continuation(group)) =>
+                if compare_ids(group, &run).unwrap_or_else(|| {
+                    preceding_break < MAX_BREAK && is_title_continued(group, &run)
+                }) =>
             {
                 group.extend(run)
             }
@@ -415,6 +448,7 @@ mod tests {
                 seminar_ids: Vec::new(),
                 previous_seminar_end_time: None,
                 seminar_end_time: None,
+                commanded_end_times: Vec::new(),
             },
         }
     }
@@ -440,17 +474,48 @@ mod tests {
         assert_eq!(seminars[0].outages, []);
     }
 
+    fn build_named_file(start_s: u64, title: &str, ids: &[u32]) -> SeminarFile {
+        let mut file = build_file(start_s, 100, title, false);
+        file.summary.seminar_ids = ids.iter().copied().map(SeminarId).collect();
+        file
+    }
+
+    #[test]
+    fn related_ids_do_not_outweigh_a_break_with_a_new_title() {
+        for (start_s, title, expected_count) in [
+            (110, "Algebra", 1),
+            (9000, "Optics", 1),
+            (160, "Algebra", 2),
+        ] {
+            let files = vec![
+                build_named_file(0, "Optics", &[1]),
+                build_named_file(start_s, title, &[2, 1]),
+            ];
+            assert_eq!(
+                group_files(files).len(),
+                expected_count,
+                "{title} at {start_s} s"
+            );
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "one seminar is listed twice")]
+    fn known_issue_clock_that_is_days_off_between_two_turns_splits_their_seminar() {
+        let seminars = group_files(vec![
+            build_named_file(400_000, "Optics", &[1]),
+            build_named_file(410_000, "Algebra", &[2]),
+            build_named_file(0, "Algebra", &[2]),
+        ]);
+        assert_eq!(seminars.len(), 2, "one seminar is listed twice");
+    }
+
     #[test]
     fn seminar_ids_decide_before_breaks_titles_and_timers() {
-        let build_named_file = |start_s, title, ids: &[u32]| {
-            let mut file = build_file(start_s, 100, title, false);
-            file.summary.seminar_ids = ids.iter().copied().map(SeminarId).collect();
-            file
-        };
         let mut files = vec![
             build_named_file(0, "Optics", &[1]),
             build_named_file(105, "Optics", &[2]),
-            build_named_file(300, "Algebra", &[3]),
+            build_named_file(300, "Algebra", &[2]),
             build_named_file(900, "Algebra", &[3, 2]),
         ];
         files[3].summary.previous_seminar_end_time =

@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use lectern_record::{Change, FileContents, RecordedEvent, Speaker, StoredFrame, read_contents};
 use lectern_types::{Focus, MediaKind, Pointer, SceneId};
@@ -47,7 +47,9 @@ pub(crate) struct Turn {
     /// Each state and its start, the first at 0.
     pub states: Vec<(u64, TurnState)>,
     /// What the file lacks.
-    pub warnings: Vec<String>,
+    warnings: Vec<String>,
+    /// Set by the first frame that could be indexed but not read.
+    read_warning: OnceLock<String>,
     id: Option<u64>,
 }
 
@@ -102,6 +104,7 @@ impl Turn {
             frames: contents.frames,
             states: replay_events(contents.events, span_ms.start),
             warnings,
+            read_warning: OnceLock::new(),
             id: summary.turn_id,
             span_ms,
         })
@@ -182,9 +185,27 @@ impl Turn {
     }
 
     pub(crate) fn read_frames(&self, frames: &[StoredFrame]) -> Result<Vec<Vec<u8>>> {
+        let read_frame = |frame: &StoredFrame, file: &File| {
+            frame.read_data(file).or_else(|error| {
+                let path = &self.path;
+                (self.read_warning)
+                    .get_or_init(|| format!("the video lacks parts of {path:?}: {error}"));
+                frame.read_damaged_data(file)
+            })
+        };
         File::open(&self.path)
-            .and_then(|file| frames.iter().map(|frame| frame.read_data(&file)).collect())
+            .and_then(|file| {
+                frames
+                    .iter()
+                    .map(|frame| read_frame(frame, &file))
+                    .collect()
+            })
             .map_err(ExportError::from_read(&self.path))
+    }
+
+    /// Returns what the file lacks, and what could not be read of it.
+    pub(crate) fn into_warnings(self) -> impl Iterator<Item = String> {
+        (self.warnings.into_iter()).chain(self.read_warning.into_inner())
     }
 }
 

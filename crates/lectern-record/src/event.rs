@@ -37,11 +37,17 @@ pub enum Change {
     PreviousSeminarEnd {
         /// The time of that end.
         unix_time_ms: u64,
+        /// Whether a user ended it, and not a timer.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        is_commanded: bool,
     },
     /// The seminar ended, and with it the file.
     SeminarEnd {
         /// The time of the end, which is equal in all files that name it.
         unix_time_ms: u64,
+        /// Whether a user ended it, and not a timer.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        is_commanded: bool,
     },
     /// Nothing arrived from the speaker from the time of the event on.
     Outage {

@@ -116,11 +116,21 @@ impl EventLog {
     }
 
     /// Ends the turn at `now` with its seminar, unless the turn has ended before.
-    pub(crate) fn log_seminar_end(&mut self, now: LocalTime, unix_time_ms: u64) {
+    pub(crate) fn log_seminar_end(
+        &mut self,
+        now: LocalTime,
+        unix_time_ms: u64,
+        is_commanded: bool,
+    ) {
         let time = now - self.playout_delay;
         if !self.has_ended {
-            self.pending_changes
-                .push((time, Change::SeminarEnd { unix_time_ms }));
+            self.pending_changes.push((
+                time,
+                Change::SeminarEnd {
+                    unix_time_ms,
+                    is_commanded,
+                },
+            ));
             self.log_end(time);
         }
     }

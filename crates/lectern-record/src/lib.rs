@@ -21,6 +21,7 @@ mod repeater;
 mod seminar_end;
 mod skip_frame;
 mod status;
+mod stream_context;
 mod wall_clock;
 mod writer;
 

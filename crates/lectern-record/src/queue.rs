@@ -5,8 +5,10 @@ use std::time::{Duration, Instant};
 
 use lectern_types::{FloorView, GrantId, LocalTime, MediaKind, OutputFrame, StateView};
 
+use crate::stream_context::StreamContext;
+
 /// About 30 s of four full senders, or 50 MB.
-const CAPACITY: usize = 16_384;
+pub(crate) const CAPACITY: usize = 16_384;
 /// The most messages beyond [`CAPACITY`]. They exceed the reference chains of four screens.
 const OVERFLOW_CAPACITY: usize = 4096;
 
@@ -30,7 +32,7 @@ pub(crate) enum Payload {
     },
     /// The holder has announced the end of this grant.
     Release(GrantId),
-    Views(Box<(FloorView, StateView)>),
+    Views(Arc<(FloorView, StateView)>),
 }
 
 impl Payload {
@@ -50,6 +52,20 @@ impl Payload {
         matches!(self, Self::Release(_) | Self::Views(_)) || self.get_screen_frame().is_some()
     }
 
+    /// Returns the stream of an audio frame or a camera's keyframe.
+    ///
+    /// A full queue keeps the first and the newest of each, so that the loss between them is recorded as an outage.
+    fn get_sampled_stream(&self) -> Option<(GrantId, MediaKind)> {
+        match self {
+            Self::Frame { frame, .. }
+                if frame.kind != MediaKind::Screen && frame.reference_distance == 0 =>
+            {
+                Some((frame.grant, frame.kind))
+            }
+            _ => None,
+        }
+    }
+
     fn is_superseded_by(&self, newer: &Self) -> bool {
         match (self.get_screen_frame(), newer.get_screen_frame()) {
             (Some(old), Some(new)) => old.grant == new.grant && new.reference_distance == 0,
@@ -66,11 +82,21 @@ struct State {
     is_closed: bool,
 }
 
-/// The lock is never held during a disk operation.
+impl State {
+    fn take_messages(&mut self) -> Vec<Message> {
+        let mut messages = std::mem::take(&mut self.messages);
+        messages.append(&mut self.overflow);
+        messages
+    }
+}
+
+/// No lock is ever held during a disk operation.
 #[derive(Default)]
 pub(crate) struct Queue {
     state: Mutex<State>,
     changes: Condvar,
+    /// As of the messages that have been taken. A thread that needs both locks takes this one last.
+    context: Mutex<StreamContext>,
 }
 
 impl Queue {
@@ -88,12 +114,17 @@ impl Queue {
             return 0;
         }
         let count_frames = |message: &Message| usize::from(message.payload.get_frame().is_some());
-        if !message.payload.is_state() {
+        let stream = message.payload.get_sampled_stream();
+        if stream.is_none() && !message.payload.is_state() {
             return count_frames(&message);
         }
-        let overflow = &mut state.overflow;
-        let superseded =
-            overflow.extract_if(.., |old| old.payload.is_superseded_by(&message.payload));
+        let (overflow, mut has_first_sample) = (&mut state.overflow, false);
+        let superseded = overflow.extract_if(.., |old| match stream {
+            Some(_) if old.payload.get_sampled_stream() == stream => {
+                std::mem::replace(&mut has_first_sample, true)
+            }
+            _ => old.payload.is_superseded_by(&message.payload),
+        });
         let dropped_count = superseded.map(|old| count_frames(&old)).sum();
         if overflow.len() == OVERFLOW_CAPACITY {
             return count_frames(&message);
@@ -112,9 +143,26 @@ impl Queue {
         let is_idle = |state: &mut State| state.messages.is_empty() && !state.is_closed;
         let result = (self.changes).wait_timeout_while(self.lock_state(), timeout, is_idle);
         let (mut state, _) = result.unwrap_or_else(PoisonError::into_inner);
-        let mut messages = std::mem::take(&mut state.messages);
-        messages.append(&mut state.overflow);
-        (!messages.is_empty() || !state.is_closed).then_some(messages)
+        let (messages, is_closed) = (state.take_messages(), state.is_closed);
+        let mut context = self.lock_context();
+        drop(state);
+        for message in &messages {
+            context.handle_payload(&message.payload);
+        }
+        (!messages.is_empty() || !is_closed).then_some(messages)
+    }
+
+    /// Takes the waiting messages away from a writer that does not return.
+    pub(crate) fn take_backlog(&self) -> (StreamContext, Vec<Message>) {
+        let mut state = self.lock_state();
+        (
+            std::mem::take(&mut self.lock_context()),
+            state.take_messages(),
+        )
+    }
+
+    fn lock_context(&self) -> MutexGuard<'_, StreamContext> {
+        self.context.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
@@ -155,7 +203,7 @@ mod tests {
                 frame,
             })
         };
-        let indices = 0..CAPACITY as u32 + 3;
+        let indices = 0..CAPACITY as u32 + 5;
         let dropped_counts = indices.map(|index| push_frame(MediaKind::Audio, index, 0));
         assert_eq!(dropped_counts.sum::<usize>(), 3);
         for (index, reference_distance, dropped_count) in
@@ -165,13 +213,14 @@ mod tests {
                 push_frame(MediaKind::Screen, index, reference_distance),
                 dropped_count
             );
-            push_payload(Payload::Views(Box::default()));
+            push_payload(Payload::Views(Arc::default()));
         }
         let messages = queue.take_messages(Duration::ZERO).unwrap();
         let frames = messages[CAPACITY..]
             .iter()
             .map(|message| message.payload.get_frame());
         let indices = Vec::from_iter(frames.map(|frame| frame.map(|frame| frame.index.0)));
-        assert_eq!(indices, [Some(2), Some(3), None]);
+        let [first, newest] = [0, 4].map(|offset| Some(CAPACITY as u32 + offset));
+        assert_eq!(indices, [first, newest, Some(2), Some(3), None]);
     }
 }

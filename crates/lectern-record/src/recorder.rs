@@ -16,6 +16,9 @@ use crate::writer::Writer;
 
 /// The time without progress of the disk after which the remaining frames are given up at the exit.
 const EXIT_STALL_TIMEOUT: Duration = Duration::from_secs(15);
+/// The same for the second disk, which has no backlog of its own and may be the same one.
+const RESCUE_STALL_TIMEOUT: Duration = Duration::from_secs(3);
+const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// The longest time for which a stalled disk delays the start.
 const FIRST_PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -99,7 +102,7 @@ impl Recorder {
     pub fn record_views(&self, now: LocalTime, floor: &FloorView, state: &StateView) {
         self.enqueue_message(
             now,
-            Payload::Views(Box::new((floor.clone(), state.clone()))),
+            Payload::Views(Arc::new((floor.clone(), state.clone()))),
         );
     }
 
@@ -130,20 +133,29 @@ impl Recorder {
         let Some(receiver) = self.probe_receiver.take() else {
             return Ok(());
         };
-        let mut progress = (self.status.get_operation_count(), Instant::now());
-        while !matches!(
-            receiver.recv_timeout(EXIT_STALL_TIMEOUT / 30),
-            Err(RecvTimeoutError::Disconnected)
-        ) {
-            let operation_count = self.status.get_operation_count();
-            if operation_count != progress.0 {
-                progress = (operation_count, Instant::now());
-            } else if progress.1.elapsed() >= EXIT_STALL_TIMEOUT {
-                let message = "the recording disk does not respond, so the frames that waited for it are not recorded";
-                return Err(io::Error::new(io::ErrorKind::TimedOut, message));
-            }
-        }
-        Ok(())
+        wait_for_writer(&receiver, &self.status, EXIT_STALL_TIMEOUT)
+    }
+
+    /// After [`Self::finish_recording`] has failed, writes the frames that still wait to another directory.
+    ///
+    /// `find_directory` may wait for its disk. Fails if that disk fails or makes no progress.
+    pub fn rescue_backlog(
+        &self,
+        find_directory: impl FnOnce() -> io::Result<PathBuf> + Send + 'static,
+    ) -> io::Result<()> {
+        let (context, messages) = self.queue.take_backlog();
+        let ((sender, receiver), status) = (sync_channel::<()>(0), SharedStatus::default());
+        let writer_status = status.clone();
+        let write_backlog = move || {
+            let _sender = sender;
+            Writer::new(find_directory()?, writer_status).process_backlog(context, messages);
+            Ok(())
+        };
+        let builder = std::thread::Builder::new().name("recorder".into());
+        let thread = builder.spawn::<_, io::Result<()>>(write_backlog)?;
+        wait_for_writer(&receiver, &status, RESCUE_STALL_TIMEOUT)?;
+        (thread.join()).map_err(|_| io::Error::other("the recorder failed"))??;
+        (status.get_snapshot().error).map_or(Ok(()), |message| Err(io::Error::other(message)))
     }
 
     fn enqueue_message(&self, now: LocalTime, payload: Payload) {
@@ -158,10 +170,32 @@ impl Recorder {
     }
 }
 
+/// Waits until `receiver` is disconnected. Fails once `status` has shown no progress for `timeout`.
+fn wait_for_writer<T>(
+    receiver: &Receiver<T>,
+    status: &SharedStatus,
+    timeout: Duration,
+) -> io::Result<()> {
+    let mut progress = (status.get_operation_count(), Instant::now());
+    while !matches!(
+        receiver.recv_timeout(PROGRESS_POLL_INTERVAL),
+        Err(RecvTimeoutError::Disconnected)
+    ) {
+        let operation_count = status.get_operation_count();
+        if operation_count != progress.0 {
+            progress = (operation_count, Instant::now());
+        } else if progress.1.elapsed() >= timeout {
+            let message = format!("the disk has not responded for {timeout:?}");
+            return Err(io::Error::new(io::ErrorKind::TimedOut, message));
+        }
+    }
+    Ok(())
+}
+
 impl Drop for Recorder {
     fn drop(&mut self) {
         if let Err(error) = self.finish_recording() {
-            tracing::error!("{error}");
+            tracing::error!("cannot finish the recording: {error}");
         }
     }
 }

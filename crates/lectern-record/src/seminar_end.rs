@@ -30,6 +30,14 @@ pub(crate) struct SeminarEndDetector {
 }
 
 impl SeminarEndDetector {
+    /// Returns a detector for which the ends up to `state` have been handled.
+    pub(crate) fn from_state(state: &StateView) -> Self {
+        Self {
+            end_count: state.seminar.end_count,
+            ..Self::default()
+        }
+    }
+
     /// Handles the `state` at `now`. The presenter's last words are output `playout_delay` later.
     pub(crate) fn handle_state(
         &mut self,

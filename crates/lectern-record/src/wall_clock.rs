@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use lectern_types::LocalTime;
 
-use crate::reader::find_overlap_end;
+use crate::reader::{find_distant_turn_end, find_overlap_end};
 
 /// The time from the newest recording to the present, if the system clock is behind that recording.
 const MIN_BREAK: Duration = Duration::from_secs(5);
@@ -32,14 +32,18 @@ impl WallClock {
     /// Handles a frame, or the end of a seminar, at `output_time`, which was `age` ago.
     ///
     /// A clock that is behind, as after a reboot, lays nothing over the recordings in `directory`.
+    /// One that is days off does not separate a frame of `turn_id` from the earlier files of its turn.
     pub(crate) fn handle_activity(
         &mut self,
         output_time: LocalTime,
         age: Duration,
+        turn_id: Option<u64>,
         directory: &Path,
     ) {
         if self.needs_sample(output_time) {
             let time = SystemTime::now() - age;
+            let turn_end = turn_id.and_then(|id| find_distant_turn_end(directory, id, time));
+            let time = turn_end.map_or(time, |end| end + MIN_BREAK);
             let overlap_end = find_overlap_end(directory, time);
             self.sample = (output_time, overlap_end.map_or(time, |end| end + MIN_BREAK));
         }

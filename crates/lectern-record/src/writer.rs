@@ -13,6 +13,7 @@ use crate::queue::{Message, Payload, Queue};
 use crate::recording::{MAX_FRAME_AGE, REPETITION_DELAY, Recording};
 use crate::seminar_end::{MAX_END_REPORT_DELAY, SeminarEnd, SeminarEndDetector};
 use crate::status::SharedStatus;
+use crate::stream_context::StreamContext;
 use crate::wall_clock::WallClock;
 
 /// The delay of a grant's first write, so that the header lists all of its sources.
@@ -39,7 +40,7 @@ pub(crate) struct Writer {
     clock_sample: (LocalTime, Instant),
     wall_clock: WallClock,
     /// The station's newest views.
-    views: Option<Box<(FloorView, StateView)>>,
+    views: Option<Arc<(FloorView, StateView)>>,
     end_detector: SeminarEndDetector,
     /// The event with which every file starts once a seminar has ended.
     previous_end: Option<Change>,
@@ -90,6 +91,41 @@ impl Writer {
                 _ = self.check_directory();
             }
         }
+        self.end_files();
+    }
+
+    /// Writes the `messages` that another writer has not taken, whose streams start with `context`.
+    pub(crate) fn process_backlog(mut self, context: StreamContext, messages: Vec<Message>) {
+        let Some(&Message {
+            output_time,
+            enqueue_time,
+            ..
+        }) = messages.first()
+        else {
+            return;
+        };
+        if let Some(views) = &context.views {
+            self.end_detector = SeminarEndDetector::from_state(&views.1);
+        }
+        let frames = context.frames.into_iter();
+        let frames = frames.map(|(speaker_name, frame)| Payload::Frame {
+            speaker_name,
+            frame,
+        });
+        for payload in context.views.map(Payload::Views).into_iter().chain(frames) {
+            self.handle_message(Message {
+                output_time,
+                enqueue_time,
+                payload,
+            });
+        }
+        for message in messages {
+            self.handle_message(message);
+        }
+        self.end_files();
+    }
+
+    fn end_files(&mut self) {
         self.advance_time(LocalTime::from_micros(i64::MAX));
         for index in 0..self.recordings.len() {
             self.end_file(index);
@@ -115,12 +151,12 @@ impl Writer {
         self.clock_sample.0 + self.clock_sample.1.elapsed()
     }
 
-    fn update_wall_clock(&mut self, output_time: LocalTime, age: Duration) {
+    fn update_wall_clock(&mut self, output_time: LocalTime, age: Duration, turn_id: Option<u64>) {
         if self.wall_clock.needs_sample(output_time) {
             self.start_disk_operation();
         }
         self.wall_clock
-            .handle_activity(output_time, age, &self.directory);
+            .handle_activity(output_time, age, turn_id, &self.directory);
     }
 
     fn advance_time(&mut self, now: LocalTime) {
@@ -134,20 +170,25 @@ impl Writer {
 
     /// Ends every file. That of a turn that has ended stays unchanged, so its video stays current.
     fn end_seminar(&mut self, SeminarEnd { time, is_commanded }: SeminarEnd) {
-        self.update_wall_clock(time, self.estimate_time() - time);
+        self.update_wall_clock(time, self.estimate_time() - time, None);
         let unix_time = self
             .wall_clock
             .convert_to_system_time(time)
             .duration_since(SystemTime::UNIX_EPOCH);
         let unix_time_ms = unix_time.unwrap_or_default().as_millis() as u64;
-        let previous_end = Change::PreviousSeminarEnd { unix_time_ms };
+        let previous_end = Change::PreviousSeminarEnd {
+            unix_time_ms,
+            is_commanded,
+        };
         for index in 0..self.recordings.len() {
             let recording = &mut self.recordings[index].recording;
             if is_commanded || time - recording.start_time > MAX_END_REPORT_DELAY {
                 recording.is_suspended |=
                     is_commanded && self.end_detector.has_missed_seminar(time);
                 recording.release_frames(None);
-                recording.event_log.log_seminar_end(time, unix_time_ms);
+                recording
+                    .event_log
+                    .log_seminar_end(time, unix_time_ms, is_commanded);
                 self.end_file(index);
             }
         }
@@ -205,7 +246,11 @@ impl Writer {
                 speaker_name,
                 frame,
             } => {
-                self.update_wall_clock(message.output_time, message.enqueue_time.elapsed());
+                self.update_wall_clock(
+                    message.output_time,
+                    message.enqueue_time.elapsed(),
+                    Some(frame.grant.nonce),
+                );
                 let entry = self.select_recording(frame.grant, &speaker_name);
                 entry.backlog_start_time.get_or_insert(message.enqueue_time);
                 entry
@@ -322,5 +367,105 @@ impl Writer {
         self.status
             .record_failure(dropped_frame_count, Some(message));
         self.probe_time = Some(Instant::now() + PROBE_INTERVAL);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use lectern_types::{FrameIndex, Holder, MediaKind, OutputFrame, Slot, SlotState};
+
+    use super::*;
+    use crate::element::SegmentInfo;
+    use crate::file::RecordingFile;
+    use crate::queue::CAPACITY;
+    use crate::{FileSummary, read_summary};
+
+    const GRANT: GrantId = GrantId {
+        slot: Slot::ALL[0],
+        nonce: 1,
+    };
+
+    /// Returns 10 ms of Opus.
+    fn build_frame(index: u32) -> OutputFrame {
+        OutputFrame {
+            grant: GRANT,
+            kind: MediaKind::Audio,
+            index: FrameIndex(index),
+            reference_distance: 0,
+            capture_time: LocalTime::from_micros(10_000 * i64::from(index)),
+            rtp_timestamp: 480 * index,
+            scene: Default::default(),
+            codec: Default::default(),
+            data: vec![0xf0, 0xff, 0xfe].into(),
+        }
+    }
+
+    /// Queues a whole turn, as during a stall, and then writes it. Returns the summaries in `directory`.
+    fn record_turn(directory: &Path, frame_count: u32) -> Vec<FileSummary> {
+        let (queue, speaker_name) = (Queue::default(), Arc::<str>::from("Namur"));
+        let push_payload = |index, payload| {
+            queue.push_message(Message {
+                output_time: build_frame(index).capture_time,
+                enqueue_time: Instant::now(),
+                payload,
+            })
+        };
+        let mut floor = FloorView::default();
+        floor.slots[0] = SlotState::Held(Holder {
+            grant: GRANT,
+            name: speaker_name.clone(),
+        });
+        push_payload(0, Payload::Views((floor, StateView::default()).into()));
+        for index in 0..frame_count {
+            let (speaker_name, frame) = (speaker_name.clone(), build_frame(index));
+            push_payload(
+                index,
+                Payload::Frame {
+                    speaker_name,
+                    frame,
+                },
+            );
+        }
+        push_payload(frame_count, Payload::Release(GRANT));
+        push_payload(frame_count, Payload::Views(Arc::default()));
+        queue.close_queue();
+        Writer::new(directory.into(), SharedStatus::default()).process_queue(&queue);
+        let entries = directory.read_dir().unwrap();
+        Vec::from_iter(entries.map(|entry| read_summary(&entry.unwrap().path()).unwrap()))
+    }
+
+    #[test]
+    fn speech_that_a_full_queue_dropped_before_the_release_is_an_outage() {
+        let directory = tempfile::tempdir().unwrap();
+        let summaries = record_turn(directory.path(), CAPACITY as u32 + 2000);
+        let outages_ms = summaries[0].outages_ms.iter();
+        let durations_s = outages_ms.map(|range| (range.end - range.start) / 1000);
+        assert_eq!(Vec::from_iter(durations_s), [20]);
+    }
+
+    #[test]
+    fn turn_continues_after_its_earlier_file_although_the_clock_is_days_off() {
+        let (now, offset) = (SystemTime::now(), Duration::from_secs(3 * 86_400));
+        for start_time in [now - offset, now + offset] {
+            let directory = tempfile::tempdir().unwrap();
+            let info = SegmentInfo {
+                speaker_name: "Namur",
+                turn_id: GRANT.nonce,
+                start_time,
+            };
+            let frames = [build_frame(0)];
+            let file =
+                RecordingFile::create(directory.path(), &info, LocalTime::default(), &frames);
+            file.unwrap().append_batch(&frames, Vec::new()).unwrap();
+            let summaries = record_turn(directory.path(), 100);
+            let delays = summaries
+                .iter()
+                .map(|summary| summary.start_time.duration_since(start_time));
+            let mut delays_s = Vec::from_iter(delays.map(|delay| delay.unwrap().as_secs()));
+            delays_s.sort_unstable();
+            assert_eq!(delays_s, [0, 5]);
+        }
     }
 }

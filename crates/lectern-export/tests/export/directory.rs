@@ -253,3 +253,37 @@ fn second_recording_of_a_turn_doubles_neither_its_voice_nor_its_camera() {
     // Two tiles would have their margins in the center.
     assert_eq!(video.read_color(15.0, (960, 540)), "lime");
 }
+
+#[test]
+fn second_recording_of_a_turn_is_aligned_although_its_clock_is_ahead() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut script = Script::default();
+    script.add_media(0, MediaKind::Audio, 0, &format_beeps(0, 8), "");
+    script.add_slide(0, 1, "red", "64x36");
+    script.add_slide(3000, 2, "lime", "64x36");
+    script.record_to(directory.path());
+    let mut seminar = find_only_seminar(directory.path());
+    let mut other_file = seminar.files[0].clone();
+    other_file.summary.start_time += Duration::from_secs(4);
+    seminar.files.push(other_file);
+    seminar.duration_ms += 4000;
+    let job = ExportJob::start(seminar, build_options(directory.path())).unwrap();
+    let report = job.wait_for_result().unwrap();
+    let chapter_times_s = Vec::from_iter(
+        report
+            .chapters
+            .iter()
+            .map(|chapter| chapter.start_ms / 1000),
+    );
+    assert_eq!((report.video_ms / 1000, chapter_times_s), (8, vec![0, 3]));
+}
+
+#[test]
+fn intact_copy_is_used_in_place_of_its_damaged_original() {
+    let (directory, mut bytes) = record_talk();
+    let copy_path = directory.path().join("talk from the backup.mkv");
+    fs::write(&copy_path, &bytes).unwrap();
+    bytes[8192..12_288].fill(0);
+    fs::write(directory.path().join("talk.mkv"), bytes).unwrap();
+    assert_eq!(find_only_seminar(directory.path()).files[0].path, copy_path);
+}

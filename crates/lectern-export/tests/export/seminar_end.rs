@@ -160,3 +160,21 @@ fn seminars_of_two_processes_stay_apart_even_if_the_clock_is_behind() {
         first.start_time + std::time::Duration::from_millis(first.duration_ms) < second.start_time
     );
 }
+
+#[test]
+fn seminar_continues_under_its_id_after_a_timer_but_not_after_a_users_end() {
+    for (is_commanded, expected_count) in [(false, 1), (true, 2)] {
+        let mut script = Script::default();
+        let name_seminar = |script: &mut Script, time_ms| {
+            script.change_views(time_ms, |_, state| state.seminar.id = Some(SeminarId(7)))
+        };
+        add_speech(&mut script, 0, 0, 7);
+        name_seminar(&mut script, 0);
+        script.end_turn(7000, 0);
+        report_end(&mut script, 8000, true, is_commanded);
+        report_end(&mut script, 15_000, false, false);
+        name_seminar(&mut script, 15_000);
+        add_speech(&mut script, 1, 15_000, 3);
+        assert_eq!(record_seminars(script).len(), expected_count);
+    }
+}

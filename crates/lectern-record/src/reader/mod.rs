@@ -15,7 +15,7 @@ use std::time::{Duration, SystemTime};
 use lectern_types::{MediaKind, SeminarId};
 
 use self::sectors::SectorReader;
-pub(crate) use self::start_time::find_overlap_end;
+pub(crate) use self::start_time::{find_distant_turn_end, find_overlap_end};
 use crate::bitstream::convert_from_stored_form;
 use crate::event::{Change, RecordedEvent};
 use crate::event_log::MIN_OUTAGE;
@@ -62,6 +62,8 @@ pub struct FileSummary {
     pub previous_seminar_end_time: Option<SystemTime>,
     /// The time at which its own seminar ended, if that ended the file.
     pub seminar_end_time: Option<SystemTime>,
+    /// The times of the ends in this file that a user commanded. Any other may be a timer's wrong guess.
+    pub commanded_end_times: Vec<SystemTime>,
 }
 
 /// The index of a file.
@@ -109,11 +111,19 @@ impl StoredFrame {
     /// Reads the Opus packet or the encoded picture from the file that was indexed.
     pub fn read_data(&self, file: &File) -> io::Result<Vec<u8>> {
         let mut data = vec![0; self.length as usize];
-        if file.read_exact_at(&mut data, self.offset).is_err() {
-            let mut reader = SectorReader(file);
-            reader.seek(SeekFrom::Start(self.offset))?;
-            reader.read_exact(&mut data)?;
-        }
+        file.read_exact_at(&mut data, self.offset)?;
+        self.convert_data(data)
+    }
+
+    /// Like [`Self::read_data`], with zeros in place of unreadable sectors. Tell the user about those.
+    pub fn read_damaged_data(&self, file: &File) -> io::Result<Vec<u8>> {
+        let (mut data, mut reader) = (vec![0; self.length as usize], SectorReader(file));
+        reader.seek(SeekFrom::Start(self.offset))?;
+        reader.read_exact(&mut data)?;
+        self.convert_data(data)
+    }
+
+    fn convert_data(&self, mut data: Vec<u8>) -> io::Result<Vec<u8>> {
         if self.kind != MediaKind::Audio {
             convert_from_stored_form(&mut data)
                 .ok_or_else(|| io::Error::other("the file has changed"))?;
@@ -187,6 +197,7 @@ pub fn read_summary(path: &Path) -> io::Result<FileSummary> {
         seminar_ids: Vec::new(),
         previous_seminar_end_time: None,
         seminar_end_time: None,
+        commanded_end_times: Vec::new(),
     };
     if header.turn_id.is_none() && !header.is_lost {
         summary.outages_ms = find_gaps(&file, &contents)?;
@@ -224,19 +235,24 @@ impl FileSummary {
                 self.is_cut_off = is_cut_off;
                 self.duration_ms = self.duration_ms.max(time_ms);
             }
-            Change::PreviousSeminarEnd { unix_time_ms } => {
-                self.previous_seminar_end_time = convert_unix_time(unix_time_ms)
-            }
-            Change::SeminarEnd { unix_time_ms } => {
-                self.seminar_end_time = convert_unix_time(unix_time_ms)
-            }
+            Change::PreviousSeminarEnd {
+                unix_time_ms,
+                is_commanded,
+            } => self.previous_seminar_end_time = self.add_end(unix_time_ms, is_commanded),
+            Change::SeminarEnd {
+                unix_time_ms,
+                is_commanded,
+            } => self.seminar_end_time = self.add_end(unix_time_ms, is_commanded),
             Change::Scene(_) | Change::Pointer(_) | Change::Focus(_) => {}
         }
     }
-}
 
-fn convert_unix_time(unix_time_ms: u64) -> Option<SystemTime> {
-    SystemTime::UNIX_EPOCH.checked_add(Duration::from_millis(unix_time_ms))
+    /// Notes an end of a seminar, and returns its time.
+    fn add_end(&mut self, unix_time_ms: u64, is_commanded: bool) -> Option<SystemTime> {
+        let time = SystemTime::UNIX_EPOCH.checked_add(Duration::from_millis(unix_time_ms));
+        (self.commanded_end_times).extend(time.filter(|_| is_commanded));
+        time
+    }
 }
 
 /// Returns the gaps in the audio and the camera during which no new slide arrived either.
@@ -264,7 +280,7 @@ fn has_screen_change(file: &File, frames: &[StoredFrame], gap: &Range<u64>) -> i
     let end_ms = (gap.end).saturating_sub((MAX_FRAME_AGE + MIN_OUTAGE).as_millis() as u64);
     let first_index = frames.partition_point(|frame| frame.time_ms < start_ms);
     let read_picture = |frame: &StoredFrame| {
-        let data = frame.read_data(file)?;
+        let data = frame.read_damaged_data(file)?;
         io::Result::Ok((!is_skip_frame(&data)).then_some(data))
     };
     let keyframe = frames[..first_index]

@@ -1,7 +1,7 @@
 //! The times in the names of files, which have a file's start only to the second.
 
 use std::fs::{File, Metadata};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use super::header::read_header;
@@ -11,26 +11,51 @@ const LAST_WRITE_DELAY: Duration = Duration::from_millis(250);
 const NAME_RESOLUTION: Duration = Duration::from_secs(1);
 /// The longest recording, and the most by which a clock is taken to be behind one.
 const MAX_OVERLAP: Duration = Duration::from_secs(24 * 3600);
+/// The files among which an earlier process has left the turns that are still on air.
+const RECENT_FILE_COUNT: usize = 16;
+
+/// Returns the files that have a time in their names, oldest first.
+fn list_files(directory: &Path) -> Vec<(SystemTime, PathBuf)> {
+    let entries = directory.read_dir().into_iter().flatten().flatten();
+    let paths = entries.map(|entry| entry.path());
+    let mut files = Vec::from_iter(paths.filter_map(|path| Some((parse_file_name(&path)?, path))));
+    files.sort();
+    files
+}
+
+/// Returns the end of the recording at `path`, and its turn ID.
+fn read_end(path: &Path) -> Option<(SystemTime, Option<u64>)> {
+    let file = path.is_file().then(|| File::open(path))?;
+    let header = file.and_then(read_header).ok()?;
+    let start_time = header.start_time.filter(|_| !header.is_damaged)?;
+    let duration = MAX_OVERLAP.min(Duration::from_millis(header.duration_ms));
+    Some((start_time + duration, header.turn_id))
+}
+
+/// Returns the end of an earlier recording of `turn_id`, if `time` is too far from it to be in that turn.
+pub(crate) fn find_distant_turn_end(
+    directory: &Path,
+    turn_id: u64,
+    time: SystemTime,
+) -> Option<SystemTime> {
+    let files = list_files(directory)
+        .into_iter()
+        .rev()
+        .take(RECENT_FILE_COUNT);
+    let (end_time, _) =
+        (files.filter_map(|(_, path)| read_end(&path))).find(|(_, id)| *id == Some(turn_id))?;
+    (time + MAX_OVERLAP < end_time || end_time + MAX_OVERLAP < time).then_some(end_time)
+}
 
 /// Returns the end of the recordings in `directory` that one starting at `time` could overlap.
 pub(crate) fn find_overlap_end(directory: &Path, time: SystemTime) -> Option<SystemTime> {
-    let paths = directory
-        .read_dir()
-        .ok()?
-        .flatten()
-        .map(|entry| entry.path());
-    let mut files = Vec::from_iter(paths.filter_map(|path| Some((parse_file_name(&path)?, path))));
-    files.sort();
     let mut end_time = time;
-    for (name_time, path) in files {
+    for (name_time, path) in list_files(directory) {
         if name_time + MAX_OVERLAP > time
             && name_time < end_time + MAX_OVERLAP
-            && path.is_file()
-            && let Ok(header) = File::open(path).and_then(read_header)
-            && let Some(start_time) = header.start_time.filter(|_| !header.is_damaged)
+            && let Some((file_end_time, _)) = read_end(&path)
         {
-            end_time = end_time
-                .max(start_time + MAX_OVERLAP.min(Duration::from_millis(header.duration_ms)));
+            end_time = end_time.max(file_end_time);
         }
     }
     (end_time > time).then_some(end_time)

@@ -1,0 +1,45 @@
+//! What a second writer needs in order to continue from the messages that the first has not taken.
+
+use std::sync::Arc;
+
+use lectern_types::{FloorView, MediaKind, OutputFrame, SlotState, StateView};
+
+use crate::queue::Payload;
+
+/// It exceeds the reference chains of four screens and four cameras.
+const MAX_FRAME_COUNT: usize = 8192;
+
+/// The newest views and the holders' reference chains. The station outputs each only once.
+#[derive(Default)]
+pub(crate) struct StreamContext {
+    pub views: Option<Arc<(FloorView, StateView)>>,
+    /// The pictures, with their speakers' names.
+    pub frames: Vec<(Arc<str>, OutputFrame)>,
+}
+
+impl StreamContext {
+    pub(crate) fn handle_payload(&mut self, payload: &Payload) {
+        match payload {
+            Payload::Views(views) => {
+                self.frames.retain(|(_, frame)| {
+                    let slot_state = &views.0.slots[frame.grant.slot.index()];
+                    matches!(slot_state, SlotState::Held(holder) if holder.grant == frame.grant)
+                });
+                self.views = Some(views.clone());
+            }
+            Payload::Frame {
+                speaker_name,
+                frame,
+            } if frame.kind != MediaKind::Audio => {
+                if frame.reference_distance == 0 {
+                    (self.frames)
+                        .retain(|(_, old)| (old.grant, old.kind) != (frame.grant, frame.kind));
+                }
+                if self.frames.len() < MAX_FRAME_COUNT {
+                    self.frames.push((speaker_name.clone(), frame.clone()));
+                }
+            }
+            _ => {}
+        }
+    }
+}
