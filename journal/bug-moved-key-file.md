@@ -8,4 +8,6 @@
 
 **Fix.** Alias files lead to the subdirectory from the name with each key, and from the name with the path as configured. The name alone would not do, because two networks on one host may use one name and one state directory. The aliases are written at the first start of this version, so move the key file only after that.
 
-**Test.** `state_outlasts_a_move_and_a_replacement_of_the_key_file_but_is_not_another_networks` fails on 0.4.0.
+A saved deck is outside that subdirectory and was still lost, so its position now lists the aliases too.
+
+**Test.** `state_outlasts_a_move_and_a_replacement_of_the_key_file_but_is_not_another_networks` and `deck_is_restored_after_a_move_of_the_key_file_but_not_in_another_network` fail on 0.4.0.

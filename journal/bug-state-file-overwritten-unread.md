@@ -15,3 +15,9 @@ A model that tested the fix pointed out that a backup restored under a running c
 Cost: one thread and one read a second for each of the two files, and a read before each write.
 
 **Test.** `state_of_a_disk_that_appears_after_the_start_is_merged` fails on 0.4.0. The unit tests of `state_file.rs` and `station_directory.rs` cover the overlap and a disk that leaves and returns.
+
+## The overlap returned with the file of mount points
+
+A model that tested these fixes lost the tallies again, with recordings on a disk of their own. The new file `mounts` is written at the start, and a write that finds the subdirectory locked takes the next number for good.
+An exiting process now puts a record lock on its subdirectory, and a successor waits for as long as it sees that, also past the 15 s. `mounts` is not written while the station waits for a lock, which covers a predecessor of 0.4.0.
+The test is `successor_takes_no_other_directory_while_its_predecessor_is_exiting`.

@@ -8,4 +8,4 @@
 
 **Fix.** The station has a withdrawal for students, which removes the question from the undo history and sends nothing but itself. A refusal reaches the student, whose entry then stays, and the response waits for both files.
 
-**Test.** `undo_restores_what_the_presenter_removed_and_nothing_that_a_student_withdrew`, `withdrawal_after_a_restart_sends_nothing_of_the_operator` and `end_of_the_seminar_closes_questions_on_the_disk_and_a_shutdown_drops_no_withdrawal`. The kill is a race with no test of its own; its reproduction passes.
+**Test.** `undo_restores_what_the_presenter_removed_and_nothing_that_a_student_withdrew`, `withdrawal_after_a_restart_sends_nothing_of_the_operator` and `end_of_the_seminar_closes_questions_on_the_disk_and_a_shutdown_drops_no_withdrawal`. For the kill, `withdrawal_is_not_confirmed_as_stored_before_the_station_has_stored_it` makes only the station's file fail.

@@ -79,6 +79,30 @@ fn end_of_the_seminar_closes_questions_on_the_disk_and_a_shutdown_drops_no_withd
 }
 
 #[test]
+fn withdrawal_is_not_confirmed_as_stored_before_the_station_has_stored_it() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let address = network.allocate_address();
+    let station = start_classroom(&mut network, address);
+    let (_, question) = send_as_student(address, "POST", "/api/questions", json!({"text": "Why?"}));
+    let id = &question["id"];
+    station.send_command("POST", &format!("/api/classroom/questions/{id}"), json!({}));
+    // The classroom's own file stays writable, and the one that would send the question does not.
+    let blocking_path = find_records_path(&network).with_file_name("seminar.new");
+    wait_until("no write is running", TIMEOUT, || {
+        fs::create_dir(&blocking_path).ok()
+    });
+    assert_eq!(
+        send_as_student(
+            address,
+            "DELETE",
+            &format!("/api/questions/{id}"),
+            json!({})
+        ),
+        (200, json!({"is_stored": false}))
+    );
+}
+
+#[test]
 fn start_a_day_after_the_last_write_deletes_the_students_data() {
     let mut network = TestNetwork::start(Profile::Clear, 1);
     let address = network.allocate_address();

@@ -46,6 +46,15 @@ fn log_level_is_a_key_that_the_command_line_overrides() {
 }
 
 #[test]
+fn key_in_both_spellings_keeps_the_value_of_earlier_releases_and_names_the_ignored_line() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let entries = "playout_delay_ms = 700\nplayout-delay-ms = 800";
+    let station = start_station(&mut network, entries, "");
+    assert_eq!(station.get_state().own.playout_delay_ms, 700);
+    station.wait_for_log("ignoring line 8 of the configuration file, because line 7");
+}
+
+#[test]
 fn playout_delay_over_1000_ms_is_refused_and_a_stored_one_is_reduced() {
     let mut network = TestNetwork::start(Profile::Clear, 1);
     assert_refusal(&network, "station", "--playout-delay-ms 1001", "50..=1000");

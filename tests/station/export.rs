@@ -9,6 +9,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use lectern_trace::scenario::Profile;
+use lectern_types::MediaKind;
 use serde_json::{Value, json};
 
 use crate::network::{TIMEOUT, TOKEN, TestNetwork, TestStation, run_to_success};
@@ -275,4 +276,74 @@ fn recording_and_files_directory_of_0_4_0_open_whole() {
     );
     let text = station.client.get_text("/api/files/received/notes.txt");
     assert_eq!(text.unwrap(), "Read chapter 4.");
+}
+
+#[test]
+fn video_is_synchronized_before_it_is_named_and_its_directory_afterwards() {
+    let network = TestNetwork::start(Profile::Clear, 2);
+    let directory = network.get_path("").canonicalize().unwrap();
+    let mut command = create_export_command(&directory, "--output a.mp4");
+    let shim = network.build_shim(include_str!("sync_log_shim.c"));
+    command.env("LD_PRELOAD", shim);
+    run_to_success(command.arg(get_fixture_path("../0.4.0/recordings")));
+    let log = fs::read_to_string(directory.join("syncs")).unwrap();
+    let expected_end = format!(".mp4 missing\n{} exists\n", directory.display());
+    assert!(log.ends_with(&expected_end), "{log}");
+}
+
+#[test]
+fn reader_finds_every_frame_that_ffprobe_finds_in_the_recordings_of_each_release() {
+    for release in ["0.2.0", "0.3.0", "0.4.0"] {
+        for entry in fs::read_dir(get_fixture_path(&format!("../{release}/recordings"))).unwrap() {
+            let path = entry.unwrap().path();
+            let contents = lectern_record::read_contents(fs::File::open(&path).unwrap()).unwrap();
+            let mut command = Command::new("ffprobe");
+            command.args("-v error -show_entries packet=size -of csv".split(' '));
+            let packet_count = run_to_success(command.arg(&path)).matches("packet").count();
+            let frame_count = contents.frames.iter().map(Vec::len).sum();
+            assert_eq!(
+                (
+                    frame_count,
+                    contents.damaged_byte_count,
+                    contents.missing_end_ms
+                ),
+                (packet_count, 0, None),
+                "{path:?}"
+            );
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the changed frame is not reported")]
+fn known_issue_changed_byte_in_a_recording_of_0_4_0_is_not_reported() {
+    let path = get_fixture_path("../0.4.0/recordings/2027-01-10T01-27-19Z_station0.mkv");
+    let read_contents = |path| lectern_record::read_contents(fs::File::open(path).unwrap());
+    let frame = read_contents(&path).unwrap().frames[MediaKind::Audio as usize][50];
+    let packet = frame.read_data(&fs::File::open(&path).unwrap()).unwrap();
+    let mut bytes = fs::read(&path).unwrap();
+    let offset = bytes.windows(packet.len()).position(|data| data == packet);
+    bytes[offset.unwrap() + packet.len() / 2] ^= 1;
+    let directory = tempfile::tempdir().unwrap();
+    let changed_path = directory.path().join("changed.mkv");
+    fs::write(&changed_path, bytes).unwrap();
+    let damaged_byte_count = read_contents(&changed_path).unwrap().damaged_byte_count;
+    assert!(damaged_byte_count > 0, "the changed frame is not reported");
+}
+
+#[test]
+fn read_error_after_the_indexing_is_a_warning() {
+    let mut network = TestNetwork::start(Profile::Clear, 2);
+    let mut speaker = network.start_station(0, "--audio-input generated --record recordings");
+    speaker.acquire_floor();
+    speaker.wait_for_log("started a recording");
+    assert!(speaker.process.terminate(TIMEOUT).unwrap().success());
+    let mut command = create_export_command(&network.get_path(""), "recordings --output a.mp4");
+    let shim = network.build_shim(include_str!("read_error_shim.c"));
+    let output = command.env("LD_PRELOAD", shim).output().unwrap();
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        output.status.success() && message.contains("lacks parts"),
+        "{output:?}"
+    );
 }

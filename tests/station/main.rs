@@ -20,6 +20,7 @@ mod network;
 mod operation;
 mod players;
 mod recording;
+mod request_limits;
 mod resumption;
 mod rtp_streams;
 mod stored_state;

@@ -6,6 +6,7 @@ use std::{env, fs, thread};
 
 use lectern_station::ProblemKind;
 use lectern_trace::scenario::Profile;
+use serde_json::json;
 
 use crate::network::{TIMEOUT, TestNetwork, run_to_success};
 use crate::support::{reserve_cores, wait_until};
@@ -23,16 +24,93 @@ fn count_recordings(directory: &Path) -> usize {
         .count()
 }
 
+/// Runs the calling test in a mount namespace, and returns `true`, unless it is in that namespace.
+fn rerun_in_mount_namespace() -> bool {
+    if env::var_os(NAMESPACE_VARIABLE).is_some() {
+        return false;
+    }
+    let _cores = reserve_cores(1);
+    let mut command = Command::new("unshare");
+    command
+        .args(["--map-root-user", "--mount"])
+        .arg(env::current_exe().unwrap());
+    command.args(["--exact", "--nocapture", thread::current().name().unwrap()]);
+    assert!(run_to_success(command.env(NAMESPACE_VARIABLE, "1")).contains(" 1 passed"));
+    true
+}
+
+#[test]
+fn disk_of_fstab_is_reported_although_it_was_never_mounted() {
+    if rerun_in_mount_namespace() {
+        return;
+    }
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    configure_missing_disk(&network);
+    let station = network.start_station(1, OPTIONS);
+    let kinds = [ProblemKind::Recording, ProblemKind::Files];
+    for kind in kinds {
+        let problem = station.wait_for_problem(kind);
+        assert!(problem.contains("no disk is mounted"), "{problem}");
+    }
+    run_to_success(&mut network.create_command("mount -n -t tmpfs none srv"));
+    wait_until("the problems have ended", TIMEOUT, || {
+        (kinds
+            .iter()
+            .all(|&kind| station.find_problem(kind).is_none()))
+        .then_some(())
+    });
+    drop(station);
+    run_to_success(&mut network.create_command("umount -nl srv /etc/fstab"));
+}
+
+/// Lists `srv` in `/etc/fstab`, and leaves it unmounted.
+fn configure_missing_disk(network: &TestNetwork) {
+    let mount_point = network.get_path("").canonicalize().unwrap().join("srv");
+    let entry = format!("LABEL=seminars {} ext4 nofail 0 2\n", mount_point.display());
+    fs::write(network.get_path("fstab"), entry).unwrap();
+    for command_line in ["mkdir srv", "mount -n --bind fstab /etc/fstab"] {
+        run_to_success(&mut network.create_command(command_line));
+    }
+}
+
+#[test]
+fn exit_just_after_a_mount_moves_the_hidden_files_that_fit_the_quota_and_the_disk() {
+    if rerun_in_mount_namespace() {
+        return;
+    }
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    configure_missing_disk(&network);
+    let markers = network.get_path("srv/files/.lectern/received");
+    fs::create_dir_all(&markers).unwrap();
+    for (name, size_kib) in [("a", 8100), ("b", 6000), ("c", 1), ("d", 2250)] {
+        fs::write(markers.join(name), "").unwrap();
+        let path = network.get_path("srv/files").join(name);
+        fs::write(path, vec![0; size_kib << 10]).unwrap();
+    }
+    let options = format!("{OPTIONS} --audio-input generated --files-quota-mib 8");
+    let mut station = network.start_station(1, &options);
+    station.acquire_floor();
+    station.wait_for_problem(ProblemKind::Recording);
+    station.wait_for_log("started a recording");
+    station.send_command("DELETE", "/api/floor", json!({}));
+    // The file "a" fits the quota but not the disk, and "d" exceeds the quota beside "b".
+    run_to_success(&mut network.create_command("mount -n -t tmpfs -o size=8400k none srv"));
+    assert!(station.process.terminate(TIMEOUT).unwrap().success());
+    let list_files = || run_to_success(&mut network.create_command("ls srv/files"));
+    let recordings = network.get_path("srv/recordings");
+    assert_eq!(list_files(), "b\nc\n");
+    assert_ne!(count_recordings(&recordings), 0);
+    run_to_success(&mut network.create_command("umount -nl srv /etc/fstab"));
+    assert_eq!(
+        (&*list_files(), count_recordings(&recordings)),
+        ("a\nd\n", 0)
+    );
+}
+
 #[test]
 fn missing_disk_is_reported_and_gets_what_was_stored_under_its_mount_point() {
-    if env::var_os(NAMESPACE_VARIABLE).is_none() {
-        let _cores = reserve_cores(1);
-        let mut command = Command::new("unshare");
-        command
-            .args(["--map-root-user", "--mount"])
-            .arg(env::current_exe().unwrap());
-        command.args(["--exact", "--nocapture", thread::current().name().unwrap()]);
-        return assert!(run_to_success(command.env(NAMESPACE_VARIABLE, "1")).contains(" 1 passed"));
+    if rerun_in_mount_namespace() {
+        return;
     }
     let mut network = TestNetwork::start(Profile::Clear, 1);
     for command_line in [

@@ -5,14 +5,15 @@ use std::path::PathBuf;
 use std::thread::sleep;
 use std::time::Duration;
 
+use lectern_record::FileContents;
 use lectern_station::ProblemKind;
 use lectern_trace::scenario::{Link, Profile};
-use lectern_types::MediaKind;
+use lectern_types::{MediaKind, Slot};
 use serde_json::{Value, json};
 
 use crate::media::{RtpProbe, RtpSource, encode_clip, read_time};
 use crate::network::{TIMEOUT, TestNetwork, TestStation, run_to_success};
-use crate::support::{Signal, wait_until};
+use crate::support::{Signal, create_command, wait_until};
 
 const DISK_FAULT_SHIM: &str = include_str!("disk_fault_shim.c");
 
@@ -341,11 +342,57 @@ fn recording_has_the_end_of_a_turn_at_every_playout_delay_and_at_the_speaker() {
     }
 }
 
-fn count_audio_frames(network: &TestNetwork, directory_name: &str) -> usize {
+pub fn read_recordings(network: &TestNetwork, directory_name: &str) -> Vec<FileContents> {
     let entries = fs::read_dir(network.get_path(directory_name)).unwrap();
     let files = entries.map(|entry| fs::File::open(entry.unwrap().path()).unwrap());
-    let contents = files.map(|file| lectern_record::read_contents(file).unwrap());
-    (contents.map(|contents| contents.frames[MediaKind::Audio as usize].len())).sum()
+    Vec::from_iter(files.map(|file| lectern_record::read_contents(file).unwrap()))
+}
+
+fn count_frames(network: &TestNetwork, directory_name: &str, kind: MediaKind) -> usize {
+    let recordings = read_recordings(network, directory_name).into_iter();
+    (recordings.map(|contents| contents.frames[kind as usize].len())).sum()
+}
+
+fn count_audio_frames(network: &TestNetwork, directory_name: &str) -> usize {
+    count_frames(network, directory_name, MediaKind::Audio)
+}
+
+#[test]
+fn recording_has_every_played_frame_through_a_hand_over_and_the_speakers_sigterm() {
+    let mut network = TestNetwork::start(Profile::Clear, 2);
+    let clip = encode_clip(&network, "testsrc2=s=320x240:r=30:d=1", "-g 10 -bf 0");
+    let input = network.allocate_address();
+    let options = format!("--audio-input generated --video-input rtp://{input}");
+    let mut lecturer = network.start_station(0, &options);
+    let _source = RtpSource::start(input, 1, clip.into_iter().cycle());
+    // The successor plays and records its own turn too.
+    let options = format!(
+        "--audio-input generated --playout-delay-ms 700 --record recordings --rtp-output {}",
+        network.rtp_output
+    );
+    let mut successor = network.start_station(1, &options);
+    let (start_time, kinds) = (read_time(), [MediaKind::Audio, MediaKind::Video]);
+    let probes = kinds.map(|kind| Slot::ALL.map(|slot| network.start_probe(slot, kind)));
+    let slot = lecturer.acquire_floor().slot;
+    lecturer.send_command("POST", "/api/presenter", json!({}));
+    let next_slot = successor.acquire_floor().slot;
+    wait_until("the lecturer presents", TIMEOUT, || {
+        (lecturer.find_grant("station-1")).and(lecturer.get_state().presenter)
+    });
+    let body = json!({"to_slot": next_slot.index()});
+    lecturer.send_command("DELETE", "/api/presenter", body);
+    probes[1][slot.index()].wait_for_frames(start_time, 30);
+    assert!(lecturer.process.terminate(TIMEOUT).unwrap().success());
+    probes[0][next_slot.index()].wait_for_frames(read_time(), 100);
+    assert!(successor.process.terminate(TIMEOUT).unwrap().success());
+    for (kind, probes) in kinds.into_iter().zip(probes) {
+        let counts = probes.map(|probe| probe.get_frames_since(start_time).len());
+        let recorded_count = count_frames(&network, "recordings", kind);
+        assert!(
+            recorded_count >= counts.iter().sum(),
+            "{kind:?}: {recorded_count} of {counts:?}"
+        );
+    }
 }
 
 #[test]
@@ -373,6 +420,45 @@ fn stalled_disk_does_not_block_the_exit() {
     fs::write(network.get_path("stalled"), "").unwrap();
     assert_eq!(recorder.process.terminate(TIMEOUT).unwrap().code(), Some(2));
     assert!(recorder.read_log().contains("are not recorded"));
+}
+
+#[test]
+fn frames_that_a_stalled_disk_refused_at_the_exit_reach_it_at_the_next_start() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let sender = network.start_station(0, "--audio-input generated --screen-input generated");
+    let settings = json!({"size": "640x360", "screen": "static"});
+    sender.send_command("PUT", "/api/screen", settings);
+    let options = "--record disk/recordings --state-directory state";
+    let (mut command, console) = network.create_station_command(1, options);
+    let shim = network.build_shim(include_str!("stalled_directory_shim.c"));
+    command.env("LD_PRELOAD", shim);
+    let mut recorder = TestStation::start(command, console, &network.get_path("1.log"));
+    sender.acquire_floor();
+    wait_until("a recording is written", TIMEOUT, || {
+        (read_metric(&recorder, "recording_written_bytes_total") > 0.0).then_some(())
+    });
+    fs::write(network.get_path("stalled"), "").unwrap();
+    let played_count = wait_until("frames wait for the disk", TIMEOUT, || {
+        (read_metric(&recorder, "recording_backlog_seconds") > 4.0)
+            .then(|| recorder.get_state().audio_loss.played_frame_count)
+    });
+    assert_eq!(recorder.process.terminate(TIMEOUT).unwrap().code(), Some(2));
+    drop(sender);
+
+    fs::remove_file(network.get_path("stalled")).unwrap();
+    network.start_station(1, options).wait_for_log("copied");
+    let recorded_count = count_audio_frames(&network, "disk/recordings");
+    // The writer keeps the frames of the operation that stalled, as a kill would.
+    assert!(
+        recorded_count + 200 >= played_count as usize,
+        "{recorded_count} of {played_count}"
+    );
+    for contents in read_recordings(&network, "disk/recordings") {
+        assert!(!contents.frames[MediaKind::Screen as usize].is_empty());
+    }
+    let mut command = create_command("export");
+    command.arg(network.get_path("disk/recordings"));
+    assert_eq!(run_to_success(command.arg("--list")).lines().count(), 1);
 }
 
 #[test]

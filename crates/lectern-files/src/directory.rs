@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use lectern_wire::file::FileDescriptor;
+use ring::digest::SHA256_OUTPUT_LEN;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
@@ -70,8 +71,8 @@ pub(crate) struct FilesDirectory {
     pub handle: File,
     /// The number of times that `handle` has been replaced.
     pub generation: u64,
-    /// The number of those times at which a mount hid the directory.
-    pub mount_count: u64,
+    /// The hashes of the received files that a mount has hidden, until the store takes them.
+    pub hidden_hashes: Vec<[u8; SHA256_OUTPUT_LEN]>,
     /// The received files, newest first.
     pub files: Arc<[ReceivedFile]>,
     /// The size of the files that have a marker, and are not in `files` until they are hashed again.
@@ -85,7 +86,7 @@ impl FilesDirectory {
             path: std::path::absolute(path)?,
             handle: lock_directory(path)?,
             generation: 0,
-            mount_count: 0,
+            hidden_hashes: Vec::new(),
             files: Arc::default(),
             unverified_bytes: 0,
             hashes: HashQueue::default(),
@@ -104,8 +105,11 @@ impl FilesDirectory {
     pub fn follow_path(&mut self) -> io::Result<()> {
         if !is_same_file(&self.path, &self.handle) {
             let is_hidden = is_hidden_by_mount(&self.path, &self.handle);
-            self.handle = lock_directory(&self.path)?;
-            self.mount_count += u64::from(is_hidden);
+            let old_handle = std::mem::replace(&mut self.handle, lock_directory(&self.path)?);
+            let old_path = get_descriptor_path(&old_handle);
+            let files = self.files.iter();
+            let hidden_files = files.filter(|file| is_hidden && old_path.join(&file.name).exists());
+            (self.hidden_hashes).extend(hidden_files.map(|file| file.marker.hash));
             self.generation += 1;
             // A file of the same name in this directory has its own marker.
             self.files = Arc::default();
@@ -203,6 +207,11 @@ impl FilesDirectory {
         // On a full disk the file is still served, and is hashed again after a restart.
         _ = self.write_marker(name, &marker);
         Some(marker)
+    }
+
+    /// Returns whether a received file of any name has the content of `descriptor`.
+    pub fn has_content(&self, descriptor: &FileDescriptor) -> bool {
+        (self.files.iter()).any(|file| file.marker.hash == descriptor.hash)
     }
 
     /// Returns whether this transfer has been stored, even if its user has removed the file since.
@@ -321,9 +330,13 @@ impl Drop for FilesDirectory {
     }
 }
 
+fn get_descriptor_path(file: &File) -> PathBuf {
+    format!("/proc/self/fd/{}", file.as_raw_fd()).into()
+}
+
 /// Returns whether the open `directory`, which `path` no longer names, was neither moved nor removed.
 fn is_hidden_by_mount(path: &Path, directory: &File) -> bool {
-    let link = format!("/proc/self/fd/{}", directory.as_raw_fd());
+    let link = get_descriptor_path(directory);
     let real_path = fs::create_dir_all(path).and_then(|()| path.canonicalize());
     matches!((fs::read_link(link), real_path), (Ok(own_path), Ok(path)) if own_path == path)
 }

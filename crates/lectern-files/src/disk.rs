@@ -11,7 +11,7 @@ use anyhow::{Result, ensure};
 const MAX_RESERVED_BYTES: u64 = 256 << 20;
 
 /// Fails unless the disk of `file` has `required_bytes` free beyond its reserve.
-pub(crate) fn check_free_space(file: &File, required_bytes: u64) -> Result<()> {
+pub fn check_free_space(file: &File, required_bytes: u64) -> Result<()> {
     let stats = rustix::fs::fstatvfs(file)?;
     let reserved_bytes = (stats.f_blocks * stats.f_frsize / 20).min(MAX_RESERVED_BYTES);
     let free_bytes = (stats.f_bavail * stats.f_frsize).saturating_sub(reserved_bytes);

@@ -13,5 +13,6 @@ mod spool;
 mod store;
 
 pub use directory::{MARKER_DIRECTORY, ReceivedFile, iter_names};
+pub use disk::check_free_space;
 pub use spool::{Spool, SpoolWriter};
 pub use store::{DEFAULT_QUOTA_BYTES, FileStore, IncomingFile, IncomingState, StoreView};

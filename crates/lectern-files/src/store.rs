@@ -209,8 +209,6 @@ pub struct FileStore {
     maintenance_time: Option<LocalTime>,
     /// The generation of the directory whose incomplete files have all been loaded.
     loaded_generation: Option<u64>,
-    /// The directory's mount count for which the entries have their `stored_nonces`.
-    mount_count: u64,
     directory_error: Option<String>,
 }
 
@@ -224,7 +222,6 @@ impl FileStore {
             early_symbols: VecDeque::new(),
             maintenance_time: None,
             loaded_generation: None,
-            mount_count: 0,
             directory_error: None,
         })
     }
@@ -232,7 +229,7 @@ impl FileStore {
     /// Stores the `bodies` of file packets, and decodes at most one block of each file. Call it at
     /// least once a second, and again without delay if it returns `true`.
     pub fn run_step(&mut self, now: LocalTime, bodies: impl IntoIterator<Item = Vec<u8>>) -> bool {
-        let generation = self.directory.generation;
+        let (generation, old_files) = (self.directory.generation, self.directory.files.clone());
         // The maintenance reports an error.
         _ = self.directory.follow_path();
         if self.directory.generation != generation
@@ -242,9 +239,9 @@ impl FileStore {
             self.directory_error = result.err().map(|error| format!("{error:#}"));
         }
         // A file that was stored under the mount point is not on the mounted disk.
-        if std::mem::replace(&mut self.mount_count, self.directory.mount_count) != self.mount_count
-        {
-            for entry in self.entries.values_mut() {
+        let hidden_hashes = std::mem::take(&mut self.directory.hidden_hashes);
+        for entry in self.entries.values_mut() {
+            if hidden_hashes.contains(&entry.descriptor.hash) {
                 entry.stored_nonces.clear();
             }
         }
@@ -264,7 +261,7 @@ impl FileStore {
             // The maintenance reports an error.
             _ = self.directory.scan_files();
         }
-        let (mut has_advanced, old_files) = (false, self.directory.files.clone());
+        let mut has_advanced = false;
         for entry in self.entries.values_mut() {
             if entry.is_copy_pending {
                 let result = entry.adopt_copy(&mut self.directory);
@@ -289,14 +286,10 @@ impl FileStore {
         }
     }
 
-    /// Ends each incomplete file that has been stored from symbols of another size.
+    /// Ends each incomplete file that has been stored from symbols of another size, or copied to the directory.
     fn discard_superseded_symbols(&mut self) {
-        let entries = self.entries.values();
-        let stored_entries =
-            entries.filter(|entry| entry.partial.is_none() && !entry.stored_nonces.is_empty());
-        let stored_hashes = Vec::from_iter(stored_entries.map(|entry| entry.descriptor.hash));
         for entry in self.entries.values_mut() {
-            if entry.partial.is_some() && stored_hashes.contains(&entry.descriptor.hash) {
+            if entry.partial.is_some() && self.directory.has_content(&entry.descriptor) {
                 // After an error the file is still completed from its own symbols.
                 _ = entry.adopt_copy(&mut self.directory);
             }

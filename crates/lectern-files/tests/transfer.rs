@@ -654,6 +654,32 @@ fn file_that_a_mount_hides_is_stored_again() {
 }
 
 #[test]
+fn file_that_a_mount_hides_is_not_incomplete_once_moved_and_a_deleted_one_stays_deleted() {
+    run_in_mount_namespace(|| {
+        let mut receiver = Receiver::new(QUOTA_BYTES);
+        let content = generate_content(SIZE_BYTES, 1);
+        receiver.receive_file("deleted.bin", b"notes", 1);
+        receiver.receive_file("moved.bin", &content, 1);
+        fs::remove_file(receiver.get_path("deleted.bin")).unwrap();
+        let marker_path = receiver.get_path(".lectern/received/moved.bin");
+        let marker = fs::read(&marker_path).unwrap();
+        run_mount_command("mount -n -t tmpfs none", &[receiver.directory.path()]);
+        receiver.receive_file("deleted.bin", b"notes", 1);
+        assert_eq!(receiver.list_visible_names(), [""; 0]);
+
+        receiver.receive_packets(&mut create_spool("moved.bin", &content, 1), 10);
+        fs::write(receiver.get_path("moved.bin"), &content).unwrap();
+        fs::write(marker_path, marker).unwrap();
+        receiver.now += Duration::from_secs(10);
+        let view = receiver.deliver_packets(Vec::new());
+        assert_eq!(
+            (view.incoming, view.used_bytes),
+            (vec![], SIZE_BYTES as u64)
+        );
+    });
+}
+
+#[test]
 fn file_that_just_fits_beside_the_reserve_of_its_disk_is_stored() {
     const FILE_BYTES: usize = 20 * SIZE_BYTES;
     run_in_mount_namespace(|| {

@@ -15,7 +15,7 @@ use crate::deck::DeckService;
 use crate::disk::run_with_timeout;
 use crate::driver::build_driver;
 use crate::files::{FileService, start_receiving};
-use crate::mounts::start_watching;
+use crate::mounts::{MountWatcher, finish_recording, start_watching};
 use crate::shared::Shared;
 use crate::watchdog::start_watchdog;
 use crate::{Extensions, ProblemKind, StationHandle, StationOptions};
@@ -31,6 +31,7 @@ const KEY_READ_TIMEOUT: Duration = Duration::from_secs(5);
 pub struct Daemon {
     shared: Arc<Shared>,
     key_file: PathBuf,
+    mount_watcher: MountWatcher,
     protocol_thread: Option<JoinHandle<Result<()>>>,
 }
 
@@ -44,9 +45,10 @@ impl Daemon {
         let protocol_thread = thread::Builder::new()
             .name("protocol".into())
             .spawn(move || thread_shared.run_protocol_loop())?;
-        let daemon = Self {
+        let mut daemon = Self {
             shared,
             key_file: options.key_file.clone().unwrap_or_default(),
+            mount_watcher: MountWatcher::default(),
             protocol_thread: Some(protocol_thread),
         };
         daemon.shared.restore_deck().map_err(|error| {
@@ -57,7 +59,8 @@ impl Daemon {
         })?;
         start_receiving(&daemon.shared)
             .map_err(|error| options.locate_error(&["files_directory"], error))?;
-        start_watching(&daemon.shared, options).context("cannot watch the mounted disks")?;
+        daemon.mount_watcher =
+            start_watching(&daemon.shared, options).context("cannot watch the mounted disks")?;
         if daemon.shared.info.can_transmit {
             daemon.get_handle().restore_transfers();
         }
@@ -135,6 +138,7 @@ impl Daemon {
 
     /// Fails if the recording could not be completed.
     fn stop_driver(&self) -> Result<()> {
+        self.shared.state_directory.announce_exit();
         self.shared.access_driver(|driver| {
             driver.is_stopping = true;
             driver.station.mark_release_unattended();
@@ -154,11 +158,13 @@ impl Daemon {
             (driver.event_sink.take(), driver.take_recorder())
         });
         // This waits for the disk, so it happens outside the lock.
-        let result = feed.map_or(Ok(()), |mut feed| feed.recorder.finish_recording());
+        let state_directory = &self.shared.state_directory;
+        let result = feed.map_or(Ok(()), |mut feed| {
+            finish_recording(&mut feed.recorder, state_directory)
+        });
         drop(event_sink);
-        let state_directory = self.shared.lock_driver().state_directory.clone();
         state_directory.get_monitor().wait_for_operations();
-        Ok(result?)
+        result.and(self.mount_watcher.finish_moves())
     }
 
     fn is_uplink_active(&self) -> bool {

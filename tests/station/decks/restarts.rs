@@ -9,8 +9,8 @@ use lectern_trace::scenario::Profile;
 use serde_json::json;
 
 use super::{DeckStation, create_blank_deck};
-use crate::network::{TIMEOUT, TestNetwork};
-use crate::support::wait_until;
+use crate::network::{TIMEOUT, TestNetwork, run_to_success};
+use crate::support::{create_command, wait_until};
 
 /// Leaves an uploaded deck at page 2 in the state directory, and returns the deck's directory.
 fn save_deck(network: &mut TestNetwork) -> PathBuf {
@@ -31,6 +31,23 @@ fn deck_is_restored_from_a_state_directory_that_has_moved() {
     let (command, console) = network.create_station_command(0, "--state-directory moved");
     let station = DeckStation::from_command(&network, 0, command, console);
     assert_eq!(station.get_deck().page, 2);
+}
+
+#[test]
+fn deck_is_restored_after_a_move_of_the_key_file_but_not_in_another_network() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    save_deck(&mut network);
+    fs::rename(
+        network.get_path("network.key"),
+        network.get_path("moved.key"),
+    )
+    .unwrap();
+    run_to_success(create_command("keygen").arg(network.get_path("other.key")));
+    for (name, expected_page) in [("other", None), ("moved", Some(2))] {
+        let station = DeckStation::start(&mut network, 0, &format!("--key-file {name}.key"));
+        let page = station.get_state().deck.map(|deck| deck.page);
+        assert_eq!(page, expected_page, "{name}");
+    }
 }
 
 #[test]

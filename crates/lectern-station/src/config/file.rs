@@ -128,9 +128,11 @@ fn parse_config(text: &str) -> Result<StationOptions> {
         let line_number = text[..key.span().start].split('\n').count();
         apply_entry(&mut options, key.get_ref(), value)
             .with_context(|| describe_key(line_number, key.get_ref()))?;
-        options
-            .line_numbers
-            .insert(key.get_ref().replace('-', "_"), line_number);
+        // Earlier releases accepted both spellings of a key in one file, so such a file still opens.
+        let key = key.get_ref().replace('-', "_");
+        if let Some(ignored_number) = options.line_numbers.insert(key, line_number) {
+            (options.overridden_line_numbers).push((ignored_number, line_number));
+        }
     }
     Ok(options)
 }

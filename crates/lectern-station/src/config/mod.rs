@@ -157,4 +157,8 @@ pub struct StationOptions {
     /// The configuration file's playout delay, if the longest permitted one has replaced it.
     #[arg(skip)]
     pub replaced_playout_delay_ms: Option<u64>,
+
+    /// Pairs of the configuration file's lines that spell one key differently: the ignored one, and the one that overrides it.
+    #[arg(skip)]
+    pub overridden_line_numbers: Vec<(usize, usize)>,
 }

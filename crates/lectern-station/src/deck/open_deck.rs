@@ -138,6 +138,7 @@ impl OpenDeck {
                 .insert(directory)
                 .save_position(SavedPosition {
                     station: state.get_station_id().into(),
+                    aliases: state.list_aliases(),
                     path: spec.path.clone(),
                     name: spec.name.clone(),
                     page_index: self.page_index,

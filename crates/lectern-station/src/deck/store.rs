@@ -40,6 +40,9 @@ struct PositionFile<P> {
 pub(super) struct SavedPosition {
     /// See [`StateDirectory::get_station_id`].
     pub station: String,
+    /// See [`StateDirectory::list_aliases`].
+    #[serde(default)]
+    pub aliases: Vec<String>,
     pub path: PathBuf,
     pub name: String,
     pub page_index: usize,
@@ -51,12 +54,16 @@ pub(super) struct SavedPosition {
 /// Returns this station's newest saved deck that no running station uses, and discards those that
 /// it has replaced. It waits for the disk.
 pub(super) fn find_saved_deck(state: &StateDirectory) -> Option<(DeckDirectory, SavedPosition)> {
+    let aliases = state.list_aliases();
+    let is_own = |position: &SavedPosition| {
+        position.station == state.get_station_id()
+            || (position.aliases.iter()).any(|alias| aliases.contains(alias))
+    };
     let mut decks = list_recent_directories(state)
         .into_iter()
         .filter_map(|path| {
             let position = read_position_file(&path).map(|file| file.position);
-            let mut position =
-                position.filter(|position| position.station == state.get_station_id())?;
+            let mut position = position.filter(is_own)?;
             let lock = lock_directory(&path).ok()??;
             if position.is_uploaded {
                 // The state directory may have moved since the position was saved.

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use lectern_wire::KeyRing;
 
-use super::DiskMonitor;
 use super::station_directory::{StationDirectory, hash_text};
+use super::{DiskMonitor, spawn_disk_thread};
 use crate::{ProblemKind, StationError, StationOptions, lock_mutex};
 
 /// An upload is refused if the disk takes longer to start it.
@@ -78,6 +78,11 @@ impl StateDirectory {
         &self.0.station_id
     }
 
+    /// Returns hashes of which any one identifies this station, even if its ID has changed.
+    pub fn list_aliases(&self) -> Vec<String> {
+        lock_mutex(&self.0.aliases).clone()
+    }
+
     pub fn get_monitor(&self) -> &DiskMonitor {
         &self.0.monitor
     }
@@ -103,14 +108,20 @@ impl StateDirectory {
         }
     }
 
+    /// See [`StationDirectory::announce_exit`]. It does not wait for the disk.
+    pub fn announce_exit(&self) {
+        let inner = self.0.clone();
+        _ = spawn_disk_thread(move || lock_mutex(&inner.station_directory).announce_exit());
+    }
+
     /// See [`StationDirectory::is_waiting_for_lock`]. It waits for the disk.
-    pub(super) fn is_waiting_for_lock(&self) -> bool {
+    pub fn is_waiting_for_lock(&self) -> bool {
         lock_mutex(&self.0.station_directory).is_waiting_for_lock()
     }
 
     /// See [`StationDirectory::lock_path`].
-    pub(super) fn lock_station_directory(&self, may_create: bool) -> io::Result<PathBuf> {
-        let aliases = lock_mutex(&self.0.aliases).clone();
+    pub fn lock_station_directory(&self, may_create: bool) -> io::Result<PathBuf> {
+        let aliases = self.list_aliases();
         lock_mutex(&self.0.station_directory).lock_path(self.get_path()?, &aliases, may_create)
     }
 }

@@ -8,6 +8,8 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use nix::fcntl::{FcntlArg, fcntl};
+
 use super::state_directory::{
     create_private_directory, default_if_missing, lock_directory, write_atomically,
 };
@@ -19,6 +21,7 @@ const PREDECESSOR_EXIT_TIMEOUT: Duration = Duration::from_secs(15);
 pub(super) struct StationDirectory {
     /// The hash in the name of a new subdirectory.
     hash: String,
+    /// The start of this process, or the last time at which the lock's holder was known to be exiting.
     start_time: Instant,
     /// The subdirectories with lower numbers are those of other stations with the same name.
     first_number: u32,
@@ -74,6 +77,19 @@ impl StationDirectory {
             && self.start_time.elapsed() <= PREDECESSOR_EXIT_TIMEOUT
     }
 
+    /// Tells a successor to wait for this subdirectory, however long the exit takes.
+    ///
+    /// The signal is a record lock, which is independent of the `flock` and ends with it.
+    pub fn announce_exit(&self) {
+        if let Some((_, lock)) = &self.lock {
+            // Without record locks, a successor waits only for `PREDECESSOR_EXIT_TIMEOUT`.
+            _ = fcntl(
+                lock,
+                FcntlArg::F_OFD_SETLK(&build_record_lock(libc::F_RDLCK)),
+            );
+        }
+    }
+
     fn acquire_lock(
         &mut self,
         root: &Path,
@@ -91,6 +107,17 @@ impl StationDirectory {
                 return Ok((path, lock));
             }
             self.is_contended = true;
+            if is_holder_exiting(&path) {
+                self.start_time = Instant::now();
+                let kind = match may_create {
+                    true => io::ErrorKind::WouldBlock,
+                    false => io::ErrorKind::NotFound,
+                };
+                return Err(io::Error::new(
+                    kind,
+                    "the previous process is still exiting",
+                ));
+            }
             if self.start_time.elapsed() > PREDECESSOR_EXIT_TIMEOUT {
                 self.first_number = number + 1;
             }
@@ -145,6 +172,24 @@ fn read_alias(root: &Path, alias: &str) -> io::Result<String> {
     Ok(String::from_utf8_lossy(&content).into())
 }
 
+/// Returns a lock of the type `lock_type` on a whole file.
+fn build_record_lock(lock_type: libc::c_int) -> libc::flock {
+    libc::flock {
+        l_type: lock_type as libc::c_short,
+        l_whence: libc::SEEK_SET as libc::c_short,
+        l_start: 0,
+        l_len: 0,
+        l_pid: 0,
+    }
+}
+
+/// Returns whether a process has called [`StationDirectory::announce_exit`] for the directory at `path`.
+fn is_holder_exiting(path: &Path) -> bool {
+    let mut lock = build_record_lock(libc::F_WRLCK);
+    File::open(path).is_ok_and(|file| fcntl(&file, FcntlArg::F_OFD_GETLK(&mut lock)).is_ok())
+        && lock.l_type != libc::F_UNLCK as libc::c_short
+}
+
 /// A mount, or a restored backup, can put another directory at the path of a locked one.
 fn is_same_directory(path: &Path, lock: &File) -> bool {
     let get_id = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
@@ -171,5 +216,21 @@ mod tests {
             drop(second);
             File::open(&path).unwrap().lock().unwrap();
         }
+    }
+
+    #[test]
+    fn successor_takes_no_other_directory_while_its_predecessor_is_exiting() {
+        let root = tempfile::tempdir().unwrap();
+        let [mut first, mut second] = ["Namur"; 2].map(StationDirectory::new);
+        let path = first.lock_path(root.path(), &[], true).unwrap();
+        fs::create_dir(get_path(root.path(), &first.hash, 2)).unwrap();
+        first.announce_exit();
+        second.start_time -= PREDECESSOR_EXIT_TIMEOUT;
+        for may_create in [false, true] {
+            assert!(second.lock_path(root.path(), &[], may_create).is_err());
+        }
+        drop(first);
+        File::open(&path).unwrap().lock().unwrap();
+        assert_eq!(second.lock_path(root.path(), &[], true).unwrap(), path);
     }
 }

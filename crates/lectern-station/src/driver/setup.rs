@@ -117,6 +117,11 @@ fn build_protocol_config(options: &StationOptions) -> Result<StationConfig> {
             media.playout_delay.as_millis()
         );
     }
+    for (ignored_number, line_number) in &options.overridden_line_numbers {
+        tracing::warn!(
+            "ignoring line {ignored_number} of the configuration file, because line {line_number} has the same key; remove one"
+        );
+    }
     config.source_id_bits = options.source_id_bits.unwrap_or(config.source_id_bits);
     config.source_id_seed = options.source_id_seed;
     Ok(config)

@@ -11,7 +11,7 @@ use crate::{ProblemKind, StationOptions};
 
 pub(crate) struct FileService {
     pub(super) directory: Option<PathBuf>,
-    pub(super) quota_bytes: u64,
+    pub quota_bytes: u64,
     /// Watches `directory`.
     pub monitor: DiskMonitor,
     /// Says that the disk of `directory` is not mounted.

@@ -1,20 +1,25 @@
 //! Moves the recordings or the received files that a mount has hidden onto the mounted disk.
 
+use std::cell::RefCell;
 use std::fs::{self, File};
-use std::io::{self, BufReader, Read};
+use std::io::{self, Read, Write};
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use lectern_files::{MARKER_DIRECTORY, iter_names};
+use anyhow::{Context, Result, ensure};
+use lectern_files::{MARKER_DIRECTORY, check_free_space, iter_names};
 use lectern_record::is_unfinished;
 use tempfile::NamedTempFile;
 
+use super::progress::MoveProgress;
 use crate::ProblemKind;
 use crate::disk::default_if_missing;
 
 /// An unfinished recording without a write for this long was left by a crash.
 const MAX_WRITE_INTERVAL: Duration = Duration::from_secs(10);
+/// The size of one step of a copy or a comparison.
+const CHUNK_BYTES: u64 = 4 << 20;
 
 pub(super) struct HiddenFiles {
     /// The directory, which its path no longer names after the mount.
@@ -22,11 +27,29 @@ pub(super) struct HiddenFiles {
     /// Set if no disk was expected. Only the files since then are copied, and none is removed,
     /// because the user may have meant to keep them where they are.
     pub min_write_time: Option<SystemTime>,
+    /// A later attempt skips these files, which their user may have deleted from the target since.
+    copied_names: RefCell<Vec<String>>,
 }
 
 impl HiddenFiles {
+    pub fn new(handle: File, min_write_time: Option<SystemTime>) -> Self {
+        Self {
+            handle,
+            min_write_time,
+            copied_names: RefCell::default(),
+        }
+    }
+
     /// Returns whether every file has reached `target`. `kind` tells what the directory holds.
-    pub fn move_files(&self, kind: ProblemKind, target: &Path) -> io::Result<bool> {
+    ///
+    /// A file that exceeds `quota_bytes` or the free space is an error, and the others are still moved.
+    pub fn move_files(
+        &self,
+        kind: ProblemKind,
+        target: &Path,
+        quota_bytes: u64,
+        progress: &MoveProgress,
+    ) -> Result<bool> {
         let source = PathBuf::from(format!("/proc/self/fd/{}", self.handle.as_raw_fd()));
         let (mut is_complete, mut pending_names) = (true, Vec::new());
         let entries = source
@@ -56,59 +79,120 @@ impl HiddenFiles {
                 }
             }
         }
-        for name in pending_names {
-            let new_name = copy_file(&source.join(&name), target, &name)?;
+        let move_file = |name: &str| -> Result<()> {
+            let new_name = copy_file(&source.join(name), target, name, quota_bytes, progress)?;
             if kind == ProblemKind::Files {
-                let marker = source.join(MARKER_DIRECTORY).join(&name);
+                let marker = source.join(MARKER_DIRECTORY).join(name);
                 let directory = target.join(MARKER_DIRECTORY);
-                copy_to_temporary_file(&marker, target)?.persist(directory.join(&new_name))?;
+                fs::create_dir_all(&directory)?;
+                copy_to_temporary_file(&marker, target, progress)?
+                    .persist(directory.join(&new_name))
+                    .map_err(io::Error::from)?;
                 File::open(directory)?.sync_all()?;
             }
             if self.min_write_time.is_none() {
-                fs::remove_file(source.join(&name))?;
+                fs::remove_file(source.join(name))?;
             }
-            tracing::info!("copied {new_name:?} from under the mount point to {target:?}");
+            tracing::info!(
+                "copied {new_name:?}, which was stored while its disk was unavailable, to {target:?}"
+            );
+            Ok(())
+        };
+        pending_names.sort();
+        let mut result = Ok(is_complete);
+        for name in pending_names {
+            if !self.copied_names.borrow().contains(&name) {
+                match move_file(&name).with_context(|| format!("{name:?}")) {
+                    Ok(()) => self.copied_names.borrow_mut().push(name),
+                    Err(error) => result = result.and(Err(error)),
+                }
+            }
         }
-        Ok(is_complete)
+        result
     }
 }
 
 /// Copies `source` into `directory` under the first free form of `name`, unless one has its content.
-fn copy_file(source: &Path, directory: &Path, name: &str) -> io::Result<String> {
+fn copy_file(
+    source: &Path,
+    directory: &Path,
+    name: &str,
+    quota_bytes: u64,
+    progress: &MoveProgress,
+) -> Result<String> {
     for new_name in iter_names(name) {
         let path = directory.join(&new_name);
         if path.symlink_metadata().is_err() {
-            copy_to_temporary_file(source, directory)?.persist_noclobber(path)?;
+            check_capacity(directory, source.metadata()?.len(), quota_bytes)?;
+            copy_to_temporary_file(source, directory, progress)?
+                .persist_noclobber(path)
+                .map_err(io::Error::from)?;
             File::open(directory)?.sync_all()?;
             return Ok(new_name);
-        } else if has_same_content(source, &path)? {
+        } else if has_same_content(source, &path, progress)? {
             return Ok(new_name);
         }
     }
     unreachable!("the names never end")
 }
 
-fn has_same_content(path: &Path, other: &Path) -> io::Result<bool> {
+/// Fails unless `size_bytes` fit the disk of `directory`, and `quota_bytes` beside its received files.
+fn check_capacity(directory: &Path, size_bytes: u64, quota_bytes: u64) -> Result<()> {
+    fs::create_dir_all(directory)?;
+    let markers = directory.join(MARKER_DIRECTORY).read_dir().into_iter();
+    let files = (markers.flatten().flatten())
+        .flat_map(|marker| directory.join(marker.file_name()).symlink_metadata());
+    ensure!(
+        files.map(|metadata| metadata.len()).sum::<u64>() + size_bytes <= quota_bytes,
+        "it exceeds the quota; remove files while the station runs"
+    );
+    // The cause's numbers would change the problem, which is logged at each change.
+    let has_space = check_free_space(&File::open(directory)?, size_bytes).is_ok();
+    ensure!(
+        has_space,
+        "the disk is full; free space while the station runs"
+    );
+    Ok(())
+}
+
+fn read_chunk(file: &File, progress: &MoveProgress) -> io::Result<Vec<u8>> {
+    progress.record_step();
+    let mut chunk = Vec::new();
+    file.take(CHUNK_BYTES).read_to_end(&mut chunk)?;
+    Ok(chunk)
+}
+
+fn has_same_content(path: &Path, other: &Path, progress: &MoveProgress) -> io::Result<bool> {
     let metadata = other.symlink_metadata()?;
     if !metadata.is_file() || metadata.len() != path.metadata()?.len() {
         return Ok(false);
     }
-    let read_bytes = |path| File::open(path).map(|file| BufReader::new(file).bytes());
-    for (byte, other_byte) in read_bytes(path)?.zip(read_bytes(other)?) {
-        if byte? != other_byte? {
+    let (file, other_file) = (File::open(path)?, File::open(other)?);
+    for _ in 0..metadata.len().div_ceil(CHUNK_BYTES) {
+        if read_chunk(&file, progress)? != read_chunk(&other_file, progress)? {
             return Ok(false);
         }
     }
     Ok(true)
 }
 
-fn copy_to_temporary_file(source: &Path, directory: &Path) -> io::Result<NamedTempFile> {
-    fs::create_dir_all(directory)?;
+fn copy_to_temporary_file(
+    source: &Path,
+    directory: &Path,
+    progress: &MoveProgress,
+) -> io::Result<NamedTempFile> {
     // The error's own message names the temporary file, which differs at each attempt.
-    let file = NamedTempFile::new_in(directory).map_err(|error| error.kind())?;
-    fs::copy(source, file.path())?;
-    file.as_file()
-        .set_modified(source.metadata()?.modified()?)?;
-    file.as_file().sync_all()?;
-    Ok(file)
+    let copy = NamedTempFile::new_in(directory).map_err(|error| error.kind())?;
+    let (source, mut file) = (File::open(source)?, copy.as_file());
+    let metadata = source.metadata()?;
+    for _ in 0..metadata.len().div_ceil(CHUNK_BYTES) {
+        file.write_all(&read_chunk(&source, progress)?)?;
+        // One synchronization of a whole file would look like a stall, and delay the recorder's.
+        file.sync_data()?;
+    }
+    // A file system without modes, such as FAT, refuses this.
+    _ = file.set_permissions(metadata.permissions());
+    file.set_modified(metadata.modified()?)?;
+    file.sync_all()?;
+    Ok(copy)
 }

@@ -2,18 +2,25 @@
 //!
 //! The station goes on writing under the empty mount point, because refusing would lose the seminar.
 
+mod fstab;
 mod hidden_files;
+mod progress;
+mod rescued_recordings;
 
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, Weak, mpsc};
 use std::time::{Duration, SystemTime};
 use std::{io, thread};
 
+use self::fstab::read_configured_mount_points;
 use self::hidden_files::HiddenFiles;
-use crate::disk::StateFile;
+use self::progress::MoveProgress;
+pub(crate) use self::rescued_recordings::finish_recording;
+use self::rescued_recordings::start_moving_recordings;
+use crate::disk::StateDirectory;
 use crate::shared::Shared;
 use crate::{ProblemKind, StationOptions, lock_mutex};
 
@@ -27,11 +34,36 @@ struct WatchedDirectory {
     path: PathBuf,
     /// The directory, while it is on a file system that a disk may be mounted over.
     hidden_files: Option<HiddenFiles>,
+    /// The limit on the size of the received files.
+    quota_bytes: u64,
     problem: Option<String>,
 }
 
+/// The thread that watches the directories.
+#[derive(Default)]
+pub(crate) struct MountWatcher {
+    stop_sender: Option<mpsc::Sender<()>>,
+    progress: Arc<MoveProgress>,
+}
+
+impl MountWatcher {
+    /// Waits for a last check, because no later process can reach what a mount has hidden.
+    pub fn finish_moves(&self) -> anyhow::Result<()> {
+        if let Some(sender) = &self.stop_sender {
+            _ = sender.send(());
+        }
+        self.progress.wait_for_moves()
+    }
+}
+
 /// Starts the thread, if the station has a recording directory or a files directory.
-pub(crate) fn start_watching(shared: &Arc<Shared>, options: &StationOptions) -> io::Result<()> {
+pub(crate) fn start_watching(
+    shared: &Arc<Shared>,
+    options: &StationOptions,
+) -> io::Result<MountWatcher> {
+    if let Some(path) = &options.record {
+        start_moving_recordings(shared.state_directory.clone(), std::path::absolute(path)?)?;
+    }
     let mut directories = Vec::new();
     for (kind, path) in [
         (ProblemKind::Recording, &options.record),
@@ -42,25 +74,43 @@ pub(crate) fn start_watching(shared: &Arc<Shared>, options: &StationOptions) -> 
                 kind,
                 path: std::path::absolute(path)?,
                 hidden_files: None,
+                quota_bytes: match kind {
+                    ProblemKind::Files => shared.files.quota_bytes,
+                    _ => u64::MAX,
+                },
                 problem: None,
             });
         }
     }
+    let mut watcher = MountWatcher::default();
     if !directories.is_empty() {
         let (state_directory, shared) = (shared.state_directory.clone(), Arc::downgrade(shared));
+        let (progress, (stop_sender, stop_receiver)) = (watcher.progress.clone(), mpsc::channel());
+        watcher.stop_sender = Some(stop_sender);
         let builder = thread::Builder::new().name("mounts".into());
         builder.spawn(move || {
-            watch_directories(&shared, state_directory.open_file("mounts"), directories)
+            watch_directories(
+                &shared,
+                &state_directory,
+                directories,
+                &progress,
+                &stop_receiver,
+            );
+            progress.set_pending(false);
         })?;
     }
-    Ok(())
+    Ok(watcher)
 }
 
+/// Ends with one more check after `stop_receiver` has received a message.
 fn watch_directories(
     shared: &Weak<Shared>,
-    mut file: StateFile,
+    state_directory: &StateDirectory,
     mut directories: Vec<WatchedDirectory>,
+    progress: &MoveProgress,
+    stop_receiver: &mpsc::Receiver<()>,
 ) {
+    let (mut file, mut is_stopping) = (state_directory.open_file("mounts"), false);
     let start_time = SystemTime::now();
     let (mut mount_points, mut stored_mount_points) = (MountPoints::new(), MountPoints::new());
     loop {
@@ -74,32 +124,44 @@ fn watch_directories(
                 .collect();
         }
         for directory in &mut directories {
-            let problem = directory.check_mount(&mut mount_points, start_time);
-            let Some(shared) = shared
-                .upgrade()
-                .filter(|shared| !shared.lock_driver().is_stopped)
-            else {
+            let problem = directory.check_mount(&mut mount_points, start_time, progress);
+            let Some(shared) = shared.upgrade() else {
                 return;
             };
             directory.report_problem(&shared, problem);
         }
-        if mount_points != stored_mount_points {
+        if is_stopping {
+            return;
+        }
+        progress.set_pending(directories.iter().any(WatchedDirectory::has_files_to_move));
+        // A write would not wait for a predecessor of release 0.4.0, and would take another subdirectory.
+        if mount_points != stored_mount_points && !state_directory.is_waiting_for_lock() {
             file.write_content(serde_json::to_vec(&mount_points).unwrap_or_default());
             stored_mount_points = mount_points.clone();
         }
-        thread::sleep(CHECK_INTERVAL);
+        is_stopping =
+            stop_receiver.recv_timeout(CHECK_INTERVAL) != Err(mpsc::RecvTimeoutError::Timeout);
     }
 }
 
 impl WatchedDirectory {
+    /// Returns whether a disk is expected that has not got the files under its mount point yet.
+    fn has_files_to_move(&self) -> bool {
+        (self.hidden_files.as_ref()).is_some_and(|files| files.min_write_time.is_none())
+    }
+
     /// Updates `mount_points`, and returns the problem. `start_time` is that of this process.
     fn check_mount(
         &mut self,
         mount_points: &mut MountPoints,
         start_time: SystemTime,
+        progress: &MoveProgress,
     ) -> Option<String> {
         let (real_path, mount_point, device) = locate_directory(&self.path)?;
-        let missing_mount_point = (mount_points.get(&self.path).cloned()).filter(|expected| {
+        let last_mount_point = mount_points.get(&self.path).cloned();
+        let mut expected_mount_points =
+            (last_mount_point.into_iter()).chain(read_configured_mount_points());
+        let missing_mount_point = expected_mount_points.find(|expected| {
             *expected != mount_point
                 && expected.starts_with(&mount_point)
                 && real_path.starts_with(expected)
@@ -119,13 +181,14 @@ impl WatchedDirectory {
         if let Some(hidden_files) = &self.hidden_files
             && (hidden_files.handle.metadata()).is_ok_and(|metadata| metadata.dev() != device)
         {
-            match hidden_files.move_files(self.kind, &self.path) {
+            progress.set_pending(true);
+            match hidden_files.move_files(self.kind, &self.path, self.quota_bytes, progress) {
                 Ok(true) => {}
                 Ok(false) => return None,
                 Err(error) => {
                     let path = &self.path;
                     return Some(format!(
-                        "cannot move the files under the mount point to {path:?}: {error}"
+                        "cannot move the files under the mount point to {path:?}: {error:#}"
                     ));
                 }
             }
@@ -145,10 +208,7 @@ impl WatchedDirectory {
                 .metadata()
                 .is_ok_and(|metadata| metadata.dev() == device)
         {
-            self.hidden_files = Some(HiddenFiles {
-                handle,
-                min_write_time,
-            });
+            self.hidden_files = Some(HiddenFiles::new(handle, min_write_time));
         }
     }
 
