@@ -252,13 +252,21 @@ fn layer_is_drawn_only_if_a_viewer_shows_it() {
     }
 }
 
-/// Returns the warning of a page with `content`. `/X` is an image of one byte, and `/Y` a form that draws it.
+/// Returns the warning of a page with `content`. `/X` is an image of one byte, `/Y` a form that draws it,
+/// `/Z` an image whose mask it is, and `/P` a pattern of it.
 fn render_image(content: &str, is_damaged: bool) -> Option<String> {
-    let image = "/Subtype/Image/Width 1/Height 1/ColorSpace/DeviceGray/BitsPerComponent 8/Filter/FlateDecode";
-    let resources = "/Resources<</XObject<</X 3 0 R/Y 4 0 R>>>>";
+    let image = "/Subtype/Image/Width 1/Height 1/ColorSpace/DeviceGray/BitsPerComponent 8";
+    let resources = "/Resources<</XObject<</X 3 0 R/Y 4 0 R/Z 5 0 R>>/Pattern<</P 6 0 R>>>>";
     let streams = [
-        (image.into(), "_".repeat(12)),
+        (format!("{image}/Filter/FlateDecode"), "_".repeat(12)),
         (format!("{FORM}{resources}"), "/X Do".into()),
+        (format!("{image}/SMask 3 0 R"), "A".into()),
+        (
+            format!(
+                "/PatternType 1/PaintType 1/TilingType 1/BBox[0 0 9 9]/XStep 9/YStep 9{resources}"
+            ),
+            "9 0 0 9 0 0 cm/X Do".into(),
+        ),
     ];
     let entries = format!("/MediaBox[0 0 480 270]{resources}");
     let mut data = write_pdf(&[(&entries, "", content)], &streams);
@@ -283,10 +291,18 @@ fn damaged_image_has_a_warning() {
 }
 
 #[test]
+fn damaged_image_inside_a_form_or_as_a_mask_has_a_warning() {
+    for content in ["99 0 0 99 0 0 cm/Y Do", "99 0 0 99 0 0 cm/Z Do"] {
+        assert_eq!(render_image(content, false), None, "{content}");
+        assert!(render_image(content, true).is_some(), "{content}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "the page has no warning")]
-fn known_issue_damaged_image_inside_a_form_has_no_warning() {
+fn known_issue_damaged_image_of_a_pattern_has_no_warning() {
     assert!(
-        render_image("99 0 0 99 0 0 cm/Y Do", true).is_some(),
+        render_image("/Pattern cs/P scn 0 0 99 99 re f", true).is_some(),
         "the page has no warning"
     );
 }

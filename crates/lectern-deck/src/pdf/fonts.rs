@@ -1,19 +1,20 @@
 //! Finds the fonts that a page does not embed, and the installed ones that replace them.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::process::{Command, Stdio};
 use std::sync::{Arc, Mutex, PoisonError};
 
 use hayro_interpret::font::FontData;
-use hayro_interpret::hayro_syntax::content::TypedIter;
 use hayro_interpret::hayro_syntax::content::ops::TypedInstruction;
 use hayro_interpret::hayro_syntax::object::dict::keys::{
-    BASE_FONT, CIDSYSTEMINFO, DESCENDANT_FONTS, FONT_DESC, FONT_FILE, FONT_FILE2, FONT_FILE3, FORM,
-    ORDERING, RESOURCES, SUBTYPE, TO_UNICODE, TYPE3,
+    BASE_FONT, CIDSYSTEMINFO, DESCENDANT_FONTS, FONT_DESC, FONT_FILE, FONT_FILE2, FONT_FILE3,
+    ORDERING, TO_UNICODE, TYPE3,
 };
-use hayro_interpret::hayro_syntax::object::{self, Array, Dict, Name, ObjectIdentifier};
-use hayro_interpret::hayro_syntax::page::{Page, Resources};
+use hayro_interpret::hayro_syntax::object::{self, Array, Dict, Name};
+use hayro_interpret::hayro_syntax::page::Page;
+
+use super::content::{has_subtype, search_page};
 
 /// The families that every PDF viewer supplies, as [`get_family`] writes them.
 const STANDARD_FAMILIES: [&str; 8] = [
@@ -85,45 +86,10 @@ fn get_family(name: &str) -> String {
 /// Returns the name of a font that `page` selects and does not embed, unless a standard or installed
 /// font of its family can draw its text.
 pub(super) fn find_missing_font(page: &Page) -> Option<String> {
-    search_content(
-        page.typed_operations(),
-        page.resources(),
-        &mut HashSet::new(),
-    )
-}
-
-fn search_content(
-    mut instructions: TypedIter,
-    resources: &Resources,
-    visited_forms: &mut HashSet<ObjectIdentifier>,
-) -> Option<String> {
-    let mut visited_fonts = HashSet::new();
-    while let Some(instruction) = instructions.next() {
-        let name = match instruction {
-            TypedInstruction::TextFont(font) if visited_fonts.insert(font.0.to_vec()) => {
-                resources.get_font(font.0).and_then(get_name_if_missing)
-            }
-            TypedInstruction::XObject(object) => (resources.get_x_object(object.0))
-                .filter(|form| {
-                    has_subtype(form.dict(), FORM) && visited_forms.insert(form.obj_id())
-                })
-                .and_then(|form| {
-                    let own_resources = form.dict().get(RESOURCES).map(Resources::new);
-                    let resources = own_resources.as_ref().unwrap_or(resources);
-                    let content = form.decoded_data().ok()?;
-                    search_content(TypedIter::new(&content), resources, visited_forms)
-                }),
-            _ => None,
-        };
-        if name.is_some() {
-            return name;
-        }
-    }
-    None
-}
-
-fn has_subtype(dictionary: &Dict, subtype: &[u8]) -> bool {
-    dictionary.get::<Name>(SUBTYPE).as_deref() == Some(subtype)
+    search_page(page, |instruction, resources| match instruction {
+        TypedInstruction::TextFont(font) => get_name_if_missing(resources.get_font(font.0)?),
+        _ => None,
+    })
 }
 
 fn get_name_if_missing(font: Dict) -> Option<String> {

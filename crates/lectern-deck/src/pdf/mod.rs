@@ -1,5 +1,6 @@
 //! PDF files: `hayro` parses and checks them, and poppler draws their pages.
 
+mod content;
 mod fonts;
 mod glyphs;
 mod images;
@@ -110,12 +111,13 @@ impl PdfFile {
                 "the page's content cannot be read".into(),
             ));
         }
-        let warning = match is_damaged || has_damaged_image(page) {
+        let check_page = || match is_damaged || has_damaged_image(page) {
             true => Some("its content is damaged, and parts may be missing".into()),
-            // A fault of the check must not cost a page that poppler can draw.
-            false => catch_unwind(AssertUnwindSafe(|| check_text(page)))
-                .unwrap_or_else(|_| Some("its fonts cannot be checked".into())),
+            false => check_text(page),
         };
+        // A fault of the check must not cost a page that poppler can draw.
+        let warning = catch_unwind(AssertUnwindSafe(check_page))
+            .unwrap_or_else(|_| Some("its fonts cannot be checked".into()));
         let (picture, drawing_warning) = process.read_picture()?;
         let warnings = warning.into_iter().chain(drawing_warning);
         Ok((
