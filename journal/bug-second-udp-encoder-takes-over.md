@@ -14,8 +14,10 @@ The timeout is three times the sender's longest recent pause, from 0.5 to 30 s, 
 
 A model that tested the fix found that one long pause was never forgotten while short ones followed, so a restart took 30 s. Each pause now counts for 10 s.
 
-One stray packet held the port for 6 s too, and the backlog of the real encoder then made a studio test fail on a busy host. It holds the port for 0.5 s again. After a slow encoder, the backlog is still decoded and shown quickly.
+One stray packet held the port for 6 s too, and the backlog of the real encoder then made a studio test fail on a busy host. It holds the port for 0.5 s again.
+
+After a slow encoder, the successor's backlog was shown in fast motion. What is over 1 s old is now only decoded, except for the current picture.
 
 ## Tests
 
-In `crates/lectern-ingest/tests/sources`: `a_second_encoder_does_not_replace_one_that_sends_a_picture_a_second`. In the crate itself: `an_old_pause_does_not_delay_a_takeover`.
+In `crates/lectern-ingest/tests/sources`: `a_second_encoder_does_not_replace_one_that_sends_a_picture_a_second` and `an_encoder_that_waited_for_the_port_starts_with_its_current_picture`. In the crate itself: `an_old_pause_does_not_delay_a_takeover`.

@@ -12,6 +12,8 @@ The conversion to 4:2:0 drops the alpha channel.
 
 When a file's pictures turn out to have an alpha channel, its decoder is started again before the first one, and composites over white. Other files do not pay for that. Choosing by the file's signature came first, and missed films such as ProRes 4444.
 
+ffmpeg's own VP8 and VP9 decoders ignore WebM's alpha channel. A stream that is listed with `alpha_mode` is decoded again with libvpx.
+
 ## Tests
 
 `a_transparent_image_is_shown_over_white` in `crates/lectern-ingest`, and `a_single_image_that_a_deck_cannot_read_is_played_as_a_clip` in `tests/station`.

@@ -44,7 +44,7 @@ pub struct Packet {
     pub(crate) follows_step: bool,
     /// Whether a loss precedes it, and the pictures from here on may refer to what was lost.
     pub(crate) needs_new_decoder: bool,
-    /// Whether its picture is decoded without all of its references, and must not be shown.
+    /// Whether it is decoded and not delivered: it lacks some of its references, or is outdated.
     pub(crate) is_hidden: bool,
     /// Whether more of this picture may follow. If it is whole in the end, it is returned again.
     pub(crate) is_provisional: bool,

@@ -62,6 +62,8 @@ pub(crate) struct OutputFormat {
     /// Whether the channels of the sound have no names, and are taken as left and right in turn.
     pub lacks_channel_layout: bool,
     pub alpha: AlphaHandling,
+    /// The decoder that a file's alpha channel needs, if that is not ffmpeg's default.
+    pub alpha_decoder: Option<&'static str>,
 }
 
 impl From<MediaKind> for OutputFormat {
@@ -70,6 +72,7 @@ impl From<MediaKind> for OutputFormat {
             kind,
             lacks_channel_layout: false,
             alpha: AlphaHandling::Discard,
+            alpha_decoder: None,
         }
     }
 }

@@ -41,6 +41,10 @@ pub struct LogParser {
     is_chain_damaged: bool,
     has_keyframes: bool,
     pub(crate) has_alpha: bool,
+    /// The decoder for the last listed picture stream, if it is VP8 or VP9.
+    vpx_decoder: Option<&'static str>,
+    /// The decoder that reads the alpha channel of a WebM file, which ffmpeg's default one ignores.
+    pub(crate) alpha_decoder: Option<&'static str>,
     pub(crate) is_truncated: bool,
     /// Whether the sound has channels without names, which ffmpeg cannot mix by itself.
     pub(crate) lacks_channel_layout: bool,
@@ -54,8 +58,9 @@ pub struct LogParser {
 impl LogParser {
     /// Returns the picture that `line` describes.
     pub fn parse_line(&mut self, line: &str) -> Option<PictureFormat> {
-        // ffmpeg indents the metadata that it quotes.
-        if line.starts_with("[info]  ") {
+        // ffmpeg indents the streams that it lists, and the metadata that it quotes.
+        if let Some(text) = line.strip_prefix("[info]  ") {
+            self.parse_stream_listing(text.trim());
             return None;
         }
         self.has_new_damage |= DAMAGE_MESSAGES.iter().any(|text| line.contains(text));
@@ -79,6 +84,22 @@ impl LogParser {
             self.matrix = ColorMatrix::from_name(find_field(line, " color_space:")?);
         }
         self.parse_picture(line)
+    }
+
+    fn parse_stream_listing(&mut self, text: &str) {
+        if text.starts_with("Stream #") {
+            self.vpx_decoder = match find_field(text, ": Video:").map(|name| name.trim_matches(','))
+            {
+                Some("vp8") => Some("libvpx"),
+                Some("vp9") => Some("libvpx-vp9"),
+                _ => None,
+            };
+        } else if let Some((key, "1")) = text.split_once(": ")
+            && key.trim().eq_ignore_ascii_case("alpha_mode")
+        {
+            self.alpha_decoder = self.alpha_decoder.or(self.vpx_decoder);
+            self.has_alpha |= self.alpha_decoder.is_some();
+        }
     }
 
     fn record_error(&mut self, prefix: &str, message: &str) {

@@ -62,7 +62,10 @@ fn play_track(output: &Output, path: &Path, pass: &Pass) {
     let position = Arc::default();
     let describe_error = |error| format!("cannot read the file: {error}");
     let mut format = OutputFormat {
-        alpha: AlphaHandling::Stop,
+        alpha: match output.get_track() {
+            Track::Picture => AlphaHandling::Stop,
+            Track::Sound => AlphaHandling::Discard,
+        },
         ..output.kind.into()
     };
     output
@@ -191,7 +194,7 @@ fn decode_container(
     format: &mut OutputFormat,
 ) -> Result<(), String> {
     let (shared, track) = (&output.shared, output.get_track());
-    let options = match &mut *lock_mutex(position) {
+    let mut options = match &mut *lock_mutex(position) {
         // One process loops a single track without a seam, however short it is.
         _ if shared.media.iter().count() == 1 && output.kind != MediaKind::Screen => {
             "-stream_loop -1".into()
@@ -206,6 +209,9 @@ fn decode_container(
         }
         _ => String::new(),
     };
+    if let Some(name) = format.alpha_decoder {
+        options += &format!(" -c:V:0 {name}");
+    }
     let arguments = build_input_arguments(&shared.location, output.kind, &options);
     let (frame_output, frame_pass) = (output.clone(), pass.clone());
     let (frame_position, file) = (position.clone(), open_file(path)?);
@@ -224,6 +230,7 @@ fn decode_container(
     }
     if log.has_alpha && format.alpha == AlphaHandling::Stop {
         format.alpha = AlphaHandling::CompositeOverWhite;
+        format.alpha_decoder = log.alpha_decoder;
         return decode_container(output, path, pass, position, may_step, format);
     }
     shared.set_track_missing(track, log.lacks_track);

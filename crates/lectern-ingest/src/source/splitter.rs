@@ -22,6 +22,8 @@ const QUEUE_LENGTH: usize = 480;
 const SENDER_TIMEOUT: Duration = Duration::from_secs(1);
 /// The time after its first frame in which a decoder catches up with the packets that waited for it.
 const CATCH_UP_DURATION: Duration = Duration::from_millis(500);
+/// Exceeds the wait of an encoder that restarts, which therefore loses nothing.
+const MAX_BACKLOG_AGE: Duration = Duration::from_secs(1);
 
 const LOSS_MESSAGE: &str = "packets are lost between the encoder and this station, \
                             so the picture stays until the next keyframe";
@@ -96,11 +98,7 @@ impl Splitter {
 
     /// Takes the bytes that have just arrived. Without any, call it every [`POLL_INTERVAL`].
     pub fn push_bytes(&mut self, bytes: &[u8]) {
-        self.push_stored_bytes(self.shared.sink.read_time(), bytes);
-    }
-
-    /// Takes the bytes that arrived at `now`.
-    pub fn push_stored_bytes(&mut self, now: LocalTime, bytes: &[u8]) {
+        let now = self.shared.sink.read_time();
         if !bytes.is_empty() {
             self.reception_time = now;
         }
@@ -114,6 +112,24 @@ impl Splitter {
         for track in Track::ALL {
             self.shared
                 .set_track_missing(track, has_sender && self.demuxer.lacks_track(track));
+        }
+    }
+
+    /// Takes the `datagrams` of a sender that waited for its turn, with their arrival times. What is
+    /// older than [`MAX_BACKLOG_AGE`] is only decoded, except for the current picture.
+    pub fn push_backlog(&mut self, datagrams: &[(LocalTime, Vec<u8>)]) {
+        let (now, mut packets) = (self.shared.sink.read_time(), Vec::new());
+        for (arrival_time, datagram) in datagrams {
+            self.reception_time = *arrival_time;
+            packets.extend(self.demuxer.push_bytes(*arrival_time, datagram));
+        }
+        packets.extend(self.demuxer.push_bytes(now, &[]));
+        let is_picture = |packet: &Packet| packet.track == Track::Picture;
+        let current_index = packets.iter().rposition(is_picture);
+        for (index, mut packet) in packets.into_iter().enumerate() {
+            packet.is_hidden |=
+                now - packet.arrival_time > MAX_BACKLOG_AGE && Some(index) != current_index;
+            self.route_packet(packet);
         }
     }
 

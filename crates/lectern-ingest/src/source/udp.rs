@@ -175,10 +175,10 @@ impl UdpReceiver {
         };
         splitter.restart_stream();
         let mut sender = Sender::new(successor.address, successor.datagrams[0].0);
-        for (arrival_time, datagram) in successor.datagrams {
-            sender.record_datagram(arrival_time, datagram.len());
-            splitter.push_stored_bytes(arrival_time, &datagram);
+        for (arrival_time, datagram) in &successor.datagrams {
+            sender.record_datagram(*arrival_time, datagram.len());
         }
+        splitter.push_backlog(&successor.datagrams);
         self.sender = Some(sender);
     }
 }

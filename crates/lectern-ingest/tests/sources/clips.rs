@@ -95,6 +95,8 @@ fn a_transparent_image_is_shown_over_white() {
         "-f apng",
         "-c:v qtrle -f mov",
         "-c:v prores_ks -pix_fmt yuva444p10 -f mov",
+        "-c:v libvpx-vp9 -lossless 1 -pix_fmt yuva420p -f webm",
+        "-c:v libvpx -crf 4 -auto-alt-ref 0 -pix_fmt yuva420p -f webm",
     ] {
         let source = "-f lavfi -i color=s=64x48,format=rgba,geq=r=0:g=0:b=0:a='255*gt(Y,24)'";
         let bytes = encode_bytes(&format!("{source} -frames:v 1 {options}"));
@@ -105,17 +107,21 @@ fn a_transparent_image_is_shown_over_white() {
     }
 }
 
+/// ffmpeg's MPEG-2 decoder discards the picture that it holds when the size changes.
 #[test]
-#[should_panic(expected = "a transparent pixel of VP9 was shown")]
-fn known_issue_alpha_channel_of_vp9_is_ignored() {
-    let source = "-f lavfi -i color=s=64x48,format=rgba,geq=r=0:g=0:b=0:a=0";
-    let bytes = encode_bytes(&format!(
-        "{source} -frames:v 1 -c:v libvpx-vp9 -pix_fmt yuva420p -f webm"
-    ));
-    let (_ingest, recorder, _directory) = play_bytes(&bytes, &[MediaKind::Screen]);
-    let picture = recorder.wait_for_picture(PictureSize::new(64, 48));
+#[should_panic(expected = "the last picture of a segment was lost")]
+fn known_issue_joined_mpeg2_segments_of_two_sizes_lose_a_picture() {
+    let parts = [(60, "160x96"), (140, "320x192")].map(|(level, size)| {
+        let source = describe_gray_source(10, &format!("{level}+20*N"));
+        encode_bytes(&format!(
+            "{source} -frames:v 3 -s {size} -c:v mpeg2video -q 2 -f vob"
+        ))
+    });
+    let (_ingest, recorder, _directory) = play_bytes(&parts.concat(), &[MediaKind::Screen]);
+    recorder.wait_for_level(180);
+    let levels = recorder.list_levels();
     assert!(
-        picture.get_planes()[0][0] >= 233,
-        "a transparent pixel of VP9 was shown"
+        levels.iter().any(|level| level.abs_diff(100) <= 2),
+        "the last picture of a segment was lost"
     );
 }

@@ -220,3 +220,24 @@ fn known_issue_x265_intra_refresh_leaves_remains_of_a_loss() {
         "a picture had gray remains after the refresh"
     );
 }
+
+/// The continuity counter does not show the loss of 16 packets, and H.265 has no check of its own.
+#[test]
+#[should_panic(expected = "a picture with a hole was delivered")]
+fn known_issue_h265_picture_that_lacks_16_packets_is_delivered() {
+    let (_ingest, recorder, sender) = start_udp_screen();
+    let source = describe_gray_source(1, "60+40*N+gt(Y,15)*50*random(0)");
+    let mut slides = split_pictures(&encode_bytes(&format!(
+        "{source} -frames:v 4 -c:v libx265 -preset ultrafast -tune zerolatency \
+         -x265-params log-level=0:keyint=3:scenecut=0:qp=10:wpp=0:pools=none -f mpegts"
+    )));
+    let end = find_last_packet(&slides[1]).start;
+    slides[1].drain(end - 188 * 16..end);
+    sender.send_bytes(&slides.concat());
+    recorder.wait_for_level(180);
+    assert_eq!(
+        recorder.list_levels().len(),
+        2,
+        "a picture with a hole was delivered"
+    );
+}

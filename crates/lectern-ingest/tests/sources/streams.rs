@@ -50,6 +50,26 @@ fn a_second_encoder_does_not_replace_one_that_sends_a_picture_a_second() {
     recorder.wait_for_level(220);
 }
 
+/// The first encoder holds the port for 6 s after its only picture.
+#[test]
+fn an_encoder_that_waited_for_the_port_starts_with_its_current_picture() {
+    let (_ingest, recorder, sender) = start_udp_screen();
+    let [slide, film] = [("40", 1), ("100+20*N", 5)].map(|(level, frame_count)| {
+        let source = describe_gray_source(25, level);
+        encode_bytes(&format!(
+            "{source} -frames:v {frame_count} {X264} -qp 4 -f mpegts"
+        ))
+    });
+    sender.send_bytes(&slide);
+    Sender::connect(sender.0.peer_addr().unwrap()).send_bytes(&film);
+    recorder.wait_for_level(180);
+    let levels = recorder.list_levels();
+    assert!(
+        levels.iter().all(|level| !(50..170).contains(level)),
+        "{levels:?}"
+    );
+}
+
 #[test]
 fn the_first_of_two_programs_with_one_map_pid_is_used() {
     let sources = ["60", "200"].map(|level| describe_gray_source(25, level));
