@@ -88,6 +88,33 @@ fn stalled_directories_are_reported_and_stop_neither_sound_nor_commands() {
 }
 
 #[test]
+#[should_panic(expected = "an image waited for its stalled disk")]
+fn known_issue_unprepared_image_waits_for_a_stalled_disk() {
+    let mut network = TestNetwork::start(Profile::Clear, 2);
+    let lecturer = start_on_disk(&mut network, "");
+    fs::create_dir(network.get_path("disk/images")).unwrap();
+    run_to_success(
+        &mut network.create_command(
+            "ffmpeg -f lavfi -i testsrc2=s=64x48 -frames:v 1500 disk/images/%04d.png",
+        ),
+    );
+    lecturer.acquire_floor();
+    lecturer.send_command("PUT", "/api/screen", json!({"screen": "disk/images"}));
+    fs::write(network.get_path("stalled"), "").unwrap();
+    // This page is too far from the first to have been prepared.
+    lecturer.turn_page(1400);
+    wait_until("the stall is reported", TIMEOUT, || {
+        let mut problems = lecturer.get_state().problems.into_iter();
+        problems.find(|problem| problem.message.contains("too slow"))
+    });
+    let is_shown = (lecturer.get_state().shown_decks.into_iter().flatten())
+        .any(|deck| deck.page == Some(1400));
+    fs::remove_file(network.get_path("stalled")).unwrap();
+    lecturer.wait_for_page(1400);
+    assert!(is_shown, "an image waited for its stalled disk");
+}
+
+#[test]
 fn station_starts_and_speaks_with_stalled_directories_and_uses_them_later() {
     let mut network = TestNetwork::start(Profile::Clear, 1);
     fs::write(network.get_path("stalled"), "").unwrap();

@@ -226,6 +226,34 @@ fn path_of_one_transparent_image_opens_as_a_deck() {
 }
 
 #[test]
+fn path_of_a_jpeg_with_an_appended_preview_or_of_a_rotated_image_opens_as_a_deck() {
+    /// An `eXIf` chunk that turns the image by 180 degrees.
+    const ROTATION_CHUNK: &[u8] = b"\0\0\0\x1aeXIfMM\0\x2a\0\0\0\x08\0\x01\x01\x12\0\x03\0\0\0\x01\0\x03\0\0\0\0\0\0\x84\x5fd\xce";
+    const PNG_HEADER_BYTES: usize = 33;
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let [photo, preview, mut slide] = [
+        ("64x64", "photo.jpg"),
+        ("16x16", "preview.jpg"),
+        ("64x64", "slide.png"),
+    ]
+    .map(|(size, name)| {
+        let command = format!("ffmpeg -v error -f lavfi -i color=s={size} -frames:v 1 {name}");
+        crate::network::run_to_success(&mut network.create_command(&command));
+        fs::read(network.get_path(name)).unwrap()
+    });
+    slide.splice(PNG_HEADER_BYTES..PNG_HEADER_BYTES, ROTATION_CHUNK.to_vec());
+    let lecturer = DeckStation::start(&mut network, 0, "");
+    for (name, data) in [
+        ("photo.jpg", [photo, preview].concat()),
+        ("slide.png", slide),
+    ] {
+        fs::write(network.get_path(name), data).unwrap();
+        lecturer.send_command("PUT", "/api/screen", json!({"screen": format!("./{name}")}));
+        assert_eq!(lecturer.get_deck().name, name);
+    }
+}
+
+#[test]
 fn upload_whose_client_has_left_does_not_go_on_air() {
     let mut network = TestNetwork::start(Profile::Clear, 1);
     // This renderer creates `started`, and waits while that exists.

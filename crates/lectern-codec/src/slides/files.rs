@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 
-use super::image_file::{has_alpha_or_pages, load_page, read_image_header};
+use super::image_file::{is_wrong_as_clip, load_page, read_image_header};
 use crate::{CodecError, Picture, PictureSize};
 
 /// The extensions of slides. The format is read from a file's content.
@@ -84,7 +84,7 @@ impl SlideFiles {
         load_page(&self.paths[path_index], offset, bounds)
     }
 
-    /// Returns whether the regular file at `path` is a still image whose transparency or later pages a clip would lose.
+    /// Returns whether the regular file at `path` is a still image that a clip would show wrongly.
     pub fn requires_deck(path: &Path) -> bool {
         let mut header = Vec::new();
         _ = File::open(path).and_then(|file| file.take(PNG_HEADER_BYTES).read_to_end(&mut header));
@@ -93,7 +93,7 @@ impl SlideFiles {
         is_visible_file(path, &SLIDE_EXTENSIONS)
             && !header.starts_with(b"GIF")
             && !is_animated_png
-            && has_alpha_or_pages(path)
+            && is_wrong_as_clip(path)
     }
 
     /// Returns whether `path` is named like an image, of a supported format or not.

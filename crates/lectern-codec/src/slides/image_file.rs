@@ -52,11 +52,16 @@ pub(super) fn read_image_header(path: &Path) -> Result<Vec<u64>, CodecError> {
     name_file(path, read_header())
 }
 
-/// Returns whether the header of an image that can be decoded announces an alpha channel or several pages.
-pub(super) fn has_alpha_or_pages(path: &Path) -> bool {
+/// Returns whether the header of an image that can be decoded announces what a clip would show wrongly: an
+/// alpha channel, a rotation, several pages, or JPEG, whose appended previews ffmpeg plays as further frames.
+pub(super) fn is_wrong_as_clip(path: &Path) -> bool {
     let decoder = open_file(path).and_then(|file| open_decoder(path, BufReader::new(file)));
-    decoder.is_ok_and(|(decoder, _)| decoder.color_type().has_alpha())
-        || read_image_header(path).is_ok_and(|offsets| !offsets.is_empty())
+    decoder.is_ok_and(|(mut decoder, format)| {
+        format == Some(ImageFormat::Jpeg)
+            || decoder.color_type().has_alpha()
+            || (decoder.orientation())
+                .is_ok_and(|value| value != image::metadata::Orientation::NoTransforms)
+    }) || read_image_header(path).is_ok_and(|offsets| !offsets.is_empty())
 }
 
 fn name_file<T>(path: &Path, result: ImageResult<T>) -> Result<T, CodecError> {
