@@ -28,4 +28,5 @@ refer to the others: gray remains were there for 2.4 periods at 160x96, and for 
 
 ## Tests
 
-In `crates/lectern-ingest/tests/sources`: `lost_duplicated_reordered_and_delayed_datagrams_yield_only_whole_reference_chains` (600 seeded runs in virtual time, at 0.2 to 30 pictures a second), `duplicates_and_delays_cost_no_picture`, `h265_with_intra_refresh_resumes_one_refresh_after_a_loss` and `a_loss_is_named_and_the_picture_stays_until_a_keyframe`. In `tests/station`: `no_mixed_slide_is_sent_from_a_faulty_network`.
+In `crates/lectern-ingest/tests/sources`: `lost_duplicated_reordered_and_delayed_datagrams_yield_only_whole_reference_chains` (600 seeded runs in virtual time, at 0.2 to 30 pictures a second), `duplicates_and_delays_cost_no_picture`, `h265_with_intra_refresh_resumes_one_refresh_after_a_loss` and `a_loss_is_named_and_the_picture_stays_until_a_keyframe`. In `tests/station`: `no_mixed_slide_is_sent_from_a_faulty_network`, and `no_mixed_picture_is_sent_from_a_faulty_network_at_any_picture_rate`, with four stations at 0.2 to 30 pictures a second.
+Open: `known_issue_h265_picture_that_lacks_16_packets_is_delivered`, where neither the counter nor ffmpeg shows the loss.

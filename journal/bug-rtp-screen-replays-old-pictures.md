@@ -15,8 +15,13 @@ Those frames are not bit-exact.
 
 A model that tested the fix found that a stopped screen with B-frames then got no picture, because the station's decoder fails on it. A chain that cannot be decoded is sent as it is if it spans at most 2 s.
 
-The current picture is still sent however old it is. RTP does not tell an encoder that rests from one that has ended, and a still slide would otherwise never appear.
+The new encoder declares limited-range BT.709, so full-range and BT.601 screens had wrong colors. Their samples are now converted.
+
+The last picture of an encoder that had ended was sent too, however old. RTP does not tell such an encoder from one that rests, and an age limit would withhold a still slide. RTCP's BYE does not help: ffmpeg sends it only on request, and a killed encoder never.
+So the station sends an empty datagram to the encoder's port, and an ICMP error keeps the picture off air. It leaves from the input's socket, because a connected socket refuses any other source.
+Only a picture from over 2 s before the floor request is checked: a program may send each slide from a new process, and then switch the screen on, as two tests of 0.4.0 do. Such an old picture starts 0.2 s later when it is switched on during a grant. A computer that is off or behind a firewall gives no answer, and still looks like one that rests.
 
 ## Tests
 
-In `tests/station`: `an_rtp_screen_sends_no_picture_that_it_had_replaced_long_before_the_grant`, `a_stopped_rtp_screen_that_the_station_cannot_decode_is_sent_with_its_short_chain`, and `known_issue_last_picture_of_an_rtp_screen_that_ended_goes_on_air` for what remains.
+In `tests/station`: `an_rtp_screen_sends_no_picture_that_it_had_replaced_long_before_the_grant`, `a_stopped_rtp_screen_that_the_station_cannot_decode_is_sent_with_its_short_chain`,
+`a_resting_rtp_screen_that_is_encoded_again_keeps_its_colors` and `last_picture_of_an_rtp_screen_that_ended_stays_off_air`.

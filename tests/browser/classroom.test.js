@@ -144,6 +144,18 @@ describe("a classroom", () => {
     await bob.close();
   });
 
+  it("declines all waiting questions from a dialog that does not block the page", async () => {
+    const url = Object.assign(new URL(hall.classroomUrl), { protocol: "http:", pathname: "/api/questions" });
+    for (const text of ["Who?", "When?"]) {
+      assert.ok((await fetch(url, { method: "POST", body: JSON.stringify({ name: "Eve", text }) })).ok);
+    }
+    await waitForText(operator, "#student-questions", "When?");
+    await clickButton(operator, "Decline all");
+    await waitForText(operator, "#decline-dialog", "Decline all 2 waiting questions?");
+    await clickButton(operator, "Decline them");
+    await operator.locator("#student-questions li").first().waitFor({ state: "detached" });
+  });
+
   it("sends the students' answers as one tally when the operator says so, and shows the result", async () => {
     const bob = await openStudentPage(browser, hall.classroomUrl, {
       viewport: { width: 1366, height: 768 },

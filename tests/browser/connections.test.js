@@ -1,8 +1,6 @@
 /** @file A page on another computer through outages of its network, and a sharing tab that hangs. */
 
 import assert from "node:assert/strict";
-import { once } from "node:events";
-import { connect, createServer } from "node:net";
 import { after, before, describe, it } from "node:test";
 
 import {
@@ -15,36 +13,9 @@ import {
 } from "./support/browser.js";
 import { Campus, waitForInputToSettle } from "./support/campus.js";
 import { Network } from "./support/network.js";
+import { startRelay } from "./support/relay.js";
 
 const SMALL_WINDOW = { viewport: { width: 1000, height: 600 } };
-
-/**
- * Relays TCP connections to `url`. `stallSockets` stops the open WebSockets without closing them, as an outage does.
- * `uplinkDelayMs` delays what captures send.
- */
-async function startRelay(url, uplinkDelayMs = 0) {
-  const { hostname, port } = new URL(url);
-  const connections = [];
-  const server = createServer((client) => {
-    const station = connect(port, hostname);
-    for (const socket of [client, station]) socket.on("error", () => {});
-    client.once("data", (request) => connections.push({ path: String(request).split(" ")[1], client, station }));
-    const isCapture = () => connections.some((entry) => entry.client === client && entry.path.includes("/capture/"));
-    client.on("data", (data) => setTimeout(() => station.write(data), isCapture() ? uplinkDelayMs : 0));
-    client.on("close", () => station.destroy());
-    station.pipe(client);
-  });
-  await once(server.listen(0, hostname).unref(), "listening");
-  return {
-    url: `http://${hostname}:${server.address().port}`,
-    /** Returns the function that resumes the connections whose path starts with `prefix`. */
-    stallSockets(prefix) {
-      const selected = connections.filter(({ path }) => path.startsWith(prefix));
-      for (const { client, station } of selected) station.unpipe(client);
-      return () => selected.forEach(({ client, station }) => station.pipe(client));
-    },
-  };
-}
 
 describe("a page's connections", () => {
   let network, browser, lecturer, page, relay, viewer;
@@ -98,7 +69,7 @@ describe("a page's connections", () => {
     await viewer.locator("#frozen-banner").waitFor({ state: "hidden" });
   });
 
-  it("known issue: a shared screen that reaches its station late is shown as live", async () => {
+  it("mark a shared screen that reaches its station late", async () => {
     await lecturer.closeConsole();
     const slowRelay = await startRelay(lecturer.station.url, 2500);
     const remotePage = await openConsole(browser, slowRelay.url, SMALL_WINDOW.viewport);
@@ -108,6 +79,6 @@ describe("a page's connections", () => {
     await waitForScreenSample(viewer, startTime, ({ code }) => code > startTime + 5000);
     const samples = await readScreenSamples(viewer, startTime);
     const isOldAndLive = ({ code, age, isMarkedFrozen }) => code > startTime && age > 2000 && !isMarkedFrozen;
-    assert.throws(() => assert.ok(!samples.some(isOldAndLive), "an old picture is live"), /an old picture is live/);
+    assert.deepEqual(samples.filter(isOldAndLive), []);
   });
 });

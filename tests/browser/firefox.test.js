@@ -37,5 +37,13 @@ test("Firefox sends its microphone, its camera and a rotated clip", async (conte
   await waitForScreenSample(viewer, 0, ({ code }) => code > 100 && code <= 500);
   const codeCount = await viewer.evaluate(() => new Set(window.screenSamples.map(({ code }) => code)).size);
   assert.ok(codeCount > 25, `the viewer saw ${codeCount} of the first 100 pictures`);
+
+  // Over white, the transparent columns of this clip are the barcode of 1365.
+  const transparentPath = join(network.directory, "clip.webm");
+  const transparentGraph =
+    "color=s=352x200:d=1,format=rgba,geq=r=0:g=0:b=0:a='255*(gt(X,87)+lt(X,88)*mod(floor(X/8),2))',format=yuva420p";
+  execFileSync("ffmpeg", ["-v", "error", "-f", "lavfi", "-i", transparentGraph, "-c:v", "libvpx-vp9", transparentPath]);
+  await (await speaker.$("#clip-file")).uploadFile(transparentPath);
+  await waitForScreenSample(viewer, Date.now(), ({ code }) => code === 1365);
   assert.equal(await speaker.$eval("#messages", (list) => list.textContent), "");
 });

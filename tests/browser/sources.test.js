@@ -8,7 +8,7 @@ import { after, afterEach, before, describe, it } from "node:test";
 
 import {
   clickButton,
-  clickSettled,
+  createSlideFile,
   dragMouse,
   holdNextRequest,
   launchBrowser,
@@ -25,11 +25,6 @@ import { Network } from "./support/network.js";
 const SMALL_WINDOW = { viewport: { width: 1100, height: 650 } };
 const [ROOM_CODE, CLIP_CODE] = [900, 901];
 const isShare = (code) => code > 1e12;
-
-async function createSlideFile(page, code) {
-  const buffer = Buffer.from(await page.evaluate((number) => window.renderSlide(number), code), "base64");
-  return { name: `${code}.png`, mimeType: "image/png", buffer };
-}
 
 describe("the choice of sources", () => {
   let network, browser, lecturer, viewer, clipPath;
@@ -262,6 +257,19 @@ describe("the choice of sources", () => {
     await openClip(page);
   });
 
+  it("marks a clip whose page hangs while its sound goes on", async () => {
+    const page = await presentSlides();
+    await openClip(page);
+    await page.locator("#clip-player").evaluate((player) => player.play());
+    await Promise.all([
+      page.evaluate(() => {
+        for (const endTime = Date.now() + 4000; Date.now() < endTime;);
+      }),
+      waitForText(viewer.page, "#frozen-banner", "the screen encoder of Namur has stopped"),
+    ]);
+    await viewer.page.locator("#frozen-banner").waitFor({ state: "hidden" });
+  });
+
   it("returns to the slides when a clip is truncated", async () => {
     const page = await presentSlides();
     const path = join(network.directory, "truncated.mp4");
@@ -338,67 +346,6 @@ describe("the choice of sources", () => {
     await waitForInputToSettle();
     assert.equal((await lecturer.getOwnStatus()).presenter, "idle");
     await lecturer.waitForState(({ presenter }) => presenter === "Mons");
-  });
-
-  it("sends only the chosen screen through a seeded sequence of changes", async (context) => {
-    const page = await presentSlides();
-    const secondTab = await lecturer.openTab();
-    let seed = Number(process.env.SEED ?? 158);
-    const drawIndex = (count) => (seed = (seed * 48_271) % 2_147_483_647) % count;
-    const readCode = ({ code }) => (isShare(code) ? "share" : code);
-    // `screen` is the expected code, `deck` that of the uploaded deck, and `covered` that of an interrupted deck.
-    const model = { screen: readCode(await waitForCode((code) => code !== null)), deck: null, covered: null };
-    model.deck = model.screen;
-    let deckCode = 100;
-    const isCapture = () => ["share", CLIP_CODE].includes(model.screen);
-    const startCapture = async (screen, start) => {
-      Object.assign(model, { screen, covered: isCapture() ? model.covered : model.screen });
-      await start();
-    };
-    const press = (tab, selector, change) =>
-      clickSettled(tab.locator(selector)).then(() => Object.assign(model, change));
-    const steps = {
-      upload: async () => {
-        await secondTab.locator("#slide-files").setInputFiles(await createSlideFile(secondTab, ++deckCode));
-        Object.assign(model, { screen: deckCode, deck: deckCode });
-      },
-      clip: () => startCapture(CLIP_CODE, () => page.locator("#clip-file").setInputFiles(clipPath)),
-      share: () => model.screen !== "share" && startCapture("share", () => clickButton(page, "Share")),
-      stop: () =>
-        isCapture() &&
-        press(page, model.screen === "share" ? "#share-display" : "#share-clip", { screen: model.covered }),
-      room: () =>
-        model.screen !== null &&
-        model.screen !== ROOM_CODE &&
-        press(secondTab, "#share-station", { screen: ROOM_CODE, deck: null }),
-      close: () =>
-        model.deck && model.screen !== model.deck && press(secondTab, "#close-deck", { deck: null, covered: null }),
-      show: () => model.deck && model.screen !== model.deck && press(secondTab, "#resume-deck", { screen: model.deck }),
-      release: async () => {
-        // Only Room stays selected for the next request.
-        await press(secondTab, "#floor", { screen: model.screen === ROOM_CODE ? ROOM_CODE : null });
-        await lecturer.waitForState(({ own }) => own.requested_media === null);
-        await clickButton(page, "Request floor");
-      },
-      restart: () => lecturer.station.restart(),
-    };
-    const history = [];
-    while (history.length < Number(process.env.STEP_COUNT ?? 14)) {
-      const [name, runStep] = Object.entries(steps)[drawIndex(Object.keys(steps).length)];
-      const [previousScreen, startTime, step] = [model.screen, Date.now(), runStep()];
-      if (!step) continue;
-      history.push(name);
-      context.diagnostic(`step ${history.length}: ${name}`);
-      await step;
-      await lecturer.waitForState(
-        ({ own }) => own.floor === "on_air" && Boolean(own.screen) === (model.screen !== null),
-      );
-      await waitForScreenSample(viewer.page, Date.now(), (sample) => readCode(sample) === model.screen);
-      await waitForInputToSettle();
-      const codes = (await readScreenSamples(viewer.page, startTime)).map(readCode);
-      const unexpectedCodes = codes.filter((code) => ![previousScreen, model.screen, null].includes(code));
-      assert.deepEqual([unexpectedCodes, codes.at(-1)], [[], model.screen], history.join());
-    }
   });
 
   it("does not reopen an ended seminar after a restart", async () => {

@@ -194,25 +194,18 @@ fn known_issue_restarted_station_outputs_the_reference_chain_again() {
 }
 
 #[test]
-#[should_panic(expected = "a picture from long before the grant went on air")]
-fn known_issue_last_picture_of_an_rtp_screen_that_ended_goes_on_air() {
+fn last_picture_of_an_rtp_screen_that_ended_stays_off_air() {
     let mut network = TestNetwork::start(Profile::Clear, 1);
-    let clip = encode_clip(&network, SMALL_PATTERN, "-frames:v 1");
+    let clip = encode_clip(&network, SMALL_PATTERN, "-frames:v 2 -g 1");
     let (sender, input) = start_sender(&mut network, MediaKind::Screen);
     let _receiver = network.start_receiver(1);
     let probes = Slot::ALL.map(|slot| network.start_probe(slot, MediaKind::Screen));
-    let _source = RtpSource::start(input, 1, clip.into_iter());
-    sleep(Duration::from_secs(3));
+    let _ended_source = RtpSource::start(input, 1, once(clip[0].clone()));
+    sleep(Duration::from_secs(4));
     let probe = &probes[sender.acquire_floor().slot.index()];
-    let deadline = read_time() + TIMEOUT / 3;
-    while read_time() < deadline {
-        let frames = probe.get_frames_since(Default::default());
-        assert!(
-            frames.is_empty(),
-            "a picture from long before the grant went on air"
-        );
-        sleep(Duration::from_millis(20));
-    }
+    sleep(Duration::from_secs(2));
+    let _source = RtpSource::start(input, 2, once(clip[1].clone()));
+    assert!(probe.wait_for_frames(Default::default(), 1)[0].data == clip[1]);
 }
 
 #[test]

@@ -34,7 +34,7 @@ export class ReconnectingSocket {
   #hasMessage = false;
 
   /**
-   * @param {string} path The path after `/api/`.
+   * @param {string | (() => string)} path The path after `/api/`, or a function that returns it for each connection.
    * @param {{onMessage: (data: any) => void, onOpen?: () => void, onDisconnect?: () => void,
    *   onRefusal?: (reason: string | null) => void, onReplaced?: () => void, onClose?: () => void}} handlers
    *   A socket with `onRefusal` is the one that counts as a viewer, and waits while the station is full.
@@ -95,7 +95,8 @@ export class ReconnectingSocket {
   }
 
   #connect() {
-    const socket = new WebSocket(`${location.origin.replace("http", "ws")}/api/${this.#path}`);
+    const path = typeof this.#path === "string" ? this.#path : this.#path();
+    const socket = new WebSocket(`${location.origin.replace("http", "ws")}/api/${path}`);
     const startTime = performance.now();
     socket.binaryType = "arraybuffer";
     socket.onopen = () => this.#handlers.onOpen?.();

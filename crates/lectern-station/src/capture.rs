@@ -37,20 +37,33 @@ pub struct CaptureInput {
 }
 
 impl CaptureInput {
-    pub(crate) fn open(shared: Arc<Shared>, kind: MediaKind) -> Self {
+    /// Returns `None` if it `is_resumed`, and a user's choice has superseded it.
+    pub(crate) fn open(
+        shared: Arc<Shared>,
+        kind: MediaKind,
+        capture_id: &str,
+        is_resumed: bool,
+    ) -> Option<Self> {
         let (replacement, guard) = watch::channel(());
         let (producer, rates) = shared.access_driver(|driver| {
+            if is_resumed && !driver.inputs.capture_claims.may_resume(kind, capture_id) {
+                return None;
+            }
+            driver
+                .inputs
+                .capture_claims
+                .record_capture(kind, capture_id);
             driver.inputs.replace_producer(kind);
             driver.inputs.lifecycle.reset_source(kind);
             let input = &mut driver.inputs.by_kind[kind as usize];
             (input.is_captured, input.capture_guard) = (true, Some(guard));
             driver.reconcile_inputs();
-            (
+            Some((
                 driver.inputs.get_producer(kind),
                 driver.inputs.configured_rates,
-            )
-        });
-        Self {
+            ))
+        })?;
+        Some(Self {
             shared,
             producer,
             replacement,
@@ -61,7 +74,7 @@ impl CaptureInput {
             sound_clock: CaptureClock::new(MediaKind::Audio),
             screen: PushedScreen::default(),
             camera: Arc::default(),
-        }
+        })
     }
 
     /// Sends one Opus packet or one Annex B access unit, if the station is on air with this medium.
@@ -212,11 +225,13 @@ impl Drop for CaptureInput {
     fn drop(&mut self) {
         self.shared.access_driver(|driver| {
             if driver.inputs.is_current(self.producer) {
+                let kind = self.producer.kind;
+                driver.inputs.replace_producer(kind);
+                driver.inputs.lifecycle.reset_source(kind);
                 if !self.keeps_source {
-                    driver.set_source_requested(self.producer.kind, false);
+                    driver.inputs.capture_claims.record_disconnection(kind);
+                    driver.set_source_requested(kind, false);
                 }
-                driver.inputs.replace_producer(self.producer.kind);
-                driver.inputs.lifecycle.reset_source(self.producer.kind);
                 driver.reconcile_inputs();
             }
         });

@@ -6,7 +6,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use lectern_types::{Command, LocalTime};
+use lectern_types::LocalTime;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGXFSZ};
 use signal_hook::iterator::Signals;
 
@@ -141,9 +141,8 @@ impl Daemon {
         self.shared.state_directory.announce_exit();
         self.shared.access_driver(|driver| {
             driver.is_stopping = true;
-            driver.station.mark_release_unattended();
             driver
-                .execute_command(Command::ReleaseFloor)
+                .release_floor_unattended()
                 .expect("a release is never refused");
         });
         self.get_handle().cancel_files();

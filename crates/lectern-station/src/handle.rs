@@ -55,16 +55,23 @@ impl StationHandle {
     /// Requests the floor with the media that `select_media` returns for those of the current request.
     ///
     /// No countdown and no other client changes the request in between. Returns `false`, and changes
-    /// nothing, if `select_media` returns `None`.
+    /// nothing, if `select_media` returns `None`. Of `expected_captures`, only connected ones are added.
     pub fn update_floor_request(
         &self,
         mutes_screen_sound: bool,
+        expected_captures: MediaSet,
         select_media: impl FnOnce(Option<MediaSet>) -> Option<MediaSet>,
     ) -> Result<bool, StationError> {
         self.0.access_driver(|driver| {
-            let Some(media) = select_media(driver.inputs.lifecycle.get_requested_media()) else {
+            let current_media = driver.inputs.lifecycle.get_requested_media();
+            let Some(media) = select_media(current_media) else {
                 return Ok(false);
             };
+            let missing_captures = expected_captures
+                .subtract(driver.inputs.get_captured_media())
+                .subtract(current_media.unwrap_or_default());
+            let media = media.subtract(missing_captures);
+            driver.inputs.capture_claims.awaited_media = missing_captures;
             driver.inputs.lifecycle.is_screen_sound_muted |= mutes_screen_sound;
             driver.execute_command(Command::RequestFloor(media))?;
             Ok(true)
@@ -210,10 +217,23 @@ impl StationHandle {
     }
 
     /// Replaces the input of `kind` with the caller's frames, until the result is dropped.
-    pub fn open_capture(&self, kind: MediaKind) -> Result<CaptureInput, StationError> {
+    ///
+    /// A capture that `is_resumed` follows a lost connection with the same `capture_id`. The result
+    /// is `None` if a user has replaced it, switched it off or released the floor since.
+    pub fn open_capture(
+        &self,
+        kind: MediaKind,
+        capture_id: &str,
+        is_resumed: bool,
+    ) -> Result<Option<CaptureInput>, StationError> {
         if !self.0.info.can_transmit {
             return Err(StationError::ReceiveOnly);
         }
-        Ok(CaptureInput::open(self.0.clone(), kind))
+        Ok(CaptureInput::open(
+            self.0.clone(),
+            kind,
+            capture_id,
+            is_resumed,
+        ))
     }
 }

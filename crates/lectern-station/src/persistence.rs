@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lectern_types::{Command, LocalTime};
+use lectern_types::LocalTime;
 
 use crate::{DatedFile, ProblemKind, StationError, StationHandle, WriteStatus};
 
@@ -30,10 +30,8 @@ impl StationHandle {
 
     /// Releases the floor without a user having asked for that, so that the seminar does not end.
     pub fn release_floor_unattended(&self) -> Result<(), StationError> {
-        self.0.access_driver(|driver| {
-            driver.station.mark_release_unattended();
-            driver.execute_command(Command::ReleaseFloor)
-        })
+        self.0
+            .access_driver(|driver| driver.release_floor_unattended())
     }
 
     /// Opens this station's file `name` in the state directory. A stalled disk delays this briefly.

@@ -46,9 +46,10 @@
   }
 
   const { connect } = AudioNode.prototype;
+  let outputNode;
   AudioNode.prototype.connect = function (target) {
     if (target instanceof AudioDestinationNode) {
-      const { context } = this;
+      const { context } = (outputNode = this);
       const tap = connect.call(this, context.createMediaStreamDestination());
       window.readOutputLevels = recordLevels(tap.stream.getTracks()[0]);
       window.getOutputLatency = () => context.outputLatency * 1000;
@@ -56,6 +57,26 @@
       window.suspendAudio = () => context.suspend();
     }
     return connect.call(this, target);
+  };
+  /** Starts to record which of `frequencies`, in hertz by name, the output has. */
+  window.recordTones = (frequencies) => {
+    const [FFT_SIZE, MIN_LEVEL_DB] = [4096, -40];
+    const [tones, spectrum] = [[], new Float32Array(FFT_SIZE / 2)];
+    let analyser;
+    setInterval(() => {
+      if (!outputNode) return;
+      const { context } = outputNode;
+      if (analyser?.context !== context)
+        analyser = outputNode.connect(new AnalyserNode(context, { fftSize: FFT_SIZE, smoothingTimeConstant: 0 }));
+      analyser.getFloatFrequencyData(spectrum);
+      for (const [name, frequency] of Object.entries(frequencies)) {
+        const level = spectrum[Math.round((frequency * FFT_SIZE) / context.sampleRate)];
+        if (level > MIN_LEVEL_DB) tones.push({ name, time: Date.now() });
+      }
+    }, 30);
+    window.listTones = (startTime) => [
+      ...new Set(tones.filter(({ time }) => time >= startTime).map(({ name }) => name)),
+    ];
   };
   window.countAudibleMilliseconds = (startTime) =>
     window.readOutputLevels?.(startTime).filter(({ level }) => level > 0.1).length;

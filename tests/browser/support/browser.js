@@ -141,6 +141,12 @@ export function waitForScreenSample(page, startTime, predicate) {
   });
 }
 
+/** Returns a PNG file whose barcode is `code`. */
+export async function createSlideFile(page, code) {
+  const image = await page.evaluate((number) => window.renderSlide(number), code);
+  return { name: `${code}.png`, mimeType: "image/png", buffer: Buffer.from(image, "base64") };
+}
+
 /** Selects one image per slide number, named "Slide N.png", whose barcode is that number. */
 export async function openSlides(page, slideNumbers) {
   const images = await page.evaluate((numbers) => numbers.map(window.renderSlide), slideNumbers);

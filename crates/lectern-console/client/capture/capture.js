@@ -4,6 +4,8 @@ import { closeInput, SOURCE_NAMES } from "./devices.js";
 import { openSamplePort, readTrack } from "./track-reader.js";
 
 const CLOSE_TIMEOUT_MS = 2000;
+/** Exceeds the age of a state that was on its way when the capture connected. */
+const UNLISTED_TIMEOUT_MS = 1000;
 
 /** @param {MediaKind} kind */
 export const createOutageError = (kind) =>
@@ -20,6 +22,8 @@ export class Capture {
   changeTime = performance.now();
   /** Resolves when `isOpen` first becomes true. Rejects if the station is not there to serve the worker. */
   firstOpen;
+  /** Since when the station's state has lacked this capture although it is open. */
+  #unlistedTime = Infinity;
   #videoKbps;
   #onError;
   #trackController = new AbortController();
@@ -39,6 +43,7 @@ export class Capture {
     });
     this.#worker.onmessage = ({ data }) => {
       if (data.type === "error") onError(data.message);
+      if (data.type === "heartbeat") this.#sendRequest({ type: "heartbeat" });
       if (data.type === "motion") this.motionTime = performance.now();
       if (data.type === "changed") this.changeTime = performance.now();
       if (data.type === "replaced") onReplaced();
@@ -46,6 +51,7 @@ export class Capture {
       if (data.type === "opened") {
         if (wasOpen) onReconnect();
         this.isOpen = wasOpen = true;
+        this.#unlistedTime = Infinity;
         resolveFirstOpen();
       }
     };
@@ -57,6 +63,18 @@ export class Capture {
     this.#onError = onError;
     this.#videoKbps = videoKbps;
     this.#sendRequest({ type: "open", kind, videoKbps });
+  }
+
+  /**
+   * Replaces a connection that the station has ended during an outage, which TCP reports only after its backoff.
+   * @param {boolean} isListed Whether the station's state has a capture of this kind.
+   * @param {number} stateTime When that state arrived.
+   */
+  checkConnection(isListed, stateTime) {
+    this.#unlistedTime = isListed || !this.isOpen ? Infinity : Math.min(this.#unlistedTime, stateTime);
+    if (stateTime - this.#unlistedTime < UNLISTED_TIMEOUT_MS) return;
+    this.isOpen = false;
+    this.#sendRequest({ type: "reconnect" });
   }
 
   /**

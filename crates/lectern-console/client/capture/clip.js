@@ -35,6 +35,8 @@ function createCanvasReader(video) {
     previousPosition = position;
     const size = { displayWidth: video.videoWidth, displayHeight: video.videoHeight };
     const { width, height } = Object.assign(canvas, fitSize(size, SCREEN_FORMAT.width, SCREEN_FORMAT.height));
+    if (context) context.fillStyle = "white";
+    context?.fillRect(0, 0, width, height);
     context?.drawImage(video, 0, 0, width, height);
     return new VideoFrame(canvas, { timestamp: Math.round(video.currentTime * 1e6) });
   };

@@ -1,6 +1,6 @@
 /** @file The floor request of this tab, and its recovery after a reload or a restart of the station. */
 
-import { CLIENT_ID, sendCommand } from "../api.js";
+import { sendCommand } from "../api.js";
 import { isSameDeck } from "../deck/deck.js";
 import { showNotice } from "../notices.js";
 import {
@@ -13,6 +13,7 @@ import {
 } from "./saved-request.js";
 import { getSelection, saveSelection } from "./selection.js";
 import { MEDIA_KINDS } from "./sources.js";
+import { endOtherCapture } from "./upload-socket.js";
 
 /** @import { SavedRequest } from "./saved-request.js" */
 
@@ -85,12 +86,17 @@ export class FloorRequest {
   async request(isPresenter) {
     const sources = this.#sources;
     if (!this.#session.isFloorRequested) {
+      // Another browser's capture would go on air in place of the input or the deck that this one chose.
+      const isForeign = (/** @type {MediaKind} */ kind) =>
+        this.#session.state.own.captured_media.includes(kind) && !sources.capturedKinds.includes(kind);
+      const foreignKinds = sources.listReadyMedia().filter(isForeign);
+      if (foreignKinds.length > 0) await Promise.all(foreignKinds.map(endOtherCapture));
       const media = sources.listReadyMedia();
       const needsMicrophone = getSelection("audio") !== "off" && !sources.isEnabled("audio");
       this.#forgetRequest();
       sources.isFloorExpected = true;
       // A start that is in progress can be cancelled, so a mute during the request takes effect.
-      const floorRequest = sendCommand("POST", `floor?client_id=${CLIENT_ID}`, { media });
+      const floorRequest = sources.sendSources("POST", { media });
       if (needsMicrophone) this.#startMicrophone(isPresenter);
       await floorRequest;
     }
@@ -142,7 +148,7 @@ export class FloorRequest {
     const restartSource = (/** @type {MediaKind} */ kind) =>
       kind === "screen" ? deck && sources.resumeDeck(deck) : sources.enable(kind);
     return Promise.all([
-      sendCommand("POST", `floor?client_id=${CLIENT_ID}`, { media }),
+      sources.sendSources("POST", { media }),
       ...captured.filter((kind) => getSelection(kind) !== "off").map(restartSource),
     ]);
   }
@@ -206,7 +212,7 @@ export class FloorRequest {
         const listMedia = () => sources.listReadyMedia().filter(isReady);
         const mute = { mute_screen_sound: saved.isScreenSoundMuted };
         if (isCancelled() || (await sources.sendChange({ add: listMedia(), ...mute })) || isCancelled()) return;
-        await sendCommand("POST", `floor?client_id=${CLIENT_ID}`, { media: listMedia(), ...mute });
+        await sources.sendSources("POST", { media: listMedia(), ...mute });
       });
       if (saved.isPresenter && !isCancelled()) await sendCommand("POST", "presenter");
       if (isDeckLate && (await session.waitUntil(isDeckReady, DECK_TIMEOUT_MS))) {

@@ -1,6 +1,7 @@
 /** @file What a tab remembers of its floor request, so that it can repeat it after a reload or a restart. */
 
 import { CLIENT_ID } from "../api.js";
+import { getSelection } from "./selection.js";
 
 /** Holds a `SavedRequest` while this tab has a floor request. */
 const REQUEST_KEY = "floor.request";
@@ -18,7 +19,7 @@ const AUTOMATIC_REPEAT_LIMIT_MS = 60_000;
  * @property {string} processId The station's process that had the request.
  * @property {number} time When the station last reported it, on the wall clock. It is 0 once the station has ended it.
  * @property {string | null} grant
- * @property {MediaKind[]} media
+ * @property {MediaKind[]} media Without those that another browser captured, in whose place the station would send its input.
  * @property {MediaKind[]} captured The sources that this tab supplied.
  * @property {boolean} isClip
  * @property {boolean} isPresenter
@@ -40,7 +41,9 @@ export function describeRequest({ state, updateWallTime }, sources) {
     processId: state.process_id,
     time: updateWallTime,
     grant: own.grant,
-    media: own.requested_media ?? [],
+    media: (own.requested_media ?? []).filter(
+      (kind) => !own.captured_media.includes(kind) || getSelection(kind) === "browser",
+    ),
     captured: sources.capturedKinds.filter((kind) => kind !== "screen" || sources.isSharing),
     isClip: sources.screenMode === "clip",
     isPresenter: own.presenter !== "idle",

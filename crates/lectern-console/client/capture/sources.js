@@ -158,6 +158,9 @@ export class Sources {
     const { requested_media: media, captured_media: capturedMedia } = this.#session.state.own;
     if (media?.includes("screen")) this.isDeckChosen = false;
     for (const kind of capturedMedia) this.#captureTimes.set(kind, this.#session.updateTime);
+    for (const [kind, capture] of this.#captures) {
+      capture.checkConnection(capturedMedia.includes(kind), this.#session.updateTime);
+    }
     // After a reconnection, a missing capture was withdrawn by the station, and adds itself again.
     const previousMedia = this.#session.isFirstState ? media : this.#previousMedia;
     this.#previousMedia = media;
@@ -379,13 +382,23 @@ export class Sources {
     if (!this.isFloorExpected && !this.#session.isFloorRequested) return false;
     const wasFloorExpected = this.isFloorExpected;
     try {
-      await sendCommand("PATCH", change.add ? `floor?client_id=${CLIENT_ID}` : "floor", change);
+      await (change.add ? this.sendSources("PATCH", change) : sendCommand("PATCH", "floor", change));
       if (change.add && !wasFloorExpected) this.isFloorExpected = true;
       return true;
     } catch (error) {
       if (!(error instanceof RefusalError && error.status === HTTP_CONFLICT)) throw error;
       return false;
     }
+  }
+
+  /**
+   * Makes or extends the floor request as an owner. A connection can be dead without this tab knowing, so the
+   * station leaves out the captures that it lacks, and they add themselves when they have reconnected.
+   * @param {"POST" | "PATCH"} method
+   * @param {object} body
+   */
+  sendSources(method, body) {
+    return sendCommand(method, `floor?client_id=${CLIENT_ID}`, { ...body, captured: [...this.#captures.keys()] });
   }
 
   /** @param {MediaKind} kind */

@@ -7,6 +7,12 @@ export const RAW_HEADER_BYTES = 8;
 export const RAW_FORMATS = { RGBA: 0, I420: 1, NV12: 2, sound: 3 };
 const KEEP_SOURCE_CLOSE_CODE = 4000;
 
+/** Each worker has one capture. */
+const CAPTURE_ID = crypto.getRandomValues(new Uint32Array(2)).join("-");
+
+/** Whether a connection of this capture has been open. The station refuses a later one that would undo a choice. */
+let wasConnected = false;
+
 /** @typedef {"frame" | "sound"} MessageType */
 
 export class UploadSocket {
@@ -21,24 +27,32 @@ export class UploadSocket {
    * @type {MessageType[]}
    */
   #pendingTypes = [];
+  /** Whether the station has yet to confirm that the capture may resume. */
+  #isResuming = false;
   #socket;
 
   /**
-   * @param {string} path The part of the URL after `capture/`.
+   * @param {string} path The part of the URL after `capture/`, with a query.
    * @param {{onOpen: () => void, onDisconnect: () => void, onError: (message: string) => void,
    *   onMotion: () => void, onReplaced: () => void}} handlers
    */
   constructor(path, { onOpen, onDisconnect, onError, onMotion, onReplaced }) {
-    this.#socket = new ReconnectingSocket(`capture/${path}`, {
-      onOpen: () => {
-        this.#pendingTypes = [];
-        this.needsKeyframe = this.isNewConnection = true;
-        onOpen();
-        this.onReady();
-      },
+    const buildPath = () => {
+      this.#isResuming = wasConnected;
+      return `capture/${path}&capture_id=${CAPTURE_ID}&is_resumed=${wasConnected}`;
+    };
+    const startConnection = () => {
+      [this.#pendingTypes, this.#isResuming, wasConnected] = [[], false, true];
+      this.needsKeyframe = this.isNewConnection = true;
+      onOpen();
+      this.onReady();
+    };
+    this.#socket = new ReconnectingSocket(buildPath, {
+      onOpen: () => this.#isResuming || startConnection(),
       onDisconnect,
       onReplaced,
       onMessage: (message) => {
+        if (this.#isResuming) return startConnection();
         const reply = JSON.parse(message);
         this.#pendingTypes.shift();
         if (reply.has_motion) onMotion();
@@ -54,7 +68,11 @@ export class UploadSocket {
    * @param {MessageType} type
    */
   hasCapacity(maxPendingCount, type = "frame") {
-    return this.#socket.isOpen && this.#pendingTypes.filter((pending) => pending === type).length < maxPendingCount;
+    return (
+      this.#socket.isOpen &&
+      !this.#isResuming &&
+      this.#pendingTypes.filter((pending) => pending === type).length < maxPendingCount
+    );
   }
 
   /**
@@ -62,6 +80,7 @@ export class UploadSocket {
    * @param {MessageType} type
    */
   sendMessage(message, type = "frame") {
+    if (this.#isResuming) return;
     this.#pendingTypes.push(type);
     this.#socket.send(message);
   }
@@ -77,9 +96,13 @@ export class UploadSocket {
     this.sendMessage(message);
   }
 
-  /** Tells the station that this thread runs, since a still screen sends no picture. */
+  /** Tells the station that the page runs, since a still screen sends no picture. */
   sendHeartbeat() {
     this.#socket.send("heartbeat");
+  }
+
+  reconnect() {
+    this.#socket.reconnect();
   }
 
   /** @param {boolean} keepsSource Whether the station's deck or input continues the source. */

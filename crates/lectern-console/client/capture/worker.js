@@ -15,6 +15,7 @@ import { UploadSocket } from "./upload-socket.js";
 
 /**
  * @typedef {{type: "open", kind: MediaKind, videoKbps: number}
+ *   | {type: "heartbeat" | "reconnect"}
  *   | {type: "rate", videoKbps: number}
  *   | {type: "stream", stream: ReadableStream<AudioData | VideoFrame>}
  *   | {type: "picture", picture: VideoFrame}
@@ -22,7 +23,7 @@ import { UploadSocket } from "./upload-socket.js";
  *   | {type: "close", keepsSource: boolean}} CaptureRequest
  */
 
-/** The station marks a screen as stopped after a second without a message. */
+/** The station marks a screen as stopped after a second without a heartbeat or a picture. */
 const HEARTBEAT_INTERVAL_MS = 200;
 
 /** @type {UploadSocket} */
@@ -54,6 +55,8 @@ function openSocket(kind, isRaw) {
     onOpen: () => {
       // Closing it earlier would withdraw the source.
       previousSocket?.close();
+      // The station measures the connection's delay on it, so it precedes the first picture.
+      if (kind === "screen") newSocket.sendHeartbeat();
       postMessage({ type: "opened" });
     },
     onError: (message) => socket === newSocket && postMessage({ type: "error", message }),
@@ -82,12 +85,24 @@ async function encodeStream(stream) {
   }
 }
 
+/** Each heartbeat passes the main thread, which reads the pictures of a clip, and in Firefox those of any screen. */
+function requestHeartbeat() {
+  setTimeout(() => postMessage({ type: "heartbeat" }), HEARTBEAT_INTERVAL_MS);
+}
+
 onmessage = async (/** @type {MessageEvent<CaptureRequest>} */ { data: request }) => {
   switch (request.type) {
     case "open":
       videoKbps = request.videoKbps;
       openSocket(request.kind, request.kind !== "audio");
-      if (request.kind === "screen") setInterval(() => socket.sendHeartbeat(), HEARTBEAT_INTERVAL_MS);
+      if (request.kind === "screen") requestHeartbeat();
+      break;
+    case "heartbeat":
+      socket.sendHeartbeat();
+      requestHeartbeat();
+      break;
+    case "reconnect":
+      socket.reconnect();
       break;
     case "rate":
       videoKbps = request.videoKbps;

@@ -105,11 +105,15 @@ export class ClassroomPanel {
     await this.#pollStatus();
   }
 
-  async #declineListedQuestions() {
+  /** The browser's own `confirm` would block this thread, and with it the pictures of a clip. */
+  #declineListedQuestions() {
     const ids = [...this.#items.keys()];
-    if (!confirm(`Decline all ${ids.length} waiting questions?`)) return;
-    await sendCommand("DELETE", "classroom/questions", { ids });
-    await this.#pollStatus();
+    findElement("#decline-question").textContent = `Decline all ${ids.length} waiting questions?`;
+    findElement("#confirm-decline").onclick = async () => {
+      await sendCommand("DELETE", "classroom/questions", { ids });
+      await this.#pollStatus();
+    };
+    findElement("#decline-dialog", HTMLDialogElement).showModal();
   }
 
   async #pollStatus() {

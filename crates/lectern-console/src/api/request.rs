@@ -14,6 +14,9 @@ pub struct FloorRequest {
     /// Takes the screen's sound off the air until the request has `audio`.
     #[serde(default)]
     pub mute_screen_sound: bool,
+    /// The media that the client captures. They are not added while the station would send its input instead.
+    #[serde(default)]
+    pub captured: MediaSet,
 }
 
 /// The body of `PATCH /api/floor`.
@@ -31,6 +34,9 @@ pub struct SourceChange {
     /// See [`FloorRequest::mute_screen_sound`].
     #[serde(default)]
     pub mute_screen_sound: bool,
+    /// The media that the client captures. They are not added while the station would send its input instead.
+    #[serde(default)]
+    pub captured: MediaSet,
 }
 
 impl SourceChange {

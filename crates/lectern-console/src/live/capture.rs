@@ -3,7 +3,7 @@
 //! Audio arrives encoded, and a camera either way. Screens arrive as pixels, because the station's
 //! screen encoder can bound the size of a frame and a browser's encoder cannot.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::body::Bytes;
 use axum::extract::ws::{CloseCode, CloseFrame, Message, WebSocket};
@@ -14,7 +14,8 @@ use lectern_types::MediaKind;
 use serde_json::json;
 use tokio::sync::Semaphore;
 
-use super::raw_message::{RawMessage, parse_raw_message};
+use super::capture_delay::CaptureDelay;
+use super::raw_message::{RawMessage, is_sound_message, parse_raw_message};
 use crate::error::ApiError;
 
 /// Fits a 1920x1080 RGBA picture and its header.
@@ -36,6 +37,12 @@ pub(super) struct CaptureQuery {
     /// Whether a camera arrives as pixels.
     #[serde(default)]
     is_raw: bool,
+    /// The same for each connection of one capture.
+    #[serde(default)]
+    capture_id: String,
+    /// Whether the client connects again by itself, and not because its user chose the source.
+    #[serde(default)]
+    is_resumed: bool,
 }
 
 pub(super) async fn upgrade_connection(
@@ -44,25 +51,30 @@ pub(super) async fn upgrade_connection(
     Query(query): Query<CaptureQuery>,
     upgrade: WebSocketUpgrade,
 ) -> Result<Response, ApiError> {
+    let upgrade = upgrade.max_message_size(MAX_MESSAGE_BYTES);
+    let Some(input) = station.open_capture(kind, &query.capture_id, query.is_resumed)? else {
+        return Ok(upgrade.on_upgrade(close_replaced));
+    };
     let mut capture = Capture {
-        input: station.open_capture(kind)?,
+        input,
+        is_resumed: query.is_resumed,
         station,
         is_raw: kind == MediaKind::Screen || kind == MediaKind::Video && query.is_raw,
     };
-    Ok(upgrade.max_message_size(MAX_MESSAGE_BYTES).on_upgrade(
-        async move |mut socket| match capture.receive_frames(&mut socket).await {
+    Ok(upgrade.on_upgrade(async move |mut socket| {
+        match capture.receive_frames(&mut socket).await {
             Ok(Some(KEEP_SOURCE_CLOSE_CODE)) => capture.input.close_keeping_source(),
             Ok(Some(REPLACED_CLOSE_CODE)) => {
                 drop(capture);
-                _ = tokio::time::timeout(CLOSE_TIMEOUT, close_replaced(socket)).await;
+                close_replaced(socket).await;
             }
             Ok(_) => drop(capture),
             Err(error) => {
                 drop(capture);
                 tracing::debug!(%error, "a capture connection failed");
             }
-        },
-    ))
+        }
+    }))
 }
 
 /// Reads until the client confirms, because unread frames would reset the connection before the code arrives.
@@ -72,14 +84,18 @@ async fn close_replaced(mut socket: WebSocket) {
         code: REPLACED_CLOSE_CODE,
         reason: "another client has taken over the input".into(),
     };
-    if permit.is_ok() && socket.send(Message::Close(Some(frame))).await.is_ok() {
-        while let Some(Ok(_)) = socket.recv().await {}
-    }
+    let exchange = async {
+        if permit.is_ok() && socket.send(Message::Close(Some(frame))).await.is_ok() {
+            while let Some(Ok(_)) = socket.recv().await {}
+        }
+    };
+    _ = tokio::time::timeout(CLOSE_TIMEOUT, exchange).await;
 }
 
 struct Capture {
     station: StationHandle,
     is_raw: bool,
+    is_resumed: bool,
     input: CaptureInput,
 }
 
@@ -91,19 +107,36 @@ impl Capture {
         &mut self,
         socket: &mut WebSocket,
     ) -> Result<Option<CloseCode>, axum::Error> {
+        if self.is_resumed {
+            let confirmation = json!({"is_resumed": true}).to_string();
+            self.send_message(socket, Message::text(confirmation))
+                .await?;
+        }
         let mut close_code = None;
         let mut unanswered_ping_count = 0;
-        // A browser answers pings for a page that hangs, so the page sends text messages as heartbeats.
-        let (mut has_heartbeat, mut is_stalled) = (false, false);
+        let (mut delay, mut is_stalled) = (CaptureDelay::starting_at(Instant::now()), false);
         while unanswered_ping_count <= MAX_UNANSWERED_PING_COUNT {
             let message = tokio::select! {
                 biased;
                 () = self.input.wait_for_replacement() => return Ok(Some(REPLACED_CLOSE_CODE)),
                 message = tokio::time::timeout(PING_INTERVAL, socket.recv()) => message,
             };
-            let is_active = matches!(message, Ok(Some(Ok(Message::Text(_) | Message::Binary(_)))));
-            has_heartbeat |= matches!(message, Ok(Some(Ok(Message::Text(_)))));
-            if is_stalled && is_active || !is_stalled && has_heartbeat && message.is_err() {
+            let now = Instant::now();
+            match &message {
+                Ok(Some(Ok(Message::Text(_)))) if delay.record_heartbeat(now) => {
+                    let probe = Message::Ping(Bytes::from_static(CaptureDelay::PROBE));
+                    self.send_message(socket, probe).await?;
+                }
+                Ok(Some(Ok(Message::Pong(payload)))) if payload == CaptureDelay::PROBE => {
+                    delay.record_answer(now)
+                }
+                // A clip's sound goes on while its page cannot read its pictures.
+                Ok(Some(Ok(Message::Binary(message)))) if !is_sound_message(message) => {
+                    delay.record_picture(now)
+                }
+                _ => {}
+            }
+            if delay.is_stalled(now) != is_stalled {
                 is_stalled = !is_stalled;
                 self.input.set_stalled(is_stalled);
             }

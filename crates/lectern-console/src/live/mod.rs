@@ -1,6 +1,7 @@
 //! The WebSockets on which a browser sends its microphone, camera and screen.
 
 mod capture;
+mod capture_delay;
 mod raw_message;
 
 use axum::routing::get;

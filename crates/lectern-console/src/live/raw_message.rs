@@ -51,6 +51,10 @@ pub(super) fn parse_raw_message(message: &[u8]) -> Result<RawMessage, ApiError> 
     })
 }
 
+pub(super) fn is_sound_message(message: &[u8]) -> bool {
+    matches!(message, [_, _, _, _, _, FORMAT_SOUND, ..])
+}
+
 fn parse_sound(rtp_timestamp: u32, data: &[u8]) -> Result<RawMessage, ApiError> {
     match data.as_chunks() {
         (words, []) if words.len() <= MAX_SAMPLE_COUNT => Ok(RawMessage::Sound {

@@ -78,7 +78,7 @@ async fn request_floor(
     if station.get_requested_media().is_none() {
         lease.clear();
     }
-    station.update_floor_request(request.mute_screen_sound, |_| Some(media))?;
+    station.update_floor_request(request.mute_screen_sound, request.captured, |_| Some(media))?;
     add_lease_owner(station, &lease, query.client_id);
     Ok(Json(json!({})))
 }
@@ -104,7 +104,7 @@ async fn change_sources(
 ) -> CommandResult {
     let default_media = station.get_default_media();
     let select_media = |current: Option<_>| Some(change.apply(current?, default_media));
-    if !station.update_floor_request(change.mute_screen_sound, select_media)? {
+    if !station.update_floor_request(change.mute_screen_sound, change.captured, select_media)? {
         return Err(ApiError::new(
             StatusCode::CONFLICT,
             "this station has not requested the floor",

@@ -8,16 +8,19 @@ use lectern_proto::FrameError;
 use lectern_types::{Command, InputFrame, MediaKind, MediaRates, ScreenSettings};
 
 use super::Driver;
-use crate::ProblemKind;
 use crate::clock::read_host_clock;
 use crate::deck::OpenDeck;
 use crate::input::{
     EncoderContext, EncoderControl, EncoderThread, Origin, ProducerId, SourceAction,
 };
+use crate::{ProblemKind, StationError};
 
 impl Driver {
     /// Announces the requested media that are available, and runs exactly the encoders that are on air.
     pub fn reconcile_inputs(&mut self) {
+        let requested_media = self.inputs.lifecycle.get_requested_media();
+        let captured_media = self.inputs.get_captured_media();
+        (self.inputs.capture_claims).record_choices(requested_media, captured_media);
         self.reconcile_deck();
         let available_media = self.inputs.get_available_media();
         self.inputs.lifecycle.has_screen_sound = self.inputs.has_screen_sound();
@@ -47,6 +50,13 @@ impl Driver {
                 .handle_command(Command::RequestFloor(media));
             self.reconcile_inputs();
         }
+    }
+
+    /// Releases the floor without a user having asked for that, which ends neither the seminar nor a capture.
+    pub fn release_floor_unattended(&mut self) -> Result<(), StationError> {
+        self.station.mark_release_unattended();
+        self.inputs.capture_claims.record_unattended_release();
+        self.execute_command(Command::ReleaseFloor)
     }
 
     /// A capture or an RTP stream outlasts a grant. An encoder of a configured source does not.

@@ -1,6 +1,7 @@
 //! The producer of each medium: an RTP stream, a client's capture, or a source that is encoded here.
 
 mod admission;
+mod capture_claims;
 mod encoder;
 mod ingest;
 mod lifecycle;
@@ -9,6 +10,7 @@ mod live_screen;
 mod mixer;
 mod rtp;
 mod rtp_chain;
+mod rtp_sender;
 mod screen;
 mod sound_track;
 mod thread_pool;
@@ -24,6 +26,7 @@ use lectern_types::{
 use tokio::sync::watch;
 
 pub(crate) use admission::Admission;
+use capture_claims::CaptureClaims;
 use encoder::SourceConfig;
 pub(crate) use encoder::{CaptureSink, EncoderContext, EncoderControl, EncoderThread, ProducerId};
 use ingest::IngestInput;
@@ -85,6 +88,7 @@ pub(crate) struct Inputs {
     /// Replaces the screen's origin, and is itself replaced by a client's capture.
     pub deck: Option<OpenDeck>,
     pub lifecycle: SourceLifecycle,
+    pub capture_claims: CaptureClaims,
     pub sent_pictures: [Option<SentPicture>; MediaKind::ALL.len()],
     /// Whether the protocol announces that the screen encoder has stopped.
     pub is_stall_announced: bool,
@@ -110,6 +114,7 @@ impl Inputs {
             ingests: Vec::new(),
             deck: None,
             lifecycle: SourceLifecycle::default(),
+            capture_claims: CaptureClaims::default(),
             is_stall_announced: false,
             sent_pictures: Default::default(),
             screen_settings: match &options.screen_input {

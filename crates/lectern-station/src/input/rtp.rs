@@ -10,6 +10,7 @@ use lectern_types::{GrantId, InputFrame, LocalTime, MediaKind, MediaRates};
 
 use super::admission::Admission;
 use super::rtp_chain::ChainEncoder;
+use super::rtp_sender::SenderProbe;
 use crate::ProblemKind;
 use crate::clock::Clock;
 use crate::diagnosis::Diagnosis;
@@ -46,6 +47,11 @@ pub(crate) struct RtpInput {
     needs_keyframe: bool,
     /// Replaces the frames of a stored chain that is too old, until the next keyframe.
     chain_encoder: Option<ChainEncoder>,
+    /// Whether the user has chosen this input, on air or for the next grant.
+    is_selected: bool,
+    /// When the floor request began, while it stands.
+    request_time: Option<LocalTime>,
+    sender_probe: SenderProbe,
 }
 
 impl RtpInput {
@@ -66,6 +72,9 @@ impl RtpInput {
             grant_start_time: LocalTime::default(),
             needs_keyframe: false,
             chain_encoder: None,
+            is_selected: false,
+            request_time: None,
+            sender_probe: SenderProbe::default(),
         })
     }
 
@@ -83,11 +92,14 @@ impl RtpInput {
         .min()
     }
 
-    /// Reads the socket and returns the admitted frames for `grant`, the grant that is on air.
+    /// Reads the socket and returns the admitted frames for `grant`, the grant that is on air, if the
+    /// input `is_selected`.
     /// `playout_margin` is the playout delay less the channel delay, if that is known.
     pub fn receive_frames(
         &mut self,
         clock: Clock,
+        is_floor_requested: bool,
+        is_selected: bool,
         grant: Option<GrantId>,
         playout_margin: Option<Duration>,
     ) -> Vec<InputFrame> {
@@ -101,6 +113,11 @@ impl RtpInput {
             .filter_map(|frame| self.admit_frame(frame, max_lag))
             .collect();
         self.update_refusal(now);
+        self.request_time = is_floor_requested.then(|| self.request_time.unwrap_or(now));
+        if !std::mem::replace(&mut self.is_selected, is_selected) && is_selected {
+            self.probe_silent_sender(now);
+        }
+        let grant = grant.filter(|_| is_selected);
         let is_new_grant = std::mem::replace(&mut self.grant, grant) != grant;
         if is_new_grant {
             self.grant_start_time = now;
@@ -134,6 +151,19 @@ impl RtpInput {
         frames.into_iter().map(set_time).collect()
     }
 
+    /// The last picture of an encoder that ended long before the floor request is not sent.
+    fn probe_silent_sender(&mut self, now: LocalTime) {
+        let is_old =
+            |frame: &InputFrame| Some(frame.capture_time + MAX_REPLACED_AGE) < self.request_time;
+        // A socket that is connected to a multicast group refuses the probe while it runs.
+        if self.screen_chain.last().is_some_and(is_old)
+            && !self.address.ip().is_multicast()
+            && let Err(error) = self.sender_probe.send_probe(now, &self.socket)
+        {
+            tracing::debug!(%error, "the encoder of the RTP screen cannot be probed");
+        }
+    }
+
     /// Returns whether no picture of the stored chain left the screen long before its newest arrived.
     /// Such a chain is sent as it is if the station cannot decode it.
     fn is_chain_short(&self) -> bool {
@@ -164,6 +194,9 @@ impl RtpInput {
     }
 
     fn read_socket(&mut self, clock: Clock, now: LocalTime) -> Vec<SelectedFrame> {
+        if self.kind == MediaKind::Screen {
+            self.sender_probe.inspect_socket(&self.socket);
+        }
         let selector = &mut self.selector;
         let mut frames = Vec::new();
         let mut last_arrival = None;
@@ -185,6 +218,7 @@ impl RtpInput {
     /// The chain can hold pictures from before the grant, so it is sent only if no keyframe follows.
     fn is_stored_chain_due(&self, now: LocalTime) -> bool {
         self.needs_keyframe
+            && !self.sender_probe.may_have_ended(now)
             && (self.screen_chain.len() == 1
                 || self.is_screen_stalled(now)
                 || now - self.grant_start_time >= KEYFRAME_TIMEOUT)
@@ -215,6 +249,7 @@ impl RtpInput {
         }
         if is_admitted && self.kind == MediaKind::Screen {
             self.screen_chain.push(frame.clone());
+            self.sender_probe.record_frame();
         }
         is_admitted.then_some(frame)
     }

@@ -5,7 +5,10 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Duration;
 use std::{io, thread};
 
-use lectern_codec::{CodecError, EncoderConfig, H264Encoder, VideoDecoder};
+use lectern_codec::{
+    ChromaLayout, CodecError, ColorMatrix, EncoderConfig, H264Encoder, Picture, VideoDecoder,
+};
+use lectern_picture::h264::read_sps;
 use lectern_types::{InputFrame, LocalTime};
 
 const QUANTIZER: u8 = 26;
@@ -83,12 +86,15 @@ fn encode_frames(
     deliver_frame: impl Fn(InputFrame),
 ) -> Result<(), CodecError> {
     let mut decoder = VideoDecoder::new()?;
+    let format = (hidden_frames.first()).and_then(|keyframe| read_color_format(&keyframe.data));
     for frame in hidden_frames {
         decoder.decode(&frame.data)?;
     }
     let mut encoder = None::<H264Encoder>;
     for frame in frames {
         let picture = decoder.decode(&frame.data)?;
+        let picture =
+            (format.and_then(|format| convert_colors(&picture, format))).unwrap_or(picture);
         let config = EncoderConfig::new(picture.get_size(), NOMINAL_FRAME_RATE);
         let encoder = match encoder.take().filter(|old| old.get_config() == config) {
             Some(old) => encoder.insert(old),
@@ -103,4 +109,44 @@ fn encode_frames(
         });
     }
     Ok(())
+}
+
+/// How the samples of a stream differ from the limited-range BT.709 that the encoder declares.
+#[derive(Clone, Copy)]
+struct ColorFormat {
+    is_full_range: bool,
+    matrix: ColorMatrix,
+}
+
+fn read_color_format(keyframe: &[u8]) -> Option<ColorFormat> {
+    let signal_type = read_sps(keyframe)?.vui_parameters?.video_signal_type?;
+    let description = signal_type.colour_description;
+    Some(ColorFormat {
+        is_full_range: signal_type.video_full_range_flag,
+        // H.264, table E-5.
+        matrix: match description.map(|description| description.matrix_coefficients) {
+            Some(4..=6) => ColorMatrix::Bt601,
+            _ => ColorMatrix::Bt709,
+        },
+    })
+}
+
+/// Returns `None` for a size that cannot be encoded.
+fn convert_colors(picture: &Picture, format: ColorFormat) -> Option<Picture> {
+    let planes = picture.get_planes().into_iter().zip([219, 224, 224]);
+    let samples = Vec::from_iter(planes.flat_map(|(samples, limited_range)| {
+        samples
+            .iter()
+            .map(move |&sample| match format.is_full_range {
+                true => (16 + (u32::from(sample) * limited_range + 127) / 255) as u8,
+                false => sample,
+            })
+    }));
+    Picture::try_from_yuv(
+        picture.get_size(),
+        &samples,
+        ChromaLayout::Planar,
+        format.matrix,
+    )
+    .ok()
 }
