@@ -199,7 +199,7 @@ fn change_of_sources_undoes_no_concurrent_mute() {
             };
             assert!(
                 handle
-                    .update_floor_request(false, switch_microphone)
+                    .update_floor_request(false, MediaSet::default(), switch_microphone)
                     .unwrap()
             );
             thread::sleep(Duration::from_micros(20));
