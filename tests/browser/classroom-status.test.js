@@ -188,6 +188,8 @@ describe("the status that a classroom shows", () => {
     assert.equal(await bob.evaluate(postQuestion), 409);
     await lecturer.station.sendRequest("DELETE", "seminar/end");
     await bob.locator("#question-form").waitFor();
+    await bob.locator("#own-questions li").first().waitFor({ state: "detached" });
+    await operator.locator("#closed-questions li").first().waitFor({ state: "detached" });
     assert.deepEqual((await hall.station.sendRequest("GET", "classroom")).questions, []);
     assert.deepEqual([...ada.errors, ...bob.errors, ...operator.errors], []);
   });

@@ -4,6 +4,7 @@ import { sendCommand } from "../api.js";
 import { createElement, findElement, renderList, setPressed } from "../dom.js";
 import { limitText } from "../input/text-limit.js";
 import { showNotice } from "../notices.js";
+import { updatePastIds } from "../questions/past-questions.js";
 
 const MAX_NAME_BYTES = 64;
 const MAX_TEXT_BYTES = 400;
@@ -65,7 +66,11 @@ export class QuestionsView {
 
   render() {
     const hasPresenter = this.#session.state.presenter !== null;
-    const rows = this.#questions.map((question) => ({ question, status: describeStatus(question, hasPresenter) }));
+    const { questions, replies, seminar_ended: isEnded } = this.#session.state;
+    // A student reads the outcome of a question until the next seminar begins.
+    const pastIds = updatePastIds(this.#questions, isEnded);
+    const ownQuestions = this.#questions.filter(({ id }) => isEnded || !pastIds.has(id));
+    const rows = ownQuestions.map((question) => ({ question, status: describeStatus(question, hasPresenter) }));
     renderList("#own-questions", rows.toReversed(), ({ question, status }) =>
       createElement(
         "li",
@@ -77,7 +82,6 @@ export class QuestionsView {
       ),
     );
     setPressed("#hand", this.#findHand() !== undefined);
-    const { questions, replies, seminar_ended: isEnded } = this.#session.state;
     findElement("#seminar-end").hidden = !isEnded;
     findElement("#question-form").hidden = isEnded;
     findElement("#answered").hidden = replies.length === 0;

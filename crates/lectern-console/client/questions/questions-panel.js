@@ -5,6 +5,7 @@ import { createElement, findElement, formatCount, insertChildAt, renderList, set
 import { limitText } from "../input/text-limit.js";
 import { showNotice } from "../notices.js";
 import { reconcileMap } from "../reconcile.js";
+import { updatePastIds } from "./past-questions.js";
 import { createItem, isOwnQuestion, QueueRow } from "./queue-row.js";
 
 const MAX_QUESTION_BYTES = 500;
@@ -137,11 +138,11 @@ export class QuestionsPanel {
    * @param {Map<string, Question>} openQuestions
    */
   #renderClosedQuestions(openQuestions) {
-    const { own, replies } = this.#session.state;
+    const { own, replies, seminar_ended: isEnded } = this.#session.state;
+    const pastIds = updatePastIds(own.questions, isEnded);
+    const ownQuestions = own.questions.filter(({ id }) => !pastIds.has(id));
     const listedIds = new Set([...openQuestions.keys(), ...replies.map(({ id }) => id)].map(getOriginalId));
-    const known = new Map(
-      [...own.questions, ...this.#closedQuestions].map((entry) => [getOriginalId(entry.id), entry]),
-    );
+    const known = new Map([...ownQuestions, ...this.#closedQuestions].map((entry) => [getOriginalId(entry.id), entry]));
     const entries = [
       ...[...known].filter(([id]) => !listedIds.has(id)).map(([, { asker, text }]) => ({ asker, text, reply: "" })),
       ...replies.map(({ asker, question, text }) => ({ asker, text: question, reply: text })),
