@@ -12,6 +12,7 @@ mod render_deck;
 mod send;
 mod station;
 mod status;
+mod supervise;
 
 use std::process::ExitCode;
 
@@ -42,6 +43,9 @@ pub enum Command {
     /// Make a video for the station that started this process
     #[command(name = lectern_export::WORKER_SUBCOMMAND, hide = true)]
     ExportWorker(export_worker::Arguments),
+    /// End the station that started this process if it hangs
+    #[command(name = lectern_station::SUPERVISOR_SUBCOMMAND, hide = true)]
+    Supervise,
 }
 
 impl Command {
@@ -72,6 +76,7 @@ impl Command {
             Self::Manual(arguments) => manual::run_command(arguments),
             Self::RenderDeck(arguments) => render_deck::run_command(arguments),
             Self::ExportWorker(arguments) => export_worker::run_command(arguments),
+            Self::Supervise => supervise::run_command(),
         }
     }
 }

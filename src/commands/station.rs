@@ -27,6 +27,7 @@ pub fn run_command(arguments: Arguments, log: &Log) -> Result<ExitCode> {
     log.install_subscriber(options.log_level);
     let mut extensions = build_station_extensions(&options)?;
     extensions.deck_isolation = lectern_deck::Isolation::Process(PROGRAM_PATH.into());
+    extensions.supervisor_program = Some(PROGRAM_PATH.into());
     Daemon::start(&options, extensions)?.run_until_signal(|handle| {
         let classroom = open_classroom(&options, handle.clone())?;
         let console = open_console(&options, handle, classroom.clone())?;

@@ -1,11 +1,15 @@
 //! A restarted station's grant, and the service's watchdog.
 
+use std::fs;
 use std::os::unix::net::UnixDatagram;
+use std::os::unix::process::ExitStatusExt;
 use std::thread::sleep;
 use std::time::Duration;
 
 use lectern_export::Catalog;
 use lectern_trace::scenario::Profile;
+use nix::sys::signal::kill;
+use nix::unistd::Pid;
 use serde_json::json;
 
 use crate::network::{TIMEOUT, TestNetwork, TestStation};
@@ -67,6 +71,17 @@ fn start_with_watchdog(network: &mut TestNetwork) -> (TestStation, UnixDatagram)
     (station, socket)
 }
 
+/// Returns the only child process of `station`.
+fn find_supervisor(station: &TestStation) -> Pid {
+    wait_until("the supervisor runs", TIMEOUT, || {
+        let tasks = fs::read_dir(format!("/proc/{}/task", station.process.id())).unwrap();
+        let mut lists = tasks
+            .flatten()
+            .flat_map(|task| fs::read_to_string(task.path().join("children")));
+        lists.find_map(|list| list.trim().parse().ok().map(Pid::from_raw))
+    })
+}
+
 #[test]
 fn watchdog_timeout_is_short_only_while_a_client_would_resume_the_grant() {
     let mut network = TestNetwork::start(Profile::Clear, 1);
@@ -80,6 +95,8 @@ fn watchdog_timeout_is_short_only_while_a_client_would_resume_the_grant() {
     for expected in ["READY=1\n", long_timeout, ping, ping] {
         assert_eq!(messages.next().unwrap(), expected);
     }
+    // Without its supervisor, the station leaves the short timeout to the service.
+    kill(find_supervisor(&station), Signal::SIGKILL).unwrap();
 
     station.send_command("POST", "/api/floor", json!({}));
     wait_until("the floor is granted", TIMEOUT, || {
@@ -149,10 +166,8 @@ fn recording_stays_one_seminar_at_a_resumed_presenter_and_at_its_listener() {
     }
 }
 
-/// systemd cannot tell a hung station from a stalled machine.
 #[test]
-#[should_panic(expected = "the service ends a station whose grant would have held")]
-fn known_issue_watchdog_expires_in_a_stall_that_the_grant_survives() {
+fn watchdog_spares_a_stalled_machine_and_ends_a_hung_speaker() {
     let mut network = TestNetwork::start(Profile::Clear, 1);
     let (mut station, socket) = start_with_watchdog(&mut network);
     socket.set_read_timeout(Some(TIMEOUT)).unwrap();
@@ -171,9 +186,12 @@ fn known_issue_watchdog_expires_in_a_stall_that_the_grant_survives() {
     assert!(response.unwrap().is_success());
     sleep(Duration::from_secs(1));
     let stall_duration = Duration::from_millis(3200);
+    let supervisor = find_supervisor(&station);
+    kill(supervisor, Signal::SIGSTOP).unwrap();
     station.process.send_signal(Signal::SIGSTOP);
     sleep(stall_duration);
     let timeout = timeouts.try_iter().last().unwrap();
+    kill(supervisor, Signal::SIGCONT).unwrap();
     station.process.send_signal(Signal::SIGCONT);
     wait_until("the grant is named again", TIMEOUT, || {
         (station.find_grant("station-0") == Some(grant)).then_some(())
@@ -182,4 +200,11 @@ fn known_issue_watchdog_expires_in_a_stall_that_the_grant_survives() {
         timeout > stall_duration,
         "the service ends a station whose grant would have held"
     );
+
+    let response = (station.client).send_request("PATCH", "/api/floor?client_id=tab", None);
+    assert!(response.unwrap().is_success());
+    sleep(Duration::from_secs(1));
+    station.process.send_signal(Signal::SIGSTOP);
+    let status = station.process.wait_for_exit(timeout).unwrap();
+    assert_eq!(status.signal(), Some(libc::SIGKILL));
 }

@@ -31,6 +31,7 @@ const KEY_READ_TIMEOUT: Duration = Duration::from_secs(5);
 pub struct Daemon {
     shared: Arc<Shared>,
     key_file: PathBuf,
+    supervisor_program: Option<PathBuf>,
     mount_watcher: MountWatcher,
     protocol_thread: Option<JoinHandle<Result<()>>>,
 }
@@ -39,6 +40,7 @@ impl Daemon {
     /// Binds the sockets and starts the protocol thread. The options of the console and of `extensions` are left to the caller.
     pub fn start(options: &StationOptions, extensions: Extensions) -> Result<Self> {
         let decks = DeckService::new(extensions.deck_isolation.clone());
+        let supervisor_program = extensions.supervisor_program.clone();
         let (info, driver) = build_driver(options, extensions)?;
         let shared = Shared::new(info, driver, decks, FileService::new(options));
         let thread_shared = shared.clone();
@@ -48,6 +50,7 @@ impl Daemon {
         let mut daemon = Self {
             shared,
             key_file: options.key_file.clone().unwrap_or_default(),
+            supervisor_program,
             mount_watcher: MountWatcher::default(),
             protocol_thread: Some(protocol_thread),
         };
@@ -81,7 +84,8 @@ impl Daemon {
     ) -> Result<()> {
         let mut signals = Signals::new([SIGHUP, SIGINT, SIGTERM, SIGXFSZ])?;
         let _clients = start_clients(self.get_handle())?;
-        start_watchdog(Arc::downgrade(&self.shared)).context("cannot start the watchdog thread")?;
+        start_watchdog(Arc::downgrade(&self.shared), self.supervisor_program.take())
+            .context("cannot start the watchdog thread")?;
         let signals_handle = signals.handle();
         let protocol_thread = self.protocol_thread.take();
         thread::scope(|scope| {

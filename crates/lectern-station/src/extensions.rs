@@ -1,6 +1,7 @@
 //! What the program that runs a station can plug into it.
 
 use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -16,6 +17,8 @@ pub struct Extensions {
     pub generator: Generator,
     /// Where the pages of decks are rendered.
     pub deck_isolation: lectern_deck::Isolation,
+    /// The program with the [`crate::SUPERVISOR_SUBCOMMAND`], which a service with a watchdog starts.
+    pub supervisor_program: Option<PathBuf>,
     /// Receives everything that the station is fed and outputs.
     pub event_sink: Option<Box<dyn EventSink>>,
 }
