@@ -23,3 +23,5 @@ The same model found two more.
   outweigh those. The test is `related_ids_do_not_outweigh_a_break_with_a_new_title`.
 - A recorder that booted in mid-turn with its clock three days off listed the seminar twice. It now dates the turn just after that turn's earlier file (`turn_continues_after_its_earlier_file_although_the_clock_is_days_off`).
   If the turn changed during the reboot, the seminar is still split: the ID is not known at the first frame, and joining the files afterwards cannot tell their order. That is `known_issue_clock_that_is_days_off_between_two_turns_splits_their_seminar`.
+- Under a presenter of 0.4.0, each recording process derived an ID of its own, so a restart split the seminar, and a missed end joined two. Such an ID is no longer stored, and the files are grouped as 0.4.0 did
+  (`ids_that_two_processes_assumed_for_an_old_presenter_split_no_seminar`).

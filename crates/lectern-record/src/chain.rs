@@ -17,7 +17,7 @@ pub(crate) enum ChainError {
 }
 
 /// The frames of a stream from its last keyframe on.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Chain {
     pub frames: Vec<OutputFrame>,
     byte_count: usize,

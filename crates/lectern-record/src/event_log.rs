@@ -16,7 +16,7 @@ pub const MIN_OUTAGE: Duration = Duration::from_millis(1500);
 /// A change and the capture time of the media that was playing when it happened.
 pub(crate) type TimedChange = (LocalTime, Change);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct EventLog {
     /// The newest change of each state.
     state: Vec<Change>,
@@ -106,7 +106,11 @@ impl EventLog {
         let seminar = &state.seminar;
         let seminar_ids = (seminar.id.into_iter()).chain(seminar.merged_ids.into_iter().flatten());
         for change in [
-            Change::Seminar(seminar_ids.filter(|_| !seminar.is_over).collect()),
+            Change::Seminar(
+                seminar_ids
+                    .filter(|_| !seminar.is_over && !seminar.is_id_assumed)
+                    .collect(),
+            ),
             Change::Speaker(speaker),
             Change::Pointer(pointer),
             Change::Focus(focus),

@@ -28,6 +28,10 @@ const MAX_CHAIN_AGE: Duration = Duration::from_secs(10);
 pub(crate) const REPETITION_DELAY: Duration = Duration::from_secs(1);
 /// A file is closed after this time without a write. The end of a turn can look like an outage.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Frames that span more than this have waited in a stall. A stall can end with an error, as when
+/// the disk is detached, so they are kept for further attempts.
+const MIN_BACKLOG_DURATION: Duration = Duration::from_secs(3);
+const MAX_BACKLOG_RETRY_COUNT: u32 = 4;
 
 /// The recording of one grant.
 pub(crate) struct Recording {
@@ -52,6 +56,8 @@ pub(crate) struct Recording {
     open_file: Option<(RecordingFile, Instant)>,
     /// The file to continue if the grant turns out not to have ended.
     closed_file: Option<ClosedFile>,
+    /// The failed writes of the backlog in `pending_frames`.
+    retry_count: u32,
 }
 
 impl Recording {
@@ -71,6 +77,7 @@ impl Recording {
             screen_confirmation_time: None,
             open_file: None,
             closed_file: None,
+            retry_count: 0,
         }
     }
 
@@ -185,6 +192,34 @@ impl Recording {
         if self.open_file.is_none() && self.is_new_source_waiting() {
             self.release_frames(None);
         }
+        let backlog =
+            (self.retry_count < MAX_BACKLOG_RETRY_COUNT && self.has_backlog()).then(|| {
+                (
+                    self.pending_frames.clone(),
+                    self.chains.clone(),
+                    self.event_log.clone(),
+                )
+            });
+        let result = self.write_batches(directory, wall_clock);
+        match backlog.filter(|_| result.is_err()) {
+            Some(backlog) => {
+                (self.pending_frames, self.chains, self.event_log) = backlog;
+                self.retry_count += 1;
+            }
+            None => self.retry_count = 0,
+        }
+        result
+    }
+
+    /// A backlog with a change of codec does not count, because a part of it may be written before an error.
+    fn has_backlog(&self) -> bool {
+        let times = self.pending_frames.iter().map(|frame| frame.capture_time);
+        let span = times.clone().max().zip(times.min());
+        span.is_some_and(|(newest, oldest)| newest - oldest > MIN_BACKLOG_DURATION)
+            && self.find_codec_change().is_none()
+    }
+
+    fn write_batches(&mut self, directory: &Path, wall_clock: &WallClock) -> io::Result<u64> {
         let mut byte_count = 0;
         while let Some(index) = self.find_codec_change() {
             let later_frames = self.pending_frames.split_off(index);

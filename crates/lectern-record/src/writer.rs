@@ -328,6 +328,10 @@ impl Writer {
     fn end_file(&mut self, index: usize) {
         self.recordings[index].recording.release_frames(None);
         self.write_recording(index, Duration::ZERO);
+        // No later write belongs to this file, so a kept backlog uses up its attempts now.
+        while self.recordings[index].recording.get_pending_frame_count() > 0 {
+            self.write_recording(index, Duration::ZERO);
+        }
         self.start_disk_operation();
         if let Err(error) = self.recordings[index].recording.end_file() {
             self.report_failure(0, &error);
@@ -354,7 +358,10 @@ impl Writer {
                 self.status.record_write(byte_count);
                 self.probe_time = None;
             }
-            Err(error) => self.report_failure(frame_count, &error),
+            Err(error) => {
+                let kept_count = self.recordings[index].recording.get_pending_frame_count();
+                self.report_failure(frame_count.saturating_sub(kept_count), &error)
+            }
         }
     }
 
@@ -467,5 +474,37 @@ mod tests {
             delays_s.sort_unstable();
             assert_eq!(delays_s, [0, 5]);
         }
+    }
+
+    #[test]
+    fn backlog_outlasts_a_failed_write() {
+        let root = tempfile::tempdir().unwrap();
+        let (directory, status) = (root.path().join("recordings"), SharedStatus::default());
+        let mut writer = Writer::new(directory.clone(), status.clone());
+        for frame in (0..1000).map(build_frame) {
+            writer.handle_message(Message {
+                output_time: frame.capture_time,
+                enqueue_time: Instant::now(),
+                payload: Payload::Frame {
+                    speaker_name: "Namur".into(),
+                    frame,
+                },
+            });
+        }
+        std::fs::write(&directory, "not a directory").unwrap();
+        writer.write_recording(0, Duration::ZERO);
+        std::fs::remove_file(&directory).unwrap();
+        writer.end_files();
+        let status = status.get_snapshot();
+        assert_eq!((status.failure_count, status.dropped_frame_count), (1, 0));
+        let path = directory
+            .read_dir()
+            .unwrap()
+            .next()
+            .unwrap()
+            .unwrap()
+            .path();
+        let contents = crate::read_contents(std::fs::File::open(path).unwrap()).unwrap();
+        assert_eq!(contents.frames[MediaKind::Audio as usize].len(), 1000);
     }
 }

@@ -21,6 +21,8 @@ pub(crate) struct Identity {
     /// Its earlier IDs, oldest first.
     pub merged_ids: Vec<SeminarId>,
     pub ended_id: Option<SeminarId>,
+    /// The ID that this station assumed for the last presenter that it heard, if that named none.
+    pub assumed_id: Option<SeminarId>,
     /// Whether this station has heard no speaker for 45 s since it last heard a presenter.
     pub has_idle_gap: bool,
     /// The Unix time at which the stored seminar expires, if only a wall clock says that it has not.

@@ -165,6 +165,9 @@ pub struct SeminarStatus {
     /// The newest seminar that a user is known to have ended. Any other end is a timer's guess,
     /// after which the seminar may turn out to have continued.
     pub ended_id: Option<SeminarId>,
+    /// Whether the presenter runs release 0.4.0 and names no seminar, so that another process may have another `id`.
+    #[serde(default)]
+    pub is_id_assumed: bool,
 }
 
 impl SeminarStatus {

@@ -178,3 +178,18 @@ fn seminar_continues_under_its_id_after_a_timer_but_not_after_a_users_end() {
         assert_eq!(record_seminars(script).len(), expected_count);
     }
 }
+
+#[test]
+fn ids_that_two_processes_assumed_for_an_old_presenter_split_no_seminar() {
+    let directory = tempfile::tempdir().unwrap();
+    for id in [7, 8] {
+        let mut script = Script::default();
+        add_speech(&mut script, 0, 0, 3);
+        script.change_views(0, |_, state| {
+            (state.seminar.id, state.seminar.is_id_assumed) = (Some(SeminarId(id)), true)
+        });
+        script.record_to(directory.path());
+    }
+    let listing = Catalog::new(directory.path()).list_seminars().unwrap();
+    assert_eq!(listing.seminars.len(), 1, "{listing:?}");
+}

@@ -24,6 +24,8 @@ impl Seminar {
             id: self.identity.get_id(),
             merged_ids: std::array::from_fn(|index| merged_ids.get(index).copied()),
             ended_id: self.identity.ended_id,
+            is_id_assumed: (self.identity.assumed_id)
+                .is_some_and(|id| Some(id) == self.identity.get_id()),
         }
     }
 
@@ -145,6 +147,8 @@ impl Seminar {
                 self.follow_identity((tag, lineage));
             }
         }
+        self.identity.assumed_id =
+            (self.identity.get_id()).filter(|_| self.directives.seminar.is_none());
         // The presenter missed the end.
         if self.is_ended && !self.directives.is_ended {
             self.polls.retire_poll();
