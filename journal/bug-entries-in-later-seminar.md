@@ -26,6 +26,6 @@ A model that wrote none of the code found this on real stations of 0.4.0.
 
 **A limit.** If the next presenter and a campus both missed the end, their disks and packets are the same as after a crash, so the entries stay: `end_that_everyone_missed_looks_like_a_lost_disk` plays the pair.
 
-**Open.** A station of 0.4.0 names no seminar, so one that missed a timer's end reopens that seminar when it submits. Refusing it would lose the entries of a seminar that did go on: `known_issue_station_of_0_4_0_that_missed_a_timer_s_end_brings_its_question_back`.
+**Open.** A station of 0.4.0 names no seminar, so one that missed a timer's end reopens that seminar when it submits. Refusing it would lose the entries of a seminar that did go on: `known_issue_station_of_0_4_0_that_missed_a_timer_s_end_brings_its_question_back`. `untagged_question_after_an_expiry_looks_like_one_of_a_seminar_that_went_on` plays the pair.
 
 **Cost.** A presenter's summary grows by 12 to 33 bytes, another holder's by 7 to 11, and a submission by 5 to 9.

@@ -10,4 +10,4 @@ A model that wrote none of the code found this on real stations of 0.4.0.
 
 **Tests.** `unsent_answer_on_an_old_disk_yields_to_a_newer_one`, `namesake_does_not_replace_the_answer_of_a_stopped_station` and `answer_that_a_namesake_displaces_returns_after_the_close` failed before the fix.
 
-**Open.** A station with a shared name that loses its disk during a poll and answers again counts twice. It sends and receives the same packets as a third station of that name that has just started, whose answer must count. `known_issue_namesake_that_loses_its_disk_counts_twice` shows it.
+**Open.** A station with a shared name that loses its disk during a poll and answers again counts twice. It sends and receives the same packets as a third station of that name that has just started, whose answer must count. `known_issue_namesake_that_loses_its_disk_counts_twice` shows it, and `namesake_that_loses_its_disk_looks_like_a_third_one` plays the pair.

@@ -11,3 +11,12 @@ A model that wrote none of the code found this on real stations of 0.4.0.
 **Tests.** `presenter_that_knows_no_title_erases_none`, `campus_returns_the_title_that_a_successor_missed` and `old_disk_replaces_neither_the_title_nor_the_focus_areas` failed before the fix, as did the scenario `regressions/state_sync-52800647`.
 
 **What failed.** Replacing the first line of the old description made a text that no user had entered, which the checker rejected. A count of focus changes missed a restart with an empty disk between two others. A station whose title a release had cleared refused a replaced one and had none to offer, so stations differed: 2 of 280 random histories found that, and it now adopts the title. A second model found that a title that was changed back counted as replaced at a campus that missed the change. A revision now overrides that: `title_that_was_changed_back_outlasts_a_hand_over`.
+
+**Later finds.** A model on real stations, and a model's search of series of seminars, found these.
+
+| Fault | Fix | Test |
+|---|---|---|
+| The title of an ended seminar replaced that of the next. | Replaced titles and the revision outlast a seminar. A cleared title counts as replaced once another follows. | `title_of_an_ended_seminar_does_not_replace_that_of_the_next` |
+| A campus that joined after a change gave its title up for the older one. | A lower revision is refused. | `late_joiner_returns_a_title_with_a_higher_revision` |
+| That fix let an older title win at a presenter that had taken the newest from an offer or a checkpoint, at revision 0. | Offers and checkpoints carry the revision. | `scenarios/series/two-offered-titles.toml` |
+| After a resumption, the lecturer's description was never the title again. | An old disk's description is set aside only if it differs, and only for that role. | `resumed_presenter_s_description_is_the_title_of_its_next_turn` |

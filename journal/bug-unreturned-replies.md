@@ -12,4 +12,6 @@ A model that wrote none of the code found this on real stations of 0.4.0.
 
 **Two promises conflict.** `silent_receivers` let a campus transmit only its user's entries, counted answers and delivered questions. Take two runs in which a successor is off, and the presenter then crashes. In one, it first replies and closes the poll. While the campus is silent, the successor has the same disk and receives the same packets in both, so in one of them it lacks the reply and counts answers to a closed poll. `successor_cannot_tell_what_it_missed_unless_a_campus_transmits` plays the pair. We keep the data, and widened `silent_receivers`. A campus still sends nothing before its user has used the channel.
 
-**What failed.** The first check also excused a station that merely lacked an inherited entry; it now needs a removal or an end. Two lists without a common reply have no order by neighbors, so a successor that had missed 20 replaced the newest. A station now remembers which replies newer ones displaced, until it restarts.
+**What failed.** The first check also excused a station that merely lacked an inherited entry; it now needs a removal or an end. Two lists without a common reply have no order by neighbors, so a successor that had missed 20 replaced the newest. A station now remembers which replies newer ones displaced. A model on real stations found that a restart forgot that, so it is stored: `restarted_campus_keeps_the_newest_replies`.
+
+**Open.** A station that joined after those replies were displaced cannot order two lists without a common reply: `known_issue_late_joiner_takes_replies_from_before_its_20_for_newer`. A rank for each reply would, but the largest reply already fills a submission.

@@ -132,8 +132,7 @@ define_known_issues! {
 
 /// The checker gives each replacement a new timer, so it reports nothing here.
 #[test]
-#[should_panic(expected = "the new station showed no description")]
-fn known_issue_description_that_keeps_being_replaced_reaches_no_new_station() {
+fn description_that_keeps_being_replaced_reaches_a_new_station() {
     // The start, and `state_sync`'s limit for 64 kB.
     const DEADLINE_S: i64 = 20 + 3 + 17;
     let scenario = load_scenario("regressions/state_sync-replaced-description");

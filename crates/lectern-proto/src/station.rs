@@ -20,7 +20,9 @@ use lectern_types::{
     Command, CommandError, Event, FloorStatus, FloorView, FrameIndex, GrantId, InputFrame,
     LinkStats, LocalTime, MediaKind, MediaSet, Pointer, SceneId, Slot, Transmit,
 };
-use lectern_wire::control::{ShortGrantBody, is_outside_arbitration, is_user_release};
+use lectern_wire::control::{
+    ShortGrantBody, is_ending_release, is_outside_arbitration, is_user_release,
+};
 use lectern_wire::state::StateBody;
 use lectern_wire::{Header, KeyRing, OpenError, Opener, PacketKind, ParseError};
 use rand::{Rng, SeedableRng};
@@ -408,6 +410,9 @@ impl Station {
             }
         }
         self.propagate_changes(now);
+        if is_ending_release(header.kind, body) {
+            self.state.handle_ending_release(now, header.grant);
+        }
         if is_user_release(header.kind, body) {
             self.state.handle_user_release(now, header.grant);
         }
@@ -429,7 +434,9 @@ impl Station {
         }
         result?;
         match header.kind {
-            PacketKind::State => self.handle_state(now, header, StateBody::parse(body)?),
+            PacketKind::State => {
+                self.handle_state(now, arrival_time, header, StateBody::parse(body)?)
+            }
             PacketKind::File => self.handle_file_packet(body),
             PacketKind::Unknown(_) => Err(ParseError::Unsupported("payload type")),
             _ => Ok(()),
@@ -439,6 +446,7 @@ impl Station {
     fn handle_state(
         &mut self,
         now: LocalTime,
+        arrival_time: LocalTime,
         header: &Header,
         body: StateBody<'_>,
     ) -> Result<(), ParseError> {
@@ -446,7 +454,7 @@ impl Station {
             let receiver = &mut self.receivers[header.grant.slot.index()];
             receiver.record_sources(header.send_time, header.grant, summary.sources);
         }
-        self.state.handle_packet(now, header, body)?;
+        self.state.handle_packet(now, arrival_time, header, body)?;
         self.propagate_changes(now);
         Ok(())
     }

@@ -72,9 +72,39 @@ struct Entry {
     /// When the last reserved symbol was due. A change does not move it.
     last_due_time: LocalTime,
     last_send_time: LocalTime,
+    /// Whether this version's value was set during the first transfer of the previous one.
+    is_early_replacement: bool,
+    /// A description that waits for the end of this version's first transfer, and until when at most.
+    deferred_item: Option<(Item, LocalTime)>,
 }
 
 impl Entry {
+    /// Replaces the value. A description that keeps being replaced would never arrive, so the second
+    /// early replacement in a row waits for the first transfer, for up to `max_delay`.
+    fn set_item(&mut self, now: LocalTime, item: Item, max_delay: Duration) {
+        let is_early = self.encoder.is_transfer_in_progress();
+        if let (Item::Description(old), Item::Description(new)) = (self.encoder.item(), &item)
+            && is_early
+            && self.is_early_replacement
+        {
+            // The limit of a shorter text is shorter.
+            let deadline = now + max_delay.mul_f64((new.len() as f64 / old.len() as f64).min(1.0));
+            let old_deadline = self.deferred_item.take().map(|(_, deadline)| deadline);
+            self.deferred_item = Some((item, old_deadline.unwrap_or(deadline).min(deadline)));
+        } else {
+            (self.is_early_replacement, self.deferred_item) = (is_early, None);
+            self.encoder.set_item(item);
+        }
+    }
+
+    fn apply_deferred_item(&mut self, now: LocalTime) {
+        let is_complete = !self.is_in_first_transfer();
+        let is_due = |(_, deadline): &mut (Item, LocalTime)| is_complete || *deadline <= now;
+        if let Some((item, _)) = self.deferred_item.take_if(is_due) {
+            self.encoder.set_item(item);
+        }
+    }
+
     fn get_due_time(&self) -> LocalTime {
         self.last_due_time + self.symbol_interval
     }
@@ -128,6 +158,8 @@ pub(crate) struct Carousel {
     pub budget: Budget,
     state_rate_bps: u64,
     reserved_rate_bps: u64,
+    /// The time by which the cold cycle is shorter than its deadline.
+    cold_slack: Duration,
 }
 
 impl Carousel {
@@ -139,6 +171,7 @@ impl Carousel {
             state_rate_bps: budget.get_state_rate_bps(0),
             budget,
             reserved_rate_bps: 0,
+            cold_slack: Duration::ZERO,
         }
     }
 
@@ -160,7 +193,7 @@ impl Carousel {
             Some(index) if item.is_empty() => {
                 *version = self.entries.remove(index).encoder.version()
             }
-            Some(index) => self.entries[index].encoder.set_item(item.clone()),
+            Some(index) => self.entries[index].set_item(now, item.clone(), self.cold_slack),
             None if item.is_empty() => {}
             None => self.entries.push(Entry {
                 encoder: ItemEncoder::new(
@@ -171,6 +204,8 @@ impl Carousel {
                 symbol_interval: Duration::ZERO,
                 last_due_time: now,
                 last_send_time: now,
+                is_early_replacement: false,
+                deferred_item: None,
             }),
         }
         self.reserve_rates();
@@ -238,6 +273,7 @@ impl Carousel {
             }
             entry.encoder.encode_next_symbol()
         });
+        (self.entries.iter_mut()).for_each(|entry| entry.apply_deferred_item(now));
         self.record_packet(now, body.len());
         Some(body)
     }
@@ -293,6 +329,7 @@ impl Carousel {
                 break;
             }
         }
+        self.cold_slack = deadline.saturating_sub(cold_cycle);
         for entry in &mut self.entries {
             let cycle = match entry.get_class() {
                 Class::Rectangles => rectangle_cycle,

@@ -228,8 +228,12 @@ impl Collector {
     }
 }
 
+/// A presenter of release 0.4.0 names no seminar, but counts those that it has ended.
 fn get_seminar_id(summary: &Summary) -> Option<SeminarId> {
-    Some(summary.directives.seminar?.id)
+    let directives = &summary.directives;
+    (directives.seminar.map(|tag| tag.id)).or(directives
+        .order
+        .map(|order| SeminarId(order.end_count.into())))
 }
 
 fn get_poll_order(summary: &Summary) -> Option<PollOrder> {

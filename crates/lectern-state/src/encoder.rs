@@ -132,6 +132,11 @@ impl ItemEncoder {
         self.get_packet_bytes() * self.first_transfer_symbol_count
     }
 
+    /// Returns whether the first transfer has begun and has not ended.
+    pub(crate) fn is_transfer_in_progress(&self) -> bool {
+        self.sent_packet_count > 0 && self.first_transfer_symbol_count > 0
+    }
+
     /// Returns the number of consecutive symbols that bring any receiver up to date.
     ///
     /// A question list needs two transfers. A change may wait for a whole first transfer, and a

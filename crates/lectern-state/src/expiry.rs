@@ -17,6 +17,8 @@ pub(crate) enum Expiry {
     SeminarEnded,
     /// It has had no presenter for too long. Every station notices that by itself.
     PresenterTimedOut,
+    /// Both, in that order.
+    EndedAndTimedOut,
 }
 
 /// The timers that run while there is no presenter.
@@ -79,8 +81,11 @@ impl ExpiryTimers {
 
     pub(crate) fn poll_expiry(&mut self, now: LocalTime) -> Option<Expiry> {
         if self.timeout_time.is_some_and(|time| time <= now) {
-            *self = Self::default();
-            return Some(Expiry::PresenterTimedOut);
+            let timers = std::mem::take(self);
+            return Some(match timers.end_time.is_some_and(|time| time <= now) {
+                true => Expiry::EndedAndTimedOut,
+                false => Expiry::PresenterTimedOut,
+            });
         }
         self.end_time.take_if(|time| *time <= now)?;
         self.is_role_released = false;

@@ -23,10 +23,16 @@ pub(crate) struct Identity {
     pub ended_id: Option<SeminarId>,
     /// The ID that this station assumed for the last presenter that it heard, if that named none.
     pub assumed_id: Option<SeminarId>,
+    /// What `current` was, if it had ended before the 15 minutes ran out. Another station's timer may be later.
+    pub timed_out_seminar: Option<Predecessor>,
     /// Whether this station has heard no speaker for 45 s since it last heard a presenter.
     pub has_idle_gap: bool,
     /// The Unix time at which the stored seminar expires, if only a wall clock says that it has not.
     pub unverified_deadline_s: Option<u32>,
+    /// The rank that the seminar had under an earlier presenter, if the present one's is lower.
+    pub continued_rank: Option<u32>,
+    /// The last seminar that this process started.
+    pub started_id: Option<SeminarId>,
     pub next_id: u32,
 }
 
@@ -65,7 +71,10 @@ impl Identity {
 
     /// Returns whether this station has heard a later presenter than that of the seminar `id` at `rank`.
     pub(crate) fn is_later_than(&self, id: SeminarId, rank: u32) -> bool {
-        self.current.is_some_and(|(_, own)| rank < own.rank) || self.ended_id == Some(id)
+        let own = self.current.map(|(_, lineage)| lineage).unwrap_or_default();
+        // A presenter that missed the end may have continued that seminar since, at a higher rank.
+        let is_continued = (own.predecessor).is_some_and(|other| other.id == id && rank > own.rank);
+        rank < own.rank || self.ended_id == Some(id) && !is_continued
     }
 
     /// Compares the own, running seminar with one that has another ID and the given `lineage`.
@@ -83,7 +92,7 @@ impl Identity {
         let is_continued = match self.includes_id(predecessor.id) {
             _ if self.is_later_than(predecessor.id, predecessor.rank) => true,
             true => !predecessor.is_ended && !self.has_idle_gap,
-            false => predecessor.rank == own.rank,
+            false => predecessor.rank == own.rank || predecessor.is_timed_out,
         };
         if is_continued {
             Succession::Continued
@@ -96,9 +105,23 @@ impl Identity {
 
     /// Makes the rank that of a presenter that takes the role at `unix_time_s`.
     pub(crate) fn raise_rank(&mut self, unix_time_s: u32) {
+        let rank = self.get_highest_rank().unwrap_or(0);
         if let Some((_, lineage)) = &mut self.current {
-            lineage.rank = lineage.rank.saturating_add(1).max(unix_time_s);
+            lineage.rank = rank.saturating_add(1).max(unix_time_s);
         }
+        self.continued_rank = None;
+    }
+
+    /// Raises the rank above `rank`.
+    pub(crate) fn raise_rank_above(&mut self, rank: u32) {
+        if let Some((_, lineage)) = &mut self.current {
+            lineage.rank = lineage.rank.max(rank.saturating_add(1));
+        }
+    }
+
+    pub(crate) fn get_highest_rank(&self) -> Option<u32> {
+        self.current
+            .map(|(_, lineage)| lineage.rank.max(self.continued_rank.unwrap_or(0)))
     }
 
     /// Returns a new seminar that follows the newest one, which a user or a timer has ended.
@@ -108,13 +131,30 @@ impl Identity {
             id: SeminarId(self.next_id),
             continued_id: None,
         };
-        let predecessor = self.current.map(|(tag, lineage)| Predecessor {
+        let rank = self.current.map_or(0, |(_, lineage)| lineage.rank);
+        let predecessor = self.build_predecessor(is_ended).or(self.timed_out_seminar);
+        (tag, SeminarLineage { rank, predecessor })
+    }
+
+    /// Forgets the newest seminar after 15 minutes, unless it `is_over` for another reason.
+    pub(crate) fn handle_timeout(&mut self, is_over: bool, is_ended: bool) {
+        if let Some(predecessor) = self.build_predecessor(is_ended) {
+            self.timed_out_seminar = is_over.then_some(Predecessor {
+                is_timed_out: true,
+                ..predecessor
+            });
+        }
+        (self.current, self.continued_rank) = (None, None);
+        self.merged_ids.clear();
+    }
+
+    fn build_predecessor(&self, is_ended: bool) -> Option<Predecessor> {
+        self.current.map(|(tag, lineage)| Predecessor {
             id: tag.id,
             rank: lineage.rank,
             is_ended,
-        });
-        let rank = predecessor.map_or(0, |predecessor| predecessor.rank);
-        (tag, SeminarLineage { rank, predecessor })
+            is_timed_out: false,
+        })
     }
 
     /// Announces that the own seminar continues the one with `id`. Only the presenter calls this.

@@ -11,6 +11,7 @@ mod collector;
 mod encoder;
 mod expiry;
 mod identity;
+mod packet_times;
 mod polls;
 mod questions;
 mod relay;

@@ -21,7 +21,7 @@ pub(crate) struct Replies {
     /// The questions whose replies a user removed by ending their seminar, oldest first.
     pub removed_ids: Vec<QuestionId>,
     /// The questions whose replies have left the list for newer ones, oldest first.
-    evicted_ids: Vec<QuestionId>,
+    pub evicted_ids: Vec<QuestionId>,
     /// The list of another station that presents, once it is known.
     announced_replies: Option<Arc<[Reply]>>,
     /// The removals that this station announces as the presenter, because a station lacked them.
@@ -69,7 +69,8 @@ impl Replies {
 
     /// Removes every reply, because a user has ended the seminar.
     pub(crate) fn remove_all_replies(&mut self) {
-        let ids = Vec::from_iter(self.take_replies().iter().map(|reply| reply.question.id));
+        let mut ids = std::mem::take(&mut self.evicted_ids);
+        ids.extend(self.take_replies().iter().map(|reply| reply.question.id));
         self.remove_replies(&ids);
     }
 

@@ -38,6 +38,8 @@ pub(crate) struct Storage {
     in_progress: Option<Confirmations>,
     /// The confirmations that may be shown and announced.
     pub confirmed: Confirmations,
+    /// A time before the opening of the snapshot's poll.
+    pub poll_opening_time: Option<LocalTime>,
     is_urgent: bool,
     needs_refresh: bool,
     last_write_time: Option<LocalTime>,
@@ -96,6 +98,7 @@ impl Storage {
         }
         let (mut state, timers) = self.snapshot.clone()?;
         state.vacancy = timers.get_vacancy(now);
+        state.poll_age = self.poll_opening_time.map(|time| now - time);
         self.in_progress = (self.unwritten.take()).or_else(|| Some(self.confirmed.clone()));
         (self.is_urgent, self.last_write_time) = (false, Some(now));
         self.write_count += 1;

@@ -10,6 +10,9 @@ use lectern_wire::{ParseError, Reader};
 pub(crate) const MAX_LIST_BYTES: usize = 1000;
 /// In the first byte of a body, beside the item kind, if a [`SeminarTag`] follows.
 const TAG_FLAG: u8 = 0x80;
+/// In the same byte, if the rank that the seminar had under an earlier presenter follows the tag.
+const RANK_FLAG: u8 = 0x40;
+const MAX_BODY_BYTES: usize = 1100;
 
 /// Takes the next `entries` whose sizes add up to at most `max_bytes`.
 pub(crate) fn take_bytes<'a, T>(
@@ -72,18 +75,25 @@ pub(crate) fn split_submission(item: Item) -> Vec<Item> {
     }
 }
 
-/// Returns the body of a split `item`, which is its kind, `tag` and its encoding in at most 1,100 bytes.
-pub(crate) fn encode_submission(tag: Option<SeminarTag>, item: Item) -> Vec<u8> {
-    let mut body = vec![item.kind() as u8];
+/// Returns the body of a split `item`: its kind, `tag`, `rank` if that fits [`MAX_BODY_BYTES`], and its encoding.
+pub(crate) fn encode_submission(tag: Option<SeminarTag>, rank: Option<u32>, item: Item) -> Vec<u8> {
+    let (mut body, encoding) = (vec![item.kind() as u8], item.to_bytes());
     if let Some(tag) = tag {
         body[0] |= TAG_FLAG;
         tag.write(&mut body);
+        if let Some(rank) = rank.filter(|_| body.len() + 4 + encoding.len() <= MAX_BODY_BYTES) {
+            body[0] |= RANK_FLAG;
+            body.extend(rank.to_be_bytes());
+        }
     }
-    body.extend(item.to_bytes());
+    body.extend(encoding);
     body
 }
 
-pub(crate) fn parse_submission(body: &[u8]) -> Result<(Option<SeminarTag>, Item), ParseError> {
+/// Returns the arguments of [`encode_submission`].
+pub(crate) fn parse_submission(
+    body: &[u8],
+) -> Result<(Option<SeminarTag>, Option<u32>, Item), ParseError> {
     let reader = &mut Reader::new(body);
     let first_byte = reader.read_u8()?;
     let kind = [
@@ -94,11 +104,13 @@ pub(crate) fn parse_submission(body: &[u8]) -> Result<(Option<SeminarTag>, Item)
         ItemKind::TitleOffer,
     ]
     .into_iter()
-    .find(|&kind| kind as u8 == first_byte & !TAG_FLAG)
+    .find(|&kind| kind as u8 == first_byte & !(TAG_FLAG | RANK_FLAG))
     .ok_or(ParseError::Unsupported("item kind"))?;
     let tag = (first_byte & TAG_FLAG != 0).then(|| SeminarTag::read(reader));
+    let rank = (first_byte & RANK_FLAG != 0).then(|| reader.read_u32());
     Ok((
         tag.transpose()?,
+        rank.transpose()?,
         Item::parse(kind, reader.read_remaining())?,
     ))
 }

@@ -13,9 +13,9 @@ const MAX_REPLACED_COUNT: usize = 32;
 #[derive(Debug, Default)]
 pub(crate) struct Title {
     pub text: Arc<str>,
-    /// The checksums of the earlier titles of this seminar, oldest first.
+    /// The checksums of the earlier titles, also of earlier seminars, oldest first.
     pub replaced_checksums: Vec<u32>,
-    /// The number of times that a title of this seminar has replaced another.
+    /// The number of times that a title has replaced another.
     pub revision: u16,
     /// Whether this station changed the title and has presented ever since.
     pub is_new: bool,
@@ -25,6 +25,8 @@ pub(crate) struct Title {
     pub superseded_own_title: Option<Arc<str>>,
     /// The checksum of the presenter's title, if that is older than `text`.
     stale_checksum: Option<u32>,
+    /// The checksum of the title that a release or the end of a seminar has cleared.
+    cleared_checksum: Option<u32>,
 }
 
 impl Title {
@@ -51,8 +53,26 @@ impl Title {
         }
     }
 
+    /// Returns the title of a seminar that is over, and starts the next without one.
+    pub(crate) fn take_text(&mut self) -> Arc<str> {
+        (self.applied_own_title, self.superseded_own_title) = (None, None);
+        (self.is_new, self.stale_checksum) = (false, None);
+        self.clear_text()
+    }
+
+    /// Empties the title and returns it. It counts as replaced once another follows.
+    pub(crate) fn clear_text(&mut self) -> Arc<str> {
+        if !self.text.is_empty() {
+            self.cleared_checksum = Some(TitleOffer::compute_checksum(&self.text));
+        }
+        std::mem::take(&mut self.text)
+    }
+
     pub(crate) fn handle_role_loss(&mut self) {
-        (self.applied_own_title, self.is_new) = (None, false);
+        if self.applied_own_title.take().is_some() {
+            self.superseded_own_title = None;
+        }
+        self.is_new = false;
     }
 
     /// Adopts the title of another station that presents, unless it is empty or has been replaced.
@@ -68,8 +88,9 @@ impl Title {
         }
         let checksum = TitleOffer::compute_checksum(&title);
         let is_replaced = directives.lineage.is_some()
-            && directives.title_revision <= self.revision
-            && self.replaced_checksums.contains(&checksum);
+            && (directives.title_revision < self.revision
+                || directives.title_revision == self.revision
+                    && self.replaced_checksums.contains(&checksum));
         if directives.is_title_new || self.text.is_empty() || !title.is_empty() && !is_replaced {
             self.replace_text(title);
             self.revision = directives.title_revision;
@@ -83,6 +104,7 @@ impl Title {
         Some(TitleOffer {
             replaced_checksum: self.stale_checksum?,
             title: self.text.clone(),
+            revision: self.revision,
         })
     }
 
@@ -95,6 +117,7 @@ impl Title {
         self.is_new = self.replaced_checksums.contains(&checksum);
         if !self.is_new {
             self.replace_text(offer.title.clone());
+            self.revision = self.revision.max(offer.revision);
         }
     }
 
@@ -105,6 +128,7 @@ impl Title {
         let is_replacement = !old_text.is_empty() && old_text != self.text;
         self.revision = self.revision.saturating_add(is_replacement.into());
         let checksums = &mut self.replaced_checksums;
+        checksums.extend(self.cleared_checksum.take());
         checksums.extend((!old_text.is_empty()).then_some(old_checksum));
         checksums.retain(|&checksum| checksum != new_checksum);
         checksums.drain(..checksums.len().saturating_sub(MAX_REPLACED_COUNT));

@@ -68,6 +68,7 @@ fn every_accepted_item_has_exactly_one_encoding() {
         Item::TitleOffer(Some(TitleOffer {
             title: "Optics".into(),
             replaced_checksum: 4,
+            revision: 5,
         })),
     ] {
         let (kind, bytes) = (item.kind(), item.to_bytes());
@@ -115,6 +116,7 @@ fn summary_with_every_field_survives_a_round_trip() {
             lineage: Some(SeminarLineage {
                 rank: 6,
                 predecessor: Some(Predecessor {
+                    is_timed_out: true,
                     id: SeminarId(3),
                     rank: 2,
                     is_ended: true,
@@ -122,7 +124,10 @@ fn summary_with_every_field_survives_a_round_trip() {
             }),
             predecessor_end_time: Some(lectern_wire::WireTime(8)),
             is_title_new: true,
+            poll_opening_time: Some(lectern_wire::WireTime(12)),
+            continued_rank: Some(13),
             title_revision: 11,
+            is_end_repeated: true,
             is_slot_reserved: true,
             is_ended: true,
             called_id: Some(QuestionId(1)),
@@ -141,6 +146,7 @@ fn summary_with_every_field_survives_a_round_trip() {
             is_role_released: true,
             released_nonce_bits: Some(10),
             is_idle: true,
+            has_ended_seminar: true,
             is_file_only: false,
             accepted_call_id: Some(QuestionId(3)),
             countdown: Some(Countdown {

@@ -6,7 +6,7 @@ use lectern_session::ControlPacket;
 use lectern_state::WriteProgress;
 use lectern_types::LocalTime;
 use lectern_wire::ParseError;
-use lectern_wire::control::{is_user_release, mark_unattended_release};
+use lectern_wire::control::{is_user_release, mark_ending_release, mark_unattended_release};
 
 use super::Station;
 
@@ -81,6 +81,9 @@ impl Station {
     pub(super) fn handle_own_control_packet(&mut self, now: LocalTime, packet: &mut ControlPacket) {
         if !is_user_release(packet.kind, &packet.body) {
             return;
+        }
+        if self.state.has_ended_seminar(packet.grant) {
+            mark_ending_release(&mut packet.body);
         }
         if self.user_released_grant == Some(packet.grant) {
             self.state.handle_user_release(now, packet.grant);

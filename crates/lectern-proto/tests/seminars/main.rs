@@ -5,5 +5,6 @@ mod migration;
 mod network;
 mod ordering;
 mod random_histories;
+mod stale_stations;
 mod students;
 mod wall_clocks;

@@ -72,9 +72,14 @@ impl Network {
 
     /// Starts a new process, which reads the host's disk.
     pub fn start_station(&mut self, index: usize) {
-        let (now, host) = (self.now, &mut self.hosts[index]);
         let mut seed = [index as u8; 32];
-        seed[..8].copy_from_slice(&now.as_micros().to_be_bytes());
+        seed[..8].copy_from_slice(&self.now.as_micros().to_be_bytes());
+        self.start_process(index, seed);
+    }
+
+    /// Like [`Self::start_station`], with the randomness of `seed`.
+    pub fn start_process(&mut self, index: usize, seed: [u8; 32]) {
+        let (now, host) = (self.now, &mut self.hosts[index]);
         let mut station = Station::new(StationConfig::new(host.name, KEY.into()), now, seed);
         station.enable_storage(now, convert_to_unix_time(now));
         if let Some((content, time)) = &host.disk {

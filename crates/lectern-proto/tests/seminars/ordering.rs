@@ -175,6 +175,26 @@ fn answer_that_a_namesake_displaces_returns_after_the_close() {
     assert_eq!(network.get_tally(LECTURER), [1, 1]);
 }
 
+/// The presenter must count the second answer in one run and not in the other, and receives the same in both.
+#[test]
+fn namesake_that_loses_its_disk_looks_like_a_third_one() {
+    let [restarted, joined] = [WITNESS, SUCCESSOR].map(|index| {
+        let mut network = start_with_namesakes();
+        network.stop_station(SUCCESSOR);
+        network.answer_poll(WITNESS, [0, 1]);
+        network.stop_station(WITNESS);
+        (network.hosts[index].name, network.hosts[index].disk) =
+            (network.hosts[WITNESS].name, None);
+        network.start_process(index, [7; 32]);
+        network.advance_s(3);
+        network.answer_poll(index, [0, 1]);
+        network.advance_s(10);
+        assert_eq!(network.get_tally(LECTURER), [1, 2]);
+        network.packets
+    });
+    assert!(restarted == joined, "the packets differ");
+}
+
 #[test]
 #[should_panic(expected = "two stations have other than two answers")]
 fn known_issue_namesake_that_loses_its_disk_counts_twice() {

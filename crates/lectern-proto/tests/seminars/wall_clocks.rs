@@ -100,8 +100,7 @@ fn poll_of_a_slow_clock_stays_the_newest_when_its_presenter_resumes() {
 }
 
 #[test]
-#[should_panic(expected = "the older poll is shown")]
-fn known_issue_poll_of_a_slow_clock_yields_to_an_older_one_after_its_role_has_ended() {
+fn poll_of_a_slow_clock_stays_the_newest_after_its_role_has_ended() {
     assert_newer_poll_stays(|network| {
         network.run_command(SUCCESSOR, Command::ReleasePresenter);
         network.take_role(SUCCESSOR);
@@ -123,4 +122,68 @@ fn seminar_of_a_slow_clock_continues_under_a_presenter_that_missed_it() {
     network.take_role(LECTURER);
     network.advance_s(10);
     network.assert_shown(&["Why?"], &[], None);
+}
+
+#[test]
+fn poll_of_a_slow_clock_stays_the_newest_after_a_restart() {
+    assert_newer_poll_stays(|network| {
+        network.stop_station(SUCCESSOR);
+        network.start_station(SUCCESSOR);
+        network.take_role(SUCCESSOR);
+    });
+}
+
+#[test]
+#[should_panic(expected = "the older poll is shown")]
+fn known_issue_poll_of_a_slow_clock_yields_to_an_older_one_after_a_reboot() {
+    assert_newer_poll_stays(|network| {
+        network.stop_station(SUCCESSOR);
+        reboot_station(network, SUCCESSOR, -HOUR_S);
+        network.take_role(SUCCESSOR);
+    });
+}
+
+#[test]
+fn rebooted_campus_brings_nothing_of_an_expired_seminar_at_any_clock_step() {
+    for errors_s in [&[-HOUR_S][..], &[HOUR_S, 0], &[0, -120]] {
+        let mut network = Network::start_with_entries();
+        network.stop_station(CAMPUS);
+        network.run_command(LECTURER, Command::ReleaseFloor);
+        network.advance_s(50);
+        network.take_role(LECTURER);
+        let disk = reboot_station(&mut network, CAMPUS, errors_s[0]);
+        network.ask_question(CAMPUS, "New?");
+        for &error_s in &errors_s[1..] {
+            set_clock_error(&mut network, CAMPUS, &disk, error_s);
+        }
+        network.advance_s(15);
+        network.assert_shown(&["New?"], &[], None);
+    }
+}
+
+#[test]
+fn correction_of_a_clock_reopens_a_seminar_that_timed_out_just_after_the_boot() {
+    let mut network = stop_seminar(0);
+    let disk = reboot_station(&mut network, LECTURER, 895);
+    network.advance_s(40);
+    network.take_role(LECTURER);
+    network.assert_shown(&[], &[], None);
+    set_clock_error(&mut network, LECTURER, &disk, 0);
+    network.assert_shown(&["Why?"], &["Yes."], Some(PollPhase::Open));
+}
+
+#[test]
+fn end_under_a_slow_clock_reaches_a_campus_that_missed_its_presenter() {
+    let mut network = Network::start_with_entries();
+    network.ask_question(WITNESS, "How?");
+    for index in [CAMPUS, SUCCESSOR, LECTURER] {
+        network.stop_station(index);
+    }
+    reboot_station(&mut network, SUCCESSOR, -HOUR_S);
+    network.take_role(SUCCESSOR);
+    network.advance_s(15);
+    network.run_chair_command(SUCCESSOR, ChairCommand::SetSeminarEnded(true));
+    network.start_station(CAMPUS);
+    network.advance_s(5);
+    network.assert_shown(&[], &[], None);
 }

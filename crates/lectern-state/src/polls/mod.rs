@@ -1,17 +1,20 @@
 //! The current poll and the earlier ones, and what users do with them.
 
 mod current;
+mod opening;
 mod records;
 mod replication;
 
 use std::sync::Arc;
 
 use lectern_types::{
-    CommandError, OwnAnswer, Poll, PollId, PollKind, PollPhase, PollRecord, ROLL_CALL_OPTION,
+    CommandError, LocalTime, OwnAnswer, Poll, PollId, PollKind, PollPhase, PollRecord,
+    ROLL_CALL_OPTION,
 };
 use lectern_wire::state::{Answer, StoredPoll, StoredPolls};
 
 use self::current::{CurrentPoll, build_stored_poll, merge_polls};
+use self::opening::Opening;
 use self::records::{RecordCache, build_record, get_counts};
 pub(crate) use self::replication::AnnouncedPoll;
 use crate::validation::{check_poll, check_votes};
@@ -37,6 +40,9 @@ pub(crate) struct Polls {
     earlier_polls: Arc<Vec<StoredPoll>>,
     /// The poll that was current when a timer last ended a seminar.
     pub expired_id: Option<PollId>,
+    /// The rank and the ID of the newest poll that this process has seen end with its seminar.
+    retired_order: Option<(u32, PollId)>,
+    pub opening: Opening,
     record_cache: RecordCache,
 }
 
@@ -53,6 +59,8 @@ impl Polls {
             current: None,
             earlier_polls: Arc::default(),
             expired_id: None,
+            retired_order: None,
+            opening: Opening::default(),
             record_cache: RecordCache::default(),
         }
     }
@@ -81,6 +89,31 @@ impl Polls {
         if let Some(live_poll) = live_poll {
             self.set_current_poll(live_poll);
         }
+    }
+
+    /// Records that the current poll had been opened by `time`.
+    pub(crate) fn record_current_poll(&mut self, time: LocalTime) {
+        if let Some(current) = &self.current {
+            self.opening.record_poll(current.id(), time);
+        }
+    }
+
+    /// Records that the current poll was opened at or after `time`.
+    pub(crate) fn record_opening(&mut self, time: LocalTime) {
+        if let Some(current) = &self.current {
+            self.opening.set_lower_bound(current.id(), time);
+        }
+    }
+
+    pub(crate) fn get_current_id(&self) -> Option<PollId> {
+        self.current.as_ref().map(CurrentPoll::id)
+    }
+
+    /// Returns whether this station has seen a later poll follow the one with `id`.
+    fn is_superseded(&self, id: PollId) -> bool {
+        let mut polls = (self.earlier_polls.iter()).skip_while(|stored| stored.poll.id != id);
+        (polls.next()).is_some_and(|stored| polls.any(|later| later.rank > stored.rank))
+            || (self.earlier_polls.iter()).any(|later| later.poll.previous_id == Some(id))
     }
 
     /// Returns the polls during which this station presented, oldest first.
@@ -163,6 +196,7 @@ impl Polls {
     pub(crate) fn retire_poll(&mut self) -> Option<PollId> {
         let current = self.current.take()?;
         let id = current.id();
+        self.retired_order = self.retired_order.max(Some((current.stored.rank, id)));
         self.add_earlier_poll(current.stored);
         Some(id)
     }
@@ -175,7 +209,9 @@ impl Polls {
     /// Makes the expired poll the current one, unless there is one.
     pub(crate) fn reopen_expired_poll(&mut self) {
         let id = self.expired_id.take().filter(|_| self.current.is_none());
-        if let Some(poll) = id.and_then(|id| self.take_earlier_poll(id)) {
+        let is_superseded = id.is_some_and(|id| self.is_superseded(id));
+        if let Some(mut poll) = id.and_then(|id| self.take_earlier_poll(id)) {
+            poll.is_removed |= is_superseded;
             self.set_current_poll(CurrentPoll::new(poll, true));
         }
     }
@@ -221,6 +257,16 @@ impl Polls {
             build_stored_poll(poll, rank),
             is_joined_late,
         ))
+    }
+
+    /// Adopts another station's `poll`. One that missed the end of a seminar can have a poll that a user
+    /// has replaced since, which is adopted as removed.
+    fn adopt_received_poll(&mut self, poll: Arc<Poll>, rank: u32, is_joined_late: bool) {
+        let is_replaced = self.get_shown_poll().is_none() && self.is_superseded(poll.id);
+        self.adopt_poll(poll, rank, is_joined_late);
+        if is_replaced {
+            self.remove_poll();
+        }
     }
 
     /// Makes `poll` the current one, together with everything that was known of it before.

@@ -80,13 +80,34 @@ impl Polls {
                     || (self.earlier_polls.iter()).any(|earlier| earlier.poll.id == poll.id);
                 current.is_older_than(poll.id, order.rank)
                     || order.is_opened_by_presenter && !is_replaced
+                    || self.opening.is_later(order)
             }
         };
-        if is_newer {
-            let rank = announced_rank.unwrap_or(self.unix_time_s);
-            let rank = rank.max(self.get_successor_rank());
-            self.adopt_poll(poll.clone(), rank, is_joined_late);
+        if !is_newer {
+            return;
         }
+        if order.is_some_and(|order| self.precedes_retired_poll(poll.id, order)) {
+            self.retire_poll();
+            return;
+        }
+        let rank = announced_rank.unwrap_or(self.unix_time_s);
+        self.adopt_received_poll(
+            poll.clone(),
+            rank.max(self.get_successor_rank()),
+            is_joined_late,
+        );
+    }
+
+    /// Returns whether only its rank says that the presenter's poll is older than one whose seminar is over.
+    /// That hides it, and does not remove it.
+    fn precedes_retired_poll(&self, id: PollId, order: PollOrder) -> bool {
+        self.get_shown_poll().is_none()
+            && self
+                .retired_order
+                .is_some_and(|retired| id != retired.1 && (order.rank, id) < retired)
+            && !(order.is_opened_by_presenter
+                || self.opening.is_later(order)
+                || self.is_superseded(id))
     }
 
     /// Returns the poll if this station opened it and has presented ever since.
@@ -169,12 +190,16 @@ impl Polls {
         let (poll, rank) = (offer.poll.clone(), offer.rank);
         match &mut self.current {
             Some(current) if current.id() == poll.id => {
+                // The offered result may lack answers that this station has counted since.
+                current.listed_answers.take_if(|_| poll.result.is_some());
                 current.merge_poll(build_stored_poll(poll, rank))
             }
             Some(current) if !current.is_older_than(poll.id, rank) => {}
-            // The sender had not heard of the poll that this station has opened.
-            Some(current) if current.is_opened_here && offer.replaced_id != Some(current.id()) => {}
-            _ => _ = self.adopt_poll(poll, rank, true),
+            // The sender has yet to compare its poll with one whose opening this station announces.
+            Some(current)
+                if (current.is_opened_here || self.opening.get_lower_bound().is_some())
+                    && offer.replaced_id != Some(current.id()) => {}
+            _ => self.adopt_received_poll(poll, rank, true),
         }
     }
 

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use lectern_types::{Question, QuestionId, QuestionStatus};
+use lectern_types::{OwnQuestion, Question, QuestionId, QuestionStatus};
 use lectern_wire::state::{MAX_DISMISSED_COUNT, StoredQuestions};
 
 use super::{Questions, append_ids, is_listed, is_open, list_ids};
@@ -23,6 +23,17 @@ impl Questions {
         let own_questions = &self.stored.own_questions;
         (self.waiting_ids).retain(|&id| own_questions.iter().any(|own| own.question.id == id));
         self.waiting_ids.push(id);
+    }
+
+    /// Removes and returns the own questions that wait for a presenter.
+    pub(crate) fn take_waiting_questions(&mut self) -> Vec<OwnQuestion> {
+        let is_waiting = |own: &mut OwnQuestion| {
+            own.status == QuestionStatus::Sending && self.waiting_ids.contains(&own.question.id)
+        };
+        self.stored
+            .own_questions
+            .extract_if(.., is_waiting)
+            .collect()
     }
 
     /// Closes the own question `id` unless it has arrived, because its seminar has ended.
@@ -123,6 +134,10 @@ impl Questions {
         self.record_dismissals(&live.seen_dismissed_ids);
         if was_queue_live {
             self.set_queue(live.queue);
+        } else if !live.queue.questions.is_empty() {
+            // This process has read another file before.
+            let queue = std::mem::replace(&mut self.stored.queue, live.queue);
+            self.add_orphans(&queue.questions);
         }
         self.add_orphans(&live.orphaned_questions);
         self.derive_statuses();

@@ -11,7 +11,6 @@ use lectern_wire::state::{Directives, ExpiredSeminar, SeminarLineage, SeminarTag
 use super::Seminar;
 use crate::expiry::Expiry;
 use crate::identity::Succession;
-use crate::title::Title;
 use crate::undo::UndoHistory;
 
 impl Seminar {
@@ -39,15 +38,15 @@ impl Seminar {
     }
 
     pub(crate) fn handle_expiry(&mut self, expiry: Expiry) {
+        let was_over = self.is_over || expiry == Expiry::EndedAndTimedOut;
         if self.is_running() {
             self.hide_seminar();
         }
-        if expiry == Expiry::PresenterTimedOut {
+        if expiry != Expiry::SeminarEnded {
             self.questions.forget_closed_questions();
             self.polls.retire_poll();
-            self.title = Title::default();
-            (self.identity.current, self.is_ended) = (None, false);
-            self.identity.merged_ids.clear();
+            _ = self.title.take_text();
+            (self.identity).handle_timeout(was_over, std::mem::take(&mut self.is_ended));
         }
     }
 
@@ -62,6 +61,13 @@ impl Seminar {
         self.set_over();
     }
 
+    /// Ends the seminar whose presenter has left since. A question that waits for a presenter may be from after that.
+    pub(crate) fn apply_missed_end(&mut self) {
+        let waiting_questions = self.questions.take_waiting_questions();
+        self.end_seminar();
+        (self.questions.stored.own_questions).extend(waiting_questions);
+    }
+
     /// Starts a seminar unless one is running, or this station is to go on announcing its end.
     pub(super) fn update_own_identity(&mut self) {
         let unix_time_s = self.polls.unix_time_s;
@@ -70,6 +76,7 @@ impl Seminar {
             self.identity.current.is_none() || self.is_over && !self.chair.directives.is_ended;
         if is_seminar_new {
             self.identity.current = Some(self.identity.build_successor(self.is_ended));
+            self.identity.started_id = self.identity.get_id();
             self.start_seminar();
         }
         if is_seminar_new || is_role_new && !self.chair.directives.is_ended {
@@ -113,7 +120,7 @@ impl Seminar {
                 .is_some_and(|(tag, lineage)| self.identity.is_later_than(tag.id, lineage.rank))
     }
 
-    fn is_announced(&self, tag: SeminarTag) -> bool {
+    pub(super) fn is_announced(&self, tag: SeminarTag) -> bool {
         (self.identity.iter_ids()).any(|id| id == tag.id || Some(id) == tag.continued_id)
     }
 
@@ -174,6 +181,8 @@ impl Seminar {
         let was_running = self.is_running();
         let earlier_ids = Vec::from_iter(self.identity.iter_ids());
         let is_id_new = self.identity.get_id() != Some(tag.id);
+        let own_rank = self.identity.get_highest_rank();
+        self.identity.continued_rank = own_rank.filter(|&rank| was_running && rank > lineage.rank);
         (self.identity.current, self.identity.unverified_deadline_s) = (Some(identity), None);
         if was_running {
             self.identity.merged_ids.clear();
@@ -201,7 +210,15 @@ impl Seminar {
 
     /// Reopens the expired seminar if the presenter lists one of its entries.
     pub(super) fn follow_returned_entries(&mut self) {
+        // A question that waited for a presenter may have reached the previous seminar too.
+        let is_predecessor = self.identity.current.is_some_and(|(tag, lineage)| {
+            tag.continued_id.is_none()
+                && lineage
+                    .predecessor
+                    .is_some_and(|other| self.expired.ids.contains(&other.id))
+        });
         if self.is_running()
+            && (!is_predecessor || self.has_untagged_submission)
             && (self.questions.lists_expired_question() || self.polls.shows_expired_poll())
         {
             let id = self.expired.ids.last().copied();
@@ -216,7 +233,7 @@ impl Seminar {
         self.expired = ExpiredSeminar {
             ids: self.identity.iter_ids().collect(),
             replies: self.replies.take_replies(),
-            title: std::mem::take(&mut self.title).text,
+            title: self.title.take_text(),
             is_slot_reserved: std::mem::take(&mut self.chair.directives.is_slot_reserved),
         };
         self.questions.expire_questions();
@@ -243,9 +260,9 @@ impl Seminar {
     /// Leaves the previous seminar behind, once the identity is that of the next one.
     fn start_seminar(&mut self) {
         if self.is_over {
-            self.title = Title::default();
+            _ = self.title.take_text();
         }
-        (self.is_over, self.is_ended) = (false, false);
+        (self.is_over, self.is_ended, self.has_untagged_submission) = (false, false, false);
         let id = self.identity.get_id();
         self.identity.merged_ids.clear();
         self.identity
@@ -255,5 +272,6 @@ impl Seminar {
 
     fn set_over(&mut self) {
         self.end_count += u32::from(!std::mem::replace(&mut self.is_over, true));
+        self.has_seen_end |= self.queue_author.is_some();
     }
 }

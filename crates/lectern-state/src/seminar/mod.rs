@@ -64,6 +64,10 @@ pub(crate) struct Seminar {
     pub is_over: bool,
     /// The number of times that `is_over` was set.
     end_count: u32,
+    /// Whether a seminar has ended since this process first had a presenter.
+    has_seen_end: bool,
+    /// Whether a station of release 0.4.0, which names no seminar, has submitted to this one.
+    has_untagged_submission: bool,
     is_presenting: bool,
     /// Whether the presenter announces the end of an earlier seminar, and so takes no submission.
     pub has_stale_presenter: bool,
@@ -91,6 +95,8 @@ impl Seminar {
             is_ended: false,
             is_over: false,
             end_count: 0,
+            has_seen_end: false,
+            has_untagged_submission: false,
             is_presenting: false,
             has_stale_presenter: false,
             queue_author: None,
@@ -163,10 +169,12 @@ impl Seminar {
                 self.chair.ask_speaker(grant, action);
             }
             ChairCommand::ReserveSlot(is_reserved) => {
-                self.chair.directives.is_slot_reserved = is_reserved
+                self.chair.directives.is_slot_reserved = is_reserved;
+                self.chair.is_reservation_entered = true;
             }
             ChairCommand::SetSeminarEnded(is_ended) => {
                 let was_ended = std::mem::replace(&mut self.chair.directives.is_ended, is_ended);
+                self.chair.directives.is_end_repeated &= is_ended;
                 let end_count = &mut self.chair.end_count;
                 *end_count = end_count.wrapping_add((is_ended && !was_ended).into());
                 self.chair.directives.is_slot_reserved &= !is_ended;
@@ -210,11 +218,23 @@ impl Seminar {
         self.questions.apply_local_submissions();
     }
 
+    /// Ranks the seminar above the `rank` that it had at a station with `tag`. Only the presenter calls this.
+    pub(crate) fn apply_continued_rank(&mut self, tag: SeminarTag, rank: Option<u32>) {
+        if let Some(rank) = rank.filter(|_| self.is_running() && self.identity.includes_id(tag.id))
+        {
+            self.identity.raise_rank_above(rank);
+        }
+    }
+
     /// Merges a station's submission, unless `tag` names another seminar. Only the presenter calls this.
     pub(crate) fn apply_submission(&mut self, tag: Option<SeminarTag>, item: &Item) {
-        if tag.is_some_and(|tag| !self.identity.includes_id(tag.id)) {
+        // A sender that has not heard the end may deliver the same entry to a later seminar, so it is not dismissed.
+        if self.chair.directives.is_ended
+            || tag.is_some_and(|tag| !self.identity.includes_id(tag.id))
+        {
             return;
         }
+        self.has_untagged_submission |= tag.is_none();
         match item {
             Item::Submissions(list) => _ = self.questions.apply_submissions(list),
             Item::PollOffer(Some(offer)) => self.polls.apply_offer(offer),

@@ -5,6 +5,7 @@ use lectern_wire::state::{ExpiredSeminar, Item, StoredSeminar, StoredState};
 
 use super::Seminar;
 use crate::expiry::Expiry;
+use crate::identity::Succession;
 
 impl Seminar {
     /// Returns the part of the stored state that belongs to the seminar.
@@ -20,6 +21,7 @@ impl Seminar {
             is_slot_reserved: self.chair.directives.is_slot_reserved,
             is_ended: self.is_ended,
             vacancy: None,
+            poll_age: None,
             presenter_nonce: None,
             seminar: Some(StoredSeminar {
                 identity: self.identity.current,
@@ -32,6 +34,9 @@ impl Seminar {
                 removed_reply_ids: self.replies.removed_ids.clone(),
                 replaced_title_checksums: self.title.replaced_checksums.clone(),
                 title_revision: self.title.revision,
+                evicted_reply_ids: self.replies.evicted_ids.clone(),
+                timed_out_seminar: (self.identity.timed_out_seminar)
+                    .filter(|_| self.identity.current.is_none()),
             }),
         }
     }
@@ -63,7 +68,8 @@ impl Seminar {
         if let Some(expiry) = expiry {
             stored.handle_expiry(expiry);
         } else if stored.is_running()
-            && self.end_count == 0
+            && !self.has_seen_end
+            && self.continues_seminar(&stored)
             && stored
                 .identity
                 .iter_ids()
@@ -108,12 +114,22 @@ impl Seminar {
         self.merge_seminar(stored);
     }
 
+    /// Returns whether the running seminar `stored` goes on, by all that other stations have announced.
+    fn continues_seminar(&self, stored: &Self) -> bool {
+        self.identity.current.is_none_or(|(tag, lineage)| {
+            self.identity.started_id == Some(tag.id)
+                || stored.is_announced(tag)
+                || stored.identity.find_succession(lineage) == Succession::Continued
+        })
+    }
+
     fn from_stored_state(state: StoredState) -> Self {
         let (mut seminar, stored) = (Self::new("".into(), 0), state.seminar.unwrap_or_default());
         seminar.questions.restore_questions(state.questions);
         seminar.questions.waiting_ids = stored.waiting_ids;
         seminar.polls.restore_polls(state.polls);
         seminar.replies.removed_ids = stored.removed_reply_ids;
+        seminar.replies.evicted_ids = stored.evicted_reply_ids;
         seminar.title.replaced_checksums = stored.replaced_title_checksums;
         seminar.title.revision = stored.title_revision;
         for item in state.items {
@@ -126,6 +142,7 @@ impl Seminar {
         let identity = &mut seminar.identity;
         (identity.current, identity.merged_ids) = (stored.identity, stored.merged_ids);
         (identity.ended_id, identity.has_idle_gap) = (stored.ended_id, stored.has_idle_gap);
+        identity.timed_out_seminar = stored.timed_out_seminar;
         let is_expired = (identity.get_id()).is_some_and(|id| stored.expired.ids.contains(&id));
         (seminar.is_ended, seminar.is_over) = (state.is_ended, state.is_ended || is_expired);
         seminar.chair.directives.is_slot_reserved = state.is_slot_reserved;
@@ -137,6 +154,8 @@ impl Seminar {
     fn merge_seminar(&mut self, stored: Self) {
         self.identity.merge_ids(stored.identity.merged_ids);
         self.identity.ended_id = self.identity.ended_id.or(stored.identity.ended_id);
+        self.identity.timed_out_seminar =
+            (self.identity.timed_out_seminar).or(stored.identity.timed_out_seminar);
         if self.is_running() {
             let id = self.identity.get_id();
             self.identity
@@ -153,11 +172,15 @@ impl Seminar {
         self.polls.restore_polls(stored.polls.build_stored_polls());
         self.replies.remove_replies(&stored.replies.removed_ids);
         self.replies.restore_replies(&stored.replies.replies);
+        if self.replies.evicted_ids.is_empty() {
+            self.replies.evicted_ids = stored.replies.evicted_ids;
+        }
         if self.title.replaced_checksums.is_empty() {
             self.title.replaced_checksums = stored.title.replaced_checksums;
         }
         self.title.revision = self.title.revision.max(stored.title.revision);
         self.restore_title(stored.title.text);
-        self.chair.directives.is_slot_reserved |= stored.chair.directives.is_slot_reserved;
+        self.chair.directives.is_slot_reserved |=
+            stored.chair.directives.is_slot_reserved && !self.chair.is_reservation_entered;
     }
 }

@@ -77,7 +77,13 @@ impl SoftState {
             )),
             command => command,
         };
+        // An end is dated by the last instant at which its seminar ran.
+        self.record_end_time(now);
+        let is_opening = matches!(command, ChairCommand::OpenPoll { .. });
         self.seminar.handle_command(command, find_speaker)?;
+        if is_opening {
+            self.seminar.polls.record_opening(now);
+        }
         self.update_derived_state(now);
         Ok(())
     }
@@ -120,6 +126,8 @@ impl SoftState {
             let tag = announcement.summary.directives.seminar;
             if let Some(tag) = tag {
                 self.seminar.apply_tag(tag);
+                (self.seminar)
+                    .apply_continued_rank(tag, announcement.summary.directives.continued_rank);
             }
             // The reverse order applies an offered poll before its answers.
             for item in announcement.items.iter().rev().flatten() {
@@ -127,6 +135,9 @@ impl SoftState {
             }
         }
         self.seminar.queue_author = own_grant;
+        let directives = self.seminar.chair.directives;
+        self.ending_grant =
+            own_grant.filter(|_| directives.is_ended && !directives.is_end_repeated);
         Some(self.seminar.update_as_presenter(&self.get_reports()))
     }
 
@@ -144,6 +155,9 @@ impl SoftState {
         let mut directives = presentation.directives;
         directives.seminar = (directives.seminar).or(self.seminar.identity.get_submission_tag());
         directives.predecessor_end_time = self.find_predecessor_end_time(now, &directives);
+        directives.poll_opening_time = (directives.order.and_then(|order| order.poll))
+            .and_then(|order| self.seminar.polls.opening.find_announced_time(now, order));
+        directives.continued_rank = self.seminar.identity.continued_rank;
         directives.title_revision = self.seminar.title.revision * u16::from(self.is_presenter());
         directives.is_title_new = self.seminar.title.is_new;
         self.announcer

@@ -22,7 +22,10 @@ impl SoftState {
         if self.is_presenter() {
             self.seminar.title.enter_title(extract_title(&text));
         }
-        self.seminar.title.superseded_own_title = None;
+        (
+            self.seminar.title.superseded_own_title,
+            self.has_entered_description,
+        ) = (None, true);
         self.announcer
             .set_items(now, [Item::Description(text.into())]);
         self.update_derived_state(now);
@@ -31,12 +34,16 @@ impl SoftState {
 
     /// Sets the description from before a restart, unless the user has entered one since.
     pub(super) fn restore_description(&mut self, now: LocalTime, text: Arc<str>) {
-        if !get_description(self.announcer.announcement()).is_empty() {
+        if self.has_entered_description
+            || !get_description(self.announcer.announcement()).is_empty()
+        {
             return;
         }
         // The title of a checkpoint is newer than that of an old disk.
         if self.resumed_role.is_some() {
-            self.seminar.title.superseded_own_title = Some(extract_title(&text));
+            let title = &mut self.seminar.title;
+            title.superseded_own_title =
+                Some(extract_title(&text)).filter(|own| *own != title.text);
         }
         self.announcer.set_items(now, [Item::Description(text)]);
     }
@@ -45,7 +52,7 @@ impl SoftState {
     pub(super) fn update_title(&mut self, now: LocalTime) {
         let is_abandoned = self.expiry_timers.is_role_released || self.seminar.is_over;
         if is_abandoned && self.is_channel_idle() {
-            self.seminar.title.text = Arc::default();
+            self.seminar.title.clear_text();
         }
         let description = get_description(self.announcer.announcement());
         let inherited_title =

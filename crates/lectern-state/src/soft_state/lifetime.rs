@@ -8,9 +8,12 @@ use lectern_wire::state::Directives;
 
 use super::SoftState;
 use crate::expiry::{END_TIMEOUT, Expiry, PRESENTER_TIMEOUT};
+use crate::packet_times::PacketTimes;
 
 /// The time after a presenter's last summary within which a running station stops naming it.
 const MAX_DETECTION_DELAY: Duration = Duration::from_secs(10);
+/// The age of a presenter's last summary from which an outage may have hidden the start of another seminar.
+const MAX_SUMMARY_AGE: Duration = Duration::from_millis(500);
 
 impl SoftState {
     /// Handles a release of `grant` that its user asked for, after the floor view that shows it.
@@ -22,6 +25,26 @@ impl SoftState {
         }
     }
 
+    /// Returns whether the user ended the seminar under the own `grant`, which its release must say.
+    pub fn has_ended_seminar(&self, grant: GrantId) -> bool {
+        self.ending_grant == Some(grant)
+    }
+
+    /// Handles a release of `grant` that says so, after the floor view that shows it.
+    pub fn handle_ending_release(&mut self, now: LocalTime, grant: GrantId) {
+        if self.has_missed_end(grant) {
+            self.seminar.apply_missed_end();
+            self.update_derived_state(now);
+        }
+    }
+
+    /// Returns whether `grant` was the last presenter of the running seminar. It may have left before its next summary.
+    fn has_missed_end(&self, grant: GrantId) -> bool {
+        self.seminar.queue_author == Some(grant)
+            && self.expiry_timers.last_presenter == Some(grant)
+            && self.seminar.is_running()
+    }
+
     /// Records that the user gives up the presenter role, before the floor view that shows it.
     pub fn record_role_release(&mut self) {
         if self.is_presenter() {
@@ -31,6 +54,13 @@ impl SoftState {
 
     /// Ends the seminar if its timers have expired.
     pub(super) fn update_expiry(&mut self, now: LocalTime) {
+        if let Some(grant) = self.seminar.queue_author
+            && self.has_missed_end(grant)
+            && (self.get_announcement(grant))
+                .is_some_and(|state| state.summary.report.has_ended_seminar)
+        {
+            self.seminar.apply_missed_end();
+        }
         // A presenter that gives up only the role says so in its summary. A station whose fade hid
         // the release of a slot hears of it from the other holders.
         let reports_release = |grant: GrantId| {
@@ -58,12 +88,22 @@ impl SoftState {
         self.expiry_timers
             .set_channel_idle(now, self.is_channel_idle());
         if let Some(expiry) = self.expiry_timers.poll_expiry(now) {
+            // Timers from a disk can run out early, until the wall clock is corrected.
+            (self.unexpired_write_time_s).take_if(|_| self.first_presenter_time.is_none());
             self.seminar.handle_expiry(expiry);
         }
     }
 
     /// Passes the presenter of a new floor view to the timers.
     pub(super) fn record_presenter(&mut self, now: LocalTime) {
+        // A presenter of release 0.4.0 has no rank, so stations compare when each last heard it.
+        if self.seminar.directives.order.is_some()
+            && self.seminar.directives.lineage.is_none()
+            && self.get_presenter_grant() != self.expiry_timers.last_presenter
+        {
+            let time_s = (self.last_presenter_time - self.unix_epoch).as_secs() as u32;
+            self.seminar.identity.raise_rank_above(time_s);
+        }
         let timers = &mut self.expiry_timers;
         // A paused station notices the loss of its presenter late.
         timers.set_presenter(
@@ -85,15 +125,16 @@ impl SoftState {
         }
     }
 
-    /// Records that a speaker is on air.
-    pub(super) fn record_speaker(&mut self, now: LocalTime) {
-        self.seminar.identity.has_idle_gap |= now - self.last_speaker_time >= END_TIMEOUT;
-        self.last_speaker_time = now;
+    /// Records that a speaker's packet arrived at `time`.
+    pub(super) fn record_speaker(&mut self, time: LocalTime) {
+        self.seminar.identity.has_idle_gap |= time - self.last_speaker_time >= END_TIMEOUT;
+        self.last_speaker_time = time;
     }
 
     /// Makes the new question `id` wait for the next presenter's seminar, unless a presenter is heard.
     pub(super) fn record_question(&mut self, now: LocalTime, id: QuestionId) {
-        if self.get_presenter_announcement().is_some() {
+        let is_heard = (self.running_time).is_some_and(|(_, time)| now - time < MAX_SUMMARY_AGE);
+        if self.is_presenter() || is_heard && self.get_presenter_announcement().is_some() {
             return;
         }
         self.seminar.questions.add_waiting_id(id);
@@ -103,10 +144,19 @@ impl SoftState {
             .extend(self.seminar.is_running().then_some((id, now)));
     }
 
+    /// A station may learn of an end long after it, from a late summary or from its disk. A time that is
+    /// too late would close questions of the next seminar.
     pub(super) fn record_end_time(&mut self, now: LocalTime) {
         let id = self.seminar.identity.get_id();
-        if self.seminar.is_ended && self.end_time.map(|(id, _)| id) != id {
-            self.end_time = id.zip(Some(now));
+        let running_time = self
+            .running_time
+            .filter(|&(other_id, _)| Some(other_id) == id);
+        if !self.seminar.is_ended {
+            if self.is_presenter() {
+                self.running_time = id.zip(Some(now));
+            }
+        } else if running_time.is_some() {
+            self.end_time = running_time;
         }
     }
 
@@ -125,16 +175,18 @@ impl SoftState {
     pub(super) fn handle_presenter_summary(
         &mut self,
         now: LocalTime,
-        send_time: WireTime,
+        times: PacketTimes,
         directives: &Directives,
     ) {
-        self.last_presenter_time = now;
+        self.last_presenter_time = times.arrival_time;
+        if !directives.is_ended && !self.is_presenter() {
+            self.running_time = (self.seminar.identity.get_id()).zip(Some(times.arrival_time));
+        }
         let predecessor = directives.lineage.and_then(|lineage| lineage.predecessor);
         let waiting_ids = std::mem::take(&mut self.seminar.questions.waiting_ids);
         if let Some((predecessor, wire_time)) = predecessor.zip(directives.predecessor_end_time)
-            && let Ok(age_us) = u64::try_from(send_time.micros_since(wire_time))
+            && let Some(end_time) = times.convert_time(wire_time)
         {
-            let end_time = now - Duration::from_micros(age_us);
             self.end_time
                 .take_if(|(id, _)| *id != predecessor.id && !self.seminar.is_ended);
             self.end_time.get_or_insert((predecessor.id, end_time));

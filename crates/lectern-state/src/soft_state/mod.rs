@@ -25,7 +25,8 @@ pub use self::resumption::StateCheckpoint;
 use self::resumption::{InterruptedRole, RoleCheckpoint};
 use crate::announcer::Announcer;
 use crate::collector::{Announcement, Collector};
-use crate::expiry::ExpiryTimers;
+use crate::expiry::{ExpiryTimers, PRESENTER_TIMEOUT};
+use crate::packet_times::PacketTimes;
 use crate::relay::RelayBackoff;
 use crate::seminar::Seminar;
 use crate::speaker::Speaker;
@@ -54,6 +55,10 @@ pub struct SoftState {
     are_submissions_changed: bool,
     is_storage_enabled: bool,
     has_restored_state: bool,
+    /// Whether the user has entered or discarded a description since the start.
+    has_entered_description: bool,
+    /// The own grant under which the user ended the seminar, unless this station has presented another since.
+    ending_grant: Option<GrantId>,
     /// The wall time of the stored state, if that was merged as unexpired.
     unexpired_write_time_s: Option<u32>,
     storage: Storage,
@@ -70,7 +75,9 @@ pub struct SoftState {
     last_speaker_time: LocalTime,
     /// The hash of the own focus areas, once they have been set.
     focus_hash: Option<u64>,
-    /// The last seminar that a user ended, and when.
+    /// The seminar that a presenter's summary last showed as running, and when that was sent or arrived.
+    running_time: Option<(SeminarId, LocalTime)>,
+    /// The last seminar that a user ended, and a time until which it is known to have run.
     end_time: Option<(SeminarId, LocalTime)>,
     /// When each own question was asked that waits for the presenter of a running seminar.
     ask_times: Vec<(QuestionId, LocalTime)>,
@@ -98,6 +105,8 @@ impl SoftState {
             are_submissions_changed: false,
             is_storage_enabled: false,
             has_restored_state: false,
+            has_entered_description: false,
+            ending_grant: None,
             unexpired_write_time_s: None,
             storage: Storage::default(),
             interrupted_role: None,
@@ -107,6 +116,7 @@ impl SoftState {
             last_presenter_time: now,
             last_speaker_time: now,
             focus_hash: None,
+            running_time: None,
             end_time: None,
             ask_times: Vec::new(),
             view: StateView::default(),
@@ -141,6 +151,7 @@ impl SoftState {
     pub fn handle_packet(
         &mut self,
         now: LocalTime,
+        arrival_time: LocalTime,
         header: &Header,
         body: StateBody<'_>,
     ) -> Result<(), ParseError> {
@@ -149,7 +160,26 @@ impl SoftState {
             return Ok(());
         }
         if self.find_speaker(grant.slot).is_some() {
-            self.record_speaker(now);
+            self.record_speaker(arrival_time);
+        }
+        // The last summary outlasts an outage, so only a new one shows that its seminar is on.
+        let directives = match &body {
+            StateBody::Summary(summary)
+                if summary.is_presenter && self.get_presenter_grant() == Some(grant) =>
+            {
+                Some(summary.directives)
+            }
+            _ => None,
+        };
+        let times = PacketTimes {
+            send_time: header.send_time,
+            arrival_time,
+        };
+        if let Some(directives) = &directives {
+            self.seminar
+                .polls
+                .opening
+                .handle_summary(grant, times, directives);
         }
         let collector = &mut self.collectors[grant.slot.index()];
         collector.take_if(|collector| collector.grant != grant);
@@ -159,12 +189,8 @@ impl SoftState {
         {
             self.update_derived_state(now);
         }
-        // The last summary outlasts an outage, so only a new one shows that its seminar is on.
-        if let StateBody::Summary(summary) = body
-            && summary.is_presenter
-            && self.get_presenter_grant() == Some(grant)
-        {
-            self.handle_presenter_summary(now, header.send_time, &summary.directives);
+        if let Some(directives) = &directives {
+            self.handle_presenter_summary(now, times, directives);
         }
         Ok(())
     }
@@ -225,7 +251,8 @@ impl SoftState {
 
     /// Returns the body of a state packet that is due.
     pub fn poll_body(&mut self, now: LocalTime) -> Option<Vec<u8>> {
-        if self.is_presenter() {
+        // A presenter that was paused for the whole timeout has not noticed yet that it lost the role.
+        if self.is_presenter() && now - self.last_presenter_time < PRESENTER_TIMEOUT {
             self.last_presenter_time = now;
         }
         self.announcer.poll_body(now)
@@ -290,6 +317,7 @@ impl SoftState {
         self.interrupted_role.take_if(|role| role.deadline <= now);
         let presentation = self.update_seminar(now);
         self.record_end_time(now);
+        self.seminar.polls.record_current_poll(now);
         self.update_title(now);
         self.update_storage(presentation);
         self.announce_presentation(now);

@@ -95,7 +95,9 @@ impl SoftState {
         }
         let mut stored_seminar =
             (state.seminar.take()).unwrap_or_else(|| self.seminar.build_migrated_seminar(&state));
-        stored_seminar.has_idle_gap |= stop_time - speaker_time >= END_TIMEOUT;
+        // A wall clock that is behind would hide the gap of a reboot.
+        stored_seminar.has_idle_gap |=
+            stop_time - speaker_time >= END_TIMEOUT || write_time_s.is_some();
         state.seminar = Some(stored_seminar);
         let mut focus_items = Vec::new();
         for item in &state.items {
@@ -114,8 +116,18 @@ impl SoftState {
                 focus_items,
                 deadline,
             });
+        let poll_id = (state.polls.current_poll.as_ref()).map(|stored| stored.poll.id);
+        let poll_age = state.poll_age;
         self.seminar
             .restore_state(state, expiry, unverified_deadline_s);
+        // A wall clock cannot date the poll, since these times are to correct one.
+        let polls = &mut self.seminar.polls;
+        if write_time_s.is_none() && polls.get_current_id() == poll_id {
+            polls.record_current_poll(store_time);
+            if let Some(age) = poll_age {
+                polls.record_opening(store_time - age);
+            }
+        }
         if !self.storage.is_in_use() {
             let presentation = self.storage.confirmed.presentation.take();
             self.storage.confirmed = self.build_confirmations(presentation);
@@ -158,6 +170,7 @@ impl SoftState {
         let snapshot = (self.is_storage_enabled && has_own_state).then(|| self.build_snapshot());
         self.storage
             .set_presenter_heard(self.get_presenter_grant().is_some());
+        self.storage.poll_opening_time = self.seminar.polls.opening.get_lower_bound();
         self.storage.set_state(snapshot, confirmations);
     }
 

@@ -1,6 +1,7 @@
 //! What continues when a station resumes its grant, or returns after it lost the presenter role.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use lectern_types::{GrantId, LocalTime, PollId, QuestionId};
 use lectern_wire::state::{Item, ItemKind, SeminarLineage, SeminarTag};
@@ -9,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::SoftState;
 use super::focus::hash_focus_items;
 use crate::chair::Countdowns;
-use crate::expiry::PRESENTER_TIMEOUT;
+use crate::expiry::{ExpiryTimers, PRESENTER_TIMEOUT};
 
 /// The values that must not go back within one grant, whichever disk the next process finds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -25,6 +26,7 @@ pub(super) struct RoleCheckpoint {
     grant: GrantId,
     identity: (SeminarTag, SeminarLineage),
     title: Arc<str>,
+    title_revision: u16,
     is_title_new: bool,
     focus_hash: Option<u64>,
     is_ended: bool,
@@ -65,6 +67,7 @@ impl SoftState {
             grant: self.floor.floor_status.grant()?,
             identity: announced.seminar.zip(announced.lineage)?,
             title: self.seminar.title.text.clone(),
+            title_revision: self.seminar.title.revision,
             is_title_new: self.seminar.title.is_new,
             focus_hash: self.focus_hash,
             is_ended: chair.directives.is_ended,
@@ -82,6 +85,9 @@ impl SoftState {
         if let Some(role) = &checkpoint.role {
             self.seminar.identity.current = Some(role.identity);
             self.seminar.title.text = role.title.clone();
+            self.seminar.title.revision = role.title_revision;
+            self.expiry_timers =
+                ExpiryTimers::from_vacancy(self.last_presenter_time, None, Duration::ZERO);
         }
         self.resumed_role = checkpoint.role;
     }
@@ -90,8 +96,14 @@ impl SoftState {
     /// decisions and the focus areas.
     pub(super) fn resume_interrupted_role(&mut self, now: LocalTime) {
         let (interrupted_role, chair) = (self.interrupted_role.take(), &mut self.seminar.chair);
-        chair.directives.is_ended |= interrupted_role.is_some() && self.seminar.is_ended;
         let grant = self.floor.floor_status.grant();
+        if let Some(role) = interrupted_role
+            .as_ref()
+            .filter(|_| self.seminar.is_ended && !chair.directives.is_ended)
+        {
+            chair.directives.is_ended = true;
+            chair.directives.is_end_repeated = grant.is_none_or(|grant| grant.nonce != role.nonce);
+        }
         self.resumed_role.take_if(|role| Some(role.grant) != grant);
         let Some(role) = &mut self.resumed_role else {
             return;

@@ -104,6 +104,9 @@ impl SoftState {
             is_file_only: self.is_file_only,
             is_role_released: released_grant.is_some(),
             released_nonce_bits: released_grant.map(|grant| grant.nonce as u32),
+            has_ended_seminar: !self.is_presenter()
+                && grant.is_some()
+                && grant == self.ending_grant,
             accepted_call_id: directives.called_id.filter(|_| is_accepted),
             countdown: self.speaker.get_reported_countdown(),
         };

@@ -63,7 +63,7 @@ impl SoftState {
             .filter(|_| is_tag_read);
         items
             .into_iter()
-            .map(|item| encode_submission(tag, item))
+            .map(|item| encode_submission(tag, self.seminar.identity.continued_rank, item))
             .collect()
     }
 
@@ -79,9 +79,10 @@ impl SoftState {
         body: &[u8],
     ) -> Result<(), ParseError> {
         if self.is_presenter() {
-            let (tag, item) = parse_submission(body)?;
+            let (tag, rank, item) = parse_submission(body)?;
             if let Some(tag) = tag {
                 self.seminar.apply_tag(tag);
+                self.seminar.apply_continued_rank(tag, rank);
             }
             self.seminar.apply_submission(tag, &item);
             self.update_derived_state(now);

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use lectern_types::{
-    AnswerStatus, ChairView, FloorPolicy, Focus, HolderState, OwnAnswer, OwnQuestion, PollId,
-    PollPhase, QuestionStatus, Slot, StateView,
+    AnswerStatus, ChairView, Focus, HolderState, OwnAnswer, OwnQuestion, PollId, PollPhase,
+    QuestionStatus, Slot, StateView,
 };
 use lectern_wire::state::Item;
 
@@ -50,6 +50,15 @@ impl SoftState {
         let own_answer = poll
             .as_ref()
             .and_then(|poll| self.build_own_answer(poll.id));
+        let own_questions = self.build_own_questions();
+        // A withdrawal that is not being sent leaves its hand raised.
+        let mut floor_policy = seminar.get_floor_policy();
+        floor_policy.is_called |= own_questions.iter().any(|own| {
+            Some(own.question.id) == seminar.directives.called_id
+                && own.status == QuestionStatus::Queued
+        });
+        floor_policy.is_other_called &= !floor_policy.is_called;
+        floor_policy.is_former_presenter = self.interrupted_role.is_some() && !seminar.is_over;
         StateView {
             holders: Slot::ALL.map(|slot| self.build_holder_state(slot)),
             presenter,
@@ -67,14 +76,11 @@ impl SoftState {
             focus,
             unechoed_overlay,
             questions,
-            own_questions: self.build_own_questions(),
+            own_questions,
             replies,
             chair: ChairView {
                 called_id: seminar.directives.called_id,
-                floor_policy: FloorPolicy {
-                    is_former_presenter: self.interrupted_role.is_some() && !seminar.is_over,
-                    ..seminar.get_floor_policy()
-                },
+                floor_policy,
                 is_ended,
                 speakers: seminar.chair.build_speaker_states(&self.get_reports()),
                 own_countdown: self.speaker.countdown(),

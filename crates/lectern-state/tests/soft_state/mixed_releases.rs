@@ -2,8 +2,9 @@
 
 use lectern_state::SoftState;
 use lectern_types::ChairCommand;
+use lectern_wire::state::StateBody;
 
-use crate::network::Network;
+use crate::network::{Network, build_holder};
 
 const OLD_PRESENTER: usize = 1;
 const CAMPUS: usize = 3;
@@ -41,4 +42,112 @@ fn seminar_continues_under_an_upgraded_successor() {
     network.set_floor(&[0], Some(0));
     network.advance_ms(2000);
     assert!(network.views[CAMPUS].seminar.is_running(id));
+}
+
+/// Returns the body, without a seminar's tag, with which release 0.4.0 submits `text`.
+fn build_untagged_body(text: &str) -> Vec<u8> {
+    let mut network = Network::new(4);
+    (network.stations[CAMPUS].ask_question(network.now, text.into())).unwrap();
+    network.stations[CAMPUS].get_submission_bodies().remove(0)
+}
+
+fn submit_body(network: &mut Network, presenter_index: usize, body: &[u8]) {
+    (network.stations[presenter_index].handle_submission_body(network.now, body)).unwrap();
+    network.advance_ms(2000);
+}
+
+#[test]
+fn late_joiner_that_missed_the_release_follows_the_expiry() {
+    let mut network = start_second_seminar();
+    network.advance_ms(3000);
+    network.stations[CAMPUS] = SoftState::new("campus".into(), network.now, 78);
+    network.stations[CAMPUS]
+        .set_wall_clock(network.now, network.now.as_micros() as u32 / 1_000_000);
+    network.set_floor(&[OLD_PRESENTER], Some(OLD_PRESENTER));
+    network.advance_ms(2000);
+    let id = network.views[CAMPUS].seminar.id.unwrap();
+    network.set_floor(&[], None);
+    network.stations[0].handle_user_release(
+        network.now,
+        build_holder(OLD_PRESENTER, network.nonce).grant,
+    );
+    network.advance_ms(60_000);
+    network.set_floor(&[0], Some(0));
+    network.advance_ms(2000);
+    assert!(!network.views[CAMPUS].seminar.is_running(id));
+}
+
+#[test]
+fn campus_that_missed_the_end_drops_the_replies() {
+    for delay_ms in (0..200).step_by(40) {
+        let mut network = start_second_seminar();
+        for text in ["First?", "Second?"] {
+            (network.stations[OLD_PRESENTER].ask_question(network.now, text.into())).unwrap();
+        }
+        network.advance_ms(100);
+        let id = network.views[OLD_PRESENTER].questions[0].id;
+        network.run_chair_command(
+            OLD_PRESENTER,
+            ChairCommand::ReplyToQuestion(id, "Yes.".into()),
+        );
+        assert_eq!(network.views[CAMPUS].replies.len(), 1);
+        network.cut_index = Some(CAMPUS);
+        for is_ended in [true, false] {
+            network.run_chair_command(OLD_PRESENTER, ChairCommand::SetSeminarEnded(is_ended));
+        }
+        network.advance_ms(delay_ms);
+        network.cut_index = None;
+        network.advance_ms(5000);
+        assert_eq!(network.views[CAMPUS].replies.len(), 0);
+    }
+}
+
+/// Release 0.4.0 would obey the end in whatever seminar it is in, and return the removals later.
+#[test]
+fn end_from_an_earlier_grant_is_hidden_from_an_old_station_and_dismisses_nothing() {
+    let mut network = Network::new(4);
+    network.run_chair_command(0, ChairCommand::SetSeminarEnded(true));
+    network.set_floor(&[], None);
+    network.nonce += 1;
+    network.set_floor(&[0], Some(0));
+    let body = build_untagged_body("Why?");
+    submit_body(&mut network, 0, &body);
+    assert!(network.views[CAMPUS].chair.is_ended);
+    let later_time = network.now + std::time::Duration::from_millis(200);
+    let summary_body = network.stations[0].poll_body(later_time).unwrap();
+    assert!(matches!(
+        StateBody::parse(&summary_body),
+        Ok(StateBody::Summary(_))
+    ));
+    // Field 16, its length, and its flags, of which release 0.4.0 reads 2 as the end.
+    assert_eq!(summary_body[3..6], [16, 1, 64]);
+    network.run_chair_command(0, ChairCommand::SetSeminarEnded(false));
+    submit_body(&mut network, 0, &body);
+    assert_eq!(network.views[0].questions.len(), 1);
+}
+
+/// In one run the seminar has ended, and in the other a guest that the next presenter cannot hear keeps it
+/// running. That presenter gets the same floor views and packets in both, so it keeps the question in both.
+#[test]
+fn untagged_question_after_an_expiry_looks_like_one_of_a_seminar_that_went_on() {
+    const GUEST: usize = 2;
+    let [ended, continued] = [false, true].map(|has_guest| {
+        let mut network = Network::new(4);
+        let body = build_untagged_body("Why?");
+        submit_body(&mut network, 0, &body);
+        network.release_floor(0);
+        network.cut_index = Some(1);
+        network.set_floor(&[GUEST][..has_guest.into()], None);
+        network.stations[1].handle_floor_view(network.now, Default::default());
+        network.advance_ms(60_000);
+        assert_eq!(network.views[CAMPUS].seminar.is_over, !has_guest);
+        network.set_floor(&[], None);
+        network.advance_ms(1000);
+        network.cut_index = None;
+        network.set_floor(&[1], Some(1));
+        submit_body(&mut network, 1, &body);
+        assert_eq!(network.views[1].questions.len(), 1);
+        network.views[1].clone()
+    });
+    assert_eq!(ended, continued);
 }

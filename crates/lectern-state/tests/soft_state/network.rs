@@ -19,17 +19,21 @@ pub struct Network {
     sent_packets: Vec<(LocalTime, usize)>,
     /// The station whose summaries name no seminar, like those of release 0.4.0.
     pub old_release_index: Option<usize>,
+    /// The station that receives no packet.
+    pub cut_index: Option<usize>,
+    /// The nonce of every grant in the next floor view.
+    pub nonce: u64,
     holder_indices: Vec<usize>,
     in_flight: BTreeMap<(LocalTime, u64), (Header, Vec<u8>)>,
     sequence: u64,
     rng: ChaCha8Rng,
 }
 
-fn build_holder(index: usize) -> Holder {
+pub fn build_holder(index: usize, nonce: u64) -> Holder {
     Holder {
         grant: GrantId {
             slot: Slot::ALL[index],
-            nonce: 7,
+            nonce,
         },
         name: format!("station-{index}").into(),
     }
@@ -47,6 +51,8 @@ impl Network {
             views: vec![StateView::default(); station_count as usize],
             sent_packets: Vec::new(),
             old_release_index: None,
+            cut_index: None,
+            nonce: 7,
             holder_indices: Vec::new(),
             in_flight: BTreeMap::new(),
             sequence: 0,
@@ -60,14 +66,14 @@ impl Network {
         self.holder_indices = holder_indices.to_vec();
         for (index, station) in self.stations.iter_mut().enumerate() {
             let mut floor = FloorView {
-                presenter: presenter_index.map(build_holder),
+                presenter: presenter_index.map(|index| build_holder(index, self.nonce)),
                 ..Default::default()
             };
             for &holder_index in holder_indices {
-                floor.slots[holder_index] = SlotState::Held(build_holder(holder_index));
+                floor.slots[holder_index] = SlotState::Held(build_holder(holder_index, self.nonce));
             }
             if holder_indices.contains(&index) {
-                floor.floor_status = FloorStatus::OnAir(build_holder(index).grant);
+                floor.floor_status = FloorStatus::OnAir(build_holder(index, self.nonce).grant);
             }
             if presenter_index == Some(index) {
                 floor.presenter_status = PresenterStatus::Presenting;
@@ -81,7 +87,7 @@ impl Network {
     pub fn release_floor(&mut self, index: usize) {
         self.set_floor(&[], None);
         for station in &mut self.stations {
-            station.handle_user_release(self.now, build_holder(index).grant);
+            station.handle_user_release(self.now, build_holder(index, self.nonce).grant);
         }
     }
 
@@ -134,7 +140,7 @@ impl Network {
                 self.sequence += 1;
                 let header = Header {
                     kind: PacketKind::State,
-                    grant: build_holder(index).grant,
+                    grant: build_holder(index, self.nonce).grant,
                     source_id: SourceId(0),
                     sequence: self.sequence,
                     send_time: self.now.into(),
@@ -154,9 +160,11 @@ impl Network {
     fn deliver_packets(&mut self) {
         for (_, (header, body)) in self.in_flight.extract_if(..(self.now, 0), |_, _| true) {
             let body = StateBody::parse(&body).unwrap();
-            for station in &mut self.stations {
-                if self.rng.random_bool(0.95) {
-                    station.handle_packet(self.now, &header, body).unwrap();
+            for (index, station) in self.stations.iter_mut().enumerate() {
+                if self.rng.random_bool(0.95) && self.cut_index != Some(index) {
+                    station
+                        .handle_packet(self.now, self.now, &header, body)
+                        .unwrap();
                 }
             }
         }

@@ -27,6 +27,7 @@ const ANNOUNCEMENT_TYPE: u8 = 1;
 const SCHEDULE_TYPE: u8 = 2;
 /// In the byte that may follow the type of a release.
 const UNATTENDED_FLAG: u8 = 1;
+const ENDING_FLAG: u8 = 2;
 
 /// The body of a [`PacketKind::Control`] packet.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -83,7 +84,23 @@ pub fn is_user_release(kind: PacketKind, body: &[u8]) -> bool {
 
 /// Marks the `body` of a [`Control::Release`] as one that no user asked for, so that it ends no seminar.
 pub fn mark_unattended_release(body: &mut Vec<u8>) {
-    body.push(UNATTENDED_FLAG);
+    set_release_flag(body, UNATTENDED_FLAG);
+}
+
+/// Returns whether a packet of `kind` is a [`Control::Release`] of a presenter that has ended its seminar.
+pub fn is_ending_release(kind: PacketKind, body: &[u8]) -> bool {
+    kind == PacketKind::Control
+        && matches!(body, [RELEASE_TYPE, flags, ..] if flags & ENDING_FLAG != 0)
+}
+
+/// Marks the `body` of a [`Control::Release`] as that of a presenter that has ended its seminar.
+pub fn mark_ending_release(body: &mut Vec<u8>) {
+    set_release_flag(body, ENDING_FLAG);
+}
+
+fn set_release_flag(body: &mut Vec<u8>, flag: u8) {
+    body.resize(2, 0);
+    body[1] |= flag;
 }
 
 /// Reads a one-byte index into `variants`. `field_name` names the field in the error.

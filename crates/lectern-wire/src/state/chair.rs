@@ -18,12 +18,16 @@ const COUNTDOWN_FIELD: u8 = 20;
 const ORDER_FIELD: u8 = 21;
 const SEMINAR_FIELD: u8 = 22;
 const TITLE_REVISION_FIELD: u8 = 23;
+const POLL_OPENING_FIELD: u8 = 24;
+const CONTINUED_RANK_FIELD: u8 = 25;
 const RESERVED_SLOT_FLAG: u8 = 1;
 const ENDED_FLAG: u8 = 2;
 const IDLE_FLAG: u8 = 4;
 const FILE_ONLY_FLAG: u8 = 8;
 const ROLE_RELEASED_FLAG: u8 = 16;
 const NEW_TITLE_FLAG: u8 = 32;
+const REPEATED_END_FLAG: u8 = 64;
+const OWN_END_FLAG: u8 = 128;
 const HAS_POLL_FLAG: u8 = 0x80;
 const OPENED_BY_PRESENTER_FLAG: u8 = 0x40;
 const END_COUNT_MASK: u8 = 0x0f;
@@ -75,6 +79,8 @@ pub struct Directives {
     pub is_slot_reserved: bool,
     /// Whether the seminar has ended.
     pub is_ended: bool,
+    /// Whether that end is from an earlier grant. Release 0.4.0 cannot tell if it is stale, and does not read it.
+    pub is_end_repeated: bool,
     /// The hand or question whose station is asked to go on air.
     pub called_id: Option<QuestionId>,
     /// `None` from a presenter of release 0.3.0.
@@ -83,8 +89,12 @@ pub struct Directives {
     pub seminar: Option<SeminarTag>,
     /// The position of that seminar. Only a presenter sends it, and none of release 0.4.0.
     pub lineage: Option<SeminarLineage>,
+    /// The rank that the seminar had under an earlier presenter, from a holder whose presenter's is lower.
+    pub continued_rank: Option<u32>,
     /// When a user ended the predecessor in `lineage`, on the clock of the presenter's send times.
     pub predecessor_end_time: Option<WireTime>,
+    /// A time before the opening of the poll in `order`, on the same clock.
+    pub poll_opening_time: Option<WireTime>,
     /// Whether the presenter changed the title and has presented ever since, so that it replaces any other.
     pub is_title_new: bool,
     /// The number of times that a title of the seminar has replaced another.
@@ -104,6 +114,8 @@ pub struct SpeakerReport {
     pub is_role_released: bool,
     /// The low half of that presenter's grant nonce. Release 0.4.0 omits it.
     pub released_nonce_bits: Option<u32>,
+    /// Whether the holder ended the seminar under this grant, and no longer presents.
+    pub has_ended_seminar: bool,
     /// The call for which the holder is on air.
     pub accepted_call_id: Option<QuestionId>,
     /// The holder's countdown.
@@ -115,8 +127,13 @@ pub(super) fn write_chair_fields(
     directives: &Directives,
     report: &SpeakerReport,
 ) {
+    let end_flag = match directives.is_end_repeated {
+        true => REPEATED_END_FLAG,
+        false => ENDED_FLAG,
+    };
     let flags = (u8::from(directives.is_slot_reserved) * RESERVED_SLOT_FLAG)
-        | (u8::from(directives.is_ended) * ENDED_FLAG)
+        | (u8::from(directives.is_ended) * end_flag)
+        | (u8::from(report.has_ended_seminar) * OWN_END_FLAG)
         | (u8::from(directives.is_title_new) * NEW_TITLE_FLAG)
         | (u8::from(report.is_idle) * IDLE_FLAG)
         | (u8::from(report.is_file_only) * FILE_ONLY_FLAG)
@@ -166,6 +183,12 @@ pub(super) fn write_chair_fields(
             value.put_u16(directives.title_revision)
         });
     }
+    if let Some(time) = directives.poll_opening_time {
+        write_field(body, POLL_OPENING_FIELD, |value| value.put_u32(time.0));
+    }
+    if let Some(rank) = directives.continued_rank {
+        write_field(body, CONTINUED_RANK_FIELD, |value| value.put_u32(rank));
+    }
     if let Some(countdown) = report.countdown {
         write_field(body, COUNTDOWN_FIELD, |value| {
             value.put_u32(countdown.id.0);
@@ -189,7 +212,9 @@ pub(super) fn read_chair_field(
         FLAGS_FIELD => {
             let flags = value.read_u8()?;
             directives.is_slot_reserved = flags & RESERVED_SLOT_FLAG != 0;
-            directives.is_ended = flags & ENDED_FLAG != 0;
+            directives.is_ended = flags & (ENDED_FLAG | REPEATED_END_FLAG) != 0;
+            directives.is_end_repeated = flags & REPEATED_END_FLAG != 0;
+            report.has_ended_seminar = flags & OWN_END_FLAG != 0;
             directives.is_title_new = flags & NEW_TITLE_FLAG != 0;
             report.is_idle = flags & IDLE_FLAG != 0;
             report.is_file_only = flags & FILE_ONLY_FLAG != 0;
@@ -205,6 +230,8 @@ pub(super) fn read_chair_field(
             directives.predecessor_end_time = value.read_u32().ok().map(WireTime);
         }
         TITLE_REVISION_FIELD => directives.title_revision = value.read_u16()?,
+        POLL_OPENING_FIELD => directives.poll_opening_time = Some(WireTime(value.read_u32()?)),
+        CONTINUED_RANK_FIELD => directives.continued_rank = Some(value.read_u32()?),
         CALL_FIELD => directives.called_id = Some(QuestionId(value.read_u64()?)),
         ACCEPTED_CALL_FIELD => report.accepted_call_id = Some(QuestionId(value.read_u64()?)),
         REQUEST_FIELD => {

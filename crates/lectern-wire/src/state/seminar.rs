@@ -8,8 +8,11 @@ use lectern_types::{QuestionId, Reply, SeminarId};
 use serde::{Deserialize, Serialize};
 
 use super::item::{MAX_REPLY_COUNT, read_replies, write_replies};
-use super::list::{read_flag, read_option, read_string, write_option, write_string};
+use super::list::{read_option, read_string, write_option, write_string};
 use crate::{ParseError, Reader};
+
+const ENDED_FLAG: u8 = 1;
+const TIMED_OUT_FLAG: u8 = 2;
 
 /// The seminar to which a station's items or submissions belong.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,7 +44,7 @@ impl SeminarTag {
 pub struct SeminarLineage {
     /// It rises with each presenter and with each seminar.
     pub rank: u32,
-    /// The previous seminar, if it ended within 15 minutes before this one.
+    /// The previous seminar, unless only the 15 minutes without a presenter ended it.
     pub predecessor: Option<Predecessor>,
 }
 
@@ -54,6 +57,8 @@ pub struct Predecessor {
     pub rank: u32,
     /// Whether a user ended it, as opposed to the timer that follows a release.
     pub is_ended: bool,
+    /// Whether its last presenter left over 15 minutes before the next, so that `rank` orders no other seminar.
+    pub is_timed_out: bool,
 }
 
 /// Replies that the presenter lacks, and replies of an ended seminar that it lists.
@@ -74,6 +79,8 @@ pub struct TitleOffer {
     pub title: Arc<str>,
     /// [`Self::compute_checksum`] of the title that the sender heard the presenter announce.
     pub replaced_checksum: u32,
+    /// The revision of `title`.
+    pub revision: u16,
 }
 
 impl TitleOffer {
@@ -93,23 +100,36 @@ pub(super) fn read_seminar_id(reader: &mut Reader<'_>) -> Result<SeminarId, Pars
 
 pub(super) fn write_lineage(bytes: &mut Vec<u8>, lineage: SeminarLineage) {
     bytes.put_u32(lineage.rank);
-    write_option(bytes, lineage.predecessor, |bytes, predecessor| {
-        write_seminar_id(bytes, predecessor.id);
-        bytes.put_u32(predecessor.rank);
-        bytes.put_u8(predecessor.is_ended.into());
-    });
+    write_option(bytes, lineage.predecessor, write_predecessor);
 }
 
 pub(super) fn read_lineage(reader: &mut Reader<'_>) -> Result<SeminarLineage, ParseError> {
     Ok(SeminarLineage {
         rank: reader.read_u32()?,
-        predecessor: read_option(reader, |reader| {
-            Ok(Predecessor {
-                id: read_seminar_id(reader)?,
-                rank: reader.read_u32()?,
-                is_ended: read_flag(reader)?,
-            })
-        })?,
+        predecessor: read_option(reader, read_predecessor)?,
+    })
+}
+
+pub(super) fn write_predecessor(bytes: &mut Vec<u8>, predecessor: Predecessor) {
+    write_seminar_id(bytes, predecessor.id);
+    bytes.put_u32(predecessor.rank);
+    bytes.put_u8(
+        (u8::from(predecessor.is_ended) * ENDED_FLAG)
+            | (u8::from(predecessor.is_timed_out) * TIMED_OUT_FLAG),
+    );
+}
+
+pub(super) fn read_predecessor(reader: &mut Reader<'_>) -> Result<Predecessor, ParseError> {
+    let (id, rank, flags) = (
+        read_seminar_id(reader)?,
+        reader.read_u32()?,
+        reader.read_u8()?,
+    );
+    Ok(Predecessor {
+        id,
+        rank,
+        is_ended: flags & ENDED_FLAG != 0,
+        is_timed_out: flags & TIMED_OUT_FLAG != 0,
     })
 }
 
@@ -137,11 +157,13 @@ pub(super) fn read_reply_changes(reader: &mut Reader<'_>) -> Result<ReplyChanges
 pub(super) fn write_title_offer(bytes: &mut Vec<u8>, offer: &TitleOffer) {
     write_string(bytes, &offer.title);
     bytes.put_u32(offer.replaced_checksum);
+    bytes.put_u16(offer.revision);
 }
 
 pub(super) fn read_title_offer(reader: &mut Reader<'_>) -> Result<TitleOffer, ParseError> {
     Ok(TitleOffer {
         title: read_string(reader, MAX_TITLE_BYTES)?.into(),
         replaced_checksum: reader.read_u32()?,
+        revision: reader.read_u16()?,
     })
 }

@@ -24,7 +24,8 @@ use super::poll::{
     write_poll,
 };
 use super::seminar::{
-    SeminarLineage, SeminarTag, read_lineage, read_seminar_id, write_lineage, write_seminar_id,
+    Predecessor, SeminarLineage, SeminarTag, read_lineage, read_predecessor, read_seminar_id,
+    write_lineage, write_predecessor, write_seminar_id,
 };
 use crate::field::write_field;
 use crate::{ParseError, Reader};
@@ -35,6 +36,7 @@ const FLAGS_FIELD: u8 = 2;
 const VACANCY_FIELD: u8 = 3;
 const PRESENTER_FIELD: u8 = 4;
 const SEMINAR_FIELD: u8 = 5;
+const POLL_AGE_FIELD: u8 = 6;
 /// The type of an item's field is this plus its kind.
 const FIRST_ITEM_FIELD: u8 = 0x80;
 const RESERVED_SLOT_FLAG: u8 = 1;
@@ -56,6 +58,8 @@ pub struct StoredState {
     pub is_ended: bool,
     /// `None` while there is a presenter, and when the last one's seminar has timed out.
     pub vacancy: Option<Vacancy>,
+    /// The longest time for which the current poll can have existed, if that is known.
+    pub poll_age: Option<Duration>,
     /// The nonce of the grant under which this station presents, or did until an interruption.
     pub presenter_nonce: Option<u64>,
     /// `None` in a file of release 0.4.0.
@@ -81,10 +85,14 @@ pub struct StoredSeminar {
     pub waiting_ids: Vec<QuestionId>,
     /// The questions whose replies a user removed by ending their seminar, oldest first.
     pub removed_reply_ids: Vec<QuestionId>,
-    /// The checksums of the earlier titles of the seminar, oldest first.
+    /// The questions whose replies have left the list for newer ones, oldest first.
+    pub evicted_reply_ids: Vec<QuestionId>,
+    /// The checksums of the earlier titles, oldest first.
     pub replaced_title_checksums: Vec<u32>,
     /// The number of times that a title of the seminar has replaced another.
     pub title_revision: u16,
+    /// The seminar that had ended before the 15 minutes ran out, until the next one starts.
+    pub timed_out_seminar: Option<Predecessor>,
 }
 
 /// What is hidden of a seminar that may have continued, beside its questions and its poll.
@@ -186,6 +194,11 @@ impl StoredState {
                 write_seminar(value, seminar)
             });
         }
+        if let Some(age) = self.poll_age {
+            write_field(&mut bytes, POLL_AGE_FIELD, |value| {
+                write_duration(value, age)
+            });
+        }
         for item in &self.items {
             write_field(&mut bytes, FIRST_ITEM_FIELD + item.kind() as u8, |value| {
                 value.extend(item.to_bytes())
@@ -215,6 +228,7 @@ impl StoredState {
                 }
                 PRESENTER_FIELD => state.presenter_nonce = Some(value.read_u64()?),
                 SEMINAR_FIELD => state.seminar = Some(read_seminar(value)?),
+                POLL_AGE_FIELD => state.poll_age = Some(read_duration(value)?),
                 FIRST_ITEM_FIELD.. => {
                     let kind = ItemKind::ALL.get(usize::from(field_type - FIRST_ITEM_FIELD));
                     let item = kind.map(|&kind| Item::parse(kind, value.read_remaining()));
@@ -228,7 +242,7 @@ impl StoredState {
 }
 
 fn write_duration(bytes: &mut Vec<u8>, duration: Duration) {
-    bytes.put_u32(duration.as_millis() as u32);
+    bytes.put_u32(u32::try_from(duration.as_millis()).unwrap_or(u32::MAX));
 }
 
 fn read_duration(reader: &mut Reader<'_>) -> Result<Duration, ParseError> {
@@ -257,10 +271,12 @@ fn write_seminar(bytes: &mut Vec<u8>, seminar: &StoredSeminar) {
         |bytes, &checksum| bytes.put_u32(checksum),
     );
     bytes.put_u16(seminar.title_revision);
+    write_ids(bytes, &seminar.evicted_reply_ids);
+    write_option(bytes, seminar.timed_out_seminar, write_predecessor);
 }
 
 fn read_seminar(reader: &mut Reader<'_>) -> Result<StoredSeminar, ParseError> {
-    Ok(StoredSeminar {
+    let mut seminar = StoredSeminar {
         identity: read_option(reader, |reader| {
             Ok((SeminarTag::read(reader)?, read_lineage(reader)?))
         })?,
@@ -278,7 +294,13 @@ fn read_seminar(reader: &mut Reader<'_>) -> Result<StoredSeminar, ParseError> {
         removed_reply_ids: read_ids(reader, MAX_LIST_LENGTH)?,
         replaced_title_checksums: read_list(reader, MAX_LIST_LENGTH, |reader| reader.read_u32())?,
         title_revision: reader.read_u16()?,
-    })
+        ..Default::default()
+    };
+    if !reader.is_empty() {
+        seminar.evicted_reply_ids = read_ids(reader, MAX_LIST_LENGTH)?;
+        seminar.timed_out_seminar = read_option(reader, read_predecessor)?;
+    }
+    Ok(seminar)
 }
 
 fn write_questions(bytes: &mut Vec<u8>, questions: &StoredQuestions) {

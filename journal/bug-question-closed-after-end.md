@@ -1,0 +1,13 @@
+# A question of the next seminar was dismissed
+
+**Found by.** A model's search of random series of seminars and, independently, a model on real stations.
+
+**How it showed.** A question that was asked after **End seminar** was dismissed unsent, if the next presenter had restarted or the asker had a cut of a few seconds. A presenter that ended its seminar with a cut uplink later removed a question from its successor's queue.
+
+**Cause.** A stored or late-heard end was dated at the time at which the station learned of it. A presenter counted as heard for 7 s of silence. A presenter went on accepting submissions after its end, only to dismiss them, and returned those dismissals.
+
+**Fix.** An end is dated by the last time at which the seminar is known to have run, and by arrival times. A question waits unless a summary arrived in the last 0.5 s. An ended presenter ignores submissions.
+
+**Tests.** `question_from_after_the_end_outlasts_a_restart_of_the_next_presenter`, `question_from_a_short_cut_joins_the_seminar_that_has_begun` and `presenter_that_has_ended_its_seminar_dismisses_no_question_of_the_next`.
+
+**Cost.** A presenter that restarted after the end announces no time, so a question from an outage before the end enters the next seminar.

@@ -1,0 +1,15 @@
+# A campus took the end of its seminar for an earlier one
+
+**Found by.** A model's search of random series of seminars and, independently, a model on real stations.
+
+**How it showed.** A campus that had missed a presenter's whole turn ignored its end, and kept or returned the entries. That presenter had a slow clock, or had continued the seminar under the ID of an ended one, or the seminar's last presenter ran 0.4.0.
+
+**Cause.** Ranks order ends. A presenter that never heard its predecessor was not told that one's rank. An ID that had once ended counted as earlier for good. Under 0.4.0 each station used the time at which it first heard the presenter.
+
+**Fix.** A station that returns entries also sends the higher rank. An ended ID that precedes the own seminar and now ranks higher counts as later. Under 0.4.0 the rank is the time of the last summary.
+
+**Tests.** `end_under_a_slow_clock_reaches_a_campus_that_missed_its_presenter`, `late_joiner_that_missed_the_release_follows_the_expiry` and `scenarios/series/continued-after-its-end.toml`.
+
+**Options.** Letting each station keep the highest rank for itself needs no field, but then it outranks seminars that do go on, which hides their entries.
+
+**Cost.** 4 bytes in a submission and 6 in a speaker's summary, only while the presenter's rank is the lower one.
