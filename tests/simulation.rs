@@ -91,6 +91,29 @@ fn fixed_random_fault_scenarios_pass() {
 }
 
 #[test]
+fn series_of_seminars_lose_no_entry_and_bring_none_back() {
+    assert_exploration_passes("300", &["--series"]);
+}
+
+/// Each file is a failure of `--series`, reduced to the events that it needs.
+#[test]
+fn series_that_have_failed_pass() {
+    let _cores = reserve_cores(1);
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("scenarios/series");
+    let paths = Vec::from_iter(
+        directory
+            .read_dir()
+            .unwrap()
+            .map(|entry| entry.unwrap().path()),
+    );
+    assert!(!paths.is_empty());
+    for path in paths {
+        let report = simulate_and_check(&Scenario::load(&path).unwrap()).unwrap();
+        assert!(report.passed, "{path:?}: {:#?}", report.violations);
+    }
+}
+
+#[test]
 fn sweep_passes_where_the_faults_end_near_a_takeover() {
     assert_exploration_passes("20", &["--sweep", "--seed", "3700"]);
 }

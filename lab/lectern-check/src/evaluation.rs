@@ -19,7 +19,7 @@ use crate::promises::single_sender::FollowedTimes;
 use crate::promises::{
     agreement, audio_playout, control_budget, file_transfer, floor_progress, floor_stability,
     frame_integrity, late_join, media_continuity, poll_tally, questions, resumption, retention,
-    screen_freshness, silent_receivers, single_sender, state_sync,
+    screen_freshness, seminars, silent_receivers, single_sender, state_sync,
 };
 use crate::truth::{GrantIndex, Process, Truth};
 use crate::validity::observer_agreement::{self, Observations};
@@ -111,6 +111,7 @@ fn evaluate_process<'a>(
     questions::check_deliveries(deliveries, &playback, findings);
     poll_tally::check_playback(truth, &playback, findings);
     retention::check_playback(truth, &playback, findings);
+    seminars::check_playback(truth, &playback, findings);
     reporting::check_playback(&playback, findings);
     host_overload::check_playback(&playback, findings);
     evaluation
@@ -190,6 +191,7 @@ impl Evaluation {
         silent_receivers::check_run(truth, findings);
         poll_tally::check_run(truth, findings);
         retention::check_run(truth, findings);
+        seminars::check_run(truth, findings);
         self.metrics
             .extend(file_transfer::check_run(truth, findings));
         reporting::check_run(truth, findings);

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use lectern_trace::{
-    LogError, LogSource, Micros, OutputRecord, SeminarSummary, StateSummary, StationEvent,
-    StationLogReader, truncate_hash,
+    LogError, LogSource, Micros, OutputRecord, RepliesSummary, SeminarSummary, StateSummary,
+    StationEvent, StationLogReader, truncate_hash,
 };
 use lectern_types::limits::SLOT_COUNT;
 use lectern_types::{FloorView, GrantId, MediaKind, Point};
@@ -38,6 +38,7 @@ pub struct Playback<'a> {
     pub pointer: Timeline<Option<Point>>,
     pub state: Timeline<StateSummary>,
     pub seminar: Timeline<SeminarSummary>,
+    pub replies: Timeline<RepliesSummary>,
     /// The time and the local drop count of each heartbeat.
     pub heartbeats: Vec<(Micros, u64)>,
     truth: &'a Truth,
@@ -111,6 +112,7 @@ impl<'a> Playback<'a> {
             pointer: Timeline::default(),
             state: Timeline::default(),
             seminar: Timeline::default(),
+            replies: Timeline::default(),
             heartbeats: Vec::new(),
             truth,
             stream_indices: BTreeMap::new(),
@@ -137,6 +139,7 @@ impl<'a> Playback<'a> {
                 .pointer
                 .set_value(time, pointer.map(|pointer| pointer.position)),
             StationEvent::State(state) => self.state.set_value(time, *state),
+            StationEvent::Replies(replies) => self.replies.set_value(time, *replies),
             StationEvent::Seminar(seminar) => self.seminar.set_value(time, *seminar),
             StationEvent::Heartbeat { local_drop_count } => {
                 self.heartbeats.push((time, local_drop_count))

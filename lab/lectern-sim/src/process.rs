@@ -12,7 +12,7 @@ use lectern_trace::scenario::{
     GeneratedFile, PageTarget, Refusal, ScreenContent, ScreenSettings, SeminarView, StationSetup,
     build_removal_command, find_video_file,
 };
-use lectern_trace::{HEARTBEAT_INTERVAL, LogSource, Micros, ProcessId, StationLogWriter};
+use lectern_trace::{HEARTBEAT_INTERVAL, LogSource, Micros, ProcessId, SECOND, StationLogWriter};
 use lectern_types::limits::DEFAULT_RECEIVE_BUFFER_BYTES;
 use lectern_types::{
     Command, CommandError, Event, FloorStatus, GrantId, LocalTime, MediaKind, MediaRates,
@@ -21,19 +21,23 @@ use lectern_types::{
 
 use crate::clip::{ClipKey, get_available_media, load_clip};
 use crate::deck::{DeckOutput, DeckPlayer};
-use crate::disk::{Disk, DiskImage};
+use crate::disk::{Disk, DiskImage, HostClocks};
 use crate::files::ProcessFiles;
 use crate::log_output::LogOutput;
 use crate::player::{ClipPlayer, ReplayedCapture};
 
 /// More consecutive expired timeouts than this would be a busy loop in a real process.
 const MAX_EXPIRED_TIMEOUT_COUNT: u32 = 1000;
+/// The time for which a holder that shuts down repeats its release.
+const RELEASE_DURATION: Micros = SECOND;
 
 /// The packets that arrived during a pause, with their arrival times.
 #[derive(Default)]
 struct SocketBuffer {
     packets: Vec<(Micros, Vec<u8>)>,
     byte_count: usize,
+    /// The sum of the steps of the wall clock during the pause.
+    clock_step_s: f64,
 }
 
 pub(crate) struct Process {
@@ -45,6 +49,8 @@ pub(crate) struct Process {
     /// `Some` in a scenario with files.
     pub files: Option<ProcessFiles>,
     pub disk: Disk,
+    /// `Some` during a shutdown.
+    pub exit_time: Option<Micros>,
     /// The memory that outlives the process.
     checkpoint: Option<Checkpoint>,
     station: Station,
@@ -90,6 +96,7 @@ impl Process {
             grant: None,
             transmits: Vec::new(),
             files: None,
+            exit_time: None,
             checkpoint: None,
             disk: Disk::new(setup.name.clone(), setup.media_seed),
             rates: get_media_rates(config.media.slot_rate_kbps),
@@ -130,12 +137,50 @@ impl Process {
     }
 
     /// Starts the station with the state directory `image`.
-    pub fn mount_disk(&mut self, image: DiskImage, setup: &StationSetup) -> Result<()> {
+    pub fn mount_disk(
+        &mut self,
+        image: DiskImage,
+        host: HostClocks,
+        setup: &StationSetup,
+    ) -> Result<()> {
         let now = self.get_local_time();
         self.disk.image = image;
-        self.disk
-            .restore_station(self.time, now, setup.clock_offset_s, &mut self.station)?;
+        self.disk.restore_station(
+            (self.time, now),
+            (host, setup.clock_offset_s),
+            &mut self.station,
+        )?;
         self.flush_output()
+    }
+
+    /// A paused process notices the step when it resumes.
+    pub fn step_wall_clock(&mut self, step_s: f64) -> Result<()> {
+        if let Some(buffer) = &mut self.socket_buffer {
+            buffer.clock_step_s += step_s;
+            return Ok(());
+        }
+        let times = (self.time, self.get_local_time());
+        self.disk
+            .step_wall_clock(times, step_s, &mut self.station)?;
+        self.flush_output()
+    }
+
+    /// Releases the slot as the daemon does at SIGTERM, and sets `exit_time`.
+    pub fn begin_shutdown(&mut self) -> Result<()> {
+        self.exit_time = Some(self.time + self.grant.map_or(0, |_| RELEASE_DURATION));
+        self.station.mark_release_unattended();
+        Ok(self.execute_command(Command::ReleaseFloor)??)
+    }
+
+    /// Completes every write, as the daemon does before its exit.
+    pub fn flush_disk(&mut self) {
+        let now = self.get_local_time();
+        self.station.request_write();
+        self.disk.run_writes(self.time, now, &mut self.station);
+        while self.disk.poll_timeout().is_some() {
+            self.disk.finish_write(now, &mut self.station);
+            self.disk.run_writes(self.time, now, &mut self.station);
+        }
     }
 
     /// Runs until `end`, receiving `broadcasts`, which are in time order and not later than `end`.
@@ -175,7 +220,8 @@ impl Process {
 
     /// Reads the whole socket buffer before any timer expires, as the daemon does.
     pub fn resume(&mut self) -> Result<()> {
-        for (arrival_time, packet) in self.socket_buffer.take().unwrap_or_default().packets {
+        let buffer = self.socket_buffer.take().unwrap_or_default();
+        for (arrival_time, packet) in buffer.packets {
             self.receive_packet(arrival_time, &packet);
         }
         let now = self.get_local_time();
@@ -183,7 +229,11 @@ impl Process {
             .iter_mut()
             .flatten()
             .for_each(|player| player.skip_until(now));
-        self.handle_wake_up()
+        self.handle_wake_up()?;
+        if buffer.clock_step_s != 0.0 {
+            self.step_wall_clock(buffer.clock_step_s)?;
+        }
+        Ok(())
     }
 
     /// The inner result is the station's answer to its user.

@@ -15,7 +15,7 @@ use lectern_trace::scenario::{Disk, Scenario, StationSetup, Step, TimedStep, Tim
 use lectern_trace::{
     BUS_LOG_FILE_NAME, BusLogWriter, CommandSummary, Evidence, FileObserver, KEY_FILE_NAME,
     LogSource, MILLISECOND, Micros, ProcessId, RUNNER_LOG_FILE_NAME, RunnerEvent, RunnerLogWriter,
-    RunnerRecord, StationIndex, get_station_log_path,
+    RunnerRecord, SECOND, StationIndex, get_station_log_path,
 };
 use lectern_types::Command;
 use lectern_wire::NetworkKey;
@@ -24,7 +24,7 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
 use crate::clip::preload_clips;
-use crate::disk::DiskImage;
+use crate::disk::{DiskImage, HostClocks};
 use crate::files::ProcessFiles;
 use crate::log_output::LogOutput;
 use crate::process::Process;
@@ -101,6 +101,9 @@ struct Simulation<'a> {
     saved_disks: Vec<DiskImage>,
     /// What the last process of each station index and name left in memory, and when that expires.
     checkpoints: BTreeMap<(usize, String), (Checkpoint, Micros)>,
+    host_clocks: Vec<HostClocks>,
+    /// Whether each station's next process is the first after a boot.
+    reboot_flags: Vec<bool>,
     start_counts: Vec<u32>,
     last_step_times: Vec<Option<Micros>>,
     /// The event and station indices of the listed refusals, so that a movement is listed once.
@@ -129,6 +132,8 @@ impl<'a> Simulation<'a> {
             disks: vec![DiskImage::new(); scenario.station_count],
             saved_disks: vec![DiskImage::new(); scenario.station_count],
             checkpoints: BTreeMap::new(),
+            host_clocks: vec![HostClocks::default(); scenario.station_count],
+            reboot_flags: vec![false; scenario.station_count],
             start_counts: vec![0; scenario.station_count],
             last_step_times: vec![None; scenario.station_count],
             refusals: BTreeSet::new(),
@@ -185,6 +190,9 @@ impl<'a> Simulation<'a> {
             .drain_records()
             .for_each(|record| self.bus_log.append(&record));
         self.time = end;
+        for index in 0..self.processes.len() {
+            self.finish_shutdown(index, end)?;
+        }
         let observers = self.file_observers.iter_mut();
         for event in Vec::from_iter(observers.flat_map(FileObserver::poll_events)) {
             self.log_event(event);
@@ -234,6 +242,22 @@ impl<'a> Simulation<'a> {
             Step::Kill => {
                 self.log_event(RunnerEvent::Kill(station));
                 self.end_process(index)?;
+            }
+            Step::ShutDown => {
+                self.log_event(RunnerEvent::ShutDown(station));
+                self.get_process(index)?.begin_shutdown()?;
+            }
+            Step::Reboot => {
+                self.log_event(RunnerEvent::Reboot(station));
+                self.reboot_flags[index] = true;
+            }
+            Step::StepClock(step_s) => {
+                let step = (step_s * SECOND as f64) as Micros;
+                self.log_event(RunnerEvent::ClockStep(station, step));
+                self.host_clocks[index].step_sum_s += step_s;
+                if let Some(process) = &mut self.processes[index] {
+                    process.step_wall_clock(step_s)?;
+                }
             }
             Step::SaveDisk => {
                 self.log_event(RunnerEvent::SaveDisk(station));
@@ -329,6 +353,11 @@ impl<'a> Simulation<'a> {
     }
 
     fn start_process(&mut self, index: usize, setup: &StationSetup) -> Result<()> {
+        self.finish_shutdown(index, Micros::MAX)?;
+        if std::mem::take(&mut self.reboot_flags[index]) {
+            self.host_clocks[index].boot_time = self.time;
+            self.checkpoints.retain(|key, _| key.0 != index);
+        }
         let id = ProcessId {
             station: index as StationIndex,
             generation: self.start_counts[index],
@@ -368,7 +397,7 @@ impl<'a> Simulation<'a> {
             Disk::CopyOf(source_index) => self.copy_disk(source_index),
         };
         self.log_event(RunnerEvent::MountDisk(id.station, setup.disk));
-        process.mount_disk(image, setup)?;
+        process.mount_disk(image, self.host_clocks[index], setup)?;
         process.files = (self.file_observers.get(index))
             .map(|observer| ProcessFiles::open(&observer.get_path(), setup.media_seed))
             .transpose()?;
@@ -381,6 +410,18 @@ impl<'a> Simulation<'a> {
         process
             .map_or(&self.disks[index], |process| &process.disk.image)
             .clone()
+    }
+
+    /// Ends the process of the station `index` if it is shutting down, with an `exit_time` up to `deadline`.
+    fn finish_shutdown(&mut self, index: usize, deadline: Micros) -> Result<()> {
+        if let Some(process) = &mut self.processes[index]
+            && process.exit_time.is_some_and(|time| time <= deadline)
+        {
+            process.flush_disk();
+            self.log_event(RunnerEvent::Kill(index as StationIndex));
+            self.end_process(index)?;
+        }
+        Ok(())
     }
 
     fn end_process(&mut self, index: usize) -> Result<()> {

@@ -188,6 +188,12 @@ pub enum RunnerEvent {
         /// The page, counted from 0.
         page_index: usize,
     },
+    /// The process is about to release its slot and exit. A [`Self::Kill`] marks its exit.
+    ShutDown(StationIndex),
+    /// The station's next process is the first after a boot of its host.
+    Reboot(StationIndex),
+    /// The wall clock of the station's host is about to step by this time.
+    ClockStep(StationIndex, Micros),
 }
 
 impl RunnerEvent {

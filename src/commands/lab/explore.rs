@@ -9,8 +9,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use anyhow::Context;
 use lectern_harness::{RunConfig, run_scenario};
 use lectern_sim::explore::{
-    Exploration, Outcome, generate_scenario, generate_sweep_scenario, play_in_simulator,
-    remove_media,
+    Exploration, Outcome, generate_scenario, generate_series_scenario, generate_sweep_scenario,
+    play_in_simulator, remove_media,
 };
 use lectern_trace::scenario::Scenario;
 use tracing::subscriber::NoSubscriber;
@@ -34,6 +34,9 @@ pub struct Arguments {
     /// Aim faults at the edges of arbitration's timers, with 150 listeners. A whole sweep is 5000 scenarios
     #[arg(long, conflicts_with = "scenario")]
     sweep: bool,
+    /// Play several seminars in a row without media, with shutdowns, clock steps and long outages
+    #[arg(long, conflicts_with_all = ["scenario", "sweep", "real"])]
+    series: bool,
     /// Send no media, which searches arbitration, state and chairing about 15 times as fast
     #[arg(long)]
     no_media: bool,
@@ -64,9 +67,10 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     fs::create_dir_all(output)
         .with_context(|| format!("cannot create output directory {}", output.display()))?;
     let core_count = std::thread::available_parallelism()?;
-    let generate_scenario = match arguments.sweep {
-        true => generate_sweep_scenario,
-        false => generate_scenario,
+    let generate_scenario = match (arguments.sweep, arguments.series) {
+        (true, _) => generate_sweep_scenario,
+        (_, true) => generate_series_scenario,
+        _ => generate_scenario,
     };
     let played_count = AtomicU64::new(0);
     let exploration = Exploration {

@@ -224,6 +224,7 @@ fn find_delivery(
     let vacancies = queues.select_times(&(open.start..listing.end), |queue| {
         queue.len() < MAX_QUESTION_COUNT || queue.contains(&entry)
     });
+    let vacancies = &vacancies - &(&find_expired_times(truth, asker.index, question) - &listings);
     let start = (&(&asker.leases & &presenter.leases) & &vacancies)
         .find_span(listing.start)?
         .start;
@@ -353,6 +354,7 @@ fn check_submission(
     let seminar = &truth.senders[presenter_grant.holder].seminar;
     let submissions = &(&asker.leases & &presenter.leases)
         & &seminar.select_times(&open, |seminar| !seminar.is_ended);
+    let submissions = &submissions - &find_expired_times(truth, asker.index, question);
     let checked = find_checked_times(truth, &submissions, asker, presenter, findings);
     let omissions = truth.senders[presenter_grant.holder]
         .questions
@@ -370,6 +372,15 @@ fn check_submission(
             format_time(question.ask_time)
         )
     });
+}
+
+/// Returns the instants, after the end of its seminar, at which the process `index` hides its `question`.
+fn find_expired_times(truth: &Truth, index: ProcessIndex, question: &AskedQuestion) -> TimeSet {
+    let end_time = truth.entries.find_end_time(question.ask_time);
+    let own_questions = &truth.senders[index].open_own_questions;
+    own_questions.select_times(&(end_time..FOREVER), |list| {
+        list.iter().all(|own| Some(own.0) != question.id)
+    })
 }
 
 /// Returns the time that the asker's questions, and a speaker's largest description, add during `window`.

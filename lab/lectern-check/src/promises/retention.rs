@@ -5,20 +5,18 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lectern_trace::{AnswersSummary, Digest, Micros, Votes};
 use lectern_types::limits::MAX_QUESTION_COUNT;
-use lectern_types::{AnswerStatus, PollId, QuestionId};
+use lectern_types::{AnswerStatus, PollId, PollPhase, QuestionId};
 
-use super::floor_progress::find_exempt_times;
-use super::poll_tally::{
-    EnteredAnswers, PROGRESS_LIMIT, find_change_times, find_free_slot_times, list_entered_answers,
-};
+use super::duties::{Duties, Keeper};
+use super::poll_tally::{EnteredAnswers, list_entered_answers};
 use super::returns::iter_announced_removals;
 use super::state_sync::MAX_RECORD_SKEW;
-use crate::findings::{Check, Findings, format_span, format_time};
+use crate::findings::{Check, Findings};
 use crate::playback::Playback;
 use crate::terms::CONVERGENCE_LIMIT;
 use crate::time_set::{Span, TimeSet};
 use crate::timeline::Timeline;
-use crate::truth::{ProcessIndex, Role, RoleGrant, Truth};
+use crate::truth::{ProcessIndex, Role, RoleGrant, Truth, Value};
 
 /// Something that a station has confirmed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,13 +33,6 @@ impl std::fmt::Display for Entry {
             Self::Answer(id, ..) => write!(formatter, "an answer to the poll {:016x}", id.0),
         }
     }
-}
-
-/// A process that has an entry.
-struct Keeper {
-    index: ProcessIndex,
-    /// Since when it has the entry.
-    time: Micros,
 }
 
 /// Lists, for each entry, the processes that showed it or started with a disk that must hold it.
@@ -128,24 +119,14 @@ fn list_shown_entries(
 struct RetentionChecker<'a> {
     truth: &'a Truth,
     entered_answers: EnteredAnswers,
-    /// For each process, the instants at which it must return to a presenter what that one lacks.
-    duty_times: Vec<TimeSet>,
+    duties: Duties<'a>,
 }
 
 pub fn check_run(truth: &Truth, findings: &mut Findings) {
-    let free_times = find_free_slot_times(truth);
-    let duty_times = (truth.run.processes.iter().enumerate()).map(|(index, process)| {
-        let Some(start_time) = process.find_first_use_time() else {
-            return TimeSet::default();
-        };
-        let opportunities = &free_times | &truth.find_holding_times(index);
-        &opportunities.clip(&(start_time..process.lifetime.end))
-            - &find_exempt_times(truth, process)
-    });
     let checker = RetentionChecker {
         truth,
         entered_answers: list_entered_answers(truth),
-        duty_times: duty_times.collect(),
+        duties: Duties::new(truth),
     };
     for (entry, keepers) in list_keepers(truth) {
         for presenter in truth.iter_role_grants(Role::Presenter) {
@@ -223,38 +204,19 @@ impl RetentionChecker<'_> {
         findings.add_checked(Check::PollTally, 1);
         let absences = self.find_absences(entry, grant.holder, &presenter.period.span);
         let absences = &absences & &presenter.leases.clip(&lifetime);
-        if absences.get_duration() < CONVERGENCE_LIMIT {
-            return;
-        }
-        let holder = truth.get_holder(grant);
-        let interruptions =
-            &find_exempt_times(truth, holder) | &find_change_times(truth, presenter);
-        let violation = keepers.iter().find_map(|keeper| {
-            let absences = absences.clip(&(keeper.time..holder.lifetime.end));
-            let (waits, limit) = match keeper.index == grant.holder {
-                true => (&absences - &holder.pauses, CONVERGENCE_LIMIT),
-                false => (
-                    &(&absences & &self.duty_times[keeper.index]) - &interruptions,
-                    PROGRESS_LIMIT,
-                ),
-            };
-            Some((
-                keeper,
-                waits.select_longer_than(limit).iter().next()?,
-                limit,
-            ))
-        });
-        if let Some((keeper, wait, limit)) = violation {
-            findings.add_violation(Check::PollTally, wait.start + limit, || {
-                format!(
-                    "From {}, the presenter {} lacked {entry}, which {} had had since {}.",
-                    format_span(&wait),
-                    truth.describe_grant(grant),
-                    truth.run.processes[keeper.index].id,
-                    format_time(keeper.time)
-                )
-            });
-        }
+        let describe_defect = || format!("lacked {entry}, which");
+        let value = match entry {
+            Entry::Question(id) => Value::Question(id),
+            Entry::Answer(id, ..) => Value::Poll(id, PollPhase::Open),
+        };
+        (self.duties).check_defect(
+            presenter,
+            (value, lifetime.start),
+            &absences,
+            keepers,
+            findings,
+            describe_defect,
+        );
     }
 
     /// Checks that the process `index` starts with every tally that its disk's writer showed.

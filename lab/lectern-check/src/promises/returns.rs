@@ -9,7 +9,7 @@ use super::poll_tally::PROGRESS_LIMIT;
 use super::questions::find_dismissal_deadline;
 use super::stale_presenters::find_stale_presenter_times;
 use crate::terms::find_transfer_exemptions;
-use crate::time_set::{FOREVER, Span, TimeSet, intersect_spans};
+use crate::time_set::{FOREVER, Span, TimeSet};
 use crate::timeline::Timeline;
 use crate::truth::{EntryHistory, GrantIndex, ProcessIndex, Role, RoleGrant, Truth};
 
@@ -19,7 +19,7 @@ pub fn find_incomplete_tally_times(truth: &Truth) -> Vec<(PollId, TimeSet)> {
         let find_times = |presenter: &RoleGrant| {
             let (index, span) = (
                 truth.grants[presenter.grant].holder,
-                &find_presenting_span(truth, presenter),
+                &truth.find_presenting_span(presenter),
             );
             let mut times = TimeSet::default();
             for (_, other) in
@@ -72,12 +72,6 @@ pub fn find_incomplete_tally_times(truth: &Truth) -> Vec<(PollId, TimeSet)> {
     polls.collect()
 }
 
-/// Returns the time for which `presenter` had the role and its process ran.
-pub fn find_presenting_span(truth: &Truth, presenter: &RoleGrant) -> Span {
-    let holder = truth.get_holder(&truth.grants[presenter.grant]);
-    intersect_spans(&presenter.period.span, &holder.lifetime)
-}
-
 fn has_repeated_answer(truth: &Truth, poll_id: PollId) -> bool {
     let mut answers = BTreeSet::new();
     truth.run.processes.iter().any(|process| {
@@ -122,7 +116,7 @@ fn extend_until_known(truth: &Truth, index: ProcessIndex, times: &TimeSet) -> Ti
     let presenter_outages = (truth.iter_role_grants(Role::Presenter)).map(|presenter| {
         truth.grants[presenter.grant]
             .outages
-            .clip(&find_presenting_span(truth, presenter))
+            .clip(&truth.find_presenting_span(presenter))
     });
     let own_outages = &truth.get_link(process.id.station).downlink_outages | &process.pauses;
     let outages: TimeSet = presenter_outages.chain([own_outages]).collect();
@@ -142,7 +136,7 @@ pub fn iter_announced_removals(
     truth
         .iter_role_grants(Role::Presenter)
         .filter_map(move |presenter| {
-            let span = &find_presenting_span(truth, presenter);
+            let span = &truth.find_presenting_span(presenter);
             let window = span.start.max(history.start_time)..span.end;
             let listings = find_listings(truth, truth.grants[presenter.grant].holder, id, &window);
             let end_time = listings.find_span(window.start)?.end;
@@ -177,7 +171,7 @@ fn find_orphan_times(
         .iter_role_grants(Role::Presenter)
         .filter_map(|presenter| {
             let (span, holder) = (
-                &find_presenting_span(truth, presenter),
+                &truth.find_presenting_span(presenter),
                 truth.grants[presenter.grant].holder,
             );
             let window = span.start.max(history.start_time)..span.end;

@@ -4,7 +4,8 @@ use lectern_trace::{CommandSummary, Digest, MILLISECOND, Micros};
 
 use super::run::TimedCommand;
 use super::{Process, ProcessIndex, Run};
-use crate::time_set::{FOREVER, Span, get_length};
+use crate::time_set::{FOREVER, Span, TimeSet, get_length};
+use crate::timeline::Timeline;
 
 /// The running time after a command's response within which its effect is stored and shown. A real
 /// station responds only then. A simulated one responds at once, and takes up to two writes.
@@ -30,6 +31,33 @@ impl Run {
                 lifetime.start..lifetime.end.min(copy.time),
             )
         })
+    }
+
+    /// Returns the instants at which the wall clock can make the disk of the process `index` look older
+    /// than it is. After a reboot, a step forward is the same to a station as a longer downtime.
+    pub fn find_misdated_times(&self, index: ProcessIndex) -> TimeSet {
+        let process = &self.processes[index];
+        let Some((writer_index, span)) = self.iter_disk_writers(index).next() else {
+            return TimeSet::default();
+        };
+        if self
+            .find_misdated_times(writer_index)
+            .overlaps(&(span.end - STORE_LIMIT..span.end))
+        {
+            return process.lifetime.clone().into();
+        }
+        let window = span.start..=process.lifetime.start;
+        let is_rebooted = (self.reboots.iter())
+            .any(|(station, time)| *station == process.id.station && window.contains(time));
+        let steps = (self.clock_steps.iter())
+            .filter(|step| is_rebooted && step.0 == process.id.station && step.1 >= span.start);
+        // The last write may precede or follow each step in the writer's lifetime.
+        let (mut error, mut errors) = (0, Timeline::default());
+        for &(_, time, step) in steps {
+            error = (error + step).max(if time < span.end { 0 } else { -FOREVER });
+            errors.set_value(time, error);
+        }
+        errors.select_times(&process.lifetime, |&error| error > 0)
     }
 
     /// Returns whether the disk of the process `index` may say that its user reserves a slot.
@@ -80,9 +108,12 @@ impl Run {
 impl Process {
     /// Returns the time by which the effect of `entry` is stored and shown.
     pub fn find_store_deadline(&self, entry: &TimedCommand) -> Micros {
-        let running_times = self
-            .pauses
-            .complement_within(&(entry.response_time..FOREVER));
+        self.find_running_deadline(entry.response_time)
+    }
+
+    /// Returns the time by which a change at `time` is stored and shown.
+    pub fn find_running_deadline(&self, time: Micros) -> Micros {
+        let running_times = self.pauses.complement_within(&(time..FOREVER));
         let mut spans = running_times.iter();
         let span = spans.find(|span| get_length(span) >= STORE_LIMIT);
         span.map_or(FOREVER, |span| span.start + STORE_LIMIT)

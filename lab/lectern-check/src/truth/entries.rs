@@ -9,9 +9,9 @@ use super::{Process, ProcessIndex, Role, Truth};
 use crate::time_set::{ALL_TIME, FOREVER, TimeSet};
 
 /// The time without a speaker that ends a seminar after a user's release, less a channel delay.
-const END_TIMEOUT: Micros = 44 * SECOND;
+pub(super) const END_TIMEOUT: Micros = 44 * SECOND;
 /// The time without a presenter that ends a seminar, less a presenter's lease.
-const PRESENTER_TIMEOUT: Micros = (15 * 60 - 10) * SECOND;
+pub(super) const PRESENTER_TIMEOUT: Micros = (15 * 60 - 10) * SECOND;
 
 /// The history of one question or poll.
 #[derive(Debug)]
@@ -57,17 +57,18 @@ impl Entries {
             }
         }
         entries.add_removals(truth);
-        let end_times = find_end_times(truth);
+        entries.end_times = find_end_times(truth);
         for history in (entries.questions.values_mut()).chain(entries.polls.values_mut()) {
-            let end = end_times
-                .find_overlapping(&(history.start_time..FOREVER))
-                .next();
+            let end_time = find_first_time(&entries.end_times, history.start_time);
             let removal_times = history.removals.iter().map(|&(time, _)| time);
-            history.end_time =
-                removal_times.fold(end.map_or(FOREVER, |span| span.start), Micros::min);
+            history.end_time = removal_times.fold(end_time, Micros::min);
         }
-        entries.end_times = end_times;
         entries
+    }
+
+    /// Returns the earliest time at which the seminar of an entry from `time` may have ended.
+    pub fn find_end_time(&self, time: Micros) -> Micros {
+        find_first_time(&self.end_times, time)
     }
 
     fn add_removals(&mut self, truth: &Truth) {
@@ -105,6 +106,12 @@ impl Entries {
     }
 }
 
+/// Returns the start of the first span of `times` that ends after `time`.
+fn find_first_time(times: &TimeSet, time: Micros) -> Micros {
+    let mut spans = times.find_overlapping(&(time..FOREVER));
+    spans.next().map_or(FOREVER, |span| span.start)
+}
+
 fn record_showing<Id: Ord>(
     histories: &mut BTreeMap<Id, EntryHistory>,
     id: Id,
@@ -139,7 +146,7 @@ fn find_end_times(truth: &Truth) -> TimeSet {
     let ends = truth.iter_role_grants(Role::Presenter).map(|presenter| {
         let seminar = &truth.senders[truth.grants[presenter.grant].holder].seminar;
         let declared = seminar.select_times(&presenter.period.span, |seminar| seminar.is_ended);
-        let vacancy = (presenter.period.release_time).and_then(|time| {
+        let vacancy = truth.find_user_release_time(presenter).and_then(|time| {
             vacancies
                 .find_span(time + END_TIMEOUT)
                 .filter(|span| span.start < time + SECOND)

@@ -3,9 +3,11 @@
 mod channel;
 mod disks;
 mod election;
+mod ends;
 mod entries;
 mod frame;
 mod grant;
+mod hiding;
 mod implied;
 mod link;
 mod nonces;
@@ -20,12 +22,14 @@ mod state;
 mod studio;
 mod traffic;
 mod uploads;
+mod values;
 
 use lectern_trace::{Evidence, MILLISECOND, Micros, StationIndex};
 use lectern_types::{GrantId, MediaKind, Slot};
 use rayon::prelude::*;
 
 pub use self::channel::{Channel, ControlPacket, ShortGrantPacket};
+pub use self::ends::SeminarEnd;
 pub use self::entries::{Entries, EntryHistory};
 pub use self::frame::Frame;
 pub use self::grant::{Grant, GrantIndex};
@@ -40,8 +44,9 @@ pub use self::source::Source;
 pub use self::state::{ExpectedState, StateItem};
 pub use self::studio::StudioStream;
 pub use self::traffic::GrantTraffic;
+pub use self::values::{ShownState, Value, ValueHistory};
 use crate::CheckError;
-use crate::time_set::{Span, TimeSet};
+use crate::time_set::{Span, TimeSet, intersect_spans};
 
 /// The longest time between the starts of two packets that collide.
 const COLLISION_MARGIN: Micros = 10 * MILLISECOND;
@@ -63,6 +68,10 @@ pub struct Truth {
     /// The instants at which any holder was transmitting.
     pub on_air_times: TimeSet,
     pub entries: Entries,
+    /// Every reply, title and phase of a poll.
+    pub values: Vec<ValueHistory>,
+    /// The ends of seminars that are beyond doubt.
+    pub ends: Vec<SeminarEnd>,
     unimpaired_link: Link,
 }
 
@@ -128,6 +137,8 @@ impl Truth {
         truth.add_collision_outages();
         truth.add_expected_states();
         truth.entries = Entries::new(&truth);
+        truth.values = values::list_histories(&truth);
+        truth.ends = ends::list_ends(&truth);
         Ok(truth)
     }
 
@@ -156,6 +167,18 @@ impl Truth {
         self.role_grants
             .iter()
             .filter(move |role_grant| role_grant.role == role)
+    }
+
+    /// Returns the time for which `presenter` had the role and its process ran.
+    pub fn find_presenting_span(&self, presenter: &RoleGrant) -> Span {
+        let holder = self.get_holder(&self.grants[presenter.grant]);
+        intersect_spans(&presenter.period.span, &holder.lifetime)
+    }
+
+    /// Returns when a user, and not a shutdown, gave up `role_grant`.
+    pub fn find_user_release_time(&self, role_grant: &RoleGrant) -> Option<Micros> {
+        let holder = self.get_holder(&self.grants[role_grant.grant]);
+        (role_grant.period.release_time).filter(|&time| Some(time) != holder.shutdown_time)
     }
 
     /// Returns the instants at which `role` is not free.

@@ -35,6 +35,10 @@ pub struct Run {
     pub is_interrupted: bool,
     /// The scripted faults of each station's link.
     pub link_faults: BTreeMap<StationIndex, Vec<(Span, LinkFault)>>,
+    /// When each station's host was marked for a reboot.
+    pub reboots: Vec<(StationIndex, Micros)>,
+    /// The time and the size of each step of a station's wall clock.
+    pub clock_steps: Vec<(StationIndex, Micros, Micros)>,
     /// The processes in spawn order.
     pub processes: Vec<Process>,
     pub refused_actions: Vec<RefusedAction>,
@@ -60,6 +64,8 @@ pub struct Process {
     pub lifetime: Span,
     /// The state directory with which it started, unless that was empty.
     pub disk: Option<DiskCopy>,
+    /// When it began to shut down, which `commands` lists as a release.
+    pub shutdown_time: Option<Micros>,
     pub pauses: TimeSet,
     pub commands: Vec<TimedCommand>,
     pub screen_settings: Timeline<ScreenSettings>,
@@ -233,6 +239,17 @@ impl Run {
                 self.get_current_process(station)?.disk = copy.or(saved_disk.copied());
             }
             RunnerEvent::Kill(station) => self.get_current_process(station)?.end_lifetime(time),
+            RunnerEvent::ShutDown(station) => {
+                let process = self.get_current_process(station)?;
+                process.shutdown_time = Some(time);
+                process.commands.push(TimedCommand {
+                    submit_time: time,
+                    response_time: time,
+                    command: CommandSummary::ReleaseFloor,
+                });
+            }
+            RunnerEvent::Reboot(station) => self.reboots.push((station, time)),
+            RunnerEvent::ClockStep(station, step) => self.clock_steps.push((station, time, step)),
             RunnerEvent::Pause(station) => self
                 .get_current_process(station)?
                 .pauses
@@ -398,6 +415,7 @@ impl Process {
             name,
             lifetime,
             disk: None,
+            shutdown_time: None,
             pauses: TimeSet::default(),
             commands: Vec::new(),
             screen_settings: Timeline::default(),

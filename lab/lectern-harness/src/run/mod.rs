@@ -164,6 +164,10 @@ fn validate_events(scenario: &Scenario) -> Result<()> {
             "station {index} has two different values of `input`"
         );
     }
+    ensure!(
+        !(scenario.events.iter()).any(|event| event.action.is_simulated_only()),
+        "`shut_down`, `reboot` and `step_clock` need virtual time; use `lectern simulate`"
+    );
     let late_count = scenario
         .events
         .iter()

@@ -4,6 +4,7 @@ mod generator;
 mod random;
 mod restarts;
 mod seminar;
+mod series;
 mod shrink;
 mod storage;
 mod summary;
@@ -21,6 +22,7 @@ use lectern_trace::scenario::Scenario;
 
 use crate::{SimulationConfig, simulate_scenario};
 pub use random::{generate_scenario, remove_media};
+pub use series::generate_series_scenario;
 pub use shrink::shrink_scenario;
 pub use summary::{CheckTotals, Summary};
 pub use sweep::generate_sweep_scenario;

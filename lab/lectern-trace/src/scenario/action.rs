@@ -168,6 +168,20 @@ pub enum Action {
         #[serde(flatten, serialize_with = "Disk::serialize_key")]
         disk: Disk,
     },
+    /// Stops the station as SIGTERM does. Its next process keeps the state directory.
+    ShutDown {
+        /// Time until the station starts again.
+        #[serde(rename = "restart_after_s")]
+        #[serde(serialize_with = "seconds::serialize_option")]
+        restart_after: Option<Duration>,
+    },
+    /// Makes the station's next process the first after a boot of its host.
+    Reboot,
+    /// Steps the wall clock of the station's host.
+    StepClock {
+        /// The step in seconds, which is negative for a step back.
+        step_s: f64,
+    },
     /// Copies the station's state directory, for a later `restore_disk`.
     SaveDisk,
     /// Starts the station.
@@ -244,9 +258,22 @@ impl Action {
     pub fn is_user_action(&self) -> bool {
         let is_process_fault = matches!(
             self,
-            Self::Kill { .. } | Self::Start { .. } | Self::Pause { .. } | Self::SaveDisk
+            Self::Kill { .. } | Self::Start { .. } | Self::Pause { .. }
         );
-        !is_process_fault && !self.is_link_fault()
+        !is_process_fault && !self.is_host_action() && !self.is_link_fault()
+    }
+
+    /// Returns whether the action applies to the station's host, whether or not the station runs.
+    pub fn is_host_action(&self) -> bool {
+        matches!(self, Self::SaveDisk | Self::Reboot | Self::StepClock { .. })
+    }
+
+    /// Returns whether only the simulator can perform the action.
+    pub fn is_simulated_only(&self) -> bool {
+        matches!(
+            self,
+            Self::ShutDown { .. } | Self::Reboot | Self::StepClock { .. }
+        )
     }
 
     /// Returns whether the action applies to the station's link, whether or not the station runs.

@@ -54,7 +54,7 @@ const EVENT_KEYS: &[&str] = &["at_s", "stations", "spread_s", "action"];
 /// A deck under this directory is generated, so the scenario needs no file.
 const GENERATED_DECK_PREFIX: &str = "generated:";
 
-const ACTION_KEYS: [(&str, &[&str]); 22] = [
+const ACTION_KEYS: [(&str, &[&str]); 25] = [
     (
         "request_floor",
         &["media", "camera", "screen", "is_live", "input", "hold_s"],
@@ -76,6 +76,9 @@ const ACTION_KEYS: [(&str, &[&str]); 22] = [
         &["restart_after_s", "keep_disk", "restore_disk", "disk_of"],
     ),
     ("set_playout_delay", &["playout_delay_ms"]),
+    ("shut_down", &["restart_after_s"]),
+    ("reboot", &[]),
+    ("step_clock", &["step_s"]),
     ("save_disk", &[]),
     ("start", &["clone_of", "disk_of"]),
     ("pause", &["duration_s"]),
@@ -290,6 +293,13 @@ impl EventParser<'_> {
             "kill" => Action::Kill {
                 restart_after: table.read_optional("restart_after_s", Field::to_duration)?,
                 disk: self.parse_disk(table)?,
+            },
+            "shut_down" => Action::ShutDown {
+                restart_after: table.read_optional("restart_after_s", Field::to_duration)?,
+            },
+            "reboot" => Action::Reboot,
+            "step_clock" => Action::StepClock {
+                step_s: table.read_required("step_s", |field| field.to_number(-1e9..=1e9))?,
             },
             "save_disk" => Action::SaveDisk,
             "start" => Action::Start {

@@ -58,6 +58,12 @@ pub enum Step {
     Seminar(SeminarAction, u64),
     /// Applies a fault to the link for the given time.
     LinkFault(LinkFault, Duration),
+    /// Stops the process as SIGTERM does.
+    ShutDown,
+    /// Makes the next process the first after a boot.
+    Reboot,
+    /// Steps the host's wall clock by this number of seconds.
+    StepClock(f64),
 }
 
 impl Step {
@@ -66,6 +72,9 @@ impl Step {
         match self {
             Self::Start(_) => "start",
             Self::Kill => "kill",
+            Self::ShutDown => "shut_down",
+            Self::Reboot => "reboot",
+            Self::StepClock(_) => "step_clock",
             Self::SaveDisk => "save_disk",
             Self::Pause | Self::Resume => "pause",
             Self::RequestFloor(_) => "request_floor",

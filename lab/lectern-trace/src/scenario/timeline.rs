@@ -231,8 +231,7 @@ impl Timeline {
     fn find_refusal(&self, task: &Task) -> Option<Refusal> {
         let station = &self.stations[task.station_index];
         match (&task.action, task.trigger) {
-            (action, _) if action.is_link_fault() => None,
-            (Action::SaveDisk, _) => None,
+            (action, _) if action.is_link_fault() || action.is_host_action() => None,
             (Action::Start { .. }, _) => station.is_running.then_some(Refusal::AlreadyRunning),
             _ if !station.is_running => Some(Refusal::NotRunning),
             (Action::Pause { .. }, Trigger::Scripted) => {
@@ -290,6 +289,9 @@ impl Timeline {
                 Step::SetPlayoutDelay(Duration::from_millis(playout_delay_ms.into()))
             }
             Action::Kill { .. } => Step::Kill,
+            Action::ShutDown { .. } => Step::ShutDown,
+            Action::Reboot => Step::Reboot,
+            Action::StepClock { step_s } => Step::StepClock(step_s),
             Action::SaveDisk => Step::SaveDisk,
             Action::Start { clone_of, disk_of } => {
                 let original_index =
@@ -355,14 +357,11 @@ impl Timeline {
                 let trigger = Trigger::PauseEnd(station.start_count);
                 self.queue_urgent_task(time + duration, derive_task(task.action.clone(), trigger));
             }
-            (
-                _,
-                &Action::Kill {
-                    restart_after,
-                    disk,
-                },
-            ) => {
-                station.disk = disk;
+            (_, &(Action::Kill { restart_after, .. } | Action::ShutDown { restart_after })) => {
+                station.disk = match task.action {
+                    Action::Kill { disk, .. } => disk,
+                    _ => Disk::Own,
+                };
                 station.end_process();
                 if let Some(delay) = restart_after {
                     self.queue_urgent_task(
