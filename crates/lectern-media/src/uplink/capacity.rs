@@ -59,7 +59,7 @@ pub(super) struct Echo {
     pub delay: Duration,
     /// Its size in the slot.
     pub bit_count: u64,
-    /// The size of all packets that were sent up to and including it.
+    /// The size of all packets that were sent before it. The pacer has waited for these.
     pub total_sent_bit_count: u64,
 }
 
@@ -70,6 +70,8 @@ struct Window {
     end: Echo,
     echoed_bit_count: u64,
     min_delay: Duration,
+    /// The size of the packet that had `min_delay`.
+    fastest_bit_count: u64,
     max_delay: Duration,
 }
 
@@ -80,6 +82,7 @@ impl Window {
             end: start,
             echoed_bit_count: 0,
             min_delay: Duration::MAX,
+            fastest_bit_count: 0,
             max_delay: Duration::ZERO,
         }
     }
@@ -114,6 +117,13 @@ struct Backoff {
     retry_count: usize,
     /// The estimate before the first of them.
     previous_kbps: f64,
+}
+
+/// Returns how much longer `bit_count` bits take at `rate_kbps` than at `reference_kbps`.
+fn compute_excess_air_time(bit_count: u64, rate_kbps: f64, reference_kbps: f64) -> Duration {
+    let excess_ms_per_bit =
+        (rate_kbps.max(MIN_RATE_KBPS).recip() - reference_kbps.recip()).max(0.0);
+    Duration::from_secs_f64(bit_count as f64 * excess_ms_per_bit / 1000.0)
 }
 
 #[derive(Debug)]
@@ -173,8 +183,12 @@ impl CapacityEstimator {
         }) as u32
     }
 
-    pub fn record_echo(&mut self, now: LocalTime, echo: Echo) {
+    pub fn record_echo(&mut self, now: LocalTime, mut echo: Echo) {
         self.base_delay = self.base_delay.min(echo.delay);
+        // In a slow slot, the sizes of the packets would otherwise count as jitter and as a queue.
+        let excess_air_time =
+            compute_excess_air_time(echo.bit_count, self.capacity_kbps, self.configured_kbps);
+        echo.delay = (echo.delay.saturating_sub(excess_air_time)).max(self.base_delay);
         self.update_probe(now, echo);
         let is_continued =
             |window: &&mut Window| echo.send_time - window.end.send_time <= MAX_ECHO_GAP;
@@ -183,9 +197,10 @@ impl CapacityEstimator {
             self.window = (echo.send_time >= self.drain_period.end).then(|| Window::new(echo));
             return;
         };
-        window.end = echo;
-        window.echoed_bit_count += echo.bit_count;
-        window.min_delay = window.min_delay.min(echo.delay);
+        window.echoed_bit_count += std::mem::replace(&mut window.end, echo).bit_count;
+        if echo.delay < window.min_delay {
+            (window.min_delay, window.fastest_bit_count) = (echo.delay, echo.bit_count);
+        }
         window.max_delay = window.max_delay.max(echo.delay);
         if window.get_duration() >= WINDOW_DURATION {
             let complete = std::mem::replace(window, Window::new(echo));
@@ -211,9 +226,13 @@ impl CapacityEstimator {
             return;
         }
         let [first_queue, queue_delay] = windows.map(|window| self.get_queue_delay(&window));
-        // A queue that the sender fills does not shrink, so a fall of the delay is jitter.
-        let fall = first_queue.saturating_sub(queue_delay).min(MAX_NOISE);
-        self.noise = self.noise.mul_f64(NOISE_DECAY).max(fall);
+        let accepted_kbps = echoed_kbps / self.delivery_ratio;
+        // A queue that the sender fills does not shrink, so a fall of the delay is jitter, unless
+        // a smaller packet explains it.
+        let size_fall = (first.fastest_bit_count).saturating_sub(second.fastest_bit_count);
+        let air_time_fall = compute_excess_air_time(size_fall, accepted_kbps, self.capacity_kbps);
+        let fall = first_queue.saturating_sub(queue_delay + air_time_fall);
+        self.noise = self.noise.mul_f64(NOISE_DECAY).max(fall.min(MAX_NOISE));
         let threshold = MIN_QUEUE_THRESHOLD
             + self
                 .noise
@@ -226,7 +245,6 @@ impl CapacityEstimator {
         } else if first_queue > threshold {
             // The modem was busy throughout, so what it passed on is the capacity.
             let growth = queue_delay.saturating_sub(first_queue + self.noise);
-            let accepted_kbps = echoed_kbps / self.delivery_ratio;
             let has_overflow = queue_delay >= MIN_OVERFLOW_DELAY
                 && accepted_kbps < sent_kbps * OVERFLOW_UTILIZATION;
             let accepted_kbps = if has_overflow {

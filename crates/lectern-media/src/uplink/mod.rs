@@ -33,7 +33,7 @@ const MAX_FADE_DURATION: Duration = Duration::from_millis(230);
 struct SentPacket {
     send_time: LocalTime,
     datagram_bytes: usize,
-    /// The size in the slot of all packets up to and including this one.
+    /// The size in the slot of all packets before this one.
     total_bit_count: u64,
 }
 
@@ -116,7 +116,6 @@ impl UplinkController {
     pub fn record_packet(&mut self, now: LocalTime, datagram_bytes: usize) {
         self.pacer.set_rate(self.estimator.get_send_rate_kbps(now));
         self.pacer.record_packet(now, datagram_bytes);
-        self.total_bit_count += count_bits(datagram_bytes);
         let is_expired = |packet: &mut SentPacket| now - packet.send_time > LOG_DURATION;
         while self.log.pop_front_if(is_expired).is_some() {}
         self.log.push_back(SentPacket {
@@ -124,6 +123,7 @@ impl UplinkController {
             datagram_bytes,
             total_bit_count: self.total_bit_count,
         });
+        self.total_bit_count += count_bits(datagram_bytes);
     }
 
     /// Records the echo of a packet with `send_time` in its header. A reordered one is ignored,

@@ -311,9 +311,9 @@ fn path_that_drops_repair_packets_has_a_small_mtu() {
 }
 
 #[test]
-#[should_panic(expected = "the queue overflowed long after the fall")]
-fn known_issue_slot_that_stays_very_slow_overflows_again() {
-    for (seed, capacity_kbps) in (0..20).flat_map(|seed| [750, 1000].map(|kbps| (seed, kbps))) {
+fn slot_that_stays_very_slow_does_not_overflow_again() {
+    for (seed, capacity_kbps) in (0..20).flat_map(|seed| [500, 750, 1000].map(|kbps| (seed, kbps)))
+    {
         let mut link = Link::start(seed, CLEAR);
         let slow_path = Path {
             capacity_kbps,
