@@ -14,4 +14,8 @@ their missing frames, as when a listener waits for frames that the sender delive
 **Fix, in part.** The protocol thread asks for real-time priority from its first browser on, and the audio encoder for a short time slice. The gain was not measured.
 `station_that_plays_to_a_browser_uses_real_time_priority_where_the_host_allows_it` tests the first.
 
-**Still open.** No priority helps while a hypervisor stalls the core. Earlier output to the console would, but its buffer is meant to stay under 40 ms. The tests are unchanged, and can still fail.
+**A sender dropped sound that could still be played.** Its encoder skipped any capture that was 100 ms late, a rule that is meant for slow picture encoders. With a playout delay of 1 s, a stall of 450 ms lost 350 ms of speech,
+in recordings too. Audio is now skipped only after 1 s, and receivers drop what is late for them. The test is `senders_pause_loses_no_audio_that_a_long_playout_delay_can_play`.
+
+**Still open.** A receiver drops only the frames whose deadline passes during its stall (`receivers_pause_loses_only_the_frames_whose_deadline_passes_in_it`), and no priority helps while a hypervisor stalls the core.
+Earlier output would, but the RTP output is paced and the console's buffer is meant to stay under 40 ms. `known_issue_receivers_pause_of_60_ms_loses_audio` shows it. The three tests are unchanged, and can still fail.

@@ -97,6 +97,29 @@ fn no_queued_audio_is_played_after_a_receiver_or_a_sender_was_stopped() {
 }
 
 #[test]
+fn senders_pause_loses_no_audio_that_a_long_playout_delay_can_play() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let mut sender = network.start_station(0, "--audio-input generated --playout-delay-ms 1000");
+    let options = format!(
+        "--rtp-output {} --playout-delay-ms 1000",
+        network.rtp_output
+    );
+    let _receiver = network.start_station(1, &options);
+    let probe = network.start_probe(sender.acquire_floor().slot, MediaKind::Audio);
+    probe.wait_for_frames(read_time(), 100);
+
+    let start_time = read_time();
+    pause_station(&mut sender, Duration::from_millis(450));
+    let frames = probe.wait_for_frames(start_time, 200);
+    let steps = frames
+        .windows(2)
+        .map(|pair| pair[1].rtp_timestamp.wrapping_sub(pair[0].rtp_timestamp) / 480);
+    // An encoder that skips what is 100 ms late leaves a gap of 35 frames. A busy host can leave short ones.
+    let max_step = steps.max().unwrap();
+    assert!(max_step < 25, "a gap of {} frames", max_step - 1);
+}
+
+#[test]
 fn a_pause_between_timestamping_and_sending_leaves_the_playout_delay_unchanged() {
     let mut network = TestNetwork::start(Profile::Clear, 1);
     let input = network.allocate_address();

@@ -86,3 +86,31 @@ fn first_audio_under_jitter_survives_late_batches() {
     });
     assert_eq!(reception.outputs[Audio as usize].len(), 400);
 }
+
+/// Returns the frames that a receiver loses on a clear channel if it stalls for `pause_ms`.
+fn count_frames_lost_in_pause(pause_ms: i64) -> usize {
+    let transmission =
+        create_setup(Profile::Clear, 5 * SECOND).transmit_frames(create_audio(4 * SECOND));
+    let start_times = (3 * SECOND..3 * SECOND + 10 * MILLISECOND).step_by(1000);
+    let lost_counts = start_times.map(|start| {
+        let reception = transmission.receive_frames(ReceiverSetup {
+            pause: start..start + pause_ms * MILLISECOND,
+            ..ReceiverSetup::default()
+        });
+        400 - reception.outputs[Audio as usize].len()
+    });
+    lost_counts.max().unwrap()
+}
+
+#[test]
+fn receivers_pause_loses_only_the_frames_whose_deadline_passes_in_it() {
+    assert_eq!(count_frames_lost_in_pause(20), 0);
+    assert!(count_frames_lost_in_pause(60) <= 4);
+}
+
+/// Each of these frames arrives before the pause, and waits for its paced output time.
+#[test]
+#[should_panic(expected = "the pause lost audio")]
+fn known_issue_receivers_pause_of_60_ms_loses_audio() {
+    assert_eq!(count_frames_lost_in_pause(60), 0, "the pause lost audio");
+}

@@ -14,6 +14,7 @@ use lectern_codec::{
     Capture, CodecError, CodecSelector, MediaSource, Pipeline, SourceFactory, SourceRequest,
     create_pipeline,
 };
+use lectern_types::limits::PLAYOUT_DELAYS_MS;
 use lectern_types::{CodecChoice, LocalTime, MediaKind, MediaRates, ScreenSettings};
 use rayon::ThreadPool;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -22,8 +23,10 @@ use super::thread_pool::get_thread_pool;
 use crate::clock::Clock;
 use crate::priority::{request_short_time_slice, reset_thread_policy};
 
-/// A capture that is later than this is skipped, so that a slow encoder builds no backlog.
-const MAX_CAPTURE_LATENESS: Duration = Duration::from_millis(100);
+/// A picture that is later than this is skipped, so that a slow encoder builds no backlog.
+const MAX_PICTURE_LATENESS: Duration = Duration::from_millis(100);
+/// Audio is encoded far faster than it is captured, so it is skipped only if no station can play it.
+const MAX_AUDIO_LATENESS: Duration = Duration::from_millis(*PLAYOUT_DELAYS_MS.end());
 /// A stopped encoder keeps its memory until its current frame or its start has ended, and its successor need not wait for that.
 const MAX_ENCODER_COUNT: usize = 2;
 
@@ -178,11 +181,15 @@ impl<'a> Encoder<'a> {
         let start = self.context.clock.read_time();
         let source = self.open_source(start, source)?;
         let mut pipeline = self.start_pipeline(start, source)?;
+        let max_lateness = match self.context.producer.kind {
+            MediaKind::Audio => MAX_AUDIO_LATENESS,
+            MediaKind::Video | MediaKind::Screen => MAX_PICTURE_LATENESS,
+        };
         loop {
             let now = self.read_source_time();
             let is_behind = pipeline
                 .get_next_capture_time()
-                .is_some_and(|time| now - time > MAX_CAPTURE_LATENESS);
+                .is_some_and(|time| now - time > max_lateness);
             if !is_behind {
                 self.render_capture(&mut *pipeline);
             }
