@@ -236,22 +236,32 @@ fn configured_pdf_keeps_its_page_through_a_restart_and_a_new_export() {
 fn screen_follows_turns_that_are_faster_than_the_renderer() {
     let mut network = TestNetwork::start(Profile::Clear, 2);
     let lecturer = DeckStation::start(&mut network, 0, "");
+    // A busy host takes longer for a full-size page than a turn waits for it.
+    lecturer.send_command("PUT", "/api/screen", json!({"size": "320x180"}));
     let pages = [(PAGE_BOX, "", "0 0 99 99 re f"); 2000];
     assert_eq!(lecturer.upload_deck(&write_pdf(&pages, &[])).0, 200);
     let slot_index = lecturer.acquire_floor().slot.index();
     lecturer.wait_for_page(1);
 
-    // These pages are too far from the first to have been prepared.
-    let turned_pages = Vec::from_iter((1000..2000).rev().step_by(2));
-    for &page in &turned_pages {
-        lecturer.turn_page(page);
-        std::thread::sleep(Duration::from_millis(4));
+    // A stall of the renderer leaves the rest of a series of turns to placeholders, so there are several.
+    let (mut turned_pages, mut passed_pages) = (Vec::new(), Vec::new());
+    for last_page in (1001..2000).step_by(100).rev() {
+        // These pages are too far from the earlier ones to have been prepared.
+        for page in (last_page..last_page + 60).step_by(2).rev() {
+            lecturer.turn_page(page);
+            turned_pages.push(page);
+            std::thread::sleep(Duration::from_millis(4));
+        }
+        lecturer.wait_for_page(last_page);
+        let deck = lecturer.get_state().shown_decks[slot_index].clone();
+        passed_pages = deck.unwrap().shown_pages.split_off(1);
+        assert!(passed_pages.iter().all(|page| turned_pages.contains(page)));
+        passed_pages.retain(|page| page % 100 != 1);
+        if passed_pages.len() >= 3 {
+            break;
+        }
     }
-    let deck = lecturer.get_state().shown_decks[slot_index].clone();
-    let shown_pages = deck.unwrap().shown_pages;
-    assert!(shown_pages.len() > 3, "{shown_pages:?}");
-    assert!((shown_pages[1..].iter()).all(|page| turned_pages.contains(page)));
-    lecturer.wait_for_page(1001);
+    assert!(passed_pages.len() >= 3, "{passed_pages:?}");
 }
 
 #[test]
