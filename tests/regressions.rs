@@ -86,6 +86,11 @@ fn spent_file_claims_no_slot_after_its_users_release() {
     assert_passes("silent_receivers-7300832");
 }
 
+#[test]
+fn quickly_changing_h264_slides_are_fresh() {
+    assert_passes("screen_freshness-quick-slides");
+}
+
 /// Defines one test for each scenario that sets a playout delay of 2,000 ms.
 macro_rules! define_refused_delays {
     ($($test_name:ident: $file_name:literal,)*) => {$(
@@ -126,7 +131,6 @@ define_known_issues! {
     known_issue_role_stays_free_after_a_request_falls_silent_at_its_win: "floor_progress-7400904" => 21.1..21.2,
     known_issue_holder_whose_return_a_fade_hid_loses_its_slot: "floor_stability-52800979" => 14.7..14.9,
     known_issue_predecessor_that_holds_again_loses_audio: "media_continuity-41705320" => 29.9..30.0,
-    known_issue_quickly_changing_h264_slides_are_stale: "screen_freshness-quick-slides" => 35.4..35.5,
     known_issue_holder_exceeds_its_share_of_a_slot_of_800_kbps: "control_budget-capacity-fall" => 12.0..13.0,
 }
 

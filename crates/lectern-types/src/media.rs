@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
 use crate::{FloorStatus, GrantId, LocalTime};
 
@@ -140,6 +141,9 @@ pub struct InputFrame {
     pub lost_frame_count: u16,
     /// The class of a screen frame, or `None` if it comes from an outside encoder.
     pub content_class: Option<ContentClass>,
+    /// How long before `capture_time` the previous frame's picture left the screen. It is `None` if
+    /// that picture is still there, or if the frame comes from an outside encoder.
+    pub change_age: Option<Duration>,
     /// The encoding of a picture. Audio is always Opus.
     pub codec: PictureCodec,
     /// One Opus packet, or one picture in the format of `codec`.

@@ -7,7 +7,9 @@ use lectern_bus::model::{Broadcast, Channel};
 use lectern_media::{LinkState, MediaConfig, MediaSender, Pacer};
 use lectern_trace::scenario::ChannelSettings;
 use lectern_trace::{BusRecord, Impairment, MILLISECOND, Micros, StationIndex};
-use lectern_types::{FrameIndex, GrantId, InputFrame, LocalTime, PictureCodec, Slot, SourceId};
+use lectern_types::{
+    FrameIndex, GrantId, InputFrame, LocalTime, MediaKind, PictureCodec, Slot, SourceId,
+};
 use lectern_wire::{Header, MAX_BODY_BYTES, PacketKind, TAG_BYTES};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -91,6 +93,23 @@ fn get_ready_time(frame: &SourceFrame) -> Micros {
     frame.capture_time + frame.encode_delay
 }
 
+/// Returns the age of the oldest change among `earlier_frames` that `frame` is the first to show.
+fn find_change_age(earlier_frames: &[SourceFrame], frame: &SourceFrame) -> Option<Duration> {
+    if frame.kind != MediaKind::Screen {
+        return None;
+    }
+    let screens = (earlier_frames.iter().rev()).filter(|other| other.kind == MediaKind::Screen);
+    let previous = screens.clone().find(|other| other.byte_count > 0)?;
+    let change_time = screens
+        .take_while(|other| get_ready_time(other) >= previous.capture_time)
+        .chain([frame])
+        .filter(|other| other.is_change && other.capture_time > previous.capture_time)
+        .map(|other| other.capture_time)
+        .min()?;
+    let age = u64::try_from(frame.capture_time - change_time).ok()?;
+    Some(Duration::from_micros(age))
+}
+
 struct SenderRun {
     sender: MediaSender,
     pacer: Pacer,
@@ -161,6 +180,7 @@ impl SenderRun {
             let data = Bytes::from(data);
             let input = InputFrame {
                 lost_frame_count: 0,
+                change_age: find_change_age(&frames[..accepted.len()], frame),
                 capture_time: setup.convert_time(frame.capture_time),
                 rtp_timestamp: accepted.len() as u32,
                 reference_distance: frame.reference_distance,

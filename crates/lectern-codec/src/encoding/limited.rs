@@ -10,7 +10,7 @@ use super::chain::ChainEncoder;
 use super::profile::{EncodingProfile, RatePolicy};
 use super::rate_control::{RateController, get_quantizer_step};
 use super::sharp::COARSEST_QUANTIZER;
-use super::still::{PendingFrame, QualityLimit, StillEncoder};
+use super::still::{Oversized, PendingFrame, QualityLimit, StillEncoder};
 use crate::{AccessUnit, CodecError, Picture, PictureSize};
 
 /// The size, in seconds at the screen rate, up to which a still picture of low PSNR gets a
@@ -121,8 +121,12 @@ impl LimitedEncoder {
         }
         let mut quantizer = self.choose_quantizer(request);
         loop {
-            let excess_ratio = match self.encode_once(picture, quantizer, request) {
-                Ok(frame) => {
+            let step = match self.encode_once(picture, quantizer, request) {
+                // Another sample is cheap, so this step need not suffice.
+                Ok(Err(Oversized { min_bytes })) => {
+                    get_quantizer_step(min_bytes / request.max_bytes)
+                }
+                Ok(Ok(frame)) => {
                     let byte_count = frame.data.len() as f64;
                     if byte_count <= request.max_bytes
                         && (frame.reference_distance == 0 || byte_count <= request.max_delta_bytes)
@@ -130,15 +134,15 @@ impl LimitedEncoder {
                         self.rate_controller.record_frame(&frame, quantizer);
                         return Ok(frame);
                     }
-                    byte_count / request.max_bytes
+                    // Keyframes of text shrink more slowly than the model predicts, hence the factor.
+                    1.6 * get_quantizer_step(byte_count / request.max_bytes)
                 }
                 // OpenH264 fails when incompressible content overflows its output buffer.
                 Err(_) if self.halving_count < MAX_HALVING_COUNT => f64::INFINITY,
                 Err(error) => return Err(error),
             };
             request.pending.is_keyframe = true;
-            // Keyframes of text shrink more slowly than the model predicts, hence the factor.
-            quantizer += (1.6 * get_quantizer_step(excess_ratio)).ceil().max(0.0);
+            quantizer += step.ceil().max(0.0);
             if quantizer > self.get_coarsest_quantizer() {
                 self.set_halving_count(self.halving_count + 1);
                 quantizer = self.choose_quantizer(request);
@@ -192,7 +196,7 @@ impl LimitedEncoder {
         picture: &Arc<Picture>,
         quantizer: f64,
         request: FrameRequest,
-    ) -> Result<InputFrame, CodecError> {
+    ) -> Result<Result<InputFrame, Oversized>, CodecError> {
         let size = self.get_coded_size(picture.get_size());
         let picture = if size == picture.get_size() {
             picture.clone()
@@ -210,14 +214,15 @@ impl LimitedEncoder {
             let limit = QualityLimit {
                 min_quantizer: quantizer as u8,
                 refinement_bytes: refinement_s * 125.0 * f64::from(self.screen_kbps),
+                max_bytes: request.max_bytes,
             };
-            return self
+            let unit = self
                 .still_encoder
-                .encode(&picture, limit, request.pending)
-                .map(create_still_frame);
+                .encode(&picture, limit, request.pending)?;
+            return Ok(unit.map(create_still_frame));
         };
         self.still_encoder = StillEncoder::default();
-        Ok(InputFrame {
+        Ok(Ok(InputFrame {
             content_class: Some(ContentClass::Moving),
             ..encoder.encode(
                 &picture,
@@ -225,7 +230,7 @@ impl LimitedEncoder {
                 self.screen_kbps,
                 request.pending.is_keyframe,
             )?
-        })
+        }))
     }
 }
 

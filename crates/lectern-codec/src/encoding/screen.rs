@@ -16,8 +16,11 @@ use crate::{CodecError, Picture};
 /// The size limit of a still picture, in seconds at the screen rate. With the channel delay, a
 /// fade and repair, such a frame still arrives within 2 s.
 const MAX_STILL_FRAME_S: f64 = 0.8;
-/// The size limit of a frame that other frames follow closely and must wait for. AV1 text has the
-/// other limit: its keyframes are rare, and shrink little with a coarser quantizer.
+/// The size limit of a still picture that closely follows another. Beside a full-rate camera, a slot
+/// cannot send a series of larger ones and also repair a fade within 2 s.
+const MAX_FOLLOWING_STILL_FRAME_S: f64 = 0.3;
+/// The size limit of any other frame, which the next ones must wait for. AV1 text has a still
+/// picture's limit: its keyframes are rare, and shrink little with a coarser quantizer.
 const MAX_MOVING_FRAME_S: f64 = 0.45;
 /// A chain ends at this size, so that a delta frame rarely passes the limit and is encoded again.
 const FULL_CHAIN_S: f64 = MAX_CHAIN_S - 0.1;
@@ -41,6 +44,8 @@ pub(crate) struct ScreenEncoder {
     encoder: LimitedEncoder,
     picture: Option<Arc<Picture>>,
     pending_frame: PendingFrame,
+    /// When the picture of the newest frame left the screen.
+    replacement_time: Option<LocalTime>,
     /// The time of the last large change.
     change_time: Option<LocalTime>,
     /// When the picture gets a sharp keyframe, or `None` if the chain starts with one.
@@ -69,6 +74,7 @@ impl ScreenEncoder {
                 is_keyframe: true,
                 ..PendingFrame::default()
             },
+            replacement_time: None,
             change_time: None,
             sharpening_time: None,
             drain_time: start,
@@ -112,6 +118,7 @@ impl ScreenEncoder {
 
     /// Records a picture that was replaced before it could be submitted.
     pub fn record_skipped_picture(&mut self, time: LocalTime) {
+        self.replacement_time.get_or_insert(time);
         self.selector.record_skipped_picture(time);
     }
 
@@ -126,6 +133,7 @@ impl ScreenEncoder {
         let change = self.selector.record_picture(time, &picture);
         self.set_mode(self.selector.get_mode(time));
         self.picture = Some(picture);
+        self.replacement_time.get_or_insert(time);
         self.pending_frame.is_change = true;
         self.pending_frame.is_scene_change |= is_scene_change || change == Change::Scene;
         if is_scene_change || change != Change::Small || self.get_mode() != ScreenMode::Still {
@@ -222,6 +230,9 @@ impl ScreenEncoder {
             }
             frame
         };
+        let replacement_time = self.replacement_time.take();
+        frame.change_age =
+            (replacement_time.filter(|_| self.chain_length > 0)).map(|time| now - time);
         self.record_frame(now, &frame);
         if self.encoder.can_pause() {
             // Each change of mode costs a keyframe, and people scroll in bursts.
@@ -260,12 +271,12 @@ impl ScreenEncoder {
 
     fn create_request(&self, now: LocalTime) -> FrameRequest {
         let was_idle = self.chain_length == 0 || now - self.drain_time > Duration::from_millis(200);
-        let limit_s =
-            if self.get_mode() == ScreenMode::Still && was_idle || self.encoder.is_av1_text() {
-                MAX_STILL_FRAME_S
-            } else {
-                MAX_MOVING_FRAME_S
-            };
+        let limit_s = match self.get_mode() {
+            ScreenMode::Still if was_idle => MAX_STILL_FRAME_S,
+            ScreenMode::Still if self.replacement_time.is_some() => MAX_FOLLOWING_STILL_FRAME_S,
+            _ if self.encoder.is_av1_text() => MAX_STILL_FRAME_S,
+            _ => MAX_MOVING_FRAME_S,
+        };
         FrameRequest {
             pending: self.pending_frame,
             max_bytes: convert_to_frame_limit(limit_s, self.screen_kbps),

@@ -21,6 +21,8 @@ const COMMON_PLAN: FramePlan = FramePlan {
 };
 /// The error, in quantizer steps, of a plan chosen from a sample.
 const PLAN_TOLERANCE: u8 = 3;
+/// The factor by which a sample may overestimate a frame's size. Its short slices compress less.
+const MAX_SIZE_OVERESTIMATE: f64 = 1.5;
 /// The PSNR gained per quantizer step. A delta frame inherits part of its reference's error.
 const KEYFRAME_DB_PER_STEP: f64 = 0.9;
 const DELTA_DB_PER_STEP: f64 = 0.45;
@@ -46,6 +48,23 @@ pub(super) struct QualityLimit {
     /// A keyframe that `min_quantizer` leaves below [`MIN_PSNR_DB`] gets a finer quantizer for as
     /// long as its estimated size is within this.
     pub refinement_bytes: f64,
+    /// A frame that a sample shows to be larger than this is not encoded.
+    pub max_bytes: f64,
+}
+
+impl QualityLimit {
+    fn check_estimate(&self, estimated_bytes: f64) -> Result<(), Oversized> {
+        let min_bytes = estimated_bytes / MAX_SIZE_OVERESTIMATE;
+        if min_bytes > self.max_bytes {
+            return Err(Oversized { min_bytes });
+        }
+        Ok(())
+    }
+}
+
+/// The least size of a frame that was left unencoded, because it would exceed its limit.
+pub(super) struct Oversized {
+    pub min_bytes: f64,
 }
 
 /// The encoder for pictures that each stay for a while.
@@ -69,7 +88,7 @@ impl StillEncoder {
         picture: &Picture,
         limit: QualityLimit,
         pending: PendingFrame,
-    ) -> Result<AccessUnit, CodecError> {
+    ) -> Result<Result<AccessUnit, Oversized>, CodecError> {
         let analysis = Analysis::new(picture);
         let frame = if pending.is_keyframe {
             let slice_count = if pending.is_change {
@@ -77,14 +96,7 @@ impl StillEncoder {
             } else {
                 REFRESH_SLICE_COUNT
             };
-            self.encoder.encode_frame(
-                &analysis,
-                FramePlan {
-                    is_keyframe: true,
-                    quantizer: self.choose_finest_quantizer(&analysis, limit),
-                },
-                slice_count,
-            )
+            self.encode_keyframe(&analysis, limit, slice_count)
         } else {
             self.prepare_reference()?;
             self.encode_change(
@@ -93,12 +105,25 @@ impl StillEncoder {
                 self.encoder.has_reference(picture.get_size()),
             )
         };
-        Ok(self.encoder.commit_frame(frame))
+        Ok(frame.map(|frame| self.encoder.commit_frame(frame)))
     }
 
     /// Encodes `picture` as a keyframe of a deck's quality.
     pub fn sharpen_picture(&mut self, picture: &Picture, screen_kbps: u32) -> AccessUnit {
         encode_sharp_keyframe(&mut self.encoder, picture, screen_kbps)
+    }
+
+    fn encode_keyframe(
+        &self,
+        analysis: &Analysis,
+        limit: QualityLimit,
+        slice_count: usize,
+    ) -> Result<SlideFrame, Oversized> {
+        let plan = FramePlan {
+            is_keyframe: true,
+            quantizer: self.choose_finest_quantizer(analysis, limit)?,
+        };
+        Ok(self.encoder.encode_frame(analysis, plan, slice_count))
     }
 
     /// Encodes with the plan that a sample suggests, or with [`COMMON_PLAN`] if that is close.
@@ -107,15 +132,18 @@ impl StillEncoder {
         analysis: &Analysis,
         limit: QualityLimit,
         has_reference: bool,
-    ) -> SlideFrame {
-        let mut plan = self.choose_plan(analysis, has_reference);
+    ) -> Result<SlideFrame, Oversized> {
+        let (mut plan, estimated_bytes) = self.choose_plan(analysis, has_reference);
+        if limit.check_estimate(estimated_bytes).is_err() {
+            return self.encode_keyframe(analysis, limit, URGENT_SLICE_COUNT);
+        }
         if !plan.is_keyframe && plan.quantizer + PLAN_TOLERANCE >= COMMON_PLAN.quantizer {
             // The PSNR of a whole frame is more accurate than that of the sample.
             let frame = self
                 .encoder
                 .encode_frame(analysis, COMMON_PLAN, URGENT_SLICE_COUNT);
             if frame.get_psnr_db() >= REQUIRED_PSNR_DB {
-                return frame;
+                return Ok(frame);
             }
             plan = correct_plan(COMMON_PLAN, frame.get_psnr_db());
         }
@@ -128,17 +156,21 @@ impl StillEncoder {
         };
         let min_quantizer = limit.min_quantizer;
         if plan.is_keyframe && plan.quantizer <= min_quantizer {
-            return encode_at(self.choose_finest_quantizer(analysis, limit));
+            return self.encode_keyframe(analysis, limit, URGENT_SLICE_COUNT);
         }
         let frame = encode_at(plan.quantizer.max(min_quantizer));
         if frame.get_psnr_db() < MIN_PSNR_DB && plan.quantizer > min_quantizer {
-            return encode_at(min_quantizer);
+            return Ok(encode_at(min_quantizer));
         }
-        frame
+        Ok(frame)
     }
 
     /// Returns the finest keyframe quantizer that `limit` allows for this picture.
-    fn choose_finest_quantizer(&self, analysis: &Analysis, limit: QualityLimit) -> u8 {
+    fn choose_finest_quantizer(
+        &self,
+        analysis: &Analysis,
+        limit: QualityLimit,
+    ) -> Result<u8, Oversized> {
         let estimate_keyframe = |quantizer| {
             let plan = FramePlan {
                 is_keyframe: true,
@@ -147,8 +179,9 @@ impl StillEncoder {
             self.encoder.estimate_frame(analysis, plan)
         };
         let coarse = estimate_keyframe(limit.min_quantizer);
+        limit.check_estimate(coarse.byte_count)?;
         if coarse.psnr_db >= MIN_PSNR_DB || coarse.byte_count >= limit.refinement_bytes {
-            return limit.min_quantizer;
+            return Ok(limit.min_quantizer);
         }
         let mut step_count = ((REQUIRED_PSNR_DB - coarse.psnr_db) / KEYFRAME_DB_PER_STEP).round();
         // The size of grain grows much faster per step than that of text, so it is sampled too.
@@ -157,10 +190,11 @@ impl StillEncoder {
             step_count *= (limit.refinement_bytes - coarse.byte_count)
                 / (fine.byte_count - coarse.byte_count);
         }
-        limit.min_quantizer.saturating_sub(step_count as u8)
+        Ok(limit.min_quantizer.saturating_sub(step_count as u8))
     }
 
-    fn choose_plan(&self, analysis: &Analysis, has_reference: bool) -> FramePlan {
+    /// Returns the plan, and the estimated size of its kind of frame at [`TRIAL_QUANTIZER`].
+    fn choose_plan(&self, analysis: &Analysis, has_reference: bool) -> (FramePlan, f64) {
         let estimate_frame = |is_keyframe| {
             let plan = FramePlan {
                 is_keyframe,
@@ -169,13 +203,15 @@ impl StillEncoder {
             let estimate = self.encoder.estimate_frame(analysis, plan);
             (correct_plan(plan, estimate.psnr_db), estimate.byte_count)
         };
-        let ((keyframe_plan, keyframe_bytes), delta) = rayon::join(
+        let (keyframe @ (_, keyframe_bytes), delta) = rayon::join(
             || estimate_frame(true),
             || has_reference.then(|| estimate_frame(false)),
         );
         match delta {
-            Some((plan, byte_count)) if byte_count < MAX_DELTA_FRACTION * keyframe_bytes => plan,
-            _ => keyframe_plan,
+            Some(delta @ (_, byte_count)) if byte_count < MAX_DELTA_FRACTION * keyframe_bytes => {
+                delta
+            }
+            _ => keyframe,
         }
     }
 }

@@ -9,7 +9,7 @@ use lectern_codec::{
     QualityMeter, ScreenMode,
 };
 use lectern_generator::ContentDescriptor;
-use lectern_types::LocalTime;
+use lectern_types::{LocalTime, MediaRates};
 
 use crate::support::*;
 
@@ -276,4 +276,27 @@ fn pictures_that_wait_for_a_slow_frame_are_encoded_only_in_motion() {
     }
     assert_eq!(encoded_indices[..3], [2, 5, 8]);
     assert_eq!(encoded_indices[3..], Vec::from_iter(9..21));
+}
+
+#[test]
+fn dense_slides_that_follow_closely_are_small_and_report_their_wait() {
+    let mut screen = create_live_screen();
+    screen.0.set_rates(MediaRates {
+        screen_kbps: 300,
+        ..FULL_RATES
+    });
+    let pictures = (1..=9).map(|seed| render_picture(&format!("document:960x540:{seed}:0")));
+    let (captures, mode) = play_pictures(&mut screen, START, 3, pictures);
+    assert_eq!(mode, ScreenMode::Still);
+    let frames = get_capture_frames(&captures);
+    assert_eq!(frames[0].change_age, None);
+    for pair in frames.windows(2) {
+        let mut change_times = (0..9).map(|index| START + Duration::from_secs(index) / 3);
+        let change_time = change_times.find(|&time| time > pair[0].capture_time);
+        let expected_age = change_time.map(|time| pair[1].capture_time - time);
+        assert_eq!(pair[1].change_age, expected_age);
+        let byte_count = pair[1].data.len();
+        assert!(byte_count <= 11_250, "{byte_count} bytes exceed 0.3 s");
+    }
+    assert!(frames[1].change_age > Some(Duration::from_millis(100)));
 }

@@ -16,6 +16,8 @@ pub(super) struct QueuedFrame {
     /// The class of a frame that changes the screen.
     pub content_class: Option<ContentClass>,
     pub capture_time: LocalTime,
+    /// When the previous frame's picture left the screen, if the encoder has reported that.
+    pub change_time: Option<LocalTime>,
     /// When the frame was queued.
     pub queue_time: LocalTime,
     /// The last send time at which a packet arrives within the video deadline.

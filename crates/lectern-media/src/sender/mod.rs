@@ -227,6 +227,8 @@ impl MediaSender {
             deadline,
         )?;
         let index = self.streams[stream].frames.len() - 1;
+        self.streams[stream].frames[index].change_time =
+            frame.change_age.map(|age| frame.capture_time - age);
         self.streams[stream].frames[index].initial_repair_count =
             self.count_initial_repair(now, stream, &self.streams[stream].frames[index]);
         if stream == SCREEN {

@@ -21,6 +21,9 @@ const MOVING_SCREEN_DELAY: Duration = Duration::from_millis(200);
 const MAX_KEYFRAME_WAIT: Duration = Duration::from_millis(200);
 /// The same for its other frames. A backlog that is shorter costs the screen less than the video.
 const MAX_DELTA_FRAME_WAIT: Duration = Duration::from_millis(500);
+/// The age of a still screen's change from which it outranks video. The rest of the 2 s covers the
+/// frame, a fade, its repair and the channel delay.
+const MAX_STILL_CHANGE_AGE: Duration = Duration::from_millis(900);
 /// The screen's queueing delay from which the repair of expiring video no longer precedes it.
 const MAX_PREEMPTED_BACKLOG: Duration = Duration::from_millis(40);
 /// Initial repair of the screen beyond its mean loss, in standard deviations.
@@ -149,6 +152,9 @@ impl MediaSender {
     fn plan_screen(&self, now: LocalTime, jobs: &mut Jobs) {
         let mut first_work = None;
         let frames = &self.streams[SCREEN].frames;
+        // The second burst of an earlier change is useless to the receivers that lack this one.
+        let newest_change_index =
+            (frames.iter()).rposition(|frame| frame.is_sent() && frame.content_class.is_some());
         for (index, frame) in frames.iter().enumerate() {
             let work = Work::Frame {
                 stream: SCREEN,
@@ -164,7 +170,11 @@ impl MediaSender {
                     priority,
                 });
             } else if frame.content_class == Some(ContentClass::Still) {
-                jobs.extend(self.plan_second_burst(now, frame, work));
+                let is_newest_change = newest_change_index == Some(index);
+                jobs.extend(
+                    self.plan_second_burst(now, frame, work)
+                        .filter(|_| is_newest_change),
+                );
             } else if index + 1 == frames.len()
                 && self.spare_share >= MIN_EXTRA_REPAIR_SHARE
                 && frame.repair_count < count_full_repair(self.loss_model, frame)
@@ -272,7 +282,13 @@ fn rank_screen_frame(
 ) -> (Option<LocalTime>, Priority) {
     match frame.content_class {
         None => (None, Priority::Screen),
-        Some(ContentClass::Still) => (Some(frame.queue_time), Priority::Screen),
+        Some(ContentClass::Still) => {
+            let priority = match frame.change_time {
+                Some(time) if now - time > MAX_STILL_CHANGE_AGE => Priority::OverdueScreen,
+                _ => Priority::Screen,
+            };
+            (Some(frame.queue_time), priority)
+        }
         Some(ContentClass::Moving) => {
             let max_wait = if frame.is_keyframe() {
                 MAX_KEYFRAME_WAIT

@@ -12,9 +12,9 @@ use crate::loss_model::{DESIGN_FADE_DURATION, LossModel};
 
 /// The age at which a replaced picture is stale.
 const FRESHNESS_LIMIT: Duration = Duration::from_secs(2);
-/// The part of that limit for skipped changes, jitter, decoding and busy hosts.
+/// The part of that limit for jitter, decoding and busy hosts.
 const FRESHNESS_MARGIN: Duration = Duration::from_millis(130);
-/// A frame that is older when it is queued was captured before its source went on air.
+/// A frame without a `change_time` that is older when it is queued was captured before its source went on air.
 const MAX_ENCODING_DELAY: Duration = Duration::from_millis(300);
 /// The time within which random loss is repaired at the unluckiest receiver.
 pub(super) const RANDOM_RECOVERY_DURATION: Duration = Duration::from_millis(550);
@@ -82,9 +82,10 @@ impl RecoveryTracker {
     }
 
     fn add_losses(&mut self, now: LocalTime, frame: &QueuedFrame, channel_delay: Duration) {
-        let change_time = frame
-            .capture_time
-            .max(frame.queue_time - MAX_ENCODING_DELAY);
+        let change_time = match frame.change_time {
+            Some(time) => time.max(frame.queue_time - MAX_PRECEDING_STALL),
+            None => (frame.capture_time).max(frame.queue_time - MAX_ENCODING_DELAY),
+        };
         let own_deadline = change_time + FRESHNESS_LIMIT - FRESHNESS_MARGIN - channel_delay;
         let mut fade_deadline = own_deadline;
         let mut random_deadline = now + RANDOM_RECOVERY_DURATION;

@@ -13,7 +13,7 @@ pub(super) enum Priority {
     /// The screen, and the repeat of video that may delay it a little.
     Screen,
     Video,
-    /// A moving screen, which becomes stale if it waits for video without a limit.
+    /// A screen, which becomes stale if it waits for video without a limit.
     OverdueScreen,
     /// The repair that keeps the promise of a fresh screen.
     Recovery,

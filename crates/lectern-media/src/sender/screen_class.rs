@@ -10,7 +10,7 @@ const RATE_TIME_CONSTANT: Duration = Duration::from_secs(1);
 const MOVING_RATE_FRACTION: f64 = 0.06;
 /// The most that one frame adds to the average, so that large but rare frames are not motion.
 const MAX_COUNTED_FRAME_BYTES: usize = 12_000;
-/// Time without frames after which a keyframe that starts no scene only refreshes the picture.
+/// Time without frames after which a keyframe without a change only refreshes the picture.
 const IDLE_DURATION: Duration = Duration::from_millis(500);
 
 #[derive(Debug)]
@@ -37,8 +37,8 @@ impl ScreenClassifier {
         let is_moving = self.rate_bps > self.moving_rate_bps;
         let counted_bytes = frame.data.len().min(MAX_COUNTED_FRAME_BYTES);
         self.rate_bps += 8.0 * counted_bytes as f64 / RATE_TIME_CONSTANT.as_secs_f64();
-        let is_refresh =
-            frame.reference_distance == 0 && !frame.is_scene_change && idle_time > IDLE_DURATION;
+        let is_change = frame.is_scene_change || frame.change_age.is_some();
+        let is_refresh = frame.reference_distance == 0 && !is_change && idle_time > IDLE_DURATION;
         match frame.content_class {
             Some(ContentClass::Still) if is_refresh => None,
             Some(class) => Some(class),
@@ -52,6 +52,19 @@ impl ScreenClassifier {
 mod tests {
     use super::ContentClass::{Moving, Still};
     use super::*;
+
+    #[test]
+    fn late_keyframe_of_a_change_within_a_scene_is_no_refresh() {
+        let start = LocalTime::default();
+        let frame = InputFrame {
+            content_class: Some(Still),
+            change_age: Some(Duration::from_millis(300)),
+            ..InputFrame::default()
+        };
+        let mut classifier = ScreenClassifier::new(5000, start);
+        let class = classifier.classify_frame(start + Duration::from_millis(700), &frame);
+        assert_eq!(class, Some(Still));
+    }
 
     #[test]
     fn class_is_inferred_only_for_a_frame_that_names_none() {

@@ -73,7 +73,7 @@ impl StreamQueue {
     /// but they are not overdue, and the next keyframe supersedes them at once, unless they are partly sent.
     pub fn resume(&mut self, now: LocalTime) {
         for frame in self.frames.iter_mut().filter(|frame| !frame.is_sent()) {
-            (frame.queue_time, frame.capture_time) = (now, now);
+            (frame.queue_time, frame.capture_time, frame.change_time) = (now, now, None);
             frame.send_deadline = match (frame.sent_count, frame.is_keyframe()) {
                 (1.., _) => now + MAX_LIFETIME,
                 (0, true) => now + MIN_LIFETIME,
@@ -129,6 +129,7 @@ impl StreamQueue {
             header,
             content_class,
             capture_time,
+            change_time: None,
             queue_time: now,
             send_deadline: send_deadline.clamp(now + MIN_LIFETIME, now + MAX_LIFETIME),
             sent_count: 0,

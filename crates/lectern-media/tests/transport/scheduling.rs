@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use lectern_trace::scenario::Profile;
 use lectern_trace::{MILLISECOND, Micros, SECOND};
+use lectern_types::ContentClass;
 use lectern_types::MediaKind::{Audio, Video};
 
 use crate::clips::*;
@@ -141,4 +142,28 @@ fn playout_delay_of_670_ms_hides_rain_from_audio() {
     let transmission = setup.transmit_frames(create_audio(120 * SECOND));
     let loss_percent = get_loss_percent(&receive_everywhere(&transmission), Audio, 0..120 * SECOND);
     assert!(loss_percent < 0.1, "{loss_percent}%");
+}
+
+#[test]
+fn slides_that_wait_for_a_sharp_keyframe_stay_fresh_in_any_fade() {
+    let create_frame = |time_ms, byte_count, reference_distance, is_change| SourceFrame {
+        encode_delay: 350 * MILLISECOND,
+        reference_distance,
+        is_change,
+        is_scene_change: false,
+        content_class: Some(ContentClass::Still),
+        ..create_slide(time_ms * MILLISECOND, byte_count)
+    };
+    // The change at 2,010 ms is encoded at 2,700 ms, and each later one 0.35 s after the previous.
+    let mut frames = vec![
+        create_slide(0, 60_000),
+        create_frame(2000, 300_000, 0, false),
+        create_frame(2010, 0, 0, true),
+        create_frame(2700, 75_000, 1, false),
+    ];
+    frames.extend((1..8).map(|index| create_frame(2700 + 350 * index, 75_000, 0, true)));
+    let transmission = transmit_with_camera(frames);
+    let receptions = sweep_fade(&transmission, 2500 * MILLISECOND..4500 * MILLISECOND);
+    let delay = get_max_screen_delay(&receptions, 2 * SECOND..4 * SECOND);
+    assert!(delay < 2 * SECOND, "delay of {delay} us");
 }
