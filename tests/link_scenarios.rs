@@ -30,6 +30,11 @@ fn slot_that_falls_to_2000_kbps_keeps_audio_and_slides() {
 }
 
 #[test]
+fn speaker_with_only_audio_follows_the_return_of_its_capacity() {
+    assert_seeds_pass(load_scenario("links/capacity-return"), 1..=2);
+}
+
+#[test]
 fn path_mtu_of_1280_bytes_carries_all_media() {
     assert_metrics(
         "small-mtu",

@@ -185,6 +185,22 @@ impl AudioQueue {
         packet.write(header, body)
     }
 
+    /// Appends an audio body with a further copy of the newest frames, and returns whether it did.
+    pub fn write_extra_copies(
+        &self,
+        now: LocalTime,
+        header: AudioHeader,
+        body: &mut Vec<u8>,
+    ) -> bool {
+        let mut packet = AudioPacket::default();
+        for queued in self.frames.iter().rev() {
+            if !packet.add_frame(now, queued.index, &queued.frame) {
+                break;
+            }
+        }
+        packet.write(header, body)
+    }
+
     fn remove_finished_frames(&mut self, now: LocalTime) {
         self.frames.retain(|queued| {
             queued.sent_count < queued.copy_times.len() && now <= queued.send_deadline

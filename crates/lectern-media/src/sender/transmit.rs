@@ -107,12 +107,23 @@ impl MediaSender {
                 return is_written.then_some(PacketKind::Audio);
             }
             Work::Idle if self.take_file_share(now) => return Some(PacketKind::File),
+            Work::Idle if self.needs_audio_for_probes() => {
+                let is_written =
+                    (self.audio).write_extra_copies(now, self.get_audio_header(), body);
+                return is_written.then_some(PacketKind::Audio);
+            }
             Work::Idle => match self.select_idle_object(now) {
                 Some(selection) => return self.write_object(now, selection, body),
                 None => self.build_idle_window(now),
             },
         };
         self.write_repair(now, window, body)
+    }
+
+    /// Returns whether only audio can fill a slowed slot. Its capacity is probed only while it is full.
+    fn needs_audio_for_probes(&self) -> bool {
+        self.link.rate_kbps < self.configured_rate_kbps
+            && self.streams.iter().all(|stream| stream.frames.is_empty())
     }
 
     /// Appends a repair symbol, unless `window` is empty.

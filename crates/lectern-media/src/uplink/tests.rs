@@ -199,7 +199,7 @@ fn pictures_that_return_after_only_audio_do_not_overflow_a_slow_slot() {
 
 #[test]
 #[should_panic(expected = "the estimate stayed reduced")]
-fn known_issue_estimate_never_recovers_while_the_sender_has_only_audio() {
+fn known_issue_estimate_never_recovers_while_the_sender_has_no_media() {
     for (seed, capacity_kbps) in (0..5).flat_map(|seed| [400, 800, 3000].map(|kbps| (seed, kbps))) {
         let mut link = Link::start(seed, CLEAR);
         let slow_path = Path {
@@ -209,7 +209,7 @@ fn known_issue_estimate_never_recovers_while_the_sender_has_only_audio() {
         link.send_for(30, slow_path);
         assert!(link.controller.get_usable_rate_kbps() < 4000);
         for _ in 0..2500 {
-            link.send_packet(CLEAR, 340, Duration::from_millis(10));
+            link.send_packet(CLEAR, 100, Duration::from_millis(10));
         }
         let usable_kbps = link.controller.get_usable_rate_kbps();
         assert_eq!(
