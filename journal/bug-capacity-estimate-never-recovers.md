@@ -6,5 +6,8 @@ A model that tested release 0.4.0 from outside found it.
 - **Cause.** Only a probe raised the estimate, and only a sender that fills its slot probes.
 - **What failed.** We let an estimate that no queue had confirmed for 20 s return to the configured rate. In a slot that stayed at 2,500 kbit/s, another model then lost 0.7 s of speech each time that
   slides returned after 23 s of speech alone, because the first picture overflowed the modem. Lost speech is worse than slow state, so that change is undone.
-- **Still open.** A fix needs probes with padding from a sender that does not fill its slot.
-- **Tests.** `known_issue_estimate_never_recovers_while_the_sender_has_only_audio` and `pictures_that_return_after_only_audio_do_not_overflow_a_slow_slot`, in `crates/lectern-media/src/uplink/tests.rs`.
+- **Fix.** While its rate is reduced, a speaker without pictures fills the slot with copies of its audio, so the usual probes run and the estimate stays a measured one.
+- **Cost.** Such a speaker sends at the slot's whole capacity until that has returned, and a further fall costs it speech as it does a speaker with pictures.
+- **Rejected** without a trial: filling only during probes, which can only raise the estimate and would overflow the modem again and again after a further fall.
+- **Still open** for a holder with no media. Padding is neither media nor repair, so it would break `control_budget`.
+- **Tests.** `speaker_with_only_audio_follows_the_return_of_its_capacity`, `pictures_that_return_after_only_audio_do_not_overflow_a_slow_slot` and `known_issue_estimate_never_recovers_while_the_sender_has_no_media`.

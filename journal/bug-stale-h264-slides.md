@@ -11,7 +11,7 @@
 | Second bursts went oldest first. In the simulated case, 45 packets repaired the frame before the one that a fade had taken. | Only the newest sent change has a second burst. |
 | A slide that had not begun waited for video without a limit. | It outranks video 0.9 s after its change. |
 | A series of 112 kB slides, the repair of a fade and the camera exceed the slot. Each keyframe then superseded a frame that was half sent. | A slide that closely follows another has at most 0.3 s of the screen rate, not 0.45. |
-| A dense slide was encoded in full several times before it fitted: 310 to 580 ms on a busy host. | A sample rejects a quantizer first: mostly 55 to 150 ms. |
+| A dense slide was encoded in full several times before it fitted: 310 to 580 ms on a busy host. | A sample rejects a quantizer first. |
 
 **Options,** in the `evaluate` example at 5% loss with a fade every 5 s, on synthetic sizes of dense slides with 200 ms of encoding. Counts are of 12,743 changes. A window is 3 s without a fade that lost over half of its video.
 
@@ -27,6 +27,8 @@
 So no order of packets keeps both promises with the old sizes. With the limit and 350 ms of encoding, the priority lowers 233, 28, 1 of 25,642 to 41, 1, 1. A limit of 0.35 s gives 267, 110, 7.
 For ordinary slides at 2,500 kbit/s, the deadline lowers the changes over 1.6 s from 37 to 26 of 16,876, and the single second burst to 11. Second bursts newest first gave 12, and over the newest chain 13.
 Finishing a half-sent frame before a keyframe cost more video than it gained.
+
+We first trusted a sample's size to 10%. It can be about 40% too high, which cost a slide in a slot of 2,000 kbit/s 3 dB.
 
 **Cost.** A dense page that closely follows another is coarser, or has half the resolution, until its sharp keyframe 3 s after the last turn.
 
