@@ -19,7 +19,9 @@ The new encoder declares limited-range BT.709, so full-range and BT.601 screens 
 
 The last picture of an encoder that had ended was sent too, however old. RTP does not tell such an encoder from one that rests, and an age limit would withhold a still slide. RTCP's BYE does not help: ffmpeg sends it only on request, and a killed encoder never.
 So the station sends an empty datagram to the encoder's port, and an ICMP error keeps the picture off air. It leaves from the input's socket, because a connected socket refuses any other source.
-Only a picture from over 2 s before the floor request is checked: a program may send each slide from a new process, and then switch the screen on, as two tests of 0.4.0 do. Such an old picture starts 0.2 s later when it is switched on during a grant. A computer that is off or behind a firewall gives no answer, and still looks like one that rests.
+Only a picture that is over 6 s old is checked, and starts 0.2 s later: a program may send each slide from a new process and switch the screen on 3 s later, as two tests of 0.4.0 do.
+A model that tested the first version found two faults. It measured the age at the floor request, and so missed an encoder that ended later. It also took a firewall's "administratively prohibited" for a closed port. That case has no test, because it needs a packet filter.
+A computer that is off or behind a firewall gives no answer, and still looks like one that rests.
 
 ## Tests
 

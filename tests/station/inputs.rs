@@ -201,9 +201,9 @@ fn last_picture_of_an_rtp_screen_that_ended_stays_off_air() {
     let _receiver = network.start_receiver(1);
     let probes = Slot::ALL.map(|slot| network.start_probe(slot, MediaKind::Screen));
     let _ended_source = RtpSource::start(input, 1, once(clip[0].clone()));
-    sleep(Duration::from_secs(4));
+    sleep(Duration::from_secs(7));
     let probe = &probes[sender.acquire_floor().slot.index()];
-    sleep(Duration::from_secs(2));
+    sender.wait_for_log("its encoder's port is closed");
     let _source = RtpSource::start(input, 2, once(clip[1].clone()));
     assert!(probe.wait_for_frames(Default::default(), 1)[0].data == clip[1]);
 }

@@ -114,7 +114,7 @@ fn a_resting_rtp_screen_that_is_encoded_again_keeps_its_colors() {
             socket.send(&packet).unwrap();
         }
     }
-    sleep(Duration::from_secs(3));
+    sleep(Duration::from_secs(7));
     let probe = &probes[sender.acquire_floor().slot.index()];
     let picture = wait_until("a picture is output", TIMEOUT, || {
         decode_pictures(probe).pop()

@@ -10,21 +10,23 @@ impl Driver {
         let playout_margin =
             channel_delay.map(|delay| self.configured_playout_delay.saturating_sub(delay));
         for kind in MediaKind::ALL {
-            let requested_media = self.inputs.lifecycle.get_requested_media();
-            let is_selected = requested_media.is_some_and(|media| media.contains(kind))
+            let is_selected = self
+                .inputs
+                .lifecycle
+                .get_requested_media()
+                .is_some_and(|media| media.contains(kind))
                 && !self.inputs.is_origin_replaced(kind);
             let Some(input) = self.inputs.get_rtp_input(kind) else {
                 continue;
             };
-            let grant = self.views.floor.floor_status.grant();
+            let grant = self
+                .views
+                .floor
+                .floor_status
+                .grant()
+                .filter(|_| is_selected);
             let was_refused = input.is_refused();
-            let frames = input.receive_frames(
-                self.clock,
-                requested_media.is_some(),
-                is_selected,
-                grant,
-                playout_margin,
-            );
+            let frames = input.receive_frames(self.clock, grant, playout_margin);
             if input.is_refused() != was_refused {
                 self.reconcile_inputs();
             }

@@ -25,6 +25,8 @@ const MAX_FRAME_INTERVAL: Duration = Duration::from_millis(1500);
 const KEYFRAME_TIMEOUT: Duration = Duration::from_secs(2);
 /// A picture that left the screen longer than this before the grant is not sent.
 const MAX_REPLACED_AGE: Duration = Duration::from_secs(2);
+/// A program may send one slide, exit, and then request the floor, which takes seconds.
+const MAX_UNPROBED_AGE: Duration = Duration::from_secs(6);
 
 pub(crate) struct RtpInput {
     pub socket: DatagramReceiver,
@@ -47,10 +49,6 @@ pub(crate) struct RtpInput {
     needs_keyframe: bool,
     /// Replaces the frames of a stored chain that is too old, until the next keyframe.
     chain_encoder: Option<ChainEncoder>,
-    /// Whether the user has chosen this input, on air or for the next grant.
-    is_selected: bool,
-    /// When the floor request began, while it stands.
-    request_time: Option<LocalTime>,
     sender_probe: SenderProbe,
 }
 
@@ -72,8 +70,6 @@ impl RtpInput {
             grant_start_time: LocalTime::default(),
             needs_keyframe: false,
             chain_encoder: None,
-            is_selected: false,
-            request_time: None,
             sender_probe: SenderProbe::default(),
         })
     }
@@ -92,14 +88,11 @@ impl RtpInput {
         .min()
     }
 
-    /// Reads the socket and returns the admitted frames for `grant`, the grant that is on air, if the
-    /// input `is_selected`.
+    /// Reads the socket and returns the admitted frames for `grant`, the grant that is on air.
     /// `playout_margin` is the playout delay less the channel delay, if that is known.
     pub fn receive_frames(
         &mut self,
         clock: Clock,
-        is_floor_requested: bool,
-        is_selected: bool,
         grant: Option<GrantId>,
         playout_margin: Option<Duration>,
     ) -> Vec<InputFrame> {
@@ -113,16 +106,12 @@ impl RtpInput {
             .filter_map(|frame| self.admit_frame(frame, max_lag))
             .collect();
         self.update_refusal(now);
-        self.request_time = is_floor_requested.then(|| self.request_time.unwrap_or(now));
-        if !std::mem::replace(&mut self.is_selected, is_selected) && is_selected {
-            self.probe_silent_sender(now);
-        }
-        let grant = grant.filter(|_| is_selected);
         let is_new_grant = std::mem::replace(&mut self.grant, grant) != grant;
         if is_new_grant {
             self.grant_start_time = now;
             self.needs_keyframe = self.kind == MediaKind::Screen;
             self.chain_encoder = None;
+            self.probe_silent_sender(now);
         }
         if let Some(index) = frames
             .iter()
@@ -151,12 +140,12 @@ impl RtpInput {
         frames.into_iter().map(set_time).collect()
     }
 
-    /// The last picture of an encoder that ended long before the floor request is not sent.
+    /// The last picture of an encoder that ended long before the grant is not sent.
     fn probe_silent_sender(&mut self, now: LocalTime) {
-        let is_old =
-            |frame: &InputFrame| Some(frame.capture_time + MAX_REPLACED_AGE) < self.request_time;
+        let is_old = |frame: &InputFrame| now - frame.capture_time > MAX_UNPROBED_AGE;
         // A socket that is connected to a multicast group refuses the probe while it runs.
-        if self.screen_chain.last().is_some_and(is_old)
+        if self.grant.is_some()
+            && self.screen_chain.last().is_some_and(is_old)
             && !self.address.ip().is_multicast()
             && let Err(error) = self.sender_probe.send_probe(now, &self.socket)
         {
@@ -315,6 +304,9 @@ impl RtpInput {
                 "the screen starts at its next keyframe, because the last one precedes the grant \
                  and the current picture cannot be encoded again: {error}"
             ));
+        }
+        if self.grant.is_some() && self.sender_probe.is_refused {
+            return Some("no frames are arriving, and the last picture is not sent because its encoder's port is closed".into());
         }
         let ssrcs = self.selector.list_competing_ssrcs(now);
         let names: Vec<_> = ssrcs.iter().map(|ssrc| format!("{ssrc:#010x}")).collect();

@@ -4,11 +4,11 @@
 //! probe leaves from the input's socket, because a connected socket refuses every other source.
 
 use std::io;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 
 use lectern_types::LocalTime;
-use nix::sys::socket::{setsockopt, sockopt};
+use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg, setsockopt, sockopt};
 use socket2::{SockAddr, SockRef};
 
 /// Exceeds the round-trip time of a campus network.
@@ -21,17 +21,18 @@ pub(super) struct SenderProbe {
     frame_address: Option<SockAddr>,
     /// When a probe was sent, unless a frame has followed.
     probe_time: Option<LocalTime>,
-    is_refused: bool,
+    /// Whether the source's host has answered that probe with "port unreachable".
+    pub is_refused: bool,
 }
 
 impl SenderProbe {
     /// Must precede each read of `socket`.
     pub fn inspect_socket(&mut self, socket: &impl AsFd) {
-        let socket = SockRef::from(socket);
-        while socket.recv_with_flags(&mut [], libc::MSG_ERRQUEUE).is_ok() {
-            self.is_refused |= self.probe_time.is_some();
+        while let Some(error_number) = take_socket_error(socket) {
+            // A firewall's other answers say nothing about the encoder.
+            self.is_refused |= self.probe_time.is_some() && error_number == libc::ECONNREFUSED;
         }
-        if let Ok(address) = socket.peek_sender() {
+        if let Ok(address) = SockRef::from(socket).peek_sender() {
             self.datagram_address = Some(address);
         }
     }
@@ -60,4 +61,26 @@ impl SenderProbe {
     pub fn may_have_ended(&self, now: LocalTime) -> bool {
         self.is_refused || (self.probe_time).is_some_and(|time| now - time < REFUSAL_TIMEOUT)
     }
+}
+
+/// Removes the oldest entry of the error queue of `socket`, and returns its `errno`, or 0 without one.
+fn take_socket_error(socket: &impl AsFd) -> Option<i32> {
+    let mut buffer = nix::cmsg_space!(
+        libc::timespec,
+        u32,
+        libc::sock_extended_err,
+        libc::sockaddr_in6
+    );
+    let (descriptor, flags) = (socket.as_fd().as_raw_fd(), MsgFlags::MSG_ERRQUEUE);
+    let message = recvmsg::<()>(descriptor, &mut [], Some(&mut buffer), flags).ok()?;
+    let error_number = message
+        .cmsgs()
+        .into_iter()
+        .flatten()
+        .find_map(|entry| match entry {
+            ControlMessageOwned::Ipv4RecvErr(error, _)
+            | ControlMessageOwned::Ipv6RecvErr(error, _) => Some(error.ee_errno as i32),
+            _ => None,
+        });
+    Some(error_number.unwrap_or(0))
 }
