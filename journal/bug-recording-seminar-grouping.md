@@ -13,7 +13,7 @@
 ## An end by a user was taken for a timer's guess
 
 A model that tested this fix found two seminars listed as one, although the recorder had heard **End seminar**: a campus that missed the end carried the old ID into the next seminar, and files of one ID
-were joined across any end. An end now stores whether a user commanded it, and nothing is joined across such an end. The test is `seminar_continues_under_its_id_after_a_timer_but_not_after_a_users_end`.
+were joined across any end. An end now stores whether a user commanded it, and files that follow such an end are not joined to those before it. The first version compared times only, so a second campus's clock split one seminar (`end_on_the_clock_of_another_campus_splits_no_seminar`). The test is `seminar_continues_under_its_id_after_a_timer_but_not_after_a_users_end`.
 
 ## A missed end, and a clock that is days off
 
@@ -21,7 +21,8 @@ The same model found two more.
 
 - A recorder that missed **End seminar** took the next ID for another one of its seminar, so the two were listed as one, although 0.4.0 told them apart by the break and the title. IDs that are only related no longer
   outweigh those. The test is `related_ids_do_not_outweigh_a_break_with_a_new_title`.
-- A recorder that booted in mid-turn with its clock three days off listed the seminar twice. It now dates the turn just after that turn's earlier file (`turn_continues_after_its_earlier_file_although_the_clock_is_days_off`).
-  If the turn changed during the reboot, the seminar is still split: the ID is not known at the first frame, and joining the files afterwards cannot tell their order. That is `known_issue_clock_that_is_days_off_between_two_turns_splits_their_seminar`.
+- A recorder that booted in mid-turn with its clock three days behind listed the seminar twice. It now dates the turn just after that turn's earlier file (`turn_continues_after_its_earlier_file_if_the_clock_is_days_behind_but_not_ahead`).
+  The first version did so for a clock that is ahead too, and a second tester showed that this backdated the next seminar of a speaker who stayed on air for days.
+  If the clock is ahead, or the turn changed during the reboot, the seminar is still split: the ID is not known at the first frame, and joining the files afterwards cannot tell their order. That is `known_issue_clock_that_is_days_off_between_two_turns_splits_their_seminar`.
 - Under a presenter of 0.4.0, each recording process derived an ID of its own, so a restart split the seminar, and a missed end joined two. Such an ID is no longer stored, and the files are grouped as 0.4.0 did
   (`ids_that_two_processes_assumed_for_an_old_presenter_split_no_seminar`).

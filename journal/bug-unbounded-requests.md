@@ -9,6 +9,7 @@ On a stalled disk, each abandoned download or upload kept a thread, and closing 
 
 **Fix.** Large bodies, uploads, the reads of downloads, the checks of local users and the tasks of a stalled disk each have a bound, which lasts until the work ends. A download's file is closed on a reader's thread.
 The first version wrapped the file only after its opening had been awaited. The test then hung in 2 of 9 runs, when a client left between the two.
+A second tester showed that two abandoned downloads from a stalled files disk then blocked the videos of another disk, so each disk has its own readers.
 
 Cost: the 21st simultaneous upload, and the 33rd simultaneous body of over 8 KiB, get 503.
 

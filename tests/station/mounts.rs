@@ -8,7 +8,7 @@ use lectern_station::ProblemKind;
 use lectern_trace::scenario::Profile;
 use serde_json::json;
 
-use crate::network::{TIMEOUT, TestNetwork, run_to_success};
+use crate::network::{TIMEOUT, TestNetwork, TestStation, run_to_success};
 use crate::support::{reserve_cores, wait_until};
 
 const NAMESPACE_VARIABLE: &str = "LECTERN_TEST_MOUNT_NAMESPACE";
@@ -96,15 +96,40 @@ fn exit_just_after_a_mount_moves_the_hidden_files_that_fit_the_quota_and_the_dis
     // The file "a" fits the quota but not the disk, and "d" exceeds the quota beside "b".
     run_to_success(&mut network.create_command("mount -n -t tmpfs -o size=8400k none srv"));
     assert!(station.process.terminate(TIMEOUT).unwrap().success());
+    let (restart_command, console) = network.create_station_command(1, &options);
     let list_files = || run_to_success(&mut network.create_command("ls srv/files"));
     let recordings = network.get_path("srv/recordings");
     assert_eq!(list_files(), "b\nc\n");
     assert_ne!(count_recordings(&recordings), 0);
+    let station = TestStation::start(restart_command, console, &network.get_path("restart.log"));
+    let problem = station.wait_for_problem(ProblemKind::Files);
+    assert!(problem.contains("are hidden under the disk"), "{problem}");
+    assert_eq!(station.find_problem(ProblemKind::Recording), None);
+    drop(station);
     run_to_success(&mut network.create_command("umount -nl srv /etc/fstab"));
     assert_eq!(
         (&*list_files(), count_recordings(&recordings)),
         ("a\nd\n", 0)
     );
+}
+
+#[test]
+fn hidden_recording_may_use_the_reserve_of_its_disk() {
+    if rerun_in_mount_namespace() {
+        return;
+    }
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    configure_missing_disk(&network);
+    fs::create_dir(network.get_path("srv/recordings")).unwrap();
+    let file = fs::File::create(network.get_path("srv/recordings/a.mkv")).unwrap();
+    file.set_len(990 << 10).unwrap();
+    file.set_modified(std::time::UNIX_EPOCH).unwrap();
+    let station = network.start_station(1, "--record srv/recordings --state-directory state");
+    station.wait_for_problem(ProblemKind::Recording);
+    run_to_success(&mut network.create_command("mount -n -t tmpfs -o size=1m none srv"));
+    station.wait_for_log("copied \"a.mkv\"");
+    drop(station);
+    run_to_success(&mut network.create_command("umount -nl srv /etc/fstab"));
 }
 
 #[test]

@@ -29,7 +29,7 @@ use crate::pool::{ConnectionPool, Permit};
 use crate::shared_values::SharedValues;
 
 const CHUNK_BYTES: u64 = 32 * 1024;
-/// The number of threads that read the disk for one listener.
+/// The number of threads that read one [`Disk`] for one listener.
 const MAX_READER_COUNT: usize = 2;
 /// What a hall's downloads share while it watches: about a tenth of its live traffic.
 const BASE_RATE_KBPS: u64 = 10_000;
@@ -38,11 +38,34 @@ const RATE_PER_VIEWER_KBPS: u64 = 200;
 const MAX_COUNT_PER_STUDENT: usize = 4;
 const ESCAPED_NAME_BYTES: &AsciiSet = &NON_ALPHANUMERIC.remove(b'.').remove(b'-').remove(b'_');
 
+/// Where a file is. One that stalls delays no download from the other.
+#[derive(Clone, Copy)]
+pub(crate) enum Disk {
+    Files,
+    Recordings,
+}
+
+/// The permits of the threads that read one disk.
+#[derive(Clone)]
+struct DiskReaders(Arc<Semaphore>);
+
+impl DiskReaders {
+    /// The permit lasts until `operation` ends, even if the client has left.
+    async fn access_disk<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce() -> T + Send + 'static,
+    ) -> io::Result<T> {
+        let permit = self.0.clone().acquire_owned().await;
+        Ok(tokio::task::spawn_blocking(move || (operation(), drop(permit)).0).await?)
+    }
+}
+
 /// The downloads of one listener.
 pub(crate) struct Downloads {
     /// Each download holds a file descriptor.
     pool: ConnectionPool,
-    readers: Arc<Semaphore>,
+    /// By [`Disk`].
+    readers: [DiskReaders; 2],
     /// The viewers that share their network with the downloads.
     audience: Option<Arc<Fanout>>,
     pacer: DownloadPacer,
@@ -55,20 +78,11 @@ impl Downloads {
     pub fn new(max_count: usize, audience: Option<Arc<Fanout>>) -> Arc<Self> {
         Arc::new(Self {
             pool: ConnectionPool::new(max_count),
-            readers: Semaphore::new(MAX_READER_COUNT).into(),
+            readers: [(); 2].map(|()| DiskReaders(Semaphore::new(MAX_READER_COUNT).into())),
             audience,
             pacer: DownloadPacer::new(),
             students: SharedValues::new(),
         })
-    }
-
-    /// The permit lasts until `operation` ends, even if the client has left.
-    async fn access_disk<T: Send + 'static>(
-        &self,
-        operation: impl FnOnce() -> T + Send + 'static,
-    ) -> io::Result<T> {
-        let permit = self.readers.clone().acquire_owned().await;
-        Ok(tokio::task::spawn_blocking(move || (operation(), drop(permit)).0).await?)
     }
 
     /// Waits until `byte_count` more bytes fit the shared rate. Downloads take turns.
@@ -126,23 +140,25 @@ impl DownloadRequest {
     /// Answers with the requested range of the file that `open_file` returns, to be saved as `name`.
     pub async fn serve_file(
         self,
+        disk: Disk,
         name: &str,
         content_type: &'static str,
         open_file: impl FnOnce() -> Result<File, ApiError> + Send + 'static,
     ) -> Result<Response, ApiError> {
-        let (downloads, runtime) = (self.downloads.clone(), Handle::current());
+        let disk_readers = &self.downloads.readers[disk as usize];
+        let (readers, runtime) = (disk_readers.clone(), Handle::current());
         let read_metadata = || {
             let file = open_file()?;
             let metadata = file.metadata()?;
             let file = OpenFile {
                 write_time: metadata.modified()?,
                 file: Some(file),
-                downloads,
+                readers,
                 runtime,
             };
             Ok::<_, ApiError>((Arc::new(file), metadata.len()))
         };
-        let (file, length) = self.downloads.access_disk(read_metadata).await??;
+        let (file, length) = disk_readers.access_disk(read_metadata).await??;
         let last_modified = LastModified::from(file.write_time.max(std::time::UNIX_EPOCH));
         let mut headers = build_headers(name, content_type);
         headers.typed_insert(last_modified);
@@ -185,14 +201,14 @@ struct OpenFile {
     file: Option<File>,
     /// The modification time at the start of the download.
     write_time: SystemTime,
-    downloads: Arc<Downloads>,
+    readers: DiskReaders,
     runtime: Handle,
 }
 
 impl Drop for OpenFile {
     fn drop(&mut self) {
-        let (file, downloads) = (self.file.take(), self.downloads.clone());
-        (self.runtime).spawn(async move { downloads.access_disk(|| drop(file)).await });
+        let (file, readers) = (self.file.take(), self.readers.clone());
+        (self.runtime).spawn(async move { readers.access_disk(|| drop(file)).await });
     }
 }
 
@@ -224,7 +240,7 @@ async fn read_chunk(state: BodyState) -> io::Result<Option<(Bytes, BodyState)>> 
             )),
         }
     };
-    let data = request.downloads.access_disk(read_data).await??;
+    let data = file.readers.access_disk(read_data).await??;
     let rest = offset + byte_count..range.end;
     Ok(Some((data.into(), (request, file, rest))))
 }
@@ -258,5 +274,35 @@ pub(crate) async fn download_file(
 ) -> Result<Response, ApiError> {
     let file_name = name.clone();
     let open_file = move || Ok(station.open_received_file(&file_name)?);
-    (request.serve_file(&name, "application/octet-stream", open_file)).await
+    (request.serve_file(Disk::Files, &name, "application/octet-stream", open_file)).await
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn downloads_that_are_abandoned_on_a_stalled_disk_do_not_delay_the_other_disk() {
+        let (downloads, address) = (Downloads::new(10, None), IpAddr::from([127, 0, 0, 1]));
+        let create_request = || DownloadRequest {
+            downloads: downloads.clone(),
+            address,
+            permit: downloads.pool.acquire_permit(address).unwrap(),
+            _student: None,
+            headers: HeaderMap::new(),
+        };
+        let _stalls = [(); MAX_READER_COUNT].map(|()| {
+            let (sender, receiver) = std::sync::mpsc::channel();
+            let open_file = move || receiver.recv().map_err(ApiError::bad_request);
+            let download = create_request().serve_file(Disk::Files, "a", "text/plain", open_file);
+            assert!(download.now_or_never().is_none());
+            sender
+        });
+        let open_file = || Ok(tempfile::tempfile()?);
+        let download = create_request().serve_file(Disk::Recordings, "b", "video/mp4", open_file);
+        let result = tokio::time::timeout(Duration::from_secs(30), download).await;
+        assert_eq!(result.unwrap().unwrap().status(), StatusCode::OK);
+    }
 }

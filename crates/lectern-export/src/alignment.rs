@@ -16,46 +16,71 @@ const MIN_OVERLAP: Duration = Duration::from_secs(2);
 /// Fewer common packets may be equal by chance.
 const MIN_COMMON_PACKET_COUNT: usize = 10;
 
+/// The time in ms of each audio packet that a file has exactly once, by its hash.
+type PacketTimes = HashMap<u64, u64>;
+
 /// Dates each file so that its audio packets coincide with those in an earlier file of its turn.
 pub(crate) fn align_files(seminar: Seminar) -> Seminar {
-    let mut files = seminar.files;
-    for index in 1..files.len() {
-        let file = &files[index];
-        let mut references = files[..index]
+    let mut files = seminar.files.clone();
+    let has_second_campus = (0..files.len()).any(|index| {
+        files[..index]
             .iter()
-            .filter(|other| is_overlapping(other, file));
-        // The rendering reports a file that cannot be read.
-        if let Some(time) = references.find_map(|other| find_start_time(other, file).ok()?) {
-            files[index].summary.start_time = time;
-        }
+            .any(|other| is_overlapping(other, &files[index]))
+    });
+    if !has_second_campus {
+        return seminar;
+    }
+    // The rendering reports a file that cannot be read.
+    let packet_times = Vec::from_iter(
+        files
+            .iter()
+            .map(|file| read_packet_times(file).unwrap_or_default()),
+    );
+    for (index, own_times) in packet_times.iter().enumerate() {
+        let file = &files[index];
+        let references = files[..index].iter().zip(&packet_times);
+        let start_time = references
+            .filter(|(other, _)| is_same_turn(other, file))
+            .find_map(|(other, times)| {
+                // A turn may be shorter than the clocks' difference. A replayed clip is no copy of one.
+                let min_count = match is_overlapping(other, file) {
+                    true => 0,
+                    false => times.len().min(own_times.len()) / 2,
+                };
+                find_start_time(other.summary.start_time, times, own_times, min_count)
+            });
+        files[index].summary.start_time = start_time.unwrap_or(file.summary.start_time);
     }
     files.sort_by_key(|file| file.summary.start_time);
     Seminar::new(files, seminar.title)
 }
 
-fn is_overlapping(earlier: &SeminarFile, later: &SeminarFile) -> bool {
-    let (earlier, later) = (&earlier.summary, &later.summary);
-    let end_time = earlier.start_time + Duration::from_millis(earlier.duration_ms);
-    earlier.turn_id.is_some()
-        && earlier.turn_id == later.turn_id
-        && later.start_time + MIN_OVERLAP <= end_time
+fn is_same_turn(file: &SeminarFile, other: &SeminarFile) -> bool {
+    file.summary.turn_id.is_some() && file.summary.turn_id == other.summary.turn_id
 }
 
-/// Returns the start of `file` on the clock of `reference`, by the median of their common packets.
-fn find_start_time(reference: &SeminarFile, file: &SeminarFile) -> io::Result<Option<SystemTime>> {
-    let (reference_times_ms, times_ms) = (read_packet_times(reference)?, read_packet_times(file)?);
-    let mut start_times = Vec::from_iter(times_ms.into_iter().filter_map(|(hash, time_ms)| {
-        let reference_offset = Duration::from_millis((*reference_times_ms.get(&hash)?)?);
-        (reference.summary.start_time + reference_offset)
-            .checked_sub(Duration::from_millis(time_ms?))
+fn is_overlapping(earlier: &SeminarFile, later: &SeminarFile) -> bool {
+    let end_time = earlier.summary.start_time + Duration::from_millis(earlier.summary.duration_ms);
+    is_same_turn(earlier, later) && later.summary.start_time + MIN_OVERLAP <= end_time
+}
+
+/// Returns the start of the file with `times_ms` on the reference's clock, by the median of at least `min_count` common packets.
+fn find_start_time(
+    reference_start_time: SystemTime,
+    reference_times_ms: &PacketTimes,
+    times_ms: &PacketTimes,
+    min_count: usize,
+) -> Option<SystemTime> {
+    let mut start_times = Vec::from_iter(times_ms.iter().filter_map(|(hash, &time_ms)| {
+        let reference_offset = Duration::from_millis(*reference_times_ms.get(hash)?);
+        (reference_start_time + reference_offset).checked_sub(Duration::from_millis(time_ms))
     }));
     start_times.sort_unstable();
     let count = start_times.len();
-    Ok((count >= MIN_COMMON_PACKET_COUNT).then(|| start_times[count / 2]))
+    (count >= min_count.max(MIN_COMMON_PACKET_COUNT)).then(|| start_times[count / 2])
 }
 
-/// Returns the time in ms of each audio packet by its hash, or `None` if it recurs, as silence does.
-fn read_packet_times(file: &SeminarFile) -> io::Result<HashMap<u64, Option<u64>>> {
+fn read_packet_times(file: &SeminarFile) -> io::Result<PacketTimes> {
     let (file, mut times_ms) = (File::open(&file.path)?, HashMap::new());
     for frame in &read_contents(&file)?.frames[MediaKind::Audio as usize] {
         let mut hasher = DefaultHasher::new();
@@ -65,5 +90,8 @@ fn read_packet_times(file: &SeminarFile) -> io::Result<HashMap<u64, Option<u64>>
             .and_modify(|time_ms| *time_ms = None)
             .or_insert(Some(frame.time_ms));
     }
-    Ok(times_ms)
+    let entries = times_ms.into_iter();
+    Ok(entries
+        .filter_map(|(hash, time_ms)| Some((hash, time_ms?)))
+        .collect())
 }

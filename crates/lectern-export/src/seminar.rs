@@ -214,9 +214,6 @@ pub(crate) fn group_files(mut files: Vec<SeminarFile>) -> Vec<Seminar> {
         })
         .flatten()
         .collect();
-    let commanded_end_times: BTreeSet<_> = (files.iter())
-        .flat_map(|file| file.summary.commanded_end_times.iter().copied())
-        .collect();
     let mut files_by_previous_end = BTreeMap::<_, Vec<_>>::new();
     for file in files {
         // A file's first frames may have been captured before the end that it follows.
@@ -228,24 +225,19 @@ pub(crate) fn group_files(mut files: Vec<SeminarFile>) -> Vec<Seminar> {
         files_by_previous_end.entry(key).or_default().push(file);
     }
     let mut groups: Vec<Vec<SeminarFile>> = Vec::new();
-    // The groups before this index precede an end that a user commanded.
-    let mut first_open_index = 0;
-    let mut commanded_end_times = commanded_end_times.into_iter().peekable();
-    for (previous_end_time, files) in files_by_previous_end {
-        while (commanded_end_times.next_if(|&time| Some(time) <= previous_end_time)).is_some() {
-            first_open_index = groups.len();
+    for mut files in files_by_previous_end
+        .into_values()
+        .flat_map(split_at_breaks)
+    {
+        // A seminar that goes on under its ID was ended only by a timer's wrong guess, or on another campus's clock.
+        if let Some(index) = groups.iter().rposition(|group| find_id(group).is_some())
+            && compare_ids(&groups[index], &files) == Some(true)
+            && !is_commanded_end_between(&groups[index], &files)
+        {
+            files = groups.drain(index..).flatten().chain(files).collect();
+            files.sort_by_key(|file| file.summary.start_time);
         }
-        for mut files in split_at_breaks(files) {
-            // A seminar that goes on under its ID was ended only by a timer's wrong guess.
-            if let Some(index) = groups.iter().rposition(|group| find_id(group).is_some())
-                && index >= first_open_index
-                && compare_ids(&groups[index], &files) == Some(true)
-            {
-                files = groups.drain(index..).flatten().chain(files).collect();
-                files.sort_by_key(|file| file.summary.start_time);
-            }
-            groups.push(files);
-        }
+        groups.push(files);
     }
     let mut seminars: Vec<Seminar> = Vec::new();
     for files in groups {
@@ -254,6 +246,18 @@ pub(crate) fn group_files(mut files: Vec<SeminarFile>) -> Vec<Seminar> {
         seminars.push(Seminar::new(files, title.unwrap_or_default()));
     }
     seminars
+}
+
+/// Returns whether the `later` files say that they follow a user's end which the `earlier` ones do not follow.
+fn is_commanded_end_between(earlier: &[SeminarFile], later: &[SeminarFile]) -> bool {
+    let collect_previous_ends = |files: &[SeminarFile]| {
+        BTreeSet::from_iter(files.iter().filter_map(|SeminarFile { summary, .. }| {
+            (summary.previous_seminar_end_time)
+                .filter(|time| summary.commanded_end_times.contains(time))
+        }))
+    };
+    let end_times = collect_previous_ends(later);
+    !end_times.is_empty() && end_times.is_disjoint(&collect_previous_ends(earlier))
 }
 
 /// Leaves each file two IDs: its own, and one that is equal for all IDs that any file names together.
@@ -478,6 +482,18 @@ mod tests {
         let mut file = build_file(start_s, 100, title, false);
         file.summary.seminar_ids = ids.iter().copied().map(SeminarId).collect();
         file
+    }
+
+    #[test]
+    fn end_on_the_clock_of_another_campus_splits_no_seminar() {
+        let mut files =
+            Vec::from([0, 5, 107].map(|start_s| build_named_file(start_s, "Optics", &[1])));
+        for (index, end_s) in [(0, 105), (2, 207)] {
+            let end_time = SystemTime::UNIX_EPOCH + Duration::from_secs(end_s);
+            files[index].summary.seminar_end_time = Some(end_time);
+            files[index].summary.commanded_end_times.push(end_time);
+        }
+        assert_eq!(group_files(files).len(), 1);
     }
 
     #[test]

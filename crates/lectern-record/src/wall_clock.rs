@@ -32,7 +32,7 @@ impl WallClock {
     /// Handles a frame, or the end of a seminar, at `output_time`, which was `age` ago.
     ///
     /// A clock that is behind, as after a reboot, lays nothing over the recordings in `directory`.
-    /// One that is days off does not separate a frame of `turn_id` from the earlier files of its turn.
+    /// One that is days behind does not separate a frame of `turn_id` from the earlier files of its turn.
     pub(crate) fn handle_activity(
         &mut self,
         output_time: LocalTime,

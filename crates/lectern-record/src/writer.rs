@@ -453,9 +453,9 @@ mod tests {
     }
 
     #[test]
-    fn turn_continues_after_its_earlier_file_although_the_clock_is_days_off() {
+    fn turn_continues_after_its_earlier_file_if_the_clock_is_days_behind_but_not_ahead() {
         let (now, offset) = (SystemTime::now(), Duration::from_secs(3 * 86_400));
-        for start_time in [now - offset, now + offset] {
+        for (start_time, is_clock_behind) in [(now - offset, false), (now + offset, true)] {
             let directory = tempfile::tempdir().unwrap();
             let info = SegmentInfo {
                 speaker_name: "Namur",
@@ -472,7 +472,7 @@ mod tests {
                 .map(|summary| summary.start_time.duration_since(start_time));
             let mut delays_s = Vec::from_iter(delays.map(|delay| delay.unwrap().as_secs()));
             delays_s.sort_unstable();
-            assert_eq!(delays_s, [0, 5]);
+            assert_eq!(delays_s[1] == 5, is_clock_behind, "{delays_s:?}");
         }
     }
 

@@ -166,8 +166,9 @@ impl Daemon {
             finish_recording(&mut feed.recorder, state_directory)
         });
         drop(event_sink);
+        let move_result = self.mount_watcher.finish_moves();
         state_directory.get_monitor().wait_for_operations();
-        result.and(self.mount_watcher.finish_moves())
+        result.and(move_result)
     }
 
     fn is_uplink_active(&self) -> bool {

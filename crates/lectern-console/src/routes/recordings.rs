@@ -18,7 +18,7 @@ use serde_json::{Value, json};
 use super::files::parse_repeat;
 use crate::body::{JsonBody, NoFields};
 use crate::context::{CommandResult, Context, Routes};
-use crate::download::DownloadRequest;
+use crate::download::{Disk, DownloadRequest};
 use crate::error::ApiError;
 use crate::upload::UploadPermit;
 
@@ -201,7 +201,9 @@ async fn download_video(
         }
         Ok(file)
     };
-    request.serve_file(&name, "video/mp4", open_file).await
+    request
+        .serve_file(Disk::Recordings, &name, "video/mp4", open_file)
+        .await
 }
 
 #[derive(Deserialize)]

@@ -287,3 +287,21 @@ fn intact_copy_is_used_in_place_of_its_damaged_original() {
     fs::write(directory.path().join("talk.mkv"), bytes).unwrap();
     assert_eq!(find_only_seminar(directory.path()).files[0].path, copy_path);
 }
+
+#[test]
+fn turn_that_is_shorter_than_the_difference_of_two_clocks_is_exported_once() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut script = Script::default();
+    script.add_media(0, MediaKind::Audio, 0, &format_beeps(0, 8), "");
+    script.add_media(1, MediaKind::Audio, 0, &format_beeps(1, 2), "");
+    script.record_to(directory.path());
+    let mut seminar = find_only_seminar(directory.path());
+    for mut file in seminar.files.clone() {
+        file.summary.start_time += Duration::from_secs(4);
+        seminar.files.push(file);
+    }
+    let options = build_options(directory.path());
+    let job = ExportJob::start(seminar, options.clone()).unwrap();
+    job.wait_for_result().unwrap();
+    assert_eq!(Video(options.output).find_onsets_s(1).len(), 1);
+}

@@ -121,7 +121,7 @@ pub fn build_options(directory: &Path) -> ExportOptions {
     }
 }
 
-pub struct Video(PathBuf);
+pub struct Video(pub PathBuf);
 
 impl Video {
     pub fn export_directory(directory: &Path) -> (Self, ExportReport) {

@@ -32,7 +32,9 @@ fn read_end(path: &Path) -> Option<(SystemTime, Option<u64>)> {
     Some((start_time + duration, header.turn_id))
 }
 
-/// Returns the end of an earlier recording of `turn_id`, if `time` is too far from it to be in that turn.
+/// Returns the end of an earlier recording of `turn_id`, if `time` is over [`MAX_OVERLAP`] before it.
+///
+/// A much later `time` may be right, because a speaker can stay on air for days.
 pub(crate) fn find_distant_turn_end(
     directory: &Path,
     turn_id: u64,
@@ -44,7 +46,7 @@ pub(crate) fn find_distant_turn_end(
         .take(RECENT_FILE_COUNT);
     let (end_time, _) =
         (files.filter_map(|(_, path)| read_end(&path))).find(|(_, id)| *id == Some(turn_id))?;
-    (time + MAX_OVERLAP < end_time || end_time + MAX_OVERLAP < time).then_some(end_time)
+    (time + MAX_OVERLAP < end_time).then_some(end_time)
 }
 
 /// Returns the end of the recordings in `directory` that one starting at `time` could overlap.

@@ -10,6 +10,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 use lectern_files::{MARKER_DIRECTORY, check_free_space, iter_names};
 use lectern_record::is_unfinished;
+use nix::sys::statvfs::fstatvfs;
 use tempfile::NamedTempFile;
 
 use super::progress::MoveProgress;
@@ -40,17 +41,28 @@ impl HiddenFiles {
         }
     }
 
+    /// Returns whether the directory has a file that [`Self::move_files`] would move.
+    pub fn has_files(&self, kind: ProblemKind) -> bool {
+        let source = self.get_path();
+        let mut entries = source.read_dir().into_iter().flatten().flatten();
+        entries.any(|entry| is_own_file(kind, &source, &entry.file_name().to_string_lossy()))
+    }
+
+    fn get_path(&self) -> PathBuf {
+        format!("/proc/self/fd/{}", self.handle.as_raw_fd()).into()
+    }
+
     /// Returns whether every file has reached `target`. `kind` tells what the directory holds.
     ///
-    /// A file that exceeds `quota_bytes` or the free space is an error, and the others are still moved.
+    /// Recordings have no `quota_bytes`. A file that exceeds it or the free space is an error, and the others are still moved.
     pub fn move_files(
         &self,
         kind: ProblemKind,
         target: &Path,
-        quota_bytes: u64,
+        quota_bytes: Option<u64>,
         progress: &MoveProgress,
     ) -> Result<bool> {
-        let source = PathBuf::from(format!("/proc/self/fd/{}", self.handle.as_raw_fd()));
+        let source = self.get_path();
         let (mut is_complete, mut pending_names) = (true, Vec::new());
         let entries = source
             .read_dir()
@@ -60,10 +72,7 @@ impl HiddenFiles {
                 entry.file_name().to_string_lossy().into_owned(),
                 entry.metadata()?,
             );
-            let is_own = match kind {
-                ProblemKind::Files => source.join(MARKER_DIRECTORY).join(&name).exists(),
-                _ => name.ends_with(".mkv"),
-            };
+            let is_own = is_own_file(kind, &source, &name);
             let write_time = metadata.modified()?;
             if is_own && metadata.is_file() && self.min_write_time <= Some(write_time) {
                 let is_recent = write_time
@@ -112,12 +121,19 @@ impl HiddenFiles {
     }
 }
 
+fn is_own_file(kind: ProblemKind, directory: &Path, name: &str) -> bool {
+    match kind {
+        ProblemKind::Files => directory.join(MARKER_DIRECTORY).join(name).exists(),
+        _ => name.ends_with(".mkv"),
+    }
+}
+
 /// Copies `source` into `directory` under the first free form of `name`, unless one has its content.
 fn copy_file(
     source: &Path,
     directory: &Path,
     name: &str,
-    quota_bytes: u64,
+    quota_bytes: Option<u64>,
     progress: &MoveProgress,
 ) -> Result<String> {
     for new_name in iter_names(name) {
@@ -137,17 +153,25 @@ fn copy_file(
 }
 
 /// Fails unless `size_bytes` fit the disk of `directory`, and `quota_bytes` beside its received files.
-fn check_capacity(directory: &Path, size_bytes: u64, quota_bytes: u64) -> Result<()> {
+///
+/// Without a quota they may use the disk's reserve, which exists for recordings.
+fn check_capacity(directory: &Path, size_bytes: u64, quota_bytes: Option<u64>) -> Result<()> {
     fs::create_dir_all(directory)?;
-    let markers = directory.join(MARKER_DIRECTORY).read_dir().into_iter();
-    let files = (markers.flatten().flatten())
-        .flat_map(|marker| directory.join(marker.file_name()).symlink_metadata());
-    ensure!(
-        files.map(|metadata| metadata.len()).sum::<u64>() + size_bytes <= quota_bytes,
-        "it exceeds the quota; remove files while the station runs"
-    );
-    // The cause's numbers would change the problem, which is logged at each change.
-    let has_space = check_free_space(&File::open(directory)?, size_bytes).is_ok();
+    let handle = File::open(directory)?;
+    let has_space = if let Some(quota_bytes) = quota_bytes {
+        let markers = directory.join(MARKER_DIRECTORY).read_dir().into_iter();
+        let files = (markers.flatten().flatten())
+            .flat_map(|marker| directory.join(marker.file_name()).symlink_metadata());
+        ensure!(
+            files.map(|metadata| metadata.len()).sum::<u64>() + size_bytes <= quota_bytes,
+            "it exceeds the quota; remove files while the station runs"
+        );
+        // The cause's numbers would change the problem, which is logged at each change.
+        check_free_space(&handle, size_bytes).is_ok()
+    } else {
+        let stats = fstatvfs(&handle)?;
+        size_bytes <= stats.blocks_available() * stats.fragment_size()
+    };
     ensure!(
         has_space,
         "the disk is full; free space while the station runs"

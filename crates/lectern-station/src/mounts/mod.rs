@@ -15,6 +15,8 @@ use std::sync::{Arc, Weak, mpsc};
 use std::time::{Duration, SystemTime};
 use std::{io, thread};
 
+use serde::{Deserialize, Serialize};
+
 use self::fstab::read_configured_mount_points;
 use self::hidden_files::HiddenFiles;
 use self::progress::MoveProgress;
@@ -27,7 +29,14 @@ use crate::{ProblemKind, StationOptions, lock_mutex};
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The mount point on which each directory was last seen, unless that is the root.
-type MountPoints = BTreeMap<PathBuf, PathBuf>;
+type MountPoints = BTreeMap<PathBuf, MountPoint>;
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct MountPoint {
+    path: PathBuf,
+    /// Whether files of the directory are under the mount point.
+    has_hidden_files: bool,
+}
 
 struct WatchedDirectory {
     kind: ProblemKind,
@@ -35,7 +44,7 @@ struct WatchedDirectory {
     /// The directory, while it is on a file system that a disk may be mounted over.
     hidden_files: Option<HiddenFiles>,
     /// The limit on the size of the received files.
-    quota_bytes: u64,
+    quota_bytes: Option<u64>,
     problem: Option<String>,
 }
 
@@ -74,10 +83,7 @@ pub(crate) fn start_watching(
                 kind,
                 path: std::path::absolute(path)?,
                 hidden_files: None,
-                quota_bytes: match kind {
-                    ProblemKind::Files => shared.files.quota_bytes,
-                    _ => u64::MAX,
-                },
+                quota_bytes: (kind == ProblemKind::Files).then_some(shared.files.quota_bytes),
                 problem: None,
             });
         }
@@ -130,15 +136,15 @@ fn watch_directories(
             };
             directory.report_problem(&shared, problem);
         }
-        if is_stopping {
-            return;
-        }
-        progress.set_pending(directories.iter().any(WatchedDirectory::has_files_to_move));
         // A write would not wait for a predecessor of release 0.4.0, and would take another subdirectory.
         if mount_points != stored_mount_points && !state_directory.is_waiting_for_lock() {
             file.write_content(serde_json::to_vec(&mount_points).unwrap_or_default());
             stored_mount_points = mount_points.clone();
         }
+        if is_stopping {
+            return;
+        }
+        progress.set_pending(directories.iter().any(WatchedDirectory::has_files_to_move));
         is_stopping =
             stop_receiver.recv_timeout(CHECK_INTERVAL) != Err(mpsc::RecvTimeoutError::Timeout);
     }
@@ -158,7 +164,7 @@ impl WatchedDirectory {
         progress: &MoveProgress,
     ) -> Option<String> {
         let (real_path, mount_point, device) = locate_directory(&self.path)?;
-        let last_mount_point = mount_points.get(&self.path).cloned();
+        let last_mount_point = (mount_points.get(&self.path)).map(|last| last.path.clone());
         let mut expected_mount_points =
             (last_mount_point.into_iter()).chain(read_configured_mount_points());
         let missing_mount_point = expected_mount_points.find(|expected| {
@@ -168,6 +174,18 @@ impl WatchedDirectory {
         });
         if let Some(mount_point) = missing_mount_point {
             self.hold_directory(device, None);
+            let has_hidden_files =
+                (self.hidden_files.as_ref()).is_some_and(|files| files.has_files(self.kind));
+            if has_hidden_files || mount_points.contains_key(&self.path) {
+                let path = mount_point.clone();
+                mount_points.insert(
+                    self.path.clone(),
+                    MountPoint {
+                        path,
+                        has_hidden_files,
+                    },
+                );
+            }
             return Some(format!(
                 "no disk is mounted at {mount_point:?}, so {:?} is on the disk under it; mount it while \
                  the station runs, and the new files are moved there",
@@ -176,14 +194,27 @@ impl WatchedDirectory {
         }
         let is_root = mount_point.parent().is_none();
         if !is_root {
-            mount_points.insert(self.path.clone(), mount_point);
+            let has_hidden_files = (mount_points.get(&self.path))
+                .is_some_and(|last| last.path == mount_point && last.has_hidden_files);
+            let path = mount_point;
+            mount_points.insert(
+                self.path.clone(),
+                MountPoint {
+                    path,
+                    has_hidden_files,
+                },
+            );
         }
         if let Some(hidden_files) = &self.hidden_files
             && (hidden_files.handle.metadata()).is_ok_and(|metadata| metadata.dev() != device)
         {
             progress.set_pending(true);
             match hidden_files.move_files(self.kind, &self.path, self.quota_bytes, progress) {
-                Ok(true) => {}
+                Ok(true) => {
+                    if let Some(last) = mount_points.get_mut(&self.path) {
+                        last.has_hidden_files &= hidden_files.min_write_time.is_some();
+                    }
+                }
                 Ok(false) => return None,
                 Err(error) => {
                     let path = &self.path;
@@ -198,7 +229,13 @@ impl WatchedDirectory {
             true => self.hold_directory(device, Some(start_time)),
             false => self.hidden_files = None,
         }
-        None
+        let last =
+            (mount_points.get(&self.path)).filter(|last| last.has_hidden_files && !is_root)?;
+        Some(format!(
+            "files of {:?} are hidden under the disk at {:?}; stop the station, unmount the disk, \
+             start the station and mount the disk, and they are moved there",
+            self.path, last.path
+        ))
     }
 
     /// Opens the directory, if it exists and is still on `device`.

@@ -74,7 +74,7 @@ fn move_recordings(source: &Path, target: &Path) -> Result<bool> {
         HiddenFiles::new(File::open(source)?, None),
         Default::default(),
     );
-    let is_complete = files.move_files(ProblemKind::Recording, target, u64::MAX, &progress)?;
+    let is_complete = files.move_files(ProblemKind::Recording, target, None, &progress)?;
     if is_complete {
         fs::remove_dir(source)?;
     }
