@@ -13,12 +13,14 @@ pub(crate) const CAPACITY: usize = 16_384;
 const OVERFLOW_CAPACITY: usize = 4096;
 
 /// An element of the queue. `output_time` and `enqueue_time` are one instant on two clocks.
+#[derive(Clone)]
 pub(crate) struct Message {
     pub output_time: LocalTime,
     pub enqueue_time: Instant,
     pub payload: Payload,
 }
 
+#[derive(Clone)]
 pub(crate) enum Payload {
     Frame {
         speaker_name: Arc<str>,
@@ -90,13 +92,21 @@ impl State {
     }
 }
 
+/// The messages that the writer has taken last, which may not be on the disk until it takes more.
+#[derive(Default)]
+pub(crate) struct Batch {
+    /// What precedes `messages`.
+    pub context: StreamContext,
+    pub messages: Vec<Message>,
+}
+
 /// No lock is ever held during a disk operation.
 #[derive(Default)]
 pub(crate) struct Queue {
     state: Mutex<State>,
     changes: Condvar,
-    /// As of the messages that have been taken. A thread that needs both locks takes this one last.
-    context: Mutex<StreamContext>,
+    /// A thread that needs both locks takes this one last.
+    last_batch: Mutex<Batch>,
 }
 
 impl Queue {
@@ -144,25 +154,26 @@ impl Queue {
         let result = (self.changes).wait_timeout_while(self.lock_state(), timeout, is_idle);
         let (mut state, _) = result.unwrap_or_else(PoisonError::into_inner);
         let (messages, is_closed) = (state.take_messages(), state.is_closed);
-        let mut context = self.lock_context();
+        let batch = &mut *self.lock_last_batch();
         drop(state);
-        for message in &messages {
-            context.handle_payload(&message.payload);
+        for message in std::mem::replace(&mut batch.messages, messages.clone()) {
+            batch.context.handle_payload(&message.payload);
         }
         (!messages.is_empty() || !is_closed).then_some(messages)
     }
 
-    /// Takes the waiting messages away from a writer that does not return.
-    pub(crate) fn take_backlog(&self) -> (StreamContext, Vec<Message>) {
+    /// Takes the waiting messages away from a writer that does not return, after those that it took last.
+    pub(crate) fn take_backlog(&self) -> Batch {
         let mut state = self.lock_state();
-        (
-            std::mem::take(&mut self.lock_context()),
-            state.take_messages(),
-        )
+        let mut batch = std::mem::take(&mut *self.lock_last_batch());
+        batch.messages.extend(state.take_messages());
+        batch
     }
 
-    fn lock_context(&self) -> MutexGuard<'_, StreamContext> {
-        self.context.lock().unwrap_or_else(PoisonError::into_inner)
+    fn lock_last_batch(&self) -> MutexGuard<'_, Batch> {
+        self.last_batch
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner)
     }
 }
 
@@ -171,6 +182,22 @@ mod tests {
     use lectern_types::{FrameIndex, Slot};
 
     use super::*;
+
+    #[test]
+    fn backlog_includes_what_the_writer_took_last() {
+        let queue = Queue::default();
+        for micros in 0..3 {
+            queue.take_messages(Duration::ZERO);
+            queue.push_message(Message {
+                output_time: LocalTime::from_micros(micros),
+                enqueue_time: Instant::now(),
+                payload: Payload::Views(Arc::default()),
+            });
+        }
+        let messages = queue.take_backlog().messages.into_iter();
+        let times = messages.map(|message| message.output_time.as_micros());
+        assert_eq!(Vec::from_iter(times), [1, 2]);
+    }
 
     #[test]
     fn full_queue_keeps_the_newest_screen_chain_and_views() {

@@ -143,12 +143,12 @@ impl Recorder {
         &self,
         find_directory: impl FnOnce() -> io::Result<PathBuf> + Send + 'static,
     ) -> io::Result<()> {
-        let (context, messages) = self.queue.take_backlog();
+        let backlog = self.queue.take_backlog();
         let ((sender, receiver), status) = (sync_channel::<()>(0), SharedStatus::default());
         let writer_status = status.clone();
         let write_backlog = move || {
             let _sender = sender;
-            Writer::new(find_directory()?, writer_status).process_backlog(context, messages);
+            Writer::new(find_directory()?, writer_status).process_backlog(backlog);
             Ok(())
         };
         let builder = std::thread::Builder::new().name("recorder".into());

@@ -1,4 +1,4 @@
-//! What a second writer needs in order to continue from the messages that the first has not taken.
+//! What a second writer needs in order to continue from the messages that the first has not stored.
 
 use std::sync::Arc;
 

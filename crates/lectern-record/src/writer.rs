@@ -9,11 +9,10 @@ use lectern_types::{FloorView, GrantId, LocalTime, StateView};
 
 use crate::directory::probe_directory;
 use crate::event::Change;
-use crate::queue::{Message, Payload, Queue};
+use crate::queue::{Batch, Message, Payload, Queue};
 use crate::recording::{MAX_FRAME_AGE, REPETITION_DELAY, Recording};
 use crate::seminar_end::{MAX_END_REPORT_DELAY, SeminarEnd, SeminarEndDetector};
 use crate::status::SharedStatus;
-use crate::stream_context::StreamContext;
 use crate::wall_clock::WallClock;
 
 /// The delay of a grant's first write, so that the header lists all of its sources.
@@ -94,8 +93,8 @@ impl Writer {
         self.end_files();
     }
 
-    /// Writes the `messages` that another writer has not taken, whose streams start with `context`.
-    pub(crate) fn process_backlog(mut self, context: StreamContext, messages: Vec<Message>) {
+    /// Writes the `messages` that another writer has not stored, whose streams start with `context`.
+    pub(crate) fn process_backlog(mut self, Batch { context, messages }: Batch) {
         let Some(&Message {
             output_time,
             enqueue_time,
