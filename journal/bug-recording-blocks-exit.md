@@ -9,6 +9,6 @@
 **Fix.** The exit waits while the writer makes progress, and fails with status 2 after 15 s without any. The first version gave up after 8 s with status 0. Another model showed that this lost a recording to a stall of 12 s, and fired on a slow disk that worked.
 
 That exit lost all that waited, which is 15 s or more. A second writer now takes the queue, with the newest views and reference chains, and writes it to the state directory. The next start moves those files.
-Up to 2 s that the first writer holds stay lost, as in a kill. A tester showed that a disk that completes one write between two stalls lost the whole first backlog, so the queue keeps the last batch too (`backlog_includes_what_the_writer_took_last`). If the state directory stalls too, no disk is left to take the frames, and the exit gives up after 3 s more.
+Up to 2 s that the first writer holds stay lost, as in a kill. A tester showed that a disk that completes one write between two stalls lost the whole first backlog, so the queue keeps the last batch too (`backlog_includes_what_the_writer_took_last`). The second writer also keeps the first one's dates, because after a step of the clock the export took its sound for a duplicate (`rescued_backlog_is_dated_by_the_clock_of_the_first_writer`). If the state directory stalls too, no disk is left to take the frames, and the exit gives up after 3 s more.
 
 **Test.** `stalled_disk_does_not_block_the_exit` and `frames_that_a_stalled_disk_refused_at_the_exit_reach_it_at_the_next_start`.

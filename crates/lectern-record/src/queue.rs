@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use lectern_types::{FloorView, GrantId, LocalTime, MediaKind, OutputFrame, StateView};
 
 use crate::stream_context::StreamContext;
+use crate::wall_clock::WallClock;
 
 /// About 30 s of four full senders, or 50 MB.
 pub(crate) const CAPACITY: usize = 16_384;
@@ -160,6 +161,11 @@ impl Queue {
             batch.context.handle_payload(&message.payload);
         }
         (!messages.is_empty() || !is_closed).then_some(messages)
+    }
+
+    /// Has [`Self::take_backlog`] return `wall_clock` in its context.
+    pub(crate) fn set_wall_clock(&self, wall_clock: WallClock) {
+        self.lock_last_batch().context.wall_clock = wall_clock;
     }
 
     /// Takes the waiting messages away from a writer that does not return, after those that it took last.

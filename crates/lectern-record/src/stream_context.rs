@@ -5,6 +5,7 @@ use std::sync::Arc;
 use lectern_types::{FloorView, MediaKind, OutputFrame, SlotState, StateView};
 
 use crate::queue::Payload;
+use crate::wall_clock::WallClock;
 
 /// It exceeds the reference chains of four screens and four cameras.
 const MAX_FRAME_COUNT: usize = 8192;
@@ -15,6 +16,8 @@ pub(crate) struct StreamContext {
     pub views: Option<Arc<(FloorView, StateView)>>,
     /// The pictures, with their speakers' names.
     pub frames: Vec<(Arc<str>, OutputFrame)>,
+    /// The first writer's dates, which a step of the system clock has not changed.
+    pub wall_clock: WallClock,
 }
 
 impl StreamContext {

@@ -13,6 +13,7 @@ const MIN_BREAK: Duration = Duration::from_secs(5);
 const SAMPLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// One mapping for all turns of a seminar, which stay in sync if the system clock is set.
+#[derive(Clone)]
 pub(crate) struct WallClock {
     /// One instant on both clocks.
     sample: (LocalTime, SystemTime),

@@ -79,6 +79,7 @@ impl Writer {
             for message in messages {
                 self.handle_message(message);
             }
+            queue.set_wall_clock(self.wall_clock.clone());
             self.advance_time(self.estimate_time());
             for index in 0..self.recordings.len() {
                 if self.recordings[index].write_time <= Instant::now() {
@@ -103,6 +104,7 @@ impl Writer {
         else {
             return;
         };
+        self.wall_clock = context.wall_clock;
         if let Some(views) = &context.views {
             self.end_detector = SeminarEndDetector::from_state(&views.1);
         }
@@ -408,6 +410,17 @@ mod tests {
         }
     }
 
+    fn build_message(frame: OutputFrame) -> Message {
+        Message {
+            output_time: frame.capture_time,
+            enqueue_time: Instant::now(),
+            payload: Payload::Frame {
+                speaker_name: "Namur".into(),
+                frame,
+            },
+        }
+    }
+
     /// Queues a whole turn, as during a stall, and then writes it. Returns the summaries in `directory`.
     fn record_turn(directory: &Path, frame_count: u32) -> Vec<FileSummary> {
         let (queue, speaker_name) = (Queue::default(), Arc::<str>::from("Namur"));
@@ -481,14 +494,7 @@ mod tests {
         let (directory, status) = (root.path().join("recordings"), SharedStatus::default());
         let mut writer = Writer::new(directory.clone(), status.clone());
         for frame in (0..1000).map(build_frame) {
-            writer.handle_message(Message {
-                output_time: frame.capture_time,
-                enqueue_time: Instant::now(),
-                payload: Payload::Frame {
-                    speaker_name: "Namur".into(),
-                    frame,
-                },
-            });
+            writer.handle_message(build_message(frame));
         }
         std::fs::write(&directory, "not a directory").unwrap();
         writer.write_recording(0, Duration::ZERO);
@@ -505,5 +511,30 @@ mod tests {
             .path();
         let contents = crate::read_contents(std::fs::File::open(path).unwrap()).unwrap();
         assert_eq!(contents.frames[MediaKind::Audio as usize].len(), 1000);
+    }
+
+    #[test]
+    fn rescued_backlog_is_dated_by_the_clock_of_the_first_writer() {
+        let [directory, rescue_directory] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let create_writer =
+            |directory: &Path| Writer::new(directory.into(), SharedStatus::default());
+        let (queue, mut writer) = (Queue::default(), create_writer(directory.path()));
+        // The system clock has stepped forward by an hour since this sample.
+        let step = Duration::from_secs(3600);
+        writer.update_wall_clock(LocalTime::default(), step, None);
+        queue.push_message(build_message(build_frame(0)));
+        queue.close_queue();
+        writer.process_queue(&queue);
+        queue.push_message(build_message(build_frame(1)));
+        create_writer(rescue_directory.path()).process_backlog(queue.take_backlog());
+        let path = rescue_directory
+            .path()
+            .read_dir()
+            .unwrap()
+            .next()
+            .unwrap()
+            .unwrap()
+            .path();
+        assert!(read_summary(&path).unwrap().start_time + step / 2 < SystemTime::now());
     }
 }

@@ -214,9 +214,9 @@ fn copy_to_temporary_file(
         // One synchronization of a whole file would look like a stall, and delay the recorder's.
         file.sync_data()?;
     }
-    // A file system without modes, such as FAT, refuses this.
+    // A file system may have no modes, as FAT, or refuse to set a time.
     _ = file.set_permissions(metadata.permissions());
-    file.set_modified(metadata.modified()?)?;
+    _ = file.set_modified(metadata.modified()?);
     file.sync_all()?;
     Ok(copy)
 }
