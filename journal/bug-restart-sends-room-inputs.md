@@ -6,6 +6,6 @@
 
 **Cause.** The hall's page saved every requested medium, and repeated those of the laptop as the station's inputs.
 
-**Fix.** A page does not save the media that another browser captures.
+**Fix.** A page leaves the media that another browser captured out of the repeated request. The first version dropped them from the saved request, and a model that tested it found that this was stored as the user's mute.
 
 **Test.** "are not replaced by the room's microphone when the hall repeats the request after a restart" in `tests/browser/two-browsers.test.js`.

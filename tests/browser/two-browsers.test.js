@@ -86,6 +86,7 @@ describe("the captures of a laptop", () => {
     await campus.station.start();
     await campus.waitForState(({ own }) => own.screen?.page === 1);
     assert.deepEqual((await campus.getOwnStatus()).requested_media, ["screen"]);
+    assert.notEqual(await hall.evaluate(() => localStorage.getItem("source.audio")), "off");
   });
 
   it("are not replaced by the room's microphone while their connection is dead and looks open", async () => {

@@ -108,7 +108,10 @@ export class FloorRequest {
     const saved = this.#saved;
     if (!saved) return;
     // The tab that captured the microphone may be gone.
-    const captured = [...saved.captured, ...saved.media.filter((kind) => kind === "audio")];
+    const captured = [
+      ...saved.captured,
+      ...saved.media.filter((kind) => kind === "audio" && !saved.foreign.includes(kind)),
+    ];
     const isPresenter = saved.isPresenter && !saved.isSeminarEnded;
     await this.#repeatRequest({ ...saved, captured, isPresenter, time: Date.now() });
   }
@@ -200,6 +203,8 @@ export class FloorRequest {
       if (kind !== "screen" && !isRunning && getSelection(kind) !== "off") sources.enable(kind);
     }
     if (saved.deck && !sources.isSharing && getSelection("screen") !== "off") sources.selectDeck(saved.deck);
+    const isForeign = (/** @type {MediaKind} */ kind) =>
+      saved.foreign.includes(kind) && !sources.capturedKinds.includes(kind);
     const isDeckReady = () => !saved.deck || isSameDeck(saved.deck, session.state.deck);
     try {
       await session.waitUntil(() => isDeckReady() && sources.areCapturesOpen, SOURCE_TIMEOUT_MS);
@@ -209,7 +214,12 @@ export class FloorRequest {
       await navigator.locks.request("floor.request", async () => {
         // Without its deck, the station would send its screen input.
         const isReady = (/** @type {MediaKind} */ kind) => kind !== "screen" || !isDeckLate || sources.isSharing;
-        const listMedia = () => sources.listReadyMedia().filter(isReady);
+        const listMedia = () => sources.listReadyMedia().filter((kind) => isReady(kind) && !isForeign(kind));
+        // A restarted station lets any capture resume, even one that this tab's input or deck had replaced.
+        const { requested_media: requestedMedia, captured_media: capturedMedia } = session.state.own;
+        const mayBeCaptured = (/** @type {MediaKind} */ kind) =>
+          !sources.capturedKinds.includes(kind) && (capturedMedia.includes(kind) || !requestedMedia?.includes(kind));
+        if (!isCancelled()) await Promise.all(listMedia().filter(mayBeCaptured).map(endOtherCapture));
         const mute = { mute_screen_sound: saved.isScreenSoundMuted };
         if (isCancelled() || (await sources.sendChange({ add: listMedia(), ...mute })) || isCancelled()) return;
         await sources.sendSources("POST", { media: listMedia(), ...mute });
@@ -217,7 +227,7 @@ export class FloorRequest {
       if (saved.isPresenter && !isCancelled()) await sendCommand("POST", "presenter");
       if (isDeckLate && (await session.waitUntil(isDeckReady, DECK_TIMEOUT_MS))) {
         await this.#restorePage(saved);
-        if (!isCancelled() && sources.listReadyMedia().includes("screen"))
+        if (!isCancelled() && !isForeign("screen") && sources.listReadyMedia().includes("screen"))
           await sources.sendChange({ add: ["screen"] });
       } else if (isDeckLate) {
         sources.isDeckChosen = false;

@@ -19,7 +19,8 @@ const AUTOMATIC_REPEAT_LIMIT_MS = 60_000;
  * @property {string} processId The station's process that had the request.
  * @property {number} time When the station last reported it, on the wall clock. It is 0 once the station has ended it.
  * @property {string | null} grant
- * @property {MediaKind[]} media Without those that another browser captured, in whose place the station would send its input.
+ * @property {MediaKind[]} media
+ * @property {MediaKind[]} foreign The sources that another browser captured, in whose place the station would send its input.
  * @property {MediaKind[]} captured The sources that this tab supplied.
  * @property {boolean} isClip
  * @property {boolean} isPresenter
@@ -41,9 +42,8 @@ export function describeRequest({ state, updateWallTime }, sources) {
     processId: state.process_id,
     time: updateWallTime,
     grant: own.grant,
-    media: (own.requested_media ?? []).filter(
-      (kind) => !own.captured_media.includes(kind) || getSelection(kind) === "browser",
-    ),
+    media: own.requested_media ?? [],
+    foreign: own.captured_media.filter((kind) => getSelection(kind) !== "browser"),
     captured: sources.capturedKinds.filter((kind) => kind !== "screen" || sources.isSharing),
     isClip: sources.screenMode === "clip",
     isPresenter: own.presenter !== "idle",
@@ -71,7 +71,7 @@ export async function discardCopiedRequest() {
 export function loadRequest() {
   const request = JSON.parse(sessionStorage.getItem(REQUEST_KEY) ?? "null");
   // A page of an earlier version stored fewer fields.
-  return request && { media: [], time: 0, ...request };
+  return request && { media: [], foreign: [], time: 0, ...request };
 }
 
 /** @param {SavedRequest | null} request */

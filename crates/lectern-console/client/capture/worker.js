@@ -51,7 +51,7 @@ function getEncoder() {
 function openSocket(kind, isRaw) {
   const previousSocket = socket;
   /** @type {UploadSocket} */
-  const newSocket = new UploadSocket(`${kind}?is_raw=${isRaw}`, {
+  const newSocket = new UploadSocket(`${kind}?is_raw=${isRaw}&has_heartbeats=${kind === "screen"}`, {
     onOpen: () => {
       // Closing it earlier would withdraw the source.
       previousSocket?.close();

@@ -43,6 +43,9 @@ pub(super) struct CaptureQuery {
     /// Whether the client connects again by itself, and not because its user chose the source.
     #[serde(default)]
     is_resumed: bool,
+    /// Whether the client sends a heartbeat at once, so that its delay shows before its first picture arrives.
+    #[serde(default)]
+    has_heartbeats: bool,
 }
 
 pub(super) async fn upgrade_connection(
@@ -58,6 +61,7 @@ pub(super) async fn upgrade_connection(
     let mut capture = Capture {
         input,
         is_resumed: query.is_resumed,
+        has_heartbeats: query.has_heartbeats,
         station,
         is_raw: kind == MediaKind::Screen || kind == MediaKind::Video && query.is_raw,
     };
@@ -96,6 +100,7 @@ struct Capture {
     station: StationHandle,
     is_raw: bool,
     is_resumed: bool,
+    has_heartbeats: bool,
     input: CaptureInput,
 }
 
@@ -114,7 +119,10 @@ impl Capture {
         }
         let mut close_code = None;
         let mut unanswered_ping_count = 0;
-        let (mut delay, mut is_stalled) = (CaptureDelay::starting_at(Instant::now()), false);
+        let (mut delay, mut is_stalled) = (
+            CaptureDelay::starting_at(Instant::now(), self.has_heartbeats),
+            false,
+        );
         while unanswered_ping_count <= MAX_UNANSWERED_PING_COUNT {
             let message = tokio::select! {
                 biased;

@@ -9,6 +9,8 @@ use std::time::{Duration, Instant};
 const MAX_DELAY: Duration = Duration::from_secs(1);
 
 pub(super) struct CaptureDelay {
+    /// Whether the client has announced heartbeats, and whether one has arrived.
+    expects_heartbeat: bool,
     has_heartbeat: bool,
     /// When the newest heartbeat or picture arrived.
     activity_time: Instant,
@@ -21,8 +23,9 @@ impl CaptureDelay {
     /// The payload of the ping that measures the delay.
     pub const PROBE: &[u8] = b"delay";
 
-    pub fn starting_at(now: Instant) -> Self {
+    pub fn starting_at(now: Instant, expects_heartbeat: bool) -> Self {
         Self {
+            expects_heartbeat,
             has_heartbeat: false,
             activity_time: now,
             probe_time: Some(now),
@@ -55,6 +58,7 @@ impl CaptureDelay {
     pub fn is_stalled(&self, now: Instant) -> bool {
         let waiting_time = self.probe_time.map_or(Duration::ZERO, |time| now - time);
         let delay = self.round_trip_time.max(waiting_time);
-        self.has_heartbeat && delay.max(now - self.activity_time) >= MAX_DELAY
+        (self.expects_heartbeat || self.has_heartbeat)
+            && delay.max(now - self.activity_time) >= MAX_DELAY
     }
 }
