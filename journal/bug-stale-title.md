@@ -19,4 +19,5 @@ A model that wrote none of the code found this on real stations of 0.4.0.
 | The title of an ended seminar replaced that of the next. | Replaced titles and the revision outlast a seminar. A cleared title counts as replaced once another follows. | `title_of_an_ended_seminar_does_not_replace_that_of_the_next` |
 | A campus that joined after a change gave its title up for the older one. | A lower revision is refused. | `late_joiner_returns_a_title_with_a_higher_revision` |
 | That fix let an older title win at a presenter that had taken the newest from an offer or a checkpoint, at revision 0. | Offers and checkpoints carry the revision. | `scenarios/series/two-offered-titles.toml` |
+| It also let the predecessor of a title win if that title's presenter had never known it. | A station that has a title never lowers its revision. A first version counted each change twice, because the summary with the new revision precedes the text. | `scenarios/series/title-of-a-presenter-that-knew-none.toml` |
 | After a resumption, the lecturer's description was never the title again. | An old disk's description is set aside only if it differs, and only for that role. | `resumed_presenter_s_description_is_the_title_of_its_next_turn` |

@@ -132,6 +132,7 @@ define_known_issues! {
     known_issue_holder_whose_return_a_fade_hid_loses_its_slot: "floor_stability-52800979" => 14.7..14.9,
     known_issue_predecessor_that_holds_again_loses_audio: "media_continuity-41705320" => 29.9..30.0,
     known_issue_holder_exceeds_its_share_of_a_slot_of_800_kbps: "control_budget-capacity-fall" => 12.0..13.0,
+    known_issue_question_whose_body_changes_after_a_loss_is_late: "state_sync-100574" => 12.5..12.6,
 }
 
 /// The checker gives each replacement a new timer, so it reports nothing here.

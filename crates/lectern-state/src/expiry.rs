@@ -75,6 +75,11 @@ impl ExpiryTimers {
         }
     }
 
+    /// Returns when the 15 minutes run out.
+    pub(crate) fn get_timeout_time(&self) -> Option<LocalTime> {
+        self.timeout_time
+    }
+
     pub(crate) fn poll_timeout(&self) -> Option<LocalTime> {
         self.end_time.into_iter().chain(self.timeout_time).min()
     }

@@ -83,7 +83,10 @@ impl Title {
         };
         let directives = &announcement.summary.directives;
         if title == self.text {
-            self.revision = self.revision.max(directives.title_revision);
+            // With the flag, the revision may be that of a title that has yet to arrive.
+            if !directives.is_title_new {
+                self.revision = self.revision.max(directives.title_revision);
+            }
             return;
         }
         let checksum = TitleOffer::compute_checksum(&title);
@@ -92,8 +95,10 @@ impl Title {
                 || directives.title_revision == self.revision
                     && self.replaced_checksums.contains(&checksum));
         if directives.is_title_new || self.text.is_empty() || !title.is_empty() && !is_replaced {
+            // The presenter may not know the replaced title, which other stations still have.
+            let had_title = !self.text.is_empty();
             self.replace_text(title);
-            self.revision = directives.title_revision;
+            self.revision = (self.revision * u16::from(had_title)).max(directives.title_revision);
         } else {
             self.stale_checksum = Some(checksum);
         }

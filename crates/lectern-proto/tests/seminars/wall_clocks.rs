@@ -187,3 +187,17 @@ fn end_under_a_slow_clock_reaches_a_campus_that_missed_its_presenter() {
     network.advance_s(5);
     network.assert_shown(&[], &[], None);
 }
+
+/// The campus receives the same as after a long downtime with a clock that is behind, where it must hide them.
+#[test]
+#[should_panic(expected = "the campus hides its entries")]
+fn known_issue_rebooted_campus_hides_its_seminar_from_a_presenter_whose_clock_is_ahead() {
+    let mut network = stop_seminar(0);
+    reboot_station(&mut network, CAMPUS, 0);
+    reboot_station(&mut network, SUCCESSOR, HOUR_S);
+    network.take_role(SUCCESSOR);
+    network.ask_question(CAMPUS, "New?");
+    network.advance_s(10);
+    let question_count = network.hosts[SUCCESSOR].view.questions.len();
+    assert_eq!(question_count, 2, "the campus hides its entries");
+}

@@ -88,10 +88,14 @@ impl SoftState {
         self.expiry_timers
             .set_channel_idle(now, self.is_channel_idle());
         if let Some(expiry) = self.expiry_timers.poll_expiry(now) {
-            // Timers from a disk can run out early, until the wall clock is corrected.
-            (self.unexpired_write_time_s).take_if(|_| self.first_presenter_time.is_none());
-            self.seminar.handle_expiry(expiry);
+            self.apply_expiry(expiry);
         }
+    }
+
+    fn apply_expiry(&mut self, expiry: Expiry) {
+        // Timers from a disk can run out early, until the wall clock is corrected.
+        (self.unexpired_write_time_s).take_if(|_| self.first_presenter_time.is_none());
+        self.seminar.handle_expiry(expiry);
     }
 
     /// Passes the presenter of a new floor view to the timers.
@@ -115,6 +119,12 @@ impl SoftState {
         {
             (*timers, self.collectors) = Default::default();
             self.seminar.handle_expiry(Expiry::PresenterTimedOut);
+        }
+        // A paused station reads its socket before its timers, which may be from its disk.
+        if (self.expiry_timers.get_timeout_time()).is_some_and(|time| time <= now)
+            && let Some(expiry) = self.expiry_timers.poll_expiry(now)
+        {
+            self.apply_expiry(expiry);
         }
         if let Some(grant) = self.get_presenter_grant() {
             if self.expiry_timers.last_presenter != Some(grant) {

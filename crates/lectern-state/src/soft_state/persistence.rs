@@ -67,7 +67,7 @@ impl SoftState {
         // The timers would have stopped at the first presenter, had the state been read in time.
         let stop_time = self.first_presenter_time.unwrap_or(now);
         let unverified_deadline_s =
-            (write_time_s.zip(timers.poll_timeout())).map(|(time_s, deadline)| {
+            (write_time_s.zip(timers.get_timeout_time())).map(|(time_s, deadline)| {
                 time_s.saturating_add((deadline - store_time).as_secs() as u32)
             });
         let expiry = timers.poll_expiry(stop_time);

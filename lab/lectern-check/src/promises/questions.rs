@@ -9,7 +9,7 @@ use crate::findings::{Check, Findings, describe_outages, format_time};
 use crate::playback::Playback;
 use crate::terms::{CONVERGENCE_LIMIT, find_transfer_exemptions, get_cold_extension};
 use crate::time_set::{ALL_TIME, FOREVER, Span, TimeSet};
-use crate::truth::{Process, ProcessIndex, Role, RoleGrant, Sender, Truth};
+use crate::truth::{Process, ProcessIndex, Role, RoleGrant, Sender, Truth, Value};
 
 /// A question that a user asked.
 #[derive(Debug)]
@@ -100,7 +100,10 @@ fn find_dismissal_time(truth: &Truth, asker: &Sender, id: QuestionId) -> Micros 
         .select_times(&(end_time - 1..FOREVER), |list| {
             list.iter().any(|own| own.0 == id)
         });
-    let closing_time = open_times.iter().next().map_or(FOREVER, |span| span.end);
+    let closing_time = open_times
+        .iter()
+        .next_back()
+        .map_or(FOREVER, |span| span.end);
     find_command_time(truth, CommandSummary::DismissQuestion(id)).min(closing_time)
 }
 
@@ -374,13 +377,17 @@ fn check_submission(
     });
 }
 
-/// Returns the instants, after the end of its seminar, at which the process `index` hides its `question`.
+/// Returns the instants, after the end of its seminar or a timeout in an outage, at which the process `index` hides its `question`.
 fn find_expired_times(truth: &Truth, index: ProcessIndex, question: &AskedQuestion) -> TimeSet {
     let end_time = truth.entries.find_end_time(question.ask_time);
     let own_questions = &truth.senders[index].open_own_questions;
-    own_questions.select_times(&(end_time..FOREVER), |list| {
+    let closed_times = own_questions.select_times(&(question.ask_time..FOREVER), |list| {
         list.iter().all(|own| Some(own.0) != question.id)
-    })
+    });
+    let is_closed = closed_times.get_duration() > 0;
+    let hiding_times = (question.id.filter(|_| is_closed))
+        .map(|id| truth.find_hiding_times(index, Value::Question(id), question.ask_time));
+    &closed_times & &(&hiding_times.unwrap_or_default() | &(end_time..FOREVER).into())
 }
 
 /// Returns the time that the asker's questions, and a speaker's largest description, add during `window`.

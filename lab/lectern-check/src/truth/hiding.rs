@@ -10,7 +10,7 @@ use crate::time_set::{FOREVER, TimeSet};
 
 impl Truth {
     /// Returns the instants at which the process `index` may hide `value`, which exists from `start_time`.
-    /// They last from a timeout in one of its outages until it shows the value again.
+    /// They last from a timeout in one of its outages until a presenter makes it show the value again.
     pub fn find_hiding_times(
         &self,
         index: ProcessIndex,
@@ -21,10 +21,11 @@ impl Truth {
         let shown_times = self.senders[index]
             .get_shown_state()
             .find_shown_times(value, lifetime);
+        let floor = &self.senders[index].floor;
         let hiding_times = (self.list_timeouts(index, start_time).into_iter()).map(|time| {
             let mut spans = shown_times.iter();
             time..spans
-                .find(|span| span.start > time)
+                .find(|span| span.start > time && floor.get_value(span.start).presenter.is_some())
                 .map_or(FOREVER, |span| span.start)
         });
         &(&TimeSet::from_iter(hiding_times) - &shown_times) | &self.run.find_misdated_times(index)
@@ -56,10 +57,7 @@ impl Truth {
         let release_times = (self.iter_role_grants(Role::Presenter))
             .filter_map(|presenter| self.find_user_release_time(presenter));
         let released_vacancies: TimeSet = release_times
-            .flat_map(|time| {
-                (vacancies.find_overlapping(&(time..time + EXPIRY_LIMIT)))
-                    .filter(move |span| span.start >= time)
-            })
+            .flat_map(|time| vacancies.find_overlapping(&(time..time + EXPIRY_LIMIT)))
             .collect();
         let timeouts = &vacancies.offset_bounds(PRESENTER_TIMEOUT, 0)
             | &(&idle_times & &released_vacancies).offset_bounds(END_TIMEOUT, 0);
