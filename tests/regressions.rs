@@ -77,6 +77,16 @@ fn reserver_in_a_fade_wins_the_last_slot_of_a_cold_start() {
 }
 
 #[test]
+fn claimant_ignores_a_relayed_silent_reserver_that_it_heard_withdraw() {
+    assert_passes("floor_progress-withdrawal-in-relay-fade");
+}
+
+#[test]
+fn reservation_below_a_higher_bid_displaces_a_confirmed_reserver() {
+    assert_passes("floor_progress-reservation-below-bid");
+}
+
+#[test]
 fn slot_of_an_expired_grant_may_be_shown_as_free_until_its_packet_arrives() {
     assert_passes("agreement-7405231");
 }

@@ -47,10 +47,13 @@ pub struct Reservers {
     /// The first stations that claimed any slot and have won none, each with its latest attempt.
     requesters: Vec<Claimant>,
     last_claim_time: Option<LocalTime>,
-    /// The recent claimants, this station included, that outranked all before them.
+    /// The recent claimants, this station included, that outranked all before them, or all that reserved.
     leaders: Vec<Claimant>,
     /// The other stations that sent reservations, and are not known to have withdrawn.
     reservers: Vec<Claimant>,
+    /// The attempts whose last claim showed that they were withdrawing for a higher one.
+    #[serde(skip)]
+    displaced: Vec<Claimant>,
 }
 
 impl Reservers {
@@ -73,13 +76,19 @@ impl Reservers {
             win_deadline: (!claim.is_ineligible).then(|| arrival.time + echo_timeout),
             ..Claimant::new(arrival.time, nonce, claim.rank)
         };
-        if self.leaders.iter().all(|leader| leader.rank <= claim.rank) {
+        // A confirmed attempt ignores a higher bid, and withdraws for any higher reservation.
+        let is_leader = self.leaders.iter().all(|leader| {
+            leader.rank <= claim.rank || (is_reservation && leader.first_reservation_time.is_none())
+        });
+        if is_leader {
             add_claimant(&mut self.leaders, claimant);
         }
         // The sender had not won when the higher claim was about to reach it, so it withdraws.
         let displacement_time = self.find_displacement_time(nonce, claim.rank);
+        self.displaced.retain(|other| other.nonce != nonce);
         if displacement_time.is_some_and(|time| arrival.time - time + SHORT_GAP >= delay) {
             self.handle_withdrawal(nonce);
+            add_claimant(&mut self.displaced, claimant);
         } else if is_reservation && !is_own {
             add_claimant(&mut self.reservers, claimant);
         }
@@ -151,12 +160,9 @@ impl Reservers {
         takeover_time: Option<LocalTime>,
         silence_time: LocalTime,
     ) -> Option<LocalTime> {
-        let reservers = self.reservers.iter();
-        let last_time = reservers
-            .filter(|reserver| reserver.last_time - reserver.first_time >= MIN_WINNING_RESERVATION)
-            .filter(|reserver| Some(reserver.last_time) < reserver.win_deadline)
+        let last_time = self
+            .iter_silent_reservers(takeover_time, silence_time)
             .map(|reserver| reserver.last_time)
-            .filter(|&time| Some(time) >= takeover_time && time <= silence_time)
             .max()?;
         let first_claim_time = self
             .requesters
@@ -164,6 +170,35 @@ impl Reservers {
             .map(|requester| requester.first_time)
             .min()?;
         Some((last_time + LONG_WAIT).min(first_claim_time + CONTENTION_LIMIT))
+    }
+
+    /// Returns the nonce of the reserver that fell silent in that time, unless there are several.
+    pub fn find_only_silent_nonce(
+        &self,
+        takeover_time: Option<LocalTime>,
+        silence_time: LocalTime,
+    ) -> Option<u64> {
+        let mut reservers = self.iter_silent_reservers(takeover_time, silence_time);
+        let nonce = reservers.next()?.nonce;
+        reservers.next().is_none().then_some(nonce)
+    }
+
+    /// Returns whether this station heard the attempt with `nonce` withdraw for a higher one.
+    pub fn is_displaced(&self, nonce: u64) -> bool {
+        self.displaced.iter().any(|other| other.nonce == nonce)
+    }
+
+    fn iter_silent_reservers(
+        &self,
+        takeover_time: Option<LocalTime>,
+        silence_time: LocalTime,
+    ) -> impl Iterator<Item = &Claimant> {
+        (self.reservers.iter())
+            .filter(|reserver| reserver.last_time - reserver.first_time >= MIN_WINNING_RESERVATION)
+            .filter(|reserver| Some(reserver.last_time) < reserver.win_deadline)
+            .filter(move |reserver| {
+                Some(reserver.last_time) >= takeover_time && reserver.last_time <= silence_time
+            })
     }
 }
 

@@ -242,6 +242,7 @@ fn build_valid_bodies() -> [(PacketKind, Vec<u8>); 4] {
         is_certain: true,
         has_possible_winner: false,
         has_silent_reserver: false,
+        reserver_nonce: None,
         released_nonce: Some(2),
         grant: Some(grant),
     };

@@ -14,6 +14,7 @@ const POSSIBLE_WINNER_FLAG: u8 = 1 << 1;
 const SILENT_RESERVER_FLAG: u8 = 1 << 2;
 const RELEASED_NONCE_FIELD: u8 = 1;
 const GRANT_FIELD: u8 = 2;
+const RESERVER_NONCE_FIELD: u8 = 3;
 
 /// Another station's grant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,6 +40,8 @@ pub struct TableEntry<'a> {
     pub has_possible_winner: bool,
     /// Whether the sender, as a claimant, would still wait for a reserver that fell silent.
     pub has_silent_reserver: bool,
+    /// The nonce of that reserver, unless there are several.
+    pub reserver_nonce: Option<u64>,
     /// The nonce of a recently released grant.
     pub released_nonce: Option<u64>,
     /// The current grant.
@@ -57,6 +60,7 @@ impl<'a> TableEntry<'a> {
             is_certain: flags & CERTAIN_FLAG != 0,
             has_possible_winner: flags & POSSIBLE_WINNER_FLAG != 0,
             has_silent_reserver: flags & SILENT_RESERVER_FLAG != 0,
+            reserver_nonce: None,
             released_nonce: None,
             grant: None,
         };
@@ -64,6 +68,7 @@ impl<'a> TableEntry<'a> {
             match field_type {
                 RELEASED_NONCE_FIELD => entry.released_nonce = Some(value.read_u64()?),
                 GRANT_FIELD => entry.grant = Some(RelayedGrant::read(&mut value)?),
+                RESERVER_NONCE_FIELD => entry.reserver_nonce = Some(value.read_u64()?),
                 _ => {}
             }
         }
@@ -83,6 +88,9 @@ impl<'a> TableEntry<'a> {
         }
         if let Some(grant) = &self.grant {
             write_field(body, GRANT_FIELD, |value| grant.write(value));
+        }
+        if let Some(nonce) = self.reserver_nonce {
+            write_field(body, RESERVER_NONCE_FIELD, |value| value.put_u64(nonce));
         }
     }
 }

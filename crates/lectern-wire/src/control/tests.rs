@@ -25,6 +25,7 @@ fn build_full_announcement(name: &str) -> Control<'_> {
         is_certain: true,
         has_possible_winner: true,
         has_silent_reserver: false,
+        reserver_nonce: None,
         released_nonce: Some(99),
         grant: Some(RelayedGrant {
             nonce: 10 + Slot::index(slot) as u64,
@@ -105,7 +106,13 @@ fn short_grant_bodies_match_their_test_vectors_and_reject_truncation() {
 #[test]
 fn largest_announcement_round_trips_and_fits_the_bus_log() {
     let name = "é".repeat(MAX_NAME_BYTES / 2);
-    let control = build_full_announcement(&name);
+    let mut control = build_full_announcement(&name);
+    if let Control::Announcement(announcement) = &mut control {
+        announcement.request_age = Some(Duration::from_millis(300));
+        for entry in &mut announcement.table {
+            entry.reserver_nonce = Some(98);
+        }
+    }
     let body = control.to_bytes();
     assert_eq!(Control::parse(&body), Ok(control));
     assert!(HEADER_BYTES + body.len() + TAG_BYTES <= 640);

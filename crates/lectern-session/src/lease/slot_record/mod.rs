@@ -99,12 +99,13 @@ impl SlotRecord {
     }
 
     fn get_reserver_wait_end_time(&self, silence_time: LocalTime) -> Option<LocalTime> {
-        let takeover_time = self
-            .grant
-            .as_ref()
-            .map(|grant| grant.last_packet_time + SILENCE_LIMIT);
         self.reservers
-            .get_wait_end_time(takeover_time, silence_time)
+            .get_wait_end_time(self.get_silence_deadline(), silence_time)
+    }
+
+    /// Returns when the recorded grant has been silent for [`SILENCE_LIMIT`].
+    fn get_silence_deadline(&self) -> Option<LocalTime> {
+        Some(self.grant.as_ref()?.last_packet_time + SILENCE_LIMIT)
     }
 
     /// Returns whether other stations may be following another grant than the recorded one.

@@ -21,7 +21,9 @@ impl SlotRecord {
         if entry.has_possible_winner {
             self.relayed_win_time = cause_time;
         }
-        if entry.has_silent_reserver && arrival.is_within(LONG_WAIT, cause_time) {
+        let has_withdrawn =
+            (entry.reserver_nonce).is_some_and(|nonce| self.reservers.is_displaced(nonce));
+        if entry.has_silent_reserver && !has_withdrawn && arrival.is_within(LONG_WAIT, cause_time) {
             self.relayed_reserver_time = Some(arrival.time);
         }
         if entry.is_certain {
@@ -66,6 +68,9 @@ impl SlotRecord {
         let released_nonce = self.released_nonces.front().copied();
         let has_silent_reserver =
             is_receiving && now.is_before(self.get_reserver_wait_end_time(now.time - FADE_GAP));
+        let reserver_nonce = (self.reservers)
+            .find_only_silent_nonce(self.get_silence_deadline(), now.time - FADE_GAP)
+            .filter(|_| has_silent_reserver);
         let is_certain = is_receiving && !is_lossy && self.is_certain(now) && !has_relayed_winner;
         // If a gap hid later packets, the age would make a new station time the grant out early.
         // A rival must learn of the grant all the same, and its packets keep the slot uncertain.
@@ -77,6 +82,7 @@ impl SlotRecord {
             slot,
             is_certain,
             has_silent_reserver,
+            reserver_nonce,
             has_possible_winner,
             released_nonce: released_nonce
                 .filter(|_| now.is_within(GRANT_TIMEOUT, self.last_release_time)),
