@@ -16,6 +16,8 @@ pub const DEFAULT_CHANNEL_DELAY: Duration = Duration::from_millis(350);
 pub const MAX_CHANNEL_DELAY: Duration = Duration::from_secs(2);
 /// The interval between a holder's announcements.
 pub const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(20);
+/// The interval of the longest name, with its dither.
+pub const MAX_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(37);
 /// The largest random addition to the interval of a periodic packet.
 pub const MAX_DITHER: Duration = Duration::from_millis(4);
 

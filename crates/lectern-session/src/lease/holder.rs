@@ -20,6 +20,13 @@ const BASE_ANNOUNCEMENT_BYTES: u32 = 84;
 /// The size of an announcement that is sent once per [`ANNOUNCEMENT_INTERVAL`].
 const NOMINAL_ANNOUNCEMENT_BYTES: u32 = 92;
 
+const _: () = assert!(
+    ANNOUNCEMENT_INTERVAL.as_micros() * (BASE_ANNOUNCEMENT_BYTES as u128 + MAX_NAME_BYTES as u128)
+        / NOMINAL_ANNOUNCEMENT_BYTES as u128
+        + MAX_DITHER.as_micros()
+        <= MAX_ANNOUNCEMENT_INTERVAL.as_micros()
+);
+
 /// The state of a station from winning a slot until releasing or losing it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct HolderState {

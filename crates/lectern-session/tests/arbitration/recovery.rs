@@ -420,7 +420,13 @@ fn reserver_whose_fade_hid_its_winning_echo_wins_with_the_next_certain_table() {
 
 #[test]
 fn gap_of_under_a_channel_delay_after_ineligible_reservations_hides_no_win() {
-    for mut network in build_networks(5, 0) {
+    // There is no random loss, which would lengthen the gap.
+    for mut network in (0..32).map(|seed| Network::new(5, seed)) {
+        // The echo of a probe gives station 4 the channel delay.
+        network.request_floors(4..5);
+        network.run_for(320);
+        network.run_command(4, Floor::release_floor);
+        network.run_for(6000);
         network.request_floors(0..4);
         network.run_for(3500);
         network.request_floors(4..5);

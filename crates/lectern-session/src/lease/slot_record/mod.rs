@@ -240,8 +240,8 @@ impl SlotRecord {
                     grant.last_announcement_time.max(earliest_missed_time);
             }
             // The added interval allows for one more lost announcement at the end of the request.
-            grant.request_start_time =
-                (announcement.request_age).map(|age| arrival.time - age - ANNOUNCEMENT_INTERVAL);
+            grant.request_start_time = (announcement.request_age)
+                .map(|age| arrival.time - age - MAX_ANNOUNCEMENT_INTERVAL);
             grant.set_description(description, send_time);
             grant.last_announcement_time = Some(arrival.time);
         }
