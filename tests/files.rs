@@ -65,8 +65,8 @@ fn cut_under_1_s_does_not_count_as_time_on_air() {
 }
 
 #[test]
-fn file_whose_echoes_end_in_its_overtime_releases_its_slot() {
-    simulate_transfer(&load_scenario("files/cut-in-overtime"));
+fn overtime_continues_after_a_cut() {
+    simulate_transfer(&load_scenario("files/second-cut"));
 }
 
 #[test]

@@ -78,6 +78,15 @@ impl Transfer {
             >= self.size_bytes * (100 + CONFIRMED_OVERHEAD_PERCENT) / 100 + PASS_OVERHEAD_BYTES / 2
     }
 
+    fn is_fully_echoed(&self) -> bool {
+        self.echoed_bytes >= self.get_pass_bytes()
+    }
+
+    fn is_spent(&self) -> bool {
+        let is_too_short = |duration| duration < MIN_RESUMED_DURATION;
+        self.is_repeating() && self.remaining_repeat.is_some_and(is_too_short)
+    }
+
     fn is_repeat_over(&self) -> bool {
         self.is_repeating() && self.remaining_repeat == Some(Duration::ZERO)
     }
@@ -146,13 +155,16 @@ impl Outbox {
         self.unconfirmed_ids.retain(|&other| other != id);
     }
 
-    /// Ends the transfers that have too little repeat time left to wait for a slot or for echoes.
+    /// Ends the transfers that need no overtime, and have too little repeat time left to wait for.
+    pub fn end_echoed_transfers(&mut self) {
+        self.transfers
+            .retain(|transfer| !(transfer.is_spent() && transfer.is_fully_echoed()));
+    }
+
+    /// Ends the transfers that have too little repeat time left to claim a slot for it again.
     pub fn end_spent_transfers(&mut self) {
         self.transfers.retain(|transfer| {
-            let is_spent = transfer.is_repeating()
-                && transfer
-                    .remaining_repeat
-                    .is_some_and(|duration| duration < MIN_RESUMED_DURATION);
+            let is_spent = transfer.is_spent();
             if is_spent && !transfer.is_confirmed() {
                 self.unconfirmed_ids.push(transfer.id);
             }
@@ -215,8 +227,7 @@ impl Outbox {
         let counted_time =
             (self.repeat_clock).record_packet(body.len() as u64, air_time, transfer.is_repeating());
         transfer.record_packet(now, &body, counted_time);
-        let needs_overtime =
-            transfer.echoed_bytes < transfer.get_pass_bytes() && !self.remaining_overtime.is_zero();
+        let needs_overtime = !transfer.is_fully_echoed() && !self.remaining_overtime.is_zero();
         if !transfer.is_repeat_over() || needs_overtime {
             self.transfers.push_back(transfer);
         } else if !transfer.is_confirmed() {

@@ -146,7 +146,7 @@ impl Station {
         let is_sending = matches!(self.floor_view.floor_status, FloorStatus::OnAir(grant)
             if self.floor_view.silence_ms[grant.slot.index()] < MAX_ECHO_SILENCE_MS);
         if !is_sending {
-            sender.outbox.end_spent_transfers();
+            sender.outbox.end_echoed_transfers();
         }
         let has_file = !sender.outbox.is_empty();
         let is_reserved = self.state.is_slot_reserved();
@@ -162,6 +162,7 @@ impl Station {
             self.floor.request_floor(now);
         } else {
             self.floor.release_floor(now);
+            sender.outbox.end_spent_transfers();
         }
         self.state.set_file_only(now, sender.request.is_active);
         self.apply_floor_view(now);
