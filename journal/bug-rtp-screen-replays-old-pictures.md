@@ -21,6 +21,7 @@ The last picture of an encoder that had ended was sent too, however old. RTP doe
 So the station sends an empty datagram to the encoder's port, and an ICMP error keeps the picture off air. It leaves from the input's socket, because a connected socket refuses any other source.
 Only a picture that is over 6 s old is checked, and starts 0.2 s later: a program may send each slide from a new process and switch the screen on 3 s later, as two tests of 0.4.0 do.
 A model that tested the first version found two faults. It measured the age at the floor request, and so missed an encoder that ended later. It also took a firewall's "administratively prohibited" for a closed port. That case has no test, because it needs a packet filter.
+It then found that a probe from a wildcard socket had another source address than the encoder was connected to. The probe now leaves from the frames' destination (`connected_encoder_on_a_second_address_has_ended_only_once_its_socket_closes`).
 A computer that is off or behind a firewall gives no answer, and still looks like one that rests.
 
 ## Tests

@@ -12,7 +12,7 @@ The conversion to 4:2:0 drops the alpha channel.
 
 When a file's pictures turn out to have an alpha channel, its decoder is started again before the first one, and composites over white. Other files do not pay for that. Choosing by the file's signature came first, and missed films such as ProRes 4444.
 
-ffmpeg's own VP8 and VP9 decoders ignore WebM's alpha channel. A stream that is listed with `alpha_mode` is decoded again with libvpx.
+ffmpeg's own VP8 and VP9 decoders ignore WebM's alpha channel. A stream that is listed with `alpha_mode` is decoded again with libvpx. A model that tested this found that a second stream's tag chose the first one's decoder (`a_transparent_second_picture_stream_has_no_effect`).
 
 ## Tests
 

@@ -41,7 +41,8 @@ pub struct LogParser {
     is_chain_damaged: bool,
     has_keyframes: bool,
     pub(crate) has_alpha: bool,
-    /// The decoder for the last listed picture stream, if it is VP8 or VP9.
+    has_picture_stream: bool,
+    /// The decoder for the last listed stream, if that is the first picture stream and is VP8 or VP9.
     vpx_decoder: Option<&'static str>,
     /// The decoder that reads the alpha channel of a WebM file, which ffmpeg's default one ignores.
     pub(crate) alpha_decoder: Option<&'static str>,
@@ -88,8 +89,10 @@ impl LogParser {
 
     fn parse_stream_listing(&mut self, text: &str) {
         if text.starts_with("Stream #") {
-            self.vpx_decoder = match find_field(text, ": Video:").map(|name| name.trim_matches(','))
-            {
+            let codec = find_field(text, ": Video:")
+                .filter(|_| !self.has_picture_stream && !text.contains("(attached pic)"));
+            self.has_picture_stream |= codec.is_some();
+            self.vpx_decoder = match codec.map(|name| name.trim_matches(',')) {
                 Some("vp8") => Some("libvpx"),
                 Some("vp9") => Some("libvpx-vp9"),
                 _ => None,

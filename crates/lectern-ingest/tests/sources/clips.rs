@@ -107,6 +107,16 @@ fn a_transparent_image_is_shown_over_white() {
     }
 }
 
+#[test]
+fn a_transparent_second_picture_stream_has_no_effect() {
+    let source = describe_gray_source(25, "60");
+    let bytes = encode_bytes(&format!(
+        "{source} -t 0.2 -map 0 -map 0 -c:0 libx264 -c:1 libvpx-vp9 -pix_fmt:1 yuva420p -f matroska"
+    ));
+    let (_ingest, recorder, _directory) = play_bytes(&bytes, &[MediaKind::Screen]);
+    recorder.wait_for_level(60);
+}
+
 /// ffmpeg's MPEG-2 decoder discards the picture that it holds when the size changes.
 #[test]
 #[should_panic(expected = "the last picture of a segment was lost")]

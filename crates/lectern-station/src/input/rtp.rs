@@ -55,8 +55,12 @@ pub(crate) struct RtpInput {
 impl RtpInput {
     pub fn bind(kind: MediaKind, address: SocketAddr, rates: MediaRates) -> anyhow::Result<Self> {
         let socket = DatagramReceiver::bind(address, None, DEFAULT_RECEIVE_BUFFER_BYTES);
+        let socket = socket.with_context(|| format!("rtp://{address}"))?;
+        if kind == MediaKind::Screen {
+            SenderProbe::configure_socket(&socket, address)?;
+        }
         Ok(Self {
-            socket: socket.with_context(|| format!("rtp://{address}"))?,
+            socket,
             kind,
             address,
             selector: SourceSelector::new(kind),
