@@ -30,9 +30,19 @@ Finishing a half-sent frame before a keyframe cost more video than it gained.
 
 We first trusted a sample's size to 10%. It can be about 40% too high, which cost a slide in a slot of 2,000 kbit/s 3 dB.
 
+**Result,** on new seeds except in the first two rows.
+
+| | Before | After |
+|---|---|---|
+| The real case, two runs at load averages of 35 to 55 on 20 cores: stale pictures, highest age | 5, 2.60 s; 22, 2.55 s | 0, 1.78 s; 0, 1.78 s. The first had the 10% tolerance. |
+| `screen_freshness-quick-slides` with 60 stations, seeds 9000 to 9023 | 3 fail | None |
+| Dense slides in `evaluate`, seeds 88200 up: changes over 2 s of 25,169, delay p99, video loss | 104, 1,915 ms, 17.9% | 0, 1,425 ms, 16.3% |
+| Four H.264 speakers (slides, quick slides, `scroll`, `motion`) at 5% loss with a fade every 5 s, seeds 88101 to 88103: delay p99, PSNR, audio and video loss | 1,116 ms, 40.47 dB, 2.07%, 6.95% | 1,112 ms, 40.47 dB, 2.06%, 6.89% |
+
 **Cost.** A dense page that closely follows another is coarser, or has half the resolution, until its sharp keyframe 3 s after the last turn.
 
-**Still open.** A host that needs over about 0.35 s for each slide can miss the limit.
+**Still open.** A host that needs over about 0.35 s for each slide can miss the limit: at a load average of 170, the real case had pictures of 6.8 s.
+The other two known failures of H.264 screens were not changed. `links/blind-moving-screens` passed 440 of 440 new seeds in H.264, and `arbitration/cut-requesters-from-start` lost half of a camera's frames in 1 of about 24.
 
 **Tests.** `quickly_changing_h264_slides_are_fresh`, `dense_slides_that_follow_closely_are_small_and_report_their_wait`, `late_keyframe_of_a_change_within_a_scene_is_no_refresh` and
 `slides_that_wait_for_a_sharp_keyframe_stay_fresh_in_any_fade`.
