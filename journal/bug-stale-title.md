@@ -20,4 +20,6 @@ A model that wrote none of the code found this on real stations of 0.4.0.
 | A campus that joined after a change gave its title up for the older one. | A lower revision is refused. | `late_joiner_returns_a_title_with_a_higher_revision` |
 | That fix let an older title win at a presenter that had taken the newest from an offer or a checkpoint, at revision 0. | Offers and checkpoints carry the revision. | `scenarios/series/two-offered-titles.toml` |
 | It also let the predecessor of a title win if that title's presenter had never known it. | A station that has a title never lowers its revision. A first version counted each change twice, because the summary with the new revision precedes the text. | `scenarios/series/title-of-a-presenter-that-knew-none.toml` |
+| It also replaced such a presenter's own title. | Only an inherited title is refused for its revision. | `own_title_of_a_presenter_that_missed_its_predecessor_stays` |
+| A presenter without a title erased one that an earlier seminar had also had. | An empty title does not refuse an offer. | `presenter_without_a_title_takes_one_that_an_earlier_seminar_had` |
 | After a resumption, the lecturer's description was never the title again. | An old disk's description is set aside only if it differs, and only for that role. | `resumed_presenter_s_description_is_the_title_of_its_next_turn` |

@@ -90,9 +90,11 @@ impl Title {
             return;
         }
         let checksum = TitleOffer::compute_checksum(&title);
+        // A presenter that never heard its predecessor gives its own title a low revision.
+        let is_inherited = announcement.summary.has_item[ItemKind::Title as usize];
         let is_replaced = directives.lineage.is_some()
-            && (directives.title_revision < self.revision
-                || directives.title_revision == self.revision
+            && (directives.title_revision < self.revision && is_inherited
+                || directives.title_revision <= self.revision
                     && self.replaced_checksums.contains(&checksum));
         if directives.is_title_new || self.text.is_empty() || !title.is_empty() && !is_replaced {
             // The presenter may not know the replaced title, which other stations still have.
@@ -119,7 +121,7 @@ impl Title {
             return;
         }
         let checksum = TitleOffer::compute_checksum(&offer.title);
-        self.is_new = self.replaced_checksums.contains(&checksum);
+        self.is_new = !self.text.is_empty() && self.replaced_checksums.contains(&checksum);
         if !self.is_new {
             self.replace_text(offer.title.clone());
             self.revision = self.revision.max(offer.revision);

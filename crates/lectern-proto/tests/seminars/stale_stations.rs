@@ -293,3 +293,43 @@ fn presenter_that_has_ended_its_seminar_dismisses_no_question_of_the_next() {
     network.advance_s(20);
     network.assert_shown(&["Why?"], &[], None);
 }
+
+#[test]
+fn own_title_of_a_presenter_that_missed_its_predecessor_stays() {
+    let mut network = Network::start_with_entries();
+    network.stop_station(SUCCESSOR);
+    set_title(&mut network, LECTURER, "Optics 2");
+    network.hosts[CAMPUS].is_downlink_cut = true;
+    network.stop_station(LECTURER);
+    network.start_station(SUCCESSOR);
+    set_title(&mut network, SUCCESSOR, "Acoustics");
+    network.take_role(SUCCESSOR);
+    network.run_command(SUCCESSOR, Command::ReleasePresenter);
+    network.take_role(SUCCESSOR);
+    network.hosts[CAMPUS].is_downlink_cut = false;
+    network.advance_s(20);
+    network.assert_title("Acoustics");
+}
+
+#[test]
+fn presenter_without_a_title_takes_one_that_an_earlier_seminar_had() {
+    let mut network = Network::start_with_entries();
+    for title in ["Algebra", "Optics"] {
+        network.run_chair_command(LECTURER, SetSeminarEnded(true));
+        if title == "Optics" {
+            network.run_command(LECTURER, Command::ReleaseFloor);
+            network.stop_station(CAMPUS);
+            set_title(&mut network, LECTURER, title);
+            network.take_role(LECTURER);
+        } else {
+            network.run_chair_command(LECTURER, SetSeminarEnded(false));
+            set_title(&mut network, LECTURER, title);
+        }
+    }
+    network.ask_question(WITNESS, "How?");
+    network.stop_station(LECTURER);
+    network.start_station(CAMPUS);
+    network.take_role(CAMPUS);
+    network.advance_s(20);
+    network.assert_title("Optics");
+}

@@ -201,3 +201,25 @@ fn known_issue_rebooted_campus_hides_its_seminar_from_a_presenter_whose_clock_is
     let question_count = network.hosts[SUCCESSOR].view.questions.len();
     assert_eq!(question_count, 2, "the campus hides its entries");
 }
+
+#[test]
+fn poll_of_an_earlier_seminar_with_a_fast_clock_hides_no_later_one() {
+    let mut network = Network::start();
+    network.stop_station(SUCCESSOR);
+    set_clock_error(&mut network, LECTURER, &None, 300);
+    network.open_poll(LECTURER);
+    network.answer_poll(CAMPUS, [1, 0]);
+    network.run_chair_command(LECTURER, ChairCommand::SetSeminarEnded(true));
+    network.run_command(LECTURER, Command::ReleaseFloor);
+    for index in [CAMPUS, LECTURER, WITNESS] {
+        network.stop_station(index);
+    }
+    network.start_station(SUCCESSOR);
+    network.take_role(SUCCESSOR);
+    network.open_poll(SUCCESSOR);
+    network.run_command(SUCCESSOR, Command::ReleasePresenter);
+    network.take_role(SUCCESSOR);
+    reboot_station(&mut network, CAMPUS, 0);
+    network.advance_s(5);
+    network.assert_shown(&[], &[], Some(PollPhase::Open));
+}

@@ -40,8 +40,6 @@ pub(crate) struct Polls {
     earlier_polls: Arc<Vec<StoredPoll>>,
     /// The poll that was current when a timer last ended a seminar.
     pub expired_id: Option<PollId>,
-    /// The rank and the ID of the newest poll that this process has seen end with its seminar.
-    retired_order: Option<(u32, PollId)>,
     pub opening: Opening,
     record_cache: RecordCache,
 }
@@ -59,7 +57,6 @@ impl Polls {
             current: None,
             earlier_polls: Arc::default(),
             expired_id: None,
-            retired_order: None,
             opening: Opening::default(),
             record_cache: RecordCache::default(),
         }
@@ -154,7 +151,8 @@ impl Polls {
         }
         let poll = Poll {
             id: self.next_id,
-            previous_id: self.current.as_ref().map(CurrentPoll::id),
+            previous_id: (self.get_current_id())
+                .or(self.earlier_polls.last().map(|stored| stored.poll.id)),
             kind,
             question,
             options,
@@ -196,7 +194,6 @@ impl Polls {
     pub(crate) fn retire_poll(&mut self) -> Option<PollId> {
         let current = self.current.take()?;
         let id = current.id();
-        self.retired_order = self.retired_order.max(Some((current.stored.rank, id)));
         self.add_earlier_poll(current.stored);
         Some(id)
     }

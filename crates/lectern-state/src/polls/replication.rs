@@ -86,28 +86,12 @@ impl Polls {
         if !is_newer {
             return;
         }
-        if order.is_some_and(|order| self.precedes_retired_poll(poll.id, order)) {
-            self.retire_poll();
-            return;
-        }
         let rank = announced_rank.unwrap_or(self.unix_time_s);
         self.adopt_received_poll(
             poll.clone(),
             rank.max(self.get_successor_rank()),
             is_joined_late,
         );
-    }
-
-    /// Returns whether only its rank says that the presenter's poll is older than one whose seminar is over.
-    /// That hides it, and does not remove it.
-    fn precedes_retired_poll(&self, id: PollId, order: PollOrder) -> bool {
-        self.get_shown_poll().is_none()
-            && self
-                .retired_order
-                .is_some_and(|retired| id != retired.1 && (order.rank, id) < retired)
-            && !(order.is_opened_by_presenter
-                || self.opening.is_later(order)
-                || self.is_superseded(id))
     }
 
     /// Returns the poll if this station opened it and has presented ever since.
