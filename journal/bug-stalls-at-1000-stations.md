@@ -16,7 +16,7 @@ Two more runs measured the stalls, as the lateness of about 204,000 heartbeats e
 | 92002 | 33% | 7 | 42 | 94 | 225 | 39 | Failed `host_overload` once, `audio_playout` once and `media_continuity` three times |
 
 - 19 of those 43, and all five violations, fell in samples in which the hypervisor took at least 100 ms from one core.
-- The other 24 had less steal. Four were processes that had just been started, with 200 others, while at least eight of the listeners' cores were never idle. The rest came in three bursts and one single case, and were not traced.
+- The other 24 had less steal. Four were processes that had just been started, with 200 others, while at least eight of the listeners' cores were idle for under 20 of 250 ms. The rest came in three bursts and one single case, and were not traced.
 - The listeners' cores were idle for about 40% of the time, so the cause is no longer the [loss of batching](bug-listeners-stop-batching.md). Each has 48 stations, which all get the same packet at once.
 
 **No fix.** A station cannot log while it does not run, and the checker's limits must stay. On a campus each station has its own computer.

@@ -40,4 +40,4 @@ The host was idle for 40% and 35% of that time, and waited for its disk for unde
 State packets have 108 kbit/s and carry repair, and a picture's repetitions share the slot with the live media. A faster join or description would take that rate from the media. Neither was tried.
 
 **Method.** Times are from the runner's record of the command or the spawn to the first `Floor`, `State` or `Output` record that shows the result, in `lectern check DIR --dump`. The 790 are stations 10 to 799, and the 200 are
-400 to 599. Fades are the bus's `Impairment` records. CPU shares are from `/proc/PID/stat` and the thread's `schedstat`, and the host's from `/proc/stat`. The sampler ran on the same host. The last column pools both runs.
+400 to 599. Fades are the bus's `Impairment` records. CPU shares are from `/proc/PID/stat` and the thread's `schedstat`, and the host's from `/proc/stat`. The sampler ran on the same host. The last column pools both runs. It counts fades from the first packet's arrival until the median station's finish, and for a restart from its spawn until its own finish.
