@@ -22,4 +22,8 @@ Two more runs measured the stalls, as the lateness of about 204,000 heartbeats e
 **No fix.** A station cannot log while it does not run, and the checker's limits must stay. On a campus each station has its own computer.
 
 **Test.** The two tests with 1,000 stations run unchanged, and may fail only as `tests/support/known_failure.rs` records. Their earlier mark admitted every violation of `agreement` and `media_continuity` once `host_overload` had failed anywhere in
-the run, and did not admit this one. Now each listed violation needs its own stall: a `host_overload` or a stolen core within 4 s, or the exact signature of a late record. A report lists 50 violations of each check, so further ones of that check are not judged.
+the run, and did not admit this one. Now each listed violation must begin and end within 4 s of a `host_overload` or of a sample in which one core lost 100 ms, or be one of at most 20 late records. A stolen core needs no `host_overload`,
+because most stalls fall between heartbeats, but the run may then have at most 300 violations, and none of `late_join` or `screen_freshness`. A report lists 50 violations of each check, and further ones are only counted.
+
+**What failed.** A first version bounded neither the duration nor the count, which a model's review found. That review also asked to require `host_overload` as before. The next CI run, on commit b5f11895, ruled that out:
+at up to 26% steal it had 65 violations of `media_continuity` and no `host_overload`. The mark is therefore wider than before in that one respect, and one stolen core excuses any station for 4 s.

@@ -307,7 +307,7 @@ fn stall_explains_only_the_recorded_checks_at_its_own_time() {
     ] {
         let violations = [(check, 20.0), ("host_overload", overload_time_s)]
             .map(|(check, time_s)| create_violation(check, time_s, ""));
-        let count = list_new_violations(&violations, &[steal_time_s]).len();
+        let count = list_new_violations(&violations, 2, &[steal_time_s]).len();
         assert_eq!(count, expected_count, "{violations:?} {steal_time_s}");
     }
 }
@@ -325,9 +325,22 @@ fn late_record_of_a_silence_is_a_known_failure_and_a_wrong_silence_is_not() {
             "From 81.871 to {end_s} s, station 130 showed slot 2 as \"station-3\" (grant 2-223788345692d90d, silence_ms 1003), but {reason}."
         );
         let violations = [create_violation("agreement", 81.871, &message)];
-        let count = list_new_violations(&violations, &[]).len();
+        let count = list_new_violations(&violations, 1, &[]).len();
         assert_eq!(count, expected_count, "{message}");
     }
+}
+
+#[test]
+fn stall_explains_no_long_violation_and_no_flood_of_them() {
+    let long = create_violation("agreement", 20.0, "From 20.000 to 60.000 s, station 1");
+    assert_eq!(list_new_violations(&[long], 1, &[20.0]).len(), 1);
+    let message = "From 20.000 to 20.003 s, station 1 showed slot 2, but that holder had been silent for 870 ms.";
+    let violations = vec![create_violation("agreement", 20.0, message); 50];
+    assert_eq!(list_new_violations(&violations, 50, &[]).len(), 50);
+    assert_eq!(list_new_violations(&violations, 50, &[20.0]).len(), 0);
+    assert_eq!(list_new_violations(&violations, 1000, &[20.0]).len(), 50);
+    let late_join = create_violation("late_join", 20.0, "");
+    assert_eq!(list_new_violations(&[late_join], 1, &[20.0]).len(), 1);
 }
 
 fn create_violation(check: &str, time_s: f64, message: &str) -> Violation {

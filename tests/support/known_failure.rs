@@ -11,44 +11,63 @@ use lectern_trace::{Micros, read_observer_clock};
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 /// The steal of one core in one sample that counts as a stall, in ticks of 10 ms.
 const MIN_STALL_TICKS: u64 = 10;
-/// The distance from a stall at which a violation can begin: a promise's window of 3 s, and a heartbeat with its lateness.
+/// The distance from a stall at which a violation can begin or end: a promise's window of 3 s, and a heartbeat with its lateness.
 const STALL_DISTANCE_S: f64 = 4.0;
-/// The promises that have failed around a `host_overload` without steal.
-const OVERLOAD_CHECKS: [&str; 2] = ["agreement", "media_continuity"];
-/// The promises that have also failed around a stall of the hypervisor.
-const STEAL_CHECKS: [&str; 3] = ["audio_playout", "late_join", "screen_freshness"];
+/// Without `host_overload`, stalls have caused up to 65 violations. A fault of the protocol would affect most stations.
+const MAX_COUNT_WITHOUT_OVERLOAD: usize = 300;
+/// One stall has delayed up to 12 stations. A wrong timer would delay all of them.
+const MAX_LATE_RECORD_COUNT: usize = 20;
 
-/// Lists the `violations` that no stall explains. `steal_times_s` are the scenario times of the hypervisor's stalls.
+/// Lists the `violations` that no stall explains. `steal_times_s` are scenario times, and `total_count` includes unlisted violations.
 pub fn list_new_violations<'a>(
     violations: &'a [Violation],
+    total_count: usize,
     steal_times_s: &[f64],
 ) -> Vec<&'a Violation> {
     let (overloads, mut others): (Vec<_>, Vec<_>) = violations
         .iter()
         .partition(|violation| violation.check == "host_overload");
+    if overloads.is_empty() && total_count > MAX_COUNT_WITHOUT_OVERLOAD {
+        return others;
+    }
     others.retain(|violation| {
-        let is_near = |time_s: f64| (time_s - violation.time_s).abs() <= STALL_DISTANCE_S;
-        let is_near_steal = steal_times_s.iter().copied().any(is_near);
-        let is_near_overload = overloads.iter().any(|overload| is_near(overload.time_s));
-        let check = violation.check.as_str();
-        !(OVERLOAD_CHECKS.contains(&check) && (is_near_steal || is_near_overload)
-            || STEAL_CHECKS.contains(&check) && is_near_steal
-            || is_late_silence_record(violation) == Some(true))
+        let is_in_stall = |time_s: f64| {
+            let is_near = |stall_time_s: f64| (stall_time_s - time_s).abs() <= STALL_DISTANCE_S;
+            let is_near_steal = steal_times_s.iter().copied().any(is_near);
+            let is_near_overload = overloads.iter().any(|overload| is_near(overload.time_s));
+            match violation.check.as_str() {
+                "agreement" | "media_continuity" => is_near_steal || is_near_overload,
+                "audio_playout" => is_near_steal,
+                "late_join" | "screen_freshness" => is_near_steal && !overloads.is_empty(),
+                _ => false,
+            }
+        };
+        !(is_in_stall(violation.time_s) && is_in_stall(parse_end_time(violation)))
     });
+    if others.len() <= MAX_LATE_RECORD_COUNT {
+        others.retain(|violation| !is_late_silence_record(violation));
+    }
     others
 }
 
 /// Returns whether a station logged a step of `silence_ms` 100 to 200 ms late, which `host_overload` does not report.
 ///
 /// Such a violation begins 370 ms after the step: the channel delay and the allowance of 100 ms. A wrong value begins at its record.
-fn is_late_silence_record(violation: &Violation) -> Option<bool> {
-    let parse_number = |prefix: &str, suffix: &str| {
-        let text = violation.message.split_once(prefix)?.1;
-        text.split_once(suffix)?.0.parse::<f64>().ok()
-    };
-    let duration_s = parse_number(" to ", " s, station")? - violation.time_s;
-    let silence_ms = parse_number("but that holder had been silent for ", " ms")?;
-    Some(violation.check == "agreement" && duration_s <= 0.1 && silence_ms % 500.0 == 370.0)
+fn is_late_silence_record(violation: &Violation) -> bool {
+    violation.check == "agreement"
+        && parse_end_time(violation) - violation.time_s <= 0.1
+        && parse_number(violation, "but that holder had been silent for ", " ms")
+            .is_some_and(|silence_ms| silence_ms % 500.0 == 370.0)
+}
+
+/// Returns the end of the span that starts the message, or the time of a violation that has no span.
+fn parse_end_time(violation: &Violation) -> f64 {
+    parse_number(violation, " to ", " s, ").unwrap_or(violation.time_s)
+}
+
+fn parse_number(violation: &Violation, prefix: &str, suffix: &str) -> Option<f64> {
+    let text = violation.message.split_once(prefix)?.1;
+    text.split_once(suffix)?.0.parse().ok()
 }
 
 /// Returns the result of `function`, and the times at which the hypervisor stalled a core meanwhile.

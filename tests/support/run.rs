@@ -153,7 +153,10 @@ impl ScenarioRun {
             "did not occur, and every check passed".to_owned()
         } else {
             run.0.disable_cleanup(true);
-            let new_violations = list_new_violations(&report.violations, &steal_times_s);
+            let tallies = report.promises.values().chain(report.checks.values());
+            let total_count = tallies.map(|tally| tally.violations as usize).sum();
+            let new_violations =
+                list_new_violations(&report.violations, total_count, &steal_times_s);
             assert!(
                 !report.is_interrupted && !report.passed && new_violations.is_empty(),
                 "no stall explains {new_violations:?}. The hypervisor stalled a core at {steal_times_s:.1?} s:\n{text}"
