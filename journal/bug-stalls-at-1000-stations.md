@@ -26,4 +26,4 @@ the run, and did not admit this one. Now each listed violation must begin and en
 because most stalls fall between heartbeats, but the run may then have at most 300 violations, and none of `late_join` or `screen_freshness`. A report lists 50 violations of each check, and further ones are only counted.
 
 **What failed.** A first version bounded neither the duration nor the count, which a model's review found. That review also asked to require `host_overload` as before. The next CI run, on commit b5f11895, ruled that out:
-at up to 26% steal it had 65 violations of `media_continuity` and no `host_overload`. The mark is therefore wider than before in that one respect, and one stolen core excuses any station for 4 s.
+at up to 26% steal it had 65 violations of `media_continuity` and no `host_overload`. The three stations that were looked at had logged nothing for 200 to 284 ms, from the same instant. The mark is therefore wider than before in that one respect, and one stolen core excuses any station for 4 s.
