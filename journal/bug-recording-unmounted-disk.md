@@ -18,7 +18,7 @@ A model tested this fix from outside.
 |---|---|---|
 | A disk that was never seen, or that also has the state directory, was not missed. | Only the state directory knew the mount point. | `/etc/fstab` names it too. Nothing tells the station of a disk that is in neither. |
 | A restart just after the mount left the recording hidden for good. | Only the running process has a handle of the hidden directory. | The exit makes a last check, and waits while the copy makes progress. A kill during the copy leaves the file under the mount point, so the state directory notes hidden files, and the next process reports them. |
-| Moved files exceeded the quota and filled the disk, so that the seminar was not recorded. | The move checked neither. | A file that does not fit stays, and is reported. The first version also kept recordings out of the disk's reserve, which exists for them (`hidden_recording_may_use_the_reserve_of_its_disk`). |
+| Moved files exceeded the quota and filled the disk, so that the seminar was not recorded. | The move checked neither. | A file that does not fit stays, and is reported. The first version also kept recordings out of the disk's reserve, which exists for them (`exit_waits_for_a_hidden_recording_which_may_use_the_reserve_of_its_disk`). |
 | A moved file was also listed as incomplete, and a deleted one returned. | The mount made the store forget every transfer, and nothing ended the new reception when the copy appeared. | It forgets only the files that the mount hid, and ends a reception whose content is in the directory. |
 
 The tests are `disk_of_fstab_is_reported_although_it_was_never_mounted`, `exit_just_after_a_mount_moves_the_hidden_files_that_fit_the_quota_and_the_disk` and

@@ -230,21 +230,25 @@ fn export_under_nohup_outlasts_a_hangup() {
     let _cores = crate::support::reserve_cores(2);
     let directory = tempfile::tempdir().unwrap();
     copy_old_recordings(directory.path(), "2027-01-08");
+    // The export gets SIGHUP whenever it starts ffmpeg.
+    let script = "#!/bin/sh\nkill -HUP $PPID && touch \"$0.signalled\"\nPATH=${PATH#*:}\nexec ffmpeg \"$@\"\n";
+    fs::write(directory.path().join("script"), script).unwrap();
+    // A file that this process has written could be open in another test's child, and so not be executable.
+    let mut command = Command::new("install");
+    run_to_success(command.args(["script", "ffmpeg"]).current_dir(&directory));
+    let search_path = format!(
+        "{}:{}",
+        directory.path().display(),
+        std::env::var("PATH").unwrap()
+    );
     let mut command = Command::new("nohup");
     command
         .arg(crate::support::LECTERN_PATH)
         .args("export . --output a.mp4".split(' '));
-    let mut child = command
-        .current_dir(&directory)
-        .stdout(std::process::Stdio::null())
-        .spawn()
-        .unwrap();
-    let count_entries = || directory.path().read_dir().unwrap().count();
-    wait_until("the export has started", TIMEOUT, || {
-        (count_entries() > OLD_RECORDINGS.len()).then_some(())
-    });
-    run_to_success(Command::new("sh").args(["-c", &format!("kill -HUP {}", child.id())]));
-    assert!(child.wait().unwrap().success());
+    run_to_success(command.current_dir(&directory).env("PATH", search_path));
+    for name in ["ffmpeg.signalled", "a.mp4"] {
+        assert!(directory.path().join(name).exists(), "{name}");
+    }
 }
 
 #[test]

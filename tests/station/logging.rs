@@ -1,10 +1,10 @@
 //! A standard output and a log that fail or block.
 
 use std::fs::{self, File};
-use std::io::{self, PipeReader, Write};
+use std::io::{self, BufRead, BufReader, PipeReader, Write};
 use std::net::UdpSocket;
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -115,4 +115,35 @@ fn failed_set_up_exits_with_status_2_with_an_unwritable_log() {
         let mut station = spawn_with_output(&mut create_command("station"), stream);
         assert_eq!(station.wait_for_exit(EXIT_LIMIT).unwrap().code(), Some(2));
     }
+}
+
+/// Linux does not end a thread that waits for a frozen file system. Freezing one needs root.
+#[test]
+#[should_panic(expected = "the process outlives SIGTERM")]
+fn known_issue_log_on_a_frozen_file_system_delays_the_exit() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let mut command = network.create_command("unshare --mount");
+    command.arg(format!(
+        "{}/tests/fixtures/freeze-disk",
+        env!("CARGO_MANIFEST_DIR")
+    ));
+    let mut freezer = command
+        .stdin(Stdio::piped())
+        .stdout(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let mut freezer_input = freezer.stdin.take().unwrap();
+    let mut lines = BufReader::new(freezer.stdout.take().unwrap()).lines();
+    assert_eq!(lines.next().unwrap().unwrap(), "mounted");
+    let log_path = format!("/proc/{}/cwd/disk/log", freezer.id());
+    let (command, console) = network.create_station_command(0, "");
+    let mut station = TestStation::start(command, console, log_path.as_ref());
+    station.acquire_floor();
+    writeln!(freezer_input).unwrap();
+    assert_eq!(lines.next().unwrap().unwrap(), "frozen");
+    // The release is logged.
+    let status = station.process.terminate(EXIT_LIMIT);
+    drop(freezer_input);
+    assert!(freezer.wait().unwrap().success());
+    assert!(status.is_some(), "the process outlives SIGTERM");
 }

@@ -114,7 +114,7 @@ fn exit_just_after_a_mount_moves_the_hidden_files_that_fit_the_quota_and_the_dis
 }
 
 #[test]
-fn hidden_recording_may_use_the_reserve_of_its_disk() {
+fn exit_waits_for_a_hidden_recording_which_may_use_the_reserve_of_its_disk() {
     if rerun_in_mount_namespace() {
         return;
     }
@@ -124,11 +124,11 @@ fn hidden_recording_may_use_the_reserve_of_its_disk() {
     let file = fs::File::create(network.get_path("srv/recordings/a.mkv")).unwrap();
     file.set_len(990 << 10).unwrap();
     file.set_modified(std::time::UNIX_EPOCH).unwrap();
-    let station = network.start_station(1, "--record srv/recordings --state-directory state");
+    let mut station = network.start_station(1, "--record srv/recordings --state-directory state");
     station.wait_for_problem(ProblemKind::Recording);
     run_to_success(&mut network.create_command("mount -n -t tmpfs -o size=1m none srv"));
-    station.wait_for_log("copied \"a.mkv\"");
-    drop(station);
+    assert!(station.process.terminate(TIMEOUT).unwrap().success());
+    assert!(network.get_path("srv/recordings/a.mkv").exists());
     run_to_success(&mut network.create_command("umount -nl srv /etc/fstab"));
 }
 

@@ -171,26 +171,34 @@ fn watchdog_spares_a_stalled_machine_and_ends_a_hung_speaker() {
     let mut network = TestNetwork::start(Profile::Clear, 1);
     let (mut station, socket) = start_with_watchdog(&mut network);
     socket.set_read_timeout(Some(TIMEOUT)).unwrap();
-    let (timeout_sender, timeouts) = std::sync::mpsc::channel();
+    let (message_sender, messages) = std::sync::mpsc::channel();
     std::thread::spawn(move || {
         let mut message = [0; 64];
         while let Ok(length) = socket.recv(&mut message) {
-            let text = String::from_utf8_lossy(&message[..length]);
-            if let Some(micros) = text.trim().strip_prefix("WATCHDOG_USEC=") {
-                _ = timeout_sender.send(Duration::from_micros(micros.parse().unwrap()));
-            }
+            _ = message_sender.send(String::from_utf8_lossy(&message[..length]).into_owned());
         }
     });
+    // Returns the service's timeout, once the supervisor has been told of the client.
+    let mut timeout = Duration::from_secs(3);
+    let mut join_request = |station: &TestStation| {
+        let response = (station.client).send_request("PATCH", "/api/floor?client_id=tab", None);
+        assert!(response.unwrap().is_success());
+        let old_messages = Vec::from_iter(messages.try_iter());
+        let new_messages = (0..4).map(|_| messages.recv_timeout(TIMEOUT).unwrap());
+        for text in old_messages.into_iter().chain(new_messages) {
+            if let Some(micros) = text.trim().strip_prefix("WATCHDOG_USEC=") {
+                timeout = Duration::from_micros(micros.parse().unwrap());
+            }
+        }
+        timeout
+    };
     let grant = station.acquire_floor();
-    let response = (station.client).send_request("PATCH", "/api/floor?client_id=tab", None);
-    assert!(response.unwrap().is_success());
-    sleep(Duration::from_secs(1));
+    let timeout = join_request(&station);
     let stall_duration = Duration::from_millis(3200);
     let supervisor = find_supervisor(&station);
     kill(supervisor, Signal::SIGSTOP).unwrap();
     station.process.send_signal(Signal::SIGSTOP);
     sleep(stall_duration);
-    let timeout = timeouts.try_iter().last().unwrap();
     kill(supervisor, Signal::SIGCONT).unwrap();
     station.process.send_signal(Signal::SIGCONT);
     wait_until("the grant is named again", TIMEOUT, || {
@@ -201,9 +209,7 @@ fn watchdog_spares_a_stalled_machine_and_ends_a_hung_speaker() {
         "the service ends a station whose grant would have held"
     );
 
-    let response = (station.client).send_request("PATCH", "/api/floor?client_id=tab", None);
-    assert!(response.unwrap().is_success());
-    sleep(Duration::from_secs(1));
+    join_request(&station);
     station.process.send_signal(Signal::SIGSTOP);
     let status = station.process.wait_for_exit(timeout).unwrap();
     assert_eq!(status.signal(), Some(libc::SIGKILL));

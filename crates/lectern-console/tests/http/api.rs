@@ -191,17 +191,16 @@ fn change_of_sources_undoes_no_concurrent_mute() {
     let switch_thread = thread::spawn(move || {
         let mut expected = MediaSet::default();
         while stop_receiver.try_recv() == Err(TryRecvError::Empty) {
+            let (previous, mut actual) = (expected, None);
+            let is_muted = !previous.contains(MediaKind::Audio);
+            expected = MediaSet::from_iter(is_muted.then_some(MediaKind::Audio));
             let switch_microphone = |current| {
-                assert_eq!(current, Some(expected), "a change was undone");
-                let is_muted = !expected.contains(MediaKind::Audio);
-                expected = MediaSet::from_iter(is_muted.then_some(MediaKind::Audio));
+                actual = current;
                 Some(expected)
             };
-            assert!(
-                handle
-                    .update_floor_request(false, MediaSet::default(), switch_microphone)
-                    .unwrap()
-            );
+            let result = handle.update_floor_request(false, MediaSet::default(), switch_microphone);
+            assert!(result.unwrap());
+            assert_eq!(actual, Some(previous), "a change was undone");
             thread::sleep(Duration::from_micros(20));
         }
     });

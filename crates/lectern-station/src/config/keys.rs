@@ -121,12 +121,29 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the second file's key is lost")]
+    fn known_issue_key_that_cat_joins_to_a_final_comment_is_lost() {
+        let [first, second] = [1, 2].map(|byte| NetworkKey::from_bytes([byte; 32]));
+        let text = format!("{}\n# old key{}\n", first.to_hex(), second.to_hex());
+        let keys = parse_keys(&text).unwrap();
+        assert_eq!(
+            keys.additional_keys,
+            [second],
+            "the second file's key is lost"
+        );
+    }
+
+    #[test]
     fn key_that_is_commented_out_is_never_accepted() {
         let key = NetworkKey::from_bytes([1; 32]).to_hex();
         let parse_comment = |prefix| parse_keys(&format!("{key}\n{prefix}{key}\n"));
         for prefix in [
             "#",
+            "##",
+            "# ",
             "# old: ",
+            "#old:",
+            "# old=",
             "#old",
             "# 0x",
             "# Retired.",
