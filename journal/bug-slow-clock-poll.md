@@ -13,3 +13,5 @@
 **Open.** After a reboot only the wrong wall clock could date the poll: `known_issue_poll_of_a_slow_clock_yields_to_an_older_one_after_a_reboot`. The time is also not sent after 15 minutes, because a packet's clock wraps.
 
 **Cost.** 6 bytes in each summary, after a hand-over within 15 minutes of a poll's opening.
+
+**Also found** by a model's search of series: a slow clock's open poll was replaced by a removed one of an earlier seminar. A station that adopts a new poll now ranks it above its earlier polls too: `scenarios/series/slow-clock-after-an-expiry.toml`.

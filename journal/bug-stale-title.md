@@ -22,4 +22,6 @@ A model that wrote none of the code found this on real stations of 0.4.0.
 | It also let the predecessor of a title win if that title's presenter had never known it. | A station that has a title never lowers its revision. A first version counted each change twice, because the summary with the new revision precedes the text. | `scenarios/series/title-of-a-presenter-that-knew-none.toml` |
 | It also replaced such a presenter's own title. | Only an inherited title is refused for its revision. | `own_title_of_a_presenter_that_missed_its_predecessor_stays` |
 | A presenter without a title erased one that an earlier seminar had also had. | An empty title does not refuse an offer. | `presenter_without_a_title_takes_one_that_an_earlier_seminar_had` |
+| An ended seminar's title still won if it had been edited. | A station keeps its revision into the next seminar. | `edited_title_of_an_ended_seminar_does_not_replace_that_of_the_next` |
+| A stale presenter refused a still older offer with its flag, which replaced the newest title at the others. | It raises its revision above the offer instead. | `scenarios/series/refused-offer.toml` |
 | After a resumption, the lecturer's description was never the title again. | An old disk's description is set aside only if it differs, and only for that role. | `resumed_presenter_s_description_is_the_title_of_its_next_turn` |

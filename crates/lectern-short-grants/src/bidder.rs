@@ -77,7 +77,13 @@ impl Bidder {
         for body in bodies {
             let entry = match obsolete_entries.pop() {
                 Some(entry) if entry.send_time.is_none() => Entry { body, ..entry },
-                _ => Entry {
+                // The presenter repeats the time slot if the earlier body was lost, and otherwise needs a bid.
+                Some(entry) => Entry {
+                    body,
+                    bid_time: now,
+                    ..entry
+                },
+                None => Entry {
                     id: TimeSlotId(self.random.draw_nonce() as u32),
                     body,
                     bid_time: now,

@@ -98,7 +98,7 @@ impl Title {
                     && self.replaced_checksums.contains(&checksum));
         if directives.is_title_new || self.text.is_empty() || !title.is_empty() && !is_replaced {
             // The presenter may not know the replaced title, which other stations still have.
-            let had_title = !self.text.is_empty();
+            let had_title = !self.text.is_empty() || self.cleared_checksum.is_some();
             self.replace_text(title);
             self.revision = (self.revision * u16::from(had_title)).max(directives.title_revision);
         } else {
@@ -121,8 +121,10 @@ impl Title {
             return;
         }
         let checksum = TitleOffer::compute_checksum(&offer.title);
-        self.is_new = !self.text.is_empty() && self.replaced_checksums.contains(&checksum);
-        if !self.is_new {
+        if !self.text.is_empty() && self.replaced_checksums.contains(&checksum) {
+            // The flag would also override a third station's title that is newer than both.
+            self.revision = self.revision.max(offer.revision.saturating_add(1));
+        } else {
             self.replace_text(offer.title.clone());
             self.revision = self.revision.max(offer.revision);
         }

@@ -239,18 +239,20 @@ fn disk_that_is_read_after_16_minutes_of_presenting_is_merged() {
 
 #[test]
 fn speaker_s_stale_release_flag_does_not_end_a_later_presenter_s_seminar() {
-    let mut network = Network::start_with_entries();
-    network.request_floor(WITNESS);
-    network.run_command(LECTURER, Command::ReleaseFloor);
-    network.hosts[WITNESS].is_downlink_cut = true;
-    network.take_role(SUCCESSOR);
-    network.stop_station(SUCCESSOR);
-    network.advance_s(8);
-    network.hosts[WITNESS].is_downlink_cut = false;
-    network.advance_s(15);
-    network.run_command(WITNESS, Command::ReleaseFloor);
-    network.advance_s(50);
-    assert_eq!(network.hosts[CAMPUS].view.questions.len(), 1);
+    for (cut_s, talk_s) in [(40, 5), (8, 15)] {
+        let mut network = Network::start_with_entries();
+        network.request_floor(WITNESS);
+        network.run_command(LECTURER, Command::ReleaseFloor);
+        network.hosts[WITNESS].is_downlink_cut = true;
+        network.take_role(SUCCESSOR);
+        network.stop_station(SUCCESSOR);
+        network.advance_s(cut_s);
+        network.hosts[WITNESS].is_downlink_cut = false;
+        network.advance_s(talk_s);
+        network.run_command(WITNESS, Command::ReleaseFloor);
+        network.advance_s(50);
+        assert_eq!(network.hosts[CAMPUS].view.questions.len(), 1);
+    }
 }
 
 #[test]

@@ -55,7 +55,8 @@ fn campus_returns_the_replies_that_a_successor_missed_in_order() {
                 network.reply_to_question(LECTURER, CAMPUS, text);
             }
         });
-        network.advance_s(90);
+        // Each of 20 replies of this size takes a short grant of its own.
+        network.advance_s(if missed_count < 20 { 30 } else { 90 });
         network.reply_to_question(SUCCESSOR, CAMPUS, texts.last().unwrap());
         network.advance_s(10);
         let expected = texts[texts.len().saturating_sub(20)..]

@@ -333,3 +333,22 @@ fn presenter_without_a_title_takes_one_that_an_earlier_seminar_had() {
     network.advance_s(20);
     network.assert_title("Optics");
 }
+
+#[test]
+fn edited_title_of_an_ended_seminar_does_not_replace_that_of_the_next() {
+    let mut network = Network::start_with_entries();
+    network.stop_station(SUCCESSOR);
+    set_title(&mut network, LECTURER, "Optics 2");
+    network.stop_station(CAMPUS);
+    network.run_chair_command(LECTURER, SetSeminarEnded(true));
+    network.run_command(LECTURER, Command::ReleaseFloor);
+    network.start_station(SUCCESSOR);
+    set_title(&mut network, SUCCESSOR, "Acoustics");
+    network.take_role(SUCCESSOR);
+    network.ask_question(WITNESS, "How?");
+    network.stop_station(SUCCESSOR);
+    network.start_station(CAMPUS);
+    network.take_role(CAMPUS);
+    network.advance_s(20);
+    network.assert_title("Acoustics");
+}

@@ -245,8 +245,17 @@ impl Polls {
 
     /// Returns the rank of a poll that is opened now.
     fn get_next_rank(&self) -> u32 {
-        let ranks = (self.earlier_polls.iter()).map(|poll| poll.rank.saturating_add(1));
-        ranks.fold(self.get_successor_rank().max(self.unix_time_s), u32::max)
+        (self.get_rank_after_others(self.next_id))
+            .max(self.get_successor_rank())
+            .max(self.unix_time_s)
+    }
+
+    /// Returns the least rank above that of every earlier poll other than `id`.
+    fn get_rank_after_others(&self, id: PollId) -> u32 {
+        let others = (self.earlier_polls.iter()).filter(|stored| stored.poll.id != id);
+        others
+            .map(|stored| stored.rank.saturating_add(1))
+            .fold(0, u32::max)
     }
 
     fn adopt_poll(&mut self, poll: Arc<Poll>, rank: u32, is_joined_late: bool) -> &mut CurrentPoll {

@@ -86,7 +86,11 @@ impl Polls {
         if !is_newer {
             return;
         }
-        let rank = announced_rank.unwrap_or(self.unix_time_s);
+        // A poll that is known to be new also follows those of earlier seminars.
+        let is_new =
+            order.is_some_and(|order| order.is_opened_by_presenter) && !self.is_superseded(poll.id);
+        let rank = (announced_rank.unwrap_or(self.unix_time_s))
+            .max(u32::from(is_new) * self.get_rank_after_others(poll.id));
         self.adopt_received_poll(
             poll.clone(),
             rank.max(self.get_successor_rank()),
