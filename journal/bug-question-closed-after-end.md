@@ -8,6 +8,6 @@
 
 **Fix.** An end is dated by the last time at which the seminar is known to have run, and by arrival times. A question waits unless a summary arrived in the last 0.5 s. An ended presenter ignores submissions.
 
-**Tests.** `question_from_after_the_end_outlasts_a_restart_of_the_next_presenter`, `question_from_a_short_cut_joins_the_seminar_that_has_begun` and `presenter_that_has_ended_its_seminar_dismisses_no_question_of_the_next`.
+**Tests.** `question_from_after_the_end_outlasts_a_restart_of_the_next_presenter`, `question_from_a_short_cut_joins_the_seminar_that_has_begun` and `presenter_that_has_ended_its_seminar_dismisses_no_question_of_the_next`. The last is also `scenarios/regressions/state_sync-8011753.toml`, from an earlier search.
 
 **Cost.** A presenter that restarted after the end announces no time, so a question from an outage before the end enters the next seminar.

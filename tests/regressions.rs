@@ -97,6 +97,16 @@ fn spent_file_claims_no_slot_after_its_users_release() {
 }
 
 #[test]
+fn question_whose_body_changes_after_a_loss_keeps_its_repeated_time_slots() {
+    assert_passes("state_sync-100574");
+}
+
+#[test]
+fn presenter_that_ended_unheard_hides_no_question_of_its_successor() {
+    assert_passes("state_sync-8011753");
+}
+
+#[test]
 fn quickly_changing_h264_slides_are_fresh() {
     assert_passes("screen_freshness-quick-slides");
 }
@@ -135,6 +145,8 @@ macro_rules! define_known_issues {
 }
 
 define_known_issues! {
+    known_issue_presenter_hides_a_seminar_that_it_did_not_hear_for_15_minutes: "poll_tally-hidden-seminar" => 980.2..980.3,
+    known_issue_campuses_keep_their_queue_under_a_repeated_end: "state_sync-repeated-end" => 121.8..121.9,
     known_issue_slot_stays_free_after_all_senders_die_in_its_wait: "floor_progress-52803764" => 40.5..40.7,
     known_issue_slots_stay_free_after_all_reservers_pause: "floor_progress-7404129" => 30.6..30.7,
     known_issue_slot_stays_free_while_storm_fades_delay_three_reservers: "floor_progress-7203514" => 10.0..10.1,
@@ -143,7 +155,6 @@ define_known_issues! {
     known_issue_holder_whose_return_a_fade_hid_loses_its_slot: "floor_stability-52800979" => 14.7..14.9,
     known_issue_predecessor_that_holds_again_loses_audio: "media_continuity-41705320" => 29.9..30.0,
     known_issue_holder_exceeds_its_share_of_a_slot_of_800_kbps: "control_budget-capacity-fall" => 12.0..13.0,
-    known_issue_question_whose_body_changes_after_a_loss_is_late: "state_sync-100574" => 12.5..12.6,
 }
 
 /// The checker gives each replacement a new timer, so it reports nothing here.

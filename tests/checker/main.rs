@@ -17,6 +17,7 @@ mod records;
 mod report;
 mod resumption;
 mod retention;
+mod seminars;
 mod send_times;
 mod sources;
 #[path = "../support/mod.rs"]

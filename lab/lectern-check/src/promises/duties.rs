@@ -16,14 +16,25 @@ pub struct Keeper {
     pub time: Micros,
 }
 
+/// Ends the message of a violation that [`Truth::find_hiding_times`] explains.
+pub const HIDING_NOTE: &str = " An outage or a wall clock had made it take the seminar for ended.";
+
+/// How a keeper is judged that hides an entry of a running seminar.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Hiding {
+    Excused,
+    Reported,
+}
+
 pub struct Duties<'a> {
     truth: &'a Truth,
+    hiding: Hiding,
     /// For each process, the instants at which it must return to a presenter what that one lacks.
     duty_times: Vec<TimeSet>,
 }
 
 impl<'a> Duties<'a> {
-    pub fn new(truth: &'a Truth) -> Self {
+    pub fn new(truth: &'a Truth, hiding: Hiding) -> Self {
         let free_times = find_free_slot_times(truth);
         let duty_times = (truth.run.processes.iter().enumerate()).map(|(index, process)| {
             let Some(start_time) = process.find_first_use_time() else {
@@ -35,6 +46,7 @@ impl<'a> Duties<'a> {
         });
         Self {
             truth,
+            hiding,
             duty_times: duty_times.collect(),
         }
     }
@@ -57,9 +69,11 @@ impl<'a> Duties<'a> {
         let holder = truth.get_holder(grant);
         let interruptions =
             &find_exempt_times(truth, holder) | &find_change_times(truth, presenter);
-        let violation = keepers.iter().find_map(|keeper| {
-            let times = defect_times.clip(&(keeper.time..holder.lifetime.end));
-            let times = &times - &truth.find_hiding_times(keeper.index, value, start_time);
+        let find_violation = |keeper: &Keeper, hiding| {
+            let mut times = defect_times.clip(&(keeper.time..holder.lifetime.end));
+            if hiding == Hiding::Excused {
+                times = &times - &truth.find_hiding_times(keeper.index, value, start_time);
+            }
             let (waits, limit) = match keeper.index == grant.holder {
                 true => (&times - &holder.pauses, CONVERGENCE_LIMIT),
                 false => (
@@ -68,17 +82,27 @@ impl<'a> Duties<'a> {
                 ),
             };
             let wait = waits.select_longer_than(limit).iter().next()?;
-            Some((keeper, wait, limit))
-        });
-        if let Some((keeper, wait, limit)) = violation {
+            Some((keeper.index, keeper.time, wait, limit))
+        };
+        let violation = [(Hiding::Excused, ""), (self.hiding, HIDING_NOTE)]
+            .into_iter()
+            .find_map(|(hiding, note)| {
+                Some((
+                    keepers
+                        .iter()
+                        .find_map(|keeper| find_violation(keeper, hiding))?,
+                    note,
+                ))
+            });
+        if let Some(((index, time, wait, limit), note)) = violation {
             findings.add_violation(Check::PollTally, wait.start + limit, || {
                 format!(
-                    "From {}, the presenter {} {} {} had had since {}.",
+                    "From {}, the presenter {} {} {} had had since {}.{note}",
                     format_span(&wait),
                     truth.describe_grant(grant),
                     describe_defect(),
-                    truth.run.processes[keeper.index].id,
-                    format_time(keeper.time)
+                    truth.run.processes[index].id,
+                    format_time(time)
                 )
             });
         }

@@ -5,6 +5,7 @@ use lectern_types::QuestionId;
 use lectern_types::limits::MAX_QUESTION_COUNT;
 
 use super::askers::Asker;
+use super::duties::HIDING_NOTE;
 use crate::findings::{Check, Findings, describe_outages, format_time};
 use crate::playback::Playback;
 use crate::terms::{CONVERGENCE_LIMIT, find_transfer_exemptions, get_cold_extension};
@@ -367,9 +368,14 @@ fn check_submission(
                     text == question.text && question.id.is_none_or(|own_id| own_id == id)
                 })
         });
-    findings.add_violations(Check::StateSync, &(&checked & &omissions), |_| {
+    findings.add_violations(Check::StateSync, &(&checked & &omissions), |time| {
+        let is_hidden = question.id.is_some_and(|id| {
+            (truth.find_hiding_times(asker.index, Value::Question(id), question.ask_time))
+                .contains(time)
+        });
+        let note = if is_hidden { HIDING_NOTE } else { "" };
         format!(
-            "the queue of the presenter {} lacked the question that {} asked at {}.",
+            "the queue of the presenter {} lacked the question that {} asked at {}.{note}",
             truth.describe_grant(presenter_grant),
             process.id,
             format_time(question.ask_time)
@@ -377,17 +383,13 @@ fn check_submission(
     });
 }
 
-/// Returns the instants, after the end of its seminar or a timeout in an outage, at which the process `index` hides its `question`.
+/// Returns the instants, after the end of its seminar, at which the process `index` hides its `question`.
 fn find_expired_times(truth: &Truth, index: ProcessIndex, question: &AskedQuestion) -> TimeSet {
-    let end_time = truth.entries.find_end_time(question.ask_time);
+    let end_time = truth.entries.find_next_end_time(question.ask_time);
     let own_questions = &truth.senders[index].open_own_questions;
-    let closed_times = own_questions.select_times(&(question.ask_time..FOREVER), |list| {
+    own_questions.select_times(&(end_time..FOREVER), |list| {
         list.iter().all(|own| Some(own.0) != question.id)
-    });
-    let is_closed = closed_times.get_duration() > 0;
-    let hiding_times = (question.id.filter(|_| is_closed))
-        .map(|id| truth.find_hiding_times(index, Value::Question(id), question.ask_time));
-    &closed_times & &(&hiding_times.unwrap_or_default() | &(end_time..FOREVER).into())
+    })
 }
 
 /// Returns the time that the asker's questions, and a speaker's largest description, add during `window`.

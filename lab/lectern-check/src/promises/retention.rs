@@ -7,7 +7,7 @@ use lectern_trace::{AnswersSummary, Digest, Micros, Votes};
 use lectern_types::limits::MAX_QUESTION_COUNT;
 use lectern_types::{AnswerStatus, PollId, PollPhase, QuestionId};
 
-use super::duties::{Duties, Keeper};
+use super::duties::{Duties, Hiding, Keeper};
 use super::poll_tally::{EnteredAnswers, list_entered_answers};
 use super::returns::iter_announced_removals;
 use super::state_sync::MAX_RECORD_SKEW;
@@ -126,7 +126,7 @@ pub fn check_run(truth: &Truth, findings: &mut Findings) {
     let checker = RetentionChecker {
         truth,
         entered_answers: list_entered_answers(truth),
-        duties: Duties::new(truth),
+        duties: Duties::new(truth, Hiding::Reported),
     };
     for (entry, keepers) in list_keepers(truth) {
         for presenter in truth.iter_role_grants(Role::Presenter) {

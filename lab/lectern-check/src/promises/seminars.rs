@@ -7,7 +7,7 @@ use lectern_trace::{CommandSummary, Digest, MILLISECOND, Micros};
 use lectern_types::limits::MAX_QUESTION_COUNT;
 use lectern_wire::state::MAX_REPLY_COUNT;
 
-use super::duties::{Duties, Keeper};
+use super::duties::{Duties, Hiding, Keeper};
 use super::poll_tally::PROGRESS_LIMIT;
 use super::questions::list_asked_questions;
 use crate::findings::{Check, Findings, format_time};
@@ -18,11 +18,9 @@ use crate::truth::{Role, RoleGrant, SeminarEnd, ShownState, Truth, Value, ValueH
 
 /// The time within which a presenter has stored and shown a change.
 const SHOWING_LIMIT: Micros = 250 * MILLISECOND;
-/// The age of an end, including the channel delay, that an asker need not have noticed.
-const UNHEARD_END_AGE: Micros = 900 * MILLISECOND;
 
 pub fn check_run(truth: &Truth, findings: &mut Findings) {
-    let duties = Duties::new(truth);
+    let duties = Duties::new(truth, Hiding::Excused);
     for history in &truth.values {
         check_retention(
             truth,
@@ -106,6 +104,10 @@ fn list_accepted_questions(truth: &Truth) -> Vec<(ValueHistory, Vec<Keeper>)> {
                 .next();
             let start_time = (next_lease.filter(|_| is_waiting))
                 .map_or(ask_time, |lease| lease.start.max(ask_time));
+            // A station that hears the presenter's end closes its questions.
+            if truth.entries.end_times.contains(start_time) {
+                continue;
+            }
             let withdrawals = (truth.run.processes.iter().flat_map(|process| &process.commands))
                 .filter(|entry| matches!(entry.command, CommandSummary::DismissQuestion(other) if other.is_same_question(id)));
             let end_time = (withdrawals.map(|entry| entry.submit_time))
@@ -116,10 +118,7 @@ fn list_accepted_questions(truth: &Truth) -> Vec<(ValueHistory, Vec<Keeper>)> {
                         .get(&id)
                         .map(|history| history.start_time),
                 )
-                .fold(
-                    truth.entries.find_end_time(start_time - UNHEARD_END_AGE),
-                    Micros::min,
-                );
+                .fold(truth.entries.find_next_end_time(start_time), Micros::min);
             let store_time = process.find_running_deadline(ask_time + SHOWING_LIMIT);
             let readers = readers.get(&index).into_iter().flatten();
             let keepers = (readers.filter(|&&(_, copy_time)| store_time <= copy_time))

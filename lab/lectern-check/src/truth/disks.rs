@@ -4,7 +4,7 @@ use lectern_trace::{CommandSummary, Digest, MILLISECOND, Micros};
 
 use super::run::TimedCommand;
 use super::{Process, ProcessIndex, Run};
-use crate::time_set::{FOREVER, Span, TimeSet, get_length};
+use crate::time_set::{FOREVER, Span, get_length};
 use crate::timeline::Timeline;
 
 /// The running time after a command's response within which its effect is stored and shown. A real
@@ -33,19 +33,12 @@ impl Run {
         })
     }
 
-    /// Returns the instants at which the wall clock can make the disk of the process `index` look older
-    /// than it is. After a reboot, a step forward is the same to a station as a longer downtime.
-    pub fn find_misdated_times(&self, index: ProcessIndex) -> TimeSet {
+    /// Returns the most by which the wall clock makes the disk of the process `index` look older than it is.
+    pub fn build_disk_age_errors(&self, index: ProcessIndex) -> Timeline<Micros> {
         let process = &self.processes[index];
-        let Some((writer_index, span)) = self.iter_disk_writers(index).next() else {
-            return TimeSet::default();
+        let Some((_, span)) = self.iter_disk_writers(index).next() else {
+            return Timeline::default();
         };
-        if self
-            .find_misdated_times(writer_index)
-            .overlaps(&(span.end - STORE_LIMIT..span.end))
-        {
-            return process.lifetime.clone().into();
-        }
         let window = span.start..=process.lifetime.start;
         let is_rebooted = (self.reboots.iter())
             .any(|(station, time)| *station == process.id.station && window.contains(time));
@@ -57,7 +50,7 @@ impl Run {
             error = (error + step).max(if time < span.end { 0 } else { -FOREVER });
             errors.set_value(time, error);
         }
-        errors.select_times(&process.lifetime, |&error| error > 0)
+        errors
     }
 
     /// Returns whether the disk of the process `index` may say that its user reserves a slot.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use lectern_trace::{CommandSummary, Micros, SECOND};
+use lectern_trace::{CommandSummary, MILLISECOND, Micros, SECOND};
 use lectern_types::{PollId, QuestionId};
 
 use super::{Process, ProcessIndex, Role, Truth};
@@ -12,6 +12,9 @@ use crate::time_set::{ALL_TIME, FOREVER, TimeSet};
 pub(super) const END_TIMEOUT: Micros = 44 * SECOND;
 /// The time without a presenter that ends a seminar, less a presenter's lease.
 pub(super) const PRESENTER_TIMEOUT: Micros = (15 * 60 - 10) * SECOND;
+
+/// The age of an end, including the channel delay, that an asker need not have noticed.
+const UNHEARD_END_AGE: Micros = 900 * MILLISECOND;
 
 /// The history of one question or poll.
 #[derive(Debug)]
@@ -69,6 +72,14 @@ impl Entries {
     /// Returns the earliest time at which the seminar of an entry from `time` may have ended.
     pub fn find_end_time(&self, time: Micros) -> Micros {
         find_first_time(&self.end_times, time)
+    }
+
+    /// Returns the first end of a seminar that its asker cannot have known when it asked at `ask_time`.
+    pub fn find_next_end_time(&self, ask_time: Micros) -> Micros {
+        let mut start_times = self.end_times.iter().map(|span| span.start);
+        start_times
+            .find(|&time| time > ask_time - UNHEARD_END_AGE)
+            .unwrap_or(FOREVER)
     }
 
     fn add_removals(&mut self, truth: &Truth) {

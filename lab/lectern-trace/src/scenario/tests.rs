@@ -99,7 +99,7 @@ fn errors_name_the_line_and_the_key() {
             6,
             "stations",
         ),
-        (format!("{event}action = \"reboot\""), 6, "action"),
+        (format!("{event}action = \"explode\""), 6, "action"),
         (format!("{event}action = \"pause\""), 3, "duration_s"),
         (
             format!("{event}action = \"pause\"\nduration = 1"),

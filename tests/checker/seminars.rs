@@ -1,0 +1,153 @@
+//! Replies, titles, poll phases and accepted questions, and the absence of an ended seminar's entries.
+
+use std::sync::LazyLock;
+
+use lectern_trace::*;
+
+use crate::records::Records;
+
+const SUCCESSOR: StationIndex = 2;
+const LISTENER: StationIndex = 3;
+
+/// Station 0 presents with a title, a reply to station 1, another question and a published poll.
+fn build_scenario(duration_s: u32, later_events: &str) -> String {
+    format!(
+        r#"
+        duration_s = {duration_s}
+        station_count = 4
+        channel.profile = "clear"
+        event = [
+          {{ at_s = 0, stations = 0, action = "request_floor", media = [] }},
+          {{ at_s = 0, stations = 0, action = "request_presenter" }},
+          {{ at_s = 8, stations = 0, action = "set_description", bytes = 20 }},
+          {{ at_s = 8, stations = 0, action = "open_poll" }},
+          {{ at_s = 8, stations = 1, action = "ask_question", bytes = 10 }},
+          {{ at_s = 11, stations = 0, action = "reply_to_question" }},
+          {{ at_s = 11, stations = 1, action = "ask_question", bytes = 20 }},
+          {{ at_s = 12, stations = 0, action = "set_poll_phase", phase = "published" }},
+          {later_events}
+        ]"#
+    )
+}
+
+fn build_role_events(time_s: u32) -> String {
+    format!(
+        r#"{{ at_s = {time_s}, stations = 2, action = "request_floor", media = [] }},
+           {{ at_s = {time_s}, stations = 2, action = "request_presenter" }},"#
+    )
+}
+
+static CRASH_RUN: LazyLock<Records> = LazyLock::new(|| {
+    let kill = r#"{ at_s = 20, stations = 0, action = "kill" },"#;
+    Records::simulate_control(&build_scenario(70, &(build_role_events(21) + kill)))
+});
+
+/// Makes `station` show its first reply again from `time_s` on.
+fn repeat_reply(records: &mut Records, station: StationIndex, time_s: Micros) {
+    let mut events = records.get_log(station).iter().map(|record| &record.event);
+    let event = events
+        .find(|event| matches!(event, StationEvent::Replies(shown) if !shown.reply_ids.is_empty()));
+    let event = event.unwrap().clone();
+    records.add_station_event(station, time_s * SECOND, event);
+}
+
+#[test]
+fn successor_and_listener_must_keep_the_reply_the_title_and_the_poll() {
+    for (station, subject) in [(SUCCESSOR, ") lacked"), (LISTENER, "station 3 lacked")] {
+        let mut records = CRASH_RUN.clone();
+        records.add_station_event(station, 35 * SECOND, StationEvent::Replies(Box::default()));
+        records.add_station_event(station, 35 * SECOND, StationEvent::Seminar(Box::default()));
+        for object in ["the reply", "the title", "the poll"] {
+            records.assert_violation("poll_tally", &format!("{subject} {object}"));
+        }
+    }
+}
+
+#[test]
+fn reply_must_stay_absent_after_a_command_or_a_timer_has_ended_its_seminar() {
+    let release = r#"{ at_s = 22, stations = 0, action = "release_floor" },"#;
+    for (end, role_time_s) in [
+        (
+            r#"{ at_s = 20, stations = 0, action = "end_seminar" },"#,
+            24,
+        ),
+        ("", 75),
+    ] {
+        let events = build_role_events(role_time_s) + end + release;
+        let control = Records::simulate_control(&build_scenario(120, &events));
+        for (station, subject) in [(SUCCESSOR, ") showed"), (LISTENER, "station 3 showed")] {
+            let mut records = control.clone();
+            repeat_reply(&mut records, station, 90);
+            records.assert_violation("poll_tally", &format!("{subject} the reply"));
+            records.assert_violation("poll_tally", "of the seminar that had ended");
+        }
+    }
+}
+
+#[test]
+fn witness_owes_a_removal_to_a_presenter_that_missed_the_end() {
+    let events = r#"
+        { at_s = 18, stations = 2, action = "cut", duration_s = 8 },
+        { at_s = 20, stations = 0, action = "end_seminar" },
+        { at_s = 22, stations = 0, action = "release_floor" },"#;
+    let mut records =
+        Records::simulate_control(&build_scenario(90, &(build_role_events(27) + events)));
+    repeat_reply(&mut records, SUCCESSOR, 55);
+    records.assert_violation("poll_tally", "whose removal station 0 had had");
+}
+
+#[test]
+fn question_from_after_a_timeout_must_reach_the_next_presenter() {
+    let events = r#"
+        { at_s = 20, stations = 0, action = "kill" },
+        { at_s = 990, stations = 1, action = "ask_question", bytes = 30 },"#;
+    let mut records =
+        Records::simulate_control(&build_scenario(1050, &(build_role_events(1000) + events)));
+    for record in records.stations.values_mut().flatten() {
+        if let StationEvent::State(state) = &mut record.event
+            && record.time > 1000 * SECOND
+        {
+            (state.questions, state.own_questions) = Default::default();
+        }
+    }
+    records.assert_violation("poll_tally", "lacked the question");
+}
+
+/// Only the successor survives, and it is cut off for `cut_s` while the seminar goes on.
+fn simulate_cut(cut_s: u32) -> Records {
+    let events = format!(
+        r#"{{ at_s = 20, stations = 1, action = "kill" }},
+           {{ at_s = 20, stations = 2, action = "cut", duration_s = {cut_s} }},
+           {{ at_s = {}, stations = 0, action = "kill" }},"#,
+        18 + cut_s
+    );
+    Records::simulate_unchecked(&build_scenario(
+        cut_s + 50,
+        &(build_role_events(21 + cut_s) + &events),
+    ))
+}
+
+#[test]
+fn timeout_in_an_outage_excuses_a_reply_and_no_delivered_question() {
+    let records = simulate_cut(950);
+    records.assert_violation("poll_tally", "lacked the question");
+    for violation in records.build_report().violations {
+        assert!(
+            violation.message.contains("lacked the question"),
+            "{violation:?}"
+        );
+        assert!(violation.message.contains("for ended"), "{violation:?}");
+    }
+}
+
+#[test]
+fn outage_just_under_the_timeout_excuses_nothing() {
+    let mut records = simulate_cut(870);
+    records.assert_passes();
+    records.add_station_event(
+        SUCCESSOR,
+        905 * SECOND,
+        StationEvent::Replies(Box::default()),
+    );
+    records.assert_violation("poll_tally", "lacked the reply");
+}
