@@ -27,4 +27,4 @@ A computer that is off or behind a firewall gives no answer, and still looks lik
 ## Tests
 
 In `tests/station`: `an_rtp_screen_sends_no_picture_that_it_had_replaced_long_before_the_grant`, `a_stopped_rtp_screen_that_the_station_cannot_decode_is_sent_with_its_short_chain`,
-`a_resting_rtp_screen_that_is_encoded_again_keeps_its_colors` and `last_picture_of_an_rtp_screen_that_ended_stays_off_air`.
+`a_resting_rtp_screen_that_is_encoded_again_keeps_its_colors` and `last_picture_of_an_rtp_screen_that_ended_stays_off_air`. Open: `known_issue_last_picture_of_an_rtp_screen_that_just_ended_goes_on_air`.

@@ -262,10 +262,12 @@ describe("a classroom", () => {
     await ada.locator("#question-text").fill("Is this kept?");
     await ada.locator("#question-text").press("Enter");
     await waitForText(ada, "#own-questions", "Is this kept?");
+    // A running station could write the file again.
+    await hall.stop();
     for (const name of readdirSync(network.directory).filter((name) => name.startsWith("station-"))) {
       rmSync(join(network.directory, name, "classroom"), { force: true });
     }
-    await hall.restart();
+    await hall.start();
     assert.equal(await getStatusCode(hall.classroomUrl, certificate), 200);
     await waitForText(ada, "#messages", "The station restarted");
     const restartTime = Date.now();

@@ -1,7 +1,7 @@
 /**
  * @file Through a seeded sequence of changes, a second station gets only the chosen pictures and sounds.
  *
- * Each screen has a barcode of its own, and each sound a frequency. `SEED` and `STEP_COUNT` select other sequences.
+ * Each screen has a barcode of its own, and each sound a frequency. `SOURCE_SEED` and `STEP_COUNT` select other sequences.
  */
 
 import assert from "node:assert/strict";
@@ -147,7 +147,7 @@ describe("a seeded sequence of changes", () => {
 
   /** With `studioUrl`, the room's screen and microphone are that input. Otherwise its screen is a deck. */
   async function runSequence(context, studioUrl, defaultSeed, defaultStepCount) {
-    let seed = Number(process.env.SEED ?? defaultSeed);
+    let seed = Number(process.env.SOURCE_SEED ?? defaultSeed);
     const drawFraction = () => (seed = (seed * 48_271) % 2_147_483_647) / 2_147_483_647;
     const model = new Model();
     const inputs = { "screen-input": studioUrl ?? getPath("room"), "audio-input": studioUrl };

@@ -208,6 +208,29 @@ fn last_picture_of_an_rtp_screen_that_ended_stays_off_air() {
     assert!(probe.wait_for_frames(Default::default(), 1)[0].data == clip[1]);
 }
 
+/// An encoder is probed only after 6 s, because a program may send each slide from a new process.
+#[test]
+#[should_panic(expected = "a picture from 3 s before its selection went on air")]
+fn known_issue_last_picture_of_an_rtp_screen_that_just_ended_goes_on_air() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let clip = encode_clip(&network, SMALL_PATTERN, "-frames:v 1");
+    let (sender, input) = start_sender(&mut network, MediaKind::Screen);
+    let _receiver = network.start_receiver(1);
+    let probe = network.start_probe(sender.acquire_floor().slot, MediaKind::Screen);
+    sender.send_command("PATCH", "/api/floor", json!({"remove": ["screen"]}));
+    let _source = RtpSource::start(input, 1, clip.into_iter());
+    sleep(Duration::from_secs(3));
+    sender.send_command("PATCH", "/api/floor", json!({"add": ["screen"]}));
+    let deadline = read_time() + TIMEOUT / 3;
+    while read_time() < deadline {
+        assert!(
+            probe.get_frames_since(Default::default()).is_empty(),
+            "a picture from 3 s before its selection went on air"
+        );
+        sleep(Duration::from_millis(20));
+    }
+}
+
 #[test]
 fn live_screen_sends_no_picture_from_before_the_grant() {
     let mut network = TestNetwork::start(Profile::Clear, 1);

@@ -78,5 +78,6 @@ fn restart_at_a_page_that_fails_shows_the_page_that_was_on_air() {
             .screen
             .filter(|screen| screen.page == Some(2))
     });
+    lecturer.wait_for_page(2);
     assert_eq!(lecturer.get_deck().page, 3);
 }

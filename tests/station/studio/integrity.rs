@@ -216,7 +216,7 @@ fn no_mixed_picture_is_sent_from_a_faulty_network_at_any_picture_rate() {
     /// The pictures a second, their number, and the period of the keyframes.
     const STREAMS: [(f64, usize, usize); 4] =
         [(0.2, 5, 2), (1.0, 20, 3), (5.0, 100, 5), (30.0, 600, 15)];
-    let seed = std::env::var("SEED").map_or(28, |text| text.parse().unwrap());
+    let seed = std::env::var("DATAGRAM_SEED").map_or(28, |text| text.parse().unwrap());
     let mut network = TestNetwork::start(Profile::Clear, 4);
     let _receiver = network.start_receiver(4);
     let studios = Vec::from_iter(STREAMS.iter().enumerate().map(|(index, stream)| {
