@@ -63,6 +63,8 @@ export class Session {
   speakers = [];
   /** The number of connections so far. The station may have restarted before each. */
   connectionCount = 0;
+  /** Whether the newest connection is still open. `isConnected` outlasts it while the state is recent. */
+  isSocketOpen = false;
   /** The number of outages that may have ended an idle connection unnoticed. */
   timeoutCount = 0;
   /** The number of states received on the current connection. */
@@ -103,7 +105,9 @@ export class Session {
       onOpen: () => {
         this.#stateCount = 0;
         this.connectionCount++;
+        this.isSocketOpen = true;
       },
+      onDisconnect: () => (this.isSocketOpen = false),
       onRefusal: (refusal) => {
         this.refusal = refusal;
         if (refusal && !renderViews) showPlaceholder("You are not connected", refusal);

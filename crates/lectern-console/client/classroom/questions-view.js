@@ -124,8 +124,9 @@ export class QuestionsView {
     const unsent = this.#questions.filter((known) => isOpen(known) && known.status !== "queued");
     const lost = unsent.filter((known) => !questions.some(({ id }) => id === known.id));
     // Without a new connection, the student has withdrawn it in another tab.
-    const isReconnected = this.#connectionCount !== this.#session.connectionCount || !this.#session.isConnected;
-    [this.#questions, this.#connectionCount] = [questions, this.#session.connectionCount];
+    const { connectionCount, isConnected, isSocketOpen } = this.#session;
+    const isReconnected = this.#connectionCount !== connectionCount || !isConnected || !isSocketOpen;
+    [this.#questions, this.#connectionCount] = [questions, connectionCount];
     if (lost.length === 0 || !isReconnected) return;
     showNotice("The station restarted and no longer has your question. Please ask again.");
     if (this.#textInput.value === "") this.#setText(lost.find(({ text }) => text)?.text ?? "");
