@@ -10,4 +10,4 @@ A model that tested release 0.4.0 from outside found it.
 - **Cost.** Such a speaker sends at the slot's whole capacity until that has returned, and a further fall costs it speech as it does a speaker with pictures.
 - **Rejected** without a trial: filling only during probes, which can only raise the estimate and would overflow the modem again and again after a further fall.
 - **Still open** for a holder with no media. Padding is neither media nor repair, so it would break `control_budget`.
-- **Tests.** `speaker_with_only_audio_follows_the_return_of_its_capacity`, `pictures_that_return_after_only_audio_do_not_overflow_a_slow_slot` and `known_issue_estimate_never_recovers_while_the_sender_has_no_media`.
+- **Tests.** `estimate_recovers_while_the_sender_has_only_audio`, `speaker_with_only_audio_follows_the_return_of_its_capacity`, `pictures_that_return_after_only_audio_do_not_overflow_a_slow_slot` and `known_issue_estimate_never_recovers_while_the_sender_has_no_media`.

@@ -6,5 +6,6 @@
 therefore needed three full-size pages in a row to render in about 0.3 s each.
 
 **Fix.** The test still requires three pages that later turns had passed. It uses small pages, and up to ten series, each of which ends on a real page.
+A build that shows no passed page fails it 3 of 3 times, with no such page in all ten series.
 
 **Rejected.** Showing passed pages after a placeholder: the next page's capture time is its turn, which would precede that frame's.

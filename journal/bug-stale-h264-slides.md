@@ -40,6 +40,7 @@ We first trusted a sample's size to 10%. It can be about 40% too high, which cos
 | Four H.264 speakers (slides, quick slides, `scroll`, `motion`) at 5% loss with a fade every 5 s, seeds 88101 to 88103: delay p99, PSNR, audio and video loss | 1,116 ms, 40.47 dB, 2.07%, 6.95% | 1,112 ms, 40.47 dB, 2.06%, 6.89% |
 
 **Cost.** A dense page that closely follows another is coarser, or has half the resolution, until its sharp keyframe 3 s after the last turn.
+With a dense slide every 0.9 s, another model's two real runs lost 13.3% and 9.5% of the camera's frames, against 7.9% and 7.2% before.
 
 **Still open.** A host that needs over about 0.35 s for each slide can miss the limit: at a load average of 170, the real case had pictures of 6.8 s.
 The other two known failures of H.264 screens were not changed. `links/blind-moving-screens` passed 440 of 440 new seeds in H.264, and `arbitration/cut-requesters-from-start` lost half of a camera's frames in 1 of about 24.

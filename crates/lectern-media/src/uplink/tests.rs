@@ -200,23 +200,24 @@ fn pictures_that_return_after_only_audio_do_not_overflow_a_slow_slot() {
 #[test]
 #[should_panic(expected = "the estimate stayed reduced")]
 fn known_issue_estimate_never_recovers_while_the_sender_has_no_media() {
-    for (seed, capacity_kbps) in (0..5).flat_map(|seed| [400, 800, 3000].map(|kbps| (seed, kbps))) {
+    let cases = (0..5).flat_map(|seed| [400, 800, 3000].map(|kbps| (seed, kbps)));
+    let rates_kbps = Vec::from_iter(cases.map(|(seed, capacity_kbps)| {
         let mut link = Link::start(seed, CLEAR);
         let slow_path = Path {
             capacity_kbps,
             ..CLEAR
         };
         link.send_for(30, slow_path);
-        assert!(link.controller.get_usable_rate_kbps() < 4000);
+        let reduced_kbps = link.controller.get_usable_rate_kbps();
+        assert!(reduced_kbps < 4000);
         for _ in 0..2500 {
             link.send_packet(CLEAR, 100, Duration::from_millis(10));
         }
         let usable_kbps = link.controller.get_usable_rate_kbps();
-        assert_eq!(
-            usable_kbps, 5000,
-            "the estimate stayed reduced: seed {seed}, {capacity_kbps} kbit/s"
-        );
-    }
+        assert!(usable_kbps >= reduced_kbps, "the estimate fell further");
+        usable_kbps
+    }));
+    assert_eq!(rates_kbps, [5000; 15], "the estimate stayed reduced");
 }
 
 #[test]
