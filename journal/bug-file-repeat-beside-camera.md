@@ -9,3 +9,6 @@
 **Fix.** It counts in proportion to the sender's highest rate, until the repeat is as large as the first pass. So a transfer beside a camera lasts longer. To shorten that, such a repeat takes half of the idle packets while the sender's echoes show no loss. The checker counts the time in the same way.
 
 **Test.** `slow_repeat_replaces_as_many_packets_as_a_fast_one`, `repeat_beside_a_camera_covers_a_cut_of_the_fast_first_pass`.
+
+**Cost.** This and `bug-file-failed-in-storm.md` widen `silent_receivers`: 0.4.0 counted plain time on air, so its checker fails a sender that repeats for longer than its user's `repeat_s`. A model's review pointed that out.
+The old accounting for an explicit `repeat_s` would undo both fixes, since both cases set one. The extension is bounded by the bytes of one more first pass, and by a tenth of its time.

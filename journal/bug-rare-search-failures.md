@@ -15,7 +15,7 @@
 Each case failed before its fix. The scenarios pass in `tests/regressions.rs`.
 
 The third fix first allowed 20 ms for a lost announcement. A model that tested real stations showed that a name of 62 bytes stretches the interval to 36 ms: three lost announcements then hid a win, and two stations
-presented for 0.3 s, in 34 of 98 aimed trials. It now allows the longest interval, and 288 trials pass.
+presented for 0.3 s, in 34 of 98 aimed trials. It now allows the longest interval, and 288 trials pass. `request_with_the_longest_name_may_have_won_with_three_lost_announcements` fails with 20 ms.
 
 **Cost.** A new field adds 4 bytes to a holder's announcements while it requests the presenter role. Another adds 10 to a table entry with a silent reserver. 0.4.0 skips both. A reserver that dies just after its own fade now counts as a silent reserver.
 

@@ -3,7 +3,8 @@
 use lectern_session::Floor;
 
 use crate::network::Network;
-use crate::station::Fault::{CutDownlink, Pause};
+use crate::station::Fault::{CutDownlink, CutUplink, Pause};
+use crate::station::MILLISECOND;
 
 #[test]
 fn first_request_of_a_new_holder_does_not_block_the_role() {
@@ -79,4 +80,37 @@ fn fade_before_the_start_of_a_request_does_not_lengthen_it() {
     network.run_for(300);
     network.run_command(0, Floor::request_presenter);
     network.wait_until(1500, |network| network.is_presenting(0));
+}
+
+#[test]
+fn request_with_the_longest_name_may_have_won_with_three_lost_announcements() {
+    // The packets of four holders keep the gap of the fade under `SHORT_GAP`.
+    let mut network = Network::new(4, 1);
+    let now = network.stations[1].get_local_time(0);
+    network.stations[1].floor = Floor::new("n".repeat(64).into(), now, [1; 32]);
+    let mut idle_network = network.with_holders(4);
+    // Media would show that the request lasted beyond its last announcement.
+    idle_network.stations[1].next_media_time = i64::MAX;
+    let wait_for_announcement = |network: &mut Network| {
+        let count = network.stations[1].sent_packet_count;
+        network.wait_until(50, |network| network.stations[1].sent_packet_count > count);
+        network.now
+    };
+    for _ in 0..200 {
+        wait_for_announcement(&mut idle_network);
+        let mut network = idle_network.clone();
+        network.run_for(32);
+        network.run_command(1, Floor::request_presenter);
+        let run_end_time = wait_for_announcement(&mut network) + 405 * MILLISECOND;
+        while wait_for_announcement(&mut network) < run_end_time {}
+        network.start_fault(1, CutUplink, 4000);
+        network.run_command(0, Floor::request_presenter);
+        network.run_for(199);
+        for index in [0, 2, 3] {
+            network.start_fault(index, CutDownlink, 72);
+        }
+        // This panics if both stations present.
+        network.run_for(1500);
+        assert!(network.is_presenting(1));
+    }
 }

@@ -67,7 +67,7 @@ pub struct Station {
     pub pending_request: Option<bool>,
     pub checkpoint: Option<Arc<FloorCheckpoint>>,
     clock_offset: Micros,
-    next_media_time: Micros,
+    pub next_media_time: Micros,
     socket: Vec<(Micros, Arc<Packet>)>,
 }
 
