@@ -10,4 +10,4 @@
 
 **Tests.** `question_from_after_the_end_outlasts_a_restart_of_the_next_presenter`, `question_from_a_short_cut_joins_the_seminar_that_has_begun` and `presenter_that_has_ended_its_seminar_dismisses_no_question_of_the_next`. The last is also `scenarios/regressions/state_sync-8011753.toml`, from an earlier search.
 
-**Cost.** A presenter that restarted after the end announces no time, so a question from an outage before the end enters the next seminar.
+**Cost.** A presenter that restarted after the end announces no time, so a question from an outage before the end enters the next seminar: `known_issue_question_from_before_the_end_joins_the_seminar_of_a_restarted_presenter`.

@@ -13,3 +13,6 @@
 **Options.** Letting each station keep the highest rank for itself needs no field, but then it outranks seminars that do go on, which hides their entries.
 
 **Cost.** 4 bytes in a submission and 6 in a speaker's summary, only while the presenter's rank is the lower one.
+
+**Open.** A model on real stations found that a campus whose clock is ahead outranks the successor of a presenter of 0.4.0. If it misses that successor's turn, it ignores the end:
+`known_issue_campus_with_a_fast_clock_ignores_the_end_after_an_old_presenter`. A constant rank would let any stale predecessor hide such a seminar, and was not built.

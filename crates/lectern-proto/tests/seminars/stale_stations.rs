@@ -352,3 +352,21 @@ fn edited_title_of_an_ended_seminar_does_not_replace_that_of_the_next() {
     network.advance_s(20);
     network.assert_title("Acoustics");
 }
+
+/// A presenter does not store when the seminar ended, and keeps a question rather than guess.
+#[test]
+#[should_panic(expected = "a question of the ended seminar is queued")]
+fn known_issue_question_from_before_the_end_joins_the_seminar_of_a_restarted_presenter() {
+    let mut network = Network::start_with_entries();
+    network.hosts[CAMPUS].is_downlink_cut = true;
+    network.advance_s(10);
+    network.ask_question(CAMPUS, "Too late?");
+    network.run_chair_command(LECTURER, SetSeminarEnded(true));
+    network.run_command(LECTURER, Command::ReleaseFloor);
+    network.start_station(LECTURER);
+    network.take_role(LECTURER);
+    network.hosts[CAMPUS].is_downlink_cut = false;
+    network.advance_s(10);
+    let is_empty = network.hosts[LECTURER].view.questions.is_empty();
+    assert!(is_empty, "a question of the ended seminar is queued");
+}

@@ -151,3 +151,20 @@ fn untagged_question_after_an_expiry_looks_like_one_of_a_seminar_that_went_on() 
     });
     assert_eq!(ended, continued);
 }
+
+/// The rank of an old presenter is each station's own wall clock at its last summary.
+#[test]
+#[should_panic(expected = "the campus ignores the end")]
+fn known_issue_campus_with_a_fast_clock_ignores_the_end_after_an_old_presenter() {
+    let mut network = start_second_seminar();
+    let time_s = network.now.as_micros() as u32 / 1_000_000;
+    network.stations[CAMPUS].set_wall_clock(network.now, time_s + 120);
+    network.cut_index = Some(CAMPUS);
+    network.set_floor(&[0], Some(0));
+    network.run_chair_command(0, ChairCommand::SetSeminarEnded(true));
+    network.cut_index = None;
+    network.advance_ms(5000);
+    assert!(network.views[2].chair.is_ended);
+    let is_ended = network.views[CAMPUS].chair.is_ended;
+    assert!(is_ended, "the campus ignores the end");
+}
