@@ -33,3 +33,5 @@ A first version also excused every entry that a process hides after a timeout in
 Such a run now fails for a delivered question or a counted answer, and the message names the cause. The table above was measured before that change.
 
 **Not covered.** Old and cloned disks, shared names, stations of 0.4.0, classrooms and recordings. The three new actions do not run on real processes.
+
+**Result.** 83 of 20,000 new seeds still fail; [Performance](../docs/performance.md#series-of-seminars) sorts them. Most of these were not traced one by one.
