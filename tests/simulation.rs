@@ -90,10 +90,9 @@ fn fixed_random_fault_scenarios_pass() {
     assert_exploration_passes("300", &[]);
 }
 
-/// The checker says so when a station hides a seminar that it could not tell from an ended one, which is a known failure.
+/// The checker says so when a station hides a seminar that it could not tell from an ended one, which is a known failure of seed 99.
 #[test]
 fn series_of_seminars_fail_only_where_a_station_takes_one_for_ended() {
-    const KNOWN_FAILURE_COUNT: usize = 1;
     let (_cores, directory) = (
         reserve_cores(get_thread_count()),
         tempfile::tempdir().unwrap(),
@@ -109,17 +108,17 @@ fn series_of_seminars_fail_only_where_a_station_takes_one_for_ended() {
         &thread_count,
     ];
     let (_, text) = run_lectern("explore", &arguments, directory.path(), 1);
-    let summary = format!("{} of 300 scenarios passed", 300 - KNOWN_FAILURE_COUNT);
-    assert!(text.contains(&summary), "{text}");
-    for entry in directory.path().read_dir().unwrap() {
-        let path = entry.unwrap().path();
-        let report = simulate_and_check(&Scenario::load(&path).unwrap()).unwrap();
-        for violation in report.violations {
-            assert!(
-                violation.message.ends_with("take the seminar for ended."),
-                "{path:?}: {violation:#?}"
-            );
-        }
+    assert!(text.contains("299 of 300 scenarios passed"), "{text}");
+    let path = directory.path().join("poll_tally-99.toml");
+    let report = simulate_and_check(&Scenario::load(&path).expect(&text)).unwrap();
+    assert!(!report.passed);
+    for violation in report.violations {
+        assert!(
+            violation.check == "poll_tally"
+                && (106.8..106.9).contains(&violation.time_s)
+                && violation.message.ends_with("take the seminar for ended."),
+            "{violation:#?}"
+        );
     }
 }
 

@@ -62,7 +62,7 @@ describe("a page's connections", () => {
     const worker = page.workers().findLast((candidate) => candidate.url().endsWith("/capture/worker.js"));
     await Promise.all([
       worker.evaluate(() => {
-        for (const endTime = Date.now() + 7000; Date.now() < endTime;);
+        for (const endTime = Date.now() + 4000; Date.now() < endTime;);
       }),
       waitForText(viewer, "#frozen-banner", "the screen encoder of Namur has stopped"),
     ]);

@@ -263,7 +263,7 @@ describe("the choice of sources", () => {
     await page.locator("#clip-player").evaluate((player) => player.play());
     await Promise.all([
       page.evaluate(() => {
-        for (const endTime = Date.now() + 7000; Date.now() < endTime;);
+        for (const endTime = Date.now() + 4000; Date.now() < endTime;);
       }),
       waitForText(viewer.page, "#frozen-banner", "the screen encoder of Namur has stopped"),
     ]);

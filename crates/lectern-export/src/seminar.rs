@@ -543,6 +543,20 @@ mod tests {
     }
 
     #[test]
+    fn later_file_joins_two_seminar_ids() {
+        let files = vec![
+            build_named_file(0, "Optics", &[1]),
+            build_named_file(105, "Optics", &[2]),
+            build_named_file(300, "Optics", &[3]),
+            build_named_file(900, "Optics", &[3, 2]),
+        ];
+        let file_counts = group_files(files)
+            .into_iter()
+            .map(|seminar| seminar.files.len());
+        assert_eq!(Vec::from_iter(file_counts), [1, 3]);
+    }
+
+    #[test]
     fn short_title_of_a_guest_neither_splits_nor_names_a_seminar() {
         let mut files = vec![
             build_file(0, 100, "Optics", false),
