@@ -27,3 +27,15 @@ because most stalls fall between heartbeats, but the run may then have at most 3
 
 **What failed.** A first version bounded neither the duration nor the count, which a model's review found. That review also asked to require `host_overload` as before. The next CI run, on commit b5f11895, ruled that out:
 at up to 26% steal it had 65 violations of `media_continuity` and no `host_overload`. The three stations that were looked at had logged nothing for 200 to 284 ms, from the same instant. The mark is therefore wider than before in that one respect, and one stolen core excuses any station for 4 s.
+
+**Later runs,** all on commit 454bee9. Steal is the runner's figure for its worst interval.
+
+| Seed and codec | Steal | Violations |
+|---|--:|---|
+| 1, H.264, in CI | 26% | 10 of `media_continuity`, 1 of `host_overload` |
+| 1, default, in CI | 17% | 11 of `agreement` |
+| 92003, H.264 | 40% | 1,456 of `media_continuity`, 124 of `agreement`, 3 of `audio_playout`, 23 of `host_overload` |
+| 92004, default | 42% | 286 of `media_continuity`, 2 of `audio_playout`, 5 of `host_overload` |
+| 92005, H.264 | 44% | 249 of `media_continuity` |
+
+The three `agreement` violations that were read in the second run were late records of one step, 1 s after a speaker's pause. All listeners take that step at once, so its own cost may add to the stall. That is not measured.
