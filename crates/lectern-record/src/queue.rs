@@ -27,7 +27,10 @@ pub(crate) enum Payload {
         speaker_name: Arc<str>,
         frame: OutputFrame,
     },
-    LateFrame(OutputFrame),
+    LateFrame {
+        speaker_name: Arc<str>,
+        frame: OutputFrame,
+    },
     /// The newest screen frame of `grant` was still on the speaker's screen at `time`.
     ScreenConfirmation {
         grant: GrantId,
@@ -41,7 +44,7 @@ pub(crate) enum Payload {
 impl Payload {
     fn get_frame(&self) -> Option<&OutputFrame> {
         match self {
-            Self::Frame { frame, .. } | Self::LateFrame(frame) => Some(frame),
+            Self::Frame { frame, .. } | Self::LateFrame { frame, .. } => Some(frame),
             _ => None,
         }
     }
@@ -59,14 +62,9 @@ impl Payload {
     ///
     /// A full queue keeps the first and the newest of each, so that the loss between them is recorded as an outage.
     fn get_sampled_stream(&self) -> Option<(GrantId, MediaKind)> {
-        match self {
-            Self::Frame { frame, .. }
-                if frame.kind != MediaKind::Screen && frame.reference_distance == 0 =>
-            {
-                Some((frame.grant, frame.kind))
-            }
-            _ => None,
-        }
+        let frame = self.get_frame()?;
+        (frame.kind != MediaKind::Screen && frame.reference_distance == 0)
+            .then_some((frame.grant, frame.kind))
     }
 
     fn is_superseded_by(&self, newer: &Self) -> bool {

@@ -89,8 +89,12 @@ impl Recorder {
     }
 
     /// Queues an audio frame that was repaired at `now`, too late to be played.
-    pub fn record_late_frame(&self, now: LocalTime, frame: &OutputFrame) {
-        self.enqueue_message(now, Payload::LateFrame(frame.clone()));
+    pub fn record_late_frame(&self, now: LocalTime, speaker_name: &Arc<str>, frame: &OutputFrame) {
+        let payload = Payload::LateFrame {
+            speaker_name: speaker_name.clone(),
+            frame: frame.clone(),
+        };
+        self.enqueue_message(now, payload);
     }
 
     /// Queues that the holder released `grant`. Call it before the views that lack the holder.

@@ -93,10 +93,20 @@ impl Recording {
         self.speaker_name = speaker_name;
     }
 
-    /// Queues an audio frame that was repaired after its playout deadline.
-    pub(crate) fn add_late_frame(&mut self, frame: OutputFrame) {
-        let output_time = frame.capture_time + self.event_log.playout_delay;
+    /// Queues an audio frame that arrived at `now`, after its playout deadline.
+    pub(crate) fn add_late_frame(
+        &mut self,
+        now: LocalTime,
+        speaker_name: Arc<str>,
+        frame: OutputFrame,
+    ) {
+        // If the playout delay is below the channel delay, every frame is late, also the first.
+        let output_time = match self.event_log.playout_delay {
+            Duration::ZERO => now,
+            playout_delay => frame.capture_time + playout_delay,
+        };
         self.reorder_queue.insert_late_frame(output_time, frame);
+        self.speaker_name = speaker_name;
     }
 
     /// Prepares for writing the frames that wait for no repair at `now`, or with `None` all frames.

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use lectern_types::{FloorView, GrantId, LocalTime, StateView};
+use lectern_types::{FloorView, GrantId, LocalTime, MediaKind, OutputFrame, StateView};
 
 use crate::directory::probe_directory;
 use crate::event::Change;
@@ -17,6 +17,8 @@ use crate::wall_clock::WallClock;
 
 /// The delay of a grant's first write, so that the header lists all of its sources.
 const FIRST_WRITE_DELAY: Duration = Duration::from_millis(1300);
+/// The age of a turn's first audio frame that [`FIRST_WRITE_DELAY`] leaves of the 2 s that a kill may cost.
+const MAX_FIRST_FRAME_AGE: Duration = Duration::from_millis(500);
 const WRITE_INTERVAL: Duration = Duration::from_millis(500);
 /// The delay from a failure to the next probe, which keeps a fault reported while nobody speaks.
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
@@ -247,21 +249,18 @@ impl Writer {
                 speaker_name,
                 frame,
             } => {
-                self.update_wall_clock(
-                    message.output_time,
-                    message.enqueue_time.elapsed(),
-                    Some(frame.grant.nonce),
-                );
-                let entry = self.select_recording(frame.grant, &speaker_name);
-                entry.backlog_start_time.get_or_insert(message.enqueue_time);
-                entry
-                    .recording
-                    .add_frame(message.output_time, speaker_name, frame);
+                let first_write_delay = compute_first_write_delay(message.output_time, &frame);
+                let recording =
+                    self.prepare_recording(frame.grant, &speaker_name, first_write_delay);
+                recording.add_frame(message.output_time, speaker_name, frame);
             }
-            Payload::LateFrame(frame) => {
-                if let Some(recording) = self.find_recording(frame.grant) {
-                    recording.add_late_frame(frame);
-                }
+            Payload::LateFrame {
+                speaker_name,
+                frame,
+            } => {
+                let recording =
+                    self.prepare_recording(frame.grant, &speaker_name, FIRST_WRITE_DELAY);
+                recording.add_late_frame(message.output_time, speaker_name, frame);
             }
             Payload::ScreenConfirmation { grant, time } => {
                 if let Some(recording) = self.find_recording(grant) {
@@ -298,11 +297,26 @@ impl Writer {
         }
     }
 
+    /// Returns the recording of `grant`, with the wall clock and the backlog updated for the newest message.
+    fn prepare_recording(
+        &mut self,
+        grant: GrantId,
+        speaker_name: &Arc<str>,
+        first_write_delay: Duration,
+    ) -> &mut Recording {
+        let (output_time, enqueue_time) = self.clock_sample;
+        self.update_wall_clock(output_time, enqueue_time.elapsed(), Some(grant.nonce));
+        let entry = self.select_recording(grant, speaker_name, first_write_delay);
+        entry.backlog_start_time.get_or_insert(enqueue_time);
+        &mut entry.recording
+    }
+
     /// Returns the recording of `grant`, which is added if it is new.
     fn select_recording(
         &mut self,
         grant: GrantId,
         speaker_name: &Arc<str>,
+        first_write_delay: Duration,
     ) -> &mut ScheduledRecording {
         let mut entries = self.recordings.iter();
         if let Some(index) = entries.position(|entry| entry.recording.grant == grant) {
@@ -319,7 +333,7 @@ impl Writer {
         }
         self.recordings.push(ScheduledRecording {
             recording,
-            write_time: Instant::now() + FIRST_WRITE_DELAY,
+            write_time: Instant::now() + first_write_delay,
             backlog_start_time: None,
         });
         self.recordings.last_mut().expect("an entry was added")
@@ -378,11 +392,20 @@ impl Writer {
     }
 }
 
+/// Shortens [`FIRST_WRITE_DELAY`] by the time that audio has spent in a long playout buffer.
+fn compute_first_write_delay(output_time: LocalTime, frame: &OutputFrame) -> Duration {
+    let excess_age = (output_time - frame.capture_time).saturating_sub(MAX_FIRST_FRAME_AGE);
+    match frame.kind {
+        MediaKind::Audio => FIRST_WRITE_DELAY.saturating_sub(excess_age),
+        MediaKind::Video | MediaKind::Screen => FIRST_WRITE_DELAY,
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use std::path::Path;
 
-    use lectern_types::{FrameIndex, Holder, MediaKind, OutputFrame, Slot, SlotState};
+    use lectern_types::{FrameIndex, Holder, Slot, SlotState};
 
     use super::*;
     use crate::element::SegmentInfo;

@@ -38,17 +38,25 @@ pub(crate) struct RecorderFeed {
 }
 
 impl Turn {
-    fn record_frame(&mut self, recorder: &Recorder, now: LocalTime, frame: &OutputFrame) {
+    /// Makes `frame` the newest recorded one of its kind. Returns `false` if it is not newer.
+    fn advance_last_index(&mut self, frame: &OutputFrame) -> bool {
         if let Some(last_index) = self.last_indices.get_mut(frame.kind as usize) {
             if last_index.is_some_and(|last| frame.index.0.wrapping_sub(last.0) as i32 <= 0) {
-                return;
+                return false;
             }
             *last_index = Some(frame.index);
         }
-        recorder.record_frame(now, &self.speaker_name, frame);
+        true
+    }
+
+    fn record_frame(&mut self, recorder: &Recorder, now: LocalTime, frame: &OutputFrame) {
+        if self.advance_last_index(frame) {
+            recorder.record_frame(now, &self.speaker_name, frame);
+        }
     }
 
     /// Unless `is_final`, a frame after a gap stays in the buffer, where the gap may still be repaired.
+    /// So does the first frame of a stream, which may follow a gap.
     fn record_buffered_frames(
         &mut self,
         recorder: &Recorder,
@@ -61,7 +69,7 @@ impl Turn {
                 let last_index = self.last_indices[kind as usize];
                 let is_due = |frame: &OutputFrame| {
                     frame.capture_time + RECORDING_DELAY <= now
-                        && last_index.is_none_or(|last| last.0.wrapping_add(1) == frame.index.0)
+                        && last_index.is_some_and(|last| last.0.wrapping_add(1) == frame.index.0)
                 };
                 match station.find_buffered_frame(self.grant, kind, last_index) {
                     Some(frame) if is_final || is_due(&frame) => {
@@ -99,6 +107,16 @@ impl RecorderFeed {
     pub fn record_frame(&mut self, now: LocalTime, frame: &OutputFrame) {
         let index = self.select_turn(frame.grant);
         self.turns[index].record_frame(&self.recorder, now, frame);
+    }
+
+    /// Records an audio frame that arrived too late to be played.
+    pub fn record_late_frame(&mut self, now: LocalTime, frame: &OutputFrame) {
+        let index = self.select_turn(frame.grant);
+        let turn = &mut self.turns[index];
+        // An older frame fills a gap, so it is passed on too.
+        turn.advance_last_index(frame);
+        self.recorder
+            .record_late_frame(now, &turn.speaker_name, frame);
     }
 
     /// Keeps a frame that the station sends, in case the turn ends before its echo arrives.
@@ -166,3 +184,6 @@ impl RecorderFeed {
         self.turns.len() - 1
     }
 }
+
+#[cfg(test)]
+mod tests;

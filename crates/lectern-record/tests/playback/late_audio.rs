@@ -30,7 +30,7 @@ fn late_frames_are_recorded_in_order_and_at_their_capture_times() {
     for (age, frame) in arrivals {
         match age.as_millis() {
             ..400 => recorder.record_frame(frame.capture_time + age, &"Namur".into(), frame),
-            _ => recorder.record_late_frame(frame.capture_time + age, frame),
+            _ => recorder.record_late_frame(frame.capture_time + age, &"Namur".into(), frame),
         }
     }
     drop(recorder);

@@ -187,8 +187,8 @@ impl Driver {
                 if self.views.floor.floor_status.grant() != Some(frame.grant) {
                     self.audio_loss.counts.late_frame_count += 1;
                 }
-                if let Some(feed) = &self.recorder {
-                    feed.recorder.record_late_frame(now, frame);
+                if let Some(feed) = &mut self.recorder {
+                    feed.record_late_frame(now, frame);
                 }
             }
             Event::StateChanged(_) => {}
