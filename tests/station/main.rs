@@ -6,6 +6,7 @@ mod support;
 mod classroom;
 mod clock_steps;
 mod configuration;
+mod copied_memory;
 mod decks;
 mod export;
 mod faults;

@@ -115,6 +115,14 @@ impl Station {
         }
     }
 
+    /// Draws all later grants and page keys from `seed`, so that those of a copy of this memory differ.
+    pub fn reseed_generators(&mut self, seed: [u8; 32]) {
+        let mut rng = ChaCha20Rng::from_seed(seed);
+        self.floor.reseed_generator(rng.random());
+        self.short_grants.reseed_generator(rng.random());
+        self.key_rng = rng;
+    }
+
     /// Replaces the network keys without interrupting a grant.
     pub fn set_keys(&mut self, keys: KeyRing) {
         self.uplink.set_key(keys.send_key.clone());

@@ -63,6 +63,10 @@ impl Bidder {
         }
     }
 
+    pub fn reseed_generator(&mut self, seed: [u8; 32]) {
+        self.random = Random::new(seed);
+    }
+
     /// Replaces the pending bodies. A body that has changed keeps its bid and its time slot.
     pub fn set_bodies(&mut self, now: LocalTime, mut bodies: Vec<Vec<u8>>) {
         bodies.truncate(MAX_ENTRY_COUNT);

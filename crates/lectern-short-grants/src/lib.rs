@@ -44,6 +44,11 @@ impl ShortGrants {
         }
     }
 
+    /// Draws all later nonces and backoffs from `seed`.
+    pub fn reseed_generator(&mut self, seed: [u8; 32]) {
+        self.bidder.reseed_generator(seed);
+    }
+
     /// Sets the measured capacity of this station's uplink, to which the rate of schedules is scaled.
     pub fn set_usable_rate(&mut self, usable_rate_kbps: u32) {
         self.usable_rate_kbps = usable_rate_kbps;

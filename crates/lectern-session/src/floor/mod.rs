@@ -231,6 +231,11 @@ impl Floor {
         std::mem::take(&mut self.has_view_changed).then(|| self.view.clone())
     }
 
+    /// Draws all later nonces and backoffs from `seed`.
+    pub fn reseed_generator(&mut self, seed: [u8; 32]) {
+        self.random = Random::new(seed);
+    }
+
     /// Returns a grant whose release has arrived. Its later packets are replays.
     pub fn poll_released_grant(&mut self) -> Option<GrantId> {
         self.channel.pending_releases.pop()

@@ -33,6 +33,7 @@ impl Driver {
     }
 
     pub fn check_health(&mut self, now: LocalTime) {
+        self.reseed_station();
         let floor = self.get_floor_view(now);
         self.presenter_loss.record_floor(now, &floor);
         self.shown_pages.record_floor(now, &floor);

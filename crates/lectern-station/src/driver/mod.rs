@@ -265,7 +265,16 @@ impl Driver {
         }
     }
 
+    /// Keeps a virtual machine that was copied or rolled back from drawing its original's grants.
+    pub fn reseed_station(&mut self) {
+        match crate::draw_random_bytes() {
+            Ok(seed) => self.station.reseed_generators(seed),
+            Err(error) => tracing::warn!("cannot draw a new random seed: {error:#}"),
+        }
+    }
+
     pub fn execute_command(&mut self, command: Command) -> Result<(), StationError> {
+        self.reseed_station();
         if let Command::SetPlayoutDelay(playout_delay) = command {
             self.station
                 .handle_command(self.clock.read_time(), command)?;

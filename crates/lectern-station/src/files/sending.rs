@@ -40,6 +40,7 @@ impl StationHandle {
                 return Err(StationError::Stopping);
             }
             let now = driver.clock.read_time();
+            driver.reseed_station();
             let id = driver.station.add_file(now, descriptor.size_bytes, repeat);
             Ok((id, driver.station.get_file_progress(now, id)))
         })?;
