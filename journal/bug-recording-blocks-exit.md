@@ -9,6 +9,9 @@
 **Fix.** The exit waits while the writer makes progress, and fails with status 2 after 15 s without any. The first version gave up after 8 s with status 0. Another model showed that this lost a recording to a stall of 12 s, and fired on a slow disk that worked.
 
 That exit lost all that waited, which is 15 s or more. A second writer now takes the queue, with the newest views and reference chains, and writes it to the state directory. The next start moves those files.
-Up to 2 s that the first writer holds stay lost, as in a kill. A tester showed that a disk that completes one write between two stalls lost the whole first backlog, so the queue keeps the last batch too (`backlog_includes_what_the_writer_took_last`). The second writer also keeps the first one's dates, because after a step of the clock the export took its sound for a duplicate (`rescued_backlog_is_dated_by_the_clock_of_the_first_writer`). If the state directory stalls too, no disk is left to take the frames, and the exit gives up after 3 s more.
+Up to 2 s that the first writer holds stay lost, as in a kill. A tester showed that a disk that completes one write between two stalls lost the whole first backlog, so the queue keeps the last batch too (`backlog_includes_what_the_writer_took_last`). The second writer also keeps the first one's dates, because after a step of the clock the export took its sound for a duplicate (`rescued_backlog_is_dated_by_the_clock_of_the_first_writer`).
 
-**Test.** `stalled_disk_does_not_block_the_exit` and `frames_that_a_stalled_disk_refused_at_the_exit_reach_it_at_the_next_start`.
+If the state directory stalls too, as on a computer with one disk, the frames were lost after 3 s more. They now go to a directory in `/dev/shm` that is named after the user and the recording directory, and the next start moves them.
+Every user can create that path, so it is used only if it is a private directory of the station's user. A reboot still loses them, and no fix exists for that: no storage that outlasts one takes a write.
+
+**Test.** `stalled_disk_does_not_block_the_exit` and `frames_that_a_stalled_disk_refused_at_the_exit_reach_it_at_the_next_start`, `frames_outlast_the_exit_although_the_state_directory_is_on_the_stalled_disk`, and `known_issue_reboot_loses_the_frames_that_no_disk_took`, which is expected to fail.

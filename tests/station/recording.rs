@@ -424,11 +424,27 @@ fn stalled_disk_does_not_block_the_exit() {
 
 #[test]
 fn frames_that_a_stalled_disk_refused_at_the_exit_reach_it_at_the_next_start() {
+    assert_backlog_outlasts_exit("state", false);
+}
+
+#[test]
+fn frames_outlast_the_exit_although_the_state_directory_is_on_the_stalled_disk() {
+    assert_backlog_outlasts_exit("disk/state", false);
+}
+
+#[test]
+#[should_panic(expected = "the frames that waited are lost")]
+fn known_issue_reboot_loses_the_frames_that_no_disk_took() {
+    assert_backlog_outlasts_exit("disk/state", true);
+}
+
+/// Stops a recorder while `disk` is stalled, and starts it again. `has_reboot` deletes its shared memory in between.
+fn assert_backlog_outlasts_exit(state_directory: &str, has_reboot: bool) {
     let mut network = TestNetwork::start(Profile::Clear, 1);
     let sender = network.start_station(0, "--audio-input generated --screen-input generated");
     let settings = json!({"size": "640x360", "screen": "static"});
     sender.send_command("PUT", "/api/screen", settings);
-    let options = "--record disk/recordings --state-directory state";
+    let options = &format!("--record disk/recordings --state-directory {state_directory}");
     let (mut command, console) = network.create_station_command(1, options);
     let shim = network.build_shim(include_str!("stalled_directory_shim.c"));
     command.env("LD_PRELOAD", shim);
@@ -446,12 +462,20 @@ fn frames_that_a_stalled_disk_refused_at_the_exit_reach_it_at_the_next_start() {
     drop(sender);
 
     fs::remove_file(network.get_path("stalled")).unwrap();
-    network.start_station(1, options).wait_for_log("copied");
+    if has_reboot {
+        let log = recorder.read_log();
+        let path = log
+            .rsplit('"')
+            .find(|text| text.starts_with("/dev/shm/lectern-"));
+        fs::remove_dir_all(path.expect(&log)).unwrap();
+    } else {
+        network.start_station(1, options).wait_for_log("copied");
+    }
     let recorded_count = count_audio_frames(&network, "disk/recordings");
     // The writer keeps the frames of the operation that stalled, as a kill would.
     assert!(
         recorded_count + 200 >= played_count as usize,
-        "{recorded_count} of {played_count}"
+        "the frames that waited are lost: {recorded_count} of {played_count}"
     );
     for contents in read_recordings(&network, "disk/recordings") {
         assert!(!contents.frames[MediaKind::Screen as usize].is_empty());

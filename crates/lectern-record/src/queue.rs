@@ -92,7 +92,7 @@ impl State {
 }
 
 /// The messages that the writer has taken last, which may not be on the disk until it takes more.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Batch {
     /// What precedes `messages`.
     pub context: StreamContext,

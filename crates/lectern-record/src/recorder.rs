@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use lectern_types::{FloorView, GrantId, LinkStats, LocalTime, OutputFrame, SlotState, StateView};
 
 use crate::directory::is_invalid_path;
-use crate::queue::{Message, Payload, Queue};
+use crate::queue::{Batch, Message, Payload, Queue};
 use crate::status::{RecordingStatus, SharedStatus};
 use crate::writer::Writer;
 
@@ -32,10 +32,13 @@ pub struct RecordError {
 
 /// Records every frame that it is given. Dropping it writes the remaining frames, unless the disk stalls.
 pub struct Recorder {
+    directory: PathBuf,
     queue: Arc<Queue>,
     /// Is disconnected when the writer thread ends.
     probe_receiver: Option<Receiver<io::Result<()>>>,
     status: SharedStatus,
+    /// What has been taken from the stalled writer.
+    backlog: Option<Batch>,
 }
 
 impl Recorder {
@@ -69,9 +72,11 @@ impl Recorder {
             .map_err(build_error)?;
         let first_probe = probe_receiver.recv_timeout(FIRST_PROBE_TIMEOUT);
         let recorder = Self {
+            directory: directory.into(),
             queue,
             probe_receiver: Some(probe_receiver),
             status,
+            backlog: None,
         };
         match first_probe {
             Ok(Err(error)) if is_invalid_path(&error) => Err(build_error(error)),
@@ -126,6 +131,11 @@ impl Recorder {
         }
     }
 
+    /// Returns the directory that [`Self::start`] was given.
+    pub fn get_directory(&self) -> &Path {
+        &self.directory
+    }
+
     /// Returns the counters and the latest error.
     pub fn get_status(&self) -> RecordingStatus {
         self.status.get_snapshot()
@@ -142,12 +152,16 @@ impl Recorder {
 
     /// After [`Self::finish_recording`] has failed, writes the frames that still wait to another directory.
     ///
-    /// `find_directory` may wait for its disk. Fails if that disk fails or makes no progress.
+    /// `find_directory` may wait for its disk. Fails if that disk fails or makes no progress,
+    /// and can then be called with another directory.
     pub fn rescue_backlog(
-        &self,
+        &mut self,
         find_directory: impl FnOnce() -> io::Result<PathBuf> + Send + 'static,
     ) -> io::Result<()> {
-        let backlog = self.queue.take_backlog();
+        let backlog = (self
+            .backlog
+            .get_or_insert_with(|| self.queue.take_backlog()))
+        .clone();
         let ((sender, receiver), status) = (sync_channel::<()>(0), SharedStatus::default());
         let writer_status = status.clone();
         let write_backlog = move || {

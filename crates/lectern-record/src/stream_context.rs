@@ -11,7 +11,7 @@ use crate::wall_clock::WallClock;
 const MAX_FRAME_COUNT: usize = 8192;
 
 /// The newest views and the holders' reference chains. The station outputs each only once.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct StreamContext {
     pub views: Option<Arc<(FloorView, StateView)>>,
     /// The pictures, with their speakers' names.
