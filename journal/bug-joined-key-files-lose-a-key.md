@@ -8,3 +8,6 @@ A model that tested release 0.4.0 from outside found it.
 - **Test.** `concatenated_files_keep_their_keys` and `key_that_is_commented_out_is_never_accepted` in `crates/lectern-station/src/config/keys.rs`.
 
 **Undone in part.** A model that tested the fix showed that `#old` followed by a retired key made that the send key, and that other comments kept a station from starting, in files that 0.4.0 accepts. That is worse than the old bug, so a comment never yields a key again (`key_that_is_commented_out_is_never_accepted`). A key that `cat` joins to a final comment cannot be told from a commented-out one, which is why the manual joins files with `awk 1`. `known_issue_key_that_cat_joins_to_a_final_comment_is_lost` shows that case.
+
+**No parser can fix the rest.** Joining a file that ends in `# old` without a newline to a new key gives the same bytes as typing `# old` before a retired key. The first needs the key accepted, and the second needs it refused.
+Release 0.4.0 refuses it, and accepting a retired key would let its holder in. A lost key is reported as `wrong_key` when a station uses it.

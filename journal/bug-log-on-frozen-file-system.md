@@ -8,4 +8,7 @@
 
 **Fix.** None. Only another process could wait in the station's place, which would cost one for every station that logs to a file. The packaged service logs to a socket, and is not affected.
 
+**Attempt.** With `cat` as that process between the station and the frozen file, the station exited 1.5 s after SIGTERM, and its last lines reached the file at the thaw. But `cat` stayed in its place, also after SIGKILL,
+which then cost those lines. A supervisor that waits for the whole service gains nothing, so it was not built in.
+
 **Test.** `known_issue_log_on_a_frozen_file_system_delays_the_exit`, which is expected to fail. It needs root and a loop device.

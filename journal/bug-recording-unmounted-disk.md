@@ -23,3 +23,6 @@ A model tested this fix from outside.
 
 The tests are `disk_of_fstab_is_reported_although_it_was_never_mounted`, `exit_just_after_a_mount_moves_the_hidden_files_that_fit_the_quota_and_the_disk` and
 `file_that_a_mount_hides_is_not_incomplete_once_moved_and_a_deleted_one_stays_deleted`.
+
+A disk that is in neither place stays unreported, and no fix exists: the station sees the same directory and the same mounts as on a computer with one disk. It keeps the data.
+That is `known_issue_disk_that_is_neither_in_fstab_nor_known_is_not_reported`.

@@ -63,6 +63,22 @@ fn disk_of_fstab_is_reported_although_it_was_never_mounted() {
     run_to_success(&mut network.create_command("umount -nl srv /etc/fstab"));
 }
 
+/// The station sees the same as on a computer that has no second disk.
+#[test]
+#[should_panic(expected = "the missing disk is not reported")]
+fn known_issue_disk_that_is_neither_in_fstab_nor_known_is_not_reported() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    fs::create_dir(network.get_path("srv")).unwrap();
+    let station = network.start_station(1, &format!("{OPTIONS} --audio-input generated"));
+    station.acquire_floor();
+    station.wait_for_log("started a recording");
+    let problem = station.find_problem(ProblemKind::Recording);
+    assert!(
+        problem.is_some_and(|problem| problem.contains("no disk is mounted")),
+        "the missing disk is not reported"
+    );
+}
+
 /// Lists `srv` in `/etc/fstab`, and leaves it unmounted.
 fn configure_missing_disk(network: &TestNetwork) {
     let mount_point = network.get_path("").canonicalize().unwrap().join("srv");
