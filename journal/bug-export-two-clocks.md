@@ -6,6 +6,9 @@
 
 **Cause.** Files were placed by their wall clocks. The sound came from the earlier file, and the pictures from the later one.
 
-**Fix.** The export dates an overlapping file of the same turn by the median offset of the audio packets that each of the two has exactly once. A second tester showed that a turn shorter than the clocks' difference played twice, so once any two files overlap, all files of one turn are compared. A turn without sound is still placed by its clock, and so is the list of seminars.
+**Fix.** The export dates an overlapping file of the same turn by the median offset of the audio packets that each of the two has exactly once. A second tester showed that a turn shorter than the clocks' difference played twice, so once any two files overlap, all files of one turn are compared.
 
-**Test.** `second_recording_of_a_turn_is_aligned_although_its_clock_is_ahead` and `turn_that_is_shorter_than_the_difference_of_two_clocks_is_exported_once`.
+A third tester showed that a question which only the second campus had recorded stayed on that campus's clock, 20 s late. Each file now stores the ID of its recording process, and a file without common sound moves with the nearest aligned file of that process.
+Files of 0.4.0 do not say who recorded them, so they stay (`known_issue_turn_that_only_a_second_campus_of_0_4_0_recorded_keeps_its_clock`). The list of seminars is not aligned, because that reads every file whole.
+
+**Test.** `turn_that_only_the_second_campus_recorded_moves_with_its_other_files`, `second_recording_of_a_turn_is_aligned_although_its_clock_is_ahead` and `turn_that_is_shorter_than_the_difference_of_two_clocks_is_exported_once`.

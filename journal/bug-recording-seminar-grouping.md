@@ -21,9 +21,12 @@ The same model found two more.
 
 - A recorder that missed **End seminar** took the next ID for another one of its seminar, so the two were listed as one, although 0.4.0 told them apart by the break and the title. IDs that are only related no longer
   outweigh those. The test is `related_ids_do_not_outweigh_a_break_with_a_new_title`. The cost: a spare computer with an empty disk that continues a crashed lecturer's seminar after 30 s, under another title, starts a new
-  recorded seminar, as in 0.4.0. The recorder receives the same packets in both runs, and a wrong join would send two seminars as one video.
+  recorded seminar, as in 0.4.0. The recorder receives the same packets in both runs, and a wrong join would send two seminars as one video. `known_issue_spare_computer_with_another_title_splits_its_seminar` has the same files as that test, and the other expectation.
 - A recorder that booted in mid-turn with its clock three days behind listed the seminar twice. It now dates the turn just after that turn's earlier file (`turn_continues_after_its_earlier_file_if_the_clock_is_days_behind_but_not_ahead`).
   The first version did so for a clock that is ahead too, and a second tester showed that this backdated the next seminar of a speaker who stayed on air for days.
-  If the clock is ahead, or the turn changed during the reboot, the seminar is still split: the ID is not known at the first frame, and joining the files afterwards cannot tell their order. That is `known_issue_clock_that_is_days_off_between_two_turns_splits_their_seminar`.
+  Joining the files afterwards cannot tell their order if the clock was behind. So the recorder compares the clock with the seminar's earlier files as soon as it knows the ID
+  (`new_turn_continues_after_its_seminar_if_the_clock_is_days_behind`). If the ID takes longer than the first write, 1.3 s, that short file keeps the wrong date.
+  After a clock that was ahead the order is right, so the list joins files of one ID and title across other seminars, unless an end was heard
+  (`clock_that_is_days_off_between_two_turns_splits_no_seminar`, `seminar_continues_on_a_clock_that_is_days_ahead_unless_it_ended_or_has_another_title`).
 - Under a presenter of 0.4.0, each recording process derived an ID of its own, so a restart split the seminar, and a missed end joined two. Such an ID is no longer stored, and the files are grouped as 0.4.0 did
   (`ids_that_two_processes_assumed_for_an_old_presenter_split_no_seminar`).

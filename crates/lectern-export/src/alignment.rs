@@ -19,7 +19,9 @@ const MIN_COMMON_PACKET_COUNT: usize = 10;
 /// The time in ms of each audio packet that a file has exactly once, by its hash.
 type PacketTimes = HashMap<u64, u64>;
 
-/// Dates each file so that its audio packets coincide with those in an earlier file of its turn.
+/// Dates each file so that its audio packets coincide with those in another file of its turn.
+///
+/// A file without common packets moves with the nearest aligned file of its recording process.
 pub(crate) fn align_files(seminar: Seminar) -> Seminar {
     let mut files = seminar.files.clone();
     let has_second_campus = (0..files.len()).any(|index| {
@@ -36,23 +38,78 @@ pub(crate) fn align_files(seminar: Seminar) -> Seminar {
             .iter()
             .map(|file| read_packet_times(file).unwrap_or_default()),
     );
-    for (index, own_times) in packet_times.iter().enumerate() {
-        let file = &files[index];
-        let references = files[..index].iter().zip(&packet_times);
-        let start_time = references
-            .filter(|(other, _)| is_same_turn(other, file))
-            .find_map(|(other, times)| {
-                // A turn may be shorter than the clocks' difference. A replayed clip is no copy of one.
-                let min_count = match is_overlapping(other, file) {
-                    true => 0,
-                    false => times.len().min(own_times.len()) / 2,
-                };
-                find_start_time(other.summary.start_time, times, own_times, min_count)
-            });
-        files[index].summary.start_time = start_time.unwrap_or(file.summary.start_time);
+    let start_times = compute_start_times(&files, &packet_times);
+    for (file, start_time) in files.iter_mut().zip(start_times) {
+        file.summary.start_time = start_time;
     }
     files.sort_by_key(|file| file.summary.start_time);
     Seminar::new(files, seminar.title)
+}
+
+/// Returns the start of each of the sorted `files` on the clock of the first one.
+fn compute_start_times(files: &[SeminarFile], packet_times: &[PacketTimes]) -> Vec<SystemTime> {
+    let mut start_times = vec![None; files.len()];
+    while let Some(dated_file) = date_next_file(files, &start_times) {
+        start_times[dated_file.0] = Some(dated_file.1);
+        let mut references = vec![dated_file];
+        while let Some((reference, reference_time)) = references.pop() {
+            for (index, file) in files.iter().enumerate() {
+                if start_times[index].is_some() || !is_same_turn(&files[reference], file) {
+                    continue;
+                }
+                let (times, own_times) = (&packet_times[reference], &packet_times[index]);
+                // A turn may be shorter than the clocks' difference. A replayed clip is no copy of one.
+                let min_count = match is_overlapping(
+                    &files[index.min(reference)],
+                    &files[index.max(reference)],
+                ) {
+                    true => 0,
+                    false => times.len().min(own_times.len()) / 2,
+                };
+                start_times[index] = find_start_time(reference_time, times, own_times, min_count);
+                references.extend(start_times[index].map(|time| (index, time)));
+            }
+        }
+    }
+    start_times.into_iter().flatten().collect()
+}
+
+/// Returns the index and the start of the undated file that is nearest to a dated one of its clock.
+///
+/// If no such pair exists, the first undated file keeps its own start.
+fn date_next_file(
+    files: &[SeminarFile],
+    start_times: &[Option<SystemTime>],
+) -> Option<(usize, SystemTime)> {
+    let undated_indices = (0..files.len()).filter(|&index| start_times[index].is_none());
+    let candidates = undated_indices.clone().flat_map(|index| {
+        let summary = &files[index].summary;
+        files
+            .iter()
+            .zip(start_times)
+            .filter_map(move |(other, &aligned_time)| {
+                let aligned_time = aligned_time?;
+                if summary.clock_id? != other.summary.clock_id? {
+                    return None;
+                }
+                Some(
+                    match summary.start_time.duration_since(other.summary.start_time) {
+                        Ok(distance) => (distance, index, aligned_time.checked_add(distance)?),
+                        Err(error) => (
+                            error.duration(),
+                            index,
+                            aligned_time.checked_sub(error.duration())?,
+                        ),
+                    },
+                )
+            })
+    });
+    let nearest = candidates.min().map(|(_, index, time)| (index, time));
+    nearest.or_else(|| {
+        undated_indices
+            .map(|index| (index, files[index].summary.start_time))
+            .next()
+    })
 }
 
 fn is_same_turn(file: &SeminarFile, other: &SeminarFile) -> bool {

@@ -13,6 +13,8 @@ use lectern_types::SeminarId;
 const MAX_BREAK: Duration = Duration::from_secs(20 * 60);
 /// The same, if the title changes. A hand-over may change the title within a seminar.
 const MAX_BREAK_WITH_NEW_TITLE: Duration = Duration::from_secs(30);
+/// A recorder dates its files after those that its clock is behind by less than this.
+const MIN_CLOCK_STEP: Duration = Duration::from_secs(24 * 3600);
 /// A presenter's station announces the previous title until its user edits it. Up to this time of
 /// that title then counts only a tenth.
 const MAX_EDIT_DELAY_MS: u64 = 300_000;
@@ -237,7 +239,13 @@ pub(crate) fn group_files(mut files: Vec<SeminarFile>) -> Vec<Seminar> {
             files = groups.drain(index..).flatten().chain(files).collect();
             files.sort_by_key(|file| file.summary.start_time);
         }
-        groups.push(files);
+        match groups
+            .iter_mut()
+            .rfind(|group| is_continued_after_clock_step(group, &files))
+        {
+            Some(group) => group.extend(files),
+            None => groups.push(files),
+        }
     }
     let mut seminars: Vec<Seminar> = Vec::new();
     for files in groups {
@@ -246,6 +254,26 @@ pub(crate) fn group_files(mut files: Vec<SeminarFile>) -> Vec<Seminar> {
         seminars.push(Seminar::new(files, title.unwrap_or_default()));
     }
     seminars
+}
+
+/// Returns whether `later` continues the unended seminar of `earlier` on a clock that is days ahead.
+///
+/// Other seminars may be dated between the two, once the clock is right again.
+fn is_continued_after_clock_step(earlier: &[SeminarFile], later: &[SeminarFile]) -> bool {
+    let get_own_id = |file: &SeminarFile| file.summary.seminar_ids.first().copied();
+    let [last_id, next_id] = [
+        earlier.iter().rev().find_map(get_own_id),
+        later.iter().find_map(get_own_id),
+    ];
+    let is_unended_and_distant = |SeminarFile { summary, .. }: &SeminarFile| {
+        summary.seminar_end_time.is_none()
+            && summary.start_time + MIN_CLOCK_STEP < later[0].summary.start_time
+    };
+    last_id.is_some()
+        && last_id == next_id
+        && earlier.iter().all(is_unended_and_distant)
+        && later[0].summary.previous_seminar_end_time.is_none()
+        && is_title_continued(earlier, later)
 }
 
 /// Returns whether the `later` files say that they follow a user's end which the `earlier` ones do not follow.
@@ -445,6 +473,7 @@ mod tests {
                     range_ms: 0..1000 * duration_s,
                 }],
                 turn_id: None,
+                clock_id: None,
                 start_time: SystemTime::UNIX_EPOCH + Duration::from_secs(start_s),
                 duration_ms: 1000 * duration_s,
                 outages_ms: Vec::new(),
@@ -516,8 +545,37 @@ mod tests {
     }
 
     #[test]
+    fn seminar_continues_on_a_clock_that_is_days_ahead_unless_it_ended_or_has_another_title() {
+        for (title, has_ended, expected_counts) in [
+            ("Algebra", false, &[2, 1][..]),
+            ("Algebra", true, &[1, 1, 1]),
+            ("Geometry", false, &[1, 1, 1]),
+        ] {
+            let mut files = vec![
+                build_named_file(0, "Algebra", &[1]),
+                build_named_file(9000, "Optics", &[2]),
+                build_named_file(400_000, title, &[1]),
+            ];
+            files[0].summary.seminar_end_time = has_ended.then(|| get_end_time(&files[0].summary));
+            let seminars = group_files(files).into_iter();
+            let file_counts = seminars.map(|seminar| seminar.files.len());
+            assert_eq!(Vec::from_iter(file_counts), expected_counts);
+        }
+    }
+
+    /// The files are those of a recorder that missed an end, for which two seminars are right.
+    #[test]
     #[should_panic(expected = "one seminar is listed twice")]
-    fn known_issue_clock_that_is_days_off_between_two_turns_splits_their_seminar() {
+    fn known_issue_spare_computer_with_another_title_splits_its_seminar() {
+        let seminars = group_files(vec![
+            build_named_file(0, "Optics", &[1]),
+            build_named_file(160, "Spare computer", &[2, 1]),
+        ]);
+        assert_eq!(seminars.len(), 1, "one seminar is listed twice");
+    }
+
+    #[test]
+    fn clock_that_is_days_off_between_two_turns_splits_no_seminar() {
         let seminars = group_files(vec![
             build_named_file(400_000, "Optics", &[1]),
             build_named_file(410_000, "Algebra", &[2]),

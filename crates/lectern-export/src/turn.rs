@@ -249,6 +249,7 @@ fn replay_events(mut events: Vec<RecordedEvent>, start_ms: u64) -> Vec<(u64, Tur
             Change::Focus(focus) => state.focus = focus,
             Change::Outage { .. }
             | Change::Seminar(_)
+            | Change::Clock(_)
             | Change::End { .. }
             | Change::PreviousSeminarEnd { .. }
             | Change::SeminarEnd { .. } => continue,

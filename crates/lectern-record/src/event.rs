@@ -19,7 +19,7 @@ pub struct RecordedEvent {
     pub change: Change,
 }
 
-/// A change in a turn. The first six set a state, which holds until the next of the same variant.
+/// A change in a turn. The first seven set a state, which holds until the next of the same variant.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Change {
@@ -33,6 +33,8 @@ pub enum Change {
     Focus(Focus),
     /// The IDs of the running seminar, which are none between seminars.
     Seminar(Vec<SeminarId>),
+    /// The ID of the recording process, all of whose files are dated by one computer's clock.
+    Clock(u32),
     /// The file belongs to the seminar that follows this end.
     PreviousSeminarEnd {
         /// The time of that end.
@@ -114,6 +116,7 @@ mod tests {
 {"time_ms":5,"outage":{"duration_ms":2000}}
 {"time_ms":6,"end":{"is_cut_off":false}}
 {"time_ms":0,"seminar":[7,8]}
+{"time_ms":0,"clock":9}
 {"time_ms":0,"previous_seminar_end":{"unix_time_ms":1000}}
 {"time_ms":6,"seminar_end":{"unix_time_ms":2000}}
 "#;

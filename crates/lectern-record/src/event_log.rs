@@ -76,7 +76,10 @@ impl EventLog {
         if std::mem::take(&mut self.has_ended) {
             // Repeating the state cancels the end.
             self.state.retain(|change| {
-                matches!(change, Change::Scene(_) | Change::PreviousSeminarEnd { .. })
+                matches!(
+                    change,
+                    Change::Scene(_) | Change::Clock(_) | Change::PreviousSeminarEnd { .. }
+                )
             });
         }
         let announcement = state.holders[grant.slot.index()]

@@ -1,11 +1,12 @@
 //! Maps the station's monotonic clock to UTC.
 
+use std::hash::{BuildHasher, RandomState};
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
-use lectern_types::LocalTime;
+use lectern_types::{LocalTime, SeminarId};
 
-use crate::reader::{find_distant_turn_end, find_overlap_end};
+use crate::reader::{find_distant_seminar_end, find_distant_turn_end, find_overlap_end};
 
 /// The time from the newest recording to the present, if the system clock is behind that recording.
 const MIN_BREAK: Duration = Duration::from_secs(5);
@@ -15,9 +16,13 @@ const SAMPLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// One mapping for all turns of a seminar, which stay in sync if the system clock is set.
 #[derive(Clone)]
 pub(crate) struct WallClock {
+    /// Random for each process.
+    pub id: u32,
     /// One instant on both clocks.
     sample: (LocalTime, SystemTime),
     last_frame_time: Option<LocalTime>,
+    /// The seminar whose earlier files `sample` has been compared with.
+    checked_seminar_id: Option<SeminarId>,
 }
 
 impl Default for WallClock {
@@ -25,6 +30,8 @@ impl Default for WallClock {
         Self {
             sample: (LocalTime::default(), SystemTime::UNIX_EPOCH),
             last_frame_time: None,
+            checked_seminar_id: None,
+            id: RandomState::new().hash_one(()) as u32,
         }
     }
 }
@@ -45,10 +52,35 @@ impl WallClock {
             let time = SystemTime::now() - age;
             let turn_end = turn_id.and_then(|id| find_distant_turn_end(directory, id, time));
             let time = turn_end.map_or(time, |end| end + MIN_BREAK);
-            let overlap_end = find_overlap_end(directory, time);
-            self.sample = (output_time, overlap_end.map_or(time, |end| end + MIN_BREAK));
+            self.set_sample(output_time, time, directory);
+            self.checked_seminar_id = None;
         }
         self.last_frame_time = Some(output_time);
+    }
+
+    fn set_sample(&mut self, local_time: LocalTime, time: SystemTime, directory: &Path) {
+        let overlap_end = find_overlap_end(directory, time);
+        self.sample = (local_time, overlap_end.map_or(time, |end| end + MIN_BREAK));
+    }
+
+    /// Returns whether [`Self::continue_seminar`] is due for the running seminar `id`.
+    pub(crate) fn needs_seminar_check(&self, now: LocalTime, id: SeminarId) -> bool {
+        !self.needs_sample(now) && self.checked_seminar_id != Some(id)
+    }
+
+    /// If the clock is days behind a file of the seminar `id`, moves the mapping to after that file and returns `true`.
+    pub(crate) fn continue_seminar(
+        &mut self,
+        now: LocalTime,
+        id: SeminarId,
+        directory: &Path,
+    ) -> bool {
+        self.checked_seminar_id = Some(id);
+        let end_time = find_distant_seminar_end(directory, id, self.convert_to_system_time(now));
+        if let Some(end_time) = end_time {
+            self.set_sample(self.sample.0, end_time + MIN_BREAK, directory);
+        }
+        end_time.is_some()
     }
 
     /// Returns whether activity at `output_time` reads the system clock and the disk.

@@ -160,6 +160,25 @@ impl Writer {
         }
         self.wall_clock
             .handle_activity(output_time, age, turn_id, &self.directory);
+        self.continue_seminar(output_time);
+    }
+
+    /// Dates the running seminar after its earlier files, if the clock is days behind them.
+    fn continue_seminar(&mut self, now: LocalTime) {
+        let seminar = self.views.as_ref().map(|views| &views.1.seminar);
+        let id = seminar.and_then(|seminar| seminar.id.filter(|_| !seminar.is_over));
+        let Some(id) = id.filter(|&id| self.wall_clock.needs_seminar_check(now, id)) else {
+            return;
+        };
+        self.start_disk_operation();
+        if self.wall_clock.continue_seminar(now, id, &self.directory) {
+            // A file that was created before the ID was known has the wrong date.
+            for index in 0..self.recordings.len() {
+                if let Err(error) = self.recordings[index].recording.end_file() {
+                    self.report_failure(0, &error);
+                }
+            }
+        }
     }
 
     fn advance_time(&mut self, now: LocalTime) {
@@ -292,6 +311,7 @@ impl Writer {
                             && self.end_detector.has_outlasted_seminar(recording.grant);
                 }
                 self.views = Some(views);
+                self.continue_seminar(message.output_time);
                 self.apply_views(message.output_time);
             }
         }
@@ -324,7 +344,8 @@ impl Writer {
         }
         let mut recording = Recording::new(grant, speaker_name.clone(), self.clock_sample.0);
         recording.is_suspended = self.end_detector.has_outlasted_seminar(grant);
-        if let Some(change) = self.previous_end.clone() {
+        let clock = Change::Clock(self.wall_clock.id);
+        for change in self.previous_end.clone().into_iter().chain([clock]) {
             recording.event_log.set_state(recording.start_time, change);
         }
         if let Some(views) = &self.views {
@@ -405,7 +426,7 @@ fn compute_first_write_delay(output_time: LocalTime, frame: &OutputFrame) -> Dur
 mod tests {
     use std::path::Path;
 
-    use lectern_types::{FrameIndex, Holder, Slot, SlotState};
+    use lectern_types::{FrameIndex, Holder, SeminarId, Slot, SlotState};
 
     use super::*;
     use crate::element::SegmentInfo;
@@ -508,6 +529,45 @@ mod tests {
             let mut delays_s = Vec::from_iter(delays.map(|delay| delay.unwrap().as_secs()));
             delays_s.sort_unstable();
             assert_eq!(delays_s[1] == 5, is_clock_behind, "{delays_s:?}");
+        }
+    }
+
+    #[test]
+    fn new_turn_continues_after_its_seminar_if_the_clock_is_days_behind() {
+        let start_time = SystemTime::now() + Duration::from_secs(3 * 86_400);
+        for (id, views_index, is_continued) in [(7, 0, true), (7, 50, true), (8, 0, false)] {
+            let directory = tempfile::tempdir().unwrap();
+            let info = SegmentInfo {
+                speaker_name: "Namur",
+                turn_id: GRANT.nonce + 1,
+                start_time,
+            };
+            let (frames, time) = ([build_frame(0)], LocalTime::default());
+            let file = RecordingFile::create(directory.path(), &info, time, &frames);
+            let changes = vec![(time, Change::Seminar(vec![SeminarId(7)]))];
+            file.unwrap().append_batch(&frames, changes).unwrap();
+            let mut writer = Writer::new(directory.path().into(), SharedStatus::default());
+            let mut state = StateView::default();
+            state.seminar.id = Some(SeminarId(id));
+            for index in 0..100 {
+                if index == views_index {
+                    writer.handle_message(Message {
+                        payload: Payload::Views((FloorView::default(), state.clone()).into()),
+                        ..build_message(build_frame(index))
+                    });
+                }
+                writer.handle_message(build_message(build_frame(index)));
+            }
+            writer.end_files();
+            let entries = directory.path().read_dir().unwrap();
+            let mut summaries = entries.map(|entry| read_summary(&entry.unwrap().path()).unwrap());
+            let summary = summaries.find(|summary| summary.turn_id == Some(GRANT.nonce));
+            let delay = summary.unwrap().start_time.duration_since(start_time);
+            assert_eq!(
+                delay.ok().map(|delay| delay.as_secs()),
+                is_continued.then_some(5),
+                "seminar {id}"
+            );
         }
     }
 

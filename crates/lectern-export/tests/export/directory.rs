@@ -288,6 +288,56 @@ fn intact_copy_is_used_in_place_of_its_damaged_original() {
     assert_eq!(find_only_seminar(directory.path()).files[0].path, copy_path);
 }
 
+/// Two campuses record a lecture, and only the second, whose clock is 4 s ahead, a question at 2 s.
+///
+/// Returns the time of the question in the video of both.
+fn export_question_of_the_second_campus(has_clock_ids: bool) -> f64 {
+    let [directory, second_directory] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [mut seminar, second_seminar] =
+        [(&directory, false), (&second_directory, true)].map(|(directory, has_question)| {
+            let mut script = Script::default();
+            script.add_media(0, MediaKind::Audio, 0, &format_beeps(0, 8), "");
+            if has_question {
+                script.add_media(1, MediaKind::Audio, 2000, &format_beeps(1, 2), "");
+            }
+            script.record_to(directory.path());
+            find_only_seminar(directory.path())
+        });
+    for mut file in second_seminar.files {
+        let offset = file
+            .summary
+            .start_time
+            .duration_since(second_seminar.start_time);
+        file.summary.start_time = seminar.start_time + offset.unwrap() + Duration::from_secs(4);
+        file.summary.clock_id.take_if(|_| !has_clock_ids);
+        seminar.files.push(file);
+    }
+    let options = build_options(directory.path());
+    let job = ExportJob::start(seminar, options.clone()).unwrap();
+    job.wait_for_result().unwrap();
+    let video = Video(options.output);
+    video.find_onsets_s(1)[0] - video.find_onsets_s(0)[0]
+}
+
+#[test]
+fn turn_that_only_the_second_campus_recorded_moves_with_its_other_files() {
+    let time_s = export_question_of_the_second_campus(true);
+    assert!(
+        (1.0..4.0).contains(&time_s),
+        "the question is at {time_s} s"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the question is at")]
+fn known_issue_turn_that_only_a_second_campus_of_0_4_0_recorded_keeps_its_clock() {
+    let time_s = export_question_of_the_second_campus(false);
+    assert!(
+        (1.0..4.0).contains(&time_s),
+        "the question is at {time_s} s"
+    );
+}
+
 #[test]
 fn turn_that_is_shorter_than_the_difference_of_two_clocks_is_exported_once() {
     let directory = tempfile::tempdir().unwrap();

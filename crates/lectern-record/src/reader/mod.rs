@@ -15,7 +15,9 @@ use std::time::{Duration, SystemTime};
 use lectern_types::{MediaKind, SeminarId};
 
 use self::sectors::SectorReader;
-pub(crate) use self::start_time::{find_distant_turn_end, find_overlap_end};
+pub(crate) use self::start_time::{
+    find_distant_seminar_end, find_distant_turn_end, find_overlap_end,
+};
 use crate::bitstream::convert_from_stored_form;
 use crate::event::{Change, RecordedEvent};
 use crate::event_log::MIN_OUTAGE;
@@ -50,6 +52,8 @@ pub struct FileSummary {
     pub turn_id: Option<u64>,
     /// The capture time of the first frame.
     pub start_time: SystemTime,
+    /// Equal in all files that one process dated. Files up to release 0.4.0 have none.
+    pub clock_id: Option<u32>,
     /// The time until the last frame or the end of the turn.
     pub duration_ms: u64,
     /// The times during which nothing arrived from the speaker. They may overlap.
@@ -191,6 +195,7 @@ pub fn read_summary(path: &Path) -> io::Result<FileSummary> {
                 [contents.first_cluster_end_ms, media_ms].map(Duration::from_millis);
             start_time::estimate_start_time(path, &metadata, first_write, duration)
         }),
+        clock_id: None,
         duration_ms: media_ms,
         outages_ms: Vec::new(),
         is_cut_off: header.turn_id.is_some(),
@@ -227,6 +232,7 @@ impl FileSummary {
                 });
             }
             Change::Seminar(ids) => self.seminar_ids = ids,
+            Change::Clock(id) => self.clock_id = Some(id),
             Change::Outage { duration_ms } => {
                 let end_ms = time_ms + duration_ms.min(MAX_TIME_MS);
                 self.outages_ms.push(time_ms..end_ms);

@@ -4,7 +4,10 @@ use std::fs::{File, Metadata};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
+use lectern_types::SeminarId;
+
 use super::header::read_header;
+use super::read_summary;
 
 /// The mean time from the last frame to the last write.
 const LAST_WRITE_DELAY: Duration = Duration::from_millis(250);
@@ -47,6 +50,23 @@ pub(crate) fn find_distant_turn_end(
     let (end_time, _) =
         (files.filter_map(|(_, path)| read_end(&path))).find(|(_, id)| *id == Some(turn_id))?;
     (time + MAX_OVERLAP < end_time).then_some(end_time)
+}
+
+/// Returns the end of the newest recording of the seminar `id`, if it starts over [`MAX_OVERLAP`] after `time`.
+pub(crate) fn find_distant_seminar_end(
+    directory: &Path,
+    id: SeminarId,
+    time: SystemTime,
+) -> Option<SystemTime> {
+    let files = list_files(directory)
+        .into_iter()
+        .rev()
+        .take(RECENT_FILE_COUNT);
+    let summary = files
+        .filter(|(name_time, path)| time + MAX_OVERLAP < *name_time && path.is_file())
+        .filter_map(|(_, path)| read_summary(&path).ok())
+        .find(|summary| summary.seminar_ids.contains(&id))?;
+    Some(summary.start_time + Duration::from_millis(summary.duration_ms))
 }
 
 /// Returns the end of the recordings in `directory` that one starting at `time` could overlap.
