@@ -103,13 +103,51 @@ fn question_from_after_a_timeout_must_reach_the_next_presenter() {
         { at_s = 990, stations = 1, action = "ask_question", bytes = 30 },"#;
     let mut records =
         Records::simulate_control(&build_scenario(1050, &(build_role_events(1000) + events)));
+    remove_questions(&mut records, 1000);
+    records.assert_violation("poll_tally", "lacked the question");
+}
+
+/// Makes no station show a question after `time_s`.
+fn remove_questions(records: &mut Records, time_s: Micros) {
     for record in records.stations.values_mut().flatten() {
         if let StationEvent::State(state) = &mut record.event
-            && record.time > 1000 * SECOND
+            && record.time > time_s * SECOND
         {
             (state.questions, state.own_questions) = Default::default();
         }
     }
+}
+
+#[test]
+fn timeout_excuses_an_undelivered_question_only_until_its_presenter_is_heard_again() {
+    let mut records = Records::simulate_control(
+        r#"
+        duration_s = 1020
+        station_count = 2
+        channel.profile = "clear"
+        event = [
+          { at_s = 0, stations = 0, action = "request_floor", media = [] },
+          { at_s = 0, stations = 0, action = "request_presenter" },
+          { at_s = 15, stations = 1, action = "cut", link = "up", duration_s = 955 },
+          { at_s = 16, stations = 1, action = "ask_question", bytes = 10 },
+          { at_s = 20, stations = 1, action = "cut", link = "down", duration_s = 950 },
+        ]"#,
+    );
+    remove_questions(&mut records, 970);
+    records.assert_violation("poll_tally", "lacked the question");
+}
+
+#[test]
+fn timeout_does_not_excuse_a_question_that_waits_for_a_presenter() {
+    let events = r#"
+        { at_s = 20, stations = 1, action = "cut", duration_s = 970 },
+        { at_s = 40, stations = 1, action = "ask_question", bytes = 30 },
+        { at_s = 20, stations = 0, action = "kill" },
+        { at_s = 20, stations = "2-3", action = "kill" },
+        { at_s = 995, stations = 1, action = "request_floor", media = [] },
+        { at_s = 995, stations = 1, action = "request_presenter" },"#;
+    let mut records = Records::simulate_control(&build_scenario(1020, events));
+    remove_questions(&mut records, 990);
     records.assert_violation("poll_tally", "lacked the question");
 }
 
@@ -129,7 +167,10 @@ fn simulate_cut(cut_s: u32) -> Records {
 
 #[test]
 fn timeout_in_an_outage_excuses_a_reply_and_no_delivered_question() {
-    let records = simulate_cut(950);
+    assert_only_questions_are_owed(&simulate_cut(950));
+}
+
+fn assert_only_questions_are_owed(records: &Records) {
     records.assert_violation("poll_tally", "lacked the question");
     for violation in records.build_report().violations {
         assert!(
@@ -150,4 +191,51 @@ fn outage_just_under_the_timeout_excuses_nothing() {
         StationEvent::Replies(Box::default()),
     );
     records.assert_violation("poll_tally", "lacked the reply");
+}
+
+/// The presenter releases at 22 s and a guest speaks on. Only the successor survives its cut.
+fn simulate_cut_after_release(cut_time_s: u32, end_time_s: u32) -> Records {
+    let events = format!(
+        r#"{{ at_s = 15, stations = 3, action = "request_floor", media = [] }},
+           {{ at_s = 22, stations = 0, action = "release_floor" }},
+           {{ at_s = {cut_time_s}, stations = 2, action = "cut", duration_s = {} }},
+           {{ at_s = {}, stations = "0-1,3", action = "kill" }},"#,
+        end_time_s - cut_time_s,
+        end_time_s - 1
+    );
+    let events = build_role_events(end_time_s + 1) + &events;
+    Records::simulate_unchecked(&build_scenario(end_time_s + 30, &events))
+}
+
+#[test]
+fn outage_of_45_s_excuses_a_reply_only_after_a_release_that_the_station_heard() {
+    assert_only_questions_are_owed(&simulate_cut_after_release(24, 80));
+    for (cut_time_s, end_time_s) in [(24, 62), (20, 80)] {
+        let mut records = simulate_cut_after_release(cut_time_s, end_time_s);
+        records.assert_passes();
+        let time = Micros::from(end_time_s + 15) * SECOND;
+        records.add_station_event(SUCCESSOR, time, StationEvent::Replies(Box::default()));
+        records.assert_violation("poll_tally", "lacked the reply");
+    }
+}
+
+/// Both runs leave only stations whose users have nothing pending with the reply. It reaches the
+/// successor in the one in which such a station transmits, and in the other it never does.
+#[test]
+fn reply_that_a_successor_missed_is_lost_unless_a_station_without_a_request_transmits() {
+    for (killed_stations, is_returned) in [("0", true), ("0-1", false)] {
+        let events = format!(
+            r#"{{ at_s = 16, stations = 2, action = "cut", duration_s = 14 }},
+               {{ at_s = 18, stations = 0, action = "reply_to_question" }},
+               {{ at_s = 25, stations = "{killed_stations}", action = "kill" }},"#
+        );
+        let mut records =
+            Records::simulate_control(&build_scenario(70, &(build_role_events(31) + &events)));
+        let has_transmitted = (records.iter_packets())
+            .any(|packet| packet.send_time > 30 * SECOND && packet.sender != Some(SUCCESSOR));
+        let has_both_replies = records.get_log(SUCCESSOR).iter().any(|record| {
+            matches!(&record.event, StationEvent::Replies(shown) if shown.reply_ids.len() == 2)
+        });
+        assert_eq!([has_transmitted, has_both_replies], [is_returned; 2]);
+    }
 }

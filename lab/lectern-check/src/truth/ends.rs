@@ -234,7 +234,7 @@ pub fn has_uncertain_disk_age(truth: &Truth, index: ProcessIndex) -> bool {
 }
 
 /// Returns the instants at which the process `index` runs and has no long outage of its downlink.
-fn find_clear_times(truth: &Truth, index: ProcessIndex) -> TimeSet {
+pub(super) fn find_clear_times(truth: &Truth, index: ProcessIndex) -> TimeSet {
     let process = &truth.run.processes[index];
     let outages = &truth.get_link(process.id.station).downlink_outages | &process.pauses;
     (outages.select_longer_than(SHORT_OUTAGE)).complement_within(&process.lifetime)

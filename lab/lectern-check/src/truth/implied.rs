@@ -56,10 +56,12 @@ pub fn add_implied_commands(process: &mut Process, sender: &Sender) {
                 // A presenter lowers a hand when its station accepts the call. A former presenter
                 // that adopts a successor's queue lowers none.
                 CommandSummary::CallOn(called_id) => {
+                    // A resumed call takes effect in the instant at which the role is resumed.
+                    let time = entry.submit_time.max(span.start - 1);
                     called_id == Some(id)
                         && text.byte_count == 0
                         && entry.submit_time <= span.start
-                        && sender.presenting_grant.get_value(span.start - 1).is_some()
+                        && sender.presenting_grant.get_value(time).is_some()
                 }
                 _ => false,
             });
