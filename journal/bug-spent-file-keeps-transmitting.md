@@ -12,4 +12,5 @@
 a release in the overtime. We undid it, and `overtime_continues_after_a_cut` fails with it.
 
 **Still open.** The second trigger. A release takes 4.6 of the 5 s, so the station would have to decide at the start of the pause, when it cannot tell a short cut from a long one. We keep the file.
-`known_issue_file_in_its_overtime_waits_through_a_long_cut` shows it.
+`known_issue_file_in_its_overtime_waits_through_a_long_cut` shows it. Uplink cuts of 2 to 6 s in the overtime deliver the file, and those from 6.5 s report it as failed. The echo after a cut of 6 s returns just as the
+promised 5 s end, so a release of any length would lose that file: `silence_5_s_after_the_last_packet_of_an_overtime_loses_a_file_in_a_cut_of_6_s`.

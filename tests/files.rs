@@ -74,6 +74,45 @@ fn repeat_beside_a_camera_covers_a_cut_of_the_fast_first_pass() {
     simulate_transfer(&load_scenario("files/repeat-beside-camera"));
 }
 
+/// Asserts that every station gets the file, and that one lacks it if the sender is silent from `silence_time_s` on.
+fn assert_silence_loses_the_file(events: &str, profile: &str, silence_time_s: f64) {
+    let kill = format!(r#"{{ at_s = {silence_time_s}, stations = 0, action = "kill" }}"#);
+    let [scenario, silent_scenario] = ["", &kill].map(|last_event| {
+        let text = format!(
+            "duration_s = 70\nstation_count = 3\nchannel.profile = '{profile}'\nevent = [{events}{last_event}]"
+        );
+        Scenario::parse(&text).unwrap()
+    });
+    simulate_transfer(&scenario);
+    let _cores = support::reserve_cores(1);
+    let report = simulate_and_check(&silent_scenario).unwrap();
+    assert!(report.get_metric("file_missing_count") > Some(0.0));
+}
+
+/// The sender cannot know that its user will release, and must repeat beside a camera that stays on.
+#[test]
+fn repeat_time_that_counts_in_full_beside_a_camera_loses_a_file_with_a_shorter_outage() {
+    let events = r#"
+        { at_s = 0, stations = 0, action = "send_file", bytes = 7_000_000, repeat_s = 20 },
+        { at_s = 7, stations = 1, action = "cut", link = "down", duration_s = 13 },
+        { at_s = 22, stations = 0, action = "request_floor", media = ["audio", "video"] },
+        { at_s = 25, stations = 2, action = "request_floor", media = ["audio"] },
+        { at_s = 46, stations = 0, action = "release_floor" },"#;
+    assert_silence_loses_the_file(events, "lossy", 51.0);
+}
+
+/// Until that cut ends, the sender receives what it would if its downlink were cut for good.
+#[test]
+fn silence_5_s_after_the_last_packet_of_an_overtime_loses_a_file_in_a_cut_of_6_s() {
+    let events = r#"
+        { at_s = 0, stations = 0, action = "send_file", bytes = 1_000_000, repeat_s = 2 },
+        { at_s = 5.9, stations = 0, action = "cut", link = "up", duration_s = 0.9 },
+        { at_s = 7, stations = 0, action = "cut", link = "up", duration_s = 0.9 },
+        { at_s = 8.2, stations = 0, action = "cut", link = "up", duration_s = 0.5 },
+        { at_s = 8.8, stations = 0, action = "cut", link = "up", duration_s = 6 },"#;
+    assert_silence_loses_the_file(events, "clear", 15.2);
+}
+
 #[test]
 fn file_crosses_a_small_mtu() {
     simulate_transfer(&load_scenario("files/small-mtu"));

@@ -48,9 +48,9 @@ fn damaged_file_violates_file_transfer_and_counts_as_missing() {
     assert_eq!(report.get_metric("file_rate_min_kbps"), Some(0.0));
 }
 
-/// Asserts that the run fails if its user asked for a repeat time of only 2 s.
-fn assert_repeat_is_too_long(records: Records) {
-    let records = alter_events(records, |event| {
+/// Returns the run as if its user had asked for a repeat time of only 2 s.
+fn shorten_repeat(records: Records) -> Records {
+    alter_events(records, |event| {
         if let RunnerEvent::Command {
             command: CommandSummary::SendFile(_, repeat),
             ..
@@ -58,8 +58,11 @@ fn assert_repeat_is_too_long(records: Records) {
         {
             *repeat = Some(Duration::from_secs(2));
         }
-    });
-    records.assert_violation("silent_receivers", "over 5 s after");
+    })
+}
+
+fn assert_repeat_is_too_long(records: Records) {
+    shorten_repeat(records).assert_violation("silent_receivers", "over 5 s after");
 }
 
 #[test]
@@ -130,4 +133,19 @@ fn keeping_the_last_slot_for_a_file_violates_file_transfer() {
         )
     });
     records.assert_violation("file_transfer", "kept its slot");
+}
+
+#[test]
+fn only_missing_echoes_excuse_a_repeat_of_a_tenth_of_the_first_pass() {
+    // The first pass takes about 170 s.
+    let mut records = Records::simulate_control(
+        r#"
+        duration_s = 210
+        station_count = 2
+        channel = { profile = "clear", slot_rate_kbps = 2500 }
+        event = [{ at_s = 0, stations = 0, action = "send_file", bytes = 38_000_000, repeat_s = 14 }]"#,
+    );
+    assert_repeat_is_too_long(records.clone());
+    records.lose_packets(0, 20.0..50.0);
+    assert!(!shorten_repeat(records).is_violated("silent_receivers"));
 }

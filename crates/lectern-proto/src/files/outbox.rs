@@ -14,9 +14,11 @@ const PASS_OVERHEAD_PERCENT: u64 = 25;
 const PASS_OVERHEAD_BYTES: u64 = 16 << 10;
 /// The shortest repeat time. It outlasts any fade.
 const MIN_REPEAT_DURATION: Duration = Duration::from_secs(2);
-/// No repeat time is shorter than the first pass divided by this. Its sender's echoes then confirm
-/// a large file even in a storm.
+/// The repeat of an unconfirmed file lasts for at least its first pass divided by this. Its sender's
+/// echoes then confirm a large file even in a storm.
 const MIN_REPEAT_DIVISOR: u32 = 10;
+/// The repeat time that such a file keeps meanwhile. It exceeds [`MIN_RESUMED_DURATION`].
+const EXTENSION_STEP: Duration = Duration::from_millis(250);
 /// The default repeat time is that of the first pass, and at least this.
 const MIN_DEFAULT_REPEAT_DURATION: Duration = Duration::from_secs(30);
 /// The least repeat time for which a file waits for a slot or for echoes.
@@ -55,6 +57,8 @@ struct Transfer {
     size_bytes: u64,
     sent_bytes: u64,
     pass_duration: Duration,
+    /// The repeat time that has been counted.
+    repeat_duration: Duration,
     remaining_repeat: Option<Duration>,
     packet_time: Option<LocalTime>,
     /// The ID in the symbols that were sent since the start of the first pass.
@@ -100,12 +104,16 @@ impl Transfer {
         if self.is_repeating() {
             let default_duration = self.pass_duration.max(MIN_DEFAULT_REPEAT_DURATION);
             let duration = self.remaining_repeat.unwrap_or(default_duration);
-            self.remaining_repeat = Some(duration.saturating_sub(air_time));
+            self.repeat_duration += air_time;
+            let extension = match self.is_confirmed() {
+                true => Duration::ZERO,
+                false => (self.pass_duration / MIN_REPEAT_DIVISOR)
+                    .saturating_sub(self.repeat_duration)
+                    .min(EXTENSION_STEP),
+            };
+            self.remaining_repeat = Some(duration.saturating_sub(air_time).max(extension));
         } else {
             self.pass_duration += air_time;
-            if let Some(duration) = &mut self.remaining_repeat {
-                *duration = (*duration).max(self.pass_duration / MIN_REPEAT_DIVISOR);
-            }
         }
         self.sent_bytes += body.len() as u64;
         self.packet_time = Some(now);
@@ -140,6 +148,7 @@ impl Outbox {
             size_bytes,
             sent_bytes: 0,
             pass_duration: Duration::ZERO,
+            repeat_duration: Duration::ZERO,
             remaining_repeat: repeat.map(|duration| duration.max(MIN_REPEAT_DURATION)),
             packet_time: None,
             file_id: None,
@@ -314,7 +323,21 @@ mod tests {
     fn large_file_with_the_shortest_repeat_is_confirmed_through_a_storm_on_the_downlink() {
         let mut outbox = Outbox::default();
         outbox.add_transfer(ID, 300_000_000, Some(Duration::ZERO));
-        send_file(&mut outbox, Duration::from_millis(1), 6);
+        let repeat_count = send_file(&mut outbox, Duration::from_millis(1), 6);
         assert!(!outbox.is_unconfirmed(ID));
+        // The sender cannot tell that storm from one on its uplink, after which no station has the
+        // file. Neither run is confirmed within the 2 s of its repeat time and the 5 s of `silent_receivers`.
+        assert!(repeat_count > 7000, "{repeat_count}");
+    }
+
+    #[test]
+    fn confirmed_file_repeats_for_no_more_than_its_repeat_time_and_overtime() {
+        for (loss_period, expected) in [(u32::MAX, 1990..2010), (20, 5990..6010)] {
+            let mut outbox = Outbox::default();
+            outbox.add_transfer(ID, 300_000_000, Some(Duration::from_secs(2)));
+            let count = send_file(&mut outbox, Duration::from_millis(1), loss_period);
+            assert!(expected.contains(&count), "{loss_period}: {count}");
+            assert!(!outbox.is_unconfirmed(ID));
+        }
     }
 }

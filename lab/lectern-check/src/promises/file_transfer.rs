@@ -99,14 +99,17 @@ fn find_pending_times(truth: &Truth, index: ProcessIndex) -> TimeSet {
     let mut previous_time = -FOREVER;
     let (mut weights, mut total_pass_time, mut min_repeat_time) =
         (RateWeights::default(), 0, FOREVER);
+    let (mut lost_bytes, mut min_file_bytes) = (0, u64::MAX);
     for (transfer_index, transfer) in transfers.iter().enumerate() {
         let next_time = (transfers.get(transfer_index + 1)).map_or(FOREVER, |next| next.time);
         if pass_bytes == 0
             && repeat_time == 0
             && transfer.time - previous_time > MAX_PACKET_INTERVAL
         {
-            (weights, total_pass_time) = Default::default();
+            (weights, total_pass_time, lost_bytes) = Default::default();
+            (min_repeat_time, min_file_bytes) = (FOREVER, u64::MAX);
         }
+        min_file_bytes = min_file_bytes.min(transfer.file.bytes);
         let own_pass_bytes = transfer.file.bytes * 5 / 4 + (16 << 10);
         pass_bytes += own_pass_bytes;
         weights.weighted_bytes += own_pass_bytes;
@@ -117,7 +120,10 @@ fn find_pending_times(truth: &Truth, index: ProcessIndex) -> TimeSet {
         has_default_repeat |= transfer.repeat.is_none();
         let (mut end, mut pass_time) = (next_time, 0);
         let period = transfer.time..next_time;
-        for &(time, body_bytes) in packets.iter().filter(|(time, _)| period.contains(time)) {
+        for &(time, body_bytes, is_echoed) in
+            packets.iter().filter(|(time, ..)| period.contains(time))
+        {
+            lost_bytes += if is_echoed { 0 } else { u64::from(body_bytes) };
             let interval = time - std::mem::replace(&mut previous_time, time);
             let air_time = if interval <= MAX_PACKET_INTERVAL {
                 interval
@@ -133,9 +139,14 @@ fn find_pending_times(truth: &Truth, index: ProcessIndex) -> TimeSet {
             }
             repeat_time -= air_time;
             let extension = (pass_time - 30 * SECOND).max(0) * Micros::from(has_default_repeat);
-            // No repeat time is shorter than a tenth of its first pass.
-            let extension = extension.max(total_pass_time / 10 - min_repeat_time);
-            if (-LATE_TOLERANCE..=EARLY_TOLERANCE).contains(&(repeat_time + extension)) {
+            // A sender that lacks this many echoes may repeat for a tenth of the first pass, to confirm the file.
+            let max_extension = match lost_bytes > min_file_bytes / 8 {
+                true => extension.max(total_pass_time / 10 - min_repeat_time),
+                false => extension,
+            };
+            if (-LATE_TOLERANCE - max_extension..=EARLY_TOLERANCE - extension)
+                .contains(&repeat_time)
+            {
                 end = time + 1;
             }
         }
@@ -200,8 +211,8 @@ fn measure_transfers(truth: &Truth, transfers: &[Transfer]) -> [Metric; 3] {
     let (mut missing_count, mut max_delay, mut min_rate_kbps) = (0, 0, f64::INFINITY);
     for transfer in first_transfers.values() {
         let mut packets = list_file_packets(truth, transfer.sender).into_iter();
-        let first_packet = packets.find(|&(time, _)| time >= transfer.time);
-        let start = first_packet.map_or(transfer.time, |(time, _)| time);
+        let first_packet = packets.find(|&(time, ..)| time >= transfer.time);
+        let start = first_packet.map_or(transfer.time, |(time, ..)| time);
         let processes = truth.run.iter_local_processes();
         for process in processes.filter(|process| process.lifetime.end >= truth.run.end) {
             let time = stored_times.get(&(process.id.station, Some(transfer.file)));
@@ -233,8 +244,8 @@ fn iter_transfers(truth: &Truth, sender: ProcessIndex) -> impl Iterator<Item = T
     })
 }
 
-/// Returns the send time and the body size of each file packet of the process, in order.
-fn list_file_packets(truth: &Truth, index: ProcessIndex) -> Vec<(Micros, u32)> {
+/// Returns the entries of `file_packets` of all grants of the process, in order.
+fn list_file_packets(truth: &Truth, index: ProcessIndex) -> Vec<(Micros, u32, bool)> {
     let grants = truth.grants.iter().filter(|grant| grant.holder == index);
     let mut packets = Vec::from_iter(grants.flat_map(|grant| grant.traffic.file_packets.clone()));
     packets.sort_unstable();

@@ -220,7 +220,7 @@ impl Truth {
         let mut traffic = self.channel.grant_traffic[&id].clone();
         traffic
             .file_packets
-            .retain(|&(time, _)| self.run.find_process(process.id.station, time) == Some(holder));
+            .retain(|&(time, ..)| self.run.find_process(process.id.station, time) == Some(holder));
         let link = self.get_link(process.id.station);
         // A relay logs the outages of every station, but the lost packets of its own stations only.
         if self.run.is_remote(process) {

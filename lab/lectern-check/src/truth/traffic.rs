@@ -32,8 +32,8 @@ pub struct GrantTraffic {
     pub releases: Vec<Release>,
     /// The bytes sent in each whole second of the run, with IP and UDP headers.
     pub byte_counts: BTreeMap<i64, u64>,
-    /// The send time and the body size of each file packet.
-    pub file_packets: Vec<(Micros, u32)>,
+    /// The send time and the body size of each file packet, and whether its sender received it.
+    pub file_packets: Vec<(Micros, u32, bool)>,
     last_presenting_time: Option<Micros>,
     bursts: Vec<Burst>,
 }
@@ -96,10 +96,13 @@ impl GrantTraffic {
         let instant = time..time + 1;
         *self.byte_counts.entry(time / SECOND).or_default() +=
             u64::from(packet.byte_count) + IP_UDP_HEADER_BYTES as u64;
+        let is_echoed = packet.outcome == DeliveryOutcome::Broadcast
+            && (packet.sender).is_some_and(|station| !packet.lost_by.contains(&station));
         if kind == PacketKind::File {
             let overhead_bytes = (lectern_wire::HEADER_BYTES + lectern_wire::TAG_BYTES) as u32;
             let body_bytes = packet.byte_count.saturating_sub(overhead_bytes);
-            self.file_packets.push((packet.send_time, body_bytes));
+            self.file_packets
+                .push((packet.send_time, body_bytes, is_echoed));
         }
         match packet.outcome {
             DeliveryOutcome::Broadcast => {
@@ -110,10 +113,7 @@ impl GrantTraffic {
                     self.picture_times
                         .push_span(instant.clone(), PICTURE_TIME_RESOLUTION);
                 }
-                if packet
-                    .sender
-                    .is_some_and(|station| !packet.lost_by.contains(&station))
-                {
+                if is_echoed {
                     let echo_time = packet.send_time + packet.delivery_delay;
                     self.echoes
                         .push_span(echo_time..echo_time + 1, MAX_PACKET_GAP);
