@@ -33,4 +33,4 @@ interval to 80 ms, which gives nearly the old bound.
 For the second row we reasoned through an earlier probe. The gap stays under `LONG_GAP` only if every waiting requester probes within 390 ms of silence, so in most storm fades, and probes destroy the holders' packets.
 It still hides the reserver's win, unless reservations also say how long they stay ineligible. That would trade `screen_freshness` in an ordinary storm for a failure of 3 in 17,000 random scenarios, so we did not build it.
 
-The first seed of each row, and 7404129, is a test in `tests/regressions.rs` that is expected to fail.
+The first seed of each row, and 7404129 and 8200803, is a test in `tests/regressions.rs` that is expected to fail.

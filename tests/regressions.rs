@@ -107,6 +107,11 @@ fn presenter_that_ended_unheard_hides_no_question_of_its_successor() {
 }
 
 #[test]
+fn hand_that_a_resumed_call_lowers_is_not_reported_as_lost() {
+    assert_passes("poll_tally-8200584");
+}
+
+#[test]
 fn quickly_changing_h264_slides_are_fresh() {
     assert_passes("screen_freshness-quick-slides");
 }
@@ -152,9 +157,10 @@ define_known_issues! {
     known_issue_slot_stays_free_while_storm_fades_delay_three_reservers: "floor_progress-7203514" => 10.0..10.1,
     known_issue_role_stays_free_after_a_request_falls_silent_at_its_win: "floor_progress-7400904" => 21.1..21.2,
     known_issue_file_in_its_overtime_waits_through_a_long_cut: "silent_receivers-cut-in-overtime" => 17.5..24.5,
-    known_issue_checker_misses_that_a_resumed_call_lowers_a_hand: "poll_tally-8200584" => 23.9..24.0,
     known_issue_holder_whose_return_a_fade_hid_loses_its_slot: "floor_stability-52800979" => 14.7..14.9,
     known_issue_predecessor_that_holds_again_loses_audio: "media_continuity-41705320" => 29.9..30.0,
+    known_issue_slot_stays_free_while_a_storm_and_a_pause_delay_three_reservers: "floor_progress-8200803" => 10.0..10.1,
+    known_issue_hands_with_the_longest_names_are_late_in_the_smallest_slot: "state_sync-longest-names" => 17.0..22.0,
     known_issue_holder_exceeds_its_share_of_a_slot_of_800_kbps: "control_budget-capacity-fall" => 12.0..13.0,
 }
 

@@ -50,6 +50,12 @@ fn answers_of_1000_stations_are_counted_within_45_s() {
 }
 
 #[test]
+fn answers_beside_a_full_queue_are_acknowledged_within_25_s_in_the_smallest_slot() {
+    let limits = [("answer_acknowledgement_max_ms", 25_000.0)];
+    assert_targets("poll-beside-full-queue", 2, &limits);
+}
+
+#[test]
 fn called_station_is_heard_within_1_s() {
     assert_targets("calls", 3, &[("floor_access_p50_ms", 1000.0)]);
 }

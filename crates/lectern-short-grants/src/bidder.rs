@@ -9,7 +9,10 @@ use lectern_wire::control::{Schedule, ShortBid, Submission, TimeSlotId};
 use lectern_wire::{PACKET_OVERHEAD_BYTES, PacketKind};
 
 use crate::select_idle_slot;
-use crate::timing::{ACKNOWLEDGEMENT_TIMEOUT, IDLE_SLOT_POLL_INTERVAL, MAX_TIME_SLOT_LATENESS};
+use crate::timing::{
+    ACKNOWLEDGEMENT_TIMEOUT, BID_WINDOW, IDLE_SLOT_POLL_INTERVAL, MAX_TIME_SLOT_LATENESS,
+    stretch_to_rate,
+};
 
 /// The most bodies in progress. Two time slots for each stay within a station's share of control traffic.
 const MAX_ENTRY_COUNT: usize = 6;
@@ -158,17 +161,19 @@ impl Bidder {
             .min()
     }
 
-    /// Returns the submission or the bid that is due. `bid_window` is the first backoff window.
+    /// Returns the submission or the bid that is due. `slot_rate_kbps` stretches its timers.
     pub fn poll_transmit(
         &mut self,
         now: LocalTime,
         floor: &Floor,
-        bid_window: Duration,
+        slot_rate_kbps: u32,
     ) -> Option<ControlPacket> {
+        let [bid_window, timeout] = [BID_WINDOW, ACKNOWLEDGEMENT_TIMEOUT]
+            .map(|duration| stretch_to_rate(duration, slot_rate_kbps));
         let copy = self.copy.take();
         copy.filter(|(time, _)| now - *time <= MAX_TIME_SLOT_LATENESS)
             .map(|(_, packet)| packet)
-            .or_else(|| self.poll_submission(now, floor))
+            .or_else(|| self.poll_submission(now, floor, timeout))
             .or_else(|| self.poll_bid(now, floor, bid_window))
     }
 
@@ -187,14 +192,19 @@ impl Bidder {
         })
     }
 
-    fn poll_submission(&mut self, now: LocalTime, floor: &Floor) -> Option<ControlPacket> {
+    fn poll_submission(
+        &mut self,
+        now: LocalTime,
+        floor: &Floor,
+        acknowledgement_timeout: Duration,
+    ) -> Option<ControlPacket> {
         let (entry, start_time, slot) = self.entries.iter_mut().find_map(|entry| {
             let (start_time, slot) = entry.time_slot.take_if(|(time, _)| *time <= now)?;
             (now - start_time <= MAX_TIME_SLOT_LATENESS && floor.is_slot_idle(now, slot))
                 .then_some((entry, start_time, slot))
         })?;
         entry.send_time = Some(now);
-        entry.bid_time = now + ACKNOWLEDGEMENT_TIMEOUT;
+        entry.bid_time = now + acknowledgement_timeout;
         let (nonce, submission) = (
             self.nonce,
             Submission {

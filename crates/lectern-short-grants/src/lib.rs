@@ -15,7 +15,7 @@ use lectern_wire::{Header, PacketKind};
 
 use self::bidder::Bidder;
 use self::scheduler::Scheduler;
-use self::timing::{BID_WINDOW, SCHEDULE_INTERVAL, TIME_SLOT_DURATION, stretch_to_rate};
+use self::timing::{SCHEDULE_INTERVAL, TIME_SLOT_DURATION, stretch_to_rate};
 
 /// One station's part in short grants, as a bidder and as the presenter.
 ///
@@ -116,8 +116,7 @@ impl ShortGrants {
     /// Returns a bid, a submission or a schedule that is due. Send it without delay.
     pub fn poll_transmit(&mut self, now: LocalTime, floor: &Floor) -> Option<ControlPacket> {
         let Some(scheduler) = &mut self.scheduler else {
-            let bid_window = stretch_to_rate(BID_WINDOW, self.slot_rate_kbps);
-            return self.bidder.poll_transmit(now, floor, bid_window);
+            return self.bidder.poll_transmit(now, floor, self.slot_rate_kbps);
         };
         let interval = stretch_to_rate(SCHEDULE_INTERVAL, self.usable_rate_kbps);
         let time_slot_duration = stretch_to_rate(TIME_SLOT_DURATION, self.slot_rate_kbps);

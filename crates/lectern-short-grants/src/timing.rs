@@ -26,7 +26,8 @@ pub const SCHEDULE_INTERVAL: Duration = Duration::from_millis(100);
 pub const BID_WINDOW: Duration = Duration::from_millis(300);
 /// The interval at which a bidder looks for an idle slot while there is none.
 pub const IDLE_SLOT_POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// How long a sent submission waits for the presenter's state to show it.
+/// How long a sent submission waits for the presenter's state to show it. It is stretched like the time
+/// slots, because repeats that fill each round keep the remaining first bids waiting.
 pub const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Stretches `duration` so that traffic takes the share of `slot_rate_kbps` that it takes of the

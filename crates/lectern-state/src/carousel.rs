@@ -17,6 +17,8 @@ const COLD_RATE_BPS: u64 = 60_000;
 const BACKGROUND_RATE_BPS: u64 = 32_000;
 /// The reserved cycle of the answers and of the replies. An answer is acknowledged within 25 s.
 const BACKGROUND_DEADLINE: Duration = Duration::from_secs(18);
+/// The cycle of the answers during a first transfer. Counting 150 of them takes up to 13 s of the 25.
+const ANSWER_TRANSFER_DEADLINE: Duration = Duration::from_secs(9);
 /// The least rate that each of them reserves, which shortens the cycle of a short list.
 const MIN_BACKGROUND_RATE_BPS: u64 = 600;
 /// What summaries keep while the budget is saturated: five per second, with a pointer and a poll.
@@ -120,12 +122,17 @@ impl Entry {
 
     /// Returns what a background item reserves of `item_rate_bps`. Both together leave half of it.
     fn get_background_rate_bps(&self, item_rate_bps: u64) -> u64 {
-        let max_rate_bps = match self.encoder.item().kind() {
-            ItemKind::Answers => item_rate_bps / 3,
-            ItemKind::Replies => item_rate_bps / 6,
-            _ => 0,
+        let (max_rate_bps, deadline) = match self.encoder.item().kind() {
+            ItemKind::Answers if self.is_in_first_transfer() => {
+                (item_rate_bps / 3, ANSWER_TRANSFER_DEADLINE)
+            }
+            ItemKind::Answers => (item_rate_bps / 3, BACKGROUND_DEADLINE),
+            ItemKind::Replies => (item_rate_bps / 6, BACKGROUND_DEADLINE),
+            _ => return 0,
         };
-        get_rate_bps(self.get_cycle_bytes(), BACKGROUND_DEADLINE)
+        // A longer list may be waiting for the transfer of this one.
+        let cycle_bytes = (self.get_cycle_bytes()).max(self.encoder.get_pending_cycle_bytes());
+        get_rate_bps(cycle_bytes, deadline)
             .max(MIN_BACKGROUND_RATE_BPS)
             .min(max_rate_bps)
     }
@@ -139,7 +146,7 @@ impl Entry {
     }
 
     fn get_cycle_bytes(&self) -> usize {
-        self.encoder.get_cycle_symbol_count() * self.encoder.get_packet_bytes()
+        self.encoder.get_cycle_bytes()
     }
 
     fn is_in_first_transfer(&self) -> bool {

@@ -40,6 +40,8 @@ pub(crate) struct ItemEncoder {
     item: Item,
     /// A newer value, which waits for the end of the first transfer.
     pending_item: Option<Item>,
+    /// The packet bytes of one cycle of `pending_item`, as a version of its own.
+    pending_cycle_bytes: usize,
     version: u32,
     bytes: Vec<u8>,
     symbol_bytes: usize,
@@ -73,6 +75,7 @@ impl ItemEncoder {
         let mut encoder = Self {
             item,
             pending_item: None,
+            pending_cycle_bytes: 0,
             version,
             symbol_bytes: bytes.len().div_ceil(source_count),
             max_symbol_bytes,
@@ -117,6 +120,7 @@ impl ItemEncoder {
         if !self.accepts_updates() || is_sooner {
             *self = next_version;
         } else {
+            self.pending_cycle_bytes = next_version.get_cycle_bytes();
             self.pending_item = Some(next_version.item).filter(|item| *item != self.item);
             self.apply_pending_item();
         }
@@ -130,6 +134,18 @@ impl ItemEncoder {
     /// Returns the packet bytes that are left in the first transfer of the newest change.
     pub(crate) fn get_first_transfer_bytes(&self) -> usize {
         self.get_packet_bytes() * self.first_transfer_symbol_count
+    }
+
+    /// Returns the packet bytes of one cycle.
+    pub(crate) fn get_cycle_bytes(&self) -> usize {
+        self.get_cycle_symbol_count() * self.get_packet_bytes()
+    }
+
+    /// Returns the same for the value that waits for the end of the first transfer, or 0.
+    pub(crate) fn get_pending_cycle_bytes(&self) -> usize {
+        self.pending_item
+            .as_ref()
+            .map_or(0, |_| self.pending_cycle_bytes)
     }
 
     /// Returns whether the first transfer has begun and has not ended.

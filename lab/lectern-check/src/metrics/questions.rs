@@ -6,6 +6,7 @@ use lectern_trace::{CommandSummary, Digest, Micros};
 use lectern_types::QuestionId;
 
 use super::Histogram;
+use crate::promises::poll_tally::find_sending_times;
 use crate::promises::questions::list_asked_questions;
 use crate::truth::{Role, Truth};
 
@@ -70,4 +71,20 @@ fn find_arrival_times(truth: &Truth) -> HashMap<QuestionId, (Digest, Micros)> {
         }
     }
     arrivals
+}
+
+/// Measures how long each station shows its user's answer as being sent, up to the end of its process or of the run.
+pub fn measure_acknowledgement_delays(truth: &Truth) -> Histogram {
+    let mut delays = Histogram::default();
+    for (index, process) in truth.run.processes.iter().enumerate() {
+        for entry in &process.commands {
+            if let CommandSummary::AnswerPoll(id, _) = entry.command {
+                let window = entry.submit_time..process.lifetime.end.min(truth.run.end);
+                let times = find_sending_times(truth, index, id, &window);
+                let end_time = times.iter().next().map_or(window.start, |span| span.end);
+                delays.add_samples(end_time - window.start, 1);
+            }
+        }
+    }
+    delays
 }

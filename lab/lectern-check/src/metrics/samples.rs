@@ -11,7 +11,7 @@ use super::{Histogram, Mean};
 pub type Metrics = BTreeMap<String, Option<f64>>;
 
 /// The name of each percentile metric, of its distribution, and its percentile.
-const PERCENTILE_METRICS: [(&str, &str, f64); 20] = [
+const PERCENTILE_METRICS: [(&str, &str, f64); 21] = [
     ("screen_delay_p50_ms", "screen_delay", 50.0),
     ("screen_delay_p99_ms", "screen_delay", 99.0),
     ("screen_delay_p999_ms", "screen_delay", 99.9),
@@ -32,6 +32,11 @@ const PERCENTILE_METRICS: [(&str, &str, f64); 20] = [
     ("question_delay_max_ms", "question_delay", 100.0),
     ("answer_delay_p50_ms", "answer_delay", 50.0),
     ("answer_delay_max_ms", "answer_delay", 100.0),
+    (
+        "answer_acknowledgement_max_ms",
+        "answer_acknowledgement",
+        100.0,
+    ),
 ];
 
 /// Distributions of durations by name, and means by the name of their metric.

@@ -27,6 +27,8 @@ pub fn build_report(truth: &Truth, evaluation: Evaluation) -> Report {
     samples.add_durations("join", &evaluation.join_times);
     samples.add_durations("question_delay", &questions::measure_delays(truth));
     samples.add_durations("answer_delay", &questions::measure_answer_delays(truth));
+    let acknowledgement_delays = questions::measure_acknowledgement_delays(truth);
+    samples.add_durations("answer_acknowledgement", &acknowledgement_delays);
     let floor_access = evaluation.first_audio_times.measure_access(truth);
     floor_access.add_samples(&mut samples);
     evaluation.restart_gaps.add_samples(&mut samples);

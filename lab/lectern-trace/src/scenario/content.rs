@@ -52,8 +52,9 @@ impl Scenario {
     ) -> StationSetup {
         let mut clock_rng = create_rng(self.seed, Stream::Clock, station_index, 0);
         let mut draw_error = |bound: f64| clock_rng.random_range(-bound..=bound);
+        let name = format!("station-{original_index}");
         StationSetup {
-            name: format!("station-{original_index}"),
+            name: format!("{name:_<0$}", self.stations.name_bytes.unwrap_or(0)),
             source_id_seed: create_rng(self.seed, Stream::SourceId, original_index, 0).random(),
             media_seed: create_rng(self.seed, Stream::Media, station_index, incarnation.into())
                 .random(),

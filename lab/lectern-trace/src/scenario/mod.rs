@@ -80,6 +80,8 @@ pub struct StationSettings {
     /// Whether every station of a real-process run records the seminar.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_recording: bool,
+    /// Length to which each station's name is padded.
+    pub name_bytes: Option<usize>,
 }
 
 impl Default for StationSettings {
@@ -92,6 +94,7 @@ impl Default for StationSettings {
             codec: CodecChoice::Auto,
             transcoding_station: None,
             is_recording: false,
+            name_bytes: None,
         }
     }
 }

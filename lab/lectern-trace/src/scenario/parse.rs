@@ -49,6 +49,7 @@ const STATION_KEYS: &[&str] = &[
     "codec",
     "transcoding_station",
     "is_recording",
+    "name_bytes",
 ];
 const EVENT_KEYS: &[&str] = &["at_s", "stations", "spread_s", "action"];
 /// A deck under this directory is generated, so the scenario needs no file.
@@ -186,6 +187,9 @@ fn parse_station_settings(field: &Field, station_count: usize) -> Result<Station
     )?;
     settings.transcoding_station = table.read_optional("transcoding_station", |field| {
         field.to_integer(0..=station_count - 1)
+    })?;
+    settings.name_bytes = table.read_optional("name_bytes", |field| {
+        field.to_integer(0..=lectern_types::limits::MAX_NAME_BYTES)
     })?;
     Ok(settings)
 }
