@@ -6,8 +6,8 @@
 
 **Cause.** poppler checks no checksum and reports neither.
 
-**Fix.** The renderer checks the checksum or the end marker of each image and mask that a page draws, also inside forms.
+**Fix.** The renderer checks the checksum or the end marker of each image and mask that a page draws, also inline, and inside forms, tiling patterns, soft masks and visible annotations. Missing fonts are now also found inside patterns and soft masks.
 
-**Still open.** A check of inline images was dropped, because the test's intact one had a warning with it. Images of patterns and annotations are not checked, and poppler's own faults, which `pdf-renderer.md` lists, have no warning.
+**Still open.** poppler's own faults, which `pdf-renderer.md` lists, have no warning. Only a second renderer could show them.
 
-**Test.** `damaged_image_has_a_warning` and `damaged_image_inside_a_form_or_as_a_mask_has_a_warning`. Open: `known_issue_damaged_image_of_a_pattern_has_no_warning`.
+**Test.** The four `damaged_image_...` tests in `crates/lectern-deck/tests/appearance.rs`.

@@ -253,13 +253,21 @@ fn layer_is_drawn_only_if_a_viewer_shows_it() {
 }
 
 /// Returns the warning of a page with `content`. `/X` is an image of one byte, `/Y` a form that draws it,
-/// `/Z` an image whose mask it is, and `/P` a pattern of it.
+/// `/Z` an image whose mask it is, `/P` a pattern of it, and `/S` a soft mask of it. Twelve underscores are its data.
 fn render_image(content: &str, is_damaged: bool) -> Option<String> {
+    render_annotated_image(content, "", is_damaged)
+}
+
+fn render_annotated_image(content: &str, annotations: &str, is_damaged: bool) -> Option<String> {
     let image = "/Subtype/Image/Width 1/Height 1/ColorSpace/DeviceGray/BitsPerComponent 8";
-    let resources = "/Resources<</XObject<</X 3 0 R/Y 4 0 R/Z 5 0 R>>/Pattern<</P 6 0 R>>>>";
+    let resources = "/Resources<</XObject<</X 3 0 R/Y 4 0 R/Z 5 0 R>>/Pattern<</P 6 0 R>>\
+        /ExtGState<</S<</SMask<</S/Alpha/G 4 0 R>>>>>>>>";
     let streams = [
         (format!("{image}/Filter/FlateDecode"), "_".repeat(12)),
-        (format!("{FORM}{resources}"), "/X Do".into()),
+        (
+            format!("{FORM}/Group<</S/Transparency>>{resources}"),
+            "/X Do".into(),
+        ),
         (format!("{image}/SMask 3 0 R"), "A".into()),
         (
             format!(
@@ -268,13 +276,14 @@ fn render_image(content: &str, is_damaged: bool) -> Option<String> {
             "9 0 0 9 0 0 cm/X Do".into(),
         ),
     ];
-    let entries = format!("/MediaBox[0 0 480 270]{resources}");
+    let entries = format!("/MediaBox[0 0 480 270]{resources}/Annots[{annotations}]");
     let mut data = write_pdf(&[(&entries, "", content)], &streams);
-    let offset = data.iter().position(|&byte| byte == b'_').unwrap();
     // One stored block, and its checksum.
     let checksum = 0x42 + u8::from(is_damaged);
-    data[offset..offset + 12]
-        .copy_from_slice(&[0x78, 1, 1, 1, 0, 0xfe, 0xff, b'A', 0, 0x42, 0, checksum]);
+    while let Some(offset) = data.iter().position(|&byte| byte == b'_') {
+        data[offset..offset + 12]
+            .copy_from_slice(&[0x78, 1, 1, 1, 0, 0xfe, 0xff, b'A', 0, 0x42, 0, checksum]);
+    }
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, &data).unwrap();
     let document = Document::open(file.path()).unwrap();
@@ -299,10 +308,28 @@ fn damaged_image_inside_a_form_or_as_a_mask_has_a_warning() {
 }
 
 #[test]
-#[should_panic(expected = "the page has no warning")]
-fn known_issue_damaged_image_of_a_pattern_has_no_warning() {
-    assert!(
-        render_image("/Pattern cs/P scn 0 0 99 99 re f", true).is_some(),
-        "the page has no warning"
-    );
+fn damaged_image_of_a_pattern_or_a_soft_mask_or_inline_has_a_warning() {
+    for content in [
+        "/Pattern cs/P scn 0 0 99 99 re f",
+        "/Pattern CS/P SCN 0 0 99 99 re S",
+        "/S gs 0 0 99 99 re f",
+        "99 0 0 99 0 0 cm BI/W 1/H 1/CS/G/BPC 8/F/Fl ID ____________ EI 0 0 1 1 re f",
+    ] {
+        assert_eq!(render_image(content, false), None, "{content}");
+        assert!(render_image(content, true).is_some(), "{content}");
+    }
+}
+
+#[test]
+fn damaged_image_of_a_visible_annotation_has_a_warning() {
+    for (entries, is_visible) in [
+        ("/AP<</N 4 0 R>>", true),
+        ("/AP<</N<</On 4 0 R>>>>/AS/On", true),
+        ("/AP<</N 4 0 R>>/F 2", false),
+    ] {
+        let annotation = format!("<</Type/Annot/Subtype/Stamp/Rect[0 0 99 99]{entries}>>");
+        let render = |is_damaged| render_annotated_image("0 0 9 9 re f", &annotation, is_damaged);
+        assert_eq!(render(false), None, "{entries}");
+        assert_eq!(render(true).is_some(), is_visible, "{entries}");
+    }
 }
