@@ -16,3 +16,4 @@ In these formats a gap of over 10 s in all media is removed, by the same amount 
 
 In `crates/lectern-ingest/tests/sources`: `a_step_of_ten_minutes_is_removed_from_m2ts_and_program_streams`.
 Open: `known_issue_joined_mpeg2_segments_of_two_sizes_lose_a_picture`. ffmpeg's decoder discards the picture that it holds when the size or the aspect ratio changes. Joins without such a change lost none.
+`-flags low_delay` delivers all 6 pictures of that test, but outputs a clip with B-frames in decoding order (levels 60, 120, 80, 100 for 60, 80, 100, 120). `-threads 1` and `-flags2 showall` still lose the picture.

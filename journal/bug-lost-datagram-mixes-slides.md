@@ -26,7 +26,12 @@ and its picture is released only when the next one confirms the count.
 A model that tested the fix found that H.265 with intra refresh never resumed, because it has no keyframe. It now resumes at a parameter set, and its pictures are hidden until the next one. That is not enough for x265, whose refreshed columns
 refer to the others: gray remains were there for 2.4 periods at 160x96, and for over 5 at 640x360. Nothing in the stream says when they are gone, and never resuming is worse, so that stays open as `known_issue_x265_intra_refresh_leaves_remains_of_a_loss`.
 
+A model that tried to fix the loss of 16 packets in H.265 found a second case: such a loss can take whole pictures, and the later ones were sent with a missing reference. ffmpeg logs that, and it now counts as damage once the decoder has had a keyframe.
+Before one it is normal, at the start of an intra refresh. With intra refresh, the picture then stays until a loss that the counter shows starts a new decoder.
+
+A hole inside one picture stays open. ffmpeg 5.1 reported 0 of 30 holes of 16 packets at random offsets in a slice, with its defaults and with every flag of `-err_detect`. Its decoder checks neither that a slice's data ends with its last block nor that the slices cover the picture, and it has no other software decoder for H.265.
+
 ## Tests
 
-In `crates/lectern-ingest/tests/sources`: `lost_duplicated_reordered_and_delayed_datagrams_yield_only_whole_reference_chains` (600 seeded runs in virtual time, at 0.2 to 30 pictures a second), `duplicates_and_delays_cost_no_picture`, `h265_with_intra_refresh_resumes_one_refresh_after_a_loss` and `a_loss_is_named_and_the_picture_stays_until_a_keyframe`. In `tests/station`: `no_mixed_slide_is_sent_from_a_faulty_network`, and `no_mixed_picture_is_sent_from_a_faulty_network_at_any_picture_rate`, with four stations at 0.2 to 30 pictures a second.
+In `crates/lectern-ingest/tests/sources`: `lost_duplicated_reordered_and_delayed_datagrams_yield_only_whole_reference_chains` (600 seeded runs in virtual time, at 0.2 to 30 pictures a second), `duplicates_and_delays_cost_no_picture`, `h265_with_intra_refresh_resumes_one_refresh_after_a_loss`, `h265_picture_that_refers_to_a_picture_of_16_lost_packets_is_withheld` and `a_loss_is_named_and_the_picture_stays_until_a_keyframe`. In `tests/station`: `no_mixed_slide_is_sent_from_a_faulty_network`, and `no_mixed_picture_is_sent_from_a_faulty_network_at_any_picture_rate`, with four stations at 0.2 to 30 pictures a second.
 Open: `known_issue_h265_picture_that_lacks_16_packets_is_delivered`, where neither the counter nor ffmpeg shows the loss.

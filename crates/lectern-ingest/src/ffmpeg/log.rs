@@ -14,6 +14,8 @@ const DAMAGE_MESSAGES: [&str; 3] = [
     "error while decoding MB",
     "entry_point_offset table is corrupted",
 ];
+/// What the H.265 decoder logs if a reference is missing, which is expected before its first keyframe.
+const MISSING_REFERENCE_MESSAGE: &str = "Could not find ref with POC";
 /// The starts of the names of ffmpeg's pixel formats that may be transparent.
 const ALPHA_FORMATS: [&str; 9] = [
     "yuva", "ayuv", "gbrap", "ya", "rgba", "bgra", "argb", "abgr", "pal8",
@@ -65,6 +67,7 @@ impl LogParser {
             return None;
         }
         self.has_new_damage |= DAMAGE_MESSAGES.iter().any(|text| line.contains(text));
+        self.has_new_damage |= self.has_keyframes && line.contains(MISSING_REFERENCE_MESSAGE);
         let error = line
             .split_once("[error] ")
             .or_else(|| line.split_once("[fatal] "));

@@ -221,6 +221,28 @@ fn known_issue_x265_intra_refresh_leaves_remains_of_a_loss() {
     );
 }
 
+#[test]
+fn h265_picture_that_refers_to_a_picture_of_16_lost_packets_is_withheld() {
+    let (_ingest, recorder, sender) = start_udp_screen();
+    let source = describe_gray_source(1, "60+40*N+gt(Y,15)*50*random(0)");
+    let mut slides = split_pictures(&encode_bytes(&format!(
+        "{source} -frames:v 4 -c:v libx265 -preset ultrafast -tune zerolatency \
+         -x265-params log-level=0:keyint=3:scenecut=0:qp=10:wpp=0:pools=none -f mpegts"
+    )));
+    slides.remove(1);
+    // The counters have no gap, as after the loss of any multiple of 16 packets.
+    let mut bytes = slides.concat();
+    let packets = bytes
+        .chunks_mut(188)
+        .filter(|packet| [packet[1] & 0x1f, packet[2]] == [1, 0]);
+    for (index, packet) in packets.enumerate() {
+        packet[3] = packet[3] & 0xf0 | (index % 16) as u8;
+    }
+    sender.send_bytes(&bytes);
+    recorder.wait_for_level(180);
+    assert_eq!(recorder.list_levels().len(), 2);
+}
+
 /// The continuity counter does not show the loss of 16 packets, and H.265 has no check of its own.
 #[test]
 #[should_panic(expected = "a picture with a hole was delivered")]
