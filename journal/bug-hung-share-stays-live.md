@@ -12,4 +12,4 @@ A picture that was late before the station got it was shown as live too, because
 The page announces its heartbeats when it connects. Without that, the mark came with the first late picture, and lost the race to a viewer in 2 of 10 runs.
 The client's clock was rejected: a delay that is there from the start looks like an offset.
 
-**Test.** "mark a shared screen whose tab hangs" and "mark a shared screen that reaches its station late" in `tests/browser/connections.test.js`.
+**Test.** "mark a shared screen whose tab hangs" and "mark a shared screen that reaches its station late" in `tests/browser/connections.test.js`, and `capture_that_announces_heartbeats_is_marked_before_the_first_arrives` in `tests/station`.

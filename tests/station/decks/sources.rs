@@ -3,6 +3,7 @@
 use std::io::Write;
 use std::net::{Shutdown, TcpStream};
 use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
 
 use lectern_types::MediaSet;
 use tungstenite::{Message, WebSocket};
@@ -179,6 +180,51 @@ fn mute_countdown_silences_the_screen_and_no_concurrent_change_undoes_it() {
     presenter.wait_for_sources(slot_index, &[MediaKind::Screen]);
     speaker.send_command("PATCH", "/api/floor", json!({"add": ["audio"]}));
     assert!(!speaker.get_state().own.screen_sound_muted);
+}
+
+/// Each new encoder leaves a gap, whose length depends on the host's load.
+#[test]
+fn switching_clips_keeps_the_encoder_of_the_voice() {
+    let mut network = TestNetwork::start(Profile::Clear, 2);
+    let command = "ffmpeg -f lavfi -i testsrc2=s=64x48 -f lavfi -i sine -t 1 clip.mkv";
+    crate::network::run_to_success(&mut network.create_command(command));
+    let speaker = DeckStation::start(
+        &mut network,
+        0,
+        "--audio-input generated --screen-input clip.mkv",
+    );
+    let slot_index = speaker.acquire_floor().slot.index();
+    speaker.wait_for_sources(slot_index, &[MediaKind::Audio, MediaKind::Screen]);
+    let find_encoder = || {
+        let tasks = fs::read_dir(format!("/proc/{}/task", speaker.station.process.id())).unwrap();
+        let is_encoder =
+            |path: &PathBuf| fs::read(path.join("comm")).is_ok_and(|name| name == b"audio\n");
+        let paths = Vec::from_iter(tasks.flatten().map(|task| task.path()).filter(is_encoder));
+        <[_; 1]>::try_from(paths).ok()
+    };
+    let expected = wait_until("one audio encoder runs", TIMEOUT, find_encoder);
+    for screen in ["./clip.mkv", "./clip.mkv", "off", "./clip.mkv"] {
+        speaker.send_command("PUT", "/api/screen", json!({"screen": screen}));
+    }
+    assert_eq!(
+        wait_until("one audio encoder runs", TIMEOUT, find_encoder),
+        expected
+    );
+}
+
+#[test]
+fn capture_that_announces_heartbeats_is_marked_before_the_first_arrives() {
+    let mut network = TestNetwork::start(Profile::Clear, 2);
+    let speaker = DeckStation::start(&mut network, 0, "");
+    let slot_index = speaker.acquire_floor().slot.index();
+    let mut capture = speaker.open_capture("screen?has_heartbeats=true");
+    speaker.send_command("PATCH", "/api/floor", json!({"add": ["screen"]}));
+    wait_until("the screen is marked as stopped", TIMEOUT, || {
+        capture.send(Message::Pong(Default::default())).unwrap();
+        speaker.get_state().slots[slot_index]
+            .screen_stalled
+            .then_some(())
+    });
 }
 
 #[test]

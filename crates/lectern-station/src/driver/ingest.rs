@@ -3,8 +3,8 @@
 use lectern_types::{LocalTime, MediaKind};
 
 use super::Driver;
-use crate::ProblemKind;
-use crate::input::Mixer;
+use crate::input::{Mixer, Origin};
+use crate::{ProblemKind, lock_mutex};
 
 impl Driver {
     /// Opens the devices and files that are on air, and closes the others.
@@ -25,18 +25,25 @@ impl Driver {
         }
     }
 
-    /// Sends the audio through the mixer exactly while the screen has sound.
+    /// Sends the audio through the mixer while the screen has sound.
+    ///
+    /// A new encoder leaves a gap in the voice, so a change of that sound keeps the mixer. So does
+    /// its end, unless the voice arrives encoded and can then pass unchanged again.
     pub fn reconcile_mixer(&mut self) {
         let kind = MediaKind::Audio;
         let sound = self.inputs.find_screen_sound();
         let sound = sound.filter(|_| self.inputs.lifecycle.is_running(kind));
         let has_voice = self.inputs.lifecycle.is_input_on_air(kind);
         let input = &mut self.inputs.by_kind[kind as usize];
-        let current = input
-            .mixer
-            .as_ref()
-            .map(|mixer| (&mixer.track, mixer.has_voice));
-        if current != sound.as_ref().map(|track| (track, has_voice)) {
+        let has_raw_voice = has_voice
+            && !input.is_captured
+            && matches!(input.origin, Origin::Source(_) | Origin::Ingest);
+        if let Some(mixer) = &input.mixer
+            && mixer.has_voice == has_voice
+            && (sound.is_some() || has_raw_voice)
+        {
+            *lock_mutex(&mixer.track) = sound.unwrap_or_default();
+        } else if input.mixer.is_some() || sound.is_some() {
             match input.is_captured {
                 true => input.encoder = None,
                 false => self.inputs.replace_producer(kind),

@@ -12,6 +12,7 @@ use lectern_types::{InputFrame, LocalTime};
 use opus_rs::OpusDecoder;
 
 use super::SoundTrack;
+use crate::lock_mutex;
 
 /// 120 ms, the longest Opus packet.
 const MAX_PACKET_SAMPLES: usize = 5760;
@@ -41,7 +42,8 @@ impl OpusQueue {
 /// Opens the sum of a track and a voice as a live source, which is silent without them.
 #[derive(Clone)]
 pub(crate) struct Mixer {
-    pub track: SoundTrack,
+    /// Shared with the running source, so that it can change without a gap in the voice.
+    pub track: Arc<Mutex<SoundTrack>>,
     /// Whether the microphone is on.
     pub has_voice: bool,
     pub raw_voice: Option<Arc<dyn SourceFactory>>,
@@ -51,7 +53,7 @@ pub(crate) struct Mixer {
 impl Mixer {
     pub fn from_track(track: SoundTrack) -> Self {
         Self {
-            track,
+            track: Arc::new(Mutex::new(track)),
             has_voice: false,
             raw_voice: None,
             encoded_voice: OpusQueue::default(),
@@ -133,7 +135,7 @@ impl Source<AudioSamples> for MixedSound {
         };
         self.decode_voice();
         self.decoded_voice.mix_into(self.capture_time, &mut samples);
-        self.mixer.track.mix_into(self.capture_time, &mut samples);
+        lock_mutex(&self.mixer.track).mix_into(self.capture_time, &mut samples);
         self.limit_level(&mut samples);
         Ok(samples)
     }

@@ -34,12 +34,6 @@ impl Buffer {
     }
 }
 
-impl PartialEq for SoundTrack {
-    fn eq(&self, other: &Self) -> bool {
-        Arc::ptr_eq(&self.0, &other.0)
-    }
-}
-
 impl SoundTrack {
     /// Adds `samples`, of which the first is due at `capture_time`. Those that are overdue are lost.
     pub fn push_samples(&self, capture_time: LocalTime, samples: &[f32]) {
