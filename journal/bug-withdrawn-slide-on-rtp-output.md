@@ -12,7 +12,8 @@ The output repeats a still screen's keyframe. An AV1 frame made the source curre
 
 A frame that is left to the transcoder ends the repetition.
 
-A restarted station still outputs the current reference chain, so a player sees those pictures again. H.264 cannot mark a frame as decoded but not shown, and waiting for a keyframe would break the promise of a late join. Encoding the chain again was not tried.
+A restarted station still outputs the current reference chain, so a player sees those pictures again. H.264 cannot mark a frame as decoded but not shown, and waiting for a keyframe would break the promise of a late join. Encoding the chain again would break the documented output: a station that starts late outputs the sender's frames unchanged, which
+`static_screen_sent_just_before_it_goes_on_air_is_shown` checks. A station cannot tell whether its player outlived the restart or starts with it, and the second kind needs the whole chain.
 
 ## Tests
 

@@ -18,7 +18,8 @@ Each control handled its own input, and each tab sent its own idea of the whole 
 | The title leaves with its presenter | The new presenter's page copies it: that fails without a page. Inheriting the whole description: up to 64 kB would delay the queue after each hand-over. | The new presenter's station announces the title, of at most 256 bytes. |
 
 The 500 ms is the usual double-click interval. No other value was tried. Someone who types slower than two letters
-a second, and starts with a shortcut, still runs it.
+a second, and starts with a shortcut, still runs it. Until the second letter, that input equals a shortcut, so any timeout only moves the limit and delays every mute.
+Undoing the shortcut when more letters follow would switch a muted microphone on without a user's choice.
 
 ## Wrong guesses
 

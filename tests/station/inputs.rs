@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use lectern_picture::h264::{renumber_keyframe, split_nal_units};
 use lectern_station::ProblemKind;
-use lectern_trace::scenario::Profile;
+use lectern_trace::scenario::{Link, Profile};
 use lectern_types::{MediaKind, MediaSet, Slot};
 use serde_json::json;
 
@@ -200,6 +200,23 @@ fn last_picture_of_an_rtp_screen_that_ended_stays_off_air() {
     let (sender, input) = start_sender(&mut network, MediaKind::Screen);
     let _receiver = network.start_receiver(1);
     let probes = Slot::ALL.map(|slot| network.start_probe(slot, MediaKind::Screen));
+    let _ended_source = RtpSource::start(input, 1, once(clip[0].clone()));
+    sleep(Duration::from_secs(7));
+    let probe = &probes[sender.acquire_floor().slot.index()];
+    sender.wait_for_log("its encoder's port is closed");
+    let _source = RtpSource::start(input, 2, once(clip[1].clone()));
+    assert!(probe.wait_for_frames(Default::default(), 1)[0].data == clip[1]);
+}
+
+#[test]
+fn last_picture_of_an_rtp_screen_that_ended_during_the_floor_request_stays_off_air() {
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    let clip = encode_clip(&network, SMALL_PATTERN, "-frames:v 2 -g 1");
+    let (sender, input) = start_sender(&mut network, MediaKind::Screen);
+    let _receiver = network.start_receiver(1);
+    let probes = Slot::ALL.map(|slot| network.start_probe(slot, MediaKind::Screen));
+    network.bus.cut(0, Link::Up, Duration::from_secs(8));
+    sender.send_command("POST", "/api/floor", json!({}));
     let _ended_source = RtpSource::start(input, 1, once(clip[0].clone()));
     sleep(Duration::from_secs(7));
     let probe = &probes[sender.acquire_floor().slot.index()];

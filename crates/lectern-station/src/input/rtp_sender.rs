@@ -56,10 +56,14 @@ impl SenderProbe {
     /// Must precede each read of `socket`.
     pub fn inspect_socket(&mut self, socket: &impl AsFd) {
         while let Some(error_number) = take_socket_error(socket) {
-            // A firewall's other answers say nothing about the encoder.
-            self.is_refused |= self.probe_time.is_some() && error_number == libc::ECONNREFUSED;
+            self.record_error(error_number);
         }
         self.datagram_route = peek_route(socket).or(self.datagram_route);
+    }
+
+    fn record_error(&mut self, error_number: i32) {
+        // A firewall's other answers say nothing about the encoder.
+        self.is_refused |= self.probe_time.is_some() && error_number == libc::ECONNREFUSED;
     }
 
     pub fn record_frame(&mut self) {
@@ -148,6 +152,29 @@ mod tests {
     use super::*;
 
     const TIMEOUT: Duration = Duration::from_secs(30);
+
+    /// Linux reports "administratively prohibited" as `EHOSTUNREACH` in IPv4, and as `EACCES` in IPv6.
+    #[test]
+    fn only_a_closed_port_and_no_other_icmp_error_ends_an_encoder() {
+        let now = LocalTime::default();
+        for (error_number, expected) in [
+            (libc::ECONNREFUSED, true),
+            (libc::EHOSTUNREACH, false),
+            (libc::ENETUNREACH, false),
+            (libc::EACCES, false),
+        ] {
+            let mut probe = SenderProbe {
+                probe_time: Some(now),
+                ..SenderProbe::default()
+            };
+            probe.record_error(error_number);
+            assert_eq!(
+                probe.may_have_ended(now + REFUSAL_TIMEOUT),
+                expected,
+                "{error_number}"
+            );
+        }
+    }
 
     #[test]
     fn connected_encoder_on_a_second_address_has_ended_only_once_its_socket_closes() {
