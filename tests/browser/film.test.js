@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { writeFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, afterEach, before, describe, it } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -146,5 +146,40 @@ describe("a film with its sound", () => {
     await waitForScreenSample(viewer, Date.now(), ({ code }) => code === 1);
     await tab.evaluate(() => document.querySelector("video").play());
     await assertFilmPlaysInSync(context);
+  });
+
+  it("sends a clip whose stereo is in opposite phase", async () => {
+    await sender.evaluate(() => localStorage.setItem("source.audio", "off"));
+    const path = join(network.directory, "opposite.mp4");
+    // This level exceeds that of the shared tab.
+    const graph = "color=s=320x200;aevalsrc='0.8*sin(2*PI*440*t)|-0.8*sin(2*PI*440*t)':s=48000";
+    execFileSync("ffmpeg", ["-v", "error", "-filter_complex", graph, "-t", "40", path]);
+    await sender.locator("#clip-file").setInputFiles(path);
+    await sender.locator("#clip-player").evaluate((player) => player.play());
+    const startTime = Date.now();
+    await waitUntil("the clip is audible", async () => hasLevel(await readLevels(startTime), 0.6, Infinity));
+  });
+
+  it("sends a mirrored clip as its player shows it", async () => {
+    const path = join(network.directory, "mirrored.mp4");
+    const graph =
+      "color=s=44x1:d=1,format=gray,geq='255*mod(floor(1234/pow(2,X)),2)',scale=704:400:flags=neighbor,setsar=1,format=rgb24,hflip";
+    execFileSync("ffmpeg", [
+      "-v",
+      "error",
+      "-f",
+      "lavfi",
+      "-i",
+      graph,
+      ..."-pix_fmt yuv420p -colorspace bt709 -color_primaries bt709 -color_trc bt709".split(" "),
+      path,
+    ]);
+    const data = readFileSync(path);
+    const matrixOffset = data.indexOf("tkhd", data.lastIndexOf("moov")) + 44;
+    data.writeInt32BE(-1 << 16, matrixOffset);
+    data.writeInt32BE(704 << 16, matrixOffset + 24);
+    writeFileSync(path, data);
+    await sender.locator("#clip-file").setInputFiles(path);
+    await waitForScreenSample(viewer, Date.now(), ({ code }) => code === 1234);
   });
 });

@@ -122,7 +122,7 @@ export class PictureUploader {
     const { format, colorSpace, visibleRect } = picture;
     const matrix = colorSpace.fullRange ? undefined : MATRIX_CODES[colorSpace.matrix ?? "smpte170m"];
     const isUnscaled = size.width === visibleRect?.width && size.height === visibleRect.height;
-    const isRotated = "rotation" in picture && picture.rotation !== 0;
+    const isRotated = ("rotation" in picture && picture.rotation !== 0) || ("flip" in picture && picture.flip);
     if ((format === "I420" || format === "NV12") && matrix !== undefined && isUnscaled && !isRotated) {
       const message = createMessage(size, picture.allocationSize(), RAW_FORMATS[format], matrix);
       await picture.copyTo(message.subarray(RAW_HEADER_BYTES));

@@ -27,8 +27,7 @@ export async function openSamplePort(track, signal, onError) {
   signal.addEventListener("abort", () => context.close());
   await context.audioWorklet.addModule(new URL("microphone-worklet.js", import.meta.url));
   if (signal.aborted) return null;
-  const options = { numberOfOutputs: 0, channelCount: 1, channelCountMode: /** @type {const} */ ("explicit") };
-  const node = new AudioWorkletNode(context, "microphone", options);
+  const node = new AudioWorkletNode(context, "microphone", { numberOfOutputs: 0 });
   context.createMediaStreamSource(new MediaStream([track])).connect(node);
   setTimeout(() => {
     if (context.state === "suspended")
