@@ -405,4 +405,15 @@ describe("a slip of a finger", () => {
     await student.station.restart();
     await waitForText(await student.openConsole(), "h1", "Slot grants");
   });
+
+  it("does not save an inherited title as the station's description after a restart", async () => {
+    await guest.station.sendRequest("DELETE", "presenter");
+    await lecturer.station.sendRequest("PUT", "description", { text: "" });
+    const page = await lecturer.presentSlides();
+    await waitForText(page, "h1", "Slot grants");
+    await lecturer.station.restart();
+    await lecturer.waitForState(({ own }) => own.presenter === "presenting");
+    await waitForInputToSettle();
+    assert.equal((await lecturer.getOwnStatus()).description, "");
+  });
 });

@@ -6,8 +6,10 @@ import { getOutageDuration } from "../freshness.js";
 import { limitText } from "../input/text-limit.js";
 
 const MAX_DESCRIPTION_BYTES = 65_536;
-/** Holds the description that this station announces or has saved, for a station that restarts without its disk. */
+/** Holds the description that a user saved at this station, for a station that restarts without its disk. */
 const STORAGE_KEY = "description";
+/** Holds the ID of the station's process that had that description. */
+const PROCESS_ID_KEY = "description.process_id";
 
 /** @param {string} text */
 const sendDescription = (text) => sendCommand("PUT", "description", { text });
@@ -67,15 +69,18 @@ export class SessionPanel {
 
   /** Gives a restarted station its description back, which transmits nothing by itself. */
   #updateBackup() {
-    const { state, description, isPresenting, isFirstState, updateTime } = this.#session;
+    const { state, isFirstState, updateTime } = this.#session;
     if (updateTime === this.#backupUpdateTime) return;
     this.#backupUpdateTime = updateTime;
-    const text = isPresenting ? description : state.own.description;
-    if (isFirstState && !text && this.#backupText) {
+    const text = state.own.description;
+    // The same process lacks the description only if a user has discarded it.
+    const isRestarted = isFirstState && sessionStorage.getItem(PROCESS_ID_KEY) !== state.process_id;
+    if (isRestarted && !text && this.#backupText) {
       sendDescription(this.#backupText);
-    } else if (text !== this.#backupText) {
+    } else if (text !== this.#backupText || sessionStorage.getItem(PROCESS_ID_KEY) !== state.process_id) {
       this.#backupText = text;
       sessionStorage.setItem(STORAGE_KEY, text);
+      sessionStorage.setItem(PROCESS_ID_KEY, state.process_id);
     }
   }
 }
