@@ -6,8 +6,12 @@
 
 **Cause.** The close code 4001 reaches only a connected client, and the station took every new connection for a user's choice. A request for the room's input also sent whatever capture was connected.
 
-**Fix.** A later connection says that it resumes a capture. The station refuses it if that medium was replaced or switched off since, or if a user released the floor or made a new request. An expired lease and a shutdown are no such choice. A page that requests the floor with the station's input or deck ends another browser's capture first. The record is in memory, so a restarted station lets the first capture resume. A model that tested the fix brought a replaced desktop back that way, so a page that repeats its request ends other captures of its media too. Until it does, or if it is closed, that desktop can be on air.
+**Fix.** A later connection says that it resumes a capture. The station refuses it if that medium was replaced or switched off since, or if a user released the floor or made a new request. An expired lease and a shutdown are no such choice. A page that requests the floor with the station's input or deck ends another browser's capture first. A page that repeats its request ends other captures of its media too.
 
-**Rejected.** A decision in the page: it cannot see a mute that came and went while it was disconnected. A refusal before the upgrade: a browser hides the status, and retries. A refusal without a confirmation of the accepted case: the page adds its source as soon as the socket opens, which would send the room's microphone.
+**After a restart.** The record was only in memory, and a model that tested the fix brought a replaced desktop back that way. The laptop's page also repeated a request that the hall had released.
+The station now stores the refused captures and the request as users left it, with a revision. A page applies that request if it is newer than the last one that it saw.
+The write does not delay a mute, so a crash within it, or a failed state disk, still forgets the choice.
 
-**Test.** `tests/browser/two-browsers.test.js`, and the unit tests of `CaptureClaims`.
+**Rejected.** Storing the captures that may resume: a crash before the write, or a full disk, would stop a share that nobody had touched. A decision in the page: it cannot see a mute that came and went while it was disconnected. A refusal before the upgrade: a browser hides the status, and retries. A refusal without a confirmation of the accepted case: the page adds its source as soon as the socket opens, which would send the room's microphone.
+
+**Test.** `tests/browser/two-browsers.test.js`, of which "do not return after a restart if the hall replaced and muted them before it" and "do not request the floor again after a restart if it was released before it" failed without the file, and the unit tests of `CaptureClaims`.

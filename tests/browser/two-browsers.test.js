@@ -1,9 +1,11 @@
 /** @file A laptop and the hall's computer on one console, while the laptop's connection drops. */
 
 import assert from "node:assert/strict";
+import { readdirSync, rmSync } from "node:fs";
 import { after, afterEach, before, beforeEach, describe, it } from "node:test";
 
 import {
+  advanceWallClock,
   clickButton,
   launchBrowser,
   openConsole,
@@ -12,7 +14,7 @@ import {
   waitForScreenSample,
   waitForText,
 } from "./support/browser.js";
-import { Campus } from "./support/campus.js";
+import { Campus, waitForInputToSettle } from "./support/campus.js";
 import { Network } from "./support/network.js";
 import { startRelay } from "./support/relay.js";
 
@@ -78,6 +80,71 @@ describe("the captures of a laptop", () => {
     assert.ok((await readScreenSamples(hall, time)).every(({ code }) => [7, null].includes(code)));
   });
 
+  /** Shares the laptop's screen, disconnects it, and lets it return to a station that restarted after `choose`. */
+  async function restartWhileDisconnected(choose) {
+    await clickButton(laptop, "Share");
+    await campus.waitForMedia("audio,screen");
+    await waitForText(laptop, "#floor-phase", "On air");
+    await laptop.locator('#share-display[aria-pressed="true"]').waitFor();
+    await campus.station.sendRequest("POST", "floor", { media: ["audio", "screen"] });
+    const restoreConnections = relay.dropConnections();
+    await waitForCaptures("");
+    await choose();
+    await campus.station.restart("SIGTERM");
+    return restoreConnections;
+  }
+
+  it("do not return after a restart if the hall replaced and muted them before it", async () => {
+    const restoreConnections = await restartWhileDisconnected(async () => {
+      await openSlides(hall, [9]);
+      await campus.waitForMedia("screen");
+      for (const expected of ["audio,screen", "screen"]) {
+        await clickButton(hall, "Mic");
+        await campus.waitForMedia(expected);
+      }
+      await hall.close();
+    });
+    restoreConnections();
+    await campus.waitForState(({ own }) => own.floor === "on_air");
+    const { requested_media: media, captured_media: capturedMedia } = await campus.getOwnStatus();
+    assert.deepEqual([media, capturedMedia], [[], []]);
+    await waitForMicrophoneEnd();
+  });
+
+  it("do not request the floor again after a restart if it was released before it", async () => {
+    const restoreConnections = await restartWhileDisconnected(() => campus.station.sendRequest("DELETE", "floor"));
+    restoreConnections();
+    await waitForText(laptop, "#floor-lost", "You are off air");
+    await waitForMicrophoneEnd();
+    const { requested_media: media, captured_media: capturedMedia } = await campus.getOwnStatus();
+    assert.deepEqual([media, capturedMedia], [null, []]);
+  });
+
+  it("do not take the air from the room's microphone after a restart without the stored choices", async () => {
+    const hallRelay = await startRelay(campus.station.url);
+    await hall.close();
+    hall = await openConsole(browser, hallRelay.url, VIEWPORT);
+    let restoreHall;
+    const restoreLaptop = await restartWhileDisconnected(async () => {
+      await hall.locator('#microphone[aria-pressed="false"]').waitFor();
+      await clickButton(hall, "Mic");
+      await campus.waitForMedia("audio");
+      await hall.waitForFunction(() => JSON.parse(sessionStorage.getItem("floor.request"))?.media.join() === "audio");
+      restoreHall = hallRelay.dropConnections();
+    });
+    await campus.station.stop();
+    for (const name of readdirSync(network.directory).filter((name) => name.startsWith("station-"))) {
+      rmSync(`${network.directory}/${name}/sources`, { force: true });
+    }
+    await campus.station.start();
+    restoreLaptop();
+    await campus.waitForMedia("audio,screen");
+    await waitForCaptures("audio,screen");
+    restoreHall();
+    await waitForCaptures("screen");
+    await campus.waitForMedia("audio,screen");
+  });
+
   it("are not replaced by the room's microphone when the hall repeats the request after a restart", async () => {
     await openSlides(hall, [8]);
     await waitForScreenSample(hall, 0, ({ code }) => code === 8);
@@ -97,6 +164,69 @@ describe("the captures of a laptop", () => {
       if (own.requested_media?.includes("audio")) assert.deepEqual(own.captured_media, ["audio"]);
       return own.requested_media?.includes("audio");
     });
+  });
+
+  it("stay off air if the laptop reads the states from before a restart two minutes late", async () => {
+    await waitForText(laptop, "#floor-phase", "On air");
+    const resumeStates = relay.stallSockets("/api/events");
+    await waitForInputToSettle();
+    await campus.station.stop();
+    await waitForInputToSettle();
+    await advanceWallClock(laptop, 120_000);
+    resumeStates();
+    await campus.station.start();
+    await waitForText(laptop, "#floor-lost", "You are off air");
+    assert.equal((await campus.getOwnStatus()).requested_media, null);
+  });
+
+  for (const action of ["mute", "release"]) {
+    it(`do not take the hall off the air when the laptop learns late of a countdown to ${action}`, async (context) => {
+      const presenter = new Campus(await network.startStation(`Chair ${action}`, { "audio-input": "generated" }));
+      context.after(() => presenter.station.stop("SIGTERM"));
+      await presenter.takePresenterRole();
+      await campus.station.sendRequest("POST", "floor", { media: ["audio"] });
+      await campus.waitForState(({ own }) => own.floor === "on_air");
+      const { grant } = await campus.getOwnStatus();
+      const slotIndex = Number.parseInt(grant);
+      await presenter.waitForState(({ slots }) => slots[slotIndex].grant === grant && slots[slotIndex].sources?.length);
+      await presenter.station.sendRequest("PUT", `slots/${slotIndex}/request`, { action });
+      await laptop.locator("#countdown").waitFor();
+      const restoreConnections = relay.dropConnections();
+      await campus.waitForState(({ own }) => own.countdown.status === "complied" && own.captured_media.length === 0);
+      await campus.station.sendRequest("POST", "floor", { media: ["audio"] });
+      restoreConnections();
+      await waitForMicrophoneEnd();
+      await waitForText(laptop, "#floor-phase", "On air");
+      await waitForInputToSettle();
+      assert.deepEqual((await campus.getOwnStatus()).requested_media, ["audio"]);
+    });
+  }
+
+  it("do not make the laptop an owner of a request that began during its outage", async () => {
+    await waitForText(laptop, "#floor-phase", "On air");
+    const restoreConnections = relay.dropConnections();
+    await campus.waitForState(({ own }) => own.requested_media === null);
+    await campus.station.sendRequest("POST", "floor", { media: ["audio"] });
+    restoreConnections();
+    await laptop.waitForFunction(() => sessionStorage.getItem("floor.request") === "null");
+    await campus.station.restart();
+    await waitForText(laptop, "#floor-lost", "You are off air");
+    assert.equal((await campus.getOwnStatus()).requested_media, null);
+  });
+
+  it("do not join a later request when a tab that left before its grant is opened again", async () => {
+    await laptop.waitForFunction(() => JSON.parse(sessionStorage.getItem("floor.request"))?.media.length === 1);
+    await laptop.goto(`${relay.url}/logo.svg`);
+    await laptop.evaluate(() => {
+      const request = JSON.parse(sessionStorage.getItem("floor.request"));
+      sessionStorage.setItem("floor.request", JSON.stringify({ ...request, grant: null }));
+    });
+    await campus.waitForState(({ own }) => own.requested_media === null);
+    await campus.station.sendRequest("POST", "floor", { media: [] });
+    await laptop.goto(relay.url);
+    await laptop.waitForFunction(() => sessionStorage.getItem("floor.request") === "null");
+    const { requested_media: media, captured_media: capturedMedia } = await campus.getOwnStatus();
+    assert.deepEqual([media, capturedMedia], [[], []]);
   });
 
   it("do not go on air with the hall's request after their own has ended", async () => {

@@ -24,6 +24,8 @@ const QUESTION_GRANT_MS = 3000;
 /** A restart and a new claim take longer than this. */
 const MIN_RESTART_MS = 1000;
 const POLL_INTERVAL_MS = 20;
+/** After this long without a state, those of as long again may have waited in the connection of a suspended page. */
+const SUSPENSION_GAP_MS = 5000;
 
 /**
  * @typedef {object} Speaker
@@ -57,8 +59,10 @@ export class Session {
   state = /** @type {StationState} */ ({});
   /** When `state` arrived, on the `performance.now()` clock. */
   updateTime = -Infinity;
-  /** The same on the wall clock, which also runs across a reload or a suspension. */
+  /** The same on the wall clock, which also runs across a reload or a suspension. A backlog does not advance it. */
   updateWallTime = 0;
+  #messageWallTime = 0;
+  #backlogEndTime = -Infinity;
   /** @type {Speaker[]} */
   speakers = [];
   /** The number of connections so far. The station may have restarted before each. */
@@ -117,7 +121,7 @@ export class Session {
         this.#stateCount++;
         this.state = this.#completeState({ ...this.state, ...JSON.parse(changedFields) });
         this.updateTime = performance.now();
-        this.updateWallTime = Date.now();
+        this.#recordWallTime();
         this.#ownGrants.add(this.state.own.grant);
         const speakers = this.state.slots.flatMap((slot, index) => this.#deriveSpeaker(slot, index) ?? []);
         this.speakers = speakers.filter((speaker) => !speakers.some((other) => isSuccessor(other, speaker)));
@@ -184,6 +188,15 @@ export class Session {
 
   get title() {
     return this.description.split("\n", 1)[0].slice(0, 200) || (this.speakers.length > 0 ? "Live seminar" : "Lectern");
+  }
+
+  #recordWallTime() {
+    const wallTime = Date.now();
+    if (this.isFirstState) this.#backlogEndTime = -Infinity;
+    else if (wallTime - this.#messageWallTime > SUSPENSION_GAP_MS)
+      this.#backlogEndTime = this.updateTime + SUSPENSION_GAP_MS;
+    this.#messageWallTime = wallTime;
+    if (this.updateTime >= this.#backlogEndTime) this.updateWallTime = wallTime;
   }
 
   /**

@@ -182,6 +182,14 @@ interface OwnStatus {
   configured_inputs: MediaKind[];
   captured_media: MediaKind[];
   screen_sound_muted: boolean;
+  request_number: number | null;
+  choice_revision: number;
+  earlier_choices: {
+    revision: number;
+    media: MediaKind[] | null;
+    captured_media: MediaKind[];
+    screen_sound_muted: boolean;
+  };
   media_rates: { video_kbps: number };
   playout_delay_ms: number;
 }

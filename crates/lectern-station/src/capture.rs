@@ -53,6 +53,7 @@ impl CaptureInput {
                 .inputs
                 .capture_claims
                 .record_capture(kind, capture_id);
+            driver.choice_file.is_needed = true;
             driver.inputs.replace_producer(kind);
             driver.inputs.lifecycle.reset_source(kind);
             let input = &mut driver.inputs.by_kind[kind as usize];

@@ -52,6 +52,12 @@ impl StationHandle {
         self.0.lock_driver().inputs.lifecycle.get_requested_media()
     }
 
+    /// Returns the same with the number of that request, which counts from 1 in each process.
+    pub fn get_floor_request(&self) -> Option<(MediaSet, u64)> {
+        let lifecycle = &self.0.lock_driver().inputs.lifecycle;
+        Some((lifecycle.get_requested_media()?, lifecycle.request_count))
+    }
+
     /// Requests the floor with the media that `select_media` returns for those of the current request.
     ///
     /// No countdown and no other client changes the request in between. Returns `false`, and changes

@@ -54,7 +54,7 @@ pub use extensions::{EventSink, Extensions, Generator};
 pub use file_name::build_file_name;
 pub use files::{FileUpload, FilesView, OutgoingFile, OutgoingState};
 pub use handle::StationHandle;
-pub use input::{ScreenUpdate, SourceAction, SourceLifecycle};
+pub use input::{ScreenUpdate, SourceAction, SourceChoices, SourceLifecycle};
 pub use lectern_files::{IncomingFile, IncomingState, ReceivedFile};
 pub use lectern_wire::file::check_file_name;
 pub use net::{DatagramReceiver, Interface};

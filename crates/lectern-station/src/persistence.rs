@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lectern_types::LocalTime;
 
-use crate::{DatedFile, ProblemKind, StationError, StationHandle, WriteStatus};
+use crate::{DatedFile, ProblemKind, SourceChoices, StationError, StationHandle, WriteStatus};
 
 const WRITE_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
@@ -32,6 +32,18 @@ impl StationHandle {
     pub fn release_floor_unattended(&self) -> Result<(), StationError> {
         self.0
             .access_driver(|driver| driver.release_floor_unattended())
+    }
+
+    /// Stores the users' choices of sources from now on, for a client that repeats its request after a restart.
+    pub fn enable_choice_storage(&self) {
+        (self.0).access_driver(|driver| driver.choice_file.is_needed = true);
+    }
+
+    /// Returns the revision of the current choices, and the choices at the end of the previous process.
+    pub fn get_source_choices(&self) -> (u64, SourceChoices) {
+        let driver = self.0.lock_driver();
+        let revision = driver.inputs.capture_claims.record.choices.revision;
+        (revision, driver.choice_file.earlier_choices)
     }
 
     /// Opens this station's file `name` in the state directory. A stalled disk delays this briefly.

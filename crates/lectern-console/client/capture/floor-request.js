@@ -4,6 +4,7 @@ import { sendCommand } from "../api.js";
 import { isSameDeck } from "../deck/deck.js";
 import { showNotice } from "../notices.js";
 import {
+  applyMissedChoices,
   canRepeatAutomatically,
   describeRequest,
   loadRequest,
@@ -51,10 +52,7 @@ export class FloorRequest {
   constructor(session, sources) {
     this.#session = session;
     this.#sources = sources;
-    watchReleases(() => {
-      this.#forgetRequest();
-      sources.closeCaptures();
-    });
+    watchReleases(() => this.followRelease());
   }
 
   /** Follows the changes that other clients or a restart of the station make to the request. */
@@ -65,10 +63,11 @@ export class FloorRequest {
     if (saved && saved.processId !== state.process_id) {
       this.#followRestart(saved, this.#sources.isFloorExpected);
     } else if (isFloorRequested && !this.#repetition) {
-      // A request that appears while this tab's is lost belongs to another client.
-      if (this.isLost) this.#forgetRequest();
+      // A request that follows this tab's belongs to another client, even if the tab missed the end of its own.
+      const { request_number: requestNumber, grant } = state.own;
+      if (this.isLost || (saved?.requestNumber ?? requestNumber) !== requestNumber) this.#forgetRequest();
       // Focus areas end with their grant, as when the station was paused.
-      if (saved && saved.grant !== state.own.grant && this.#sources.isFloorExpected) this.#pendingFocus = saved.focus;
+      if (saved && saved.grant !== grant && this.#sources.isFloorExpected) this.#pendingFocus = saved.focus;
       this.#restoreFocus();
       this.#saveRequest();
     } else if (saved && wasRequested && !isFloorRequested) {
@@ -123,15 +122,21 @@ export class FloorRequest {
     return sendCommand("DELETE", "floor").finally(() => this.#sources.closeCaptures());
   }
 
+  /** Ends this tab's part in a request that another tab or a countdown has released. */
+  followRelease() {
+    this.#forgetRequest();
+    this.#sources.closeCaptures();
+  }
+
   /** After a reload, takes over the request of the previous page before its lease expires. */
   async resumeAfterReload() {
     const saved = loadRequest();
     if (!saved) return;
     const { isFloorRequested, state } = this.#session;
     const isRestarted = saved.processId !== state.process_id;
-    if (!isRestarted && isFloorRequested && saved.grant && saved.grant !== state.own.grant) {
-      return this.#forgetRequest();
-    }
+    const isOtherRequest =
+      saved.requestNumber !== state.own.request_number || (saved.grant && saved.grant !== state.own.grant);
+    if (!isRestarted && isFloorRequested && isOtherRequest) return this.#forgetRequest();
     if (saved.captured.includes("screen") && getSelection("screen") === "browser") {
       const sharing = saved.isClip ? "clip" : "screen";
       const hasDeck = isSameDeck(saved.deck, state.deck);
@@ -157,10 +162,12 @@ export class FloorRequest {
   }
 
   /**
-   * @param {SavedRequest} saved The request of an earlier process of the station.
+   * @param {SavedRequest} earlierRequest The request of an earlier process of the station.
    * @param {boolean} isOwner Whether this tab made it.
    */
-  async #followRestart(saved, isOwner) {
+  async #followRestart(earlierRequest, isOwner) {
+    const { earlier_choices: choices } = this.#session.state.own;
+    const saved = applyMissedChoices(earlierRequest, choices, this.#sources.replacedKinds);
     if (isOwner && canRepeatAutomatically(saved)) {
       showNotice("The station restarted. This page has requested the floor again.", "info");
       await this.#repeatRequest(saved);
@@ -179,7 +186,7 @@ export class FloorRequest {
   /** @param {SavedRequest} saved */
   #markLost(saved) {
     [this.isLost, this.#repetition, this.#sources.isDeckChosen] = [true, null, false];
-    this.#saved = { ...saved, processId: this.#session.state.process_id };
+    this.#saved = { ...saved, processId: this.#session.state.process_id, requestNumber: 0 };
     if (loadRequest()) storeRequest(this.#saved);
     this.#deselectAbsentSources(saved);
   }
@@ -195,7 +202,7 @@ export class FloorRequest {
     const [session, sources, repetition] = [this.#session, this.#sources, Symbol()];
     const isCancelled = () => this.#repetition !== repetition;
     [this.isLost, this.#repetition, this.#pendingFocus] = [false, repetition, saved.focus];
-    this.#saved = { ...saved, processId: session.state.process_id };
+    this.#saved = { ...saved, processId: session.state.process_id, requestNumber: null };
     sources.isFloorExpected = true;
     this.#deselectAbsentSources(saved);
     for (const kind of saved.captured) {
@@ -215,7 +222,7 @@ export class FloorRequest {
         // Without its deck, the station would send its screen input.
         const isReady = (/** @type {MediaKind} */ kind) => kind !== "screen" || !isDeckLate || sources.isSharing;
         const listMedia = () => sources.listReadyMedia().filter((kind) => isReady(kind) && !isForeign(kind));
-        // A restarted station lets any capture resume, even one that this tab's input or deck had replaced.
+        // A station that restarts without its disk lets any capture resume, even one that this tab's input or deck had replaced.
         const { requested_media: requestedMedia, captured_media: capturedMedia } = session.state.own;
         const mayBeCaptured = (/** @type {MediaKind} */ kind) =>
           !sources.capturedKinds.includes(kind) && (capturedMedia.includes(kind) || !requestedMedia?.includes(kind));

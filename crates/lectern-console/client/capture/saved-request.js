@@ -1,7 +1,7 @@
 /** @file What a tab remembers of its floor request, so that it can repeat it after a reload or a restart. */
 
 import { CLIENT_ID } from "../api.js";
-import { getSelection } from "./selection.js";
+import { getSelection, saveSelection } from "./selection.js";
 
 /** Holds a `SavedRequest` while this tab has a floor request. */
 const REQUEST_KEY = "floor.request";
@@ -18,7 +18,9 @@ const AUTOMATIC_REPEAT_LIMIT_MS = 60_000;
  * @typedef {object} SavedRequest
  * @property {string} processId The station's process that had the request.
  * @property {number} time When the station last reported it, on the wall clock. It is 0 once the station has ended it.
+ * @property {number | null} requestNumber Its number in that process. It is 0 once it has ended, and null while it is repeated.
  * @property {string | null} grant
+ * @property {number} choiceRevision The revision of the users' choices that it describes.
  * @property {MediaKind[]} media
  * @property {MediaKind[]} foreign The sources that another browser captured, in whose place the station would send its input.
  * @property {MediaKind[]} captured The sources that this tab supplied.
@@ -41,7 +43,9 @@ export function describeRequest({ state, updateWallTime }, sources) {
   return {
     processId: state.process_id,
     time: updateWallTime,
+    requestNumber: own.request_number,
     grant: own.grant,
+    choiceRevision: own.choice_revision,
     media: own.requested_media ?? [],
     foreign: own.captured_media.filter((kind) => getSelection(kind) !== "browser"),
     captured: sources.capturedKinds.filter((kind) => kind !== "screen" || sources.isSharing),
@@ -51,6 +55,33 @@ export function describeRequest({ state, updateWallTime }, sources) {
     isScreenSoundMuted: own.screen_sound_muted,
     deck: sources.isDeckShown || sources.isDeckInterrupted ? state.deck : null,
     focus: hasFocus ? { picture: sources.identifyPicture(own.screen?.page), areas: focus.areas } : null,
+  };
+}
+
+/**
+ * Returns `request` without what users undid while this tab was disconnected from the previous process.
+ * @param {SavedRequest} request
+ * @param {OwnStatus["earlier_choices"]} choices
+ * @param {Set<MediaKind>} replacedKinds The captures of this tab that the station has refused.
+ * @returns {SavedRequest}
+ */
+export function applyMissedChoices(request, choices, replacedKinds) {
+  const { revision, media: chosenMedia, captured_media: chosenCaptures } = choices;
+  if (revision <= request.choiceRevision) return request;
+  if (!chosenMedia) return { ...request, time: 0 };
+  for (const kind of request.media) if (!chosenMedia.includes(kind)) saveSelection(kind, "off");
+  const replaced = request.captured.filter((kind) => replacedKinds.has(kind) || !chosenCaptures.includes(kind));
+  const foreign = [...request.foreign, ...chosenCaptures.filter((kind) => getSelection(kind) !== "browser")];
+  const isScreenReplaced =
+    foreign.includes("screen") || (replaced.includes("screen") && chosenCaptures.includes("screen"));
+  return {
+    ...request,
+    choiceRevision: revision,
+    media: request.media.filter((kind) => chosenMedia.includes(kind)),
+    foreign,
+    captured: request.captured.filter((kind) => !replaced.includes(kind)),
+    isScreenSoundMuted: choices.screen_sound_muted,
+    deck: isScreenReplaced ? null : request.deck,
   };
 }
 
@@ -71,7 +102,7 @@ export async function discardCopiedRequest() {
 export function loadRequest() {
   const request = JSON.parse(sessionStorage.getItem(REQUEST_KEY) ?? "null");
   // A page of an earlier version stored fewer fields.
-  return request && { media: [], foreign: [], time: 0, ...request };
+  return request && { media: [], foreign: [], time: 0, choiceRevision: 0, requestNumber: 0, ...request };
 }
 
 /** @param {SavedRequest | null} request */

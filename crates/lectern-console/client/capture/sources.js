@@ -25,6 +25,11 @@ export class Sources {
   isFloorExpected = false;
   /** Whether this tab has chosen the uploaded deck for a floor request that it is about to make. */
   isDeckChosen = false;
+  /**
+   * The kinds whose newest capture in this tab was replaced by another source.
+   * @type {Set<MediaKind>}
+   */
+  replacedKinds = new Set();
   #session;
   /** @type {Map<MediaKind, Capture>} */
   #captures = new Map();
@@ -253,6 +258,13 @@ export class Sources {
     return this.#stopSource(kind, mutesScreenSound);
   }
 
+  /** @param {MediaKind} kind A source that the station has already taken off the air. */
+  followMute(kind) {
+    saveSelection(kind, "off");
+    this.#cancelStart(kind);
+    this.#closeCapture(kind);
+  }
+
   /**
    * Takes a source off the air without saving a mute. A device also ends when its tab is closed.
    * @param {MediaKind} kind
@@ -412,6 +424,7 @@ export class Sources {
           // This tab's own upload replaces its capture too.
           if (!this.isStarting(kind))
             showNotice(`Another source has replaced this tab's ${SOURCE_NAMES[kind]}.`, "info");
+          this.replacedKinds.add(kind);
           this.#closeCapture(kind);
         },
         onError: (message) =>
@@ -419,6 +432,7 @@ export class Sources {
           showNotice(`The ${SOURCE_NAMES[kind]} is not being sent: ${message}.`),
       });
     this.#captures.set(kind, capture);
+    this.replacedKinds.delete(kind);
     saveSelection(kind, "browser");
     return capture;
   }

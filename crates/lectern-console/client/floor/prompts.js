@@ -18,6 +18,8 @@ export class Prompts {
    * @type {number | null}
    */
   #openId = null;
+  /** The connection on which the page saw that countdown. */
+  #openConnectionCount = 0;
   #confirmationTime = -Infinity;
   #wasCalled = false;
 
@@ -63,7 +65,7 @@ export class Prompts {
 
   /** @param {OwnCountdown} countdown */
   #renderCountdown({ id, action, cause, remaining_ms: remainingMs }) {
-    this.#openId = id;
+    [this.#openId, this.#openConnectionCount] = [id, this.#session.connectionCount];
     const isMute = action === "mute";
     const request = `${this.#session.state.presenter} asks you to ${isMute ? "mute" : "release the floor"}`;
     setText("#countdown h2", cause === "idle" ? "You send nothing, and all four slots are held" : request);
@@ -80,12 +82,23 @@ export class Prompts {
   }
 
   /**
-   * Switches this computer's devices off, as the user's own command would have.
+   * Switches this tab's devices off. It does not repeat the command, because a page that was
+   * suspended learns of the outcome after a user may have gone on air again.
    * @param {OwnCountdown} countdown
    */
   #followCompliance({ action }) {
-    showNotice(action === "mute" ? "Your microphone is off, as asked." : "You released the floor, as asked.", "info");
-    this.#comply();
+    this.#openId = null;
+    const { requested_media: media, screen_sound_muted: isScreenSoundMuted } = this.#session.state.own;
+    if (action !== "mute") {
+      if (!media) showNotice("You released the floor, as asked.", "info");
+      this.#floor.followRelease();
+    } else if (!media?.includes("audio")) {
+      showNotice("Your microphone is off, as asked.", "info");
+      this.#sources.followMute("audio");
+      // A user who complies by pressing Mic has not muted later clips. This changes nothing once the request has audio.
+      const isCurrent = this.#openConnectionCount === this.#session.connectionCount;
+      if (isCurrent && !isScreenSoundMuted) this.#sources.sendChange({ mute_screen_sound: true });
+    }
   }
 
   #comply() {

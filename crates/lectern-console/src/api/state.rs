@@ -2,7 +2,9 @@
 
 use std::sync::{Arc, LazyLock};
 
-use lectern_station::{AudioLoss, DeckView, FilesView, SentScreen, ShownDeckView, StationHandle};
+use lectern_station::{
+    AudioLoss, DeckView, FilesView, SentScreen, ShownDeckView, SourceChoices, StationHandle,
+};
 use lectern_types::limits::SLOT_COUNT;
 use lectern_types::{
     Countdown, FloorStatus, FloorView, Focus, GrantId, LinkStats, MediaKind, MediaRates, MediaSet,
@@ -178,6 +180,9 @@ pub struct OwnStatus {
     pub wait_reason: Option<WaitReason>,
     /// The sources of the pending or granted floor request.
     pub requested_media: Option<MediaSet>,
+    /// Tells the floor request from the earlier ones of this process.
+    #[serde(default)]
+    pub request_number: Option<u64>,
     /// The grant that this station holds.
     pub grant: Option<GrantText>,
     /// What this station's screen shows on air.
@@ -206,6 +211,12 @@ pub struct OwnStatus {
     /// Whether the screen's sound is off air until the floor request has `audio`.
     #[serde(default)]
     pub screen_sound_muted: bool,
+    /// Increases whenever a user changes the request or its sources, also across restarts.
+    #[serde(default)]
+    pub choice_revision: u64,
+    /// What users had chosen when the previous process ended.
+    #[serde(default)]
+    pub earlier_choices: SourceChoices,
     /// The encoded rates that fit the slot.
     pub media_rates: MediaRates,
     /// The audio deadline, counted from capture.
@@ -224,6 +235,9 @@ impl StateResponse {
             FloorStatus::Waiting(reason) => (FloorPhase::Waiting, Some(reason)),
             FloorStatus::OnAir(_) | FloorStatus::NoEcho(_) => (FloorPhase::OnAir, None),
         };
+        // A client must not see a revision without the choices that it counts.
+        let (choice_revision, earlier_choices) = station.get_source_choices();
+        let (requested_media, request_number) = station.get_floor_request().unzip();
         Self {
             name: info.name.clone(),
             process_id: format!("{:016x}", *PROCESS_ID),
@@ -263,7 +277,8 @@ impl StateResponse {
                 floor: floor_phase,
                 blind: matches!(floor.floor_status, FloorStatus::NoEcho(_)),
                 wait_reason,
-                requested_media: station.get_requested_media(),
+                requested_media,
+                request_number,
                 grant: floor.floor_status.grant().map(GrantText),
                 screen: station.get_sent_screen(),
                 presenter: floor.presenter_status,
@@ -281,6 +296,8 @@ impl StateResponse {
                 configured_inputs: info.configured_inputs,
                 captured_media: station.get_captured_media(),
                 screen_sound_muted: station.is_screen_sound_muted(),
+                choice_revision,
+                earlier_choices,
                 media_rates: status.media_rates,
                 playout_delay_ms: station.get_playout_delay().as_millis() as u64,
             },

@@ -84,6 +84,9 @@ async fn request_floor(
 }
 
 fn add_lease_owner(station: StationHandle, lease: &FloorLease, client_id: Option<String>) {
+    if client_id.is_some() {
+        station.enable_choice_storage();
+    }
     // The lease drops the closure when the client is gone, or at once if it has no ID.
     let floor_client = station.register_floor_client();
     lease.add_owner(client_id, move || {

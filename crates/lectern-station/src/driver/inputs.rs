@@ -20,7 +20,8 @@ impl Driver {
     pub fn reconcile_inputs(&mut self) {
         let requested_media = self.inputs.lifecycle.get_requested_media();
         let captured_media = self.inputs.get_captured_media();
-        (self.inputs.capture_claims).record_choices(requested_media, captured_media);
+        let is_muted = self.inputs.lifecycle.is_screen_sound_muted;
+        (self.inputs.capture_claims).record_choices(requested_media, captured_media, is_muted);
         self.reconcile_deck();
         let available_media = self.inputs.get_available_media();
         self.inputs.lifecycle.has_screen_sound = self.inputs.has_screen_sound();

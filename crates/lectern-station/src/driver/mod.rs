@@ -1,6 +1,7 @@
 //! Connects the protocol state machine to the sockets, the clock, the inputs and the outputs.
 
 mod batching;
+mod choice_file;
 mod deck;
 mod health;
 mod ingest;
@@ -62,6 +63,7 @@ pub(crate) struct Driver {
     pub diagnosis: Diagnosis,
     pub state_directory: StateDirectory,
     pub seminar_file: seminar_file::SeminarFile,
+    pub choice_file: choice_file::ChoiceFile,
     checkpoint_memory: CheckpointMemory,
     pub rtp_output: Option<RtpOutput>,
     pub transcoders: Transcoders,
@@ -115,6 +117,11 @@ impl Driver {
         self.seminar_file.exchange_state(
             self.clock.read_time(),
             &mut self.station,
+            &mut self.diagnosis,
+        );
+        self.choice_file.exchange_record(
+            self.clock.read_time(),
+            &mut self.inputs.capture_claims.record,
             &mut self.diagnosis,
         );
         self.deliver_events();

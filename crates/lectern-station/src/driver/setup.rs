@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use lectern_proto::{Station, StationConfig, get_media_rates};
 use lectern_record::Recorder;
 
+use super::choice_file::ChoiceFile;
 use super::seminar_file::SeminarFile;
 use super::{Driver, MediaArrivals};
 use crate::checkpoint::CheckpointMemory;
@@ -74,6 +75,7 @@ pub(crate) fn build_driver(
         clock,
         station,
         seminar_file,
+        choice_file: ChoiceFile::open(&state_directory),
         checkpoint_memory,
         inputs,
         views: Views::default(),

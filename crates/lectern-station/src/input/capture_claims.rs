@@ -5,6 +5,8 @@
 
 use lectern_types::{MediaKind, MediaSet};
 
+use super::ChoiceRecord;
+
 #[derive(Clone, Default)]
 struct Claim {
     /// The ID that the newest capture's client gave it. `None` before this process's first capture.
@@ -16,16 +18,20 @@ struct Claim {
 pub(crate) struct CaptureClaims {
     /// The captures that the next recorded request lacks only because they are disconnected.
     pub awaited_media: MediaSet,
+    /// What the next process must know.
+    pub record: ChoiceRecord,
     claims: [Claim; MediaKind::ALL.len()],
     requested_media: Option<MediaSet>,
     captured_media: MediaSet,
 }
 
 impl CaptureClaims {
-    /// After a restart, any capture may resume.
+    /// After a restart, any capture may resume that the record does not list as superseded.
     pub fn may_resume(&self, kind: MediaKind, capture_id: &str) -> bool {
         let claim = &self.claims[kind as usize];
-        !claim.is_superseded && (claim.capture_id.as_ref()).is_none_or(|id| id == capture_id)
+        !claim.is_superseded
+            && !self.record.is_superseded(kind, capture_id)
+            && (claim.capture_id.as_ref()).is_none_or(|id| id == capture_id)
     }
 
     pub fn record_capture(&mut self, kind: MediaKind, capture_id: &str) {
@@ -48,7 +54,12 @@ impl CaptureClaims {
     }
 
     /// Takes each difference from the previous call for a user's choice.
-    pub fn record_choices(&mut self, requested_media: Option<MediaSet>, captured_media: MediaSet) {
+    pub fn record_choices(
+        &mut self,
+        requested_media: Option<MediaSet>,
+        captured_media: MediaSet,
+        is_screen_sound_muted: bool,
+    ) {
         let previous_request = std::mem::replace(&mut self.requested_media, requested_media);
         let previous_captures = std::mem::replace(&mut self.captured_media, captured_media);
         let awaited_media = std::mem::take(&mut self.awaited_media);
@@ -65,7 +76,19 @@ impl CaptureClaims {
                 }
                 _ => {}
             }
+            if claim.is_superseded || claim.capture_id.is_some() {
+                let capture_id = claim.capture_id.as_deref().filter(|_| !claim.is_superseded);
+                self.record.choose_capture(kind, capture_id);
+            }
         }
+        // These are chosen too, and lack only their connection.
+        let absent_media = match (previous_request, requested_media) {
+            (None, None) => return,
+            (None, _) => awaited_media,
+            (Some(media), _) => (self.record.choices.media.unwrap_or_default()).subtract(media),
+        };
+        let media = requested_media.map(|media| media.iter().chain(absent_media.iter()).collect());
+        self.record.choose_request(media, is_screen_sound_muted);
     }
 }
 
@@ -74,6 +97,53 @@ mod tests {
     use super::*;
 
     const KIND: MediaKind = MediaKind::Audio;
+
+    fn restart_claims(claims: &CaptureClaims) -> CaptureClaims {
+        let mut new_claims = CaptureClaims::default();
+        new_claims.record.merge_record(claims.record.clone());
+        new_claims.record_choices(None, MediaSet::default(), false);
+        new_claims
+    }
+
+    #[test]
+    fn replaced_capture_does_not_resume_after_any_number_of_restarts() {
+        let on = MediaSet::from_iter([KIND]);
+        let mut claims = CaptureClaims::default();
+        for capture_id in ["laptop", "hall"] {
+            claims.record_capture(KIND, capture_id);
+            claims.record_choices(Some(on), on, false);
+        }
+        let mut claims = restart_claims(&restart_claims(&claims));
+        assert!(!claims.may_resume(KIND, "laptop"));
+        // A crash can precede the write of the newest capture.
+        assert!(claims.may_resume(KIND, "hall") && claims.may_resume(KIND, "newest"));
+        claims.record_choices(Some(on), MediaSet::default(), false);
+        assert!(!restart_claims(&claims).may_resume(KIND, "hall"));
+    }
+
+    #[test]
+    fn only_a_user_changes_the_recorded_request() {
+        let (on, off) = (MediaSet::from_iter([KIND]), MediaSet::default());
+        let mut claims = CaptureClaims::default();
+        claims.record_capture(KIND, "laptop");
+        claims.record_choices(Some(on), on, false);
+        let expected = claims.record.choices;
+        claims.record_disconnection(KIND);
+        claims.record_choices(Some(off), off, false);
+        claims.record_unattended_release();
+        claims.record_choices(None, off, false);
+        let mut claims = restart_claims(&claims);
+        assert_eq!(
+            (claims.record.choices, expected.media),
+            (expected, Some(on))
+        );
+        for request in [Some(off), None] {
+            let revision = claims.record.choices.revision;
+            claims.record_choices(request, off, false);
+            assert_eq!(claims.record.choices.media, request);
+            assert!(claims.record.choices.revision > revision);
+        }
+    }
 
     #[test]
     fn capture_resumes_unless_a_user_has_chosen_since() {
@@ -88,16 +158,18 @@ mod tests {
         ] {
             let mut claims = CaptureClaims::default();
             claims.record_capture(KIND, "laptop");
-            claims.record_choices(Some(on), on);
+            claims.record_choices(Some(on), on, false);
             claims.record_disconnection(KIND);
             if is_lease_expired {
                 claims.record_unattended_release();
             }
             for &request in &requests {
-                claims.record_choices(request, off);
+                claims.record_choices(request, off, false);
             }
             assert_eq!(claims.may_resume(KIND, "laptop"), expected, "{requests:?}");
             assert!(!claims.may_resume(KIND, "other"));
+            let claims = restart_claims(&claims);
+            assert_eq!(claims.may_resume(KIND, "laptop"), expected, "{requests:?}");
         }
     }
 
@@ -107,8 +179,8 @@ mod tests {
         for (request, captures, expected) in [(on, on, true), (off, on, false), (on, off, false)] {
             let mut claims = CaptureClaims::default();
             claims.record_capture(KIND, "laptop");
-            claims.record_choices(Some(on), on);
-            claims.record_choices(Some(request), captures);
+            claims.record_choices(Some(on), on, false);
+            claims.record_choices(Some(request), captures, false);
             assert_eq!(claims.may_resume(KIND, "laptop"), expected);
         }
     }
@@ -118,16 +190,16 @@ mod tests {
         let mut claims = CaptureClaims::default();
         claims.record_capture(KIND, "laptop");
         claims.awaited_media = MediaSet::from_iter([KIND]);
-        claims.record_choices(Some(MediaSet::default()), MediaSet::default());
+        claims.record_choices(Some(MediaSet::default()), MediaSet::default(), false);
         assert!(claims.may_resume(KIND, "laptop"));
     }
 
     #[test]
     fn capture_resumes_after_a_restart_unless_the_input_is_chosen() {
         let mut claims = CaptureClaims::default();
-        claims.record_choices(Some(MediaSet::default()), MediaSet::default());
+        claims.record_choices(Some(MediaSet::default()), MediaSet::default(), false);
         assert!(claims.may_resume(KIND, "laptop"));
-        claims.record_choices(Some(MediaSet::ALL), MediaSet::default());
+        claims.record_choices(Some(MediaSet::ALL), MediaSet::default(), false);
         assert!(!claims.may_resume(KIND, "laptop"));
     }
 }

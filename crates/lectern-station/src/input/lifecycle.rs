@@ -23,6 +23,8 @@ pub struct SourceLifecycle {
     pub is_screen_sound_muted: bool,
     /// The sources that run but are not announced, so that receivers withdraw their pictures.
     pub withheld_media: MediaSet,
+    /// The number of floor requests so far. A change of a request's sources is none.
+    pub request_count: u64,
     requested_media: Option<MediaSet>,
     /// The requested media that are available, as last given to the protocol.
     announced_media: Option<MediaSet>,
@@ -35,7 +37,7 @@ impl SourceLifecycle {
     pub fn handle_command(&mut self, command: Command) -> Option<Command> {
         match command {
             Command::RequestFloor(media) => {
-                self.requested_media = Some(media);
+                self.request_count += u64::from(self.requested_media.replace(media).is_none());
                 self.is_screen_sound_muted &= !media.contains(MediaKind::Audio);
                 return None;
             }

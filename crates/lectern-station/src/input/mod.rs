@@ -2,6 +2,7 @@
 
 mod admission;
 mod capture_claims;
+mod choice_record;
 mod encoder;
 mod ingest;
 mod lifecycle;
@@ -27,6 +28,8 @@ use tokio::sync::watch;
 
 pub(crate) use admission::Admission;
 use capture_claims::CaptureClaims;
+pub(crate) use choice_record::ChoiceRecord;
+pub use choice_record::SourceChoices;
 use encoder::SourceConfig;
 pub(crate) use encoder::{CaptureSink, EncoderContext, EncoderControl, EncoderThread, ProducerId};
 use ingest::IngestInput;

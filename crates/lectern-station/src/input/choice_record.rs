@@ -1,0 +1,82 @@
+//! The users' choices of sources, which a client that was disconnected before a restart must not undo.
+
+use std::collections::VecDeque;
+
+use lectern_types::{MediaKind, MediaSet};
+use serde::{Deserialize, Serialize};
+
+const MAX_SUPERSEDED_COUNT: usize = 64;
+
+/// The floor request as users last chose it. Neither a lost connection nor a shutdown changes it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SourceChoices {
+    /// Increases with each change, also across restarts.
+    pub revision: u64,
+    /// The requested media, or `None` after a release.
+    pub media: Option<MediaSet>,
+    /// The media whose chosen source is a client's capture.
+    pub captured_media: MediaSet,
+    /// Whether the screen's sound is muted.
+    pub screen_sound_muted: bool,
+}
+
+/// It lists the refused captures and not the accepted ones, so an outdated record refuses no new capture.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ChoiceRecord {
+    pub choices: SourceChoices,
+    /// The hash of the chosen capture of each medium.
+    capture_hashes: [Option<u32>; MediaKind::ALL.len()],
+    /// The hashes of the captures that may not resume, oldest first.
+    superseded_hashes: VecDeque<u32>,
+}
+
+impl ChoiceRecord {
+    pub fn is_superseded(&self, kind: MediaKind, capture_id: &str) -> bool {
+        (self.superseded_hashes).contains(&hash_capture(kind, capture_id))
+    }
+
+    /// Supersedes the previous capture of `kind`, unless it has `capture_id`.
+    pub fn choose_capture(&mut self, kind: MediaKind, capture_id: Option<&str>) {
+        let hash = capture_id.map(|id| hash_capture(kind, id));
+        let old_hash = std::mem::replace(&mut self.capture_hashes[kind as usize], hash);
+        if old_hash == hash {
+            return;
+        }
+        self.superseded_hashes.retain(|&old| Some(old) != hash);
+        self.add_superseded_hashes(old_hash);
+        let is_captured = |&kind: &MediaKind| self.capture_hashes[kind as usize].is_some();
+        self.choices.captured_media = MediaKind::ALL.into_iter().filter(is_captured).collect();
+        self.choices.revision = self.choices.revision.saturating_add(1);
+    }
+
+    pub fn choose_request(&mut self, media: Option<MediaSet>, is_screen_sound_muted: bool) {
+        let choices = &mut self.choices;
+        if (choices.media, choices.screen_sound_muted) != (media, is_screen_sound_muted) {
+            (choices.media, choices.screen_sound_muted) = (media, is_screen_sound_muted);
+            choices.revision = choices.revision.saturating_add(1);
+        }
+    }
+
+    /// Adds the record of an earlier process. Choices that this process has already recorded take precedence.
+    pub fn merge_record(&mut self, earlier: Self) {
+        if self.choices.revision == 0 {
+            *self = earlier;
+            return;
+        }
+        let revision = self.choices.revision.max(earlier.choices.revision);
+        self.choices.revision = revision.saturating_add(1);
+        let new_hashes = std::mem::take(&mut self.superseded_hashes);
+        self.add_superseded_hashes(earlier.superseded_hashes.into_iter().chain(new_hashes));
+    }
+
+    fn add_superseded_hashes(&mut self, hashes: impl IntoIterator<Item = u32>) {
+        let is_replaced = |&hash: &u32| !self.capture_hashes.contains(&Some(hash));
+        (self.superseded_hashes).extend(hashes.into_iter().filter(is_replaced));
+        let excess_count = (self.superseded_hashes.len()).saturating_sub(MAX_SUPERSEDED_COUNT);
+        self.superseded_hashes.drain(..excess_count);
+    }
+}
+
+fn hash_capture(kind: MediaKind, capture_id: &str) -> u32 {
+    crc32fast::hash(format!("{} {capture_id}", kind.as_str()).as_bytes())
+}
