@@ -173,6 +173,11 @@ impl WatchedDirectory {
                 && real_path.starts_with(expected)
         });
         if let Some(mount_point) = missing_mount_point {
+            // A disk that has been detached hides nothing, and may fail every read.
+            self.hidden_files.take_if(|files| {
+                files.min_write_time.is_some()
+                    && !(files.handle.metadata()).is_ok_and(|metadata| metadata.dev() == device)
+            });
             self.hold_directory(device, None);
             let has_hidden_files =
                 (self.hidden_files.as_ref()).is_some_and(|files| files.has_files(self.kind));
@@ -291,4 +296,33 @@ fn locate_directory(path: &Path) -> Option<(PathBuf, PathBuf, u64)> {
         mount_point,
         device,
     ))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn detached_disk_is_released_although_its_mount_point_has_no_directory() {
+        let root = tempfile::tempdir().unwrap();
+        let mount_path = root.path().canonicalize().unwrap().join("disk");
+        let (path, start_time) = (mount_path.join("files"), SystemTime::now());
+        let detached_disk = File::open("/proc").unwrap();
+        let mut directory = WatchedDirectory {
+            kind: ProblemKind::Files,
+            path: path.clone(),
+            hidden_files: Some(HiddenFiles::new(detached_disk, Some(start_time))),
+            quota_bytes: None,
+            problem: None,
+        };
+        let mount_point = MountPoint {
+            path: mount_path,
+            has_hidden_files: false,
+        };
+        let mut mount_points = MountPoints::from([(path, mount_point)]);
+        let problem =
+            directory.check_mount(&mut mount_points, start_time, &MoveProgress::default());
+        assert!(problem.unwrap().contains("no disk is mounted"));
+        assert!(directory.hidden_files.is_none());
+    }
 }
