@@ -1,5 +1,6 @@
 //! Finds the slides: from the recorded scenes, or from the pixels if a screen marks none.
 
+use lectern_types::SceneId;
 use serde::{Deserialize, Serialize};
 
 use crate::plan::Segment;
@@ -28,6 +29,8 @@ pub(crate) struct SlideFinder {
     start_times_ms: Vec<u64>,
     /// The start of the turn whose screen the previous segment showed.
     previous_turn_ms: Option<u64>,
+    /// The scene at the end of the previous segment.
+    previous_scene: Option<SceneId>,
     /// The thumbnail of the current slide, once it has been still.
     slide: Option<Vec<u8>>,
     /// The newest thumbnail that differs from its predecessor, and its time.
@@ -49,7 +52,11 @@ impl SlideFinder {
             return;
         };
         let is_new_turn = previous_turn_ms != self.previous_turn_ms;
-        if is_new_turn {
+        // A scene can change between two files of a turn, or in a part of a file that no segment shows.
+        let [first_scene, last_scene] = [segment.range_ms.start, segment.range_ms.end]
+            .map(|time_ms| turn.find_scene(time_ms.saturating_sub(1)));
+        let scenes = std::mem::replace(&mut self.previous_scene, last_scene).zip(first_scene);
+        if is_new_turn || scenes.is_some_and(|(previous, first)| previous != first) {
             self.add_slide(segment.range_ms.start);
         }
         // A turn's next file may mark no scene, and must not be compared with an older slide.

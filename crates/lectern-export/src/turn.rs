@@ -141,6 +141,11 @@ impl Turn {
         self.get_states_from(time_ms)[0].1.speaker.as_deref()
     }
 
+    /// Returns the scene at `time_ms`, or the first one if that is later.
+    pub(crate) fn find_scene(&self, time_ms: u64) -> Option<SceneId> {
+        (self.get_states_from(time_ms).iter()).find_map(|(_, state)| state.scene)
+    }
+
     pub(crate) fn is_in_outage(&self, time_ms: u64) -> bool {
         self.outages_ms.iter().any(|range| range.contains(&time_ms))
     }

@@ -77,6 +77,14 @@ pub struct Speaker {
 }
 
 impl Change {
+    /// Returns whether the change holds until the next of its variant.
+    pub(crate) fn is_state(&self) -> bool {
+        !matches!(
+            self,
+            Self::SeminarEnd { .. } | Self::Outage { .. } | Self::End { .. }
+        )
+    }
+
     /// Returns whether the change is repeated at the end of a finished file, for quick listing.
     pub(crate) fn is_in_summary(&self) -> bool {
         !matches!(self, Self::Scene(_) | Self::Pointer(_) | Self::Focus(_))

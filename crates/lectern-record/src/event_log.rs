@@ -143,18 +143,30 @@ impl EventLog {
     }
 
     /// Returns the state with which a new file starts, and the changes since the last call.
-    pub(crate) fn take_changes(&mut self) -> (Vec<Change>, Vec<TimedChange>) {
-        (
-            std::mem::replace(&mut self.previous_state, self.state.clone()),
-            std::mem::take(&mut self.pending_changes),
-        )
+    ///
+    /// The first change at or after `end_time` stays for the next file, with all that follow it.
+    pub(crate) fn take_changes(
+        &mut self,
+        end_time: Option<LocalTime>,
+    ) -> (Vec<Change>, Vec<TimedChange>) {
+        let is_later = |(time, _): &TimedChange| end_time.is_some_and(|end_time| *time >= end_time);
+        let Some(index) = self.pending_changes.iter().position(is_later) else {
+            return (
+                std::mem::replace(&mut self.previous_state, self.state.clone()),
+                std::mem::take(&mut self.pending_changes),
+            );
+        };
+        let initial_state = self.previous_state.clone();
+        let changes = Vec::from_iter(self.pending_changes.drain(..index));
+        for (_, change) in changes.iter().filter(|(_, change)| change.is_state()) {
+            replace_state(&mut self.previous_state, change.clone());
+        }
+        (initial_state, changes)
     }
 
     pub(crate) fn set_state(&mut self, time: LocalTime, change: Change) {
         if !self.state.contains(&change) {
-            self.state
-                .retain(|other| discriminant(other) != discriminant(&change));
-            self.state.push(change.clone());
+            replace_state(&mut self.state, change.clone());
             self.pending_changes.push((time, change));
         }
     }
@@ -181,4 +193,10 @@ impl EventLog {
         }
         is_outage
     }
+}
+
+/// Puts `change` in place of the element of `state` that has its variant.
+fn replace_state(state: &mut Vec<Change>, change: Change) {
+    state.retain(|other| discriminant(other) != discriminant(&change));
+    state.push(change);
 }

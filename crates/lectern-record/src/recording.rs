@@ -149,7 +149,7 @@ impl Recording {
         if self.is_suspended && !state.seminar.is_over {
             self.is_suspended = false;
             self.move_decodable_frames(&mut Vec::new());
-            self.event_log.take_changes();
+            self.event_log.take_changes(None);
         }
         self.event_log.handle_views(now, self.grant, floor, state);
     }
@@ -233,13 +233,14 @@ impl Recording {
         let mut byte_count = 0;
         while let Some(index) = self.find_codec_change() {
             let later_frames = self.pending_frames.split_off(index);
-            let result = self.write_batch(directory, wall_clock);
+            let end_time = later_frames.iter().map(|frame| frame.capture_time).min();
+            let result = self.write_batch(directory, wall_clock, end_time);
             self.chains[later_frames[0].kind as usize] = Chain::default();
             self.pending_frames = later_frames;
             self.end_file()?;
             byte_count += result?;
         }
-        Ok(byte_count + self.write_batch(directory, wall_clock)?)
+        Ok(byte_count + self.write_batch(directory, wall_clock, None)?)
     }
 
     /// Returns whether a header written now would lack the track of a frame that waits for a repair.
@@ -262,7 +263,13 @@ impl Recording {
         })
     }
 
-    fn write_batch(&mut self, directory: &Path, wall_clock: &WallClock) -> io::Result<u64> {
+    /// `end_time` is the start of the next file, which gets the events from then on.
+    fn write_batch(
+        &mut self,
+        directory: &Path,
+        wall_clock: &WallClock,
+        end_time: Option<LocalTime>,
+    ) -> io::Result<u64> {
         let picture_chains = &self.chains[MediaKind::Video as usize..];
         let mut frames: Vec<_> = picture_chains
             .iter()
@@ -271,7 +278,7 @@ impl Recording {
         let chain_frame_count = frames.len();
         self.move_decodable_frames(&mut frames);
         let new_frames = &frames[chain_frame_count..];
-        let (initial_state, changes) = self.event_log.take_changes();
+        let (initial_state, changes) = self.event_log.take_changes(end_time);
         if self.is_suspended || (new_frames.is_empty() && changes.is_empty()) {
             if self
                 .open_file

@@ -241,6 +241,40 @@ fn pictures_and_sound_continue_across_changes_of_codec() {
     );
 }
 
+/// The recorder gets the script faster than it writes, as after a stall of its disk.
+#[test]
+fn each_slide_after_a_film_has_a_chapter() {
+    // The layout changes every 200 ms, so a file starts before or after its first segment.
+    for film_end_ms in [4040, 4140] {
+        let mut script = Script::default();
+        script.add_slide(0, 0, "blue", "320x180");
+        let film = "color=lime:s=320x180:r=30:d=2";
+        for frame in script.add_media(0, MediaKind::Screen, 2000, film, AV1_OPTIONS) {
+            frame.scene = SceneId(1);
+        }
+        script.add_slide(film_end_ms, 2, "white", "320x180");
+        script.add_slide(6000, 3, "red", "320x180");
+        script.add_media(0, MediaKind::Audio, 0, &format_beeps(0, 8), "");
+        script.start_turn(0, 0);
+        script.end_turn(8000, 0);
+        let directory = tempfile::tempdir().unwrap();
+        script.record_to(directory.path());
+
+        let last_file = find_only_seminar(directory.path()).files.pop().unwrap();
+        let file = std::fs::File::open(last_file.path).unwrap();
+        let events = lectern_record::read_contents(file).unwrap().events;
+        let scene = lectern_record::Change::Scene(SceneId(3));
+        let event = events.iter().find(|event| event.change == scene).unwrap();
+        assert!(
+            event.time_ms.abs_diff(6000 - film_end_ms) < 50,
+            "{events:?}"
+        );
+        let (video, _) = Video::export_directory(directory.path());
+        let expected_s = [0.0, 2.0, film_end_ms as f64 / 1000.0, 6.0];
+        assert_times(&video.list_chapter_times_s(), &expected_s, 0.3);
+    }
+}
+
 #[test]
 fn slide_that_continues_in_a_new_file_gets_no_second_chapter() {
     let mut script = Script::default();

@@ -1,0 +1,11 @@
+# After a film, events went to the wrong file and slides had no chapter
+
+**Found by** a model that tested the earlier fixes from outside.
+
+**How it showed.** A film ended during a disk stall of 15 s. The video showed the third page's focus area on the first two, and none of them had a chapter. Without any fault, 3 of 6 pages that followed a film had none.
+
+**Cause.** A change of codec split a write's frames between two files, but gave all of its events to the first. And the export looked for changes of the scene only within one file.
+
+**Fix.** The events are split at the start of the next file. The export also compares the scenes on both sides of each segment's start, which covers older files.
+
+**Test.** `each_slide_after_a_film_has_a_chapter`.
