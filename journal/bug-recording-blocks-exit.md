@@ -14,4 +14,7 @@ Up to 2 s that the first writer holds stay lost, as in a kill. A tester showed t
 If the state directory stalls too, as on a computer with one disk, the frames were lost after 3 s more. They now go to a directory in `/dev/shm` that is named after the user and the recording directory, and the next start moves them.
 Every user can create that path, so it is used only if it is a private directory of the station's user. A reboot still loses them, and no fix exists for that: no storage that outlasts one takes a write.
 
+Another tester lost a whole turn that began in the first of two stalls. Its first write was scheduled from the end of the stall, and the queue forgot its frames meanwhile. It is now scheduled from the first frame
+(`turn_that_waited_in_a_stall_is_written_before_the_next_batch_is_taken`).
+
 **Test.** `stalled_disk_does_not_block_the_exit` and `frames_that_a_stalled_disk_refused_at_the_exit_reach_it_at_the_next_start`, `frames_outlast_the_exit_although_the_state_directory_is_on_the_stalled_disk`, and `known_issue_reboot_loses_the_frames_that_no_disk_took`, which is expected to fail.

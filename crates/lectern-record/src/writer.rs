@@ -354,7 +354,8 @@ impl Writer {
         }
         self.recordings.push(ScheduledRecording {
             recording,
-            write_time: Instant::now() + first_write_delay,
+            // After a stall the write is due at once, before the queue forgets these frames.
+            write_time: self.clock_sample.1 + first_write_delay,
             backlog_start_time: None,
         });
         self.recordings.last_mut().expect("an entry was added")
@@ -569,6 +570,17 @@ mod tests {
                 "seminar {id}"
             );
         }
+    }
+
+    #[test]
+    fn turn_that_waited_in_a_stall_is_written_before_the_next_batch_is_taken() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut writer = Writer::new(directory.path().into(), SharedStatus::default());
+        writer.handle_message(Message {
+            enqueue_time: Instant::now() - 2 * FIRST_WRITE_DELAY,
+            ..build_message(build_frame(0))
+        });
+        assert_eq!(writer.compute_timeout(), Duration::ZERO);
     }
 
     #[test]
