@@ -102,16 +102,20 @@ impl DeckStation {
 
     /// Waits until the state directory holds `page`, and kills the station.
     fn kill_at_page(mut self, network: &TestNetwork, page: usize) {
-        wait_until("the position is saved", TIMEOUT, || {
-            let mut directories = fs::read_dir(network.get_path("state")).ok()?.flatten();
-            directories.find(|directory| {
-                let text = fs::read_to_string(directory.path().join("position.json"));
-                text.is_ok_and(|text| text.contains(&format!("\"page_index\":{},", page - 1)))
-            })
-        });
+        wait_for_saved_page(network, page);
         self.station.process.send_signal(nix::sys::signal::SIGKILL);
         self.station.process.wait_for_exit(TIMEOUT).unwrap();
     }
+}
+
+fn wait_for_saved_page(network: &TestNetwork, page: usize) {
+    wait_until("the position is saved", TIMEOUT, || {
+        let mut directories = fs::read_dir(network.get_path("state")).ok()?.flatten();
+        directories.find(|directory| {
+            let text = fs::read_to_string(directory.path().join("position.json"));
+            text.is_ok_and(|text| text.contains(&format!("\"page_index\":{},", page - 1)))
+        })
+    });
 }
 
 #[test]

@@ -4,12 +4,14 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tempfile::NamedTempFile;
 
 use crate::clock::read_boot_clock;
 use crate::disk::{
@@ -207,8 +209,37 @@ impl Storage {
         Ok(())
     }
 
+    /// Copies the uploaded files to the directory's path, if a mount has hidden the locked directory.
+    fn copy_hidden_upload(&self) -> io::Result<()> {
+        let lock = lock_mutex(&self.lock);
+        let Some(handle) = lock.as_ref() else {
+            return Ok(());
+        };
+        if self.path.join(MARKER_FILE_NAME).try_exists()? {
+            return Ok(());
+        }
+        let source = format!(
+            "/proc/self/fd/{}/{UPLOAD_DIRECTORY_NAME}",
+            handle.as_raw_fd()
+        );
+        let entries = fs::read_dir(source).and_then(Iterator::collect::<io::Result<Vec<_>>>);
+        let upload_path = self.path.join(UPLOAD_DIRECTORY_NAME);
+        for entry in default_if_missing(entries)? {
+            create_private_directory(&upload_path)?;
+            let mut copy = NamedTempFile::new_in(&self.path)?;
+            io::copy(&mut File::open(entry.path())?, &mut copy)?;
+            // Another modification time would reload the deck.
+            copy.as_file().set_modified(entry.metadata()?.modified()?)?;
+            copy.persist(upload_path.join(entry.file_name()))?;
+        }
+        Ok(())
+    }
+
     /// Uploaded files are synchronized before the first position, which makes a restart use them.
     fn write_position(&self, position: &SavedPosition) -> io::Result<()> {
+        if position.is_uploaded {
+            self.copy_hidden_upload()?;
+        }
         self.create_directory()?;
         let path = self.path.join(POSITION_FILE_NAME);
         let upload_path = self.path.join(UPLOAD_DIRECTORY_NAME);
