@@ -26,3 +26,6 @@ The tests are `disk_of_fstab_is_reported_although_it_was_never_mounted`, `exit_j
 
 A disk that is in neither place stays unreported, and no fix exists: the station sees the same directory and the same mounts as on a computer with one disk. It keeps the data.
 That is `known_issue_disk_that_is_neither_in_fstab_nor_known_is_not_reported`.
+
+Another model showed that files which a mount hides while the station is off are not reported if the state directory is on the same disk, because the mount hides their note too.
+The station can write nowhere else that outlasts a reboot, and needs root to look under a mount, so both runs look equal to it. The files are kept (`known_issue_recording_is_hidden_unreported_with_the_state_directory`).

@@ -79,6 +79,36 @@ fn known_issue_disk_that_is_neither_in_fstab_nor_known_is_not_reported() {
     );
 }
 
+/// The mount hides the note of the hidden recording too.
+#[test]
+#[should_panic(expected = "the hidden recording is not reported")]
+fn known_issue_recording_is_hidden_unreported_with_the_state_directory() {
+    if env::var_os(NAMESPACE_VARIABLE).is_none() {
+        // The second process passes only if it has the expected panic.
+        let is_failure_shown = std::panic::catch_unwind(rerun_in_mount_namespace).is_ok();
+        assert!(!is_failure_shown, "the hidden recording is not reported");
+        return;
+    }
+    let mut network = TestNetwork::start(Profile::Clear, 1);
+    configure_missing_disk(&network);
+    let options = "--record srv/recordings --state-directory srv/state --audio-input generated";
+    let mut station = network.start_station(1, options);
+    station.acquire_floor();
+    station.wait_for_log("started a recording");
+    assert!(station.process.terminate(TIMEOUT).unwrap().success());
+    run_to_success(&mut network.create_command("mount -n -t tmpfs none srv"));
+    let station = network.start_station(1, options);
+    // The first check of the disk stores its mount point.
+    wait_until("the mount point is stored", TIMEOUT, || {
+        let mut command = network.create_command("find srv -name mounts");
+        (!command.output().unwrap().stdout.is_empty()).then_some(())
+    });
+    let problem = station.find_problem(ProblemKind::Recording);
+    drop(station);
+    run_to_success(&mut network.create_command("umount -nl srv /etc/fstab"));
+    assert!(problem.is_some(), "the hidden recording is not reported");
+}
+
 /// Lists `srv` in `/etc/fstab`, and leaves it unmounted.
 fn configure_missing_disk(network: &TestNetwork) {
     let mount_point = network.get_path("").canonicalize().unwrap().join("srv");

@@ -184,6 +184,20 @@ fn power_loss_costs_only_the_symbols_from_the_first_damaged_one() {
 }
 
 #[test]
+#[should_panic(expected = "the restore has cost symbols")]
+fn known_issue_restore_over_an_incomplete_file_costs_its_newer_symbols() {
+    let mut spool = create_spool("a.bin", &generate_content(SIZE_BYTES, 1), 1);
+    let mut receiver = Receiver::new(QUOTA_BYTES);
+    receiver.receive_packets(&mut spool, SYMBOL_COUNT / 10);
+    let backup = fs::read(receiver.find_partial_path()).unwrap();
+    receiver.receive_packets(&mut spool, SYMBOL_COUNT / 2);
+    fs::write(receiver.find_partial_path(), backup).unwrap();
+    receiver.receive_packets(&mut spool, SYMBOL_COUNT * 3 / 4);
+    let names = receiver.list_visible_names();
+    assert_eq!(names, ["a.bin"], "the restore has cost symbols");
+}
+
+#[test]
 fn crash_between_naming_a_file_and_removing_its_symbols_stores_it_once() {
     let content = generate_content(SIZE_BYTES, 1);
     let mut spool = create_spool("a.bin", &content, 1);
