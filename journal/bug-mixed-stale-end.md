@@ -10,4 +10,5 @@
 
 **Tests.** `end_from_an_earlier_grant_is_hidden_from_an_old_station_and_dismisses_nothing` and `campus_that_missed_the_end_drops_the_replies`.
 
-**Cost.** A campus of 0.4.0 does not show such a repeated end. Its questions wait until the next seminar.
+**Cost.** A campus of 0.4.0 does not show such a repeated end. Its questions wait until the next seminar: `known_issue_campus_of_0_4_0_does_not_show_a_repeated_end`.
+The presenter hears the same whether or not such campuses hold a later seminar, which the flag would delete: `end_that_an_old_campus_must_ignore_looks_like_one_that_it_must_show`.

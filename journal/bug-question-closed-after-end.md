@@ -10,4 +10,15 @@
 
 **Tests.** `question_from_after_the_end_outlasts_a_restart_of_the_next_presenter`, `question_from_a_short_cut_joins_the_seminar_that_has_begun` and `presenter_that_has_ended_its_seminar_dismisses_no_question_of_the_next`. The last is also `scenarios/regressions/state_sync-8011753.toml`, from an earlier search.
 
-**Cost.** A presenter that restarted after the end announces no time, so a question from an outage before the end enters the next seminar: `known_issue_question_from_before_the_end_joins_the_seminar_of_a_restarted_presenter`.
+**Later finds.** Each test failed before its fix.
+
+| Fault | Found by | Fix | Test |
+|---|---|---|---|
+| That fix left a restarted presenter without the time, so a question from an outage before the end entered the next seminar. | A model on real stations | The end's age is stored. | `restarted_presenter_closes_a_question_from_before_the_end` |
+| A campus that had just started asked, and then heard an end from before that. The question was dismissed unsent. | A model on real stations, and series seed 1004632 | An end spares waiting questions. An ended presenter announces the end's time, which closes only earlier ones. | `question_that_waits_for_a_presenter_outlasts_a_repeated_end`, `end_closes_only_the_questions_of_an_outage_that_preceded_it` |
+| A successor's time of the end was late by two channel delays, and closed a question from 0.4 s after it. | Series seed 1005942 | A time from a packet counts as 1 s earlier. | `question_from_just_after_the_end_joins_the_seminar_of_a_successor` |
+
+**Cost.** A question from an outage in the last second before the end enters the next seminar.
+
+**Open.** After a reboot only the wall clock could date the end, and one that is behind would close questions of the next seminar. So the question is kept:
+`known_issue_question_from_before_the_end_joins_the_seminar_of_a_rebooted_presenter`.

@@ -12,4 +12,4 @@
 
 **Open.** A rebooted station takes a presenter's rank for a second opinion on its own clock. The search found that a presenter whose clock is ahead, and who never knew the seminar, then makes it hide its entries.
 That took a difference of 45 s after a release, and now takes 15 minutes: `scenarios/series/reboot-after-a-release.toml`. Beyond that, the station has the same disk and packets as one that was off for long and whose clock is behind,
-which would return last week's seminar at every boot. The entries stay on its disk: `known_issue_rebooted_campus_hides_its_seminar_from_a_presenter_whose_clock_is_ahead`.
+which would return last week's seminar at every boot. The entries stay on its disk: `known_issue_rebooted_campus_hides_its_seminar_from_a_presenter_whose_clock_is_ahead`. `presenter_whose_clock_is_ahead_looks_like_a_long_downtime` plays both runs.

@@ -14,5 +14,6 @@
 
 **Cost.** 4 bytes in a submission and 6 in a speaker's summary, only while the presenter's rank is the lower one.
 
-**Open.** A model on real stations found that a campus whose clock is ahead outranks the successor of a presenter of 0.4.0. If it misses that successor's turn, it ignores the end:
-`known_issue_campus_with_a_fast_clock_ignores_the_end_after_an_old_presenter`. A constant rank would let any stale predecessor hide such a seminar, and was not built.
+**A regression.** A model on real stations found that a campus whose clock is ahead then outranked the successor of a presenter of 0.4.0. If it missed that successor's turn, it ignored the end or the expiry.
+Each grant of such a presenter now gives the seminar a derived ID. Whoever names that ID has heard the same grant, so no clocks are compared. A constant rank would let any stale predecessor hide such a seminar, and was not built.
+`campus_with_a_fast_clock_obeys_the_end_after_an_old_presenter` and `campus_with_a_fast_clock_follows_the_expiry_after_an_old_presenter` failed before.

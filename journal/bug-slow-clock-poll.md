@@ -10,7 +10,7 @@
 
 **Tests.** `poll_of_a_slow_clock_stays_the_newest_after_its_role_has_ended` and `poll_of_a_slow_clock_stays_the_newest_after_a_restart`.
 
-**Open.** After a reboot only the wrong wall clock could date the poll: `known_issue_poll_of_a_slow_clock_yields_to_an_older_one_after_a_reboot`. The time is also not sent after 15 minutes, because a packet's clock wraps.
+**Open.** After a reboot only the wrong wall clock could date the poll: `known_issue_poll_of_a_slow_clock_yields_to_an_older_one_after_a_reboot`. `poll_of_a_slow_clock_looks_like_an_older_one_after_a_reboot` plays two runs with opposite orders and the same disks and packets. The time is also not sent after 15 minutes, because a packet's clock wraps.
 
 **Cost.** 6 bytes in each summary, after a hand-over within 15 minutes of a poll's opening.
 

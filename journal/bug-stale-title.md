@@ -25,3 +25,15 @@ A model that wrote none of the code found this on real stations of 0.4.0.
 | An ended seminar's title still won if it had been edited. | A station keeps its revision into the next seminar. | `edited_title_of_an_ended_seminar_does_not_replace_that_of_the_next` |
 | A stale presenter refused a still older offer with its flag, which replaced the newest title at the others. | It raises its revision above the offer instead. | `scenarios/series/refused-offer.toml` |
 | After a resumption, the lecturer's description was never the title again. | An old disk's description is set aside only if it differs, and only for that role. | `resumed_presenter_s_description_is_the_title_of_its_next_turn` |
+
+**The revision became a rank.** A model on real stations found two regressions of those fixes, and series seed 1007809 a third fault.
+
+| Fault | Cause | Test |
+|---|---|---|
+| A listener refused a corrected title for good. | Its count of edits included those of earlier seminars, and it offers nothing that a presenter could correct. | `listener_that_saw_an_earlier_seminar_s_edits_takes_a_corrected_title` |
+| A deleted title returned. | An empty title meant both "deleted" and "unknown". | `deleted_title_does_not_return_from_a_campus`, `deleted_title_does_not_return_from_a_successor` |
+| A station took an older title at the revision of a newer one. | The summary and the text arrive in either order. | `scenarios/series/title-before-its-summary.toml` |
+| A successor that had missed a change back refused it. | It had seen that text replaced. | `title_that_was_changed_back_replaces_that_of_a_successor` |
+
+A title now has a rank like a poll's, from the wall clock and above its predecessor. A listener takes the presenter's rank as it is. The summary names the text by a checksum, and a deletion has a rank too.
+Each test failed before. The cost is 8 bytes in each summary of a presenter with a title, in place of 4 after an edit.

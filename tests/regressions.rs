@@ -112,6 +112,11 @@ fn hand_that_a_resumed_call_lowers_is_not_reported_as_lost() {
 }
 
 #[test]
+fn campuses_return_their_queue_under_a_repeated_end() {
+    assert_passes("state_sync-repeated-end");
+}
+
+#[test]
 fn quickly_changing_h264_slides_are_fresh() {
     assert_passes("screen_freshness-quick-slides");
 }
@@ -151,7 +156,8 @@ macro_rules! define_known_issues {
 
 define_known_issues! {
     known_issue_presenter_hides_a_seminar_that_it_did_not_hear_for_15_minutes: "poll_tally-hidden-seminar" => 980.2..980.3,
-    known_issue_campuses_keep_their_queue_under_a_repeated_end: "state_sync-repeated-end" => 121.8..121.9,
+    known_issue_skewed_clocks_order_two_polls_that_never_met: "poll_tally-1005081" => 152.5..157.5,
+    known_issue_unacknowledged_question_enters_the_next_seminar: "poll_tally-1007055" => 337.5..342.8,
     known_issue_slot_stays_free_after_all_senders_die_in_its_wait: "floor_progress-52803764" => 40.5..40.7,
     known_issue_slots_stay_free_after_all_reservers_pause: "floor_progress-7404129" => 30.6..30.7,
     known_issue_slot_stays_free_while_storm_fades_delay_three_reservers: "floor_progress-7203514" => 10.0..10.1,

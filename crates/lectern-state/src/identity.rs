@@ -23,6 +23,8 @@ pub(crate) struct Identity {
     pub ended_id: Option<SeminarId>,
     /// The ID that this station assumed for the last presenter that it heard, if that named none.
     pub assumed_id: Option<SeminarId>,
+    /// Whether the ID of `current` is derived from the grant of the last presenter, and its rank from the own wall clock.
+    pub is_rank_assumed: bool,
     /// What `current` was, if it had ended before the 15 minutes ran out. Another station's timer may be later.
     pub timed_out_seminar: Option<Predecessor>,
     /// Whether this station has heard no speaker for 45 s since it last heard a presenter.
@@ -71,6 +73,10 @@ impl Identity {
 
     /// Returns whether this station has heard a later presenter than that of the seminar `id` at `rank`.
     pub(crate) fn is_later_than(&self, id: SeminarId, rank: u32) -> bool {
+        // Whoever names this ID has heard the same presenter, whatever its wall clock.
+        if self.is_rank_assumed && self.get_id() == Some(id) {
+            return false;
+        }
         let own = self.current.map(|(_, lineage)| lineage).unwrap_or_default();
         // A presenter that missed the end may have continued that seminar since, at a higher rank.
         let is_continued = (own.predecessor).is_some_and(|other| other.id == id && rank > own.rank);
@@ -109,7 +115,7 @@ impl Identity {
         if let Some((_, lineage)) = &mut self.current {
             lineage.rank = rank.saturating_add(1).max(unix_time_s);
         }
-        self.continued_rank = None;
+        (self.continued_rank, self.is_rank_assumed) = (None, false);
     }
 
     /// Raises the rank above `rank`.

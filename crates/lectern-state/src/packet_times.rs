@@ -5,6 +5,9 @@ use std::time::Duration;
 use lectern_types::LocalTime;
 use lectern_wire::WireTime;
 
+/// Exceeds the channel delay, by which a time from a packet is late.
+pub(crate) const DELAY_MARGIN: Duration = Duration::from_secs(1);
+
 /// When one packet was sent, on its sender's clock, and when it reached this host.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct PacketTimes {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lectern_types::{LocalTime, OwnAnswer, PollId, PollRecord, QuestionId};
+use lectern_types::{LocalTime, OwnAnswer, PollId, PollRecord, QuestionId, SeminarId};
 use lectern_wire::state::StoredState;
 
 use crate::expiry::ExpiryTimers;
@@ -40,6 +40,8 @@ pub(crate) struct Storage {
     pub confirmed: Confirmations,
     /// A time before the opening of the snapshot's poll.
     pub poll_opening_time: Option<LocalTime>,
+    /// The last seminar that a user ended, and a time until which it is known to have run.
+    pub end_time: Option<(SeminarId, LocalTime)>,
     is_urgent: bool,
     needs_refresh: bool,
     last_write_time: Option<LocalTime>,
@@ -91,7 +93,12 @@ impl Storage {
         Some(self.last_write_time? + interval)
     }
 
-    pub(crate) fn poll_write(&mut self, now: LocalTime) -> Option<Vec<u8>> {
+    /// `speaker_time` is when this station last heard a speaker.
+    pub(crate) fn poll_write(
+        &mut self,
+        now: LocalTime,
+        speaker_time: LocalTime,
+    ) -> Option<Vec<u8>> {
         let is_due = self.is_urgent || self.poll_timeout().is_some_and(|time| time <= now);
         if !is_due || self.in_progress.is_some() {
             return None;
@@ -99,6 +106,8 @@ impl Storage {
         let (mut state, timers) = self.snapshot.clone()?;
         state.vacancy = timers.get_vacancy(now);
         state.poll_age = self.poll_opening_time.map(|time| now - time);
+        state.end_age = self.end_time.map(|(id, time)| (id, now - time));
+        state.speaker_age = Some(now - speaker_time);
         self.in_progress = (self.unwritten.take()).or_else(|| Some(self.confirmed.clone()));
         (self.is_urgent, self.last_write_time) = (false, Some(now));
         self.write_count += 1;

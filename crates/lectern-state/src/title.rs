@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use lectern_types::limits::MAX_TITLE_BYTES;
-use lectern_wire::state::{Item, ItemKind, TitleOffer};
+use lectern_wire::state::{Item, ItemKind, TitleOffer, TitleOrder};
 
 use crate::collector::Announcement;
 
@@ -15,8 +15,10 @@ pub(crate) struct Title {
     pub text: Arc<str>,
     /// The checksums of the earlier titles, also of earlier seminars, oldest first.
     pub replaced_checksums: Vec<u32>,
-    /// The number of times that a title has replaced another.
-    pub revision: u16,
+    /// The rank of the newest title, also of an earlier seminar.
+    pub rank: u32,
+    /// Whether `text` is empty because a user deleted the title.
+    pub is_deleted: bool,
     /// Whether this station changed the title and has presented ever since.
     pub is_new: bool,
     /// The first line of the own description, once it has been applied in this role and seminar.
@@ -31,13 +33,14 @@ pub(crate) struct Title {
 
 impl Title {
     /// Sets the title that the user has entered as the presenter.
-    pub(crate) fn enter_title(&mut self, own_title: Arc<str>) {
-        self.replace_text(own_title.clone());
+    pub(crate) fn enter_title(&mut self, own_title: Arc<str>, unix_time_s: u32) {
+        let rank = self.rank.saturating_add(1).max(unix_time_s);
+        self.replace_text(own_title.clone(), rank);
         (self.applied_own_title, self.is_new) = (Some(own_title), true);
     }
 
     /// Applies the own `description` once, and returns the title to announce beside that.
-    pub(crate) fn update_as_presenter(&mut self, description: &str) -> Arc<str> {
+    pub(crate) fn update_as_presenter(&mut self, description: &str, unix_time_s: u32) -> Arc<str> {
         self.stale_checksum = None;
         let own_title = extract_title(description);
         if !description.is_empty()
@@ -45,7 +48,7 @@ impl Title {
             && own_title != self.text
             && self.superseded_own_title.as_ref() != Some(&own_title)
         {
-            self.enter_title(own_title.clone());
+            self.enter_title(own_title.clone(), unix_time_s);
         }
         match own_title == self.text {
             true => Arc::default(),
@@ -56,7 +59,7 @@ impl Title {
     /// Returns the title of a seminar that is over, and starts the next without one.
     pub(crate) fn take_text(&mut self) -> Arc<str> {
         (self.applied_own_title, self.superseded_own_title) = (None, None);
-        (self.is_new, self.stale_checksum) = (false, None);
+        (self.is_new, self.is_deleted, self.stale_checksum) = (false, false, None);
         self.clear_text()
     }
 
@@ -75,43 +78,63 @@ impl Title {
         self.is_new = false;
     }
 
-    /// Adopts the title of another station that presents, unless it is empty or has been replaced.
-    pub(crate) fn follow_presenter(&mut self, announcement: &Announcement) {
+    /// Returns what a presenter announces beside the title.
+    pub(crate) fn get_order(&self) -> Option<TitleOrder> {
+        self.is_known().then(|| TitleOrder {
+            rank: self.rank,
+            checksum_bits: TitleOrder::compute_checksum_bits(&self.text),
+        })
+    }
+
+    /// Returns whether there is a title, or a user has deleted it.
+    pub(crate) fn is_known(&self) -> bool {
+        !self.text.is_empty() || self.is_deleted
+    }
+
+    /// Adopts the title of another station that presents, unless the own one is newer. Only a station
+    /// that `may_offer` keeps a rank above the presenter's, because no presenter would correct any other.
+    pub(crate) fn follow_presenter(
+        &mut self,
+        announcement: &Announcement,
+        unix_time_s: u32,
+        may_offer: bool,
+    ) {
         self.stale_checksum = None;
         let Some(title) = find_title(announcement) else {
             return;
         };
         let directives = &announcement.summary.directives;
-        if title == self.text {
-            // With the flag, the revision may be that of a title that has yet to arrive.
-            if !directives.is_title_new {
-                self.revision = self.revision.max(directives.title_revision);
+        let order = directives.title_order;
+        if title != self.text {
+            let checksum = TitleOffer::compute_checksum(&title);
+            // A presenter that never heard its predecessor may give its own title a low rank.
+            let is_inherited =
+                announcement.summary.has_item[ItemKind::Title as usize] || title.is_empty();
+            let is_stale = order.map_or(title.is_empty(), |order| {
+                order.rank < self.rank && is_inherited
+                    || order.rank <= self.rank && self.replaced_checksums.contains(&checksum)
+            });
+            if is_stale && self.is_known() && !directives.is_title_new {
+                self.stale_checksum = Some(checksum);
+                return;
             }
-            return;
+            // A presenter of release 0.4.0 announces no rank.
+            self.replace_text(title, order.map_or(unix_time_s, |order| order.rank));
         }
-        let checksum = TitleOffer::compute_checksum(&title);
-        // A presenter that never heard its predecessor gives its own title a low revision.
-        let is_inherited = announcement.summary.has_item[ItemKind::Title as usize];
-        let is_replaced = directives.lineage.is_some()
-            && (directives.title_revision < self.revision && is_inherited
-                || directives.title_revision <= self.revision
-                    && self.replaced_checksums.contains(&checksum));
-        if directives.is_title_new || self.text.is_empty() || !title.is_empty() && !is_replaced {
-            // The presenter may not know the replaced title, which other stations still have.
-            let had_title = !self.text.is_empty() || self.cleared_checksum.is_some();
-            self.replace_text(title);
-            self.revision = (self.revision * u16::from(had_title)).max(directives.title_revision);
-        } else {
-            self.stale_checksum = Some(checksum);
+        if let Some(order) = order {
+            self.rank = (self.rank * u32::from(may_offer)).max(order.rank);
+            self.is_deleted = self.text.is_empty();
         }
     }
 
     /// Returns the title if the presenter has an older one or none.
     pub(crate) fn get_offer(&self) -> Option<TitleOffer> {
+        let replaced_checksum = self.stale_checksum?;
         Some(TitleOffer {
-            replaced_checksum: self.stale_checksum?,
+            replaced_checksum,
             title: self.text.clone(),
-            revision: self.revision,
+            rank: self.rank,
+            has_seen_replacement: self.replaced_checksums.contains(&replaced_checksum),
         })
     }
 
@@ -121,21 +144,23 @@ impl Title {
             return;
         }
         let checksum = TitleOffer::compute_checksum(&offer.title);
-        if !self.text.is_empty() && self.replaced_checksums.contains(&checksum) {
+        let is_changed_back = offer.has_seen_replacement && offer.rank > self.rank;
+        if self.is_known() && self.replaced_checksums.contains(&checksum) && !is_changed_back {
             // The flag would also override a third station's title that is newer than both.
-            self.revision = self.revision.max(offer.revision.saturating_add(1));
+            self.rank = self.rank.max(offer.rank.saturating_add(1));
         } else {
-            self.replace_text(offer.title.clone());
-            self.revision = self.revision.max(offer.revision);
+            self.replace_text(offer.title.clone(), offer.rank);
         }
     }
 
-    fn replace_text(&mut self, text: Arc<str>) {
+    /// Sets `text`, which ranks above any title that it replaces and at least at `min_rank`.
+    fn replace_text(&mut self, text: Arc<str>, min_rank: u32) {
+        let is_replacement = self.is_known() && self.text != text;
+        self.rank = (self.rank.saturating_add(is_replacement.into())).max(min_rank);
+        self.is_deleted = text.is_empty();
         let old_text = std::mem::replace(&mut self.text, text);
         let [old_checksum, new_checksum] =
             [&old_text, &self.text].map(|text| TitleOffer::compute_checksum(text));
-        let is_replacement = !old_text.is_empty() && old_text != self.text;
-        self.revision = self.revision.saturating_add(is_replacement.into());
         let checksums = &mut self.replaced_checksums;
         checksums.extend(self.cleared_checksum.take());
         checksums.extend((!old_text.is_empty()).then_some(old_checksum));
@@ -144,10 +169,22 @@ impl Title {
     }
 }
 
-/// Returns the title that the presenter's `announcement` carries, or `None` until it has arrived.
-///
-/// It is the presenter's inherited title or, without one, the first line of its description.
+/// Returns the title that the presenter's summary describes, or `None` until it has arrived.
 fn find_title(announcement: &Announcement) -> Option<Arc<str>> {
+    let directives = &announcement.summary.directives;
+    let title = find_title_item(announcement);
+    if directives.lineage.is_none() {
+        return title;
+    }
+    let expected_bits = directives
+        .title_order
+        .map_or(0, |order| order.checksum_bits);
+    (title.into_iter().chain([Arc::default()]))
+        .find(|title| TitleOrder::compute_checksum_bits(title) == expected_bits)
+}
+
+/// Returns the presenter's inherited title or, without one, the first line of its description.
+fn find_title_item(announcement: &Announcement) -> Option<Arc<str>> {
     let Some(kind) = [ItemKind::Title, ItemKind::Description]
         .into_iter()
         .find(|&kind| announcement.summary.has_item[kind as usize])

@@ -68,7 +68,8 @@ fn every_accepted_item_has_exactly_one_encoding() {
         Item::TitleOffer(Some(TitleOffer {
             title: "Optics".into(),
             replaced_checksum: 4,
-            revision: 5,
+            rank: 5,
+            has_seen_replacement: true,
         })),
     ] {
         let (kind, bytes) = (item.kind(), item.to_bytes());
@@ -122,11 +123,14 @@ fn summary_with_every_field_survives_a_round_trip() {
                     is_ended: true,
                 }),
             }),
-            predecessor_end_time: Some(lectern_wire::WireTime(8)),
+            end_time: Some(lectern_wire::WireTime(8)),
             is_title_new: true,
             poll_opening_time: Some(lectern_wire::WireTime(12)),
             continued_rank: Some(13),
-            title_revision: 11,
+            title_order: Some(TitleOrder {
+                rank: 11,
+                checksum_bits: 12,
+            }),
             is_end_repeated: true,
             is_slot_reserved: true,
             is_ended: true,

@@ -1,5 +1,7 @@
 //! Several seminars in a row, between whole stations with disks, outages and shutdowns.
 
+mod ends;
+mod indistinguishable_runs;
 mod lifetime;
 mod migration;
 mod network;
@@ -7,4 +9,5 @@ mod ordering;
 mod random_histories;
 mod stale_stations;
 mod students;
+mod titles;
 mod wall_clocks;

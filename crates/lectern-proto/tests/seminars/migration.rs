@@ -83,3 +83,11 @@ fn file_from_before_a_timer_s_end_brings_no_delivered_entry_to_the_next_seminar(
     network.advance_s(10);
     network.assert_shown(&["Unsent?"], &[], None);
 }
+
+#[test]
+fn file_from_after_a_timer_s_end_names_that_seminar_to_a_campus_that_missed_it() {
+    let mut network = start_from_files(&[(LECTURER, EXPIRED_CAMPUS_FILE), (CAMPUS, CAMPUS_FILE)]);
+    network.ask_question(CAMPUS, "Unsent?");
+    network.advance_s(10);
+    network.assert_shown(&["Unsent?"], &[], None);
+}

@@ -353,20 +353,34 @@ fn edited_title_of_an_ended_seminar_does_not_replace_that_of_the_next() {
     network.assert_title("Acoustics");
 }
 
-/// A presenter does not store when the seminar ended, and keeps a question rather than guess.
-#[test]
-#[should_panic(expected = "a question of the ended seminar is queued")]
-fn known_issue_question_from_before_the_end_joins_the_seminar_of_a_restarted_presenter() {
+fn assert_question_from_before_the_end_is_closed(restart_lecturer: impl FnOnce(&mut Network)) {
     let mut network = Network::start_with_entries();
     network.hosts[CAMPUS].is_downlink_cut = true;
     network.advance_s(10);
     network.ask_question(CAMPUS, "Too late?");
     network.run_chair_command(LECTURER, SetSeminarEnded(true));
     network.run_command(LECTURER, Command::ReleaseFloor);
-    network.start_station(LECTURER);
+    restart_lecturer(&mut network);
     network.take_role(LECTURER);
     network.hosts[CAMPUS].is_downlink_cut = false;
     network.advance_s(10);
     let is_empty = network.hosts[LECTURER].view.questions.is_empty();
     assert!(is_empty, "a question of the ended seminar is queued");
+}
+
+#[test]
+fn restarted_presenter_closes_a_question_from_before_the_end() {
+    assert_question_from_before_the_end_is_closed(|network| network.start_station(LECTURER));
+}
+
+/// Only a wall clock could date the end, and one that is behind would close questions of the next seminar.
+#[test]
+#[should_panic(expected = "a question of the ended seminar is queued")]
+fn known_issue_question_from_before_the_end_joins_the_seminar_of_a_rebooted_presenter() {
+    assert_question_from_before_the_end_is_closed(|network| {
+        let (content, time) = network.hosts[LECTURER].disk.take().unwrap();
+        network.start_station(LECTURER);
+        let (now, station) = (network.now, network.get_station(LECTURER));
+        (station.restore_state_from_wall_time(now, &content, convert_to_unix_time(time))).unwrap();
+    });
 }

@@ -1,16 +1,11 @@
 //! When the current poll was opened, which orders two polls whose presenters' wall clocks disagree.
 
-use std::time::Duration;
-
 use lectern_types::{GrantId, LocalTime, PollId};
 use lectern_wire::WireTime;
 use lectern_wire::state::{Directives, PollOrder};
 
 use crate::expiry::PRESENTER_TIMEOUT;
-use crate::packet_times::PacketTimes;
-
-/// Exceeds the channel delay, by which a time from a packet is late.
-const DELAY_MARGIN: Duration = Duration::from_secs(1);
+use crate::packet_times::{DELAY_MARGIN, PacketTimes};
 
 /// Bounds of the times at which polls were opened. Each poll is named by [`PollOrder::get_id_bits`].
 #[derive(Debug, Default)]

@@ -36,8 +36,12 @@ impl Questions {
             .collect()
     }
 
-    /// Closes the own question `id` unless it has arrived, because its seminar has ended.
-    pub(crate) fn close_unsent_question(&mut self, id: QuestionId) {
+    /// Closes the own question `id` if it waits for a presenter, because its seminar has ended.
+    pub(crate) fn close_waiting_question(&mut self, id: QuestionId) {
+        let Some(index) = self.waiting_ids.iter().position(|&other| other == id) else {
+            return;
+        };
+        self.waiting_ids.remove(index);
         for own in &mut self.stored.own_questions {
             if own.question.id == id && own.status == QuestionStatus::Sending {
                 own.status = QuestionStatus::Dismissed;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use lectern_types::{GrantId, SeminarId, SeminarStatus};
 use lectern_wire::state::{Directives, ExpiredSeminar, SeminarLineage, SeminarTag};
 
-use super::Seminar;
+use super::{Seminar, StaleEnd};
 use crate::expiry::Expiry;
 use crate::identity::Succession;
 use crate::undo::UndoHistory;
@@ -61,7 +61,7 @@ impl Seminar {
         self.set_over();
     }
 
-    /// Ends the seminar whose presenter has left since. A question that waits for a presenter may be from after that.
+    /// Follows an end that may be long past. A question that waits for a presenter may be from after it.
     pub(crate) fn apply_missed_end(&mut self) {
         let waiting_questions = self.questions.take_waiting_questions();
         self.end_seminar();
@@ -112,12 +112,16 @@ impl Seminar {
         }
     }
 
-    /// Returns whether `directives` announce an end that preceded the running seminar.
-    pub(super) fn is_stale_end(&self, directives: &Directives) -> bool {
-        directives.is_ended
+    /// Returns the end that `directives` announce, if it preceded the running seminar.
+    pub(super) fn find_stale_end(&self, directives: &Directives) -> Option<StaleEnd> {
+        let is_stale = directives.is_ended
             && self.is_running()
             && (directives.seminar.zip(directives.lineage))
-                .is_some_and(|(tag, lineage)| self.identity.is_later_than(tag.id, lineage.rank))
+                .is_some_and(|(tag, lineage)| self.identity.is_later_than(tag.id, lineage.rank));
+        is_stale.then_some(match directives.is_end_repeated {
+            true => StaleEnd::Repeated,
+            false => StaleEnd::Original,
+        })
     }
 
     pub(super) fn is_announced(&self, tag: SeminarTag) -> bool {
@@ -140,18 +144,15 @@ impl Seminar {
             if has_ended && self.is_running() && !self.directives.is_ended {
                 self.hide_seminar();
             }
-            if !(self.is_running() || self.is_ended && self.directives.is_ended) {
-                // Every process that hears this grant derives the same ID.
-                let end_count = heard.map_or(0, |(_, count)| count.into());
-                let tag = SeminarTag {
-                    id: SeminarId((grant.nonce as u32).wrapping_add(end_count)),
-                    continued_id: None,
-                };
-                let lineage = SeminarLineage {
-                    rank: self.polls.unix_time_s,
-                    predecessor: None,
-                };
-                self.follow_identity((tag, lineage));
+            // Every process that hears this grant derives the same ID.
+            let end_count = heard.map_or(0, |(_, count)| count.into());
+            let id = SeminarId((grant.nonce as u32).wrapping_add(end_count));
+            let is_id_needed = match self.is_running() {
+                true => !self.directives.is_ended && !self.identity.includes_id(id),
+                false => !(self.is_ended && self.directives.is_ended),
+            };
+            if is_id_needed {
+                self.assume_identity(id);
             }
         }
         self.identity.assumed_id =
@@ -161,6 +162,19 @@ impl Seminar {
             self.polls.retire_poll();
             self.start_seminar();
         }
+    }
+
+    /// Makes `id` that of the seminar of a presenter that names none, ranked by the own wall clock.
+    fn assume_identity(&mut self, id: SeminarId) {
+        let running_identity = self.identity.current.filter(|_| self.is_running());
+        let tag = SeminarTag {
+            id,
+            continued_id: running_identity.map(|(tag, _)| tag.id),
+        };
+        let lineage = running_identity.map_or(SeminarLineage::default(), |(_, lineage)| lineage);
+        self.follow_identity((tag, lineage));
+        self.identity.raise_rank(self.polls.unix_time_s);
+        self.identity.is_rank_assumed = true;
     }
 
     /// Makes a presenter's seminar the own one.
@@ -184,6 +198,7 @@ impl Seminar {
         let own_rank = self.identity.get_highest_rank();
         self.identity.continued_rank = own_rank.filter(|&rank| was_running && rank > lineage.rank);
         (self.identity.current, self.identity.unverified_deadline_s) = (Some(identity), None);
+        self.identity.is_rank_assumed = false;
         if was_running {
             self.identity.merged_ids.clear();
             self.identity.merge_ids(earlier_ids);
@@ -252,7 +267,7 @@ impl Seminar {
     }
 
     pub(super) fn restore_title(&mut self, title: Arc<str>) {
-        if self.title.text.is_empty() && !self.title.is_new {
+        if !self.title.is_known() && !self.title.is_new {
             self.title.text = title;
         }
     }

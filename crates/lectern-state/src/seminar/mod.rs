@@ -45,6 +45,15 @@ impl Presentation {
     }
 }
 
+/// The end of an earlier seminar than the running one, which the presenter announces.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum StaleEnd {
+    /// Its user ended that seminar under the same grant, so it takes no submission.
+    Original,
+    /// The end is from an earlier grant. The presenter starts a seminar when it learns of the running one.
+    Repeated,
+}
+
 #[derive(Debug)]
 pub(crate) struct Seminar {
     pub questions: Questions,
@@ -69,8 +78,7 @@ pub(crate) struct Seminar {
     /// Whether a station of release 0.4.0, which names no seminar, has submitted to this one.
     has_untagged_submission: bool,
     is_presenting: bool,
-    /// Whether the presenter announces the end of an earlier seminar, and so takes no submission.
-    pub has_stale_presenter: bool,
+    pub stale_end: Option<StaleEnd>,
     /// The presenter whose queue `questions` holds.
     pub queue_author: Option<GrantId>,
     /// The last presenter that was heard, and the number of seminars that it had ended.
@@ -98,7 +106,7 @@ impl Seminar {
             has_seen_end: false,
             has_untagged_submission: false,
             is_presenting: false,
-            has_stale_presenter: false,
+            stale_end: None,
             queue_author: None,
             heard_end_count: None,
         }
@@ -106,7 +114,7 @@ impl Seminar {
 
     /// Returns whether the presenter lacks a question, a withdrawal or an answer of this station's user.
     pub(crate) fn has_own_submissions(&self) -> bool {
-        self.questions.has_own_submissions() || self.polls.has_pending_answer() && !self.is_ended
+        (self.questions.has_own_submissions() || self.polls.has_pending_answer()) && !self.is_ended
     }
 
     /// Returns the number of entries and removals that an earlier presenter had and this one lacks.
@@ -114,12 +122,25 @@ impl Seminar {
         if self.is_over {
             return 0;
         }
+        if self.stale_end.is_some() {
+            return self.questions.iter_orphans().count()
+                + self.replies.replies.len()
+                + usize::from(self.polls.get_shown_poll().is_some());
+        }
         let other_count =
             self.replies.count_orphans() + usize::from(self.title.get_offer().is_some());
         self.questions.iter_orphans().count()
             + self.questions.count_stale_questions()
             + self.polls.count_orphans()
             + other_count * usize::from(self.directives.lineage.is_some())
+    }
+
+    /// Returns the rank that follows the tag of this station's submissions, if the presenter needs it.
+    pub(crate) fn get_submitted_rank(&self) -> Option<u32> {
+        match self.stale_end {
+            Some(StaleEnd::Repeated) => self.identity.get_highest_rank(),
+            _ => self.identity.continued_rank,
+        }
     }
 
     pub(crate) fn get_floor_policy(&self) -> FloorPolicy {
@@ -218,8 +239,14 @@ impl Seminar {
         self.questions.apply_local_submissions();
     }
 
-    /// Ranks the seminar above the `rank` that it had at a station with `tag`. Only the presenter calls this.
+    /// Ranks the seminar above the `rank` that it had at a station with `tag`, or stops repeating an end
+    /// that preceded that station's seminar. Only the presenter calls this.
     pub(crate) fn apply_continued_rank(&mut self, tag: SeminarTag, rank: Option<u32>) {
+        let directives = &mut self.chair.directives;
+        if rank.is_some() && directives.is_end_repeated {
+            (directives.is_ended, directives.is_end_repeated) = (false, false);
+            return self.start_presenting();
+        }
         if let Some(rank) = rank.filter(|_| self.is_running() && self.identity.includes_id(tag.id))
         {
             self.identity.raise_rank_above(rank);
@@ -268,30 +295,38 @@ impl Seminar {
         }
     }
 
-    /// Adopts what another station announces as `presenter`, if there is one.
-    pub(crate) fn follow_presenter(&mut self, presenter: Option<(GrantId, &Announcement)>) {
+    /// Adopts what another station announces as `presenter`, if there is one. `may_offer` is whether
+    /// this station may return entries.
+    pub(crate) fn follow_presenter(
+        &mut self,
+        presenter: Option<(GrantId, &Announcement)>,
+        may_offer: bool,
+    ) {
         self.chair.handle_role_loss();
         self.polls.handle_role_loss();
         self.title.handle_role_loss();
         self.is_presenting = false;
         self.undo_history = UndoHistory::default();
-        (self.directives, self.has_stale_presenter) = Default::default();
+        (self.directives, self.stale_end) = Default::default();
         let Some((grant, announcement)) = presenter else {
             return;
         };
-        self.has_stale_presenter = self.is_stale_end(&announcement.summary.directives);
-        if self.has_stale_presenter {
-            return;
+        self.stale_end = self.find_stale_end(&announcement.summary.directives);
+        if self.stale_end.is_some() {
+            // The presenter has no queue, so the questions are orphans.
+            return self.questions.set_queue(QuestionList::default());
         }
         self.directives = announcement.summary.directives;
         self.follow_announced_identity(grant);
         // Only the change acts, since a later queue may arrive before the next summary.
         match self.directives.is_ended {
             true if self.is_ended => {}
-            true => self.end_seminar(),
+            // A presenter of release 0.4.0 does not say when it ended the seminar.
+            true if self.directives.lineage.is_none() => self.end_seminar(),
+            true => self.apply_missed_end(),
             false => self.replies.follow_presenter(announcement),
         }
-        self.title.follow_presenter(announcement);
+        (self.title).follow_presenter(announcement, self.polls.unix_time_s, may_offer);
         self.polls.follow_presenter(announcement);
         if !announcement.is_item_pending(ItemKind::Queue) {
             self.questions

@@ -4,7 +4,7 @@ use lectern_types::QuestionStatus;
 use lectern_wire::state::{ExpiredSeminar, Item, StoredSeminar, StoredState};
 
 use super::Seminar;
-use crate::expiry::Expiry;
+use crate::expiry::{END_TIMEOUT, Expiry};
 use crate::identity::Succession;
 
 impl Seminar {
@@ -22,6 +22,8 @@ impl Seminar {
             is_ended: self.is_ended,
             vacancy: None,
             poll_age: None,
+            end_age: None,
+            speaker_age: None,
             presenter_nonce: None,
             seminar: Some(StoredSeminar {
                 identity: self.identity.current,
@@ -33,7 +35,9 @@ impl Seminar {
                 waiting_ids: self.questions.waiting_ids.clone(),
                 removed_reply_ids: self.replies.removed_ids.clone(),
                 replaced_title_checksums: self.title.replaced_checksums.clone(),
-                title_revision: self.title.revision,
+                title_rank: self.title.rank,
+                is_title_deleted: self.title.is_deleted,
+                is_rank_assumed: self.identity.is_rank_assumed,
                 evicted_reply_ids: self.replies.evicted_ids.clone(),
                 timed_out_seminar: (self.identity.timed_out_seminar)
                     .filter(|_| self.identity.current.is_none()),
@@ -42,13 +46,31 @@ impl Seminar {
     }
 
     /// Returns what a file of release 0.4.0 lacks. Its entries get an ID of their own.
-    pub(crate) fn build_migrated_seminar(&mut self, state: &StoredState) -> StoredSeminar {
+    /// `presenter_time_s` is the Unix time at which its station last had a presenter.
+    pub(crate) fn build_migrated_seminar(
+        &mut self,
+        state: &StoredState,
+        presenter_time_s: u32,
+    ) -> StoredSeminar {
+        let (questions, vacancy) = (&state.questions, state.vacancy.unwrap_or_default());
+        let is_expired = vacancy.duration >= END_TIMEOUT
+            && (!questions.expired_questions.is_empty() || state.polls.expired_id.is_some())
+            && questions.queue.questions.is_empty()
+            && state.polls.current_poll.is_none()
+            && (state.items.iter()).all(|item| !matches!(item, Item::Replies(_)));
+        // Only a seminar that its presenter has left needs a rank, as the predecessor of the next.
+        // That of any other would outrank an end under the same presenter.
+        let is_left = state.is_ended || is_expired || vacancy.idle_duration.is_some();
         let (tag, mut lineage) = self.identity.build_successor(false);
-        (lineage.rank, lineage.predecessor) = (0, None);
-        let own_questions = state.questions.own_questions.iter();
+        (lineage.rank, lineage.predecessor) = (presenter_time_s * u32::from(is_left), None);
+        let own_questions = questions.own_questions.iter();
         let unsent_questions = own_questions.filter(|own| own.status == QuestionStatus::Sending);
         StoredSeminar {
             identity: Some((tag, lineage)),
+            expired: ExpiredSeminar {
+                ids: Vec::from_iter(is_expired.then_some(tag.id)),
+                ..Default::default()
+            },
             waiting_ids: unsent_questions.map(|own| own.question.id).collect(),
             ..Default::default()
         }
@@ -93,7 +115,7 @@ impl Seminar {
                 }
                 stored.follow_identity(identity);
                 if self.is_ended {
-                    stored.end_seminar();
+                    stored.apply_missed_end();
                 } else if self.is_over && stored.is_running() {
                     stored.hide_seminar();
                 }
@@ -105,6 +127,7 @@ impl Seminar {
             None if self.is_over => stored.handle_expiry(Expiry::PresenterTimedOut),
             None => {
                 self.identity.current = stored.identity.current;
+                self.identity.is_rank_assumed = stored.identity.is_rank_assumed;
                 self.identity.has_idle_gap |= stored.identity.has_idle_gap;
                 self.identity.unverified_deadline_s = unverified_deadline_s;
                 self.is_over = stored.is_closed();
@@ -131,7 +154,8 @@ impl Seminar {
         seminar.replies.removed_ids = stored.removed_reply_ids;
         seminar.replies.evicted_ids = stored.evicted_reply_ids;
         seminar.title.replaced_checksums = stored.replaced_title_checksums;
-        seminar.title.revision = stored.title_revision;
+        (seminar.title.rank, seminar.title.is_deleted) =
+            (stored.title_rank, stored.is_title_deleted);
         for item in state.items {
             match item {
                 Item::Title(title) => seminar.title.text = title,
@@ -143,6 +167,7 @@ impl Seminar {
         (identity.current, identity.merged_ids) = (stored.identity, stored.merged_ids);
         (identity.ended_id, identity.has_idle_gap) = (stored.ended_id, stored.has_idle_gap);
         identity.timed_out_seminar = stored.timed_out_seminar;
+        identity.is_rank_assumed = stored.is_rank_assumed;
         let is_expired = (identity.get_id()).is_some_and(|id| stored.expired.ids.contains(&id));
         (seminar.is_ended, seminar.is_over) = (state.is_ended, state.is_ended || is_expired);
         seminar.chair.directives.is_slot_reserved = state.is_slot_reserved;
@@ -178,7 +203,8 @@ impl Seminar {
         if self.title.replaced_checksums.is_empty() {
             self.title.replaced_checksums = stored.title.replaced_checksums;
         }
-        self.title.revision = self.title.revision.max(stored.title.revision);
+        self.title.rank = self.title.rank.max(stored.title.rank);
+        self.title.is_deleted |= stored.title.is_deleted && self.title.text.is_empty();
         self.restore_title(stored.title.text);
         self.chair.directives.is_slot_reserved |=
             stored.chair.directives.is_slot_reserved && !self.chair.is_reservation_entered;

@@ -107,7 +107,7 @@ impl SoftState {
         if !self.is_presenter() {
             let grant = self.get_presenter_announcement().map(|(grant, _)| grant);
             let announcement = grant.and_then(|grant| find_announcement(&self.collectors, grant));
-            self.seminar.follow_presenter(grant.zip(announcement));
+            (self.seminar).follow_presenter(grant.zip(announcement), self.has_used_channel);
             // The role that another presenter has ended the seminar in is no longer this station's.
             (self.interrupted_role).take_if(|role| {
                 self.seminar.directives.is_ended
@@ -154,11 +154,11 @@ impl SoftState {
         }
         let mut directives = presentation.directives;
         directives.seminar = (directives.seminar).or(self.seminar.identity.get_submission_tag());
-        directives.predecessor_end_time = self.find_predecessor_end_time(now, &directives);
+        directives.end_time = self.find_announced_end_time(now, &directives);
         directives.poll_opening_time = (directives.order.and_then(|order| order.poll))
             .and_then(|order| self.seminar.polls.opening.find_announced_time(now, order));
-        directives.continued_rank = self.seminar.identity.continued_rank;
-        directives.title_revision = self.seminar.title.revision * u16::from(self.is_presenter());
+        directives.continued_rank = self.seminar.get_submitted_rank();
+        directives.title_order = (self.seminar.title.get_order()).filter(|_| self.is_presenter());
         directives.is_title_new = self.seminar.title.is_new;
         self.announcer
             .update_summary(|summary| summary.directives = directives);

@@ -20,7 +20,10 @@ impl SoftState {
             MAX_DESCRIPTION_BYTES,
         )?;
         if self.is_presenter() {
-            self.seminar.title.enter_title(extract_title(&text));
+            let unix_time_s = self.convert_to_unix_time(now);
+            self.seminar
+                .title
+                .enter_title(extract_title(&text), unix_time_s);
         }
         (
             self.seminar.title.superseded_own_title,
@@ -55,8 +58,12 @@ impl SoftState {
             self.seminar.title.clear_text();
         }
         let description = get_description(self.announcer.announcement());
-        let inherited_title =
-            (self.is_presenter()).then(|| self.seminar.title.update_as_presenter(&description));
+        let unix_time_s = self.convert_to_unix_time(now);
+        let inherited_title = (self.is_presenter()).then(|| {
+            self.seminar
+                .title
+                .update_as_presenter(&description, unix_time_s)
+        });
         self.announcer
             .set_items(now, [Item::Title(inherited_title.unwrap_or_default())]);
     }

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use lectern_types::{GrantId, LocalTime, QuestionId, Slot};
+use lectern_types::{GrantId, LocalTime, QuestionId, SeminarId, Slot};
 use lectern_wire::WireTime;
 use lectern_wire::state::Directives;
 
 use super::SoftState;
 use crate::expiry::{END_TIMEOUT, Expiry, PRESENTER_TIMEOUT};
-use crate::packet_times::PacketTimes;
+use crate::packet_times::{DELAY_MARGIN, PacketTimes};
 
 /// The time after a presenter's last summary within which a running station stops naming it.
 const MAX_DETECTION_DELAY: Duration = Duration::from_secs(10);
@@ -105,7 +105,7 @@ impl SoftState {
             && self.seminar.directives.lineage.is_none()
             && self.get_presenter_grant() != self.expiry_timers.last_presenter
         {
-            let time_s = (self.last_presenter_time - self.unix_epoch).as_secs() as u32;
+            let time_s = self.convert_to_unix_time(self.last_presenter_time);
             self.seminar.identity.raise_rank_above(time_s);
         }
         let timers = &mut self.expiry_timers;
@@ -170,18 +170,18 @@ impl SoftState {
         }
     }
 
-    /// Returns when a user ended the predecessor in `directives`, while a station may not know that.
-    pub(super) fn find_predecessor_end_time(
+    /// Returns when a user ended the last seminar that `directives` show as ended, while a station may not know that.
+    pub(super) fn find_announced_end_time(
         &self,
         now: LocalTime,
         directives: &Directives,
     ) -> Option<WireTime> {
-        let (predecessor, (id, time)) = (directives.lineage?.predecessor?, self.end_time?);
-        (predecessor.id == id && now - time < PRESENTER_TIMEOUT).then(|| time.into())
+        let (id, time) = self.end_time?;
+        (find_ended_id(directives)? == id && now - time < PRESENTER_TIMEOUT).then(|| time.into())
     }
 
-    /// Makes the waiting questions part of the presenter's seminar, except those that were asked
-    /// before the end of its predecessor.
+    /// Closes the waiting questions that were asked before the announced end, and makes the others
+    /// part of the presenter's seminar if that is running.
     pub(super) fn handle_presenter_summary(
         &mut self,
         now: LocalTime,
@@ -192,22 +192,36 @@ impl SoftState {
         if !directives.is_ended && !self.is_presenter() {
             self.running_time = (self.seminar.identity.get_id()).zip(Some(times.arrival_time));
         }
-        let predecessor = directives.lineage.and_then(|lineage| lineage.predecessor);
-        let waiting_ids = std::mem::take(&mut self.seminar.questions.waiting_ids);
-        if let Some((predecessor, wire_time)) = predecessor.zip(directives.predecessor_end_time)
+        let waiting_count = self.seminar.questions.waiting_ids.len();
+        if let Some((ended_id, wire_time)) = find_ended_id(directives).zip(directives.end_time)
             && let Some(end_time) = times.convert_time(wire_time)
+            && self.seminar.stale_end.is_none()
         {
-            self.end_time
-                .take_if(|(id, _)| *id != predecessor.id && !self.seminar.is_ended);
-            self.end_time.get_or_insert((predecessor.id, end_time));
-            for &(id, ask_time) in &self.ask_times {
-                if ask_time < end_time && waiting_ids.contains(&id) {
-                    self.seminar.questions.close_unsent_question(id);
-                }
+            let end_time = end_time - DELAY_MARGIN;
+            if self.end_time.is_none_or(|(id, _)| id != ended_id) {
+                self.end_time = Some((ended_id, end_time));
+            }
+            for &(id, _) in self.ask_times.iter().filter(|(_, time)| *time < end_time) {
+                self.seminar.questions.close_waiting_question(id);
             }
         }
-        if std::mem::take(&mut self.seminar.identity.has_idle_gap) || !waiting_ids.is_empty() {
+        let waiting_ids = &mut self.seminar.questions.waiting_ids;
+        if !directives.is_ended {
+            waiting_ids.clear();
+        }
+        if std::mem::take(&mut self.seminar.identity.has_idle_gap)
+            || waiting_ids.len() != waiting_count
+        {
             self.update_derived_state(now);
         }
     }
+}
+
+/// Returns the seminar to which the end time of `directives` belongs.
+fn find_ended_id(directives: &Directives) -> Option<SeminarId> {
+    let lineage = directives.lineage?;
+    Some(match directives.is_ended {
+        true => directives.seminar?.id,
+        false => lineage.predecessor?.id,
+    })
 }

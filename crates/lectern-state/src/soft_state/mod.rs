@@ -310,9 +310,13 @@ impl SoftState {
             .then_some((grant, announcement))
     }
 
+    /// Returns what the wall clock, as it is now set, reads at `time`.
+    fn convert_to_unix_time(&self, time: LocalTime) -> u32 {
+        u32::try_from((time - self.unix_epoch).as_secs()).unwrap_or(u32::MAX)
+    }
+
     fn update_derived_state(&mut self, now: LocalTime) {
-        self.seminar.polls.unix_time_s =
-            u32::try_from((now - self.unix_epoch).as_secs()).unwrap_or(u32::MAX);
+        self.seminar.polls.unix_time_s = self.convert_to_unix_time(now);
         self.update_expiry(now);
         self.interrupted_role.take_if(|role| role.deadline <= now);
         let presentation = self.update_seminar(now);

@@ -76,8 +76,11 @@ impl SoftState {
             .seminar
             .as_ref()
             .is_some_and(|seminar| seminar.has_speaker);
-        let vacancy = state.vacancy.filter(|_| !has_speaker).unwrap_or_default();
-        let speaker_time = store_time - vacancy.duration;
+        let presenter_time = store_time - state.vacancy.unwrap_or_default().duration;
+        let speaker_time = match has_speaker {
+            true => store_time,
+            false => (state.speaker_age).map_or(presenter_time, |age| store_time - age),
+        };
         let stored_id = state
             .seminar
             .as_ref()
@@ -93,8 +96,11 @@ impl SoftState {
                 self.seminar.handle_expiry(expiry);
             }
         }
-        let mut stored_seminar =
-            (state.seminar.take()).unwrap_or_else(|| self.seminar.build_migrated_seminar(&state));
+        let presenter_time_s = self.convert_to_unix_time(presenter_time);
+        let mut stored_seminar = (state.seminar.take()).unwrap_or_else(|| {
+            self.seminar
+                .build_migrated_seminar(&state, presenter_time_s)
+        });
         // A wall clock that is behind would hide the gap of a reboot.
         stored_seminar.has_idle_gap |=
             stop_time - speaker_time >= END_TIMEOUT || write_time_s.is_some();
@@ -118,6 +124,9 @@ impl SoftState {
             });
         let poll_id = (state.polls.current_poll.as_ref()).map(|stored| stored.poll.id);
         let poll_age = state.poll_age;
+        // A wall clock that is behind would date the end too late.
+        let end_age = state.end_age.filter(|_| write_time_s.is_none());
+        self.end_time = (self.end_time).or(end_age.map(|(id, age)| (id, store_time - age)));
         self.seminar
             .restore_state(state, expiry, unverified_deadline_s);
         // A wall clock cannot date the poll, since these times are to correct one.
@@ -139,7 +148,7 @@ impl SoftState {
 
     /// Returns the content that must replace the stored one. The driver calls this after any input.
     pub fn poll_write(&mut self, now: LocalTime) -> Option<Vec<u8>> {
-        self.storage.poll_write(now)
+        self.storage.poll_write(now, self.last_speaker_time)
     }
 
     /// Handles the end of that write: it is durable, or the disk has failed and memory has to do.
@@ -171,6 +180,7 @@ impl SoftState {
         self.storage
             .set_presenter_heard(self.get_presenter_grant().is_some());
         self.storage.poll_opening_time = self.seminar.polls.opening.get_lower_bound();
+        self.storage.end_time = self.end_time;
         self.storage.set_state(snapshot, confirmations);
     }
 

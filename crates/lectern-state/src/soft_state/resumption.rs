@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lectern_types::{GrantId, LocalTime, PollId, QuestionId};
-use lectern_wire::state::{Item, ItemKind, SeminarLineage, SeminarTag};
+use lectern_wire::state::{Item, ItemKind, SeminarLineage, SeminarTag, TitleOrder};
 use serde::{Deserialize, Serialize};
 
 use super::SoftState;
@@ -26,7 +26,7 @@ pub(super) struct RoleCheckpoint {
     grant: GrantId,
     identity: (SeminarTag, SeminarLineage),
     title: Arc<str>,
-    title_revision: u16,
+    title_order: Option<TitleOrder>,
     is_title_new: bool,
     focus_hash: Option<u64>,
     is_ended: bool,
@@ -67,7 +67,7 @@ impl SoftState {
             grant: self.floor.floor_status.grant()?,
             identity: announced.seminar.zip(announced.lineage)?,
             title: self.seminar.title.text.clone(),
-            title_revision: self.seminar.title.revision,
+            title_order: self.seminar.title.get_order(),
             is_title_new: self.seminar.title.is_new,
             focus_hash: self.focus_hash,
             is_ended: chair.directives.is_ended,
@@ -85,7 +85,8 @@ impl SoftState {
         if let Some(role) = &checkpoint.role {
             self.seminar.identity.current = Some(role.identity);
             self.seminar.title.text = role.title.clone();
-            self.seminar.title.revision = role.title_revision;
+            self.seminar.title.rank = role.title_order.map_or(0, |order| order.rank);
+            self.seminar.title.is_deleted = role.title_order.is_some() && role.title.is_empty();
             self.expiry_timers =
                 ExpiryTimers::from_vacancy(self.last_presenter_time, None, Duration::ZERO);
         }

@@ -5,6 +5,7 @@ use lectern_wire::ParseError;
 use lectern_wire::state::{Item, QuestionList};
 
 use super::SoftState;
+use crate::seminar::StaleEnd;
 use crate::submission::{encode_submission, parse_submission, split_questions, split_submission};
 
 /// The bodies of orphans of one kind that follow the own submissions.
@@ -47,6 +48,10 @@ impl SoftState {
             items.extend(answers.take(MAX_RELAYED_BODY_COUNT));
             items.extend(split_questions(questions).take(MAX_RELAYED_BODY_COUNT));
         }
+        // The presenter needs only the tag and the rank.
+        if self.seminar.stale_end.is_some() {
+            items = vec![Item::Submissions(QuestionList::default())];
+        }
         if !self.has_used_channel {
             items = vec![Item::Submissions(QuestionList {
                 questions: Default::default(),
@@ -63,7 +68,7 @@ impl SoftState {
             .filter(|_| is_tag_read);
         items
             .into_iter()
-            .map(|item| encode_submission(tag, self.seminar.identity.continued_rank, item))
+            .map(|item| encode_submission(tag, self.seminar.get_submitted_rank(), item))
             .collect()
     }
 
@@ -99,7 +104,9 @@ impl SoftState {
     }
 
     fn may_submit(&self) -> bool {
-        self.has_used_channel && self.floor.presenter.is_some() && !self.seminar.has_stale_presenter
+        self.has_used_channel
+            && self.floor.presenter.is_some()
+            && self.seminar.stale_end != Some(StaleEnd::Original)
     }
 
     fn build_submissions(&self, questions: QuestionList) -> [Item; 5] {

@@ -152,10 +152,8 @@ fn untagged_question_after_an_expiry_looks_like_one_of_a_seminar_that_went_on() 
     assert_eq!(ended, continued);
 }
 
-/// The rank of an old presenter is each station's own wall clock at its last summary.
 #[test]
-#[should_panic(expected = "the campus ignores the end")]
-fn known_issue_campus_with_a_fast_clock_ignores_the_end_after_an_old_presenter() {
+fn campus_with_a_fast_clock_obeys_the_end_after_an_old_presenter() {
     let mut network = start_second_seminar();
     let time_s = network.now.as_micros() as u32 / 1_000_000;
     network.stations[CAMPUS].set_wall_clock(network.now, time_s + 120);
@@ -167,4 +165,64 @@ fn known_issue_campus_with_a_fast_clock_ignores_the_end_after_an_old_presenter()
     assert!(network.views[2].chair.is_ended);
     let is_ended = network.views[CAMPUS].chair.is_ended;
     assert!(is_ended, "the campus ignores the end");
+}
+
+#[test]
+fn campus_with_a_fast_clock_follows_the_expiry_after_an_old_presenter() {
+    let mut network = Network::new(4);
+    network.old_release_index = Some(OLD_PRESENTER);
+    network.advance_ms(2000);
+    network.stations[CAMPUS].set_wall_clock(network.now, 600);
+    network.set_floor(&[OLD_PRESENTER], Some(OLD_PRESENTER));
+    network.advance_ms(2000);
+    let id = network.views[CAMPUS].seminar.id.unwrap();
+    network.set_floor(&[], None);
+    let grant = build_holder(OLD_PRESENTER, network.nonce).grant;
+    network.stations[0].handle_user_release(network.now, grant);
+    network.advance_ms(60_000);
+    network.nonce += 1;
+    network.set_floor(&[0], Some(0));
+    network.advance_ms(2000);
+    assert!(!network.views[CAMPUS].seminar.is_running(id));
+}
+
+/// Returns the summary of station 0, which repeats its end after an outage. In that, the old presenter may
+/// have held a seminar that its campuses still have.
+fn build_repeated_end_summary(has_later_seminar: bool) -> Vec<u8> {
+    let mut network = Network::new(4);
+    network.old_release_index = Some(OLD_PRESENTER);
+    network.run_chair_command(0, ChairCommand::SetSeminarEnded(true));
+    network.set_floor(&[], None);
+    network.cut_index = Some(0);
+    let stand_in = SoftState::new("station-0".into(), network.now, 79);
+    let presenter = std::mem::replace(&mut network.stations[0], stand_in);
+    if has_later_seminar {
+        network.set_floor(&[OLD_PRESENTER], Some(OLD_PRESENTER));
+        submit_body(&mut network, OLD_PRESENTER, &build_untagged_body("Why?"));
+    } else {
+        network.advance_ms(2000);
+    }
+    network.stations[0] = presenter;
+    network.nonce += 1;
+    network.set_floor(&[0], Some(0));
+    assert_eq!(network.views[CAMPUS].seminar.is_over, !has_later_seminar);
+    network.stations[0].poll_body(network.now).unwrap()
+}
+
+/// Release 0.4.0 deletes the entries of whatever seminar it is in at an end, and tells the presenter no seminar.
+#[test]
+fn end_that_an_old_campus_must_ignore_looks_like_one_that_it_must_show() {
+    let [ignored, shown] = [true, false].map(build_repeated_end_summary);
+    assert_eq!(ignored, shown);
+}
+
+#[test]
+#[should_panic(expected = "release 0.4.0 does not read the end")]
+fn known_issue_campus_of_0_4_0_does_not_show_a_repeated_end() {
+    let summary_body = build_repeated_end_summary(false);
+    assert_eq!(summary_body[3..5], [16, 1]);
+    assert!(
+        summary_body[5] & 2 != 0,
+        "release 0.4.0 does not read the end"
+    );
 }

@@ -6,7 +6,7 @@ use lectern_types::{
     Countdown, CountdownCause, CountdownId, CountdownStatus, PollId, QuestionId, SpeakerAction,
 };
 
-use super::seminar::{SeminarLineage, SeminarTag, read_lineage, write_lineage};
+use super::seminar::{SeminarLineage, SeminarTag, TitleOrder, read_lineage, write_lineage};
 use crate::field::write_field;
 use crate::{ParseError, Reader, WireTime};
 
@@ -17,7 +17,7 @@ const REQUEST_FIELD: u8 = 19;
 const COUNTDOWN_FIELD: u8 = 20;
 const ORDER_FIELD: u8 = 21;
 const SEMINAR_FIELD: u8 = 22;
-const TITLE_REVISION_FIELD: u8 = 23;
+const TITLE_ORDER_FIELD: u8 = 23;
 const POLL_OPENING_FIELD: u8 = 24;
 const CONTINUED_RANK_FIELD: u8 = 25;
 const RESERVED_SLOT_FLAG: u8 = 1;
@@ -91,14 +91,15 @@ pub struct Directives {
     pub lineage: Option<SeminarLineage>,
     /// The rank that the seminar had under an earlier presenter, from a holder whose presenter's is lower.
     pub continued_rank: Option<u32>,
-    /// When a user ended the predecessor in `lineage`, on the clock of the presenter's send times.
-    pub predecessor_end_time: Option<WireTime>,
+    /// When a user ended this seminar if `is_ended`, or else the predecessor in `lineage`, on the clock
+    /// of the presenter's send times.
+    pub end_time: Option<WireTime>,
     /// A time before the opening of the poll in `order`, on the same clock.
     pub poll_opening_time: Option<WireTime>,
     /// Whether the presenter changed the title and has presented ever since, so that it replaces any other.
     pub is_title_new: bool,
-    /// The number of times that a title of the seminar has replaced another.
-    pub title_revision: u16,
+    /// `None` if the presenter knows of no title.
+    pub title_order: Option<TitleOrder>,
     /// The open requests, by slot index.
     pub requests: [Option<SpeakerRequest>; SLOT_COUNT],
 }
@@ -172,15 +173,16 @@ pub(super) fn write_chair_fields(
             tag.write(value);
             if let Some(lineage) = directives.lineage {
                 write_lineage(value, lineage);
-                if let Some(time) = directives.predecessor_end_time {
+                if let Some(time) = directives.end_time {
                     value.put_u32(time.0);
                 }
             }
         });
     }
-    if directives.title_revision > 0 {
-        write_field(body, TITLE_REVISION_FIELD, |value| {
-            value.put_u16(directives.title_revision)
+    if let Some(order) = directives.title_order {
+        write_field(body, TITLE_ORDER_FIELD, |value| {
+            value.put_u32(order.rank);
+            value.put_u16(order.checksum_bits);
         });
     }
     if let Some(time) = directives.poll_opening_time {
@@ -227,9 +229,14 @@ pub(super) fn read_chair_field(
             directives.lineage = (!value.is_empty())
                 .then(|| read_lineage(value))
                 .transpose()?;
-            directives.predecessor_end_time = value.read_u32().ok().map(WireTime);
+            directives.end_time = value.read_u32().ok().map(WireTime);
         }
-        TITLE_REVISION_FIELD => directives.title_revision = value.read_u16()?,
+        TITLE_ORDER_FIELD => {
+            directives.title_order = Some(TitleOrder {
+                rank: value.read_u32()?,
+                checksum_bits: value.read_u16()?,
+            })
+        }
         POLL_OPENING_FIELD => directives.poll_opening_time = Some(WireTime(value.read_u32()?)),
         CONTINUED_RANK_FIELD => directives.continued_rank = Some(value.read_u32()?),
         CALL_FIELD => directives.called_id = Some(QuestionId(value.read_u64()?)),

@@ -17,7 +17,7 @@ pub use item::{
     Item, ItemKind, MAX_DISMISSED_COUNT, MAX_ITEM_BYTES, MAX_REPLY_COUNT, QuestionList,
 };
 pub use poll::{Answer, AnswerList, PollOffer, PollSubmission};
-pub use seminar::{Predecessor, ReplyChanges, SeminarLineage, SeminarTag, TitleOffer};
+pub use seminar::{Predecessor, ReplyChanges, SeminarLineage, SeminarTag, TitleOffer, TitleOrder};
 pub use stored::{
     ExpiredSeminar, StoredPoll, StoredPolls, StoredQuestions, StoredSeminar, StoredState, Vacancy,
 };
@@ -76,6 +76,10 @@ pub struct ItemSymbol<'a> {
 
 /// The body of a state packet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[expect(
+    clippy::large_enum_variant,
+    reason = "a body lives on the stack for one packet"
+)]
 pub enum StateBody<'a> {
     /// See [`Summary`].
     Summary(Summary),

@@ -8,7 +8,7 @@ use lectern_types::{QuestionId, Reply, SeminarId};
 use serde::{Deserialize, Serialize};
 
 use super::item::{MAX_REPLY_COUNT, read_replies, write_replies};
-use super::list::{read_option, read_string, write_option, write_string};
+use super::list::{read_flag, read_option, read_string, write_option, write_string};
 use crate::{ParseError, Reader};
 
 const ENDED_FLAG: u8 = 1;
@@ -79,8 +79,26 @@ pub struct TitleOffer {
     pub title: Arc<str>,
     /// [`Self::compute_checksum`] of the title that the sender heard the presenter announce.
     pub replaced_checksum: u32,
-    /// The revision of `title`.
-    pub revision: u16,
+    /// The rank of `title`.
+    pub rank: u32,
+    /// Whether the sender has seen the presenter's title replaced.
+    pub has_seen_replacement: bool,
+}
+
+/// The position of the presenter's title among all titles. An empty title with one was deleted by a user.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TitleOrder {
+    /// Of two titles, the one with the higher rank was entered later.
+    pub rank: u32,
+    /// [`Self::compute_checksum_bits`] of the title, which may arrive before or after the summary.
+    pub checksum_bits: u16,
+}
+
+impl TitleOrder {
+    /// Returns the low half of the CRC-32 of `title`.
+    pub fn compute_checksum_bits(title: &str) -> u16 {
+        TitleOffer::compute_checksum(title) as u16
+    }
 }
 
 impl TitleOffer {
@@ -157,13 +175,15 @@ pub(super) fn read_reply_changes(reader: &mut Reader<'_>) -> Result<ReplyChanges
 pub(super) fn write_title_offer(bytes: &mut Vec<u8>, offer: &TitleOffer) {
     write_string(bytes, &offer.title);
     bytes.put_u32(offer.replaced_checksum);
-    bytes.put_u16(offer.revision);
+    bytes.put_u32(offer.rank);
+    bytes.put_u8(offer.has_seen_replacement.into());
 }
 
 pub(super) fn read_title_offer(reader: &mut Reader<'_>) -> Result<TitleOffer, ParseError> {
     Ok(TitleOffer {
         title: read_string(reader, MAX_TITLE_BYTES)?.into(),
         replaced_checksum: reader.read_u32()?,
-        revision: reader.read_u16()?,
+        rank: reader.read_u32()?,
+        has_seen_replacement: read_flag(reader)?,
     })
 }

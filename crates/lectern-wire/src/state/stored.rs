@@ -37,6 +37,8 @@ const VACANCY_FIELD: u8 = 3;
 const PRESENTER_FIELD: u8 = 4;
 const SEMINAR_FIELD: u8 = 5;
 const POLL_AGE_FIELD: u8 = 6;
+const END_AGE_FIELD: u8 = 7;
+const SPEAKER_AGE_FIELD: u8 = 8;
 /// The type of an item's field is this plus its kind.
 const FIRST_ITEM_FIELD: u8 = 0x80;
 const RESERVED_SLOT_FLAG: u8 = 1;
@@ -60,6 +62,10 @@ pub struct StoredState {
     pub vacancy: Option<Vacancy>,
     /// The longest time for which the current poll can have existed, if that is known.
     pub poll_age: Option<Duration>,
+    /// The last seminar that a user ended, and the longest time for which it can have been over.
+    pub end_age: Option<(SeminarId, Duration)>,
+    /// The time since this station last heard a speaker. `None` in a file of release 0.4.0.
+    pub speaker_age: Option<Duration>,
     /// The nonce of the grant under which this station presents, or did until an interruption.
     pub presenter_nonce: Option<u64>,
     /// `None` in a file of release 0.4.0.
@@ -89,8 +95,12 @@ pub struct StoredSeminar {
     pub evicted_reply_ids: Vec<QuestionId>,
     /// The checksums of the earlier titles, oldest first.
     pub replaced_title_checksums: Vec<u32>,
-    /// The number of times that a title of the seminar has replaced another.
-    pub title_revision: u16,
+    /// The rank of the newest title, also of an earlier seminar.
+    pub title_rank: u32,
+    /// Whether a user has deleted the title.
+    pub is_title_deleted: bool,
+    /// Whether the rank in `identity` is from this station's wall clock, because its presenter named none.
+    pub is_rank_assumed: bool,
     /// The seminar that had ended before the 15 minutes ran out, until the next one starts.
     pub timed_out_seminar: Option<Predecessor>,
 }
@@ -199,6 +209,17 @@ impl StoredState {
                 write_duration(value, age)
             });
         }
+        if let Some((id, age)) = self.end_age {
+            write_field(&mut bytes, END_AGE_FIELD, |value| {
+                write_seminar_id(value, id);
+                write_duration(value, age);
+            });
+        }
+        if let Some(age) = self.speaker_age {
+            write_field(&mut bytes, SPEAKER_AGE_FIELD, |value| {
+                write_duration(value, age)
+            });
+        }
         for item in &self.items {
             write_field(&mut bytes, FIRST_ITEM_FIELD + item.kind() as u8, |value| {
                 value.extend(item.to_bytes())
@@ -229,6 +250,10 @@ impl StoredState {
                 PRESENTER_FIELD => state.presenter_nonce = Some(value.read_u64()?),
                 SEMINAR_FIELD => state.seminar = Some(read_seminar(value)?),
                 POLL_AGE_FIELD => state.poll_age = Some(read_duration(value)?),
+                END_AGE_FIELD => {
+                    state.end_age = Some((read_seminar_id(value)?, read_duration(value)?))
+                }
+                SPEAKER_AGE_FIELD => state.speaker_age = Some(read_duration(value)?),
                 FIRST_ITEM_FIELD.. => {
                     let kind = ItemKind::ALL.get(usize::from(field_type - FIRST_ITEM_FIELD));
                     let item = kind.map(|&kind| Item::parse(kind, value.read_remaining()));
@@ -270,9 +295,12 @@ fn write_seminar(bytes: &mut Vec<u8>, seminar: &StoredSeminar) {
         &seminar.replaced_title_checksums,
         |bytes, &checksum| bytes.put_u32(checksum),
     );
-    bytes.put_u16(seminar.title_revision);
+    bytes.put_u16(0);
     write_ids(bytes, &seminar.evicted_reply_ids);
     write_option(bytes, seminar.timed_out_seminar, write_predecessor);
+    bytes.put_u32(seminar.title_rank);
+    bytes.put_u8(seminar.is_title_deleted.into());
+    bytes.put_u8(seminar.is_rank_assumed.into());
 }
 
 fn read_seminar(reader: &mut Reader<'_>) -> Result<StoredSeminar, ParseError> {
@@ -293,12 +321,17 @@ fn read_seminar(reader: &mut Reader<'_>) -> Result<StoredSeminar, ParseError> {
         waiting_ids: read_ids(reader, MAX_LIST_LENGTH)?,
         removed_reply_ids: read_ids(reader, MAX_LIST_LENGTH)?,
         replaced_title_checksums: read_list(reader, MAX_LIST_LENGTH, |reader| reader.read_u32())?,
-        title_revision: reader.read_u16()?,
+        title_rank: reader.read_u16()?.into(),
         ..Default::default()
     };
     if !reader.is_empty() {
         seminar.evicted_reply_ids = read_ids(reader, MAX_LIST_LENGTH)?;
         seminar.timed_out_seminar = read_option(reader, read_predecessor)?;
+    }
+    if !reader.is_empty() {
+        seminar.title_rank = reader.read_u32()?;
+        seminar.is_title_deleted = read_flag(reader)?;
+        seminar.is_rank_assumed = read_flag(reader)?;
     }
     Ok(seminar)
 }

@@ -1,0 +1,104 @@
+//! Questions that are asked around **End seminar**, and ends that a restarted presenter repeats.
+
+use lectern_types::ChairCommand::SetSeminarEnded;
+use lectern_types::*;
+
+use crate::network::*;
+
+fn get_own_status(network: &Network) -> QuestionStatus {
+    let own_questions = &network.hosts[CAMPUS].view.own_questions;
+    own_questions.last().unwrap().status
+}
+
+#[test]
+fn question_that_waits_for_a_presenter_outlasts_a_repeated_end() {
+    let mut network = Network::start_with_entries();
+    network.stop_station(CAMPUS);
+    network.run_chair_command(LECTURER, SetSeminarEnded(true));
+    network.stop_station(LECTURER);
+    network.advance_s(10);
+    network.start_station(CAMPUS);
+    network.ask_question(CAMPUS, "Next?");
+    network.start_station(LECTURER);
+    network.take_role(LECTURER);
+    assert!(network.hosts[CAMPUS].view.chair.is_ended);
+    assert_eq!(get_own_status(&network), QuestionStatus::Sending);
+    network.run_chair_command(LECTURER, SetSeminarEnded(false));
+    network.advance_s(5);
+    network.assert_shown(&["Next?"], &[], None);
+}
+
+#[test]
+fn end_closes_only_the_questions_of_an_outage_that_preceded_it() {
+    let mut network = Network::start_with_entries();
+    network.hosts[CAMPUS].is_downlink_cut = true;
+    network.advance_s(10);
+    network.ask_question(CAMPUS, "Before?");
+    network.run_chair_command(LECTURER, SetSeminarEnded(true));
+    network.ask_question(CAMPUS, "After?");
+    network.hosts[CAMPUS].is_downlink_cut = false;
+    network.advance_s(10);
+    let own_questions = network.hosts[CAMPUS].view.own_questions.iter();
+    let unsent_questions = own_questions.filter(|own| own.status == QuestionStatus::Sending);
+    let texts = Vec::from_iter(unsent_questions.map(|own| &own.question.text));
+    assert_eq!(texts, ["After?"]);
+    network.run_chair_command(LECTURER, SetSeminarEnded(false));
+    network.advance_s(5);
+    network.assert_shown(&["After?"], &[], None);
+}
+
+/// The successor heard the end one channel delay late, and its summary takes another.
+#[test]
+fn question_from_just_after_the_end_joins_the_seminar_of_a_successor() {
+    for delay_ms in (0..200).step_by(50) {
+        let mut network = Network::start();
+        network.hosts[CAMPUS].is_downlink_cut = true;
+        network.advance_ms(10_000 + delay_ms);
+        (network.submit_command(LECTURER, Command::Chair(SetSeminarEnded(true)))).unwrap();
+        network.advance_ms(320);
+        network.ask_question(CAMPUS, "Next?");
+        network.run_command(LECTURER, Command::ReleaseFloor);
+        network.take_role(SUCCESSOR);
+        network.hosts[CAMPUS].is_downlink_cut = false;
+        network.advance_s(10);
+        network.assert_shown(&["Next?"], &[], None);
+    }
+}
+
+#[test]
+fn presenter_that_repeats_an_end_joins_a_later_seminar() {
+    for has_question in [true, false] {
+        let mut network = Network::start();
+        network.run_chair_command(LECTURER, SetSeminarEnded(true));
+        network.stop_station(LECTURER);
+        network.take_role(SUCCESSOR);
+        network.reply_to_question(SUCCESSOR, CAMPUS, "Yes.");
+        network.open_poll(SUCCESSOR);
+        let questions = &["Why?"][..has_question.into()];
+        for text in questions {
+            network.ask_question(CAMPUS, text);
+        }
+        network.stop_station(SUCCESSOR);
+        network.start_station(LECTURER);
+        network.take_role(LECTURER);
+        network.advance_s(20);
+        network.assert_shown(questions, &["Yes."], Some(PollPhase::Open));
+    }
+}
+
+#[test]
+fn campus_that_restarts_twice_counts_the_whole_time_without_a_speaker() {
+    let mut network = Network::start_with_entries();
+    network.stop_station(CAMPUS);
+    network.run_command(LECTURER, Command::ReleaseFloor);
+    network.advance_s(30);
+    network.start_station(CAMPUS);
+    network.advance_s(2);
+    network.stop_station(CAMPUS);
+    network.start_station(CAMPUS);
+    network.advance_s(15);
+    network.take_role(LECTURER);
+    network.ask_question(CAMPUS, "New?");
+    network.advance_s(10);
+    network.assert_shown(&["New?"], &[], None);
+}

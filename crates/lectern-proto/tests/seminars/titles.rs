@@ -1,0 +1,74 @@
+//! The order of titles at stations that missed a change.
+
+use lectern_types::*;
+
+use crate::network::*;
+
+fn set_title(network: &mut Network, index: usize, title: &str) {
+    network.run_command(index, Command::SetDescription(title.into()));
+}
+
+fn hand_over(network: &mut Network, index: usize, successor_index: usize) {
+    network.run_command(index, Command::ReleasePresenter);
+    network.take_role(successor_index);
+}
+
+#[test]
+fn listener_that_saw_an_earlier_seminar_s_edits_takes_a_corrected_title() {
+    let mut network = Network::start();
+    for title in ["Morning", "Morning 2", "Morning 3"] {
+        set_title(&mut network, LECTURER, title);
+    }
+    network.run_chair_command(LECTURER, ChairCommand::SetSeminarEnded(true));
+    network.run_command(LECTURER, Command::ReleaseFloor);
+    for index in [LECTURER, SUCCESSOR, CAMPUS] {
+        network.hosts[index].disk = None;
+        network.start_station(index);
+    }
+    network.take_role(LECTURER);
+    set_title(&mut network, LECTURER, "Wrong");
+    network.hosts[WITNESS].is_downlink_cut = true;
+    set_title(&mut network, LECTURER, "Afternoon");
+    hand_over(&mut network, LECTURER, SUCCESSOR);
+    network.hosts[WITNESS].is_downlink_cut = false;
+    network.advance_s(10);
+    network.assert_title("Afternoon");
+}
+
+/// The lecturer enters `titles` after "Optics". The station `index` misses the last, and returns after a hand-over.
+fn assert_last_title_stays(titles: &[&str], index: usize) {
+    let mut network = Network::start_with_entries();
+    network.ask_question(SUCCESSOR, "How?");
+    let (last_title, earlier_titles) = titles.split_last().unwrap();
+    for title in earlier_titles {
+        set_title(&mut network, LECTURER, title);
+    }
+    network.stop_station(index);
+    set_title(&mut network, LECTURER, last_title);
+    network.stop_station(LECTURER);
+    if index == SUCCESSOR {
+        network.start_station(SUCCESSOR);
+    }
+    network.take_role(SUCCESSOR);
+    if index == CAMPUS {
+        network.start_station(CAMPUS);
+        network.ask_question(CAMPUS, "When?");
+    }
+    network.advance_s(15);
+    network.assert_title(last_title);
+}
+
+#[test]
+fn deleted_title_does_not_return_from_a_campus() {
+    assert_last_title_stays(&[""], CAMPUS);
+}
+
+#[test]
+fn deleted_title_does_not_return_from_a_successor() {
+    assert_last_title_stays(&[""], SUCCESSOR);
+}
+
+#[test]
+fn title_that_was_changed_back_replaces_that_of_a_successor() {
+    assert_last_title_stays(&["Acoustics", "Optics"], SUCCESSOR);
+}

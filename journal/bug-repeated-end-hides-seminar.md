@@ -1,0 +1,12 @@
+# A presenter repeated its end over a later seminar
+
+**Found by.** A model's search of random series of seminars: 6 of 20,000.
+
+**How it showed.** A presenter crashed after **End seminar**, and returned after another seminar had begun. It showed an ended seminar while the campuses showed a queue, and their questions waited until its user started one.
+
+**Cause.** The campuses ignored the stale end and submitted nothing, so the presenter never learned of the later seminar.
+
+**Fix.** A campus treats its questions as orphans, and submits its tag and rank if it has any entry. A presenter that repeats an end then starts a seminar, which the later one continues.
+An end under the grant in which the user gave it is never undone this way, so a campus with a wrong rank cannot overrule the button.
+
+**Tests.** `presenter_that_repeats_an_end_joins_a_later_seminar` and `campuses_return_their_queue_under_a_repeated_end` failed before.
